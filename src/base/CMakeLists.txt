@@ -1,0 +1,2 @@
+vproc_library(base USES Boost::headers fmt::fmt absl::btree absl::flat_hash_map absl::flat_hash_set
+              absl::inlined_vector)

@@ -1,0 +1,63 @@
+// The names of nodes, processes, groups, sessions, jobs and users.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <utility>
+
+namespace vproc {
+
+enum class NodeId : std::uint16_t {};  // From 1 to max_node.
+inline constexpr NodeId no_node{0};
+inline constexpr std::uint16_t max_node = 1023;
+constexpr std::uint16_t number_of(NodeId node) { return static_cast<std::uint16_t>(node); }
+constexpr bool is_valid(NodeId node) { return node != no_node && number_of(node) <= max_node; }
+
+using ViewNumber = std::uint32_t;
+
+// One life of a node, named by the view that admitted it. A dead incarnation never returns.
+struct Incarnation {
+  NodeId node{};
+  ViewNumber since = 0;
+  auto operator<=>(const Incarnation&) const = default;
+};
+
+inline constexpr int serial_bits = 20;
+
+// `number` is what users see: 10 bits of origin, then 20 of serial. `birth` tells apart the successive
+// owners of one number, so that a late message cannot hit a successor. An ID typed by a user has birth 0,
+// which matches whoever owns the number now.
+template <class Tag>
+struct Id {
+  std::uint32_t number = 0;
+  std::uint32_t birth = 0;
+
+  constexpr NodeId origin() const { return static_cast<NodeId>((number >> serial_bits) & max_node); }
+  constexpr bool matches(Id actual) const {
+    return number == actual.number && (birth == 0 || birth == actual.birth);
+  }
+  auto operator<=>(const Id&) const = default;
+  template <class H>
+  friend H AbslHashValue(H state, Id id) {
+    return H::combine(std::move(state), std::uint64_t{id.birth} << 32 | id.number);
+  }
+};
+using Pid = Id<struct PidTag>;
+using Pgid = Id<struct PgidTag>;
+using Sid = Id<struct SidTag>;
+using JobId = Id<struct JobTag>;
+
+inline constexpr Pid init_pid{1, 0};
+
+constexpr Pgid group_led_by(Pid leader) { return {leader.number, leader.birth}; }
+constexpr Sid session_led_by(Pid leader) { return {leader.number, leader.birth}; }
+constexpr JobId job_led_by(Pid leader) { return {leader.number, leader.birth}; }
+template <class Tag>
+constexpr Pid leader_of(Id<Tag> id) {
+  return {id.number, id.birth};
+}
+
+enum class Uid : std::uint32_t {};
+inline constexpr Uid root_uid{0};
+
+}  // namespace vproc

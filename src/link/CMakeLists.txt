@@ -1,0 +1,1 @@
+vproc_library(link USES vproc_base)

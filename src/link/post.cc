@@ -1,0 +1,68 @@
+#include "link/post.h"
+
+#include "base/invariant.h"
+
+namespace vproc {
+
+Post::Post(Roster& roster, Timers& timers)
+    : roster_(roster), lazy_timer_(timers, [this] {
+        for (const NodeId to : std::exchange(waiting_, {})) {
+          if (const auto box = outboxes_.find(to); box != outboxes_.end()) mark_due(to, box->second);
+        }
+      }) {
+  roster.on_change([this](const ViewChange& change) {
+    absl::erase_if(outboxes_, [&](const auto& box) { return change.has_died(box.first); });
+  });
+}
+
+std::string& Post::outbox(NodeId to, Urgency urgency) {
+  if (to == roster_.here()) return local_;
+  Outbox& box = outboxes_[to];
+  if (urgency == Urgency::prompt) {
+    mark_due(to, box);
+  } else if (box.batch.empty()) {
+    waiting_.push_back(to);
+    lazy_timer_.set_within(lazy_delay);
+  }
+  return box.batch;
+}
+
+void Post::mark_due(NodeId to, Outbox& box) {
+  if (!std::exchange(box.due, true)) due_.push_back(to);
+}
+
+void Post::write_preface(NodeId to) {
+  if (std::exchange(in_preface_, true)) return;
+  preface_(to);
+  in_preface_ = false;
+}
+
+void Post::add_handler(std::uint16_t tag, std::string_view name, Handler handler) {
+  const bool fresh = handlers_.emplace(tag, std::move(handler)).second;
+  INVARIANT(fresh, "message {} has the tag of another: rename it", name);
+}
+
+bool Post::deliver(Incarnation from, std::string_view batch) {
+  Reader in(batch);
+  while (!in.rest().empty()) {
+    const auto handler = handlers_.find(in.take<std::uint16_t>());
+    if (handler == handlers_.end()) return false;
+    handler->second(from, in);
+  }
+  return in.ok();
+}
+
+bool Post::deliver_local() {
+  if (local_.empty()) return false;
+  const bool understood = deliver(roster_.self(), std::exchange(local_, {}));
+  INVARIANT(understood, "a message to this node itself has no handler");
+  return true;
+}
+
+void Post::flush(const Transmit& transmit) {
+  for (const NodeId to : std::exchange(due_, {})) {
+    if (auto box = outboxes_.extract(to)) transmit(to, std::move(box.mapped().batch));
+  }
+}
+
+}  // namespace vproc

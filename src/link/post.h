@@ -1,0 +1,106 @@
+// Typed messages between nodes, gathered into one batch a peer for each turn.
+//
+// With Links beneath it, Post promises for each pair of live incarnations:
+//  - every message arrives exactly once, in the order sent;
+//  - a message sent in view V is handled in view V or later;
+//  - once a view has declared an incarnation dead, nothing more from it is handled.
+// So protocols above resend only after a view change, and never on a timer.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/timers.h"
+#include "base/wire.h"
+#include "link/roster.h"
+
+namespace vproc {
+
+// A message is a plain struct with a `static constexpr std::string_view name`, hashed into its tag.
+template <class M>
+constexpr std::uint16_t tag_of() {
+  std::uint32_t hash = 2166136261U;
+  for (const char c : M::name) hash = (hash ^ static_cast<std::uint8_t>(c)) * 16777619U;
+  return static_cast<std::uint16_t>(hash ^ hash >> 16);
+}
+
+enum class Urgency : std::uint8_t {
+  prompt,  // Leaves at the end of this turn.
+  lazy,    // Housekeeping: leaves with the next prompt message to that peer, or after lazy_delay.
+};
+
+class Post {
+ public:
+  static constexpr Duration lazy_delay = 40ms;
+  using Transmit = std::function<void(NodeId to, std::string batch)>;
+
+  Post(Roster& roster, Timers& timers);
+
+  // To the node's current incarnation, or to nobody if it is down. A node may send to itself; the
+  // message is handled later, never inside this call.
+  template <class M>
+  void send(NodeId to, const M& message, Urgency urgency = Urgency::prompt) {
+    if (!roster_.is_up(to)) return;
+    if (preface_ && to != roster_.here()) write_preface(to);
+    Writer out(outbox(to, urgency));
+    out(tag_of<M>(), message);
+    if (observer_) observer_(to, M::name, encode(message));
+  }
+  // For replies, which must not reach the asker's successor.
+  template <class M>
+  void send(Incarnation to, const M& message, Urgency urgency = Urgency::prompt) {
+    if (roster_.is_alive(to)) send(to.node, message, urgency);
+  }
+
+  // `handler(Incarnation from, M&& message)`. String views in the message last only for the call.
+  template <class M, class Handler>
+  void on(Handler handler) {
+    add_handler(tag_of<M>(), M::name, [handler = std::move(handler)](Incarnation from, Reader& in) mutable {
+      auto message = in.take<M>();
+      if (in.ok()) handler(from, std::move(message));
+    });
+  }
+
+  // While set, `preface` is called before each message to a peer, and what it sends goes first.
+  void set_preface(std::function<void(NodeId to)> preface) { preface_ = std::move(preface); }
+  // For traces and counts: sees every message as it is sent.
+  void observe(std::function<void(NodeId to, std::string_view name, std::string_view bytes)> observer) {
+    observer_ = std::move(observer);
+  }
+
+  // Handles each message of a peer's batch. False if it was damaged; the rest of it is then dropped.
+  bool deliver(Incarnation from, std::string_view batch);
+  // Handles what this node has sent to itself. False if there was nothing.
+  bool deliver_local();
+  bool has_local() const { return !local_.empty(); }
+  // Hands over every batch that is due.
+  void flush(const Transmit& transmit);
+
+ private:
+  struct Outbox {
+    std::string batch;
+    bool due = false;
+  };
+  using Handler = std::function<void(Incarnation, Reader&)>;
+
+  std::string& outbox(NodeId to, Urgency urgency);
+  void write_preface(NodeId to);
+  void add_handler(std::uint16_t tag, std::string_view name, Handler handler);
+  void mark_due(NodeId to, Outbox& box);
+
+  Roster& roster_;
+  absl::flat_hash_map<std::uint16_t, Handler> handlers_;
+  absl::flat_hash_map<NodeId, Outbox> outboxes_;
+  std::vector<NodeId> due_, waiting_;
+  std::string local_;
+  Timer lazy_timer_;
+  std::function<void(NodeId)> preface_;
+  bool in_preface_ = false;
+  std::function<void(NodeId, std::string_view, std::string_view)> observer_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,65 @@
+// Who is in the cluster, as far as this node knows. Membership writes it; every other layer reads it.
+#pragma once
+
+#include <bitset>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace vproc {
+
+struct Member {
+  NodeId node{};
+  ViewNumber since = 0;
+  bool draining = false;
+  std::string machine;
+  std::string address;
+  bool operator==(const Member&) const = default;
+};
+
+// Views are numbered, and all nodes agree on each one. A node may skip views, but never goes back.
+struct View {
+  ViewNumber number = 0;
+  std::vector<Member> members;  // The live incarnations, in order of node.
+  std::vector<NodeId> coordinators;
+  bool operator==(const View&) const = default;
+};
+
+using NodeSet = std::bitset<max_node + 1>;
+
+struct ViewChange {
+  NodeSet died;  // Nodes whose incarnation in our previous view is gone. They may be back as new ones.
+  bool has_died(NodeId node) const { return died.test(number_of(node)); }
+};
+
+// A Roster, and everything built on it, lasts for one incarnation.
+class Roster {
+ public:
+  explicit Roster(Incarnation self) : self_(self) {}
+
+  Incarnation self() const { return self_; }
+  NodeId here() const { return self_.node; }
+  const View& view() const { return view_; }
+  const Member* find(NodeId node) const;
+  bool is_up(NodeId node) const { return find(node) != nullptr; }
+  bool is_alive(Incarnation incarnation) const;
+
+  // Takes a later view that includes this incarnation, then calls the listeners in the order they came.
+  void install(View view);
+  void on_change(std::function<void(const ViewChange&)> listener);
+
+  // Advice for choosing nodes: no answer may depend on it.
+  bool is_suspect(NodeId node) const { return is_valid(node) && suspects_.test(number_of(node)); }
+  void set_suspects(const NodeSet& suspects) { suspects_ = suspects; }
+
+ private:
+  Incarnation self_;
+  View view_;
+  std::vector<std::uint16_t> slots_;  // By node: one more than its place among the members, or 0.
+  NodeSet suspects_;
+  std::vector<std::function<void(const ViewChange&)>> listeners_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,95 @@
+// One node's share of the process layer, as seen by the layers above it. It touches no socket, clock or
+// thread. Callbacks may run before the call returns, and never after the Kernel is destroyed.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "link/barrier.h"
+#include "link/post.h"
+#include "vproc/vproc.h"
+
+namespace vproc {
+
+struct Core;
+
+struct KernelOptions {
+  std::uint32_t serials = 1U << serial_bits;  // How many PIDs this node may give out.
+  std::uint32_t signal_queue = 1U << 16;
+  std::uint32_t max_residents = 250'000;
+  std::size_t fanout = 32;
+  std::uint64_t seed = 0;
+};
+
+// The first process of a job has ended.
+struct LeaderExit {
+  JobId job;
+  Status status;
+  // Every process of the job ended before its parent did, so none is left and await_job_end is not needed.
+  bool job_ended = false;
+};
+
+// What the core tells and asks the layers above it. All are optional.
+struct KernelHooks {
+  // Where a placeable child of `parent` should start.
+  std::function<NodeId(const Vproc& parent)> place;
+  // Runs on the node where the leader ended. A leader that is lost with its node causes no call.
+  std::function<void(const LeaderExit&)> leader_exited;
+  // A leader of a session, and not of a job, has ended here.
+  std::function<void(Sid)> session_leader_exited;
+  // A process has moved here, or was reported to its parent here as killed by node failure.
+  std::function<void(const Vproc& process, NodeId from)> moved;
+  std::function<void(Pid process, JobId job, NodeId node)> lost;
+  // Processes have arrived. Their source keeps its frozen copies, and so their descriptors, until the layer
+  // that owns descriptors calls `done`: once the streams' homes know of all that this node now holds.
+  std::function<void(std::function<void()> done)> confirm_holdings;
+  // A signal has reached a process here, whatever then becomes of it. For checkers.
+  std::function<void(const Vproc& process, const SignalInfo&)> signalled;
+};
+
+class Kernel {
+ public:
+  Kernel(Roster& roster, Timers& timers, Post& post, Barrier& barrier, const KernelOptions& options);
+  ~Kernel();
+
+  KernelHooks& hooks();
+  void add_host(HostKind kind, Host& host);
+
+  // Gives up to `slices` runnable processes a slice each, and sends off the children they placed.
+  void run(std::size_t slices);
+  bool has_work() const;
+
+  // A new incarnation gives out no PID until it has its records back.
+  bool is_ready() const;
+  // Starts a job, in a new session and group. `job.id` is filled in. The leader first runs in a later
+  // `run`, so the caller can still reserve the ID.
+  Result<Vproc*> start_job(Job job, std::unique_ptr<Pproc> leader);
+  // Keeps a job's ID from being reused, while this node lives. Calls are counted.
+  void reserve(JobId job);
+  void unreserve(JobId job);
+  // Calls `done` once no process of the job is left. `leader_gone` says that the leader is known to have
+  // ended, which makes nodes report promptly rather than at leisure.
+  void await_job_end(JobId job, bool leader_gone, std::function<void()> done);
+
+  // Sees the call through: it waits for a silent node's verdict, and reachable members get the signal
+  // meanwhile. So it never fails retryably; a caller that stops waiting does not know the outcome.
+  void kill(RequestId id, const Kill& request, std::function<void(Result<>)> done);
+  void migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done);
+  // After `patience` it gives `unavailable`, or with `partial` a list with named gaps.
+  void list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done);
+
+  // This node's live processes, in order of PID, and their number.
+  std::vector<Vproc*> residents() const;
+  Pproc& pproc_of(Vproc& resident) const;
+  std::size_t resident_count() const;
+  std::size_t runnable_count() const;
+  // The size of every table, by name. All reach 0 some time after the last job has ended.
+  std::map<std::string, std::size_t> census() const;
+
+ private:
+  std::unique_ptr<Core> core_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,67 @@
+// The pproc is a host's half of a process: a shell's state, or a real program. It knows nothing of the
+// cluster, and the core knows nothing of what it holds.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/ids.h"
+#include "base/wire.h"
+
+namespace vproc {
+
+class Vproc;
+
+enum class HostKind : std::uint8_t { shell, native, probe };
+
+// The methods that return "not yet" are asked again after the next Vproc::wake, and `run` is not called
+// meanwhile. A pproc may be destroyed at any time outside its own methods, and must then stop for good.
+class Pproc {
+ public:
+  virtual ~Pproc() = default;
+
+  virtual HostKind kind() const = 0;
+  virtual std::string command() const = 0;
+  // Called once, before any of the methods below. `self` outlives this object.
+  virtual void bind(Vproc& self) = 0;
+
+  // Does a bounded slice of work. Called at the start, after a move, after Vproc::wake, when a caught
+  // signal is pending and when a child has changed. May be called without cause. Calls wake to go on.
+  virtual void run() = 0;
+  // Whether listings should show it as running, though it has not asked to be run.
+  virtual bool is_busy() const { return false; }
+  // True while a signal handler is running, or could start now. A fatal signal queues behind it.
+  virtual bool is_handling_signals() const { return false; }
+
+  // Job control. `run` is not called between the two.
+  virtual void stop() {}
+  virtual void resume() {}
+
+  // The process has exited or been killed. False until it can do nothing more and what it wrote has
+  // reached its streams' homes: only then is the exit reported.
+  virtual bool finish() { return true; }
+
+  // A move, at the source: `freeze` until it is frozen, `save` once, and then either `thaw`, or destruction
+  // when the copy has landed. Whatever a host posts to `to` before `save` returns arrives before the image.
+  struct Freeze {
+    enum class State : std::uint8_t { frozen, not_yet, refused } state = State::frozen;
+    std::string reason;  // Why it was refused, for the user.
+  };
+  virtual Freeze freeze(NodeId /*to*/) { return {}; }
+  virtual void save(Writer& image, NodeId to) = 0;
+  virtual void thaw() {}  // Follows any freeze, finished or not, whose move is given up.
+
+  // A move, at the destination. `prepare` is asked until the copy is ready (frozen) or refused; the copy
+  // must do nothing until the first `run` or `stop`, and is destroyed if the move is given up.
+  virtual Freeze prepare() { return {}; }
+};
+
+// Makes pprocs of one kind from their images.
+class Host {
+ public:
+  virtual ~Host() = default;
+  // Null if the image is damaged. Several images of one batch share a Reader, as they shared a Writer.
+  virtual std::unique_ptr<Pproc> restore(Reader& image, NodeId from) = 0;
+};
+
+}  // namespace vproc

@@ -1,0 +1,70 @@
+#include "vproc/signal.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <charconv>
+
+namespace vproc {
+namespace {
+
+constexpr std::array<std::string_view, 32> names = {
+    "",     "HUP",  "INT",  "QUIT", "ILL",    "TRAP",   "ABRT",  "BUS",  "FPE",  "KILL", "USR1",
+    "SEGV", "USR2", "PIPE", "ALRM", "TERM",   "STKFLT", "CHLD",  "CONT", "STOP", "TSTP", "TTIN",
+    "TTOU", "URG",  "XCPU", "XFSZ", "VTALRM", "PROF",   "WINCH", "IO",   "PWR",  "SYS"};
+constexpr int first_realtime = 34;  // The C library keeps 32 and 33.
+
+}  // namespace
+
+std::string signal_name(int signal) {
+  if (signal > 0 && signal < static_cast<int>(names.size())) return std::string(names.at(signal));
+  if (signal < first_realtime || signal > max_signal) return std::to_string(signal);
+  if (signal == first_realtime) return "RTMIN";
+  if (signal == max_signal) return "RTMAX";
+  if (signal <= (first_realtime + max_signal) / 2) return fmt::format("RTMIN+{}", signal - first_realtime);
+  return fmt::format("RTMAX-{}", max_signal - signal);
+}
+
+std::optional<int> parse_signal(std::string_view text) {
+  int number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc{} && end == text.end()) {
+    return number >= 0 && number <= max_signal ? std::optional(number) : std::nullopt;
+  }
+  std::string name(text);
+  std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::toupper(c); });
+  if (name.starts_with("SIG")) name.erase(0, 3);
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if (signal_name(signal) == name) return signal;
+  }
+  return std::nullopt;
+}
+
+DefaultAction default_action(int signal) {
+  switch (signal) {
+    case SIGCHLD:
+    case SIGCONT:
+    case SIGURG:
+    case SIGWINCH: return DefaultAction::ignore;
+    case SIGSTOP:
+    case SIGTSTP:
+    case SIGTTIN:
+    case SIGTTOU: return DefaultAction::stop;
+    default: return DefaultAction::terminate;
+  }
+}
+
+std::string Status::reason() const {
+  switch (kind) {
+    case Kind::exited: return "exited";
+    case Kind::killed: return "killed by signal " + signal_name(code);
+    case Kind::node_failure: return "killed by node failure";
+    case Kind::stopped: return "stopped by signal " + signal_name(code);
+    case Kind::continued: return "continued";
+  }
+  return "unknown";
+}
+
+}  // namespace vproc

@@ -1,0 +1,67 @@
+// Signals and exit statuses, with Linux's numbers.
+#pragma once
+
+#include <csignal>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace vproc {
+
+inline constexpr int max_signal = 64;
+
+using SignalMask = std::uint64_t;  // Bit 0 is signal 1, as in the kernel.
+constexpr SignalMask bit_of(int signal) { return SignalMask{1} << (signal - 1); }
+
+std::string signal_name(int signal);  // "INT", "RTMIN+1"
+// Takes a number from 0 to max_signal, or a name in any case, with or without "SIG".
+std::optional<int> parse_signal(std::string_view text);
+
+enum class Disposition : std::uint8_t {
+  default_action,
+  caught,
+  ignored,
+  // Ignored only because a shell started the process with `&`. Ctrl-C on its job sends SIGTERM instead.
+  ignored_in_background,
+};
+
+enum class DefaultAction : std::uint8_t { terminate, ignore, stop };
+DefaultAction default_action(int signal);
+
+// How a process ended, or last changed.
+struct Status {
+  enum class Kind : std::uint8_t { exited, killed, node_failure, stopped, continued };
+  Kind kind = Kind::exited;
+  std::uint8_t code = 0;  // The exit code or the signal.
+
+  static Status exited(int code) { return {Kind::exited, static_cast<std::uint8_t>(code)}; }
+  static Status killed(int signal) { return {Kind::killed, static_cast<std::uint8_t>(signal)}; }
+  static Status stopped(int signal) { return {Kind::stopped, static_cast<std::uint8_t>(signal)}; }
+  static Status continued() { return {Kind::continued, SIGCONT}; }
+  static Status node_failure() { return {Kind::node_failure, SIGKILL}; }
+
+  bool is_final() const { return kind != Kind::stopped && kind != Kind::continued; }
+  int shell_code() const { return kind == Kind::exited ? code : 128 + code; }
+  std::string reason() const;  // "exited", "killed by signal INT", "killed by node failure"
+  bool operator==(const Status&) const = default;
+};
+
+struct SignalInfo {
+  std::uint8_t signal = 0;
+  std::uint32_t sender = 0;  // A PID's number: the child's for SIGCHLD, and 0 from outside any job.
+  Uid uid{};
+  std::optional<Status> child;         // For a SIGCHLD that a child caused.
+  std::optional<std::uint64_t> value;  // From sigqueue.
+};
+
+// Resources used by a process and the children it has waited for.
+struct Usage {
+  std::uint64_t user_us = 0;
+  std::uint64_t system_us = 0;
+  std::uint64_t max_rss_kib = 0;
+};
+
+}  // namespace vproc

@@ -1,0 +1,102 @@
+// What the core's calls take and return.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "vproc/signal.h"
+
+namespace vproc {
+
+enum class PlacePolicy : std::uint8_t { automatic, random, here };
+
+// What every process of a job shares, fixed when the job starts.
+struct Job {
+  JobId id;
+  Uid uid{};
+  std::uint32_t gid = 0;
+  std::vector<std::uint32_t> groups;
+  PlacePolicy place = PlacePolicy::automatic;
+  std::uint32_t max_processes = 200'000;
+};
+
+// A process, or all the members of a group, session or job. `cluster` is for listings only.
+struct Scope {
+  enum class Kind : std::uint8_t { process, group, session, job, cluster };
+  Kind kind = Kind::process;
+  Pid id;  // Its leader's.
+
+  static Scope of(Pid pid) { return {Kind::process, pid}; }
+  static Scope of(Pgid group) { return {Kind::group, leader_of(group)}; }
+  static Scope of(Sid session) { return {Kind::session, leader_of(session)}; }
+  static Scope of(JobId job) { return {Kind::job, leader_of(job)}; }
+  static Scope cluster() { return {Kind::cluster, {}}; }
+  auto operator<=>(const Scope&) const = default;
+};
+
+// Names a call, so that repeating it, from any node, does nothing twice. A caller has one call
+// outstanding, and numbers them upward from 1. A client picks a random `caller` with the top bit set.
+struct RequestId {
+  std::uint64_t caller = 0;
+  std::uint64_t sequence = 0;
+  auto operator<=>(const RequestId&) const = default;
+};
+
+struct Kill {
+  Scope target;
+  SignalInfo info;  // Signal 0 only probes. `info.uid` must be root's or the target's.
+  // As a terminal sends it to a job: stopped members are continued, and one that ignores the signal only
+  // because it is in the background gets SIGTERM instead.
+  bool interrupt = false;
+};
+
+struct ForkOptions {
+  enum class Group : std::uint8_t { inherit, lead, join };
+  Group group = Group::inherit;
+  std::uint32_t join = 0;  // For Group::join: the group of one of the caller's unreaped children.
+  bool place = false;      // May start on another node. The child must then be ready to save at once.
+};
+
+struct WaitFor {
+  enum class Kind : std::uint8_t { any, child, group };
+  Kind kind = Kind::any;
+  std::uint32_t number = 0;
+  bool exited = true;
+  bool stopped = false;
+  bool continued = false;
+  bool peek = false;  // WNOWAIT
+};
+
+struct Waited {
+  Pid pid;
+  Status status;
+  Usage usage;
+};
+
+enum class RunState : std::uint8_t { running, sleeping, stopped, zombie };
+
+struct ProcessRow {
+  Pid pid;
+  std::uint32_t ppid = 0, pgid = 0, sid = 0, job = 0;
+  NodeId node{};
+  Uid uid{};
+  RunState state = RunState::running;
+  std::string command;
+};
+
+struct Listing {
+  std::vector<ProcessRow> rows;  // In order of PID.
+  std::vector<NodeId> gaps;      // Nodes that did not answer, if a partial list was accepted.
+};
+
+// `no_such_process` means that it has ended. After any error the process is where it was.
+struct MoveError {
+  Error error = Error::refused;
+  std::string reason;
+};
+using MoveResult = tl::expected<void, MoveError>;
+
+}  // namespace vproc

@@ -1,0 +1,73 @@
+// A process as its host sees it: the calls of Unix, with their cluster meaning. No call blocks.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "vproc/pproc.h"
+#include "vproc/types.h"
+
+namespace vproc {
+
+class Vproc {
+ public:
+  virtual Pid pid() const = 0;
+  virtual Pid ppid() const = 0;
+  virtual Pgid pgid() const = 0;
+  virtual Sid sid() const = 0;
+  virtual const Job& job() const = 0;
+  virtual NodeId node() const = 0;
+
+  // Asks for Pproc::run, or for whichever of its methods last said "not yet".
+  virtual void wake() = 0;
+
+  // The child inherits dispositions and the mask; `child` is bound before this returns, and runs later.
+  // `interrupted` while a signal is pending that the caller could take now, so that no fork escapes a
+  // group signal. A host that is inside a handler, or defers it, passes `signals_deferred`.
+  virtual Result<Vproc*> fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
+                              bool signals_deferred = false) = 0;
+  // Resets caught signals. A `replacement` takes this pproc's place as soon as its method has returned.
+  virtual void exec(std::unique_ptr<Pproc> replacement = nullptr) = 0;
+  // The first cause of death wins. The pproc is not run again, only finished.
+  virtual void exit(Status status) = 0;
+  virtual void add_usage(const Usage& usage) = 0;  // Also while finishing.
+  // Empty if there is such a child but it has nothing to report yet.
+  virtual Result<std::optional<Waited>> wait(const WaitFor& what) = 0;
+
+  virtual Disposition disposition(int signal) const = 0;
+  virtual void set_disposition(int signal, Disposition disposition) = 0;
+  virtual SignalMask blocked() const = 0;
+  virtual void set_blocked(SignalMask mask) = 0;
+  // SA_NOCLDSTOP and SA_NOCLDWAIT. Ignoring SIGCHLD discards zombies too.
+  virtual void set_child_flags(bool no_stop_signals, bool no_zombies) = 0;
+  // The core takes default actions itself. These give the host the caught, unblocked signals, in order.
+  virtual bool has_signal() const = 0;
+  virtual std::optional<SignalInfo> take_signal() = 0;
+  // For sigpending and sigwait: whatever the mask and the dispositions.
+  virtual SignalMask pending() const = 0;
+  virtual std::optional<SignalInfo> take_signal_in(SignalMask wanted) = 0;
+  // A signal that arises here, such as SIGPIPE or SIGALRM.
+  virtual void raise(const SignalInfo& info) = 0;
+
+  // Calls that may need other nodes. Start one at a time, then ask `take_result` at once and on each
+  // run until it has the answer. The answer travels with the process if it moves before taking it.
+  virtual void kill(Scope target, int signal, std::optional<std::uint64_t> value = {}) = 0;
+  virtual void setpgid(std::uint32_t pid, std::uint32_t pgid) = 0;  // 0 as in Unix.
+  virtual void setsid() = 0;
+  virtual void migrate(std::uint32_t pid, NodeId to) = 0;  // 0 is the caller.
+  virtual void inspect(std::uint32_t pid) = 0;             // getpgid and getsid of another process.
+  virtual void ask_if_orphaned() = 0;                      // About the caller's group.
+  struct CallResult {
+    std::optional<Error> error;
+    std::string reason;               // migrate
+    std::uint32_t pgid = 0, sid = 0;  // inspect
+    bool orphaned = false;            // ask_if_orphaned
+  };
+  virtual std::optional<CallResult> take_result() = 0;
+
+ protected:
+  ~Vproc() = default;
+};
+
+}  // namespace vproc
