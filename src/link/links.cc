@@ -1,0 +1,279 @@
+#include "link/links.h"
+
+#include <absl/container/btree_map.h>
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace vproc {
+namespace {
+
+constexpr std::size_t most_held = 32 << 20;  // Beyond it packets are dropped, and so sent again later.
+
+struct Piece {
+  PacketKind kind;
+  std::string bytes;
+};
+
+// Even an empty piece takes room in the window, which therefore bounds memory at both ends.
+std::size_t cost_of(std::string_view piece) { return piece.size() + sizeof(Piece); }
+
+}  // namespace
+
+struct Links::Peer {
+  Peer(Links& links, Incarnation incarnation)
+      : who(incarnation),
+        probe_timer(links.timers_, [this, &links] { links.probe(*this); }),
+        ack_timer(links.timers_, [this, &links] { links.acknowledge(*this); }) {}
+
+  Incarnation who;
+
+  // Sending. `queue` starts at piece `acknowledged`; its first `in_flight` pieces have been sent.
+  std::vector<Piece> queue;
+  std::uint64_t acknowledged = 0;
+  std::size_t in_flight = 0, bytes_in_flight = 0;
+  NodeId via = no_node;
+  Timer probe_timer;  // Set while anything is in flight.
+  std::uint32_t silent_probes = 0;
+  std::uint64_t round = 0;        // Of the latest probe.
+  std::uint64_t first_open = 1;   // Answers to earlier rounds are stale.
+  std::uint64_t sent_before = 0;  // How many pieces had been sent before round `first_open`.
+  Instant retry_direct{};
+
+  // Receiving.
+  std::uint64_t received = 0;
+  std::string partial;  // The pieces so far of an unfinished batch.
+  absl::btree_map<std::uint64_t, Piece> early;
+  std::size_t early_bytes = 0, bytes_to_ack = 0;
+  NodeId came_via = no_node;
+  Timer ack_timer;
+};
+
+Links::Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& options, Behind behind)
+    : roster_(roster), timers_(timers), post_(post), options_(options), behind_(std::move(behind)) {
+  roster.on_change([this](const ViewChange& change) {
+    for (auto& peer : peers_) {
+      if (peer == nullptr) continue;
+      if (change.has_died(peer->who.node)) {
+        peer.reset();
+      } else if (peer->via != no_node && change.has_died(peer->via)) {
+        peer->via = no_node;
+      }
+    }
+  });
+}
+
+Links::~Links() = default;
+
+Links::Peer& Links::peer_at(NodeId node) {
+  if (number_of(node) >= peers_.size()) peers_.resize(number_of(node) + 1);
+  auto& peer = peers_[number_of(node)];
+  if (peer == nullptr) peer = std::make_unique<Peer>(*this, Incarnation{node, roster_.find(node)->since});
+  return *peer;
+}
+
+void Links::emit(Peer& peer, PacketKind kind, NodeId via, std::uint64_t sequence, std::string_view payload) {
+  outgoing_.push({kind, roster_.self(), peer.who, via, roster_.view().number, peer.received, sequence},
+                 payload);
+  peer.ack_timer.cancel();
+  peer.bytes_to_ack = 0;
+}
+
+// Rounds up, so that the timers of many peers share one wake-up.
+void Links::set_loosely(Timer& timer, Duration from_now) const {
+  const Duration grain = options_.ack_delay / 8;
+  const Duration phase = grain * (number_of(roster_.here()) % 16) / 16;  // Nodes may share a clock.
+  timer.set(from_now + grain - (timers_.now().time_since_epoch() + from_now + phase) % grain);
+}
+
+std::size_t Links::unacknowledged() const {
+  std::size_t count = 0;
+  for (const auto& peer : peers_) count += peer ? peer->queue.size() : 0;
+  return count;
+}
+
+void Links::flush() {
+  post_.flush([this](NodeId to, std::string batch) { enqueue(peer_at(to), std::move(batch)); });
+}
+
+void Links::enqueue(Peer& peer, std::string batch) {
+  std::size_t offset = 0;
+  for (; batch.size() - offset > options_.piece_size; offset += options_.piece_size)
+    peer.queue.push_back({PacketKind::piece, batch.substr(offset, options_.piece_size)});
+  peer.queue.push_back({PacketKind::last_piece, offset == 0 ? std::move(batch) : batch.substr(offset)});
+  fill_window(peer);
+
+  if (peer.via != no_node && timers_.now() >= peer.retry_direct) {
+    peer.retry_direct = timers_.now() + options_.longest_back_off;
+    emit(peer, PacketKind::probe, no_node, 0);  // Round 0 tests the way, and says nothing of losses.
+  }
+}
+
+void Links::fill_window(Peer& peer) {
+  for (; peer.in_flight < peer.queue.size() && peer.bytes_in_flight < options_.window; ++peer.in_flight) {
+    const Piece& piece = peer.queue[peer.in_flight];
+    emit(peer, piece.kind, peer.via, peer.acknowledged + peer.in_flight, piece.bytes);
+    peer.bytes_in_flight += cost_of(piece.bytes);
+    ++counters_.pieces_sent;
+  }
+  if (peer.in_flight != 0 && !peer.probe_timer.is_set()) set_loosely(peer.probe_timer, options_.patience);
+}
+
+void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
+  if (acknowledged <= peer.acknowledged || acknowledged - peer.acknowledged > peer.in_flight) return;
+  const std::size_t count = acknowledged - std::exchange(peer.acknowledged, acknowledged);
+  const auto end = peer.queue.begin() + static_cast<std::ptrdiff_t>(count);
+  for (auto piece = peer.queue.begin(); piece != end; ++piece) peer.bytes_in_flight -= cost_of(piece->bytes);
+  peer.queue.erase(peer.queue.begin(), end);
+  if (peer.queue.empty() && peer.queue.capacity() > 4) peer.queue.shrink_to_fit();
+  peer.in_flight -= count;
+  peer.silent_probes = 0;
+  peer.probe_timer.cancel();
+  fill_window(peer);
+}
+
+void Links::connection_lost(NodeId node) {
+  Peer* peer = number_of(node) < peers_.size() ? peers_[number_of(node)].get() : nullptr;
+  // Only the first probe is hastened, or a refused connection would make us spin.
+  if (peer != nullptr && peer->in_flight != 0 && peer->silent_probes == 0) peer->probe_timer.set(0s);
+}
+
+void Links::probe(Peer& peer) {
+  if (peer.silent_probes == 0) {
+    peer.first_open = peer.round + 1;
+    peer.sent_before = peer.acknowledged + peer.in_flight;
+  }
+  ++peer.round;
+  ++counters_.probes_sent;
+  emit(peer, PacketKind::probe, no_node, peer.round);
+  const NodeId relay = peer.silent_probes == 0 ? peer.via : choose_relay(peer);
+  if (relay != no_node) emit(peer, PacketKind::probe, relay, peer.round);
+
+  const int doublings = static_cast<int>(std::min(peer.silent_probes++ / 2, 8U));
+  set_loosely(peer.probe_timer,
+              std::min(options_.patience / 2 * (1 << doublings), options_.longest_back_off));
+}
+
+// Depends on the peer and not on us, so that a silent node's many callers open few new connections.
+// Prefers a third machine, since what breaks is usually the way between two machines.
+NodeId Links::choose_relay(const Peer& peer) const {
+  const auto& members = roster_.view().members;
+  const Member* source = roster_.find(roster_.here());
+  const Member* target = roster_.find(peer.who.node);
+  constexpr std::size_t stride = 1031;  // A prime above max_node, so every member has its turn.
+  const std::size_t start = static_cast<std::size_t>(target - members.data()) + peer.silent_probes * stride;
+  const bool choosy = peer.silent_probes <= 2;
+  NodeId second_best = no_node;
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    const Member& member = members[(start + i) % members.size()];
+    if (&member == source || &member == target) continue;
+    const bool apart = member.machine != source->machine && member.machine != target->machine;
+    if (!choosy || (apart && !roster_.is_suspect(member.node))) return member.node;
+    if (second_best == no_node || roster_.is_suspect(second_best)) second_best = member.node;
+  }
+  return second_best;
+}
+
+void Links::take_answer(Peer& peer, const PacketHeader& answer) {
+  const bool fresh = answer.sequence >= peer.first_open && answer.sequence <= peer.round;
+  if (answer.via == no_node || (fresh && roster_.is_up(answer.via))) peer.via = answer.via;
+  if (!fresh) return;
+  peer.first_open = peer.round + 1;
+  peer.silent_probes = 0;
+  if (peer.via != no_node) {
+    RARE("link: relaying round a silent link");
+    peer.retry_direct = timers_.now() + options_.longest_back_off;
+  }
+  peer.probe_timer.cancel();
+  if (peer.acknowledged < peer.sent_before) {
+    RARE("link: resending lost pieces");
+    for (std::size_t i = 0; i < peer.in_flight; ++i)
+      emit(peer, peer.queue[i].kind, peer.via, peer.acknowledged + i, peer.queue[i].bytes);
+    counters_.pieces_resent += peer.in_flight;
+  }
+  fill_window(peer);
+}
+
+void Links::receive(std::string_view packet) {
+  Reader in(packet);
+  const auto header = in.take<PacketHeader>();
+  if (!in.ok() || !is_valid(header.from.node) || header.from.node == roster_.here()) {
+    ++counters_.damaged;
+    return;
+  }
+  if (header.view > roster_.view().number) {
+    RARE("link: packet from a later view");
+    if (held_.bytes() < most_held) held_.push(no_node, packet);
+    return behind_(header.view, header.from.node);
+  }
+  const bool to_relay = header.via == roster_.here() && header.to.node != roster_.here();
+  if (!roster_.is_alive(header.from) || !roster_.is_alive(header.to) ||
+      (header.to != roster_.self() && !to_relay)) {
+    RARE("link: packet from or to a dead incarnation");
+    ++counters_.refused;
+    return;
+  }
+  if (to_relay) {
+    ++counters_.relayed;
+    return outgoing_.push(header.to.node, packet);
+  }
+
+  ++counters_.received;
+  Peer& peer = peer_at(header.from.node);
+  take_ack(peer, header.acknowledged);
+  switch (header.kind) {
+    case PacketKind::last_piece:
+    case PacketKind::piece: return take_piece(peer, header, in.rest());
+    case PacketKind::ack: return;
+    case PacketKind::probe:
+      if (header.via != no_node && !roster_.is_up(header.via)) return;
+      return emit(peer, PacketKind::answer, header.via, header.sequence);
+    case PacketKind::answer: return take_answer(peer, header);
+  }
+  ++counters_.damaged;
+}
+
+void Links::release_held() {
+  std::exchange(held_, {}).drain([this](NodeId, std::string_view packet) {
+    receive(packet);
+    return true;
+  });
+}
+
+void Links::take_piece(Peer& peer, const PacketHeader& header, std::string_view piece) {
+  peer.came_via = header.via;
+  if (!peer.ack_timer.is_set()) set_loosely(peer.ack_timer, options_.ack_delay);
+  if (header.sequence < peer.received) return;
+  if (header.sequence > peer.received) {
+    RARE("link: piece out of order");
+    if (peer.early_bytes < options_.window &&
+        peer.early.try_emplace(header.sequence, Piece{header.kind, std::string(piece)}).second)
+      peer.early_bytes += cost_of(piece);
+    return;
+  }
+  accept(peer, header.kind, piece);
+  while (!peer.early.empty() && peer.early.begin()->first == peer.received) {
+    const Piece next = std::move(peer.early.begin()->second);
+    peer.early.erase(peer.early.begin());
+    peer.early_bytes -= cost_of(next.bytes);
+    accept(peer, next.kind, next.bytes);
+  }
+  if (peer.bytes_to_ack >= options_.window / 4) acknowledge(peer);  // Keeps the sender's window open.
+}
+
+void Links::accept(Peer& peer, PacketKind kind, std::string_view piece) {
+  ++peer.received;
+  peer.bytes_to_ack += cost_of(piece);
+  if (kind == PacketKind::piece || !peer.partial.empty()) piece = peer.partial.append(piece);
+  if (kind == PacketKind::piece) return;
+  if (!post_.deliver(peer.who, piece)) ++counters_.damaged;
+  std::string().swap(peer.partial);
+}
+
+void Links::acknowledge(Peer& peer) {
+  ++counters_.acks_sent;
+  emit(peer, PacketKind::ack, roster_.is_up(peer.came_via) ? peer.came_via : no_node, 0);
+}
+
+}  // namespace vproc

@@ -1,0 +1,83 @@
+// Keeps Post's promises over a network that may lose, repeat, delay and reorder packets.
+//
+// Silence usually means a busy peer, so it never causes a resend: it causes a probe, which is tiny, and only
+// an answer that shows a loss causes one. Later probes also go through other nodes, and data then takes the
+// way that answered, so a broken link between two healthy nodes costs under a second.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "link/packet.h"
+#include "link/post.h"
+
+namespace vproc {
+
+struct LinkOptions {
+  std::size_t piece_size = 60 << 10;
+  std::size_t window = 2 << 20;  // Bytes in flight to one peer.
+  // Long enough that acknowledgements usually ride on replies, and otherwise follow the burst they are for.
+  Duration ack_delay = 250ms;
+  Duration patience = 500ms;  // Until the first probe.
+  Duration longest_back_off = 2s;
+};
+
+struct LinkCounters {
+  std::uint64_t pieces_sent = 0, pieces_resent = 0, acks_sent = 0, probes_sent = 0;
+  std::uint64_t received = 0, relayed = 0, refused = 0, damaged = 0;
+};
+
+class Links {
+ public:
+  // Called for a packet from a view that we lack, which is held until we have it.
+  using Behind = std::function<void(ViewNumber view, NodeId peer)>;
+
+  Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& options, Behind behind);
+  ~Links();
+
+  // Delivers to Post whatever the packet completes. Any bytes at all are safe.
+  void receive(std::string_view packet);
+  // Takes up the packets that waited for the current view. Call it after Roster::install.
+  void release_held();
+  // The transport may have lost packets to or from this node. Only speeds up their recovery.
+  void connection_lost(NodeId node);
+
+  // Turns Post's due batches into packets.
+  void flush();
+  PacketQueue& outgoing() { return outgoing_; }
+  const PacketQueue& outgoing() const { return outgoing_; }
+
+  const LinkCounters& counters() const { return counters_; }
+  // How many pieces await an acknowledgement.
+  std::size_t unacknowledged() const;
+
+ private:
+  struct Peer;
+  Peer& peer_at(NodeId node);
+  void emit(Peer& peer, PacketKind kind, NodeId via, std::uint64_t sequence, std::string_view payload = {});
+  void set_loosely(Timer& timer, Duration from_now) const;
+
+  void enqueue(Peer& peer, std::string batch);
+  void fill_window(Peer& peer);
+  void take_ack(Peer& peer, std::uint64_t acknowledged);
+  void probe(Peer& peer);
+  void take_answer(Peer& peer, const PacketHeader& answer);
+  NodeId choose_relay(const Peer& peer) const;
+
+  void take_piece(Peer& peer, const PacketHeader& header, std::string_view piece);
+  void accept(Peer& peer, PacketKind kind, std::string_view piece);
+  void acknowledge(Peer& peer);
+
+  Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  LinkOptions options_;
+  Behind behind_;
+  std::vector<std::unique_ptr<Peer>> peers_;  // By node; only live incarnations that we have talked to.
+  PacketQueue held_, outgoing_;
+  LinkCounters counters_;
+};
+
+}  // namespace vproc

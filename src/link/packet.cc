@@ -1,0 +1,28 @@
+#include "link/packet.h"
+
+#include "base/wire.h"
+
+namespace vproc {
+
+void PacketQueue::push(NodeId hop, std::string_view packet) {
+  bytes_.append(packet);
+  entries_.push_back({hop, static_cast<std::uint32_t>(packet.size())});
+}
+
+void PacketQueue::push(const PacketHeader& header, std::string_view payload) {
+  const std::size_t start = bytes_.size();
+  Writer out(bytes_);
+  out(header);
+  bytes_.append(payload);
+  const NodeId hop = header.via == no_node ? header.to.node : header.via;
+  entries_.push_back({hop, static_cast<std::uint32_t>(bytes_.size() - start)});
+}
+
+void PacketQueue::drop(std::size_t count, std::size_t size) {
+  constexpr std::size_t worth_keeping = 64 << 10;  // A burst must not raise a node's memory for good.
+  entries_.erase(entries_.begin(), entries_.begin() + static_cast<std::ptrdiff_t>(count));
+  bytes_.erase(0, size);
+  if (bytes_.empty() && bytes_.capacity() > worth_keeping) bytes_.shrink_to_fit();
+}
+
+}  // namespace vproc

@@ -1,0 +1,83 @@
+// One incarnation of a node: every layer that decides, and the turn that moves them. It touches no socket,
+// clock or thread, so vpd, vsh and the simulator all drive this same code.
+//
+// Inputs only queue; everything happens inside `turn`. Without a lease a turn does nothing, so a node that
+// may have been declared dead has no effect on anyone.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "link/links.h"
+#include "vproc/kernel.h"
+
+namespace vproc {
+
+struct NodeOptions {
+  KernelOptions kernel;
+  LinkOptions links;
+  std::size_t slices_per_turn = 256;
+};
+
+// The world around a node. The defaults suit a node that is alone.
+struct NodeDriver {
+  // Must read the clock afresh: the machine may have stalled since the turn began.
+  std::function<bool()> has_lease = [] { return true; };
+  // May lose the packet. Must not call back into the node, except for its inputs.
+  std::function<void(NodeId to, std::string_view packet)> transmit = [](NodeId, std::string_view) {};
+  // `peer` has a view that we lack.
+  Links::Behind catch_up = [](ViewNumber, NodeId) {};
+};
+
+class Node {
+ public:
+  Node(Incarnation self, const NodeOptions& options, NodeDriver driver);
+
+  // Inputs. A view must include this incarnation; one that is not the latest so far is ignored.
+  void install(View view);
+  void receive(std::string_view packet);
+  void connection_lost(NodeId peer) { links_.connection_lost(peer); }
+  // How outside events (a client's request, a finished file operation) reach the layers.
+  void submit(std::function<void()> task) { tasks_.push_back(std::move(task)); }
+
+  // Takes the inputs and due timers, runs processes for a bounded time, and sends one batch to each peer.
+  void turn(Instant now);
+  // When the next turn is due, which may be in the past. Empty if only an input, or the return of the
+  // lease, can give it work.
+  std::optional<Instant> next_deadline() const;
+  bool has_lease() const { return driver_.has_lease(); }
+
+  // For layers that gather work during a turn: called late in each one, while they may still post.
+  void before_flush(std::function<void()> hook) { before_flush_.push_back(std::move(hook)); }
+  // For whatever else leaves the node, such as replies to clients: called last, if the lease still holds.
+  void on_flush(std::function<void()> hook) { on_flush_.push_back(std::move(hook)); }
+
+  Timers& timers() { return timers_; }
+  Roster& roster() { return roster_; }
+  Post& post() { return post_; }
+  const Links& links() const { return links_; }
+  Barrier& barrier() { return barrier_; }
+  Kernel& kernel() { return kernel_; }
+
+ private:
+  void take_inputs();
+  void work();
+  void flush();
+
+  NodeDriver driver_;
+  std::size_t slices_per_turn_;
+  Timers timers_;
+  Roster roster_;
+  Post post_;
+  Links links_;
+  Barrier barrier_;
+  Kernel kernel_;
+
+  std::optional<View> next_view_;
+  PacketQueue inbound_;
+  std::vector<std::function<void()>> tasks_, before_flush_, on_flush_;
+  bool flush_owed_ = false;  // The lease lapsed in the middle of a turn.
+};
+
+}  // namespace vproc
