@@ -1,0 +1,110 @@
+// A whole cluster in one thread: the real Node and membership of every node, over a seeded clock, network
+// and store. The same seed and the same calls give the same run.
+//
+//   Cluster cluster({.nodes = 5, .seed = seed}, [](Node& node) { return std::make_shared<MyLayer>(node); });
+//   cluster.await_ready();
+//   cluster.on(NodeId{2}, [&](Node& node) { cluster.layers<MyLayer>(NodeId{2}).start(); });
+//   cluster.crash(NodeId{3});
+//   EXPECT_TRUE(cluster.run_until([&] { return done; }, 30s));
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "node/node.h"
+#include "sim/cluster/network.h"
+
+namespace vproc::sim {
+
+class Machine;
+class Store;
+
+struct ClusterOptions {
+  int nodes = 3;  // Numbered from 1. The first three are the first coordinators.
+  std::uint64_t seed = 1;
+  Weather weather;
+  KernelOptions kernel;
+  int drift_ppm = 0;   // Each node's clock runs up to this much fast or slow.
+  bool trace = false;  // Prints every message and fault.
+};
+
+struct Sent {
+  Incarnation from;
+  NodeId to;
+  std::string_view name;
+  std::string_view bytes;
+};
+
+class Cluster {
+ public:
+  // Builds the layers above the core, for each new incarnation. The result is destroyed with the Node.
+  using Equip = std::function<std::shared_ptr<void>(Node&)>;
+
+  explicit Cluster(const ClusterOptions& options, Equip equip = {});
+  ~Cluster();
+
+  const ClusterOptions& options() const { return options_; }
+  std::vector<NodeId> nodes() const;
+  Random& random() { return random_; }
+  Network& network() { return network_; }
+
+  // Time passes only inside the three calls that run.
+  Duration now() const { return agenda_.now(); }
+  void after(Duration delay, std::function<void()> action) { agenda_.after(delay, std::move(action)); }
+  void run_for(Duration span);
+  bool run_until(const std::function<bool()>& done, Duration limit);  // False if the limit came first.
+  bool await_ready(Duration limit = 60s);
+  // Every node that has not crashed is in the latest view, has it settled, and can start jobs.
+  bool is_ready() const;
+  // Moves every clock on at once, as if all nodes had been paused that long.
+  void skip(Duration span);
+
+  // The node's present incarnation, or null. For looking only: changes go through `on`.
+  Node* node(NodeId id) const;
+  template <class Layers>
+  Layers& layers(NodeId id) const {
+    return *static_cast<Layers*>(equipment(id));
+  }
+  // Runs `action` in the next turn of the node's present incarnation, if it lives to have one.
+  void on(NodeId id, std::function<void(Node&)> action);
+  // Whether it has crashed, or been declared dead, even if it does not know yet.
+  bool is_dead(Incarnation incarnation) const;
+  const View& view() const;  // The latest that the store has committed.
+
+  // Faults; see also network(). From inside a node's turn they take effect when it ends, and a crash then
+  // loses a random part of what the turn sent.
+  void crash(NodeId id);
+  void restart(NodeId id);  // With an empty disk. Crashes it first if need be.
+  void pause(NodeId id);
+  void resume(NodeId id);
+  void isolate(NodeId id);  // Until network().heal().
+  void stall_store(Duration span);
+  bool has_crashed(NodeId id) const;
+
+  // Sees each message of the layers above Links as it is sent.
+  void observe(std::function<void(const Sent&)> observer) { observers_.push_back(std::move(observer)); }
+
+  template <class... Arguments>
+  void trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (options_.trace) print(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+ private:
+  friend class Machine;
+  Machine& machine(NodeId id) const;
+  void* equipment(NodeId id) const;
+  void print(std::string_view line) const;
+
+  ClusterOptions options_;
+  Equip equip_;
+  Agenda agenda_;
+  Random random_;
+  Network network_;
+  std::vector<std::function<void(const Sent&)>> observers_;
+  std::unique_ptr<Store> store_;
+  std::vector<std::unique_ptr<Machine>> machines_;
+};
+
+}  // namespace vproc::sim

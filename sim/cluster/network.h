@@ -1,0 +1,53 @@
+// The wires between simulated nodes: they delay, lose, repeat and reorder, and can be cut one way.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+
+#include "base/ids.h"
+#include "sim/cluster/agenda.h"
+#include "sim/cluster/random.h"
+
+namespace vproc::sim {
+
+struct Weather {
+  Duration latency = 100us;
+  Duration jitter = 100us;
+  int loss_percent = 0;
+  int repeat_percent = 0;
+  int straggle_percent = 0;  // Held up to `straggle` longer, so that others pass.
+  Duration straggle = 200ms;
+};
+
+class Network {
+ public:
+  Network(Agenda& agenda, Random& random, const Weather& weather)
+      : agenda_(agenda), random_(random), weather_(weather) {}
+
+  // Calls `arrive` once for each copy that gets through.
+  void carry(NodeId from, NodeId to, std::function<void()> arrive);
+
+  void set_weather(const Weather& weather) { weather_ = weather; }
+  // These act on one direction, until `mend` or `heal`.
+  void cut(NodeId from, NodeId to) { wires_[{from, to}].cut = true; }
+  void slow(NodeId from, NodeId to, Duration extra) { wires_[{from, to}].extra = extra; }
+  void mend(NodeId from, NodeId to) { wires_.erase({from, to}); }
+  void heal() { wires_.clear(); }
+  bool is_cut(NodeId from, NodeId to) const { return wire(from, to).cut; }
+
+ private:
+  struct Wire {
+    bool cut = false;
+    Duration extra{};
+  };
+  Wire wire(NodeId from, NodeId to) const;
+  Duration delay();
+
+  Agenda& agenda_;
+  Random& random_;
+  Weather weather_;
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, Wire> wires_;  // Only those that are not sound.
+};
+
+}  // namespace vproc::sim
