@@ -1,0 +1,40 @@
+// The machine's file system, used as each job's user.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <functional>
+#include <memory>
+
+#include "streams/file_system.h"
+
+namespace vproc {
+
+class Workers;
+
+class RealFiles : public FileSystem {
+ public:
+  enum class Mode : std::uint8_t {
+    threaded,  // A few threads, started on demand, so that a slow file stalls nothing else.
+    direct,    // On the caller's thread, which is quicker: for a node that serves one user.
+  };
+  // Sets this process's umask to 0. `after_callback` follows each callback that comes from the event loop,
+  // so that the node can take a turn. Unless we are root, jobs of other users get EACCES.
+  RealFiles(boost::asio::io_context& loop, Mode mode, std::function<void()> after_callback);
+  ~RealFiles() override;
+
+  // Takes over a descriptor that is already open.
+  std::shared_ptr<File> adopt(const Job& job, int fd);
+
+  void open(const Job& job, std::string path, int flags, std::uint32_t mode,
+            FileCallback<std::shared_ptr<File>> done) override;
+  void stat(const Job& job, std::string path, bool follow_link, FileCallback<FileStatus> done) override;
+  void access(const Job& job, std::string path, int mode, FileCallback<void> done) override;
+  void list(const Job& job, std::string path, FileCallback<std::vector<std::string>> done) override;
+  void resolve(const Job& job, std::string path, FileCallback<std::string> done) override;
+  void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) override;
+
+ private:
+  std::shared_ptr<Workers> workers_;
+};
+
+}  // namespace vproc

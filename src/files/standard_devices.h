@@ -1,0 +1,38 @@
+// This process's standard streams and controlling terminal, as the devices of a ClientStreams.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <functional>
+#include <memory>
+
+#include "streams/client_streams.h"
+
+namespace vproc {
+
+// Never blocks, and never sets O_NONBLOCK on a description that other processes share. The caller ignores
+// SIGPIPE. A line editor can derive from it and override `read`.
+class StandardDevices : public ClientDevices {
+ public:
+  // `on_ready` is to call ClientStreams::on_ready.
+  StandardDevices(boost::asio::io_context& loop, std::function<void()> on_ready);
+  ~StandardDevices() override;  // Restores the terminal.
+
+  // Puts back the modes that the terminal had before the job changed them, as before stopping or exiting.
+  void restore_terminal();
+  // After being continued: gives the terminal the job's modes again.
+  void resume_terminal();
+
+  OrErrno<std::string> read(Channel channel, std::size_t limit) override;
+  OrErrno<std::size_t> write(Channel channel, std::string_view data) override;
+  bool is_terminal(Channel channel) const override;
+  TerminalModes modes() override;
+  void set_modes(const TerminalModes& modes, bool discard_input) override;
+  WindowSize window() override;
+  void set_window(WindowSize window) override;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,72 @@
+// The home of a job's standard streams and terminal. It runs in the client, so they outlive the node that
+// the client talks to. It touches no descriptor itself: src/files has the real devices.
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/ids.h"
+#include "streams/file_system.h"
+#include "streams/terminal.h"
+
+namespace vproc {
+
+// What a node needs to know to start a job with a client's streams.
+struct ClientLayout {
+  std::array<bool, 3> is_terminal{};  // Of stdin, stdout and stderr.
+};
+
+// Descriptors 0, 1 and 2, and the controlling terminal.
+enum class Channel : std::uint8_t { input, output, error, terminal };
+
+// No method may block, or call back into the ClientStreams.
+class ClientDevices {
+ public:
+  virtual ~ClientDevices() = default;
+
+  // Asked only when a process is reading. Nothing read means the end of the file, and on a terminal more
+  // may follow it. After EAGAIN, here or in `write`, call ClientStreams::on_ready when it is worth retrying.
+  virtual OrErrno<std::string> read(Channel channel, std::size_t limit) = 0;
+  virtual OrErrno<std::size_t> write(Channel channel, std::string_view data) = 0;
+
+  virtual bool is_terminal(Channel /*channel*/) const { return false; }
+  virtual TerminalModes modes() { return {}; }
+  virtual void set_modes(const TerminalModes& /*modes*/, bool /*discard_input*/) {}
+  virtual WindowSize window() { return {}; }
+  virtual void set_window(WindowSize /*window*/) {}
+};
+
+class ClientStreams {
+ public:
+  // `send` carries a frame to the node's Attachment. While there is no connection it may drop them: after a
+  // reconnection the nodes ask again, and nothing is done twice.
+  ClientStreams(ClientDevices& devices, std::function<void(std::string frame)> send);
+  ~ClientStreams();
+
+  ClientLayout layout() const;
+  // Takes a frame from the Attachment. False if it is damaged.
+  bool receive(std::string_view frame);
+  void on_ready();
+
+  // Whether the devices have taken all the output accepted so far. Once the job has ended no more can come,
+  // and the client may exit as soon as this is true.
+  bool is_flushed() const;
+  // The errno with which accepted output was lost, or 0. A closed pipe does not count.
+  int lost_output() const;
+
+  // Empty until a process has taken charge of the terminal with tcsetpgrp, and again once the job's leader
+  // has ended. While there is one, the terminal's INT, QUIT, TSTP and WINCH go to this group, not to the job.
+  std::optional<Pgid> foreground() const;
+  // As Ctrl-C does: forgets what was typed and has not been read.
+  void discard_input();
+
+ private:
+  class Home;
+  std::unique_ptr<Home> home_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,60 @@
+// Open streams, and the table that gives them numbers in a process.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/wire.h"
+
+namespace vproc {
+
+// What Unix calls an open file description. Every holder on a node shares one object, and the node
+// closes its share of the stream when the last reference goes.
+class Description {
+ public:
+  enum class Kind : std::uint8_t { null, pipe, file, client };
+
+  Kind kind() const { return kind_; }
+  bool is_readable() const { return readable_; }
+  bool is_writable() const { return writable_; }
+  bool is_terminal() const { return terminal_; }
+
+ protected:
+  Description(Kind kind, bool readable, bool writable, bool terminal)
+      : kind_(kind), readable_(readable), writable_(writable), terminal_(terminal) {}
+  ~Description() = default;
+
+ private:
+  Kind kind_;
+  bool readable_, writable_, terminal_;
+};
+
+using Stream = std::shared_ptr<Description>;
+
+// Copying is cheap: copies share their entries until one of them changes. Streams saves and restores it.
+class Descriptors {
+ public:
+  struct Entry {
+    int fd = 0;
+    bool close_on_exec = false;
+    Stream stream;
+  };
+
+  const Stream& get(int fd) const;                              // Null if it is closed.
+  void set(int fd, Stream stream, bool close_on_exec = false);  // A null stream closes it.
+  void close(int fd) { set(fd, nullptr); }
+  void close_all() { entries_.reset(); }
+  void close_for_exec();
+  int lowest_free(int from = 0) const;
+  std::span<const Entry> entries() const;  // In order of fd.
+
+ private:
+  friend class Streams;
+  std::vector<Entry>& own_entries();
+
+  std::shared_ptr<std::vector<Entry>> entries_;
+};
+
+}  // namespace vproc

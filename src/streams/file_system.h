@@ -1,0 +1,81 @@
+// A node's files, as the deciding code sees them. src/files has the real thing.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <tl/expected.hpp>
+#include <vector>
+
+#include "vproc/types.h"
+
+namespace vproc {
+
+template <class T>
+using OrErrno = tl::expected<T, int>;
+
+enum class Direction : std::uint8_t { in, out };
+// `newline` stops after the first one, so that what follows is left for the next reader.
+enum class Until : std::uint8_t { any, newline };
+
+struct FileStatus {
+  std::uint32_t mode = 0;  // As st_mode.
+  std::uint32_t uid = 0, gid = 0;
+  std::uint64_t size = 0;
+  std::uint64_t device = 0, inode = 0;
+  std::int64_t modified_ns = 0;
+};
+
+// Enough to open the same file on another node, and carry on there.
+struct FilePlace {
+  std::string path;
+  int flags = 0;
+  std::uint64_t inode = 0;
+  std::uint64_t offset = 0;
+};
+
+// In File and FileSystem, `done` is called once, on the node's thread, and perhaps before the call returns.
+// No call waits for another process: it gives EAGAIN instead.
+template <class T>
+using FileCallback = std::function<void(OrErrno<T>)>;
+
+// An open file description. Its calls take effect in the order made. Destroying it closes it once they have.
+class File {
+ public:
+  virtual ~File() = default;
+
+  // Nothing read means the end of the file.
+  virtual void read(std::size_t limit, Until until, FileCallback<std::string> done) = 0;
+  virtual void write(std::string data, FileCallback<std::size_t> done) = 0;
+  virtual void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) = 0;
+  // After EAGAIN: calls `ready` once, later, when it is worth trying again. Replaces the last for
+  // `direction`.
+  virtual void watch(Direction direction, std::function<void()> ready) = 0;
+  // Fails for what cannot be opened anew, such as a FIFO or a deleted file.
+  virtual void locate(FileCallback<FilePlace> done) = 0;
+
+  virtual std::uint32_t type() const = 0;  // The S_IFMT bits.
+  // A FIFO opened for reading that no writer has opened yet.
+  virtual bool awaits_writer() { return false; }
+  virtual int kernel_descriptor() const { return -1; }
+};
+
+// Paths are absolute. Everything is done with the user and groups of `job`.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+
+  // `mode` is used as given: the caller applies its umask. EAGAIN for a FIFO that has no reader yet.
+  virtual void open(const Job& job, std::string path, int flags, std::uint32_t mode,
+                    FileCallback<std::shared_ptr<File>> done) = 0;
+  virtual void stat(const Job& job, std::string path, bool follow_link, FileCallback<FileStatus> done) = 0;
+  virtual void access(const Job& job, std::string path, int mode, FileCallback<void> done) = 0;
+  // The names in a directory, sorted, without "." and "..".
+  virtual void list(const Job& job, std::string path, FileCallback<std::vector<std::string>> done) = 0;
+  virtual void resolve(const Job& job, std::string path, FileCallback<std::string> done) = 0;  // realpath
+  // The start of a regular file. EISDIR or EACCES for anything else.
+  virtual void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) = 0;
+};
+
+}  // namespace vproc

@@ -1,0 +1,88 @@
+// One call of a process on a stream or on the file system.
+//
+//   io = Io::write(descriptors.get(1), "up\n");
+//   if (auto result = streams.poll(io, self)) ...   // Otherwise `self` is woken: poll again on each run.
+//
+// A call does nothing except inside Streams::poll, so a stopped or frozen process neither reads nor writes.
+// No request ever waits at a stream's home. A call is either *in flight*, for one round trip, or has left
+// nothing anywhere and can be saved, interrupted or dropped with no byte lost.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "streams/descriptors.h"
+#include "streams/file_system.h"
+#include "streams/terminal.h"
+
+namespace vproc {
+
+struct IoResult {
+  // An errno. EBADF for a null stream or the wrong direction; EIO if the stream's home is lost.
+  int error = 0;
+  std::uint64_t count = 0;         // write: the bytes written, even after an error. seek: the offset.
+  std::string data;                // read (empty at the end of the file), load, resolve
+  Stream stream;                   // open
+  FileStatus status;               // stat
+  std::vector<std::string> names;  // list
+  TerminalState terminal;          // get_terminal
+};
+
+struct Call;
+
+// As small as a pointer, and empty when no call is under way. A process may have several.
+class Io {
+ public:
+  Io();
+  Io(Io&&) noexcept;
+  Io& operator=(Io&&) noexcept;
+  ~Io();
+
+  // Waits for at least one byte. A line may come in pieces: it is whole when the data ends in a newline.
+  static Io read(Stream stream, std::size_t limit, Until until = Until::any);
+  // Ends when the stream's home has all of `data`, so whatever the process does next comes after it. Up
+  // to PIPE_BUF bytes stay together. EPIPE raises SIGPIPE.
+  static Io write(Stream stream, std::string data);
+  // Gives back the last bytes read, which the next reader then gets first.
+  static Io unread(Stream stream, std::string data);
+  static Io seek(Stream stream, std::int64_t offset, int whence);
+
+  // Paths are absolute, and `mode` has had the umask applied. /dev/stdin, /dev/stdout, /dev/stderr and
+  // /dev/fd/N name entries of `descriptors`; /dev/tty is the job's terminal.
+  static Io open(std::string path, int flags, std::uint32_t mode, const Descriptors& descriptors);
+  static Io stat(std::string path, bool follow_link, const Descriptors& descriptors);
+  static Io access(std::string path, int mode);
+  static Io list(std::string path);                     // Sorted, without "." and "..".
+  static Io resolve(std::string path);                  // realpath
+  static Io load(std::string path, std::size_t limit);  // The start of a regular file.
+
+  // Until a process calls set_foreground, the whole job is in the foreground and Ctrl-C is the job's. So
+  // only an interactive shell should call it. From then on, use from the background brings SIGTTIN, SIGTTOU
+  // or EIO as in POSIX. To send those, a call on a terminal makes Vproc calls that end with `take_result`, so
+  // the host must have none of its own outstanding.
+  static Io get_terminal(Stream stream);
+  static Io set_foreground(Stream stream, std::uint32_t group);
+  static Io set_modes(Stream stream, const TerminalModes& modes, bool discard_input);
+  static Io set_window(Stream stream, WindowSize window);
+
+  // Gives EAGAIN instead of waiting for data or room.
+  Io without_waiting() &&;
+  // For a call that carries bytes to or from a real descriptor, and is not the process's own. It raises no
+  // signal and makes no Vproc call; a read from the background waits for the foreground.
+  Io as_relay() &&;
+
+  explicit operator bool() const { return call_ != nullptr; }
+  // While true, Pproc::freeze and Pproc::finish must say "not yet". The process is woken when it changes.
+  bool in_flight() const;
+  // For a signal. The call ends with EINTR rather than wait, but keeps what it has got or done: go on
+  // polling until it ends.
+  void interrupt();
+
+ private:
+  friend class Streams;
+  explicit Io(std::unique_ptr<Call> call);
+  std::unique_ptr<Call> call_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,37 @@
+// How a shell turns a process into a real program, knowing nothing of how those are hosted.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "streams/descriptors.h"
+#include "streams/file_system.h"
+#include "vproc/pproc.h"
+
+namespace vproc {
+
+struct ResourceLimit {
+  int resource = 0;  // RLIMIT_NOFILE and the like.
+  std::uint64_t soft = 0, hard = 0;
+};
+
+struct Program {
+  std::string path;  // As for execve: relative to `directory` unless absolute.
+  std::vector<std::string> arguments;
+  std::vector<std::string> environment;  // NAME=value
+  std::string directory;
+  std::uint32_t umask = 022;
+  std::vector<ResourceLimit> limits;  // Only those that the script has set.
+  Descriptors descriptors;            // Exactly those that the program is to have.
+};
+
+class Launcher {
+ public:
+  virtual ~Launcher() = default;
+  // A pproc for Vproc::exec or Vproc::fork, or an errno. It touches no file, so the caller looks the program
+  // up first; if execve still fails, the process says why on its descriptor 2 and exits with 126 or 127.
+  virtual OrErrno<std::unique_ptr<Pproc>> launch(Program program) = 0;
+};
+
+}  // namespace vproc

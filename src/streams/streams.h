@@ -1,0 +1,99 @@
+// One node's share of the cluster's pipes, open files and terminals. It touches no socket, clock or thread.
+// docs/streams.md has the protocol.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "streams/client_streams.h"
+#include "streams/io.h"
+#include "vproc/kernel.h"
+
+namespace vproc {
+
+struct StreamParts;
+
+// Where a job's client is, as the job ledger knows it.
+struct ClientPlace {
+  enum class State : std::uint8_t {
+    attached,  // At `node`, or last seen there and expected back. If it is not there, we ask again soon.
+    detached,  // Output is discarded and input is at its end, until a client attaches.
+    gone,      // Hung up: writes fail with EIO, and input is at its end.
+  };
+  State state = State::gone;
+  NodeId node{};
+};
+
+struct StreamHooks {
+  // Asked only when the client is not at the job's origin, or wherever it last was. `done` must be called
+  // in the end, and may be called at once. Without this hook, such a client is gone.
+  std::function<void(JobId job, std::function<void(ClientPlace)> done)> locate_client;
+};
+
+// A client's connection to this node, for one job. Destroy it when the connection ends or the client is
+// replaced, and before the Streams.
+class Attachment {
+ public:
+  virtual ~Attachment() = default;
+  // Takes a frame from the client's ClientStreams. False if it is damaged.
+  virtual bool receive(std::string_view frame) = 0;
+};
+
+// Construct it after the Kernel, whose confirm_holdings hook it sets. Descriptions and calls that are
+// still held when it is destroyed may be destroyed later, but not used.
+class Streams {
+ public:
+  Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, FileSystem& files);
+  ~Streams();
+
+  StreamHooks& hooks();
+
+  // Takes `io` as far as it can go. With a result, `io` is empty again; without, `self` will be woken.
+  std::optional<IoResult> poll(Io& io, Vproc& self);
+
+  struct Pipe {
+    Stream read_end, write_end;
+  };
+  Pipe make_pipe();
+  Stream make_text(std::string text);  // Reads as `text`, of any length: a here-document.
+  Stream null(int flags);              // /dev/null. Here and below, `flags` is O_RDONLY, O_WRONLY or O_RDWR.
+  // A file that is already open on this node, which becomes its home.
+  Stream adopt(const Job& job, std::shared_ptr<File> file, int flags);
+  // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.
+  Descriptors client_descriptors(const ClientLayout& layout);
+
+  // For real programs. The kernel's descriptor of a file whose home is this node, or -1. It stays ours.
+  int kernel_descriptor(const Stream& stream) const;
+  // The S_IFMT bits: a pipe or a client's stream is S_IFIFO, a terminal S_IFCHR.
+  std::uint32_t type_of(const Stream& stream) const;
+
+  // Images. Saving changes nothing, and the saved objects must be kept until the copy has landed. A call
+  // must not be in flight. Damage shows as `!image.ok()`.
+  void save(Writer& image, const Stream& stream) const;
+  void save(Writer& image, const Descriptors& descriptors) const;
+  void save(Writer& image, const Io& io) const;
+  Stream restore_stream(Reader& image);
+  Descriptors restore_descriptors(Reader& image);
+  Io restore_io(Reader& image);
+
+  // Carries the job's streams to and from its client. Attach before the job's leader first runs. `send` is
+  // given one frame for all that a turn has brought, and must deliver frames in order.
+  std::unique_ptr<Attachment> attach(JobId job, std::function<void(std::string frame)> send);
+  // Call from KernelHooks::leader_exited. Hangs up the terminal's foreground group.
+  void leader_exited(const LeaderExit& exit);
+
+  // For a drain, once the processes have left: moves every stream whose home is here to a node that holds
+  // it. `done` gets a description of each that had to stay.
+  void evacuate(std::function<void(std::vector<std::string> stuck)> done);
+  std::size_t home_count() const;
+  // The size of every table, by name. All reach 0 some time after the last job has ended.
+  std::map<std::string, std::size_t> census() const;
+
+ private:
+  std::shared_ptr<StreamParts> parts_;
+};
+
+}  // namespace vproc
