@@ -5,7 +5,7 @@ include(cmake/Toolchain.cmake)
 include(cmake/Targets.cmake)
 
 # Each folder is one library, and names the folders it may use. docs/architecture.md has the picture.
-file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt sim/CMakeLists.txt bench/CMakeLists.txt
+file(GLOB parts CONFIGURE_DEPENDS src/*/CMakeLists.txt sim/CMakeLists.txt models/CMakeLists.txt bench/CMakeLists.txt
      tests/*/CMakeLists.txt)
 enable_testing()
 foreach(part IN LISTS parts)
