@@ -1,0 +1,1 @@
+vproc_test(balance USES vproc_balance)

@@ -1,0 +1,153 @@
+#include "balance/placer.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <memory>
+#include <numeric>
+#include <set>
+
+#include "farm.h"
+
+namespace vproc::balance {
+namespace {
+
+struct Site {
+  Site(NodeId node, const View& view) : roster({node, 1}), placer(roster, 7) { roster.install(view); }
+  // The nodes of the first `count` children of one parent, none of which has been reaped.
+  std::set<NodeId> place_children(std::uint32_t count, PlacePolicy policy = PlacePolicy::automatic) {
+    std::set<NodeId> nodes;
+    for (std::uint32_t k = 0; k < count; ++k) nodes.insert(placer.place(Pid{9, 1}, policy, {.siblings = k}));
+    return nodes;
+  }
+  Roster roster;
+  Placer placer;
+};
+
+TEST(Placer, GivesAFewWorkersANodeEach) {
+  for (const int nodes : {8, 10, 1000}) {
+    EXPECT_EQ(Site(NodeId{1}, view_of(nodes)).place_children(8).size(), 8U) << nodes << " nodes";
+  }
+}
+
+TEST(Placer, SendsOneChildAtATimeToTheSameOtherNode) {
+  Site site(NodeId{1}, view_of(100));
+  std::set<NodeId> nodes;
+  for (int i = 0; i < 500; ++i) nodes.insert(site.placer.place(Pid{9, 1}, PlacePolicy::automatic, {}));
+  ASSERT_EQ(nodes.size(), 1U);
+  EXPECT_NE(*nodes.begin(), NodeId{1});
+}
+
+TEST(Placer, KeepsChildrenHereWhenAskedOrAlone) {
+  const std::set here{NodeId{1}};
+  EXPECT_EQ(Site(NodeId{1}, view_of(10)).place_children(100, PlacePolicy::here), here);
+  EXPECT_EQ(Site(NodeId{1}, view_of(1)).place_children(100), here);
+  EXPECT_EQ(Site(NodeId{1}, view_of(1)).place_children(100, PlacePolicy::random), here);
+}
+
+TEST(Placer, NeverChoosesASuspectDrainingOrDeadNode) {
+  for (const auto policy : {PlacePolicy::automatic, PlacePolicy::random}) {
+    Site site(NodeId{1}, view_of(6));
+    site.place_children(101, policy);  // Leaves a run unfinished.
+    View view = view_of(5, 2);
+    view.members[0].draining = view.members[1].draining = true;
+    site.roster.install(view);
+    site.roster.set_suspects(NodeSet().set(3).set(4));
+    EXPECT_EQ(site.place_children(500, policy), std::set{NodeId{5}});
+  }
+}
+
+TEST(Placer, PassesOverCrowdedNodesUnlessThereIsNoOther) {
+  Site site(NodeId{1}, view_of(4));
+  site.placer.set_crowded(NodeSet().set(2).set(3));
+  EXPECT_EQ(site.place_children(3), std::set{NodeId{4}});
+  site.placer.set_crowded(NodeSet().set());
+  EXPECT_NE(site.placer.next_peer(), no_node);
+}
+
+// A job shaped as bench/shot.sh is: group leaders under one root, and groups whose sizes follow Zipf's law.
+class Shots {
+ public:
+  struct Layout {
+    std::map<NodeId, int> counts;
+    std::set<std::pair<NodeId, NodeId>> links;  // From a parent's node to a child's.
+    int processes = 0, away = 0;
+    int fullest() const {
+      return std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; })->second;
+    }
+  };
+
+  explicit Shots(int nodes) {
+    const View view = view_of(nodes);
+    for (const Member& member : view.members) sites_.push_back(std::make_unique<Site>(member.node, view));
+  }
+
+  void set_fixed_run(std::uint16_t length) {
+    for (const auto& site : sites_) site->placer.set_fixed_run(length);
+  }
+
+  Layout launch(int workers, int groups) {
+    Layout layout;
+    const auto fork = [&](Pid parent, NodeId from, const Birth& birth) {
+      const NodeId to = sites_[number_of(from) - 1]->placer.place(parent, PlacePolicy::automatic, birth);
+      ++layout.counts[to], ++layout.processes, layout.away += to != from;
+      layout.links.emplace(from, to);
+      return to;
+    };
+    const Pid root{++serial_, 1};
+    const auto entry = NodeId(1 + random_() % sites_.size());
+    std::uint32_t rank = 0;
+    for (const std::uint32_t size : sizes(workers, groups)) {
+      const NodeId home = fork(root, entry, {.leads_group = true, .siblings = rank});
+      const Pid leader{++serial_, 1};
+      for (std::uint32_t k = 0; k < size; ++k) fork(leader, home, {.siblings = k, .parent_rank = rank});
+      ++rank;
+    }
+    return layout;
+  }
+
+ private:
+  std::vector<std::uint32_t> sizes(int workers, int groups) {
+    double weights = 0;
+    for (int rank = 1; rank <= groups; ++rank) weights += 1.0 / rank;
+    std::vector<std::uint32_t> sizes;
+    for (int rank = 1; rank <= groups; ++rank) sizes.push_back(1 + (workers - groups) / weights / rank);
+    sizes[0] += workers - std::accumulate(sizes.begin(), sizes.end(), 0);
+    std::ranges::shuffle(sizes, random_);
+    return sizes;
+  }
+
+  std::vector<std::unique_ptr<Site>> sites_;
+  std::mt19937 random_{1};
+  std::uint32_t serial_ = 1;
+};
+
+TEST(Placer, SpreadsAShotOfAnyShapeOverAFarmOfAnySize) {
+  for (const int nodes : {3, 10, 30, 100, 300, 1000}) {
+    Shots shots(nodes);
+    for (const int workers : {40, 120, 400, 1000, 2000, 3000, 4000, 6000, 20000}) {
+      for (const int groups : {1, 2, 3, 5, 10, 20, 30, 60, 100, 150, 200, 300, 1000}) {
+        for (int trial = 0; trial < 8 && groups <= workers; ++trial) {
+          const auto layout = shots.launch(workers, groups);
+          const int used = static_cast<int>(layout.counts.size());
+          SCOPED_TRACE(testing::Message()
+                       << nodes << " nodes, " << workers << " workers, " << groups << " groups");
+          EXPECT_GE(2 * layout.away, layout.processes);
+          EXPECT_GE(2 * used, std::min(nodes, layout.processes / 4));
+          EXPECT_LE(layout.fullest(), 10 * layout.processes / used);
+        }
+      }
+    }
+  }
+}
+
+TEST(Placer, KeepsALargeShotOnFewLinks) {
+  Shots shots(1000);
+  for (int trial = 0; trial < 20; ++trial) EXPECT_LT(shots.launch(20000, 300).links.size(), 4400U);
+  shots.set_fixed_run(32);
+  for (int trial = 0; trial < 20; ++trial) EXPECT_LT(shots.launch(20000, 300).links.size(), 1400U);
+}
+
+}  // namespace
+}  // namespace vproc::balance
