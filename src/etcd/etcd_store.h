@@ -1,0 +1,28 @@
+// The Store on etcd 3.4 or later, through its HTTP/JSON gateway.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <memory>
+
+#include "base/timers.h"
+#include "membership/store.h"
+
+namespace vproc {
+
+struct EtcdOptions {
+  // "https://host:port", "http://host:port" or "unix:/path/of/socket", one for each member.
+  std::vector<std::string> endpoints;
+  // PEM files, for https: whom to trust, and our client certificate if etcd asks for one.
+  std::string ca_file, certificate_file, key_file;
+  std::string prefix = "/vproc/";  // Of all our keys, so that clusters can share an etcd.
+  Duration timeout = 1s;           // For one member to answer, before the next is tried.
+  // Wraps each answer, so that the daemon can set the time before it and finish its turn after it.
+  std::function<void(const std::function<void()>& answer)> deliver;
+  std::function<void(std::string_view line)> log;  // Told when a member starts to fail, and why.
+};
+
+// Connects on demand, and closes idle connections. The error is a sentence about a bad option.
+tl::expected<std::unique_ptr<Store>, std::string> open_etcd_store(boost::asio::io_context& io,
+                                                                  EtcdOptions options);
+
+}  // namespace vproc

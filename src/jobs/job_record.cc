@@ -1,0 +1,20 @@
+#include "jobs/job_record.h"
+
+#include <algorithm>
+
+namespace vproc {
+
+void JobRecord::merge(const JobRecord& other) {
+  if (started == WallTime{} && other.is_opened()) {
+    uid = other.uid;
+    command = other.command;
+    started = other.started;
+    grace = other.grace;
+  }
+  client = std::max(client, other.client);
+  if (!status) status = other.status;
+  // Two nodes may each see the end. All copies must come to agree on one time.
+  if (other.ended && status) ended = std::min(*other.ended, ended.value_or(*other.ended));
+}
+
+}  // namespace vproc

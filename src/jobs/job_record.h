@@ -1,0 +1,43 @@
+// What the cluster remembers about a job.
+#pragma once
+
+#include <chrono>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "vproc/signal.h"
+
+namespace vproc {
+
+using WallTime = std::chrono::milliseconds;  // Since 1970. For people to read, and for expiry.
+
+// Where a job's client is. A later attachment supersedes an earlier one.
+struct Attachment {
+  std::uint32_t sequence = 0;  // From 1.
+  Incarnation node;            // no_node if the job is detached.
+  std::uint64_t session = 0;   // Tells apart that node's clients.
+
+  bool is_detached() const { return node.node == no_node; }
+  auto operator<=>(const Attachment&) const = default;
+};
+
+// Each part is only ever filled in or superseded, so copies can be merged in any order.
+struct JobRecord {
+  JobId id;
+  Uid uid{};
+  std::string command;  // Cut to max_command.
+  WallTime started{};
+  WallTime grace{2000};  // From an interrupt or a hangup to SIGKILL.
+  Attachment client;
+  std::optional<Status> status;   // The first process's. Others may outlive it.
+  std::optional<WallTime> ended;  // Once no process is left. Implies `status`.
+
+  static constexpr std::size_t max_command = 1024;
+  // False while only news of the job has arrived, ahead of the record of its start.
+  bool is_opened() const { return client.sequence != 0; }
+  void merge(const JobRecord& other);
+  bool operator==(const JobRecord&) const = default;
+};
+
+}  // namespace vproc

@@ -1,0 +1,69 @@
+// The job ledger, as any node uses it. The coordinators hold the records and keep them in the store. It
+// lasts for one incarnation, and touches no socket, clock or thread. See docs/membership.md.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "jobs/job_record.h"
+#include "membership/store.h"
+#include "vproc/kernel.h"
+
+namespace vproc {
+
+struct LedgerOptions {
+  std::function<WallTime()> wall_clock;  // Required.
+  Duration retention = 24h;              // Of finished jobs,
+  std::size_t max_finished = 1000;       // and of no more than this many.
+  Duration reattach_window = 10s;        // For a client to come back, after its node's verdict.
+};
+
+// Calls are seen through coordinators' deaths. Callbacks never run inside the call, nor after the Ledger is
+// destroyed. A JobId of birth 0 matches the listed job of that number, and an unlisted job gives
+// `no_such_process`. Permissions are for the caller to check.
+class Ledger {
+ public:
+  using Answer = std::function<void(Result<JobRecord>)>;
+  enum class Ticket : std::uint64_t {};  // Names a question, for `cancel`.
+
+  // Takes KernelHooks::leader_exited for itself.
+  Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, Store& store,
+         LedgerOptions options);
+  ~Ledger();
+
+  // Lists a job and reserves its ID: call it in the same turn as Kernel::start_job. `session` is the client
+  // here, or empty for a detached job. Once `done` is called, the record survives the loss of any node.
+  // Questions from this node need not wait for that.
+  void open(JobId job, Uid uid, std::string command, Duration grace, std::optional<std::uint64_t> session,
+            std::function<void()> done);
+  // Says that the job's client is now `session` on this node, or with none that the job is detached.
+  // `known` is a recent record, from `get`. `done` is given the new attachment.
+  void attach(const JobRecord& known, std::optional<std::uint64_t> session,
+              std::function<void(Attachment)> done);
+
+  // These two give `unavailable` after `patience`. The list is in order of starting.
+  Ticket get(JobId job, Duration patience, Answer done);
+  Ticket list(Duration patience, std::function<void(Result<std::vector<JobRecord>>)> done);
+  // Answers once no process of the job is left. The status is final: every later answer has the same.
+  // Ask early, so that the answer is already on its way when the job ends.
+  Ticket await_end(JobId job, Answer done);
+  // Answers once the job has an attachment later than `sequence`, or has ended. With 0, that is at once.
+  Ticket await_client(JobId job, std::uint32_t sequence, Answer done);
+  void cancel(Ticket ticket);
+
+  // Called on one coordinator when a job's client was lost with its node and has not come back, and again
+  // on another if that one dies before the job ends. The listener hangs the job up.
+  void on_abandoned(std::function<void(const JobRecord&)> listener);
+
+  // False while this node holds news that the store lacks. A daemon that is stopping waits a moment for it.
+  bool is_flushed() const;
+  // The size of every table, by name. All reach 0 once every job has ended and expired.
+  std::map<std::string, std::size_t> census() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace vproc

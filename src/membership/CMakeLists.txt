@@ -1,0 +1,1 @@
+vproc_library(membership USES vproc_link)

@@ -1,0 +1,43 @@
+// One daemon's membership of the cluster: joining, its lease, its views, and a coordinator's duties when
+// they fall to it. It outlives incarnations, and touches no socket, clock or thread. See docs/membership.md.
+#pragma once
+
+#include <memory>
+
+#include "membership/store.h"
+#include "membership/types.h"
+
+namespace vproc {
+
+class Membership {
+ public:
+  static constexpr std::size_t max_datagram = 1300;
+
+  // Starts to join at the next Timers::fire_due. The timers are membership's own: they must run while the
+  // node is frozen, and be given the time before every call here and every answer from the store.
+  Membership(MembershipOptions options, Timers& timers, Store& store, MembershipHooks hooks);
+  ~Membership();
+
+  // An authenticated datagram. Damaged, late, repeated and replayed ones do no harm.
+  void receive(std::string_view datagram);
+
+  // The incarnation may run, and send, only while this holds. Ask on every turn.
+  bool holds_lease() const;
+  Instant lease_end() const;
+
+  // Shows in a later view. A draining coordinator is replaced, if any node can replace it.
+  void set_draining(bool draining);
+  // Gives up the lease for good, and asks to be dropped from the view at once. `done` follows `expelled`;
+  // without the store or the coordinators that never happens, so do not wait long.
+  void leave(std::function<void()> done);
+
+  const LoadHints& load_hints() const;
+  // Every node that has ever joined, in order. Only a coordinator knows the loads: see NodeDirectory.
+  std::vector<NodeRow> table() const;
+
+ private:
+  class Agent;
+  std::unique_ptr<Agent> agent_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,84 @@
+// What membership takes from, and gives to, whoever drives it.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/timers.h"
+#include "link/roster.h"
+
+namespace vproc {
+
+struct Load {
+  std::uint32_t processes = 0;
+  std::uint32_t busy = 0;  // Runnable processes, averaged, in thousandths.
+  auto operator<=>(const Load&) const = default;
+};
+
+struct PeerLoad {
+  NodeId node{};
+  Load load;
+};
+
+// What a coordinator last said about the nodes that can take work: those neither suspect nor draining.
+struct LoadHints {
+  Load mean;
+  std::vector<PeerLoad> light;  // A few lightly loaded ones, sampled afresh for each heartbeat.
+};
+
+enum class NodeState : std::uint8_t { up, suspect, draining, down };
+
+struct NodeRow {
+  NodeId node{};
+  NodeState state = NodeState::down;
+  bool coordinator = false;
+  std::string machine;
+  std::string address;
+  ViewNumber since = 0;
+  Load load;
+};
+
+// The same on every node. Clocks may run at rates that differ by up to a tenth.
+struct MembershipTiming {
+  Duration heartbeat = 500ms;
+  Duration suspicion = 1200ms;  // Of silence, before a node is a suspect.
+  Duration lease = 3500ms;      // From the sending of a heartbeat.
+  Duration verdict = 4s;        // Of silence, before a coordinator votes a node dead.
+  Duration mandate = 6s;        // How long a coordinator may go on without proof that it still is one.
+
+  // Long enough on any clock for `span` to have passed on any other.
+  static constexpr Duration outlasting(Duration span) { return span + span / 8; }
+};
+
+struct MembershipOptions {
+  NodeId node{};
+  std::string machine;
+  std::string address;     // Only one running daemon can have it. At most 200 bytes, as is `machine`.
+  std::uint64_t seed = 0;  // Must differ at every start.
+  // The operator's word that all the coordinators on record have stopped for good, so that this node may
+  // replace them. Never needed if any one of them is started again.
+  bool replace_coordinators = false;
+  MembershipTiming timing;
+};
+
+// Only `send` is required. None is called from the constructor, and none may destroy the Membership.
+struct MembershipHooks {
+  // An unreliable datagram of at most Membership::max_datagram bytes, never to this node itself.
+  std::function<void(NodeId to, const std::string& address, std::string_view datagram)> send;
+  // A new incarnation begins: build its Roster and all above it. `view_changed` follows at once.
+  std::function<void(Incarnation self)> admitted;
+  std::function<void(const View&)> view_changed;
+  // The incarnation is over: destroy its processes and all its state before returning. Unless the node is
+  // leaving, it then rejoins by itself.
+  std::function<void()> expelled;
+  // The lease was extended, to Membership::lease_end().
+  std::function<void()> lease_extended;
+  std::function<void(const NodeSet&)> suspects_changed;
+  std::function<Load()> load;  // Asked at each heartbeat.
+  std::function<void(std::string_view line)> log;
+};
+
+}  // namespace vproc
