@@ -1,0 +1,51 @@
+// Frames over a non-blocking stream socket, in the clear or through TLS. It never waits, so it suits any
+// event loop: poll fd() for input, and for output while wants_write(). A frame is a 32-bit little-endian
+// length and that many bytes.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "net/system.h"
+
+namespace vproc::net {
+
+class Tls;
+
+class Channel {
+ public:
+  explicit Channel(Fd socket);
+  Channel(Fd socket, std::unique_ptr<Tls> tls);
+  ~Channel();
+
+  int fd() const { return socket_.get(); }
+  const Tls* tls() const { return tls_.get(); }
+  // A longer frame from the peer breaks the channel.
+  void limit_frames(std::size_t longest) { longest_frame_ = longest; }
+
+  void queue(std::string_view frame);
+  // Writes what the socket will take. False if the channel is broken; frames may still be left to read.
+  bool flush();
+  bool send(std::string_view frame) { return queue(frame), flush(); }
+  bool wants_write() const { return !broken_ && written_ < wire_.size(); }
+  std::size_t unsent() const;
+
+  // Reads a bounded amount, and calls `on_frame` with each whole frame, which lasts only for the call.
+  // `on_frame` must not destroy the channel. False once the peer has closed it, or it is broken.
+  bool receive(const std::function<void(std::string_view)>& on_frame);
+
+ private:
+  bool take(std::string_view bytes, const std::function<void(std::string_view)>& on_frame);
+
+  Fd socket_;
+  std::unique_ptr<Tls> tls_;
+  std::size_t longest_frame_ = 1 << 30;
+  std::string plain_;  // Queued, and not yet encrypted.
+  std::string wire_;
+  std::size_t written_ = 0;  // Of `wire_`.
+  std::string partial_;      // The start of a frame that is still arriving.
+  bool broken_ = false;
+};
+
+}  // namespace vproc::net

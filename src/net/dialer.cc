@@ -1,0 +1,173 @@
+#include "net/dialer.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+
+#include <algorithm>
+#include <random>
+#include <thread>
+
+#include "base/wire.h"
+#include "net/tls.h"
+
+namespace vproc::net {
+namespace {
+
+constexpr Duration head_start = 100ms;  // Before the next node is tried as well.
+
+Outcome<std::optional<Passport>> saved_passport() {
+  const char* path = std::getenv("VP_TICKET");
+  if (path == nullptr || *path == '\0') return std::nullopt;
+  const auto bytes = read_file(path);
+  if (!bytes) return failure("VP_TICKET: " + bytes.error());
+  auto passport = decode<Passport>(*bytes);
+  if (!passport) return failure(fmt::format("VP_TICKET: {} was not made by `vp cluster ticket`", path));
+  return passport;
+}
+
+}  // namespace
+
+class Dialer::Search {
+ public:
+  Search(Dialer& dialer, const DialOptions& options) : dialer_(dialer), options_(options) {}
+
+  tl::expected<Dialed, Refusal> run() {
+    const Instant deadline = now() + options_.timeout;
+    for (bool first = true; !found_ && (first || now() < deadline); first = false) {
+      if (untried_.empty()) {
+        // A node that is running may soon be ready, but if all have gone, waiting would not help.
+        if (!first && calls_.empty() && !worth_retrying_) break;
+        if (!first && calls_.empty()) std::this_thread::sleep_for(head_start);
+        worth_retrying_ = false;
+        list_candidates();
+      }
+      while (!untried_.empty() && !call_next()) {
+      }
+      if (!calls_.empty()) listen();
+      if (final_) return tl::unexpected(*final_);
+    }
+    if (found_) return std::move(*found_);
+    if (!calls_.empty()) excuse_ = fmt::format("node {} is not answering", number_of(calls_.front().node));
+    return tl::unexpected(Refusal{true, excuse_});
+  }
+
+ private:
+  // The next to be tried is last: nodes of this machine at random, then the others, then those to avoid.
+  void list_candidates() {
+    if (options_.node) return untried_.push_back(*options_.node);
+    std::vector<NodeId> local = dialer_.directory_.nodes();
+    if (dialer_.passport_) {
+      for (const auto& [node, address] : dialer_.passport_->addresses) {
+        if (!std::ranges::binary_search(local, node)) untried_.push_back(node);
+      }
+    }
+    std::minstd_rand random(static_cast<std::uint32_t>(now().time_since_epoch().count()));
+    std::ranges::shuffle(untried_, random);
+    std::ranges::shuffle(local, random);
+    untried_.insert(untried_.end(), local.begin(), local.end());
+    std::ranges::stable_partition(untried_,
+                                  [&](NodeId node) { return std::ranges::count(options_.avoid, node); });
+  }
+
+  bool call_next() {
+    const NodeId node = untried_.back();
+    untried_.pop_back();
+    if (std::ranges::count(calls_, node, &Dialed::node) != 0) return false;
+    const auto entry = dialer_.directory_.find(node);
+    auto channel = entry ? call_locally(*entry) : call_remotely(node);
+    if (channel == nullptr) {
+      excuse_ = options_.node ? fmt::format("node {} is not running", number_of(node))
+                              : fmt::format("no node of {} is running", dialer_.directory_.folder().native());
+      return false;
+    }
+    ClientHello hello{.wants_passport = options_.wants_passport};
+    if (!entry) hello.claims = dialer_.passport_->ticket.claims;
+    channel->send(encode(Hello{.caller = hello}));
+    calls_.push_back({node, std::move(channel)});
+    return true;
+  }
+
+  std::unique_ptr<Channel> call_locally(const Directory::Entry& entry) {
+    Fd socket = connect_local(entry.address);
+    if (!socket && errno == EAGAIN) worth_retrying_ = true;
+    if (!socket || peer_uid(socket.get()) != entry.owner) return nullptr;
+    return std::make_unique<Channel>(std::move(socket));
+  }
+
+  std::unique_ptr<Channel> call_remotely(NodeId node) const {
+    const auto& passport = dialer_.passport_;
+    if (!passport || !passport->addresses.contains(node)) return nullptr;
+    const auto address = Address::parse(passport->addresses.at(node));
+    Fd socket = address ? connect_tcp(*address) : Fd();
+    if (!socket) return nullptr;
+    const Ticket& ticket = passport->ticket;
+    return std::make_unique<Channel>(std::move(socket), Tls::client(key_name_of(ticket.claims), ticket.key));
+  }
+
+  void listen() {
+    std::vector<pollfd> waits;
+    for (const Dialed& call : calls_)
+      waits.push_back(
+          {call.channel->fd(), static_cast<short>(POLLIN | (call.channel->wants_write() ? POLLOUT : 0))});
+    ::poll(waits.data(), waits.size(), head_start / 1ms);
+    for (std::size_t i = 0; i < calls_.size() && !found_; ++i) {
+      if (waits[i].revents != 0) hear(calls_[i]);
+    }
+    std::erase_if(calls_, [](const Dialed& call) { return call.channel == nullptr; });
+  }
+
+  // A node says nothing after its welcome until it is asked, so no frame can be lost here.
+  void hear(Dialed& call) {
+    std::optional<Reception> reception;
+    call.channel->flush();
+    const bool open =
+        call.channel->receive([&](std::string_view frame) { reception = decode<Reception>(frame); });
+    if (!reception && open) return;
+    Dialed answered = std::move(call);
+    if (!reception) {
+      excuse_ = fmt::format("node {} is not running{}", number_of(answered.node),
+                            answered.channel->tls() != nullptr ? ", or does not know this ticket" : "");
+    } else if (auto* welcome = std::get_if<Welcome>(&*reception)) {
+      if (welcome->passport) dialer_.passport_ = std::move(welcome->passport);
+      if (welcome->node == answered.node) found_ = std::move(answered);
+    } else if (const auto& refusal = std::get<Refusal>(*reception); refusal.retryable) {
+      excuse_ = refusal.reason;
+      worth_retrying_ = true;
+    } else {
+      final_ = refusal;
+    }
+  }
+
+  Dialer& dialer_;
+  const DialOptions& options_;
+  std::vector<NodeId> untried_;
+  std::vector<Dialed> calls_;
+  std::optional<Dialed> found_;
+  std::optional<Refusal> final_;
+  std::string excuse_ = "no node is running";
+  bool worth_retrying_ = false;
+};
+
+Dialer::Dialer(Directory directory) : directory_(std::move(directory)) {}
+
+tl::expected<Dialed, Refusal> Dialer::connect(const DialOptions& options) {
+  if (!passport_) {
+    auto saved = saved_passport();
+    if (!saved) return tl::unexpected(Refusal{false, saved.error()});
+    passport_ = std::move(*saved);
+  }
+  if (!passport_ && !(options.node && directory_.find(*options.node))) {
+    if (directory_.nodes().empty()) {
+      return tl::unexpected(Refusal{
+          false, fmt::format("no cluster is running in {}; start one with `vp cluster up`, or set VP_CLUSTER",
+                             own_cluster_folder().native())});
+    }
+    if (options.node) {  // It may be on another machine, to which a node of this one can introduce us.
+      const DialOptions any{.timeout = options.timeout, .wants_passport = true};
+      if (auto introduction = Search(*this, any).run(); !introduction) return introduction;
+    }
+  }
+  return Search(*this, options).run();
+}
+
+}  // namespace vproc::net

@@ -1,0 +1,43 @@
+// How a client reaches a node: those of this machine by Unix socket, and the others by TLS with a ticket.
+// It keeps the latest ticket that a node gave it, so keep one Dialer for all of a client's connections.
+// VP_TICKET may name a file from `vp cluster ticket`, for a machine that has no node.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "net/channel.h"
+#include "net/directory.h"
+#include "net/greeting.h"
+
+namespace vproc::net {
+
+struct DialOptions {
+  std::optional<NodeId> node;  // Only this one will do.
+  std::vector<NodeId> avoid;   // Tried last.
+  Duration timeout = 10s;
+  bool wants_passport = false;
+};
+
+struct Dialed {
+  NodeId node;
+  std::unique_ptr<Channel> channel;
+};
+
+class Dialer {
+ public:
+  explicit Dialer(Directory directory = Directory::for_client());
+
+  // Blocks until a node has welcomed us. A slow node is not given up, but others are tried beside it.
+  tl::expected<Dialed, Refusal> connect(const DialOptions& options);
+  const std::optional<Passport>& passport() const { return passport_; }
+
+ private:
+  class Search;
+
+  Directory directory_;
+  std::optional<Passport> passport_;
+};
+
+}  // namespace vproc::net

@@ -1,0 +1,70 @@
+#include "net/directory.h"
+
+#include <dirent.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace vproc::net {
+namespace {
+
+const char* named_folder() {
+  const char* named = std::getenv("VP_CLUSTER");
+  return named != nullptr && *named != '\0' ? named : nullptr;
+}
+
+}  // namespace
+
+std::filesystem::path own_cluster_folder() {
+  return named_folder() != nullptr ? named_folder() : fmt::format("/tmp/vproc-{}", ::geteuid());
+}
+
+Directory Directory::for_client() {
+  const auto own = own_cluster_folder();
+  // Anyone can make a folder in /tmp, and must not thereby be handed this user's jobs.
+  struct stat status {};
+  const bool is_ours = ::lstat(own.c_str(), &status) == 0 && status.st_uid == ::geteuid();
+  return Directory(named_folder() != nullptr || is_ours ? own : system_folder);
+}
+
+std::optional<NodeId> parse_node(std::string_view text) {
+  std::uint16_t number = 0;
+  const char* end = std::from_chars(text.begin(), text.end(), number).ptr;
+  return end == text.end() && is_valid(NodeId{number}) ? std::optional(NodeId{number}) : std::nullopt;
+}
+
+std::vector<NodeId> Directory::nodes() const {
+  std::vector<NodeId> nodes;
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(::opendir((folder_ / "nodes").c_str()), ::closedir);
+  while (const dirent* entry = listing ? ::readdir(listing.get()) : nullptr) {
+    if (const auto node = parse_node(entry->d_name)) nodes.push_back(*node);
+  }
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
+std::filesystem::path Directory::path_of(NodeId node) const {
+  return folder_ / "nodes" / std::to_string(number_of(node));
+}
+
+std::optional<Directory::Entry> Directory::find(NodeId node) const {
+  const auto path = path_of(node);
+  const auto line = read_file(path);
+  struct stat status {};
+  if (!line || ::stat(path.c_str(), &status) != 0) return std::nullopt;
+  return Entry{line->substr(0, line->find('\n')), Uid{status.st_uid}};
+}
+
+Outcome<> Directory::announce(NodeId node, std::string_view address) const {
+  for (const auto& level : {folder_, folder_ / "nodes"}) {
+    if (::mkdir(level.c_str(), 0755) == 0) ::chmod(level.c_str(), 0755);  // Whatever the umask.
+  }
+  return write_file(path_of(node), fmt::format("{}\n", address), 0644);
+}
+
+void Directory::withdraw(NodeId node) const { ::unlink(path_of(node).c_str()); }
+
+}  // namespace vproc::net

@@ -1,0 +1,41 @@
+// A cluster's folder on this machine, where clients find its nodes. Each daemon writes its address to
+// nodes/N, and a client trusts whoever listens there only if that is the user who owns the file.
+#pragma once
+
+#include <vector>
+
+#include "net/socket.h"
+
+namespace vproc::net {
+
+inline constexpr std::string_view system_folder = "/run/vproc";
+
+// VP_CLUSTER, or else this user's own default.
+std::filesystem::path own_cluster_folder();
+
+class Directory {
+ public:
+  // VP_CLUSTER; or else the user's own cluster, if there is one; or else the machine's.
+  static Directory for_client();
+  explicit Directory(std::filesystem::path folder) : folder_(std::move(folder)) {}
+
+  struct Entry {
+    std::string address;
+    Uid owner;
+  };
+  const std::filesystem::path& folder() const { return folder_; }
+  std::vector<NodeId> nodes() const;
+  std::optional<Entry> find(NodeId node) const;
+
+  Outcome<> announce(NodeId node, std::string_view address) const;
+  void withdraw(NodeId node) const;
+
+ private:
+  std::filesystem::path path_of(NodeId node) const;
+
+  std::filesystem::path folder_;
+};
+
+std::optional<NodeId> parse_node(std::string_view text);
+
+}  // namespace vproc::net

@@ -1,0 +1,51 @@
+// The first frames on a connection to a node. The caller sends a Hello. A client is then sent a Welcome or
+// a Refusal; another node hears only a Refusal, and so need not wait before it sends packets.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "net/credentials.h"
+
+namespace vproc::net {
+
+// Rises whenever a message between nodes, or one of those below, changes.
+inline constexpr std::uint32_t wire_version = 1;
+
+struct ClientHello {
+  std::optional<Claims> claims;  // Over TLS: those of the ticket whose key opened the connection.
+  bool wants_passport = false;   // Even from a cluster that is all on this machine.
+};
+
+struct NodeHello {
+  NodeId from{}, to{};
+  std::uint64_t cluster = 0;  // Tells apart the clusters of one user, on Unix sockets.
+};
+
+struct Hello {
+  std::uint32_t version = wire_version;  // First in every version, so that a mismatch can be explained.
+  std::variant<ClientHello, NodeHello> caller;
+};
+
+// All that a client needs to use the nodes of other machines.
+struct Passport {
+  Ticket ticket;
+  std::map<NodeId, std::string> addresses;
+};
+
+// The first alternative of Reception in every version.
+struct Refusal {
+  bool retryable = false;
+  std::string reason;
+};
+
+struct Welcome {
+  NodeId node{};
+  std::optional<Passport> passport;
+};
+
+using Reception = std::variant<Refusal, Welcome>;
+
+}  // namespace vproc::net

@@ -1,0 +1,47 @@
+#include "net/poller.h"
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <span>
+
+#include "base/ids.h"
+
+namespace vproc::net {
+
+Poller::Poller(boost::asio::io_context& loop) : loop_(loop), epoll_(loop, ::epoll_create1(EPOLL_CLOEXEC)) {
+  wait();
+}
+
+void Poller::watch(int fd, std::uint32_t events, Watcher& watcher) {
+  const auto slot = static_cast<std::size_t>(fd);
+  if (slot >= watchers_.size()) watchers_.resize(slot + 1);
+  const bool known = std::exchange(watchers_[slot], &watcher) != nullptr;
+  epoll_event event{events, {.fd = fd}};
+  ::epoll_ctl(epoll_.native_handle(), known ? EPOLL_CTL_MOD : EPOLL_CTL_ADD, fd, &event);
+}
+
+// Closing would not do: a child between fork and exec may hold the socket too.
+void Poller::forget(int fd) {
+  watchers_[static_cast<std::size_t>(fd)] = nullptr;
+  ::epoll_ctl(epoll_.native_handle(), EPOLL_CTL_DEL, fd, nullptr);
+}
+
+void Poller::wait() {
+  epoll_.async_wait(boost::asio::posix::descriptor_base::wait_read, [this](boost::system::error_code error) {
+    if (error) return;
+    dispatch();
+    wait();
+  });
+}
+
+void Poller::dispatch() {
+  std::array<epoll_event, max_node + 1> events;
+  const int count = ::epoll_wait(epoll_.native_handle(), events.data(), events.size(), 0);
+  for (const epoll_event& event : std::span(events.data(), static_cast<std::size_t>(std::max(count, 0)))) {
+    if (Watcher* watcher = watchers_[static_cast<std::size_t>(event.data.fd)])
+      watcher->on_ready(event.events);
+  }
+}
+
+}  // namespace vproc::net

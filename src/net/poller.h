@@ -1,0 +1,39 @@
+// Readiness of many sockets as one Asio event. Asio would spend two or three system calls on each small
+// message, and hand them over one at a time; this spends one, and takes all that are ready before the
+// node's next turn.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <vector>
+
+namespace vproc::net {
+
+class Poller {
+ public:
+  class Watcher {
+   public:
+    // Level-triggered, with epoll's flags. May be called without cause, and may destroy any watcher.
+    virtual void on_ready(std::uint32_t events) = 0;
+
+   protected:
+    ~Watcher() = default;
+  };
+
+  explicit Poller(boost::asio::io_context& loop);
+
+  boost::asio::io_context& loop() { return loop_; }
+  // Also changes the events of a socket that is already watched.
+  void watch(int fd, std::uint32_t events, Watcher& watcher);
+  void forget(int fd);
+
+ private:
+  void wait();
+  void dispatch();
+
+  boost::asio::io_context& loop_;
+  boost::asio::posix::stream_descriptor epoll_;
+  std::vector<Watcher*> watchers_;  // By descriptor.
+};
+
+}  // namespace vproc::net

@@ -1,0 +1,139 @@
+#include "net/socket.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <sys/un.h>
+
+#include <array>
+#include <charconv>
+#include <cstring>
+
+namespace vproc::net {
+namespace {
+
+Fd open_socket(int family, int type) { return Fd(::socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
+
+void set_option(const Fd& socket, int level, int name, int value) {
+  ::setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+// Accepted sockets inherit these from their listener.
+Fd open_tcp(const Address& address) {
+  Fd socket = open_socket(address.data()->sa_family, SOCK_STREAM);
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  // TCP's own back-off would keep a link silent long after it has healed. A fresh connection does not.
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 5000);
+  return socket;
+}
+
+// Abstract names need no folder, have no limit on a path's depth, and vanish with their process. Anyone may
+// use them, so both ends check peer credentials.
+class LocalName {
+ public:
+  explicit LocalName(std::string_view address) {
+    const auto written = fmt::format_to_n(&raw_.sun_path[1], sizeof raw_.sun_path - 1, "vproc/{}", address);
+    size_ = static_cast<socklen_t>(written.out - reinterpret_cast<char*>(&raw_));
+  }
+  const sockaddr* data() const { return reinterpret_cast<const sockaddr*>(&raw_); }
+  socklen_t size() const { return size_; }
+
+ private:
+  sockaddr_un raw_{.sun_family = AF_UNIX};
+  socklen_t size_;
+};
+
+Fd listen_at(Fd socket, const auto& name) {
+  if (!socket || ::bind(socket.get(), name.data(), name.size()) != 0) return Fd();
+  return ::listen(socket.get(), SOMAXCONN) == 0 ? std::move(socket) : Fd();
+}
+
+Fd connect_to(Fd socket, const auto& name) {
+  if (!socket || (::connect(socket.get(), name.data(), name.size()) != 0 && errno != EINPROGRESS))
+    return Fd();
+  return socket;
+}
+
+std::optional<ucred> peer_credentials(int fd) {
+  ucred credentials{};
+  socklen_t size = sizeof credentials;
+  if (::getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) return std::nullopt;
+  return credentials;
+}
+
+}  // namespace
+
+Outcome<Address> Address::look_up(std::string_view text, int flags) {
+  const std::size_t colon = text.rfind(':');
+  const std::string port(colon == std::string_view::npos ? "" : text.substr(colon + 1));
+  std::uint16_t number = 0;
+  const char* end = std::from_chars(port.data(), port.data() + port.size(), number).ptr;
+  if (number == 0 || *end != '\0') return failure(fmt::format("'{}' is not HOST:PORT", text));
+  std::string host(text.substr(0, colon));
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int error = ::getaddrinfo(host.c_str(), port.c_str(), &hints, &found))
+    return failure(fmt::format("cannot look up '{}': {}", host, ::gai_strerror(error)));
+  Address address;
+  std::memcpy(&address.raw_, found->ai_addr, std::min<std::size_t>(found->ai_addrlen, sizeof address.raw_));
+  ::freeaddrinfo(found);
+  return address;
+}
+
+std::optional<Address> Address::parse(std::string_view text) {
+  const auto address = look_up(text, AI_NUMERICHOST);
+  return address ? std::optional(*address) : std::nullopt;
+}
+
+Outcome<Address> Address::resolve(std::string_view text) { return look_up(text, 0); }
+
+std::string Address::text() const {
+  std::array<char, NI_MAXHOST> host{};
+  std::array<char, NI_MAXSERV> port{};
+  ::getnameinfo(data(), size(), host.data(), host.size(), port.data(), port.size(),
+                NI_NUMERICHOST | NI_NUMERICSERV);
+  if (data()->sa_family == AF_INET6) return fmt::format("[{}]:{}", host.data(), port.data());
+  return fmt::format("{}:{}", host.data(), port.data());
+}
+
+Fd listen_tcp(const Address& address) {
+  Fd socket = open_tcp(address);
+  set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  return listen_at(std::move(socket), address);
+}
+
+Fd bind_udp(const Address& address) {
+  Fd socket = open_socket(address.data()->sa_family, SOCK_DGRAM);
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, 4 << 20);  // Seconds of heartbeats, if the kernel allows it.
+  return socket && ::bind(socket.get(), address.data(), address.size()) == 0 ? std::move(socket) : Fd();
+}
+
+Fd listen_local(std::string_view address) {
+  return listen_at(open_socket(AF_UNIX, SOCK_STREAM), LocalName(address));
+}
+
+Fd connect_tcp(const Address& address) { return connect_to(open_tcp(address), address); }
+
+Fd connect_local(std::string_view address) {
+  return connect_to(open_socket(AF_UNIX, SOCK_STREAM), LocalName(address));
+}
+
+std::optional<Uid> peer_uid(int fd) {
+  const auto credentials = peer_credentials(fd);
+  return credentials ? std::optional(Uid{credentials->uid}) : std::nullopt;
+}
+
+std::optional<Identity> peer_identity(int fd) {
+  const auto credentials = peer_credentials(fd);
+  if (!credentials) return std::nullopt;
+  socklen_t size = 0;
+  ::getsockopt(fd, SOL_SOCKET, SO_PEERGROUPS, nullptr, &size);  // Only learns the size.
+  Identity identity{Uid{credentials->uid}, credentials->gid,
+                    std::vector<std::uint32_t>(size / sizeof(gid_t))};
+  if (::getsockopt(fd, SOL_SOCKET, SO_PEERGROUPS, identity.groups.data(), &size) != 0) return std::nullopt;
+  return identity;
+}
+
+}  // namespace vproc::net

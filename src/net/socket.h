@@ -1,0 +1,54 @@
+// A node's address, and non-blocking sockets for it. One "IP:port" names three: TCP, UDP, and for callers on
+// the same machine an abstract Unix socket. A function that fails gives an empty Fd, and sets errno.
+#pragma once
+
+#include <netinet/in.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "net/system.h"
+
+namespace vproc::net {
+
+class Address {
+ public:
+  // "10.0.0.7:7400" or "[fd00::7]:7400". Never looks a name up, so never blocks.
+  static std::optional<Address> parse(std::string_view text);
+  // Also takes a host's name.
+  static Outcome<Address> resolve(std::string_view text);
+
+  std::string text() const;
+  const sockaddr* data() const { return &raw_.any; }
+  socklen_t size() const { return raw_.any.sa_family == AF_INET ? sizeof raw_.v4 : sizeof raw_.v6; }
+
+ private:
+  static Outcome<Address> look_up(std::string_view text, int flags);
+
+  union {
+    sockaddr_in6 v6;
+    sockaddr_in v4;
+    sockaddr any;
+  } raw_{};
+};
+
+Fd listen_tcp(const Address& address);
+Fd bind_udp(const Address& address);
+Fd listen_local(std::string_view address);
+// The connection may still be under way. If it fails, so does the first read or write.
+Fd connect_tcp(const Address& address);
+Fd connect_local(std::string_view address);
+
+struct Identity {
+  Uid uid{};
+  std::uint32_t gid = 0;
+  std::vector<std::uint32_t> groups;
+};
+
+// The kernel's word on who is at the other end of a Unix socket.
+std::optional<Uid> peer_uid(int fd);
+std::optional<Identity> peer_identity(int fd);
+
+}  // namespace vproc::net
