@@ -1,0 +1,91 @@
+// vp: finds the subcommand, parses its options, and runs it.
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <cstring>
+
+#include "cli/command.h"
+
+namespace vproc::cli {
+
+Command::Command(std::string_view command_name, std::string_view command_summary, Setup command_setup)
+    : name(command_name), summary(command_summary), setup(command_setup) {
+  all().push_back(this);
+}
+
+std::vector<const Command*>& Command::all() {
+  static std::vector<const Command*> commands;
+  return commands;
+}
+
+namespace {
+
+void print_overview(std::FILE* to) {
+  std::ranges::sort(Command::all(), {}, &Command::name);
+  fmt::print(to, "vp runs and controls processes on a cluster as if it were one Unix machine.\n\n");
+  fmt::print(to, "Usage: vp COMMAND [OPTIONS]\n\nCommands:\n");
+  for (const Command* command : Command::all())
+    fmt::print(to, "  {:<13}{}\n", command->name, command->summary);
+  fmt::print(to, R"(
+Environment:
+  VP_CLUSTER   The cluster's folder. Each user has a default.
+  VP_NODE      The node to talk to. Otherwise any live one serves.
+
+Exit status: 0 success, 1 a final "no", 2 usage, 75 try again.
+
+To begin: vp cluster up --nodes 4 && vp run -c 'whereami & whereami & wait'
+Run 'vp COMMAND --help' for a command's options.
+)");
+}
+
+// A closed standard descriptor would otherwise be taken by the connection to the node.
+void fill_standard_descriptors() {
+  for (int fd = STDIN_FILENO; fd <= STDERR_FILENO; ++fd) {
+    if (fcntl(fd, F_GETFD) < 0) open("/dev/null", O_RDWR);
+  }
+}
+
+int run(const Command& command, std::vector<std::string> arguments) {
+  CLI::App app(std::string(command.summary), fmt::format("vp {}", command.name));
+  const Action action = command.setup(app);
+  std::ranges::reverse(arguments);  // As CLI11 takes them.
+  try {
+    app.parse(arguments);
+  } catch (const CLI::Success& help) {
+    return app.exit(help);
+  } catch (const CLI::ParseError& error) {
+    return complain(usage_error, fmt::format("{}\nSee 'vp {} --help'.", error.what(), command.name));
+  }
+  const int status = action();
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return status;
+  return complain(final_no, fmt::format("cannot write the output: {}", std::strerror(errno)));
+}
+
+int dispatch(std::vector<std::string> words) {
+  if (words.empty()) return print_overview(stderr), usage_error;
+  if (words.size() == 2 && words[0] == "help") words = {words[1], "--help"};
+  const std::string& name = words.front();
+  if (name == "help" || name == "--help" || name == "-h") return print_overview(stdout), success;
+  if (name == "--version") return fmt::print("vp {}\n", VPROC_VERSION), success;
+
+  const auto found = std::ranges::find(Command::all(), name, &Command::name);
+  if (found == Command::all().end()) {
+    return complain(usage_error, fmt::format("'{}' is not a command. See 'vp --help'.", name));
+  }
+  return run(**found, {words.begin() + 1, words.end()});
+}
+
+}  // namespace
+}  // namespace vproc::cli
+
+int main(int argc, char** argv) {
+  vproc::cli::fill_standard_descriptors();
+  try {
+    return vproc::cli::dispatch({argv + 1, argv + argc});
+  } catch (const std::exception& error) {
+    return vproc::cli::complain(vproc::cli::final_no, error.what());
+  }
+}

@@ -1,0 +1,22 @@
+#include "cli/report.h"
+
+#include <fmt/core.h>
+
+#include <cstdio>
+
+namespace vproc::cli {
+
+void warn(std::string_view message) { std::fputs(fmt::format("vp: {}\n", message).c_str(), stderr); }
+
+int complain(int status, std::string_view message) {
+  warn(message);
+  return status;
+}
+
+int report(const client::Failure& failure, std::string_view subject) {
+  const int status = is_retryable(failure.error) ? try_again : final_no;
+  return complain(status,
+                  subject.empty() ? failure.message : fmt::format("{}: {}", subject, failure.message));
+}
+
+}  // namespace vproc::cli

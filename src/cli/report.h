@@ -1,0 +1,20 @@
+// vp's exit statuses, and how it tells of failure.
+#pragma once
+
+#include <string_view>
+
+#include "client/protocol.h"
+
+namespace vproc::cli {
+
+inline constexpr int success = 0;
+inline constexpr int final_no = 1;
+inline constexpr int usage_error = 2;
+inline constexpr int try_again = 75;  // EX_TEMPFAIL
+
+// Each prints "vp: ..." on stderr. Those that return a status give the one to exit with.
+void warn(std::string_view message);
+int complain(int status, std::string_view message);
+int report(const client::Failure& failure, std::string_view subject = {});
+
+}  // namespace vproc::cli

@@ -1,0 +1,109 @@
+#include "cli/table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <cstdio>
+#include <nlohmann/json.hpp>
+
+#include "base/invariant.h"
+
+namespace vproc::cli {
+namespace {
+
+void append_json_string(std::string& out, std::string_view text) {
+  const auto is_plain = [](char c) { return c >= ' ' && c <= '~' && c != '"' && c != '\\'; };
+  if (std::ranges::all_of(text, is_plain)) {
+    out.append(1, '"').append(text).append(1, '"');
+  } else {
+    out += nlohmann::json(text).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+  }
+}
+
+void append_number(std::string& out, std::int64_t number) {
+  const fmt::format_int digits(number);
+  out.append(digits.data(), digits.size());
+}
+
+void put(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stdout); }
+
+}  // namespace
+
+std::string printable(std::string_view text) {
+  std::string clean(text);
+  std::ranges::replace_if(
+      clean, [](unsigned char c) { return std::iscntrl(c) != 0; }, '?');
+  return clean;
+}
+
+Table::Table(std::vector<std::string_view> columns, bool json)
+    : columns_(std::move(columns)), json_(json), widths_(columns_.size()), numeric_(columns_.size()) {
+  if (json_) return;
+  for (std::size_t column = 0; column < columns_.size(); ++column) {
+    std::string heading(columns_[column]);
+    for (char& c : heading) c = static_cast<char>(std::toupper(c));
+    add_text(column, heading);
+  }
+}
+
+void Table::add(std::initializer_list<Cell> row) {
+  INVARIANT(row.size() == columns_.size(), "a row has {} cells, not {}", row.size(), columns_.size());
+  if (json_) return add_json(row);
+  std::size_t column = 0;
+  for (const Cell& cell : row) {
+    if (std::holds_alternative<std::int64_t>(cell) || std::holds_alternative<double>(cell)) {
+      numeric_[column] = true;
+    }
+    add_text(column++, std::visit(Overloaded{[](std::monostate) { return std::string("-"); },
+                                             [](std::int64_t number) { return fmt::to_string(number); },
+                                             [](double number) { return fmt::format("{:.2f}", number); },
+                                             [](std::string_view text) { return printable(text); }},
+                                  cell));
+  }
+}
+
+void Table::add_json(std::initializer_list<Cell> row) {
+  body_ += body_.empty() ? "\n{" : ",\n{";
+  auto key = columns_.begin();
+  for (const Cell& cell : row) {
+    body_.append(key == columns_.begin() ? "\"" : ",\"").append(*key).append("\":");
+    ++key;
+    std::visit(Overloaded{[&](std::monostate) { body_ += "null"; },
+                          [&](std::int64_t number) { append_number(body_, number); },
+                          [&](double number) { body_ += fmt::format("{:.2f}", number); },
+                          [&](std::string_view text) { append_json_string(body_, text); }},
+               cell);
+  }
+  body_ += '}';
+}
+
+void Table::add_text(std::size_t column, std::string_view text) {
+  widths_[column] = std::max(widths_[column], text.size());
+  body_.append(text).push_back('\0');
+}
+
+void Table::print() const {
+  if (!json_) return print_text();
+  put("[");
+  put(body_);
+  put(body_.empty() ? "]\n" : "\n]\n");
+}
+
+void Table::print_text() const {
+  std::string line;
+  for (std::string_view rest = body_; !rest.empty(); line.clear()) {
+    for (std::size_t column = 0; column < columns_.size(); ++column) {
+      const std::string_view cell = rest.substr(0, rest.find('\0'));
+      rest.remove_prefix(cell.size() + 1);
+      const std::size_t padding = widths_[column] - cell.size();
+      const bool last = column + 1 == columns_.size();
+      if (numeric_[column]) line.append(padding, ' ');
+      line += cell;
+      if (!last) line.append(numeric_[column] ? 2 : padding + 2, ' ');
+    }
+    put(line += '\n');
+  }
+}
+
+}  // namespace vproc::cli

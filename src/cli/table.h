@@ -1,0 +1,40 @@
+// Listings: aligned columns for people, or a JSON array of objects for scripts.
+#pragma once
+
+#include <cstdint>
+#include <initializer_list>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+namespace vproc::cli {
+
+// An empty cell is `null` in JSON and "-" in text.
+using Cell = std::variant<std::monostate, std::int64_t, double, std::string_view>;
+
+// Rows are turned to text as they come, so a listing of 800,000 costs no more memory than its output.
+class Table {
+ public:
+  // `columns` are the JSON keys, and in capitals the headings.
+  Table(std::vector<std::string_view> columns, bool json);
+
+  void add(std::initializer_list<Cell> row);
+  void print() const;
+
+ private:
+  void add_json(std::initializer_list<Cell> row);
+  void add_text(std::size_t column, std::string_view text);
+  void print_text() const;
+
+  std::vector<std::string_view> columns_;
+  bool json_;
+  std::string body_;  // JSON objects, or cells that each end with a NUL.
+  std::vector<std::size_t> widths_;
+  std::vector<bool> numeric_;
+};
+
+// `text` with each control character as '?', since another user's command line must not drive our terminal.
+std::string printable(std::string_view text);
+
+}  // namespace vproc::cli

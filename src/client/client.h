@@ -1,0 +1,136 @@
+// A connection to the cluster rather than to a node: when its node dies or falls silent, it moves to
+// another and repeats the calls that were unanswered. It is for one thread.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/ids.h"
+#include "base/timers.h"
+#include "client/protocol.h"
+
+namespace boost::asio {
+class io_context;
+}
+
+namespace vproc::client {
+
+struct ClientOptions {
+  // How long a node may leave a ping unanswered before we leave it.
+  Duration silence = 1500ms;
+  // How long to look for another node. After that, unanswered calls fail with `outcome_unknown`.
+  Duration persistence = 12s;
+  // Stay for as long as it takes with a node that is silent but still connected, if no other answers.
+  bool outwait_stalls = false;
+};
+
+class Uplink;
+
+// What becomes of a call whose node is lost.
+enum class IfLost : std::uint8_t {
+  repeat,  // It is sent again, so its items start again: see Client::on_reconnect.
+  fail,    // It fails with `outcome_unknown`, once another node has been looked for.
+};
+
+class Client {
+ public:
+  // To the node that VP_NODE names, or to any live one, in the cluster that VP_CLUSTER names.
+  static Answer<std::unique_ptr<Client>> connect(const ClientOptions& options = {});
+  ~Client();
+
+  NodeId node() const;
+  // For the caller's own timers, signals and descriptors.
+  boost::asio::io_context& loop();
+
+  template <class Request>
+  using OnAnswer = std::function<void(Answer<typename Request::Reply>)>;
+  template <class Request>
+  using OnItem = std::function<void(typename Request::Item)>;
+
+  template <class Request>
+  CallId start(const Request& request, OnAnswer<Request> on_answer, IfLost if_lost = IfLost::repeat) {
+    return begin(request, {.if_lost = if_lost, .on_answer = decoding<Request>(std::move(on_answer))});
+  }
+  template <Streamed Request>
+  CallId start(const Request& request, OnItem<Request> on_item, OnAnswer<Request> on_answer,
+               IfLost if_lost = IfLost::repeat) {
+    const auto on_bytes = [on_item = std::move(on_item)](std::string_view body) {
+      auto item = decode<typename Request::Item>(body);
+      if (item) on_item(std::move(*item));
+      return item.has_value();
+    };
+    return begin(request, {if_lost, on_bytes, decoding<Request>(std::move(on_answer))});
+  }
+  // Has no answer, and is lost with the connection.
+  template <class Request>
+  void notify(const Request& request) {
+    send(request_frame(no_call, request));
+  }
+
+  // Starts a call and waits for its answer. `on_item` is given for a streamed request.
+  template <class Request, class... ItemHandler>
+  Answer<typename Request::Reply> call(const Request& request, ItemHandler... on_item) {
+    std::optional<Answer<typename Request::Reply>> answer;
+    start(request, std::move(on_item)..., [&](auto given) { answer = std::move(given); });
+    while (!answer) wait();
+    return std::move(*answer);
+  }
+
+  // Sleeps until the loop has something to do, and does it. Running the loop in any other way is as good.
+  void wait();
+  // Goes to another node, as if this one were lost.
+  void move_on();
+  // Called on reaching another node, before the unanswered calls are repeated there.
+  void on_reconnect(std::function<void()> listener) { on_reconnect_ = std::move(listener); }
+
+ private:
+  struct Pending {
+    IfLost if_lost = IfLost::repeat;
+    std::function<bool(std::string_view)> on_item;  // False if the item is damaged.
+    std::function<void(Answer<std::string_view>)> on_answer;
+    std::string frame;
+  };
+
+  explicit Client(const ClientOptions& options);
+
+  template <class Request>
+  static auto decoding(OnAnswer<Request> on_answer) {
+    return [on_answer = std::move(on_answer)](Answer<std::string_view> body) {
+      if (!body) return on_answer(tl::unexpected(std::move(body.error())));
+      auto reply = decode<typename Request::Reply>(*body);
+      if (!reply) return on_answer(damaged());
+      on_answer(std::move(*reply));
+    };
+  }
+  template <class Request>
+  CallId begin(const Request& request, Pending pending) {
+    const CallId id = ++last_call_;
+    pending.frame = request_frame(id, request);
+    send(pending.frame);
+    pending_.emplace(id, std::move(pending));
+    return id;
+  }
+  static tl::unexpected<Failure> damaged();
+
+  void send(std::string_view frame);
+  void handle(std::string_view frame);
+  void reconnected();
+  void finish(CallId id, Answer<std::string_view> answer);
+  void fail_all(const Failure& why);
+
+  std::unique_ptr<Uplink> uplink_;
+  std::map<CallId, Pending> pending_;
+  CallId last_call_ = no_call;
+  std::function<void()> on_reconnect_;
+};
+
+// Connects, and makes one call.
+template <class Request>
+Answer<typename Request::Reply> ask(const Request& request) {
+  return Client::connect().and_then([&](const auto& client) { return client->call(request); });
+}
+
+}  // namespace vproc::client

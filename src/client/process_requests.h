@@ -1,0 +1,37 @@
+// Requests about processes. Each may be repeated on another node.
+#pragma once
+
+#include <vector>
+
+#include "client/protocol.h"
+#include "vproc/types.h"
+
+namespace vproc::client {
+
+struct ListProcesses {
+  static constexpr std::string_view name = "ps";
+  using Item = std::vector<ProcessRow>;  // In order of PID.
+  struct Reply {
+    std::vector<NodeId> gaps;
+  };
+  Scope scope = Scope::cluster();
+  bool partial = false;
+};
+
+// The sender is whoever the connection has proved to be.
+struct SendSignal {
+  static constexpr std::string_view name = "kill";
+  using Reply = Done;
+  RequestId id;
+  Scope target;
+  std::uint8_t signal = 0;
+};
+
+struct Migrate {
+  static constexpr std::string_view name = "migrate";
+  using Reply = Done;
+  Pid pid;
+  NodeId to{};
+};
+
+}  // namespace vproc::client

@@ -1,0 +1,1 @@
+vproc_library(daemon USES vproc_node)

@@ -1,0 +1,134 @@
+#include "daemon/session.h"
+
+#include <fmt/core.h>
+
+#include "daemon/sessions.h"
+
+namespace vproc {
+namespace {
+
+using client::AnswerFrame;
+using client::Failure;
+
+constexpr std::size_t requests_per_turn = 256;
+constexpr std::size_t frame_overhead = 64;  // So that a flood of empty frames counts too.
+
+std::string failure_frame(client::CallId call, const Failure& why) {
+  return client::answer_frame(call, AnswerFrame::Kind::failure, why);
+}
+
+}  // namespace
+
+Session::Session(Sessions& sessions, Caller caller, std::unique_ptr<ClientLine> line)
+    : sessions_(sessions), caller_(std::move(caller)), line_(std::move(line)) {}
+
+void Session::receive(std::string_view frame) {
+  if (!line_ || dismissed_) return;
+  inbox_.emplace_back(frame);
+  inbox_bytes_ += frame.size() + frame_overhead;
+  if (inbox_bytes_ > sessions_.limits_.backlog && std::exchange(reading_, false)) line_->set_reading(false);
+  wake();
+}
+
+void Session::drained() {
+  if (!inbox_.empty()) wake();
+}
+
+void Session::disconnected() {
+  disconnected_ = true;
+  wake();
+}
+
+std::size_t Session::backlog() const { return outbox_bytes_ + (line_ ? line_->unsent() : 0); }
+
+void Session::answer(client::CallId call, std::string frame, bool last) {
+  const auto open = calls_.find(call);
+  if (open == calls_.end()) return;
+  queue(std::move(frame));
+  if (!last) return;
+  --*open->second.count;
+  calls_.extract(open);  // Its action is destroyed only once the map is whole again.
+}
+
+void Session::on_abandoned(client::CallId call, std::function<void()> action) {
+  const auto open = calls_.find(call);
+  if (open != calls_.end()) open->second.on_abandoned = std::move(action);
+}
+
+void Session::dismiss(const Failure& why) {
+  if (!std::exchange(dismissed_, true)) queue(failure_frame(client::no_call, why));
+}
+
+void Session::wake() {
+  if (std::exchange(awake_, true)) return;
+  sessions_.node().submit([weak = weak_from_this()] {
+    if (const auto self = weak.lock()) self->work();
+  });
+}
+
+void Session::work() {
+  awake_ = false;
+  const auto can_go_on = [this] {
+    return !inbox_.empty() && !dismissed_ && backlog() <= sessions_.limits_.backlog;
+  };
+  for (std::size_t left = requests_per_turn; left > 0 && can_go_on(); --left) {
+    const std::string frame = std::move(inbox_.front());
+    inbox_.pop_front();
+    inbox_bytes_ -= frame.size() + frame_overhead;
+    handle(frame);
+  }
+  if (can_go_on()) return wake();
+  if (disconnected_) return close();
+  if (inbox_.empty() && !std::exchange(reading_, true)) line_->set_reading(true);
+}
+
+void Session::handle(std::string_view frame) {
+  const auto version = Reader(frame).varint();
+  if (version != client::protocol_version) {
+    return dismiss(
+        {Error::invalid, fmt::format("the client speaks protocol {} and this node speaks {}: use the "
+                                     "vp that came with the cluster",
+                                     version, client::protocol_version)});
+  }
+  const auto request = decode<client::RequestFrame>(frame);
+  if (!request || is_open(request->call)) return dismiss({Error::invalid, "the node got a damaged request"});
+
+  const auto refuse = [&](std::string why) { queue(failure_frame(request->call, {Error::invalid, why})); };
+  const auto route = sessions_.routes_.find(request->name);
+  if (route == sessions_.routes_.end()) return refuse("this node does not know that request: upgrade it");
+  const auto& [name, handler] = *route;
+  if (request->call != client::no_call) {
+    std::size_t& count = open_by_request_[name];
+    if (count >= handler.at_once) return refuse(fmt::format("at most {} '{}' calls at once", count, name));
+    ++count;
+    calls_[request->call] = {.count = &count};
+  }
+  if (!handler.serve(*this, request->call, request->body)) {
+    dismiss({Error::invalid, fmt::format("the node got a damaged '{}' request", name)});
+  }
+}
+
+void Session::queue(std::string frame) {
+  if (outbox_.empty()) sessions_.to_flush_.push_back(weak_from_this());
+  outbox_bytes_ += frame.size();
+  outbox_.push_back(std::move(frame));
+}
+
+void Session::flush() {
+  if (line_ && !disconnected_) line_->send(std::move(outbox_));
+  outbox_.clear();
+  outbox_bytes_ = 0;
+  if (dismissed_) return disconnected();
+  drained();
+}
+
+void Session::close() {
+  line_.reset();
+  inbox_.clear();
+  for (auto& [id, call] : std::exchange(calls_, {})) {
+    if (call.on_abandoned) call.on_abandoned();
+  }
+  sessions_.sessions_.erase(shared_from_this());
+}
+
+}  // namespace vproc

@@ -1,0 +1,120 @@
+// One client's connection, as a node sees it: frames in, calls to handlers, frames out. It touches no socket.
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "client/protocol.h"
+
+namespace vproc {
+
+class Sessions;
+
+// Who the connection has proved to be.
+struct Caller {
+  Uid uid{};
+  std::uint32_t gid = 0;
+  std::vector<std::uint32_t> groups;
+
+  bool may_control(Uid owner) const { return uid == root_uid || uid == owner; }
+};
+
+// The way back to the client. Destroying it closes the connection. No method may call into the session.
+class ClientLine {
+ public:
+  virtual ~ClientLine() = default;
+  virtual void send(std::vector<std::string> frames) = 0;
+  virtual std::size_t unsent() const = 0;  // Bytes. Session::drained is owed when they have gone.
+  virtual void set_reading(bool reading) = 0;
+};
+
+class Session : public std::enable_shared_from_this<Session> {
+ public:
+  Session(Sessions& sessions, Caller caller, std::unique_ptr<ClientLine> line);
+
+  // Inputs from the connection. They only queue: the node's next turn acts on them.
+  void receive(std::string_view frame);
+  void drained();
+  void disconnected();
+
+  // The rest is for handlers, which run inside a turn.
+  const Caller& caller() const { return caller_; }
+  std::size_t backlog() const;
+  bool is_open(client::CallId call) const { return calls_.contains(call); }
+  void answer(client::CallId call, std::string frame, bool last);
+  void on_abandoned(client::CallId call, std::function<void()> action);
+  // Tells the client why, and ends the connection.
+  void dismiss(const client::Failure& why);
+
+ private:
+  friend class Sessions;
+  struct OpenCall {
+    std::size_t* count;  // Of this session's open calls of the same request.
+    std::function<void()> on_abandoned;
+  };
+
+  void wake();
+  void work();
+  void handle(std::string_view frame);
+  void queue(std::string frame);
+  void flush();
+  void close();
+
+  Sessions& sessions_;
+  Caller caller_;
+  std::unique_ptr<ClientLine> line_;  // Null once closed.
+  std::deque<std::string> inbox_;
+  std::vector<std::string> outbox_;
+  std::size_t inbox_bytes_ = 0, outbox_bytes_ = 0;
+  std::map<client::CallId, OpenCall> calls_;
+  std::map<std::string_view, std::size_t> open_by_request_;
+  bool awake_ = false, reading_ = true, disconnected_ = false, dismissed_ = false;
+};
+
+// A handler's hold on one call. Copy it freely: it does nothing once answered, or once the client has gone.
+template <class Request>
+class Call {
+ public:
+  Call(const std::shared_ptr<Session>& session, client::CallId id) : session_(session), id_(id) {}
+
+  template <client::Streamed Same = Request>
+  void send(const typename Same::Item& item) const {
+    answer(Kind::item, item);
+  }
+  void reply(const typename Request::Reply& reply = {}) const { answer(Kind::reply, reply); }
+  void fail(Error error, std::string message = {}) const {
+    answer(Kind::failure, client::failure(error, std::move(message)).value());
+  }
+
+  bool is_open() const {
+    const auto session = session_.lock();
+    return session && session->is_open(id_);
+  }
+  // Bytes that the client has yet to read. An endless stream must stop, or drop items, when this is large.
+  std::size_t backlog() const {
+    const auto session = session_.lock();
+    return session ? session->backlog() : 0;
+  }
+  // `action` runs if the connection ends before the call is answered. It is kept only until then.
+  void on_abandoned(std::function<void()> action) const {
+    if (const auto session = session_.lock()) session->on_abandoned(id_, std::move(action));
+  }
+
+ private:
+  using Kind = client::AnswerFrame::Kind;
+
+  template <class Body>
+  void answer(Kind kind, const Body& body) const {
+    if (is_open()) session_.lock()->answer(id_, client::answer_frame(id_, kind, body), kind != Kind::item);
+  }
+
+  std::weak_ptr<Session> session_;
+  client::CallId id_;
+};
+
+}  // namespace vproc

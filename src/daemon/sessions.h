@@ -1,0 +1,65 @@
+// The clients of one incarnation of a node, and the handlers of their requests. A new request is a struct
+// in src/client and a handler here:
+//
+//   sessions.on<client::Ping>([](Session&, client::Ping, Call<client::Ping> call) { call.reply(); });
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <set>
+
+#include "daemon/session.h"
+#include "node/node.h"
+
+namespace vproc {
+
+struct SessionLimits {
+  // A session's requests wait while it has this much to read, and its connection is not read while it has
+  // this much waiting. So a client that stops reading holds up only itself.
+  std::size_t backlog = 8 << 20;
+  // With this much unread in all, the client that is furthest behind is cut off.
+  std::size_t total_backlog = 512 << 20;
+};
+
+// Must be destroyed with its Node, with no turn in between.
+class Sessions {
+ public:
+  explicit Sessions(Node& node, const SessionLimits& limits = {});
+
+  // The session lives until its connection ends, or this object does.
+  std::weak_ptr<Session> open(Caller caller, std::unique_ptr<ClientLine> line);
+  std::size_t count() const { return sessions_.size(); }
+  Node& node() { return node_; }
+
+  // `handler(Session&, Request, Call<Request>)` runs inside a turn. String views in the request last only
+  // for the call. One session may have `at_once` such calls unanswered.
+  template <class Request, class Handler>
+  void on(Handler handler, std::size_t at_once = 16) {
+    routes_[Request::name] = {at_once, [handler](Session& session, client::CallId id, std::string_view body) {
+                                auto request = decode<Request>(body);
+                                if (!request) return false;
+                                handler(session, std::move(*request),
+                                        Call<Request>(session.shared_from_this(), id));
+                                return true;
+                              }};
+  }
+
+ private:
+  friend class Session;
+  struct Route {
+    std::size_t at_once = 0;
+    std::function<bool(Session&, client::CallId, std::string_view body)> serve;  // False if damaged.
+  };
+
+  void flush();
+  void shed_backlog();
+
+  Node& node_;
+  SessionLimits limits_;
+  std::map<std::string_view, Route> routes_;
+  std::set<std::shared_ptr<Session>> sessions_;
+  std::vector<std::weak_ptr<Session>> to_flush_;
+};
+
+}  // namespace vproc
