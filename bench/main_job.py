@@ -1,0 +1,66 @@
+#!/usr/bin/env python3
+"""The main job, timed from outside: launch a shot on a busy farm, move it about, press Ctrl-C.
+
+  main_job.py --vp build/bin/vp                    on a running cluster, at full size
+  main_job.py --vp build/bin/vp --nodes 1000       on a cluster that is started for the run
+  main_job.py --linux --others 0 --trials 5        the same script on this machine's bash
+
+A wrong, missing or repeated status, a leftover process or a shot that is not spread out
+fails the whole run. No trial is dropped. The last line printed is one JSON object.
+"""
+import argparse
+import contextlib
+import json
+import random
+import signal
+import sys
+
+sys.dont_write_bytecode = True
+import daemons
+from farm import Farm
+from modes import MODES
+from shot import Cluster, Linux
+
+
+def parse_options():
+    summaries = "\n".join(f"  {name:14}{mode.__doc__.splitlines()[0]}" for name, mode in MODES.items())
+    parser = argparse.ArgumentParser(description=__doc__, epilog=f"modes:\n{summaries}",
+                                     formatter_class=argparse.RawTextHelpFormatter)
+    where = parser.add_mutually_exclusive_group(required=True)
+    where.add_argument("--vp", help="path of the vp command")
+    where.add_argument("--linux", action="store_true", help="use this machine's bash instead")
+    parser.add_argument("--mode", choices=MODES, default="main", metavar="MODE", help="see below")
+    parser.add_argument("--nodes", type=int, help="start a cluster of this size, and take it down after")
+    parser.add_argument("--transport", help="passed to vp cluster up, such as 'tls'")
+    parser.add_argument("--workers", type=int, default=20000)
+    parser.add_argument("--groups", type=int, default=300)
+    parser.add_argument("--others", type=int, default=780000, help="workers in the 39 other shots, in all")
+    parser.add_argument("--moves", type=int, default=3000, help="a minute")
+    parser.add_argument("--trials", type=int, default=300)
+    parser.add_argument("--place", help="passed to vp run, such as 'random'")
+    parser.add_argument("--run-length", type=int, help="passed to vp balance")
+    parser.add_argument("--fault", choices=("kill", "pause", "partition"), default="kill", help="for --mode fault")
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
+    options = parser.parse_args()
+    if options.linux and (options.mode != "main" or options.nodes):
+        parser.error("--linux runs only the main mode, and has no nodes")
+    return options
+
+
+def main():
+    options = parse_options()
+    for sig in (signal.SIGINT, signal.SIGTERM):  # Clean up, and pass no ignored SIGINT to the shots.
+        signal.signal(sig, signal.default_int_handler)
+    with contextlib.ExitStack() as cleanup:
+        figures = cleanup.enter_context(daemons.started(options)) if options.nodes else {}
+        system = Linux() if options.linux else Cluster(options.vp, ["--place", options.place] if options.place else [])
+        if options.run_length is not None:
+            system.do("balance", "--run-length", options.run_length)
+        farm = cleanup.enter_context(contextlib.closing(Farm(system, options)))
+        figures |= MODES[options.mode](farm, options)
+    print(json.dumps({"mode": options.mode, "nodes": len(system.nodes), "workers": options.workers,
+                      "seed": options.seed, **figures}))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

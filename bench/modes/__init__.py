@@ -1,0 +1,15 @@
+"""Each mode takes a Farm and the options, checks every answer, and returns its figures."""
+from modes import capacity, faults, moves, signals, stopping
+
+MODES = {
+    "main": stopping.main,
+    "together": stopping.together,
+    "fault": faults.fault,
+    "big-group": signals.big_group,
+    "small-signals": signals.small_signals,
+    "flood": signals.flood,
+    "churn": capacity.churn,
+    "memory": capacity.memory,
+    "moves": moves.moves,
+    "lopsided": moves.lopsided,
+}

@@ -1,0 +1,92 @@
+"""Ctrl-C at the moment that a node fails."""
+import collections
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from shot import now, require, spread
+
+SERIALS = 1 << 20
+DEADLINE = 0.5  # By when every reachable worker should have stopped.
+
+
+def in_birth_order(rows):
+    """One parent's children, whose serial numbers rise but may have wrapped round."""
+    rows = sorted(rows, key=lambda row: row["pid"])
+    wrap = [i for i in range(1, len(rows)) if rows[i]["pid"] - rows[i - 1]["pid"] > SERIALS // 2]
+    return rows[wrap[0]:] + rows[:wrap[0]] if wrap else rows
+
+
+def losses(shot, node):
+    """The workers and the groups' leaders that live on the node, and the groups that have none there."""
+    children = collections.defaultdict(list)
+    for row in shot.rows:
+        if row["state"] != "zombie":
+            children[row["ppid"]].append(row)
+    # The last child of the shot, and of each leader, is the sleep in which it waits for Ctrl-C.
+    leaders = in_birth_order(children[shot.pid])[:-1]
+    require(len(leaders) == len(shot.sizes), f"ps lists {len(leaders)} leaders")
+    workers, groups, untouched = set(), set(), set()
+    for group, leader in enumerate(leaders):
+        numbers = [k for k in shot.workers_of(group) if shot.kind(k) % 20 != 2]
+        rows = in_birth_order(children[leader["pid"]])[:-1]
+        require(len(rows) == len(numbers), f"ps lists {len(rows)} of group {group}'s {len(numbers)} workers")
+        lost = {k for k, row in zip(numbers, rows) if row["node"] == node}
+        workers |= lost
+        if leader["node"] == node:
+            groups.add(group)
+        elif not lost:
+            untouched.add(group)
+    return workers, groups, untouched
+
+
+def await_reports(shot, groups, pressed):
+    wanted = set(map(str, groups))
+    shot.until(lambda: wanted <= {line.split()[1] for line in shot.reports}, "the untouched groups' reports")
+    return now() - pressed
+
+
+def count_stragglers(cluster, shot, victim, pressed):
+    """Workers on reachable nodes that still run at the deadline. Parents rightly wait for the verdict."""
+    time.sleep(max(0, pressed + DEADLINE - now()))
+    rows = cluster.ask("ps", "--job", shot.job, "--partial", node=shot.entry)
+    return sum(row["pid"] != row["pgid"] and row["state"] != "zombie" and row["node"] != victim for row in rows)
+
+
+def bring_back(cluster, node, how):
+    cluster.do("cluster", *{"kill": ("restart", node), "pause": ("resume", node), "partition": ("heal",)}[how])
+    deadline = now() + 60
+    while sum(row["state"] == "up" for row in cluster.ask("nodes")) < len(cluster.nodes):
+        require(now() < deadline, f"node {node} did not come back")
+        time.sleep(0.2)
+    time.sleep(1)
+
+
+def fault(farm, options):
+    """Kill, pause or cut off one of the shot's nodes (--fault), and press Ctrl-C at once.
+
+    Exactly the processes on that node must be reported lost. Nothing moves, so that they are known.
+    """
+    cluster, prompts, reachable, stragglers, lost = farm.system, [], [], 0, 0
+    with farm.balancer_off():
+        others = farm.other_shots()  # They lose processes too, so only their endings are checked.
+        for _ in range(options.trials):
+            shot, _ = farm.running_shot(options.workers, options.groups)
+            time.sleep(0.5)
+            shot.look()
+            spared = {job.entry for job in [shot, *others]}
+            victim = farm.rng.choice(sorted({row["node"] for row in shot.rows} - spared))
+            workers, groups, untouched = losses(shot, victim)
+            cluster.do("cluster", options.fault, victim)
+            pressed = shot.press()
+            with ThreadPoolExecutor() as watchers:
+                late = watchers.submit(count_stragglers, cluster, shot, victim, pressed)
+                reachable.append(await_reports(shot, untouched, pressed))
+                prompts.append(shot.finish(pressed))
+            stragglers, lost = stragglers + late.result(), lost + len(workers) + len(groups)
+            shot.verify_gone()
+            shot.verify(workers, groups)
+            bring_back(cluster, victim, options.fault)
+        for shot in others:
+            shot.stop()
+    return {"others": options.others, "fault": options.fault, "reported_lost": lost,
+            "running_after_500_ms": stragglers, "untouched_groups_ms": spread(reachable), "stop_ms": spread(prompts)}
