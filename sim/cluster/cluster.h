@@ -8,24 +8,27 @@
 //   EXPECT_TRUE(cluster.run_until([&] { return done; }, 30s));
 #pragma once
 
+#include <fmt/core.h>
+
 #include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
 
+#include "membership/membership.h"
 #include "node/node.h"
 #include "sim/cluster/network.h"
 
 namespace vproc::sim {
 
 class Machine;
-class Store;
+class MemoryStore;
 
 struct ClusterOptions {
-  int nodes = 3;  // Numbered from 1. The first three are the first coordinators.
+  int nodes = 3;  // Numbered from 1.
   std::uint64_t seed = 1;
   Weather weather;
-  KernelOptions kernel;
+  NodeOptions node;
   int drift_ppm = 0;   // Each node's clock runs up to this much fast or slow.
   bool trace = false;  // Prints every message and fault.
 };
@@ -39,7 +42,7 @@ struct Sent {
 
 class Cluster {
  public:
-  // Builds the layers above the core, for each new incarnation. The result is destroyed with the Node.
+  // Builds the layers above the core, for each new incarnation. The result is destroyed before the Node.
   using Equip = std::function<std::shared_ptr<void>(Node&)>;
 
   explicit Cluster(const ClusterOptions& options, Equip equip = {});
@@ -71,7 +74,10 @@ class Cluster {
   void on(NodeId id, std::function<void(Node&)> action);
   // Whether it has crashed, or been declared dead, even if it does not know yet.
   bool is_dead(Incarnation incarnation) const;
-  const View& view() const;  // The latest that the store has committed.
+  const View& view() const { return view_; }  // The latest that any node has learnt.
+  // These last until the node crashes. Call them only in its turn.
+  Membership& membership(NodeId id) const;
+  Store& store(NodeId id) const;
 
   // Faults; see also network(). From inside a node's turn they take effect when it ends, and a crash then
   // loses a random part of what the turn sent.
@@ -79,11 +85,11 @@ class Cluster {
   void restart(NodeId id);  // With an empty disk. Crashes it first if need be.
   void pause(NodeId id);
   void resume(NodeId id);
-  void isolate(NodeId id);  // Until network().heal().
+  void isolate(NodeId id);  // From the other nodes and the store, until network().heal().
   void stall_store(Duration span);
   bool has_crashed(NodeId id) const;
 
-  // Sees each message of the layers above Links as it is sent.
+  // Sees each message of the layers above Links as it is sent. Call it before the cluster first runs.
   void observe(std::function<void(const Sent&)> observer) { observers_.push_back(std::move(observer)); }
 
   template <class... Arguments>
@@ -95,6 +101,7 @@ class Cluster {
   friend class Machine;
   Machine& machine(NodeId id) const;
   void* equipment(NodeId id) const;
+  void learn(const View& view);
   void print(std::string_view line) const;
 
   ClusterOptions options_;
@@ -102,8 +109,10 @@ class Cluster {
   Agenda agenda_;
   Random random_;
   Network network_;
+  View view_;
+  std::vector<ViewNumber> admitted_;  // By node: its incarnation in view_, or 0.
   std::vector<std::function<void(const Sent&)>> observers_;
-  std::unique_ptr<Store> store_;
+  std::unique_ptr<MemoryStore> store_;
   std::vector<std::unique_ptr<Machine>> machines_;
 };
 

@@ -1,0 +1,202 @@
+#include "sim/cluster/machine.h"
+
+#include <fmt/format.h>
+
+#include "sim/cluster/memory_store.h"
+
+namespace vproc::sim {
+namespace {
+
+constexpr std::int64_t million = 1'000'000;
+constexpr Duration shortest_turn = 2us;
+
+}  // namespace
+
+Machine::Machine(Cluster& cluster, NodeId id)
+    : cluster_(cluster),
+      id_(id),
+      clock_offset_(cluster.random().between(1h, 1000h)),
+      drift_ppm_(cluster.random().between(-cluster.options().drift_ppm, cluster.options().drift_ppm)) {}
+
+Machine::~Machine() { expel(); }
+
+void Machine::boot() {
+  ++boots_;
+  timers_.set_now(clock());
+  store_ = cluster_.store_->connect(id_, [this, boot = boots_](std::function<void()> answer) {
+    if (boot == boots_) enqueue(std::move(answer));
+  });
+  const std::string name = fmt::format("host{}", number_of(id_));
+  const MembershipOptions options{
+      .node = id_, .machine = name, .address = name, .seed = cluster_.random().next()};
+  membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
+  wake_soon();
+}
+
+MembershipHooks Machine::membership_hooks() {
+  MembershipHooks hooks;
+  hooks.send = [this](NodeId to, const std::string&, std::string_view datagram) {
+    outbox_.push_back({to, true, std::string(datagram)});
+  };
+  hooks.admitted = [this](Incarnation self) { admit(self); };
+  hooks.view_changed = [this](const View& view) {
+    cluster_.learn(view);
+    cluster_.trace("n{} has view {}", number_of(id_), view.number);
+    node_->install(view);
+  };
+  hooks.expelled = [this] { expel(); };
+  hooks.suspects_changed = [this](const NodeSet& suspects) {
+    if (node_) node_->roster().set_suspects(suspects);
+  };
+  hooks.load = [this] {
+    return Load{.processes = static_cast<std::uint32_t>(node_ ? node_->kernel().resident_count() : 0)};
+  };
+  if (cluster_.options().trace) {
+    hooks.log = [this](std::string_view line) { cluster_.trace("n{} membership: {}", number_of(id_), line); };
+  }
+  return hooks;
+}
+
+void Machine::admit(Incarnation self) {
+  NodeOptions options = cluster_.options().node;
+  options.kernel.seed = cluster_.random().next();
+  NodeDriver driver;
+  driver.has_lease = [this] { return membership_->holds_lease(); };
+  driver.transmit = [this](NodeId to, std::string_view packet) {
+    outbox_.push_back({to, false, std::string(packet)});
+  };
+  node_ = std::make_unique<Node>(self, options, std::move(driver));
+  if (cluster_.options().trace || !cluster_.observers_.empty()) {
+    node_->post().observe([this](auto... message) { observe(message...); });
+  }
+  if (cluster_.equip_) equipment_ = cluster_.equip_(*node_);
+}
+
+void Machine::observe(NodeId to, std::string_view name, std::string_view bytes) {
+  cluster_.trace("n{} -> n{} {} ({} bytes)", number_of(id_), number_of(to), name, bytes.size());
+  for (const auto& observer : cluster_.observers_) observer({node_->roster().self(), to, name, bytes});
+}
+
+void Machine::expel() {
+  if (node_ == nullptr) return;
+  last_ended_ = node_->roster().self().since;
+  equipment_.reset();
+  node_.reset();
+}
+
+void Machine::crash() {
+  if (in_turn_) {
+    after_turn_ = [this] { crash(); };
+    return;
+  }
+  if (has_crashed()) return;
+  cluster_.trace("FAULT n{} crashes", number_of(id_));
+  std::erase_if(outbox_, [&](const Outgoing&) { return cluster_.random().percent(50); });
+  transmit();
+  expel();
+  membership_.reset();
+  store_.reset();
+  inputs_.clear();
+  outbox_.clear();
+  paused_ = false;
+}
+
+void Machine::restart() {
+  if (in_turn_) {
+    after_turn_ = [this] { restart(); };
+    return;
+  }
+  crash();
+  cluster_.trace("n{} starts again", number_of(id_));
+  boot();
+}
+
+void Machine::pause() {
+  if (!has_crashed() && !std::exchange(paused_, true)) cluster_.trace("FAULT n{} pauses", number_of(id_));
+}
+
+void Machine::resume() {
+  if (!std::exchange(paused_, false)) return;
+  cluster_.trace("n{} resumes", number_of(id_));
+  transmit();  // It was past its check of the lease when it stopped.
+  wake_soon();
+}
+
+void Machine::skip(Duration span) {
+  clock_offset_ += span;
+  wake_soon();
+}
+
+void Machine::submit(std::function<void(Node&)> action) {
+  if (node_ == nullptr) return;
+  node_->submit([&node = *node_, action = std::move(action)] { action(node); });
+  wake_soon();
+}
+
+bool Machine::is_ready() const {
+  return node_ != nullptr && !paused_ && node_->roster().view().number == cluster_.view().number &&
+         clock() < membership_->lease_end() && node_->barrier().is_settled() && node_->kernel().is_ready();
+}
+
+Instant Machine::clock() const {
+  const Duration now = cluster_.now();
+  const auto [whole, part] = std::div(now.count(), million);
+  return Instant(clock_offset_ + now + Duration(whole * drift_ppm_ + part * drift_ppm_ / million));
+}
+
+void Machine::receive(bool is_datagram, const std::string& bytes) {
+  if (is_datagram) return enqueue([this, bytes] { membership_->receive(bytes); });
+  if (node_ == nullptr) return;
+  node_->receive(bytes);
+  wake_soon();
+}
+
+void Machine::enqueue(std::function<void()> input) {
+  if (has_crashed()) return;
+  inputs_.push_back(std::move(input));
+  wake_soon();
+}
+
+void Machine::wake_soon() { wake_within(shortest_turn + cluster_.random().any_scale(200us, 6)); }
+
+void Machine::wake_within(Duration delay) {
+  if (cluster_.now() + delay >= wake_at_) return;
+  wake_at_ = cluster_.now() + delay;
+  cluster_.after(delay, [this] {
+    if (cluster_.now() != wake_at_) return;
+    wake_at_ = Duration::max();
+    if (!has_crashed() && !paused_) turn();
+  });
+}
+
+void Machine::turn() {
+  in_turn_ = true;
+  timers_.set_now(clock());
+  for (const auto& input : std::exchange(inputs_, {})) input();
+  timers_.fire_due();
+  if (node_) node_->turn(timers_.now());
+  in_turn_ = false;
+  if (after_turn_) return std::exchange(after_turn_, {})();
+  if (!paused_) transmit();
+  await_deadline();
+}
+
+void Machine::transmit() {
+  for (Outgoing& outgoing : outbox_) {
+    const NodeId to = outgoing.to;
+    cluster_.network().carry(id_, to, [&peer = cluster_.machine(to), outgoing = std::move(outgoing)] {
+      peer.receive(outgoing.is_datagram, outgoing.bytes);
+    });
+  }
+  outbox_.clear();
+}
+
+void Machine::await_deadline() {
+  const Instant distant = timers_.now() + 1h;
+  const Instant deadline = std::min({distant, timers_.next_deadline().value_or(distant),
+                                     node_ ? node_->next_deadline().value_or(distant) : distant});
+  const Duration by_own_clock = std::max(deadline - timers_.now(), Duration::zero());
+  wake_within(by_own_clock * million / (million + drift_ppm_) + shortest_turn);
+}
+
+}  // namespace vproc::sim

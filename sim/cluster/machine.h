@@ -1,0 +1,70 @@
+// What vpd is to a node: the loop that gives it inputs and turns, by a clock of its own.
+#pragma once
+
+#include "sim/cluster/cluster.h"
+
+namespace vproc::sim {
+
+class Machine {
+ public:
+  Machine(Cluster& cluster, NodeId id);
+  ~Machine();
+
+  void boot();
+  void crash();
+  void restart();
+  void pause();
+  void resume();
+  void skip(Duration span);
+
+  void submit(std::function<void(Node&)> action);
+
+  bool has_crashed() const { return membership_ == nullptr; }
+  bool has_ended(Incarnation incarnation) const { return incarnation.since <= last_ended_; }
+  bool is_ready() const;
+  Node* node() const { return node_.get(); }
+  void* equipment() const { return equipment_.get(); }
+  Membership& membership() const { return *membership_; }
+  Store& store() const { return *store_; }
+
+ private:
+  struct Outgoing {
+    NodeId to;
+    bool is_datagram;  // For membership; otherwise a packet for Links.
+    std::string bytes;
+  };
+  MembershipHooks membership_hooks();
+  void admit(Incarnation self);
+  void expel();
+  void observe(NodeId to, std::string_view name, std::string_view bytes);
+
+  Instant clock() const;
+  void receive(bool is_datagram, const std::string& bytes);
+  void enqueue(std::function<void()> input);
+  void wake_soon();
+  void wake_within(Duration delay);
+  void turn();
+  void transmit();
+  void await_deadline();
+
+  Cluster& cluster_;
+  NodeId id_;
+  Duration clock_offset_;
+  std::int64_t drift_ppm_;
+
+  std::uint64_t boots_ = 0;
+  ViewNumber last_ended_ = 0;
+  bool paused_ = false, in_turn_ = false;
+  std::function<void()> after_turn_;  // A crash that was called for during the turn.
+  Duration wake_at_ = Duration::max();
+  std::vector<std::function<void()>> inputs_;
+  std::vector<Outgoing> outbox_;
+
+  Timers timers_;  // Membership's.
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Membership> membership_;
+  std::unique_ptr<Node> node_;
+  std::shared_ptr<void> equipment_;
+};
+
+}  // namespace vproc::sim

@@ -1,0 +1,82 @@
+#include "sim/cluster/memory_store.h"
+
+#include "base/invariant.h"
+
+namespace vproc::sim {
+namespace {
+
+constexpr Duration timeout = 2s;
+
+}  // namespace
+
+template <class T>
+void MemoryStore::call(NodeId node, const Deliver& deliver, std::function<T()> work,
+                       std::function<void(Result<T>)> done) {
+  const auto waiting = std::make_shared<std::function<void(Result<T>)>>(std::move(done));
+  const auto answer = [=](Result<T> result) {
+    if (*waiting) deliver([done = std::exchange(*waiting, {}), result = std::move(result)] { done(result); });
+  };
+  agenda_.after(timeout, [=] { answer(fail(Error::outcome_unknown)); });
+  if (network_.is_cut(node, address)) return;
+  when_running([=, this] {
+    const T result = work();
+    if (!network_.is_cut(address, node)) when_running([=] { answer(result); });
+  });
+}
+
+class MemoryStore::Client : public Store {
+ public:
+  Client(MemoryStore& store, NodeId node, Deliver deliver)
+      : store_(store), node_(node), deliver_(std::move(deliver)) {}
+
+  void read(std::string prefix, std::function<void(Result<Entries>)> done) override {
+    store_.call<Entries>(
+        node_, deliver_, [&store = store_, prefix] { return store.read(prefix); }, std::move(done));
+  }
+  void commit(Transaction transaction, std::function<void(Result<bool>)> done) override {
+    store_.call<bool>(
+        node_, deliver_, [&store = store_, transaction] { return store.commit(transaction); },
+        std::move(done));
+  }
+
+ private:
+  MemoryStore& store_;
+  NodeId node_;
+  Deliver deliver_;
+};
+
+std::unique_ptr<Store> MemoryStore::connect(NodeId node, Deliver deliver) {
+  return std::make_unique<Client>(*this, node, std::move(deliver));
+}
+
+void MemoryStore::when_running(std::function<void()> action) {
+  const Duration stall = std::max(stalled_until_ - agenda_.now(), Duration::zero());
+  agenda_.after(stall + 200us + random_.any_scale(20ms, 6), std::move(action));
+}
+
+Store::Entries MemoryStore::read(const std::string& prefix) const {
+  Store::Entries found;
+  for (auto entry = entries_.lower_bound(prefix); entry != entries_.end(); ++entry) {
+    if (!entry->first.starts_with(prefix)) break;
+    found.insert(found.end(), *entry);
+  }
+  return found;
+}
+
+bool MemoryStore::commit(const Store::Transaction& transaction) {
+  INVARIANT(transaction.writes.size() <= Store::max_writes, "{} writes", transaction.writes.size());
+  for (const auto& [key, value] : transaction.expected) {
+    const auto entry = entries_.find(key);
+    if (entry == entries_.end() ? value.has_value() : value != entry->second) return false;
+  }
+  for (const auto& [key, value] : transaction.writes) {
+    if (value) {
+      entries_[key] = *value;
+    } else {
+      entries_.erase(key);
+    }
+  }
+  return true;
+}
+
+}  // namespace vproc::sim

@@ -1,0 +1,39 @@
+// The cluster's store, as its clients see one: linearizable, but slow or silent at times, and apt to make a
+// commit long after its caller was told of a timeout.
+#pragma once
+
+#include "membership/store.h"
+#include "sim/cluster/network.h"
+
+namespace vproc::sim {
+
+class MemoryStore {
+ public:
+  static constexpr NodeId address = no_node;  // Its end of the network's wires.
+
+  MemoryStore(Agenda& agenda, Random& random, const Network& network)
+      : agenda_(agenda), random_(random), network_(network) {}
+
+  void stall(Duration span) { stalled_until_ = agenda_.now() + span; }
+
+  // One daemon's connection. Answers are handed to `deliver`, to be run in the daemon's own time.
+  using Deliver = std::function<void(std::function<void()> answer)>;
+  std::unique_ptr<Store> connect(NodeId node, Deliver deliver);
+
+ private:
+  class Client;
+  template <class T>
+  void call(NodeId node, const Deliver& deliver, std::function<T()> work,
+            std::function<void(Result<T>)> done);
+  void when_running(std::function<void()> action);
+  Store::Entries read(const std::string& prefix) const;
+  bool commit(const Store::Transaction& transaction);
+
+  Agenda& agenda_;
+  Random& random_;
+  const Network& network_;
+  Store::Entries entries_;
+  Duration stalled_until_{};
+};
+
+}  // namespace vproc::sim
