@@ -36,9 +36,9 @@ class Connection final : public Poller::Watcher, public std::enable_shared_from_
   void flush();
   void send(std::string_view frame);
   void pause_reading(bool paused);
+  void on_ready(std::uint32_t events) override;
 
  private:
-  void on_ready(std::uint32_t events) override;
   void update_interest();
 
   Poller& poller_;

@@ -9,6 +9,7 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/algorithm/string/trim.hpp>
+#include <boost/endian/conversion.hpp>
 
 #include "base/invariant.h"
 #include "base/wire.h"
@@ -81,6 +82,10 @@ Outcome<Credentials> Credentials::load(const std::filesystem::path& path) {
     return failure(fmt::format("{} was not made by `vp cluster credentials`", path.native()));
   boost::algorithm::unhex(*text, secret.begin());
   return Credentials(secret);
+}
+
+std::uint64_t Credentials::fingerprint() const {
+  return boost::endian::load_little_u64(key("fingerprint").data());
 }
 
 Ticket Credentials::issue(Identity identity) const {

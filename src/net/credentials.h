@@ -52,6 +52,8 @@ class Credentials {
   explicit Credentials(const Key& secret) : signer_(secret) {}
 
   Key key(std::string_view name) const { return signer_.sign(name); }
+  // Differs between clusters, and is no secret.
+  std::uint64_t fingerprint() const;
   Ticket issue(Identity identity) const;
 
  private:

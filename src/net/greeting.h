@@ -1,5 +1,6 @@
-// The first frames on a connection to a node. The caller sends a Hello. A client is then sent a Welcome or
-// a Refusal; another node hears only a Refusal, and so need not wait before it sends packets.
+// The first frames on a connection to a node. The caller sends a Hello. The first frame back is a Welcome
+// or a Refusal. A client waits for it; another node sends packets at once, and is welcomed only with the
+// first reply.
 #pragma once
 
 #include <map>
@@ -43,6 +44,7 @@ struct Refusal {
 
 struct Welcome {
   NodeId node{};
+  std::uint32_t members = 0;  // In the node's view.
   std::optional<Passport> passport;
 };
 

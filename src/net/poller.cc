@@ -6,10 +6,12 @@
 #include <span>
 
 #include "base/ids.h"
+#include "net/system.h"
 
 namespace vproc::net {
 
-Poller::Poller(boost::asio::io_context& loop) : loop_(loop), epoll_(loop, ::epoll_create1(EPOLL_CLOEXEC)) {
+Poller::Poller(boost::asio::io_context& loop, Timers& timers)
+    : timers_(timers), epoll_(loop, ::epoll_create1(EPOLL_CLOEXEC)) {
   wait();
 }
 
@@ -38,6 +40,7 @@ void Poller::wait() {
 void Poller::dispatch() {
   std::array<epoll_event, max_node + 1> events;
   const int count = ::epoll_wait(epoll_.native_handle(), events.data(), events.size(), 0);
+  timers_.set_now(now());
   for (const epoll_event& event : std::span(events.data(), static_cast<std::size_t>(std::max(count, 0)))) {
     if (Watcher* watcher = watchers_[static_cast<std::size_t>(event.data.fd)])
       watcher->on_ready(event.events);

@@ -7,6 +7,8 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <vector>
 
+#include "base/timers.h"
+
 namespace vproc::net {
 
 class Poller {
@@ -20,9 +22,10 @@ class Poller {
     ~Watcher() = default;
   };
 
-  explicit Poller(boost::asio::io_context& loop);
+  // Gives `timers` the time before it calls any watcher.
+  Poller(boost::asio::io_context& loop, Timers& timers);
 
-  boost::asio::io_context& loop() { return loop_; }
+  Timers& timers() { return timers_; }
   // Also changes the events of a socket that is already watched.
   void watch(int fd, std::uint32_t events, Watcher& watcher);
   void forget(int fd);
@@ -31,7 +34,7 @@ class Poller {
   void wait();
   void dispatch();
 
-  boost::asio::io_context& loop_;
+  Timers& timers_;
   boost::asio::posix::stream_descriptor epoll_;
   std::vector<Watcher*> watchers_;  // By descriptor.
 };

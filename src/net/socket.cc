@@ -107,6 +107,7 @@ Fd listen_tcp(const Address& address) {
 Fd bind_udp(const Address& address) {
   Fd socket = open_socket(address.data()->sa_family, SOCK_DGRAM);
   set_option(socket, SOL_SOCKET, SO_RCVBUF, 4 << 20);  // Seconds of heartbeats, if the kernel allows it.
+  set_option(socket, SOL_SOCKET, SO_SNDBUF, 4 << 20);
   return socket && ::bind(socket.get(), address.data(), address.size()) == 0 ? std::move(socket) : Fd();
 }
 

@@ -37,7 +37,8 @@ class Fd {
   int fd_;
 };
 
-inline Instant now() { return std::chrono::steady_clock::now(); }
+// Runs on while the machine is suspended, so that a lease cannot outlast a sleep.
+Instant now();
 
 Outcome<std::string> read_file(const std::filesystem::path& path);
 // Replaces the file in one step, with exactly that mode.

@@ -1,0 +1,140 @@
+#include "net/gate.h"
+
+#include <fmt/core.h>
+#include <sys/epoll.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/wire.h"
+#include "net/tls.h"
+
+namespace vproc::net {
+namespace {
+
+constexpr Duration time_to_greet = 30s;
+constexpr std::size_t most_strangers = 2048;    // All nodes at once, and as many again.
+constexpr std::size_t longest_hello = 400'000;  // A user may be in 65,536 groups.
+
+}  // namespace
+
+Outcome<Listeners> Listeners::open(const Address& address) {
+  Fd tcp = listen_tcp(address);
+  Fd local = tcp ? listen_local(address.text()) : Fd();
+  if (!local) return system_failure("cannot listen at " + address.text());
+  return Listeners{std::move(local), std::move(tcp)};
+}
+
+Gate::Gate(Poller& poller, Listeners listeners, NodeId self, const Credentials& credentials, GateHooks hooks)
+    : poller_(poller),
+      listeners_(std::move(listeners)),
+      self_(self),
+      credentials_(credentials),
+      cluster_(credentials.fingerprint()),
+      hooks_(std::move(hooks)),
+      sweep_timer_(poller.timers(), [this] { drop_strangers_from_before(now() - time_to_greet); }),
+      reopen_timer_(poller.timers(), [this] { listen(EPOLLIN); }) {
+  listen(EPOLLIN);
+}
+
+Gate::~Gate() {
+  poller_.forget(listeners_.local.get());
+  poller_.forget(listeners_.tcp.get());
+}
+
+void Gate::listen(std::uint32_t events) {
+  poller_.watch(listeners_.local.get(), events, *this);
+  poller_.watch(listeners_.tcp.get(), events, *this);
+}
+
+void Gate::on_ready(std::uint32_t) {
+  for (const Fd* listener : {&listeners_.local, &listeners_.tcp}) {
+    for (int count = 0; count < 256 && accept(*listener);) ++count;
+  }
+}
+
+bool Gate::accept(const Fd& listener) {
+  Fd socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+  if (!socket) {
+    if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == ENOBUFS) {
+      hooks_.turned_away(system_failure("accept").value());
+      listen(0);  // The caller stays queued, and would make us spin.
+      reopen_timer_.set(100ms);
+    }
+    return false;
+  }
+  if (strangers_.size() >= most_strangers) {
+    strangers_.erase(
+        std::ranges::min_element(strangers_, {}, [](const auto& entry) { return entry.second.came; }));
+  }
+  const bool local = &listener == &listeners_.local;
+  const auto connection = std::make_shared<Connection>(
+      poller_, std::move(socket), local ? nullptr : Tls::server(credentials_), static_cast<Owner&>(*this));
+  connection->channel().limit_frames(longest_hello);
+  strangers_[connection.get()] = {connection, now()};
+  if (local) connection->on_ready(EPOLLIN);  // Its first packets are usually there, and belong in this turn.
+  if (!strangers_.empty()) sweep_timer_.set_within(time_to_greet);
+  return true;
+}
+
+void Gate::drop_strangers_from_before(Instant limit) {
+  std::erase_if(strangers_, [&](const auto& entry) { return entry.second.came < limit; });
+  if (!strangers_.empty()) sweep_timer_.set(time_to_greet);
+}
+
+void Gate::on_close(Connection& connection) {
+  if (connection.channel().tls() != nullptr)
+    hooks_.turned_away("it did not complete a TLS handshake with our credentials");
+  strangers_.erase(&connection);
+}
+
+void Gate::on_frame(Connection& connection, std::string_view frame) {
+  const auto stranger = std::move(strangers_.extract(&connection).mapped().connection);
+  const auto admitted = admit(stranger, frame);
+  if (admitted) return;
+  hooks_.turned_away(admitted.error());
+  connection.send(encode(Reception(Refusal{false, admitted.error()})));
+  connection.close();
+}
+
+Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, std::string_view hello) {
+  if (const auto version = Reader(hello).take<std::uint32_t>(); version != wire_version) {
+    return failure(fmt::format(
+        "node {} speaks protocol version {} and its caller version {}; install the same vproc everywhere",
+        number_of(self_), wire_version, version));
+  }
+  const auto decoded = decode<Hello>(hello);
+  if (!decoded) return failure("the greeting was damaged");
+  return std::visit([&](const auto& caller) { return admit(connection, caller); }, decoded->caller);
+}
+
+Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const NodeHello& hello) {
+  const Tls* tls = connection->channel().tls();
+  const bool trusted = tls != nullptr ? tls->key_name() == node_key_name
+                                      : peer_uid(connection->channel().fd()) == Uid{::geteuid()};
+  if (!trusted || hello.cluster != cluster_) return failure("the caller lacks this cluster's credentials");
+  if (hello.to != self_ || hello.from == self_ || !is_valid(hello.from)) {
+    return failure(fmt::format("node {} called node {} and reached node {}", number_of(hello.from),
+                               number_of(hello.to), number_of(self_)));
+  }
+  hooks_.node(connection, hello.from);
+  return {};
+}
+
+Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const ClientHello& hello) {
+  const Tls* tls = connection->channel().tls();
+  if (tls == nullptr) {
+    auto identity = peer_identity(connection->channel().fd());
+    if (!identity) return failure("the kernel does not say who the caller is");
+    hooks_.client(connection, std::move(*identity), hello.wants_passport);
+    return {};
+  }
+  if (!hello.claims || key_name_of(*hello.claims) != tls->key_name())
+    return failure("the ticket is not for the user that it names");
+  if (has_expired(*hello.claims))
+    return failure("the ticket has expired; run `vp cluster ticket` on a machine of the cluster");
+  hooks_.client(connection, hello.claims->identity, std::nullopt);
+  return {};
+}
+
+}  // namespace vproc::net

@@ -1,0 +1,56 @@
+// Listens for nodes and clients, and lets through only those that have proved who they are.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "net/connection.h"
+#include "net/greeting.h"
+
+namespace vproc::net {
+
+struct Listeners {
+  static Outcome<Listeners> open(const Address& address);
+  Fd local, tcp;
+};
+
+// The first two must call Connection::serve on a connection that they keep.
+struct GateHooks {
+  std::function<void(std::shared_ptr<Connection>, NodeId from)> node;
+  // `wants_passport` is empty for a caller that came with a ticket, and so may not have a fresh one.
+  std::function<void(std::shared_ptr<Connection>, Identity, std::optional<bool> wants_passport)> client;
+  std::function<void(std::string_view why)> turned_away;
+};
+
+class Gate final : private Connection::Owner, private Poller::Watcher {
+ public:
+  Gate(Poller& poller, Listeners listeners, NodeId self, const Credentials& credentials, GateHooks hooks);
+  ~Gate();
+
+ private:
+  struct Stranger {
+    std::shared_ptr<Connection> connection;
+    Instant came;
+  };
+
+  void on_ready(std::uint32_t events) override;
+  void on_frame(Connection& connection, std::string_view frame) override;
+  void on_close(Connection& connection) override;
+  void listen(std::uint32_t events);
+  bool accept(const Fd& listener);
+  void drop_strangers_from_before(Instant limit);
+  Outcome<> admit(const std::shared_ptr<Connection>& connection, std::string_view hello);
+  Outcome<> admit(const std::shared_ptr<Connection>& connection, const NodeHello& hello);
+  Outcome<> admit(const std::shared_ptr<Connection>& connection, const ClientHello& hello);
+
+  Poller& poller_;
+  Listeners listeners_;
+  NodeId self_;
+  const Credentials& credentials_;
+  std::uint64_t cluster_;
+  GateHooks hooks_;
+  std::map<const Connection*, Stranger> strangers_;  // Those whose Hello has yet to come.
+  Timer sweep_timer_, reopen_timer_;
+};
+
+}  // namespace vproc::net

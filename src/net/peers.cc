@@ -1,0 +1,140 @@
+#include "net/peers.h"
+
+#include <unistd.h>
+
+#include "base/wire.h"
+#include "net/greeting.h"
+#include "net/tls.h"
+
+namespace vproc::net {
+namespace {
+
+constexpr std::size_t longest_packet = 1 << 20;
+constexpr std::size_t longest_backlog = 16 << 20;  // Several of Links' windows, with what we relay.
+
+}  // namespace
+
+struct Peers::Line final : Connection::Owner {
+  Line(Peers& owner, NodeId peer) : peers(owner), node(peer) {}
+  ~Line() {
+    if (connection) connection->close();
+  }
+
+  void touch() {
+    used = peers.poller_.timers().now();
+    peers.lines_.splice(peers.lines_.end(), peers.lines_, place);
+  }
+
+  void on_frame(Connection&, std::string_view frame) override {
+    touch();
+    if (!std::exchange(awaits_reception, false)) return peers.hooks_.packet(frame);
+    const auto reception = decode<Reception>(frame);
+    if (const auto* refusal = reception ? std::get_if<Refusal>(&*reception) : nullptr)
+      peers.hooks_.refused(node, refusal->reason);
+  }
+
+  void on_close(Connection&) override {
+    peers.hooks_.lost(node);
+    peers.remove(*this);
+  }
+
+  Peers& peers;
+  NodeId node;
+  std::shared_ptr<Connection> connection;
+  std::list<Line>::iterator place;
+  Instant used{};
+  std::optional<Instant> dialed;  // By us.
+  bool awaits_reception = false;
+};
+
+Peers::Peers(Poller& poller, NodeId self, const Credentials& credentials, PeerHooks hooks,
+             const PeerOptions& options)
+    : poller_(poller),
+      self_(self),
+      key_(credentials.key(node_key_name)),
+      cluster_(credentials.fingerprint()),
+      hooks_(std::move(hooks)),
+      options_(options),
+      chosen_(max_node + 1),
+      idle_timer_(poller.timers(), [this] { close_idle(); }) {}
+
+Peers::~Peers() = default;
+
+void Peers::send(NodeId to, std::string_view packet) {
+  Line* line = chosen_[number_of(to)];
+  if (line == nullptr) line = dial(to);
+  if (line == nullptr) return hooks_.lost(to);
+  line->touch();
+  if (line->connection->channel().unsent() < longest_backlog) line->connection->send(packet);
+}
+
+Peers::Line* Peers::dial(NodeId to) {
+  const auto route = hooks_.route(to);
+  if (!route) return nullptr;
+  Fd socket;
+  if (route->local) {
+    socket = connect_local(route->address);
+    if (socket && peer_uid(socket.get()) != Uid{::geteuid()}) {
+      hooks_.refused(to,
+                     "it runs as another user; nodes of one machine need one user, or transport = \"tls\"");
+      return nullptr;
+    }
+  } else if (const auto address = Address::parse(route->address)) {
+    socket = connect_tcp(*address);
+  }
+  if (!socket) return nullptr;
+
+  Line& line = add_line(to);
+  line.dialed = line.used;
+  line.awaits_reception = true;
+  line.connection = std::make_shared<Connection>(
+      poller_, std::move(socket), route->local ? nullptr : Tls::client(std::string(node_key_name), key_),
+      line);
+  line.connection->channel().limit_frames(longest_packet);
+  line.connection->channel().queue(encode(Hello{.caller = NodeHello{self_, to, cluster_}}));
+  return chosen_[number_of(to)] = &line;
+}
+
+void Peers::adopt(std::shared_ptr<Connection> connection, NodeId from) {
+  Line& line = add_line(from);
+  line.connection = std::move(connection);
+  line.connection->serve(line);
+  line.connection->channel().limit_frames(longest_packet);
+  line.connection->channel().queue(encode(Reception(Welcome{self_})));  // Rides on our first packet.
+
+  // A peer that dials has given up any older connection, unless we dialed at the same moment. Then both of
+  // us choose the lower node's.
+  Line*& chosen = chosen_[number_of(from)];
+  const bool crossed = chosen != nullptr && chosen->dialed && line.used - *chosen->dialed < 1s;
+  if (!crossed || from < self_) chosen = &line;
+}
+
+Peers::Line& Peers::add_line(NodeId node) {
+  Line& line = lines_.emplace_back(*this, node);
+  line.place = std::prev(lines_.end());
+  line.touch();
+  idle_timer_.set_within(options_.crowd_idle);
+  return line;
+}
+
+void Peers::remove(Line& line) {
+  if (Line*& chosen = chosen_[number_of(line.node)]; chosen == &line) chosen = nullptr;
+  lines_.erase(line.place);
+}
+
+void Peers::disconnect_if(const std::function<bool(NodeId)>& condition) {
+  for (auto next = lines_.begin(); next != lines_.end();) {
+    if (Line& line = *next++; condition(line.node)) remove(line);
+  }
+}
+
+void Peers::close_idle() {
+  while (!lines_.empty()) {
+    const Duration allowed = lines_.size() > options_.regulars ? options_.crowd_idle : options_.regular_idle;
+    const Duration left = lines_.front().used + allowed - poller_.timers().now();
+    if (left > 0s) return idle_timer_.set(std::max(left, options_.crowd_idle / 16));
+    remove(lines_.front());
+  }
+}
+
+}  // namespace vproc::net

@@ -1,0 +1,63 @@
+// Connections to other nodes: opened on demand, used both ways, and closed when idle. They carry packets and
+// may lose them, so closing one is always safe: Links, above, recovers.
+#pragma once
+
+#include <functional>
+#include <list>
+#include <vector>
+
+#include "net/connection.h"
+#include "net/credentials.h"
+
+namespace vproc::net {
+
+struct PeerRoute {
+  std::string_view address;
+  bool local = false;  // By Unix socket, and not TLS.
+};
+
+struct PeerHooks {
+  std::function<std::optional<PeerRoute>(NodeId)> route;
+  std::function<void(std::string_view packet)> packet;
+  std::function<void(NodeId)> lost;  // Packets to or from it may have been lost.
+  std::function<void(NodeId, std::string_view why)> refused;
+};
+
+struct PeerOptions {
+  // A node's few regular partners stay connected; the crowd that one big job brings does not.
+  std::size_t regulars = 128;
+  Duration crowd_idle = 15s;
+  Duration regular_idle = 10min;
+};
+
+class Peers {
+ public:
+  Peers(Poller& poller, NodeId self, const Credentials& credentials, PeerHooks hooks,
+        const PeerOptions& options = {});
+  ~Peers();
+
+  // Writes at once, without waiting for the loop.
+  void send(NodeId to, std::string_view packet);
+  void adopt(std::shared_ptr<Connection> connection, NodeId from);
+  void disconnect_if(const std::function<bool(NodeId)>& condition);
+  std::size_t connection_count() const { return lines_.size(); }
+
+ private:
+  struct Line;
+  Line* dial(NodeId to);
+  Line& add_line(NodeId node);
+  void remove(Line& line);
+  void close_idle();
+
+  Poller& poller_;
+  NodeId self_;
+  Key key_;
+  std::uint64_t cluster_;
+  PeerHooks hooks_;
+  PeerOptions options_;
+  std::list<Line> lines_;      // The least recently used first.
+  std::vector<Line*> chosen_;  // By node: the one we send on. Two nodes that dial at once have a spare.
+  Timer idle_timer_;
+};
+
+}  // namespace vproc::net
