@@ -18,6 +18,7 @@ struct EtcdOptions {
   Duration timeout = 1s;           // For one member to answer, before the next is tried.
   // Wraps each answer, so that the daemon can set the time before it and finish its turn after it.
   std::function<void(const std::function<void()>& answer)> deliver;
+  std::function<bool()> is_cut;  // While true, every call fails: for partitions made on purpose.
   std::function<void(std::string_view line)> log;  // Told when a member starts to fail, and why.
 };
 

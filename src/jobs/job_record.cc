@@ -5,11 +5,12 @@
 namespace vproc {
 
 void JobRecord::merge(const JobRecord& other) {
-  if (started == WallTime{} && other.is_opened()) {
+  if (!is_opened() && other.is_opened()) {
     uid = other.uid;
     command = other.command;
     started = other.started;
     grace = other.grace;
+    background = other.background;
   }
   client = std::max(client, other.client);
   if (!status) status = other.status;

@@ -13,13 +13,13 @@ namespace vproc {
 using WallTime = std::chrono::milliseconds;  // Since 1970. For people to read, and for expiry.
 
 // Where a job's client is. A later attachment supersedes an earlier one.
-struct Attachment {
+struct ClientSeat {
   std::uint32_t sequence = 0;  // From 1.
   Incarnation node;            // no_node if the job is detached.
   std::uint64_t session = 0;   // Tells apart that node's clients.
 
   bool is_detached() const { return node.node == no_node; }
-  auto operator<=>(const Attachment&) const = default;
+  auto operator<=>(const ClientSeat&) const = default;
 };
 
 // Each part is only ever filled in or superseded, so copies can be merged in any order.
@@ -28,8 +28,9 @@ struct JobRecord {
   Uid uid{};
   std::string command;  // Cut to max_command.
   WallTime started{};
-  WallTime grace{2000};  // From an interrupt or a hangup to SIGKILL.
-  Attachment client;
+  WallTime grace{2000};     // From an interrupt or a hangup to SIGKILL.
+  bool background = false;  // Started with no client, so the loss of a later one does not hang it up.
+  ClientSeat client;
   std::optional<Status> status;   // The first process's. Others may outlive it.
   std::optional<WallTime> ended;  // Once no process is left. Implies `status`.
 

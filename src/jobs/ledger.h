@@ -27,7 +27,7 @@ class Ledger {
   using Answer = std::function<void(Result<JobRecord>)>;
   enum class Ticket : std::uint64_t {};  // Names a question, for `cancel`.
 
-  // Takes KernelHooks::leader_exited for itself.
+  // Adds itself to KernelHooks::leader_exited, after whatever is there.
   Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, Store& store,
          LedgerOptions options);
   ~Ledger();
@@ -40,7 +40,7 @@ class Ledger {
   // Says that the job's client is now `session` on this node, or with none that the job is detached.
   // `known` is a recent record, from `get`. `done` is given the new attachment.
   void attach(const JobRecord& known, std::optional<std::uint64_t> session,
-              std::function<void(Attachment)> done);
+              std::function<void(ClientSeat)> done);
 
   // These two give `unavailable` after `patience`. The list is in order of starting.
   Ticket get(JobId job, Duration patience, Answer done);

@@ -3,6 +3,7 @@
 
 #include <bitset>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -24,6 +25,7 @@ struct View {
   ViewNumber number = 0;
   std::vector<Member> members;  // The live incarnations, in order of node.
   std::vector<NodeId> coordinators;
+  std::map<std::string, std::string> settings;  // Cluster-wide, such as the balancer's.
   bool operator==(const View&) const = default;
 };
 

@@ -1,0 +1,101 @@
+#include "membership/charter.h"
+
+#include <algorithm>
+
+namespace vproc::membership {
+
+const Enrolment* Charter::find_alive(NodeId node) const {
+  const auto found = nodes.find(node);
+  return found != nodes.end() && found->second.alive ? &found->second : nullptr;
+}
+
+bool Charter::is_coordinator(NodeId node) const { return std::ranges::count(coordinators, node) != 0; }
+
+View Charter::view() const {
+  View view{.number = number, .coordinators = coordinators, .settings = settings};
+  for (const auto& [node, enrolment] : nodes) {
+    if (enrolment.alive) view.members.push_back(enrolment.member);
+  }
+  return view;
+}
+
+bool Charter::is_well_formed() const {
+  const auto is_filed = [](const auto& entry) {
+    return is_valid(entry.first) && entry.second.member.node == entry.first;
+  };
+  return std::ranges::all_of(nodes, is_filed) &&
+         std::ranges::all_of(coordinators, [&](NodeId node) { return find_alive(node) != nullptr; });
+}
+
+Charter Charter::changes_since(ViewNumber base) const {
+  Charter changes{cluster, number, term, coordinators, former, settings, {}};
+  for (const auto& entry : nodes) {
+    if (entry.second.changed > base) changes.nodes.insert(changes.nodes.end(), entry);
+  }
+  return changes;
+}
+
+Charter Charter::with_changes(Charter changes) const {
+  changes.nodes.insert(nodes.begin(), nodes.end());
+  return changes;
+}
+
+Charter Charter::successor() const {
+  Charter next = *this;
+  ++next.number;
+  return next;
+}
+
+void Charter::admit(Member member, std::uint64_t nonce) {
+  member.since = number;
+  const NodeId node = member.node;
+  nodes[node] = {.member = std::move(member), .nonce = nonce, .alive = true, .changed = number};
+}
+
+Enrolment& Charter::amend(NodeId node) {
+  Enrolment& enrolment = nodes.at(node);
+  enrolment.changed = number;
+  return enrolment;
+}
+
+void Charter::appoint(std::vector<NodeId> successors) {
+  if (successors == coordinators) return;
+  if (!coordinators.empty() && std::ranges::count(former, coordinators) == 0) former.push_back(coordinators);
+  coordinators = std::move(successors);
+  term = number;
+}
+
+std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& unfit,
+                                        const NodeSet& candidates) {
+  constexpr std::size_t seats = 3;
+  // Incumbents first. Then high numbers, because low ones are the roots of trees and most clients' choice.
+  std::vector<const Member*> in_line;
+  const auto consider = [&](NodeId node) {
+    const Enrolment* enrolment = charter.find_alive(node);
+    if (enrolment != nullptr && !unfit.test(number_of(node))) in_line.push_back(&enrolment->member);
+  };
+  std::ranges::for_each(charter.coordinators, consider);
+  for (auto entry = charter.nodes.rbegin(); entry != charter.nodes.rend(); ++entry) {
+    const NodeId node = entry->first;
+    if (candidates.test(number_of(node)) && !charter.is_coordinator(node)) consider(node);
+  }
+  // Draining nodes serve only when there is nobody else.
+  if (!std::ranges::all_of(in_line, &Member::draining)) {
+    std::erase_if(in_line, [](const Member* member) { return member->draining; });
+  }
+
+  std::map<NodeId, const Member*> chosen;
+  for (const bool may_share_machine : {false, true}) {
+    for (const Member* member : in_line) {
+      if (chosen.size() == seats) break;
+      const auto shares = [&](const auto& other) { return other.second->machine == member->machine; };
+      if (may_share_machine || std::ranges::none_of(chosen, shares)) chosen.emplace(member->node, member);
+    }
+  }
+  std::vector<NodeId> nodes;
+  nodes.reserve(chosen.size());
+  for (const auto& [node, member] : chosen) nodes.push_back(node);
+  return nodes;
+}
+
+}  // namespace vproc::membership

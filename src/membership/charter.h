@@ -1,0 +1,52 @@
+// The record in the store from which views are made: a view, and what is needed to change it safely.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "link/roster.h"
+
+namespace vproc::membership {
+
+// A node's latest incarnation. It stays on record after its death.
+struct Enrolment {
+  Member member;
+  std::uint64_t nonce = 0;  // Chosen by the joiner, which knows by it that the incarnation is its own.
+  bool alive = false;
+  ViewNumber changed = 0;
+};
+
+struct Charter {
+  std::uint64_t cluster = 0;  // Random. Keeps daemons that outlived a wiped store away from its new users.
+  ViewNumber number = 0;
+  ViewNumber term = 0;  // The view that last changed the coordinators.
+  std::vector<NodeId> coordinators;
+  // The coordinators of earlier terms, which may not have heard yet and may still be granting leases.
+  std::vector<std::vector<NodeId>> former;
+  std::map<std::string, std::string> settings;
+  std::map<NodeId, Enrolment> nodes;
+
+  const Enrolment* find_alive(NodeId node) const;
+  bool is_coordinator(NodeId node) const;
+  View view() const;
+  bool is_well_formed() const;
+
+  // A charter that holds only the nodes changed since view `base`. It needs no history, as none is dropped.
+  Charter changes_since(ViewNumber base) const;
+  Charter with_changes(Charter changes) const;
+
+  // For building the next charter.
+  Charter successor() const;
+  void admit(Member member, std::uint64_t nonce);
+  Enrolment& amend(NodeId node);
+  void appoint(std::vector<NodeId> successors);
+};
+
+constexpr std::size_t majority_of(std::size_t count) { return count / 2 + 1; }
+
+// Up to three coordinators, on different machines if there are that many, with as few changes as that
+// allows. Those in `unfit` are replaced, and only `candidates` are brought in.
+std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& unfit,
+                                        const NodeSet& candidates);
+
+}  // namespace vproc::membership

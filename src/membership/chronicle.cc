@@ -1,0 +1,123 @@
+#include "membership/chronicle.h"
+
+#include "base/invariant.h"
+#include "membership/view_fence.h"
+
+namespace vproc::membership {
+namespace {
+
+constexpr const char* record_key = "view/record";
+constexpr std::size_t piece_size = 1050;  // Leaves room for the longest address.
+
+}  // namespace
+
+Chronicle::Chronicle(Context& context, std::function<void()> advanced)
+    : context_(context), advanced_(std::move(advanced)) {}
+
+// The record is large, and a thousand nodes may be asking, so look at its number first.
+void Chronicle::read_store() {
+  if (std::exchange(reading_, true)) return;
+  if (context_.charter.number == 0) return read_record();
+  const Store::Entry fence = view_fence(context_.charter.number);
+  context_.store.read(fence.key, lifetime_.guard([this, fence](const Result<Store::Entries>& entries) {
+    const bool unchanged = entries && entries->contains(fence.key) && entries->at(fence.key) == fence.value;
+    if (entries && !unchanged) return read_record();
+    reading_ = false;
+  }));
+}
+
+void Chronicle::read_record() {
+  context_.store.read(record_key, lifetime_.guard([this](const Result<Store::Entries>& entries) {
+    reading_ = false;
+    if (entries) take_record(*entries);
+  }));
+}
+
+void Chronicle::take_record(const Store::Entries& entries) {
+  const auto found = entries.find(record_key);
+  std::optional<Charter> stored = found == entries.end() ? Charter{} : decode<Charter>(found->second);
+  if (!stored || !stored->is_well_formed()) {
+    return context_.log("the store's {} is damaged, or was written by another version", record_key);
+  }
+  if (context_.charter.number != 0 && stored->cluster != context_.charter.cluster) {
+    return context_.log("the store has lost this cluster's record: restart every daemon");
+  }
+  if (!std::exchange(loaded_, true) || stored->number > context_.charter.number) adopt(std::move(*stored));
+}
+
+void Chronicle::commit(Charter next) {
+  INVARIANT(!committing_ && next.number == context_.charter.number + 1, "view {} is out of turn",
+            next.number);
+  committing_ = true;
+  Store::Transaction swap{.expected = {view_fence(context_.charter.number)},
+                          .writes = {view_fence(next.number), {record_key, encode(next)}}};
+  context_.store.commit(std::move(swap), lifetime_.guard([this, next = std::move(next)](Result<bool> made) {
+    committing_ = false;
+    if (next.number <= context_.charter.number) return;
+    if (!made || !*made) {
+      RARE("a view was not committed, or not known to be");
+      return read_store();
+    }
+    context_.charter = next;
+    announce();
+    advanced_();
+  }));
+}
+
+// The dead are told too: it is how a node that is only deaf, or leaving, learns soonest.
+void Chronicle::announce() {
+  const Charter& charter = context_.charter;
+  const std::vector<Piece> pieces = pieces_since(charter.number - 1);
+  const Body news = pieces.size() == 1 ? Body(pieces.front()) : Notice{};
+  for (const auto& [node, enrolment] : charter.nodes) {
+    if (node != context_.here() && (enrolment.alive || enrolment.changed == charter.number)) {
+      context_.send(node, news);
+    }
+  }
+}
+
+void Chronicle::adopt(Charter charter) {
+  context_.charter = std::move(charter);
+  advanced_();
+}
+
+void Chronicle::learn_of(ViewNumber number, const Peer& peer) {
+  const ViewNumber ours = context_.charter.number;
+  if (number <= ours || (fetched_from_ == ours && context_.now() < fetch_again_)) return;
+  fetched_from_ = ours;
+  fetch_again_ = context_.now() + context_.timing().heartbeat / 2;
+  context_.send(peer, Fetch{});
+}
+
+void Chronicle::on(const Fetch&, ViewNumber base, const Peer& from) {
+  if (base >= context_.charter.number) return;
+  for (Piece& piece : pieces_since(base)) context_.send(from, std::move(piece));
+}
+
+void Chronicle::on(Piece piece, ViewNumber number, const Peer& from) {
+  if (number <= context_.charter.number || piece.index >= piece.count) return;
+  if (piece.base > context_.charter.number) return learn_of(number, from);
+  if (piece.base != assembly_.base || number != assembly_.number) assembly_ = {piece.base, number, {}};
+  assembly_.pieces[piece.index] = std::move(piece.bytes);
+  if (assembly_.pieces.size() < piece.count) return;
+
+  std::string bytes;
+  for (const auto& [index, part] : std::exchange(assembly_.pieces, {})) bytes += part;
+  std::optional<Charter> changes = decode<Charter>(bytes);
+  if (!changes || changes->number != number) return;
+  Charter charter = context_.charter.with_changes(std::move(*changes));
+  if (charter.is_well_formed()) adopt(std::move(charter));
+}
+
+std::vector<Piece> Chronicle::pieces_since(ViewNumber base) const {
+  const std::string bytes = encode(context_.charter.changes_since(base));
+  const auto count = static_cast<std::uint16_t>((bytes.size() + piece_size - 1) / piece_size);
+  std::vector<Piece> pieces;
+  pieces.reserve(count);
+  for (std::uint16_t index = 0; index < count; ++index) {
+    pieces.push_back({base, index, count, bytes.substr(index * piece_size, piece_size)});
+  }
+  return pieces;
+}
+
+}  // namespace vproc::membership

@@ -1,0 +1,50 @@
+// Keeps this node's charter up to date: from the store, from its own commits, and from other nodes.
+#pragma once
+
+#include "base/lifetime.h"
+#include "membership/context.h"
+
+namespace vproc::membership {
+
+class Chronicle {
+ public:
+  // `advanced` is called after each change of the charter, and never from inside a public call but `on`.
+  Chronicle(Context& context, std::function<void()> advanced);
+
+  // False until the store has been read once.
+  bool is_loaded() const { return loaded_; }
+  bool is_committing() const { return committing_; }
+  void read_store();
+  // Commits the charter's successor, if it still is that, and tells every node. One at a time.
+  void commit(Charter next);
+
+  // A peer has shown that it has view `number`.
+  void learn_of(ViewNumber number, const Peer& peer);
+  void on(const Fetch&, ViewNumber base, const Peer& from);
+  void on(Piece piece, ViewNumber number, const Peer& from);
+
+ private:
+  struct Assembly {
+    ViewNumber base = 0;
+    ViewNumber number = 0;
+    std::map<std::uint16_t, std::string> pieces;
+  };
+
+  void read_record();
+  void take_record(const Store::Entries& entries);
+  void announce();
+  void adopt(Charter charter);
+  std::vector<Piece> pieces_since(ViewNumber base) const;
+
+  Context& context_;
+  std::function<void()> advanced_;
+  bool loaded_ = false;
+  bool reading_ = false;
+  bool committing_ = false;
+  Assembly assembly_;
+  ViewNumber fetched_from_ = 0;  // Our view when we last fetched,
+  Instant fetch_again_{};        // and when to give up on that.
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::membership

@@ -1,0 +1,48 @@
+// What the parts of membership share: the options, the latest charter, and the way to other nodes.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <random>
+
+#include "membership/charter.h"
+#include "membership/datagram.h"
+#include "membership/store.h"
+
+namespace vproc::membership {
+
+class Context {
+ public:
+  Context(MembershipOptions given_options, Timers& given_timers, Store& given_store,
+          MembershipHooks given_hooks, std::function<void(std::string_view)> receive);
+
+  const MembershipOptions options;
+  const MembershipHooks hooks;
+  Timers& timers;
+  Store& store;
+  Charter charter;  // Only the Chronicle changes it.
+
+  NodeId here() const { return options.node; }
+  Instant now() const { return timers.now(); }
+  const MembershipTiming& timing() const { return options.timing; }
+  std::uint64_t random() { return random_(); }
+  // From `least` up to `least + spread`, so that nodes do not act in step.
+  Duration jittered(Duration least, Duration spread);
+
+  // A datagram to this node itself is handled later, never inside the call.
+  void send(const Peer& to, Body body);
+  // To a node on record in the charter.
+  void send(NodeId to, Body body);
+
+  template <class... Arguments>
+  void log(fmt::format_string<Arguments...> format, Arguments&&... arguments) const {
+    if (hooks.log) hooks.log(fmt::format(format, std::forward<Arguments>(arguments)...));
+  }
+
+ private:
+  std::mt19937_64 random_;
+  std::vector<std::string> to_self_;
+  Timer loop_back_;
+};
+
+}  // namespace vproc::membership

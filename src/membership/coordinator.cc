@@ -1,0 +1,199 @@
+#include "membership/coordinator.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace vproc::membership {
+namespace {
+
+constexpr int ticks_per_heartbeat = 5;
+
+}  // namespace
+
+Coordinator::Coordinator(Context& context, Chronicle& chronicle)
+    : context_(context),
+      chronicle_(chronicle),
+      watch_(context),
+      mandate_(context, chronicle),
+      last_tick_(context.now()),
+      ticker_(context.timers, [this] { tick(); }) {}
+
+void Coordinator::on_new_charter() {
+  view_seen_ = context_.now();
+  if (std::exchange(term_, context_.charter.term) != context_.charter.term) term_seen_ = context_.now();
+  wanted_since_.reset();
+  ballots_.clear();
+  watch_.on_new_charter();
+  mandate_.renew();
+  ticker_.set_within(0s);
+}
+
+void Coordinator::on(const Join& join, const Peer& from) {
+  if (!join.invited) return context_.send(from, Invitation{join.nonce});
+  const Enrolment* enrolment = context_.charter.find_alive(from.node);
+  if (enrolment != nullptr && enrolment->nonce == join.nonce) return watch_.hear_joiner(from.node);
+  applicants_[from.node] = {join, from.address, context_.now()};
+}
+
+bool Coordinator::on(const Heartbeat& heartbeat, const Peer& from) {
+  const Enrolment* enrolment = context_.charter.find_alive(from.node);
+  if (enrolment == nullptr || enrolment->member.since != heartbeat.since) return false;
+  const bool granted = watch_.hear(from.node, heartbeat);
+  const Duration lease = granted ? std::min(context_.timing().lease, mandate_.remaining()) : 0s;
+  context_.send(from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.is_steady(),
+                                      watch_.packed_suspects(), watch_.sample_hints()});
+  return true;
+}
+
+void Coordinator::on(const Votes& votes, ViewNumber view, NodeId from) {
+  if (view != context_.charter.number || !context_.charter.is_coordinator(from)) return;
+  const NodeSet fresh = votes.dead.unpack() & ~ballots_[from];
+  ballots_[from] |= fresh;
+  if (fresh.any()) propose();
+}
+
+void Coordinator::tick() {
+  const Duration period = context_.timing().heartbeat / ticks_per_heartbeat;
+  ticker_.set(period);
+  // A late tick means that we were stalled, and what others sent meanwhile may be lost or still unread.
+  const Duration ran = std::min(context_.now() - std::exchange(last_tick_, context_.now()), 2 * period);
+  watch_.advance(ran);
+  mandate_.renew();
+  const bool has_store = mandate_.remaining() > context_.timing().mandate / 2;
+  alone_ = watch_.hears_coordinators() ? 0s : alone_ + (has_store ? ran : 0s);
+  if (watch_.votes().any()) {
+    const Votes votes{PackedNodes(watch_.votes())};
+    for (const NodeId coordinator : context_.charter.coordinators) context_.send(coordinator, votes);
+  }
+  std::erase_if(applicants_, [&](const auto& entry) { return !is_admissible(entry.first, entry.second); });
+  propose();
+}
+
+void Coordinator::propose() {
+  if (chronicle_.is_committing()) return;
+  std::optional<Charter> next = next_charter();
+  if (!next) return wanted_since_.reset();
+  if (!wanted_since_) wanted_since_ = context_.now();
+  if (context_.now() - *wanted_since_ < deference()) return;
+  if (next->term != term_) mandate_.note_attempt_to_end_term();
+  chronicle_.commit(std::move(*next));
+}
+
+// Any coordinator may commit, but each gives those ahead of it time to, so that they seldom collide.
+Duration Coordinator::deference() const {
+  return context_.timing().heartbeat * std::ranges::count_if(context_.charter.coordinators, [&](NodeId node) {
+           return node < context_.here() && !watch_.suspects().test(number_of(node));
+         });
+}
+
+std::optional<Charter> Coordinator::next_charter() {
+  Charter next = context_.charter.successor();
+  if (former_mandates_have_ended()) next.former.clear();
+  bool wanted = watch_.regrets().any() || !mandate_.is_steady();
+  wanted |= apply_verdicts(next);
+  wanted |= apply_wishes(next);
+  // Every view makes every node pass a barrier, so joiners gather for longer the larger the cluster is.
+  const auto size = static_cast<int>(watch_.members().size() + applicants_.size());
+  if (wanted || context_.now() - view_seen_ >= context_.timing().heartbeat * size / max_node) {
+    wanted |= apply_joins(next);
+  }
+  apply_succession(next);
+  if (!wanted && next.term == term_) return std::nullopt;
+  return next;
+}
+
+bool Coordinator::apply_verdicts(Charter& next) const {
+  NodeSet accused;
+  for (const auto& [voter, dead] : ballots_) accused |= dead;
+  if (accused.none()) return false;
+  bool changed = false;
+  for (const auto& [node, watched] : watch_.members()) {
+    if (!accused.test(number_of(node)) || !is_condemned(node)) continue;
+    next.amend(node).alive = false;
+    changed = true;
+  }
+  return changed;
+}
+
+// Invariant: the voters include one of every majority that may have granted a lease that still runs.
+bool Coordinator::is_condemned(NodeId node) const {
+  if (node == context_.here() || watch_.regrets().test(number_of(node))) return false;
+  const auto has_voted = [&](NodeId voter) {
+    const auto ballot = ballots_.find(voter);
+    return ballot != ballots_.end() && ballot->second.test(number_of(node));
+  };
+  const auto carried = [&](const std::vector<NodeId>& voters) {
+    return static_cast<std::size_t>(std::ranges::count_if(voters, has_voted)) >= majority_of(voters.size());
+  };
+  return carried(context_.charter.coordinators) &&
+         (former_mandates_have_ended() || std::ranges::all_of(context_.charter.former, carried));
+}
+
+bool Coordinator::former_mandates_have_ended() const {
+  return context_.now() - term_seen_ >= MembershipTiming::outlasting(context_.timing().mandate);
+}
+
+bool Coordinator::apply_wishes(Charter& next) const {
+  bool changed = false;
+  for (const auto& [node, watched] : watch_.members()) {
+    if (!watched.latest) continue;
+    const Heartbeat& wish = *watched.latest;
+    if (wish.leaving) {  // It has given up its lease, so it needs no vote.
+      next.amend(node).alive = false;
+      changed = true;
+    }
+    if (watch_.suspects().test(number_of(node))) continue;
+    if (wish.draining != next.nodes.at(node).member.draining) {
+      next.amend(node).member.draining = wish.draining;
+      changed = true;
+    }
+    if (wish.setting && next.settings[wish.setting->first] != wish.setting->second) {
+      next.settings[wish.setting->first] = wish.setting->second;
+      changed = true;
+    }
+  }
+  return changed;
+}
+
+// A joiner that has the old incarnation's address proves that incarnation gone, so it waits for no verdict.
+bool Coordinator::is_admissible(NodeId node, const Applicant& applicant) const {
+  if (context_.now() - applicant.heard > context_.timing().suspicion) return false;
+  const Enrolment* old = context_.charter.find_alive(node);
+  return old == nullptr ||
+         (old->member.since == applicant.join.replaces && old->member.address == applicant.address);
+}
+
+bool Coordinator::apply_joins(Charter& next) const {
+  bool changed = false;
+  for (const auto& [node, applicant] : applicants_) {
+    if (!is_admissible(node, applicant)) continue;
+    const Join& join = applicant.join;
+    next.admit({node, 0, join.draining, join.machine, applicant.address}, join.nonce);
+    changed = true;
+  }
+  return changed;
+}
+
+// With a majority of the coordinators gone, no lease is renewed and no vote carried, so the last one
+// replaces them. If it is the one cut off, it waits long enough for the others to remove it first.
+bool Coordinator::must_take_over() const {
+  const MembershipTiming& timing = context_.timing();
+  return alone_ >= (watch_.hears_half_the_members() ? timing.heartbeat * 3 / 2 : timing.verdict * 3 / 2);
+}
+
+void Coordinator::apply_succession(Charter& next) const {
+  NodeSet candidates;
+  for (const auto& [node, watched] : watch_.members()) {
+    candidates[number_of(node)] = watched.latest && !watch_.suspects().test(number_of(node));
+  }
+  const bool taking_over = must_take_over() && !watch_.hears_coordinators();
+  if (taking_over) RARE("a coordinator took over from a lost majority");
+  std::vector<NodeId> chosen =
+      choose_coordinators(next, taking_over ? watch_.suspects() : NodeSet{}, candidates);
+  // The last coordinator is leaving, and only silent nodes remain. One of them may yet come back.
+  if (chosen.empty()) chosen = choose_coordinators(next, {}, NodeSet().set());
+  next.appoint(std::move(chosen));
+}
+
+}  // namespace vproc::membership

@@ -1,0 +1,57 @@
+// A coordinator's duties: it answers heartbeats, exchanges votes, and commits the next view.
+#pragma once
+
+#include "membership/mandate.h"
+#include "membership/watch.h"
+
+namespace vproc::membership {
+
+// Exists only in an incarnation, and so only in views made since this daemon started. That voids whatever
+// votes and commits an earlier daemon left in flight, with no need for a disk.
+class Coordinator {
+ public:
+  Coordinator(Context& context, Chronicle& chronicle);
+
+  void on_new_charter();
+  void on(const Join& join, const Peer& from);
+  // False if it is not from a live incarnation.
+  bool on(const Heartbeat& heartbeat, const Peer& from);
+  void on(const Acknowledgement& ack, NodeId from) { mandate_.on(ack, from); }
+  void on(const Votes& votes, ViewNumber view, NodeId from);
+
+  const Watch& watch() const { return watch_; }
+
+ private:
+  struct Applicant {
+    Join join;
+    std::string address;
+    Instant heard;
+  };
+
+  void tick();
+  void propose();
+  std::optional<Charter> next_charter();
+  bool apply_verdicts(Charter& next) const;
+  bool apply_wishes(Charter& next) const;
+  bool apply_joins(Charter& next) const;
+  void apply_succession(Charter& next) const;
+  bool is_condemned(NodeId node) const;
+  bool is_admissible(NodeId node, const Applicant& applicant) const;
+  bool former_mandates_have_ended() const;
+  bool must_take_over() const;
+  Duration deference() const;
+
+  Context& context_;
+  Chronicle& chronicle_;
+  Watch watch_;
+  Mandate mandate_;
+  std::map<NodeId, NodeSet> ballots_;  // Every coordinator's votes in this view.
+  std::map<NodeId, Applicant> applicants_;
+  ViewNumber term_ = 0;
+  Instant term_seen_, view_seen_, last_tick_;
+  std::optional<Instant> wanted_since_;  // A new view, without a break.
+  Duration alone_{};                     // Without a majority of the coordinators, but with the store.
+  Timer ticker_;
+};
+
+}  // namespace vproc::membership

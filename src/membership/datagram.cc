@@ -1,0 +1,21 @@
+#include "membership/datagram.h"
+
+namespace vproc::membership {
+
+PackedNodes::PackedNodes(const NodeSet& nodes) {
+  for (std::size_t bit = 0; bit < nodes.size(); ++bit) {
+    if (!nodes.test(bit)) continue;
+    bits_.resize(bit / 8 + 1);
+    bits_.back() = static_cast<char>(bits_.back() | 1 << bit % 8);
+  }
+}
+
+NodeSet PackedNodes::unpack() const {
+  NodeSet nodes;
+  for (std::size_t bit = 0; bit < std::min(bits_.size() * 8, nodes.size()); ++bit) {
+    nodes[bit] = (bits_[bit / 8] >> bit % 8 & 1) != 0;
+  }
+  return nodes;
+}
+
+}  // namespace vproc::membership

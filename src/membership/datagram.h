@@ -1,0 +1,84 @@
+// Membership's datagrams. Any of them may be lost, so each is repeated for as long as it matters.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "base/wire.h"
+#include "membership/types.h"
+
+namespace vproc::membership {
+
+// A NodeSet in at most 128 bytes, and in none when it is empty.
+class PackedNodes {
+ public:
+  PackedNodes() = default;
+  explicit PackedNodes(const NodeSet& nodes);
+  NodeSet unpack() const;
+  void write(Writer& out) const { out(bits_); }
+  void read(Reader& in) { in(bits_); }
+
+ private:
+  std::string bits_;
+};
+
+// A node is admitted only after answering an Invitation: one that cannot hear would hold up every barrier.
+struct Join {
+  std::string machine;
+  std::uint64_t nonce = 0;
+  ViewNumber replaces = 0;  // The incarnation that an earlier daemon at this address left in the view.
+  bool draining = false;
+  bool invited = false;
+};
+struct Invitation {
+  std::uint64_t nonce = 0;
+};
+
+struct Heartbeat {
+  ViewNumber since = 0;
+  Duration sent{};  // On the sender's clock. Others only echo it, and compare it with earlier ones.
+  Load load;
+  bool deaf = false;  // This coordinator's answers are not arriving.
+  bool draining = false;
+  bool leaving = false;
+  std::optional<std::pair<std::string, std::string>> setting;
+};
+struct Acknowledgement {
+  ViewNumber since = 0;
+  Duration sent{};
+  ViewNumber term = 0;
+  Duration lease{};     // This coordinator's grant, from `sent`. It may be zero.
+  bool steady = false;  // It has not tried to end this term.
+  PackedNodes suspects;
+  LoadHints hints;
+};
+
+// The sender will grant these nodes nothing in the datagram's view, and its earlier grants have run out.
+struct Votes {
+  PackedNodes dead;
+};
+
+struct Notice {};  // Of the sender's view, which every datagram carries.
+struct Fetch {};   // The changes since the sender's view.
+// Part of the changes from view `base` to the datagram's. Every sender would send the same bytes.
+struct Piece {
+  ViewNumber base = 0;
+  std::uint16_t index = 0;
+  std::uint16_t count = 0;
+  std::string bytes;
+};
+
+struct Peer {
+  NodeId node{};
+  std::string address;
+};
+
+using Body = std::variant<Join, Invitation, Heartbeat, Acknowledgement, Votes, Notice, Fetch, Piece>;
+struct Datagram {
+  std::uint64_t cluster = 0;
+  ViewNumber view = 0;
+  Peer from;
+  Body body;
+};
+
+}  // namespace vproc::membership

@@ -1,0 +1,50 @@
+// An incarnation's side of the lease: it sends heartbeats, and may run while a majority's grants last.
+#pragma once
+
+#include "membership/context.h"
+
+namespace vproc::membership {
+
+// What a node wants from the coordinators. Heartbeats repeat it until a view shows it.
+struct Wishes {
+  bool draining = false;
+  bool leaving = false;
+  std::map<std::string, std::string> settings;
+};
+
+class Lease {
+ public:
+  Lease(Context& context, ViewNumber since, const Wishes& wishes);
+
+  ViewNumber since() const { return since_; }
+  Instant end() const { return wishes_.leaving ? Instant::min() : end_; }
+  const NodeSet& suspects() const { return suspects_; }
+  const LoadHints& hints() const { return hints_; }
+
+  void beat();
+  void on_new_charter();
+  void on(Acknowledgement ack, NodeId from);
+
+ private:
+  struct Grantor {
+    Instant until = Instant::min();
+    int unanswered = 0;
+    NodeSet suspects;
+    bool is_deaf_to() const { return unanswered >= 4; }
+  };
+
+  void extend();
+  void merge_suspects();
+
+  Context& context_;
+  const ViewNumber since_;
+  const Wishes& wishes_;
+  ViewNumber term_ = 0;
+  std::map<NodeId, Grantor> grantors_;  // The coordinators of that term. Grants of two terms never add up.
+  Instant end_ = Instant::min();
+  NodeSet suspects_;
+  LoadHints hints_;
+  Timer next_beat_;
+};
+
+}  // namespace vproc::membership

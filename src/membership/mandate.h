@@ -1,0 +1,45 @@
+// How long a coordinator may go on granting leases.
+//
+// Invariant: a mandate ends within `timing.mandate` of the commit that ends its term. Without that, replaced
+// coordinators that are cut off from the news could keep alive a node that their successors declare dead.
+// There are two proofs that a term had not ended at some moment. Only coordinators can end it, so the word
+// of all of them will do, which costs nothing and outlasts an outage of the store. Failing that, a write to
+// the store that is fenced by the view.
+#pragma once
+
+#include "base/lifetime.h"
+#include "membership/chronicle.h"
+
+namespace vproc::membership {
+
+class Mandate {
+ public:
+  Mandate(Context& context, Chronicle& chronicle) : context_(context), chronicle_(chronicle) {}
+
+  Duration remaining() const;
+  // False from an attempt to end the term until the next view, which shows whether it succeeded.
+  bool is_steady() const { return unsteady_in_ != context_.charter.number; }
+  void note_attempt_to_end_term() { unsteady_in_ = context_.charter.number; }
+
+  void on(const Acknowledgement& ack, NodeId from);
+  // Turns to the store if the other coordinators' word is overdue.
+  void renew();
+
+ private:
+  struct Word {
+    ViewNumber term = 0;
+    Instant asked;
+  };
+  void count_words();
+
+  Context& context_;
+  Chronicle& chronicle_;
+  std::optional<Instant> proved_;
+  std::map<NodeId, Word> words_;
+  ViewNumber unsteady_in_ = 0;
+  bool asking_store_ = false;
+  Instant next_ask_ = Instant::min();
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::membership

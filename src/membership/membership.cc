@@ -1,0 +1,239 @@
+#include "membership/membership.h"
+
+#include "base/invariant.h"
+#include "membership/coordinator.h"
+#include "membership/lease.h"
+
+namespace vproc {
+
+using namespace membership;
+
+// Follows the charter: a node is a joiner until one admits it, then holds a Lease, and while it has a seat
+// is a Coordinator too.
+class Membership::Agent {
+ public:
+  Agent(MembershipOptions options, Timers& timers, Store& store, MembershipHooks hooks)
+      : context(std::move(options), timers, store, std::move(hooks),
+                [this](std::string_view datagram) { receive(datagram); }),
+        chronicle_(context, [this] { follow_charter(); }),
+        nonce_(context.random()),
+        may_replace_coordinators_(context.options.replace_coordinators),
+        join_timer_(timers, [this] { join(); }),
+        lost_timer_(timers, [this] { look_for_coordinators(); }) {
+    join_timer_.set(0s);
+  }
+
+  void receive(std::string_view bytes);
+  void leave(std::function<void()> done);
+  void voice_wishes();
+
+  Context context;
+  Wishes wishes;
+  std::optional<Lease> lease;
+  std::optional<Coordinator> coordinator;
+
+ private:
+  void follow_charter();
+  void end_incarnation();
+  void join();
+  Join application(bool invited) const;
+  void admit_self();
+  void look_for_coordinators();
+  void expect_coordinators();
+
+  Chronicle chronicle_;
+  std::uint64_t nonce_;
+  bool may_replace_coordinators_;
+  ViewNumber complained_of_ = 0;
+  std::function<void()> left_;
+  Timer join_timer_;
+  Timer lost_timer_;
+};
+
+void Membership::Agent::receive(std::string_view bytes) {
+  std::optional<Datagram> datagram = decode<Datagram>(bytes);
+  if (!datagram || !is_valid(datagram->from.node) || context.charter.number == 0) return;
+  if (datagram->cluster != context.charter.cluster) return;
+  const Peer& from = datagram->from;
+  const ViewNumber view = datagram->view;
+  const auto correct_sender = [&] {
+    if (view < context.charter.number) context.send(from, Notice{});
+  };
+  std::visit(
+      Overloaded{[&](const Join& join) { coordinator ? coordinator->on(join, from) : correct_sender(); },
+                 [&](const Invitation& invitation) {
+                   if (lease || wishes.leaving || invitation.nonce != nonce_) return;
+                   expect_coordinators();
+                   context.send(from, application(true));
+                 },
+                 [&](const Heartbeat& heartbeat) {
+                   if (!coordinator || !coordinator->on(heartbeat, from)) correct_sender();
+                 },
+                 [&](Acknowledgement& ack) {
+                   if (!lease || ack.since != lease->since()) return;
+                   if (ack.lease > 0s) expect_coordinators();
+                   if (coordinator) coordinator->on(ack, from.node);
+                   lease->on(std::move(ack), from.node);
+                 },
+                 [&](const Votes& votes) {
+                   if (coordinator) coordinator->on(votes, view, from.node);
+                 },
+                 [](const Notice&) {}, [&](const Fetch& fetch) { chronicle_.on(fetch, view, from); },
+                 [&](Piece& piece) { chronicle_.on(std::move(piece), view, from); }},
+      datagram->body);
+  if (!std::holds_alternative<Piece>(datagram->body)) chronicle_.learn_of(view, from);
+}
+
+void Membership::Agent::follow_charter() {
+  const Charter& charter = context.charter;
+  const Enrolment* self = charter.find_alive(context.here());
+  if (lease && (self == nullptr || self->member.since != lease->since())) end_incarnation();
+  if (!lease && (self == nullptr || self->nonce != nonce_ || wishes.leaving)) {
+    // Apply at once if there is a seat to take. Other joiners keep their pace: there may be a thousand.
+    if (!lost_timer_.is_set() || charter.is_coordinator(context.here())) join_timer_.set(0s);
+    return;
+  }
+
+  if (!lease) {
+    context.log("joined in view {}", self->member.since);
+    join_timer_.cancel();
+    may_replace_coordinators_ = false;
+    expect_coordinators();
+    lease.emplace(context, self->member.since, wishes);
+    if (context.hooks.admitted) context.hooks.admitted({context.here(), self->member.since});
+  }
+  if (!charter.is_coordinator(context.here())) {
+    coordinator.reset();
+  } else {
+    if (!coordinator) coordinator.emplace(context, chronicle_);
+    coordinator->on_new_charter();
+  }
+  lease->on_new_charter();
+  const auto is_granted = [&](const auto& wish) {
+    const auto found = charter.settings.find(wish.first);
+    return found != charter.settings.end() && found->second == wish.second;
+  };
+  if (std::erase_if(wishes.settings, is_granted) != 0) lease->beat();
+  if (context.hooks.view_changed) context.hooks.view_changed(charter.view());
+}
+
+void Membership::Agent::end_incarnation() {
+  context.log("{} by view {}", wishes.leaving ? "released" : "declared dead", context.charter.number);
+  coordinator.reset();
+  lease.reset();
+  lost_timer_.cancel();
+  nonce_ = context.random();
+  if (context.hooks.expelled) context.hooks.expelled();
+  if (left_) std::exchange(left_, nullptr)();
+}
+
+void Membership::Agent::join() {
+  if (wishes.leaving) return;
+  const Duration interval = context.timing().heartbeat;
+  join_timer_.set(context.jittered(interval * 9 / 10, interval / 5));
+  if (!chronicle_.is_loaded()) return chronicle_.read_store();
+
+  const Charter& charter = context.charter;
+  const Enrolment* old = charter.find_alive(context.here());
+  const bool is_taken = old != nullptr && old->member.address != context.options.address;
+  if (is_taken && std::exchange(complained_of_, old->member.since) != old->member.since) {
+    context.log("node {} is on record at {}: waiting for that daemon to stop", number_of(context.here()),
+                old->member.address);
+  }
+  const bool has_seat = charter.is_coordinator(context.here()) && !is_taken;
+  if (has_seat || charter.coordinators.empty() || may_replace_coordinators_) return admit_self();
+  if (!lost_timer_.is_set()) expect_coordinators();
+  for (const NodeId to : charter.coordinators) context.send(to, application(false));
+}
+
+Join Membership::Agent::application(bool invited) const {
+  const Enrolment* old = context.charter.find_alive(context.here());
+  return {context.options.machine, nonce_, old != nullptr ? old->member.since : 0, wishes.draining, invited};
+}
+
+// Founds the cluster, or takes back the seat of the coordinator that last ran at this address.
+void Membership::Agent::admit_self() {
+  if (chronicle_.is_committing()) return;
+  const MembershipOptions& options = context.options;
+  Charter next = context.charter.successor();
+  if (next.number == 1) next.cluster = context.random();
+  next.admit({options.node, 0, wishes.draining, options.machine, options.address}, nonce_);
+  if (!next.is_coordinator(options.node)) next.appoint({options.node});
+  chronicle_.commit(std::move(next));
+}
+
+// Every coordinator that we know of may have been replaced and stopped. Then only the store can tell.
+void Membership::Agent::look_for_coordinators() {
+  RARE("a node turned to the store for its coordinators");
+  chronicle_.read_store();
+  expect_coordinators();
+}
+
+void Membership::Agent::expect_coordinators() {
+  lost_timer_.set(context.jittered(context.timing().suspicion, context.timing().verdict));
+}
+
+void Membership::Agent::voice_wishes() {
+  if (lease) lease->beat();
+}
+
+void Membership::Agent::leave(std::function<void()> done) {
+  wishes.leaving = true;
+  if (!lease) return done();
+  left_ = std::move(done);
+  voice_wishes();
+}
+
+Membership::Membership(MembershipOptions options, Timers& timers, Store& store, MembershipHooks hooks)
+    : agent_(std::make_unique<Agent>(std::move(options), timers, store, std::move(hooks))) {}
+
+Membership::~Membership() = default;
+
+void Membership::receive(std::string_view datagram) { agent_->receive(datagram); }
+
+bool Membership::holds_lease() const { return agent_->context.now() < lease_end(); }
+
+Instant Membership::lease_end() const { return agent_->lease ? agent_->lease->end() : Instant::min(); }
+
+void Membership::set_draining(bool draining) {
+  if (std::exchange(agent_->wishes.draining, draining) != draining) agent_->voice_wishes();
+}
+
+void Membership::set_setting(std::string key, std::string value) {
+  const auto& settings = agent_->context.charter.settings;
+  if (const auto found = settings.find(key); found != settings.end() && found->second == value) {
+    agent_->wishes.settings.erase(key);
+  } else {
+    agent_->wishes.settings[std::move(key)] = std::move(value);
+  }
+  agent_->voice_wishes();
+}
+
+void Membership::leave(std::function<void()> done) { agent_->leave(std::move(done)); }
+
+const LoadHints& Membership::load_hints() const {
+  static const LoadHints none;
+  return agent_->lease ? agent_->lease->hints() : none;
+}
+
+std::vector<NodeRow> Membership::table() const {
+  const Charter& charter = agent_->context.charter;
+  const Watch* watch = agent_->coordinator ? &agent_->coordinator->watch() : nullptr;
+  NodeSet suspects;
+  if (agent_->lease) suspects = watch != nullptr ? watch->suspects() : agent_->lease->suspects();
+
+  std::vector<NodeRow> rows;
+  for (const auto& [node, enrolment] : charter.nodes) {
+    const Member& member = enrolment.member;
+    NodeRow& row = rows.emplace_back(NodeRow{node, NodeState::down, charter.is_coordinator(node),
+                                             member.machine, member.address, member.since});
+    if (!enrolment.alive) continue;
+    row.state = member.draining ? NodeState::draining : NodeState::up;
+    if (suspects.test(number_of(node))) row.state = NodeState::suspect;
+    if (watch != nullptr && watch->members().at(node).latest)
+      row.load = watch->members().at(node).latest->load;
+  }
+  return rows;
+}
+
+}  // namespace vproc

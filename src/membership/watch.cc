@@ -1,0 +1,98 @@
+#include "membership/watch.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace vproc::membership {
+
+Watch::Watch(Context& context) : context_(context) {}
+
+void Watch::on_new_charter() {
+  votes_.reset();
+  regrets_.reset();
+  for (const auto& [node, enrolment] : context_.charter.nodes) {
+    const auto known = members_.find(node);
+    if (enrolment.alive && known != members_.end() && known->second.since == enrolment.member.since) continue;
+    suspects_.reset(number_of(node));
+    members_.erase(node);
+    if (enrolment.alive) members_[node] = {.since = enrolment.member.since, .granted_at = context_.now()};
+  }
+  packed_suspects_ = PackedNodes(suspects_);
+}
+
+bool Watch::hears_coordinators() const {
+  const std::vector<NodeId>& coordinators = context_.charter.coordinators;
+  const auto heard = std::ranges::count_if(coordinators, [&](NodeId n) { return !suspects_[number_of(n)]; });
+  return static_cast<std::size_t>(heard) >= majority_of(coordinators.size());
+}
+
+void Watch::advance(Duration ran) {
+  const MembershipTiming& timing = context_.timing();
+  const bool counts = hears_coordinators();
+  // When most nodes fall silent at once, the fault is more likely a stall, or ours.
+  const Duration limit = hears_half_the_members() ? timing.verdict : timing.verdict * 3 / 2;
+  for (auto& [node, watched] : members_) {
+    if (node == context_.here()) continue;
+    watched.silence += ran;
+    if (counts) watched.held_against += ran;
+    suspects_[number_of(node)] = watched.silence >= timing.suspicion;
+    // Invariant: a vote follows the end of every lease that we granted, whatever the holder's clock.
+    const bool lapsed = context_.now() - watched.granted_at >= MembershipTiming::outlasting(timing.lease);
+    if (lapsed && watched.held_against >= limit) votes_.set(number_of(node));
+  }
+  packed_suspects_ = PackedNodes(suspects_);
+  survey_loads();
+}
+
+bool Watch::hear(NodeId node, const Heartbeat& heartbeat) {
+  Watched& watched = members_.at(node);
+  if (watched.latest && heartbeat.sent < watched.latest->sent) return false;
+  const bool repeated = watched.latest && heartbeat.sent == watched.latest->sent;
+  watched.latest = heartbeat;
+  // A node that we hear but cannot reach would have neither a lease nor a verdict, so it counts as silent.
+  if (heartbeat.deaf) return false;
+  if (!repeated) break_silence(node, watched);
+  if (votes_.test(number_of(node))) return false;
+  watched.granted_at = context_.now();
+  return true;
+}
+
+void Watch::hear_joiner(NodeId node) { break_silence(node, members_.at(node)); }
+
+void Watch::break_silence(NodeId node, Watched& watched) {
+  watched.silence = watched.held_against = 0s;
+  suspects_.reset(number_of(node));
+  if (!votes_.test(number_of(node))) return;
+  RARE("a node was heard after a vote on it");
+  regrets_.set(number_of(node));
+}
+
+void Watch::survey_loads() {
+  light_.clear();
+  std::uint64_t processes = 0;
+  std::uint64_t busy = 0;
+  for (const auto& [node, watched] : members_) {
+    if (!watched.latest || watched.latest->draining || suspects_.test(number_of(node))) continue;
+    light_.push_back({node, watched.latest->load});
+    processes += watched.latest->load.processes;
+    busy += watched.latest->load.busy;
+  }
+  const std::size_t count = std::max<std::size_t>(light_.size(), 1);
+  mean_ = {static_cast<std::uint32_t>(processes / count), static_cast<std::uint32_t>(busy / count)};
+  std::erase_if(light_, [&](const PeerLoad& peer) {
+    return peer.load.processes > mean_.processes && peer.load.busy >= mean_.busy;
+  });
+}
+
+LoadHints Watch::sample_hints() {
+  constexpr std::size_t samples = 4;
+  LoadHints hints{.mean = mean_};
+  for (std::size_t i = 0; i < std::min(samples, light_.size()); ++i) {
+    std::swap(light_[i], light_[i + context_.random() % (light_.size() - i)]);
+    hints.light.push_back(light_[i]);
+  }
+  return hints;
+}
+
+}  // namespace vproc::membership

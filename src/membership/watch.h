@@ -1,0 +1,51 @@
+// A coordinator's watch over the members: their silences and loads, its grants to them, its votes on them.
+#pragma once
+
+#include "membership/context.h"
+
+namespace vproc::membership {
+
+class Watch {
+ public:
+  struct Watched {
+    ViewNumber since = 0;
+    std::optional<Heartbeat> latest;
+    Instant granted_at;       // Or when the watch began, since an earlier one may have granted.
+    Duration silence{};       // Counts only while this node runs,
+    Duration held_against{};  // and this only while it also hears a majority of the coordinators.
+  };
+
+  explicit Watch(Context& context);
+
+  // Votes lapse with their view.
+  void on_new_charter();
+  // Counts `ran` against the silent, and votes on those silent for too long.
+  void advance(Duration ran);
+
+  // Notes a live incarnation's heartbeat, and says whether it may be granted a lease.
+  bool hear(NodeId node, const Heartbeat& heartbeat);
+  void hear_joiner(NodeId node);
+  LoadHints sample_hints();
+
+  const std::map<NodeId, Watched>& members() const { return members_; }
+  const NodeSet& suspects() const { return suspects_; }
+  const PackedNodes& packed_suspects() const { return packed_suspects_; }
+  const NodeSet& votes() const { return votes_; }
+  // Nodes that we voted on and then heard. They get no lease from us until a new view voids the vote.
+  const NodeSet& regrets() const { return regrets_; }
+  bool hears_coordinators() const;
+  bool hears_half_the_members() const { return suspects_.count() * 2 <= members_.size(); }
+
+ private:
+  void break_silence(NodeId node, Watched& watched);
+  void survey_loads();
+
+  Context& context_;
+  std::map<NodeId, Watched> members_;
+  NodeSet suspects_, votes_, regrets_;
+  PackedNodes packed_suspects_;
+  Load mean_;
+  std::vector<PeerLoad> light_;
+};
+
+}  // namespace vproc::membership
