@@ -1,0 +1,46 @@
+// The host of managed processes: POSIX shells, and the `sleep` that they start. It does no I/O of its own.
+// docs/shell.md describes the language and the design.
+#pragma once
+
+#include <memory>
+
+#include "base/timers.h"
+#include "streams/launcher.h"
+#include "streams/streams.h"
+#include "vproc/pproc.h"
+
+namespace vproc {
+
+namespace shell {
+struct Services;
+}
+
+struct ShellOptions {
+  std::uint32_t slice = 2000;        // About this many instructions, before another process gets its turn.
+  std::uint32_t max_depth = 20'000;  // Of calls, loops and redirections, one inside another.
+  std::size_t max_process_bytes = std::size_t{256} << 20;
+  std::size_t max_job_bytes = std::size_t{2} << 30;  // On this node.
+  // For tests: after every step, each process is replaced by a copy restored from its image.
+  bool restore_every_step = false;
+};
+
+// Add it to the Kernel as HostKind::shell. Its pprocs may be destroyed after it, but not run.
+class ShellHost final : public Host {
+ public:
+  // Without a `launcher`, real programs cannot be started.
+  ShellHost(Timers& timers, Streams& streams, Launcher* launcher, const ShellOptions& options = {});
+  ~ShellHost() override;
+
+  // A shell as execve would start `sh`, for Kernel::start_job. `program.path` is not used, and
+  // `program.arguments` is its whole command line; it reports a bad one itself, on descriptor 2:
+  //   {"vsh", "--", "shot.sh", "7"}   {"vsh", "-c", "echo $1", "vsh", "hi"}   {"vsh"}   {"vsh", "-i"}
+  // To run a command from PATH, real or managed: {"vsh", "-c", "exec \"$@\"", "vsh", "render", "-f", "3"}.
+  std::unique_ptr<Pproc> start(Program program);
+
+  std::unique_ptr<Pproc> restore(Reader& image, NodeId from) override;
+
+ private:
+  std::unique_ptr<shell::Services> services_;
+};
+
+}  // namespace vproc
