@@ -15,7 +15,7 @@ struct EtcdOptions {
   // PEM files, for https: whom to trust, and our client certificate if etcd asks for one.
   std::string ca_file, certificate_file, key_file;
   std::string prefix = "/vproc/";  // Of all our keys, so that clusters can share an etcd.
-  Duration timeout = 1s;           // For one member to answer, before the next is tried.
+  Duration timeout = 600ms;        // For one member to answer, before the next is tried as well.
   // Wraps each answer, so that the daemon can set the time before it and finish its turn after it.
   std::function<void(const std::function<void()>& answer)> deliver;
   std::function<bool()> is_cut;  // While true, every call fails: for partitions made on purpose.

@@ -1,0 +1,190 @@
+#include "etcd/etcd_store.h"
+
+#include <fmt/core.h>
+
+#include <boost/asio/ssl/context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <list>
+
+#include "base/lifetime.h"
+#include "etcd/connection.h"
+
+namespace vproc {
+namespace {
+
+namespace asio = boost::asio;
+using namespace etcd;
+
+constexpr std::size_t attempts_per_call = 4;
+constexpr Duration idle_limit = 3s;
+
+// A member that is cut off, paused or without a leader does not refuse: it hangs for seconds. So a call that
+// has had no answer for a moment also goes to the next member, and the first answer counts. Earlier attempts
+// are left open, since a store that is merely slow would otherwise never be heard.
+class EtcdStore final : public Store {
+ public:
+  EtcdStore(asio::io_context& io, EtcdOptions options, const std::vector<Endpoint>& endpoints,
+            std::shared_ptr<asio::ssl::context> tls)
+      : io_(io), options_(std::move(options)), tls_(std::move(tls)), idle_timer_(io) {
+    for (const Endpoint& endpoint : endpoints) members_.push_back({endpoint});
+  }
+  ~EtcdStore() override {
+    for (Call& call : calls_) abandon(call);
+  }
+
+  void read(std::string prefix, std::function<void(Result<Entries>)> done) override {
+    start(range_request(options_.prefix, prefix), [this, done](const std::optional<std::string>& body, bool) {
+      auto entries = body ? parse_range(options_.prefix, *body) : std::nullopt;
+      entries ? done(std::move(*entries)) : done(fail(Error::unavailable));
+    });
+  }
+
+  void commit(Transaction transaction, std::function<void(Result<bool>)> done) override {
+    start(transaction_request(options_.prefix, transaction),
+          [done](const std::optional<std::string>& body, bool repeated) {
+            const auto made = body ? parse_transaction(*body) : std::nullopt;
+            // What refused one attempt may have been another's success.
+            made && (*made || !repeated) ? done(*made) : done(fail(Error::outcome_unknown));
+          });
+  }
+
+ private:
+  struct EtcdMember {
+    Endpoint endpoint;
+    std::shared_ptr<Connection> idle;
+    std::string trouble;  // What was last logged.
+  };
+  using Done = std::function<void(const std::optional<std::string>& body, bool repeated)>;
+  struct Call {
+    explicit Call(asio::io_context& io) : timer(io) {}
+    Request request;
+    Done done;
+    std::size_t first_member = 0;
+    asio::steady_timer timer;
+    std::vector<std::shared_ptr<Connection>> attempts;  // Null once failed.
+    Lifetime lifetime;
+  };
+  using CallIterator = std::list<Call>::iterator;
+
+  void start(Request request, Done done) {
+    const auto call = calls_.emplace(calls_.end(), io_);
+    call->request = std::move(request);
+    call->done = std::move(done);
+    call->first_member = preferred_;
+    attempt(call);
+  }
+
+  void attempt(CallIterator call) {
+    const std::size_t turn = call->attempts.size();
+    const bool is_last = turn + 1 == attempts_per_call;
+    call->timer.expires_after(is_last ? 2 * options_.timeout : options_.timeout);
+    const std::size_t member = (call->first_member + turn) % members_.size();
+    call->timer.async_wait(call->lifetime.guard([=, this](boost::system::error_code cancelled) {
+      if (cancelled || call->attempts.size() != turn + 1) return;
+      if (call->attempts[turn]) note_trouble(member, "no answer");
+      is_last ? finish(call, std::nullopt) : attempt(call);
+    }));
+
+    auto& connection = call->attempts.emplace_back();
+    if (is_cut()) return;
+    connection = std::exchange(members_[member].idle, nullptr);
+    if (!connection) connection = Connection::make(io_, members_[member].endpoint, tls_);
+    connection->post(call->request, [=, this](const Connection::Outcome& outcome) {
+      std::shared_ptr<Connection> used = std::exchange(call->attempts[turn], nullptr);
+      if (is_cut()) return;
+      if (outcome) {
+        keep(member, std::move(used));
+        return finish(call, *outcome);
+      }
+      note_trouble(member, outcome.error());
+      // Go straight on to a member not yet tried. Those that were get time to elect a leader.
+      if (call->attempts.size() == turn + 1 && !is_last && turn + 1 < members_.size()) attempt(call);
+    });
+  }
+
+  void finish(CallIterator call, const std::optional<std::string>& body) {
+    const std::function<void()> answer = [done = std::move(call->done), body,
+                                          repeated = call->attempts.size() > 1] { done(body, repeated); };
+    abandon(*call);
+    calls_.erase(call);
+    options_.deliver ? options_.deliver(answer) : answer();
+  }
+
+  static void abandon(Call& call) {
+    for (const auto& connection : call.attempts) {
+      if (connection) connection->close();
+    }
+  }
+
+  void keep(std::size_t member, std::shared_ptr<Connection> connection) {
+    preferred_ = member;
+    members_[member].trouble.clear();
+    members_[member].idle = std::move(connection);
+    idle_timer_.expires_after(idle_limit);
+    idle_timer_.async_wait(lifetime_.guard([this](boost::system::error_code cancelled) {
+      if (cancelled) return;
+      for (EtcdMember& each : members_) each.idle = nullptr;
+    }));
+  }
+
+  void note_trouble(std::size_t member, const std::string& trouble) {
+    if (preferred_ == member) preferred_ = (member + 1) % members_.size();
+    if (std::exchange(members_[member].trouble, trouble) != trouble && options_.log) {
+      options_.log(fmt::format("etcd at {}: {}", members_[member].endpoint.url, trouble));
+    }
+  }
+
+  bool is_cut() const { return options_.is_cut && options_.is_cut(); }
+
+  asio::io_context& io_;
+  EtcdOptions options_;
+  std::shared_ptr<asio::ssl::context> tls_;
+  std::vector<EtcdMember> members_;
+  std::size_t preferred_ = 0;
+  std::list<Call> calls_;
+  asio::steady_timer idle_timer_;
+  Lifetime lifetime_;
+};
+
+tl::expected<std::shared_ptr<asio::ssl::context>, std::string> load_credentials(const EtcdOptions& options) {
+  auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+  tls->set_verify_mode(asio::ssl::verify_peer);
+  boost::system::error_code error;
+  const auto complaint = [&](const std::string& file) {
+    return tl::unexpected(fmt::format("cannot use '{}' for etcd: {}", file, error.message()));
+  };
+  options.ca_file.empty() ? tls->set_default_verify_paths(error)
+                          : tls->load_verify_file(options.ca_file, error);
+  if (error) return complaint(options.ca_file);
+  if (options.certificate_file.empty()) return tls;
+  if (tls->use_certificate_chain_file(options.certificate_file, error))
+    return complaint(options.certificate_file);
+  if (tls->use_private_key_file(options.key_file, asio::ssl::context::pem, error))
+    return complaint(options.key_file);
+  return tls;
+}
+
+}  // namespace
+
+tl::expected<std::unique_ptr<Store>, std::string> open_etcd_store(asio::io_context& io, EtcdOptions options) {
+  if (options.endpoints.empty()) return tl::unexpected<std::string>("name at least one etcd endpoint");
+  std::vector<Endpoint> endpoints;
+  std::shared_ptr<asio::ssl::context> tls;
+  for (const std::string& url : options.endpoints) {
+    const std::optional<Endpoint> endpoint = Endpoint::parse(url);
+    if (!endpoint) {
+      return tl::unexpected(
+          fmt::format("'{}' is not an etcd endpoint: write https://HOST:PORT, http://HOST:PORT or unix:PATH "
+                      "(of at most 107 bytes)",
+                      url));
+    }
+    endpoints.push_back(*endpoint);
+    if (endpoint->kind != Endpoint::Kind::https || tls) continue;
+    auto credentials = load_credentials(options);
+    if (!credentials) return tl::unexpected(credentials.error());
+    tls = *credentials;
+  }
+  return std::make_unique<EtcdStore>(io, std::move(options), endpoints, std::move(tls));
+}
+
+}  // namespace vproc
