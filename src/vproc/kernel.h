@@ -69,6 +69,8 @@ class Kernel {
   // Keeps a job's ID from being reused, while this node lives. Calls are counted.
   void reserve(JobId job);
   void unreserve(JobId job);
+  // Calls `done` once every claim that this node has made so far, reservations included, is acknowledged.
+  void await_claims(std::function<void()> done);
   // Calls `done` once no process of the job is left. `leader_gone` says that the leader is known to have
   // ended, which makes nodes report promptly rather than at leisure.
   void await_job_end(JobId job, bool leader_gone, std::function<void()> done);

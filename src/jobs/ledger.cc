@@ -1,0 +1,169 @@
+#include "jobs/ledger.h"
+
+#include "jobs/ledger/coroner.h"
+#include "jobs/ledger/inquirer.h"
+#include "jobs/ledger/keeper.h"
+
+namespace vproc {
+
+using namespace ledger;
+
+struct Ledger::Parts {
+  explicit Parts(Context given);
+
+  template <class M>
+  void route_to_keeper() {
+    context.on<M>([this](NodeId from, const M& message) {
+      if (keeper) keeper->on(from, message);
+    });
+  }
+  void on_view_change();
+  void recover(const Barrier::Done& done);
+  void on_leader_exit(const LeaderExit& exit);
+  Ticket ask_about_job(Question question, std::optional<Duration> patience, Answer done);
+  ClientSeat seat(std::uint32_t sequence, std::optional<std::uint64_t> session) const {
+    return {sequence, session ? context.roster.self() : Incarnation{}, session.value_or(0)};
+  }
+
+  Context context;
+  Scribe scribe{context};
+  Inquirer inquirer{context};
+  Shelf shelf{context, [this](JobId job) { keeper->note_expiry(job); }};
+  std::optional<Keeper> keeper;
+  std::optional<Coroner> coroner;
+  std::function<void(const JobRecord&)> abandoned;
+};
+
+Ledger::Parts::Parts(Context given) : context(std::move(given)) {
+  route_to_keeper<Submit>();
+  route_to_keeper<Stored>();
+  route_to_keeper<Question>();
+  route_to_keeper<Withdraw>();
+  context.on<Flushed>([this](NodeId from, Flushed flushed) {
+    if (coroner) coroner->on(from, flushed);
+  });
+  context.roster.on_change([this](const ViewChange&) { on_view_change(); });
+  context.barrier.add_participant([this](const Barrier::Done& done) { recover(done); });
+  context.barrier.on_settled([this] {
+    if (keeper) keeper->respond();
+    if (coroner) coroner->on_settled();
+  });
+  auto& leader_exited = context.kernel.hooks().leader_exited;
+  leader_exited = [this, earlier = std::move(leader_exited)](const LeaderExit& exit) {
+    if (earlier) earlier(exit);
+    on_leader_exit(exit);
+  };
+}
+
+void Ledger::Parts::on_view_change() {
+  scribe.resubmit();
+  // What the store may lack goes to all of this view's coordinators: its sender may have died, after
+  // reaching only us, and someone may have been told of it.
+  for (const auto& [job, entry] : shelf.entries()) {
+    if (!entry.stored) scribe.submit(entry.record);
+  }
+  inquirer.ask_again();
+
+  const std::vector<NodeId>& coordinators = context.coordinators();
+  const auto seat = std::ranges::find(coordinators, context.roster.here());
+  keeper.reset();
+  if (seat == coordinators.end()) {
+    coroner.reset();
+    return shelf.clear();
+  }
+  keeper.emplace(context, shelf, seat == coordinators.begin());
+  if (seat != coordinators.begin()) return coroner.reset();
+  if (!coroner) {
+    coroner.emplace(context, shelf, scribe, [this](const JobRecord& record) {
+      if (abandoned) abandoned(record);
+    });
+  }
+  coroner->on_view_change();
+}
+
+void Ledger::Parts::recover(const Barrier::Done& done) {
+  scribe.await_filing([this, done] { keeper ? keeper->recover(done) : done(); });
+}
+
+void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {
+  const auto report_end = [this, exit] {
+    scribe.submit({.id = exit.job, .status = exit.status, .ended = context.options.wall_clock()});
+  };
+  if (exit.job_ended) return report_end();
+  scribe.submit({.id = exit.job, .status = exit.status});
+  context.kernel.await_job_end(exit.job, true, report_end);
+}
+
+Ledger::Ticket Ledger::Parts::ask_about_job(Question question, std::optional<Duration> patience,
+                                            Answer done) {
+  return inquirer.ask(question, patience, [done = std::move(done)](Result<std::vector<JobRecord>> records) {
+    records ? done(std::move(records->back())) : done(fail(records.error()));
+  });
+}
+
+Ledger::Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, Store& store,
+               LedgerOptions options)
+    : parts_(std::make_unique<Parts>(
+          Context{roster, timers, post, barrier, kernel, store, std::move(options)})) {}
+
+Ledger::~Ledger() = default;
+
+void Ledger::open(JobId job, Uid uid, std::string command, Duration grace,
+                  std::optional<std::uint64_t> session, std::function<void()> done) {
+  command.resize(std::min(command.size(), JobRecord::max_command));
+  parts_->scribe.submit({.id = job,
+                         .uid = uid,
+                         .command = std::move(command),
+                         .started = parts_->context.options.wall_clock(),
+                         .grace = std::chrono::ceil<WallTime>(grace),
+                         .background = !session,
+                         .client = parts_->seat(1, session)},
+                        std::move(done));
+}
+
+void Ledger::attach(const JobRecord& known, std::optional<std::uint64_t> session,
+                    std::function<void(ClientSeat)> done) {
+  JobRecord record = known;
+  record.client = parts_->seat(known.client.sequence + 1, session);
+  parts_->scribe.submit(record, [done = std::move(done), client = record.client] {
+    if (done) done(client);
+  });
+}
+
+Ledger::Ticket Ledger::get(JobId job, Duration patience, Answer done) {
+  return parts_->ask_about_job({.kind = Question::Kind::client, .job = job}, patience, std::move(done));
+}
+
+Ledger::Ticket Ledger::list(Duration patience, std::function<void(Result<std::vector<JobRecord>>)> done) {
+  return parts_->inquirer.ask({.kind = Question::Kind::list}, patience, std::move(done));
+}
+
+Ledger::Ticket Ledger::await_end(JobId job, Answer done) {
+  return parts_->ask_about_job({.kind = Question::Kind::end, .job = job}, std::nullopt, std::move(done));
+}
+
+Ledger::Ticket Ledger::await_client(JobId job, std::uint32_t sequence, Answer done) {
+  return parts_->ask_about_job({.kind = Question::Kind::client, .job = job, .after_sequence = sequence},
+                               std::nullopt, std::move(done));
+}
+
+void Ledger::cancel(Ticket ticket) { parts_->inquirer.cancel(ticket); }
+
+void Ledger::on_abandoned(std::function<void(const JobRecord&)> listener) {
+  parts_->abandoned = std::move(listener);
+}
+
+bool Ledger::is_flushed() const {
+  return parts_->scribe.size() == 0 &&
+         std::ranges::all_of(parts_->shelf.entries(), [](const auto& entry) { return entry.second.stored; });
+}
+
+std::map<std::string, std::size_t> Ledger::census() const {
+  return {{"ledger.submissions", parts_->scribe.size()},
+          {"ledger.questions", parts_->inquirer.size()},
+          {"ledger.records", parts_->shelf.entries().size()},
+          {"ledger.waiting", parts_->keeper ? parts_->keeper->size() : 0},
+          {"ledger.inquests", parts_->coroner ? parts_->coroner->size() : 0}};
+}
+
+}  // namespace vproc

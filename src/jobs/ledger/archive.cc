@@ -1,0 +1,95 @@
+#include "jobs/ledger/archive.h"
+
+#include "base/invariant.h"
+#include "membership/view_fence.h"
+
+namespace vproc::ledger {
+namespace {
+
+constexpr const char* folder = "jobs/";
+constexpr const char* last_write_key = "jobs/last-write";
+constexpr Duration retry_delay = 200ms;
+
+std::string key_of(JobId job) { return fmt::format("{}{}.{}", folder, job.number, job.birth); }
+
+}  // namespace
+
+Archive::Archive(Context& context, Shelf& shelf, bool writes, std::function<void()> progressed)
+    : context_(context),
+      shelf_(shelf),
+      writes_(writes),
+      progressed_(std::move(progressed)),
+      write_timer_(context.timers, [this] { write(); }),
+      retry_timer_(context.timers, [this] { load(); }) {
+  load();
+}
+
+void Archive::note_change(JobId job) {
+  if (!writes_) return;
+  changed_.insert(job);
+  write_timer_.set_within(0s);
+}
+
+void Archive::load() {
+  context_.store.read(folder, lifetime_.guard([this](const Result<Store::Entries>& entries) {
+    entries ? take(*entries) : retry();
+  }));
+}
+
+void Archive::take(const Store::Entries& entries) {
+  last_write_.reset();
+  for (const auto& [key, value] : entries) {
+    if (key == last_write_key) {
+      last_write_ = value;
+    } else if (const auto record = decode<JobRecord>(value)) {
+      shelf_.merge_stored(*record);
+    }
+  }
+  for (const auto& [job, entry] : shelf_.entries()) {
+    if (!entry.stored) note_change(job);
+  }
+  if (loaded_ && writes_) {  // The write that seemed to fail may have been made.
+    Stored stored{context_.view(), {}};
+    for (const auto& [job, entry] : shelf_.entries()) {
+      if (entry.stored) stored.records.push_back(entry.record);
+    }
+    context_.tell_coordinators(stored);
+  }
+  loaded_ = true;
+  busy_ = false;
+  write();
+  progressed_();
+}
+
+void Archive::write() {
+  if (busy_ || changed_.empty()) return;
+  busy_ = true;
+  const auto number = encode(decode<std::uint64_t>(last_write_.value_or("")).value_or(0) + 1);
+  Store::Transaction transaction{.expected = {view_fence(context_.view()), {last_write_key, last_write_}},
+                                 .writes = {{last_write_key, number}}};
+  Stored stored{context_.view(), {}};
+  while (!changed_.empty() && transaction.writes.size() < Store::max_writes) {
+    const JobId job = changed_.extract(changed_.begin()).value();
+    Store::Entry& write = transaction.writes.emplace_back(Store::Entry{key_of(job), std::nullopt});
+    if (const auto found = shelf_.entries().find(job); found != shelf_.entries().end()) {
+      write.value = encode(stored.records.emplace_back(found->second.record));
+    }
+  }
+  context_.store.commit(std::move(transaction), lifetime_.guard([this, number, stored](Result<bool> made) {
+    if (!made || !*made) return retry();
+    last_write_ = number;
+    for (const JobRecord& record : stored.records) shelf_.merge_stored(record);
+    context_.tell_coordinators(stored);
+    busy_ = false;
+    write();
+    progressed_();
+  }));
+}
+
+// Loading again shows what became of a write, and what is left to write.
+void Archive::retry() {
+  RARE("the ledger had to load its records again");
+  retry_timer_.set(retry_delay);
+}
+
+}  // namespace vproc::ledger

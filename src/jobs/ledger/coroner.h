@@ -1,0 +1,50 @@
+// On the first coordinator: finishes the records that a dead node was to finish, and notices lost clients.
+#pragma once
+
+#include <set>
+
+#include "base/lifetime.h"
+#include "jobs/ledger/scribe.h"
+#include "jobs/ledger/shelf.h"
+
+namespace vproc::ledger {
+
+class Coroner {
+ public:
+  Coroner(Context& context, const Shelf& shelf, Scribe& scribe,
+          std::function<void(const JobRecord&)> abandoned);
+
+  void on_view_change();
+  // A death always brings a view, so the jobs unfinished at its settling are all that it can have hurt.
+  void on_settled();
+  void on(NodeId from, const Flushed&);
+
+  std::size_t size() const {
+    return watched_.size() + empty_.size() + inquest_.size() + lost_clients_.size();
+  }
+
+ private:
+  struct LostClient {
+    std::uint32_t sequence = 0;
+    std::optional<Timer> window;
+  };
+
+  const JobRecord* find_unfinished(JobId job) const;
+  void watch(const JobRecord& record);
+  void await_client(const JobRecord& record);
+  void open_inquest();
+
+  Context& context_;
+  const Shelf& shelf_;
+  Scribe& scribe_;
+  std::function<void(const JobRecord&)> abandoned_;
+  std::set<JobId> watched_;  // Until no process is left,
+  std::set<JobId> empty_;    // then here,
+  std::set<JobId> inquest_;  // and here while the nodes flush.
+  NodeSet flushed_;
+  std::map<JobId, LostClient> lost_clients_;
+  Timer inquest_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::ledger

@@ -1,0 +1,63 @@
+#include "jobs/ledger/inquirer.h"
+
+namespace vproc::ledger {
+
+Inquirer::Inquirer(Context& context) : context_(context) {
+  context.on<Reply>([this](NodeId from, const Reply& reply) { on_reply(from, reply); });
+}
+
+Ledger::Ticket Inquirer::ask(Question question, std::optional<Duration> patience, Done done) {
+  const Ledger::Ticket ticket{++last_ticket_};
+  question.view = context_.view();
+  question.ticket = ticket;
+  Inquiry& inquiry = open_[ticket];
+  inquiry.question = question;
+  inquiry.done = std::move(done);
+  if (patience) {
+    inquiry.patience.emplace(context_.timers, [this, ticket] { finish(ticket, fail(Error::unavailable)); });
+    inquiry.patience->set(*patience);
+  }
+  context_.tell_coordinators(question);
+  return ticket;
+}
+
+void Inquirer::ask_again() {
+  for (auto& [ticket, inquiry] : open_) {
+    inquiry.question.view = context_.view();
+    inquiry.answered = inquiry.denied = {};
+    inquiry.records.clear();
+    context_.tell_coordinators(inquiry.question);
+  }
+}
+
+void Inquirer::cancel(Ledger::Ticket ticket) {
+  if (open_.erase(ticket) != 0) context_.tell_coordinators(Withdraw{context_.view(), ticket}, Urgency::lazy);
+}
+
+void Inquirer::on_reply(NodeId from, const Reply& reply) {
+  const auto found = open_.find(reply.ticket);
+  if (found == open_.end()) return;
+  Inquiry& inquiry = found->second;
+  if (reply.records.empty() && inquiry.question.kind != Question::Kind::list) {
+    if (context_.is_majority(inquiry.denied.set(number_of(from))))
+      finish(reply.ticket, fail(Error::no_such_process));
+    return;
+  }
+  for (const JobRecord& record : reply.records)
+    inquiry.records.try_emplace(record.id, record).first->second.merge(record);
+  if (!context_.is_majority(inquiry.answered.set(number_of(from)))) return;
+
+  std::vector<JobRecord> records;
+  records.reserve(inquiry.records.size());
+  for (auto& [job, record] : inquiry.records) records.push_back(std::move(record));
+  std::ranges::stable_sort(records, {}, &JobRecord::started);
+  finish(reply.ticket, std::move(records));
+}
+
+void Inquirer::finish(Ledger::Ticket ticket, Result<std::vector<JobRecord>> answer) {
+  const Done done = std::move(open_.at(ticket).done);
+  cancel(ticket);
+  done(std::move(answer));
+}
+
+}  // namespace vproc::ledger

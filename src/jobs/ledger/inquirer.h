@@ -1,0 +1,36 @@
+// Puts this node's questions to all the coordinators, and believes a majority.
+#pragma once
+
+#include "jobs/ledger/protocol.h"
+
+namespace vproc::ledger {
+
+class Inquirer {
+ public:
+  // A question about one job gets one record.
+  using Done = std::function<void(Result<std::vector<JobRecord>>)>;
+
+  explicit Inquirer(Context& context);
+
+  Ledger::Ticket ask(Question question, std::optional<Duration> patience, Done done);
+  void ask_again();
+  void cancel(Ledger::Ticket ticket);
+  std::size_t size() const { return open_.size(); }
+
+ private:
+  struct Inquiry {
+    Question question{};
+    Done done;
+    NodeSet answered, denied;
+    std::map<JobId, JobRecord> records;
+    std::optional<Timer> patience;
+  };
+  void on_reply(NodeId from, const Reply& reply);
+  void finish(Ledger::Ticket ticket, Result<std::vector<JobRecord>> answer);
+
+  Context& context_;
+  std::map<Ledger::Ticket, Inquiry> open_;
+  std::uint64_t last_ticket_ = 0;
+};
+
+}  // namespace vproc::ledger

@@ -1,0 +1,74 @@
+#include "jobs/ledger/keeper.h"
+
+namespace vproc::ledger {
+
+Keeper::Keeper(Context& context, Shelf& shelf, bool is_first)
+    : context_(context), shelf_(shelf), archive_(context, shelf, is_first, [this] { respond(); }) {}
+
+void Keeper::recover(std::function<void()> done) {
+  recovered_ = std::move(done);
+  respond();
+}
+
+void Keeper::on(NodeId from, const Submit& submit) {
+  shelf_.merge(submit.record);
+  if (!shelf_.entries().at(submit.record.id).stored) archive_.note_change(submit.record.id);
+  submitters_.push_back({from, submit.submission, submit.record.id});
+  respond();
+}
+
+void Keeper::on(NodeId from, const Stored& stored) {
+  if (from == context_.roster.here()) return;
+  for (const JobRecord& record : stored.records) shelf_.merge_stored(record);
+  respond();
+}
+
+void Keeper::on(NodeId from, const Question& question) {
+  Asker asker{question};
+  if (!answer(from, asker)) askers_[{from, question.ticket}] = asker;
+}
+
+void Keeper::respond() {
+  std::erase_if(submitters_, [this](const Submitter& submitter) { return acknowledge(submitter); });
+  for (auto each = askers_.begin(); each != askers_.end();) {
+    each = answer(each->first.first, each->second) ? askers_.erase(each) : std::next(each);
+  }
+  if (recovered_ && archive_.is_loaded()) context_.kernel.await_claims(std::exchange(recovered_, nullptr));
+}
+
+// Nobody acts on a record until the store has it.
+bool Keeper::may_vouch_for(const Shelf::Entry& entry) const { return entry.stored; }
+
+bool Keeper::acknowledge(const Submitter& submitter) {
+  const auto found = shelf_.entries().find(submitter.job);
+  if (found != shelf_.entries().end() && !may_vouch_for(found->second)) return false;
+  context_.post.send(submitter.node, Held{context_.view(), submitter.submission});
+  context_.kernel.await_claims(lifetime_.guard([this, submitter] {
+    context_.post.send(submitter.node, Filed{context_.view(), submitter.submission}, Urgency::lazy);
+  }));
+  return true;
+}
+
+// What we hold is true at any time. That we hold nothing more is true only once the view has settled.
+bool Keeper::answer(NodeId node, Asker& asker) {
+  const Question& question = asker.question;
+  Reply reply{context_.view(), question.ticket, {}};
+  if (question.kind == Question::Kind::list) {
+    if (!context_.barrier.is_settled()) return false;
+    for (const auto& [job, entry] : shelf_.entries()) {
+      if (entry.record.is_opened()) reply.records.push_back(entry.record);
+    }
+  } else if (const Shelf::Entry* entry = shelf_.find(question.job)) {
+    const bool has_moved =
+        question.kind == Question::Kind::client && entry->record.client.sequence > question.after_sequence;
+    if (!may_vouch_for(*entry) || (!entry->record.ended && !has_moved)) return false;
+    reply.records.push_back(entry->record);
+  } else {
+    if (context_.barrier.is_settled() && !std::exchange(asker.denied, true)) context_.post.send(node, reply);
+    return false;
+  }
+  context_.post.send(node, reply);
+  return true;
+}
+
+}  // namespace vproc::ledger

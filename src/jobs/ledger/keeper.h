@@ -1,0 +1,49 @@
+// A coordinator's part in the ledger, for one view: it takes submissions and answers questions.
+#pragma once
+
+#include "jobs/ledger/archive.h"
+
+namespace vproc::ledger {
+
+class Keeper {
+ public:
+  Keeper(Context& context, Shelf& shelf, bool is_first);
+
+  // Calls `done` once the shelf holds all that the store does, with the IDs reserved.
+  void recover(std::function<void()> done);
+  void note_expiry(JobId job) { archive_.note_change(job); }
+  // Sends every acknowledgement and reply that is due.
+  void respond();
+
+  void on(NodeId from, const Submit& submit);
+  void on(NodeId from, const Stored& stored);
+  void on(NodeId from, const Question& question);
+  void on(NodeId from, const Withdraw& withdraw) { askers_.erase({from, withdraw.ticket}); }
+
+  std::size_t size() const { return askers_.size() + submitters_.size(); }
+
+ private:
+  struct Submitter {
+    NodeId node;
+    std::uint64_t submission;
+    JobId job;
+  };
+  struct Asker {
+    Question question;
+    bool denied = false;
+  };
+
+  bool may_vouch_for(const Shelf::Entry& entry) const;
+  bool acknowledge(const Submitter& submitter);
+  bool answer(NodeId node, Asker& asker);
+
+  Context& context_;
+  Shelf& shelf_;
+  Archive archive_;
+  std::function<void()> recovered_;
+  std::vector<Submitter> submitters_;
+  std::map<std::pair<NodeId, Ledger::Ticket>, Asker> askers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::ledger

@@ -1,0 +1,96 @@
+// What the ledger's parts share, and say to each other.
+//
+// Each message names its view and counts only in that view. After a view change, every node says again
+// whatever it still needs said, to the coordinators of the new one.
+#pragma once
+
+#include <algorithm>
+
+#include "jobs/ledger.h"
+
+namespace vproc::ledger {
+
+struct Context {
+  Roster& roster;
+  Timers& timers;
+  Post& post;
+  Barrier& barrier;
+  Kernel& kernel;
+  Store& store;
+  LedgerOptions options;
+
+  ViewNumber view() const { return roster.view().number; }
+  const std::vector<NodeId>& coordinators() const { return roster.view().coordinators; }
+  bool is_majority(const NodeSet& nodes) const { return nodes.count() > coordinators().size() / 2; }
+
+  template <class M>
+  void tell_coordinators(const M& message, Urgency urgency = Urgency::prompt) {
+    for (const NodeId coordinator : coordinators()) post.send(coordinator, message, urgency);
+  }
+  template <class M, class Handler>
+  void on(Handler handler) {
+    post.on<M>([this, handler = std::move(handler)](Incarnation from, M&& message) {
+      if (message.view == view()) handler(from.node, std::move(message));
+    });
+  }
+};
+
+struct Submit {
+  static constexpr std::string_view name = "SubmitJobRecord";
+  ViewNumber view;
+  std::uint64_t submission;
+  JobRecord record;
+};
+// This coordinator counts toward the majority that makes the record safe to act on.
+struct Held {
+  static constexpr std::string_view name = "JobRecordHeld";
+  ViewNumber view;
+  std::uint64_t submission;
+};
+// And its reservation of the job's ID is in force.
+struct Filed {
+  static constexpr std::string_view name = "JobRecordFiled";
+  ViewNumber view;
+  std::uint64_t submission;
+};
+// From the first coordinator to the others.
+struct Stored {
+  static constexpr std::string_view name = "JobRecordsStored";
+  ViewNumber view;
+  std::vector<JobRecord> records;
+};
+
+struct Question {
+  static constexpr std::string_view name = "AskLedger";
+  enum class Kind : std::uint8_t { client, end, list };
+  ViewNumber view;
+  Ledger::Ticket ticket;
+  Kind kind;
+  JobId job;
+  std::uint32_t after_sequence;
+};
+struct Reply {
+  static constexpr std::string_view name = "LedgerReply";
+  ViewNumber view;
+  Ledger::Ticket ticket;
+  // None means that the job is not listed here. The question then stays open, as its record may be on its
+  // way.
+  std::vector<JobRecord> records;
+};
+struct Withdraw {
+  static constexpr std::string_view name = "WithdrawQuestion";
+  ViewNumber view;
+  Ledger::Ticket ticket;
+};
+
+// The answer follows every Submit that its sender has made.
+struct Flush {
+  static constexpr std::string_view name = "FlushStatuses";
+  ViewNumber view;
+};
+struct Flushed {
+  static constexpr std::string_view name = "StatusesFlushed";
+  ViewNumber view;
+};
+
+}  // namespace vproc::ledger

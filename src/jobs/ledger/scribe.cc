@@ -1,0 +1,54 @@
+#include "jobs/ledger/scribe.h"
+
+namespace vproc::ledger {
+
+Scribe::Scribe(Context& context) : context_(context) {
+  context.on<Held>([this](NodeId from, Held held) { on_held(from, held.submission); });
+  context.on<Filed>([this](NodeId from, Filed filed) { on_filed(from, filed.submission); });
+  context.on<Flush>([this](NodeId from, Flush flush) { context_.post.send(from, Flushed{flush.view}); });
+}
+
+void Scribe::submit(JobRecord record, std::function<void()> held_by_majority) {
+  context_.tell_coordinators(Submit{context_.view(), ++last_submission_, record});
+  if (record.is_opened()) context_.kernel.reserve(record.id);
+  pending_[last_submission_] = {std::move(record), std::move(held_by_majority)};
+}
+
+void Scribe::resubmit() {
+  on_filed_ = nullptr;
+  for (auto& [submission, pending] : pending_) {
+    pending.held = pending.filed = {};
+    context_.tell_coordinators(Submit{context_.view(), submission, pending.record});
+  }
+}
+
+void Scribe::await_filing(std::function<void()> done) {
+  awaited_ = last_submission_;
+  on_filed_ = std::move(done);
+  check_filing();
+}
+
+void Scribe::on_held(NodeId from, std::uint64_t submission) {
+  const auto found = pending_.find(submission);
+  if (found == pending_.end()) return;
+  Pending& pending = found->second;
+  pending.held.set(number_of(from));
+  if (pending.on_majority && context_.is_majority(pending.held))
+    std::exchange(pending.on_majority, nullptr)();
+}
+
+void Scribe::on_filed(NodeId from, std::uint64_t submission) {
+  const auto found = pending_.find(submission);
+  if (found == pending_.end()) return;
+  if (found->second.filed.set(number_of(from)).count() < context_.coordinators().size()) return;
+  if (found->second.record.is_opened()) context_.kernel.unreserve(found->second.record.id);
+  pending_.erase(found);
+  check_filing();
+}
+
+void Scribe::check_filing() {
+  if (on_filed_ && (pending_.empty() || pending_.begin()->first > awaited_))
+    std::exchange(on_filed_, nullptr)();
+}
+
+}  // namespace vproc::ledger

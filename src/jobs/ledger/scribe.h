@@ -1,0 +1,36 @@
+// Sends this node's news of jobs to the coordinators, and keeps it until they all have filed it.
+#pragma once
+
+#include "jobs/ledger/protocol.h"
+
+namespace vproc::ledger {
+
+class Scribe {
+ public:
+  explicit Scribe(Context& context);
+
+  // The job's ID stays reserved here until the coordinators have reserved it.
+  void submit(JobRecord record, std::function<void()> held_by_majority = nullptr);
+  void resubmit();
+  // Calls `done` once all that was submitted before now is filed, unless the view changes first.
+  void await_filing(std::function<void()> done);
+  std::size_t size() const { return pending_.size(); }
+
+ private:
+  struct Pending {
+    JobRecord record;
+    std::function<void()> on_majority;
+    NodeSet held, filed;
+  };
+  void on_held(NodeId from, std::uint64_t submission);
+  void on_filed(NodeId from, std::uint64_t submission);
+  void check_filing();
+
+  Context& context_;
+  std::map<std::uint64_t, Pending> pending_;
+  std::uint64_t last_submission_ = 0;
+  std::uint64_t awaited_ = 0;
+  std::function<void()> on_filed_;
+};
+
+}  // namespace vproc::ledger

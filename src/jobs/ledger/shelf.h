@@ -1,0 +1,36 @@
+// A coordinator's copy of the job records. Each keeps its job's ID reserved until it expires.
+#pragma once
+
+#include "jobs/ledger/protocol.h"
+
+namespace vproc::ledger {
+
+class Shelf {
+ public:
+  struct Entry {
+    JobRecord record;
+    bool stored = false;  // The store is known to hold just this.
+  };
+
+  // `expired` is told of each record that is dropped.
+  Shelf(Context& context, std::function<void(JobId)> expired);
+
+  void merge(const JobRecord& record);
+  void merge_stored(const JobRecord& record);
+  // For a node that is a coordinator no longer.
+  void clear();
+
+  const std::map<JobId, Entry>& entries() const { return entries_; }
+  // Only a job whose start is on record.
+  const Entry* find(JobId job) const;
+
+ private:
+  void expire();
+
+  Context& context_;
+  std::function<void(JobId)> expired_;
+  std::map<JobId, Entry> entries_;
+  Timer expiry_;
+};
+
+}  // namespace vproc::ledger
