@@ -44,7 +44,7 @@ struct Peers::Line final : Connection::Owner {
   std::list<Line>::iterator place;
   Instant used{};
   std::optional<Instant> dialed;  // By us.
-  bool awaits_reception = false;
+  bool awaits_reception = false, owes_welcome = false;
 };
 
 Peers::Peers(Poller& poller, NodeId self, const Credentials& credentials, PeerHooks hooks,
@@ -65,6 +65,8 @@ void Peers::send(NodeId to, std::string_view packet) {
   if (line == nullptr) line = dial(to);
   if (line == nullptr) return hooks_.lost(to);
   line->touch();
+  if (std::exchange(line->owes_welcome, false))
+    line->connection->channel().queue(encode(Reception(Welcome{self_})));
   if (line->connection->channel().unsent() < longest_backlog) line->connection->send(packet);
 }
 
@@ -100,7 +102,7 @@ void Peers::adopt(std::shared_ptr<Connection> connection, NodeId from) {
   line.connection = std::move(connection);
   line.connection->serve(line);
   line.connection->channel().limit_frames(longest_packet);
-  line.connection->channel().queue(encode(Reception(Welcome{self_})));  // Rides on our first packet.
+  line.owes_welcome = true;
 
   // A peer that dials has given up any older connection, unless we dialed at the same moment. Then both of
   // us choose the lower node's.

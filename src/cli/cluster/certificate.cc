@@ -1,0 +1,58 @@
+#include "cli/cluster/certificate.h"
+
+#include <fmt/format.h>
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include <memory>
+
+namespace vproc::cli {
+namespace {
+
+template <class T>
+auto owned(T* object, auto* release) {
+  return std::unique_ptr<T, decltype(release)>(object, release);
+}
+
+bool add_extension(X509* certificate, int kind, const std::string& value) {
+  const auto extension =
+      owned(X509V3_EXT_conf_nid(nullptr, nullptr, kind, value.c_str()), X509_EXTENSION_free);
+  return extension && X509_add_ext(certificate, extension.get(), -1) == 1;
+}
+
+std::string pem_of(auto write) {
+  const auto memory = owned(BIO_new(BIO_s_mem()), BIO_free);
+  write(memory.get());
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(memory.get(), &data);
+  return {data, static_cast<std::size_t>(size)};
+}
+
+}  // namespace
+
+net::Outcome<Certificate> make_certificate(std::vector<std::string> hosts) {
+  constexpr long day = 24L * 60 * 60;
+  for (std::string& host : hosts) std::erase_if(host, [](char c) { return c == '[' || c == ']'; });
+  const auto key = owned(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
+  const auto owner = owned(X509_new(), X509_free);
+  X509* certificate = owner.get();
+  X509_set_version(certificate, X509_VERSION_3);
+  ASN1_INTEGER_set(X509_get_serialNumber(certificate), 1);
+  X509_gmtime_adj(X509_getm_notBefore(certificate), -day);  // Machines' clocks differ.
+  X509_gmtime_adj(X509_getm_notAfter(certificate), 3650 * day);
+  X509_NAME* name = X509_get_subject_name(certificate);
+  X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, reinterpret_cast<const unsigned char*>("vproc"), -1,
+                             -1, 0);
+  X509_set_issuer_name(certificate, name);
+  const bool made = key && X509_set_pubkey(certificate, key.get()) == 1 &&
+                    add_extension(certificate, NID_basic_constraints, "critical,CA:TRUE") &&
+                    add_extension(certificate, NID_subject_alt_name,
+                                  fmt::format("IP:127.0.0.1,IP:{}", fmt::join(hosts, ",IP:"))) &&
+                    X509_sign(certificate, key.get(), EVP_sha256()) != 0;
+  if (!made) return net::failure("OpenSSL could not make a certificate");
+  return Certificate{pem_of([&](BIO* out) { PEM_write_bio_X509(out, certificate); }), pem_of([&](BIO* out) {
+                       PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+                     })};
+}
+
+}  // namespace vproc::cli

@@ -1,0 +1,18 @@
+// etcd knows only certificates, so a farm's members and daemons share one that is its own authority.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "net/system.h"
+
+namespace vproc::cli {
+
+struct Certificate {
+  std::string certificate, key;  // PEM.
+};
+
+// `hosts` are the IP addresses at which it may serve.
+net::Outcome<Certificate> make_certificate(std::vector<std::string> hosts);
+
+}  // namespace vproc::cli

@@ -1,0 +1,171 @@
+// vp cluster: its verbs and their options.
+#include "cli/command.h"
+
+#include <fmt/core.h>
+
+#include <csignal>
+
+#include "base/wire.h"
+#include "cli/cluster/lifecycle.h"
+#include "cli/cluster/network.h"
+#include "cli/cluster/plan.h"
+#include "net/dialer.h"
+
+namespace vproc::cli {
+namespace {
+
+int with_folder(const std::function<int(const Folder&)>& act) {
+  const auto folder = Folder::open(net::own_cluster_folder());
+  return folder ? act(*folder) : complain(final_no, folder.error());
+}
+
+Action on_servers(CLI::App& app, std::function<int(const Folder&, const std::vector<Server>&)> act) {
+  auto words = std::make_shared<std::vector<std::string>>();
+  app.add_option("NODES", *words, "Such as 3,7-9. etcd1 to etcd3 name the etcd members")->required();
+  return [words, act = std::move(act)] {
+    const auto servers = parse_servers(*words);
+    if (!servers) return complain(usage_error, servers.error());
+    return with_folder([&](const Folder& folder) {
+      const auto planned = folder.planned();
+      for (const Server server : *servers) {
+        if (!std::ranges::binary_search(planned, server))
+          return complain(final_no, fmt::format("{} has no {}", folder.path().native(), server.name()));
+      }
+      return act(folder, *servers);
+    });
+  };
+}
+
+Action up(CLI::App& app) {
+  auto options = std::make_shared<UpOptions>();
+  app.add_option("-n,--nodes", options->nodes, "How many (default: as before, or 4)")
+      ->check(CLI::Range(1, +max_node));
+  app.add_option("--transport", options->transport, "tls: talk as separate machines would")
+      ->check(CLI::IsMember({"auto", "tls"}));
+  app.add_option("--timeout", options->patience, "Seconds to wait for the nodes")
+      ->check(CLI::Range(0.0, 1e6));
+  return [options] { return cluster_up(*options); };
+}
+
+Action down(CLI::App& app) {
+  const auto* keep = app.add_flag("--keep")->description(
+      "Keep the folder, with its logs and job records, for the next `up`");
+  return [keep] { return cluster_down(keep->count() != 0); };
+}
+
+Action status(CLI::App& app) {
+  const auto* json = app.add_flag("--json")->description("Print an array of objects");
+  return [json] {
+    return with_folder([&](const Folder& folder) { return cluster_status(folder, json->count() != 0); });
+  };
+}
+
+template <int signal>
+Action send_signal(CLI::App& app) {
+  return on_servers(
+      app, [](const auto& folder, const auto& servers) { return cluster_signal(folder, servers, signal); });
+}
+
+Action restart(CLI::App& app) {
+  auto options = std::make_shared<RestartOptions>();
+  app.add_flag("--wipe", options->wipe, "With an empty disk");
+  app.add_flag("--no-wait", options->no_wait, "Return without waiting for the nodes to rejoin");
+  return on_servers(app, [=](const auto& folder, const auto& servers) {
+    return cluster_restart(folder, servers, *options);
+  });
+}
+
+Action partition(CLI::App& app) {
+  auto options = std::make_shared<PartitionOptions>();
+  app.add_option("--from", options->from, "Cut them only from these nodes; `etcd` names the store")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  app.add_flag("--one-way", options->one_way, "Lose only what NODES send");
+  return on_servers(
+      app, [=](const auto& folder, const auto& side) { return cluster_partition(folder, side, *options); });
+}
+
+Action degrade(CLI::App& app) {
+  auto options = std::make_shared<Degradation>();
+  app.add_option("--delay", options->delay_ms, "Milliseconds");
+  app.add_option("--loss", options->loss_percent, "Percent of packets and heartbeats")
+      ->check(CLI::Range(0, 100));
+  return on_servers(
+      app, [=](const auto& folder, const auto& nodes) { return cluster_degrade(folder, nodes, *options); });
+}
+
+Action heal(CLI::App&) {
+  return [] { return with_folder(cluster_heal); };
+}
+
+int status_of(const Outcome<>& outcome) { return outcome ? success : complain(final_no, outcome.error()); }
+
+Action plan(CLI::App& app) {
+  auto options = std::make_shared<FarmPlan>();
+  const auto* parent = app.add_option("FOLDER", "Where to write a folder for each machine")->required();
+  app.add_option("MACHINE", options->machines, "Names or IP addresses; the first three also run etcd")
+      ->required();
+  app.add_option("--nodes-each", options->nodes_each, "Nodes on each machine")
+      ->check(CLI::Range(1, +max_node));
+  app.add_option("--port", options->first_port,
+                 "The first of the ports to use: two for etcd, then one a node")
+      ->check(CLI::Range(1, 64000));
+  return [=] {
+    return status_of(write_plan(parent->as<std::string>(), *options).map([&] {
+      fmt::print(
+          "Copy each folder in {} to its machine, keeping file modes. Then, on all machines at once:\n"
+          "  VP_CLUSTER=THE_COPY vp cluster up\n",
+          parent->as<std::string>());
+    }));
+  };
+}
+
+Action credentials(CLI::App& app) {
+  const auto* file =
+      app.add_option("FILE", "Give every daemon a copy, and keep it from other users")->required();
+  return [file] { return status_of(net::Credentials::create(file->as<std::string>())); };
+}
+
+Action ticket(CLI::App& app) {
+  const auto* file =
+      app.add_option("FILE", "Name it in VP_TICKET. Whoever reads it can act as you for a week")->required();
+  return [file] {
+    net::Dialer dialer;
+    const auto dialed = dialer.connect({.wants_passport = true});
+    if (!dialed) return complain(dialed.error().retryable ? try_again : final_no, dialed.error().reason);
+    if (dialed->channel->tls() != nullptr)
+      return complain(final_no, "only a node of this machine can give you a ticket");
+    return status_of(net::write_file(file->as<std::string>(), encode(dialer.passport().value()), 0600));
+  };
+}
+
+const Command cluster(
+    "cluster", "Start, stop and break a cluster on this machine", [](CLI::App& app) -> Action {
+      std::vector<std::pair<const CLI::App*, Action>> verbs;
+      const auto add = [&](const char* name, const char* summary, Command::Setup setup) {
+        CLI::App* verb = app.add_subcommand(name, summary);
+        verbs.emplace_back(verb, setup(*verb));
+      };
+      add("up", "Start the daemons and their etcd in the folder VP_CLUSTER, and wait until all are ready",
+          up);
+      add("down", "Stop them all, and remove the folder", down);
+      add("status", "List their processes and logs", status);
+      add("kill", "Crash nodes with SIGKILL, telling no other node", send_signal<SIGKILL>);
+      add("stop", "Have nodes drain and leave, with SIGTERM", send_signal<SIGTERM>);
+      add("pause", "Freeze nodes with SIGSTOP", send_signal<SIGSTOP>);
+      add("resume", "Wake them with SIGCONT", send_signal<SIGCONT>);
+      add("restart", "Start nodes again, killing any that still run", restart);
+      add("partition", "Silently cut nodes from the rest and from etcd. Cuts add up", partition);
+      add("degrade", "Delay or lose what nodes send", degrade);
+      add("heal", "Undo every partition and degrade", heal);
+      add("plan", "Write the configuration and credentials for several machines", plan);
+      add("credentials", "Make the secret that a cluster's daemons share", credentials);
+      add("ticket", "Save your proof of identity, to use the cluster from a machine with no node", ticket);
+      app.require_subcommand(1);
+      return [verbs] {
+        return std::ranges::find_if(verbs, [](const auto& verb) { return verb.first->parsed(); })->second();
+      };
+    });
+
+}  // namespace
+}  // namespace vproc::cli

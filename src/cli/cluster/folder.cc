@@ -1,0 +1,186 @@
+#include "cli/cluster/folder.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/split.hpp>
+#include <csignal>
+
+#include "net/directory.h"
+
+namespace vproc::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using net::failure;
+using net::Fd;
+using net::system_failure;
+
+struct flock lock_of(Server server) {
+  const off_t byte = server.number + (server.is_node() ? 0 : max_node);
+  return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};
+}
+
+Outcome<> check_ours(const fs::path& path, mode_t forbidden) {
+  struct stat status {};
+  if (::lstat(path.c_str(), &status) != 0) return system_failure(path.native());
+  if (S_ISLNK(status.st_mode) && status.st_uid == ::geteuid()) ::stat(path.c_str(), &status);
+  if (status.st_uid != ::geteuid())
+    return failure(
+        fmt::format("{} belongs to another user; set VP_CLUSTER to a folder of your own", path.native()));
+  if ((status.st_mode & forbidden) != 0)
+    return failure(fmt::format("{0} is open to other users; run `chmod go-w {0}`", path.native()));
+  return {};
+}
+
+std::vector<std::string> command_of(Server server) {
+  if (!server.is_node()) return {"etcd", "--config-file", server.config_name()};
+  std::error_code ignored;
+  return {fs::read_symlink("/proc/self/exe", ignored).replace_filename("vpd"), "--config",
+          server.config_name()};
+}
+
+// In the child. Returns only on failure.
+void become(Server server, const Folder& folder, std::vector<std::string> command) {
+  ::setsid();
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  ::close_range(3, ~0U, CLOSE_RANGE_CLOEXEC);
+  const Fd input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
+  const Fd log(::open(folder.log_of(server).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+  const Fd locks(::open(folder.secret("locks").c_str(), O_RDWR));  // It and its lock outlast exec.
+  struct flock lock = lock_of(server);
+  if (::fcntl(locks.get(), F_SETLK, &lock) != 0 || ::dup2(input.get(), 0) < 0 || ::dup2(log.get(), 1) < 0 ||
+      ::dup2(log.get(), 2) < 0 || ::chdir(folder.secret("").c_str()) != 0)
+    return;
+  if (!server.is_node()) ::setenv("GOMAXPROCS", "4", 0);  // Fewer threads, and less spinning when idle.
+  std::vector<char*> arguments(command.size() + 1);
+  std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
+  ::execvp(arguments[0], arguments.data());
+}
+
+}  // namespace
+
+std::string Server::name() const { return fmt::format("{}{}", is_node() ? "node-" : "etcd", number); }
+
+std::string Server::config_name() const { return name() + (is_node() ? ".toml" : ".json"); }
+
+Outcome<std::vector<Server>> parse_servers(const std::vector<std::string>& words) {
+  std::vector<Server> servers;
+  for (const std::string& word : words) {
+    std::vector<std::string> items;
+    for (std::string_view item : boost::split(items, word, [](char c) { return c == ','; })) {
+      const auto kind = item.starts_with("etcd") ? Server::Kind::etcd : Server::Kind::node;
+      if (kind == Server::Kind::etcd) item.remove_prefix(4);
+      const std::size_t dash = item.find('-');
+      const auto first = net::parse_node(item.substr(0, dash));
+      const auto last = dash == std::string_view::npos ? first : net::parse_node(item.substr(dash + 1));
+      if (!first || !last || *first > *last)
+        return failure(fmt::format("'{}' is not a list of nodes, such as 3,7-9 or etcd2", word));
+      for (auto number = number_of(*first); number <= number_of(*last); ++number)
+        servers.push_back({kind, number});
+    }
+  }
+  std::ranges::sort(servers);
+  servers.erase(std::unique(servers.begin(), servers.end()), servers.end());
+  return servers;
+}
+
+Outcome<Folder> Folder::create(const fs::path& path) {
+  const mode_t mask = ::umask(022);
+  std::error_code error;
+  fs::create_directories(path, error);
+  ::umask(mask);
+  if (error) return failure(fmt::format("{}: {}", path.native(), error.message()));
+  if (auto ours = check_ours(path, 002); !ours) return failure(ours.error());
+  ::mkdir((path / "private").c_str(), 0700);
+  return open(path);
+}
+
+Outcome<Folder> Folder::open(const fs::path& path) {
+  std::error_code ignored;
+  if (auto ours = check_ours(path, 002); !ours && exists(path, ignored)) return failure(ours.error());
+  const fs::path secrets = path / "private";
+  if (!exists(secrets, ignored))
+    return failure(fmt::format("there is no cluster in {}; start one with `vp cluster up`", path.native()));
+  if (auto ours = check_ours(secrets, 002); !ours) return failure(ours.error());
+  ::chmod(secrets.c_str(), 0700);  // A copy from another machine may have lost its mode.
+  ::mkdir((secrets / "logs").c_str(), 0700);
+  Fd locks(::open((secrets / "locks").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  if (!locks) return system_failure(secrets.native());
+  return Folder(absolute(path, ignored), std::move(locks));
+}
+
+fs::path Folder::log_of(Server server) const { return secret("logs") / (server.name() + ".log"); }
+
+std::vector<Server> Folder::planned() const {
+  std::vector<Server> servers;
+  for (const auto kind : {Server::Kind::etcd, Server::Kind::node}) {
+    const std::uint16_t last = kind == Server::Kind::node ? max_node : Server::etcd_members;
+    for (Server server{kind, 1}; server.number <= last; ++server.number) {
+      if (::access(secret(server.config_name()).c_str(), F_OK) == 0) servers.push_back(server);
+    }
+  }
+  return servers;
+}
+
+void Folder::claim() const {
+  struct flock lock = lock_of({Server::Kind::node, 0});
+  ::fcntl(locks_.get(), F_SETLKW, &lock);
+}
+
+std::optional<pid_t> Folder::pid_of(Server server) const {
+  struct flock lock = lock_of(server);
+  const bool held = ::fcntl(locks_.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK && lock.l_pid > 0;
+  return held ? std::optional(lock.l_pid) : std::nullopt;
+}
+
+Outcome<> Folder::start(Server server, const std::vector<std::string>& extra_arguments) const {
+  auto command = command_of(server);
+  command.insert(command.end(), extra_arguments.begin(), extra_arguments.end());
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC) != 0) return system_failure("pipe");
+  const Fd report(ends[0]);
+  if (const Fd reporter(ends[1]); const pid_t child = ::fork()) {
+    if (child < 0) return system_failure("cannot start " + server.name());
+  } else {
+    become(server, *this, command);
+    const int error = errno;
+    ::_exit(::write(reporter.get(), &error, sizeof error) < 0 ? 126 : 127);
+  }
+  int error = 0;
+  if (::read(report.get(), &error, sizeof error) <= 0) return {};
+  if (error == ENOENT && !server.is_node())
+    return failure("etcd is not on PATH; install the package etcd-server");
+  errno = error;
+  return system_failure(fmt::format("cannot start {} as {}", command[0], server.name()));
+}
+
+Outcome<> Folder::kill(const std::vector<Server>& servers) const {
+  std::vector<std::pair<Server, pid_t>> dying;
+  for (const Server server : servers) {
+    if (const auto pid = pid_of(server); pid && ::kill(*pid, SIGKILL) == 0) dying.emplace_back(server, *pid);
+  }
+  for (const auto& [server, pid] : dying) {
+    const Fd process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+    pollfd ended{process.get(), POLLIN};
+    if (process && ::poll(&ended, 1, 60'000) == 0)
+      return failure(fmt::format("{} will not end", server.name()));
+  }
+  return {};
+}
+
+void Folder::remove() const {
+  std::error_code ignored;
+  fs::remove_all(path_ / "private", ignored);
+  fs::remove_all(path_ / "nodes", ignored);
+  ::rmdir(path_.c_str());
+}
+
+}  // namespace vproc::cli

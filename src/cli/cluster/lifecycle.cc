@@ -1,0 +1,191 @@
+#include "cli/cluster/lifecycle.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "cli/cluster/etcd_member.h"
+#include "cli/cluster/plan.h"
+#include "cli/report.h"
+#include "cli/table.h"
+#include "net/dialer.h"
+
+namespace vproc::cli {
+namespace {
+
+using net::failure;
+
+constexpr std::uint16_t default_nodes = 4;
+
+// Holds back Ctrl-C and its like, so that an interrupted start can clean up.
+class Interruption {
+ public:
+  Interruption() {
+    ::sigemptyset(&signals_);
+    for (const int signal : {SIGINT, SIGTERM, SIGHUP}) ::sigaddset(&signals_, signal);
+    ::sigprocmask(SIG_BLOCK, &signals_, nullptr);
+  }
+  bool happened() const {
+    const timespec no_time{};
+    return ::sigtimedwait(&signals_, nullptr, &no_time) > 0;
+  }
+
+ private:
+  sigset_t signals_{};
+};
+
+std::vector<Server> nodes_among(std::vector<Server> servers) {
+  std::erase_if(servers, [](Server server) { return !server.is_node(); });
+  return servers;
+}
+
+std::string last_words(const Folder& folder, Server server) {
+  const std::string log = net::read_file(folder.log_of(server)).value_or("");
+  const std::size_t start = log.size() < 1000 ? 0 : log.find('\n', log.size() - 1000) + 1;
+  return log.empty() ? ""
+                     : fmt::format(". The end of its log:\n{}", log.substr(start, log.size() - start - 1));
+}
+
+// Waits until each node welcomes a client, and knows of at least `members` nodes.
+Outcome<> await_ready(const Folder& folder, const std::vector<Server>& servers, std::size_t members,
+                      Duration patience, const Interruption& interruption) {
+  const Instant deadline = net::now() + patience;
+  net::Dialer dialer{net::Directory(folder.path())};
+  Instant next_roll_call{};
+  for (const Server node : nodes_among(servers)) {
+    while (true) {
+      const bool announced = net::Directory(folder.path()).find(node.node()).has_value();
+      if (announced) {
+        const auto dialed = dialer.connect({.node = node.node(), .timeout = 0s});
+        if (dialed && dialed->members >= members) break;
+      }
+      if (interruption.happened()) return failure("interrupted");
+      if (net::now() > deadline)
+        return failure(fmt::format("{} is not ready after {} s{}", node.name(), patience / 1s,
+                                   last_words(folder, node)));
+      if (net::now() > next_roll_call) {
+        next_roll_call = net::now() + 500ms;
+        const auto dead =
+            std::ranges::find_if(servers, [&](Server server) { return !folder.pid_of(server); });
+        if (dead != servers.end())
+          return failure(fmt::format("{} has stopped{}", dead->name(), last_words(folder, *dead)));
+      }
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+  return {};
+}
+
+Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interruption& interruption) {
+  std::error_code ignored;
+  const auto earlier = nodes_among(folder.planned());
+  const bool is_local = earlier.empty() || exists(folder.secret("host"), ignored);
+  if (earlier.empty() || options.nodes != 0 || !options.transport.empty()) {
+    if (!is_local)
+      return failure("this folder is part of a farm's plan, which fixes its nodes and transport");
+    const auto usual = static_cast<std::uint16_t>(earlier.empty() ? default_nodes : earlier.size());
+    const LocalPlan plan{options.nodes != 0 ? options.nodes : usual,
+                         options.transport.empty() ? "auto" : options.transport};
+    if (auto written = write_plan(folder, plan); !written) return written;
+  }
+  std::filesystem::remove(folder.secret("faults"), ignored);
+  std::filesystem::remove_all(folder.path() / "nodes", ignored);
+
+  const auto servers = folder.planned();
+  const std::size_t node_count = nodes_among(servers).size();
+  for (const Server server : servers) {
+    std::vector<std::string> arguments;
+    // The coordinators on record may all be among the nodes that the cluster no longer has.
+    if (node_count < earlier.size() && server == Server{Server::Kind::node, 1})
+      arguments = {"--replace-coordinators"};
+    if (auto started = folder.start(server, arguments); !started) return started;
+    if (interruption.happened()) return failure("interrupted");
+  }
+  const auto patience = std::chrono::duration_cast<Duration>(options.patience * 1s);
+  return await_ready(folder, servers, node_count, patience, interruption);
+}
+
+Outcome<> stop_all(const Folder& folder, bool keep) {
+  if (auto killed = folder.kill(folder.planned()); !killed) return killed;
+  std::error_code ignored;
+  std::filesystem::remove_all(folder.path() / "nodes", ignored);
+  if (!keep) folder.remove();
+  return {};
+}
+
+}  // namespace
+
+int cluster_up(const UpOptions& options) {
+  const Instant began = net::now();
+  const Interruption interruption;
+  const auto folder = Folder::create(net::own_cluster_folder());
+  if (!folder) return complain(final_no, folder.error());
+  folder->claim();
+  const auto earlier = folder->planned();
+  if (std::ranges::any_of(earlier, [&](Server server) { return folder->pid_of(server).has_value(); })) {
+    return complain(final_no,
+                    fmt::format("a cluster is already running in {}; stop it with `vp cluster down`, "
+                                "or set VP_CLUSTER to another folder",
+                                folder->path().native()));
+  }
+  if (const auto started = start_all(*folder, options, interruption); !started) {
+    if (const auto stopped = stop_all(*folder, !earlier.empty()); !stopped) warn(stopped.error());
+    return complain(final_no, started.error());
+  }
+  const std::size_t count = nodes_among(folder->planned()).size();
+  fmt::print("{} {} up in {} ({:.1f} s)\n", count, count == 1 ? "node is" : "nodes are",
+             folder->path().native(), (net::now() - began) / 1.0s);
+  return success;
+}
+
+int cluster_down(bool keep) {
+  const auto path = net::own_cluster_folder();
+  if (std::error_code ignored; !exists(path / "private", ignored)) return success;
+  const auto stopped = Folder::open(path).and_then([&](const Folder& folder) {
+    folder.claim();
+    return stop_all(folder, keep);
+  });
+  return stopped ? success : complain(final_no, stopped.error());
+}
+
+int cluster_restart(const Folder& folder, const std::vector<Server>& servers, const RestartOptions& options) {
+  const Interruption interruption;
+  if (const auto killed = folder.kill(servers); !killed) return complain(final_no, killed.error());
+  for (const Server server : servers) {
+    // A daemon keeps nothing on its disk, so every start of one is as if wiped.
+    const auto prepared = options.wipe && !server.is_node() ? wipe_etcd_member(folder, server) : Outcome<>();
+    const auto started = prepared.and_then([&] { return folder.start(server); });
+    if (!started) return complain(final_no, started.error());
+  }
+  const auto ready = options.no_wait ? Outcome<>() : await_ready(folder, servers, 0, 30s, interruption);
+  return ready ? success : complain(try_again, ready.error());
+}
+
+int cluster_signal(const Folder& folder, const std::vector<Server>& servers, int signal) {
+  if (signal == SIGKILL) {
+    const auto killed = folder.kill(servers);
+    return killed ? success : complain(final_no, killed.error());
+  }
+  int status = success;
+  for (const Server server : servers) {
+    const auto pid = folder.pid_of(server);
+    if (!pid || ::kill(*pid, signal) != 0)
+      status = complain(final_no, fmt::format("{} is not running", server.name()));
+  }
+  return status;
+}
+
+int cluster_status(const Folder& folder, bool json) {
+  Table table({"name", "node", "pid", "log"}, json);
+  for (const Server server : folder.planned()) {
+    const auto pid = folder.pid_of(server);
+    table.add({server.name(), server.is_node() ? Cell(std::int64_t{server.number}) : Cell(),
+               pid ? Cell(*pid) : Cell(), folder.log_of(server).native()});
+  }
+  table.print();
+  return success;
+}
+
+}  // namespace vproc::cli

@@ -1,0 +1,25 @@
+// Starting and stopping a cluster's processes on this machine. Each function gives vp's exit status.
+#pragma once
+
+#include "cli/cluster/folder.h"
+
+namespace vproc::cli {
+
+struct UpOptions {
+  std::uint16_t nodes = 0;  // 0: as the folder already says, or else a few.
+  std::string transport;    // Empty: likewise.
+  double patience = 120;    // Seconds.
+};
+
+struct RestartOptions {
+  bool wipe = false;
+  bool no_wait = false;
+};
+
+int cluster_up(const UpOptions& options);
+int cluster_down(bool keep);
+int cluster_restart(const Folder& folder, const std::vector<Server>& servers, const RestartOptions& options);
+int cluster_signal(const Folder& folder, const std::vector<Server>& servers, int signal);
+int cluster_status(const Folder& folder, bool json);
+
+}  // namespace vproc::cli

@@ -1,0 +1,170 @@
+#include "cli/cluster/plan.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "cli/cluster/certificate.h"
+#include "net/credentials.h"
+
+namespace vproc::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::json;  // Its strings are also TOML's, and its documents YAML's.
+using net::failure;
+using Files = std::map<std::string, std::string>;
+
+constexpr std::uint16_t local_ports = 21000;  // Below the range from which the kernel picks.
+
+Outcome<> write_all(const Folder& folder, const Files& files) {
+  for (const auto& [name, contents] : files) {
+    if (auto written = net::write_file(folder.secret(name), contents, 0600); !written) return written;
+  }
+  return {};
+}
+
+Server etcd_member(std::size_t index) { return {Server::Kind::etcd, static_cast<std::uint16_t>(index + 1)}; }
+
+std::string node_config(Server node, std::string_view address, std::string_view more) {
+  return fmt::format("node = {}\naddress = \"{}\"\ncredentials = \"credentials\"\nfolder = \"..\"\n{}",
+                     node.number, address, more);
+}
+
+Json etcd_config(std::size_t index, const std::string& client_url,
+                 const std::vector<std::string>& peer_urls) {
+  std::vector<std::string> members;
+  for (const std::string& url : peer_urls) members.push_back(etcd_member(members.size()).name() + "=" + url);
+  return {{"name", etcd_member(index).name()},
+          {"data-dir", etcd_member(index).name() + ".data"},
+          {"listen-client-urls", client_url},
+          {"advertise-client-urls", client_url},
+          {"listen-peer-urls", peer_urls[index]},
+          {"initial-advertise-peer-urls", peer_urls[index]},
+          {"initial-cluster", fmt::to_string(fmt::join(members, ","))},
+          {"enable-grpc-gateway", true},
+          {"pre-vote", true},  // A member that was cut off does not unseat the leader on its return.
+          {"auto-compaction-mode", "revision"},
+          {"auto-compaction-retention", "1000"},
+          {"snapshot-count", 5000},
+          {"logger", "zap"},
+          {"log-level", "warn"}};
+}
+
+// Each cluster has a loopback address of its own, so that two never want the same port.
+Outcome<std::string> choose_host(const Folder& folder) {
+  if (auto chosen = net::read_file(folder.secret("host"))) return chosen;
+  std::random_device random;
+  for (int attempt = 0; attempt < 8; ++attempt) {
+    auto host = fmt::format("127.{}.{}.{}", 1 + random() % 254, random() % 256, 1 + random() % 254);
+    if (net::bind_udp(*net::Address::parse(fmt::format("{}:{}", host, local_ports + 1)))) return host;
+  }
+  return net::system_failure(fmt::format("cannot use port {} on a loopback address", local_ports + 1));
+}
+
+Outcome<std::vector<std::string>> hosts_of(const std::vector<std::string>& machines) {
+  std::vector<std::string> hosts;
+  for (const std::string& machine : machines) {
+    const auto address = net::Address::resolve(machine + ":1");
+    if (!address) return failure(address.error());
+    const std::string host = address->text().substr(0, address->text().rfind(':'));
+    if (std::ranges::count(hosts, host) != 0) return failure(fmt::format("{} is named twice", host));
+    hosts.push_back(host);
+  }
+  return hosts;
+}
+
+std::vector<std::string> etcd_urls(const std::vector<std::string>& hosts, int port) {
+  const std::size_t members = hosts.size() < Server::etcd_members ? 1 : Server::etcd_members;
+  std::vector<std::string> urls;
+  while (urls.size() < members) urls.push_back(fmt::format("https://{}:{}", hosts[urls.size()], port));
+  return urls;
+}
+
+Files machine_files(const FarmPlan& plan, const std::vector<std::string>& hosts, std::size_t index) {
+  const auto client_urls = etcd_urls(hosts, plan.first_port);
+  Files files;
+  if (index < client_urls.size()) {
+    Json config = etcd_config(index, client_urls[index], etcd_urls(hosts, plan.first_port + 1));
+    config["client-transport-security"] =
+        config["peer-transport-security"] = {{"cert-file", "etcd.crt"},
+                                             {"key-file", "etcd.key"},
+                                             {"trusted-ca-file", "etcd.crt"},
+                                             {"client-cert-auth", true}};
+    files[etcd_member(index).config_name()] = config.dump(2);
+  }
+  const auto rest = fmt::format(
+      "machine = {}\n\n[etcd]\nendpoints = {}\nca = \"etcd.crt\"\ncertificate = \"etcd.crt\"\nkey = "
+      "\"etcd.key\"\n",
+      Json(plan.machines[index]).dump(), Json(client_urls).dump());
+  for (std::size_t i = 0; i < plan.nodes_each; ++i) {
+    const Server node{Server::Kind::node, static_cast<std::uint16_t>(index * plan.nodes_each + i + 1)};
+    files[node.config_name()] =
+        node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i), rest);
+  }
+  return files;
+}
+
+}  // namespace
+
+// etcd takes a Unix socket's name from the host and port of its URL.
+std::string etcd_socket(Server member) { return member.name() + ":2379"; }
+
+Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
+  const auto host = choose_host(folder);
+  if (!host) return failure(host.error());
+  std::error_code ignored;
+  if (!exists(folder.secret("credentials"), ignored)) {
+    if (auto made = net::Credentials::create(folder.secret("credentials")); !made) return made;
+  }
+
+  Files files{{"host", *host}};
+  std::vector<std::string> endpoints;
+  std::vector<std::string> peer_urls;
+  for (std::size_t i = 0; i < Server::etcd_members; ++i) {
+    endpoints.push_back("unix:" + etcd_socket(etcd_member(i)));
+    peer_urls.push_back(fmt::format("unix://{}:2380", etcd_member(i).name()));
+  }
+  for (std::size_t i = 0; i < Server::etcd_members; ++i)
+    files[etcd_member(i).config_name()] =
+        etcd_config(i, "unix://" + etcd_socket(etcd_member(i)), peer_urls).dump(2);
+
+  for (const Server old : folder.planned()) fs::remove(folder.secret(old.config_name()), ignored);
+  const auto rest = fmt::format("transport = \"{}\"\nfaults = \"faults\"\n\n[etcd]\nendpoints = {}\n",
+                                plan.transport, Json(endpoints).dump());
+  for (Server node{Server::Kind::node, 1}; node.number <= plan.nodes; ++node.number)
+    files[node.config_name()] =
+        node_config(node, fmt::format("{}:{}", *host, local_ports + node.number), rest);
+  return write_all(folder, files);
+}
+
+Outcome<> write_plan(const fs::path& parent, const FarmPlan& plan) {
+  if (plan.machines.size() * plan.nodes_each > max_node)
+    return failure(fmt::format("a cluster can have {} nodes at most", max_node));
+  if (std::error_code ignored; exists(parent, ignored) && !is_empty(parent, ignored))
+    return failure(fmt::format("{} is not empty", parent.native()));
+  const auto hosts = hosts_of(plan.machines);
+  if (!hosts) return failure(hosts.error());
+  const auto certificate =
+      make_certificate({hosts->begin(), hosts->begin() + std::ssize(etcd_urls(*hosts, 0))});
+  if (!certificate) return failure(certificate.error());
+
+  Files shared{{"etcd.crt", certificate->certificate}, {"etcd.key", certificate->key}};
+  for (std::size_t index = 0; index < hosts->size(); ++index) {
+    const auto folder = Folder::create(parent / plan.machines[index]);
+    if (!folder) return failure(folder.error());
+    if (index == 0) {
+      const auto path = folder->secret("credentials");
+      const auto secret = net::Credentials::create(path).and_then([&] { return net::read_file(path); });
+      if (!secret) return failure(secret.error());
+      shared["credentials"] = *secret;
+    }
+    Files files = machine_files(plan, *hosts, index);
+    files.insert(shared.begin(), shared.end());
+    if (auto written = write_all(*folder, files); !written) return written;
+  }
+  return {};
+}
+
+}  // namespace vproc::cli

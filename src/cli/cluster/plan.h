@@ -1,0 +1,29 @@
+// Writes the configuration of a cluster's daemons and etcd members. `vp cluster up` starts whatever its
+// folder holds, so one machine of many is started just as a local cluster is.
+#pragma once
+
+#include "cli/cluster/folder.h"
+
+namespace vproc::cli {
+
+struct LocalPlan {
+  std::uint16_t nodes = 0;
+  std::string transport;
+};
+
+// Keeps the address, credentials and etcd members of an earlier plan in the folder, so its records live on.
+Outcome<> write_plan(const Folder& folder, const LocalPlan& plan);
+
+struct FarmPlan {
+  std::vector<std::string> machines;  // Names or IP addresses. The first three also run etcd.
+  std::uint16_t nodes_each = 1;
+  std::uint16_t first_port = 7400;
+};
+
+// A folder for each machine, below `parent`.
+Outcome<> write_plan(const std::filesystem::path& parent, const FarmPlan& plan);
+
+// The Unix socket of a local etcd member, within private/.
+std::string etcd_socket(Server member);
+
+}  // namespace vproc::cli
