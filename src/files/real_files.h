@@ -9,7 +9,9 @@
 
 namespace vproc {
 
+namespace files {
 class Workers;
+}
 
 class RealFiles : public FileSystem {
  public:
@@ -17,9 +19,12 @@ class RealFiles : public FileSystem {
     threaded,  // A few threads, started on demand, so that a slow file stalls nothing else.
     direct,    // On the caller's thread, which is quicker: for a node that serves one user.
   };
-  // Sets this process's umask to 0. `after_callback` follows each callback that comes from the event loop,
-  // so that the node can take a turn. Unless we are root, jobs of other users get EACCES.
-  RealFiles(boost::asio::io_context& loop, Mode mode, std::function<void()> after_callback);
+  // Is given each callback that arises in the event loop, to run it in the node's next turn.
+  using Deliver = std::function<void(std::function<void()>)>;
+
+  // Sets this process's umask to 0, and ignores SIGPIPE and SIGXFSZ. Unless we are root, the jobs of other
+  // users get EACCES.
+  RealFiles(boost::asio::io_context& loop, Mode mode, Deliver deliver);
   ~RealFiles() override;
 
   // Takes over a descriptor that is already open.
@@ -32,9 +37,10 @@ class RealFiles : public FileSystem {
   void list(const Job& job, std::string path, FileCallback<std::vector<std::string>> done) override;
   void resolve(const Job& job, std::string path, FileCallback<std::string> done) override;
   void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) override;
+  void home_of(const Job& job, std::string user, FileCallback<std::string> done) override;
 
  private:
-  std::shared_ptr<Workers> workers_;
+  std::shared_ptr<files::Workers> workers_;
 };
 
 }  // namespace vproc

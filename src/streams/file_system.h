@@ -76,6 +76,11 @@ class FileSystem {
   virtual void resolve(const Job& job, std::string path, FileCallback<std::string> done) = 0;  // realpath
   // The start of a regular file. EISDIR or EACCES for anything else.
   virtual void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) = 0;
+  // A user's home directory, or ENOENT.
+  virtual void home_of(const Job& job, std::string user, FileCallback<std::string> done) = 0;
 };
+
+// For a node that has no files: every path gives ENOENT.
+FileSystem& no_files();
 
 }  // namespace vproc

@@ -22,22 +22,24 @@ struct IoResult {
   // An errno. EBADF for a null stream or the wrong direction; EIO if the stream's home is lost.
   int error = 0;
   std::uint64_t count = 0;         // write: the bytes written, even after an error. seek: the offset.
-  std::string data;                // read (empty at the end of the file), load, resolve
+  std::string data;                // read (empty at the end of the file), load, resolve, home_of
   Stream stream;                   // open
   FileStatus status;               // stat
   std::vector<std::string> names;  // list
   TerminalState terminal;          // get_terminal
 };
 
+namespace streams {
 struct Call;
+struct Task;
+}  // namespace streams
 
-// As small as a pointer, and empty when no call is under way. A process may have several.
+// Empty when no call is under way. A process may have several.
 class Io {
  public:
-  Io();
-  Io(Io&&) noexcept;
-  Io& operator=(Io&&) noexcept;
-  ~Io();
+  Io() = default;
+  Io(Io&&) = default;
+  Io& operator=(Io&&) = default;
 
   // Waits for at least one byte. A line may come in pieces: it is whole when the data ends in a newline.
   static Io read(Stream stream, std::size_t limit, Until until = Until::any);
@@ -56,6 +58,7 @@ class Io {
   static Io list(std::string path);                     // Sorted, without "." and "..".
   static Io resolve(std::string path);                  // realpath
   static Io load(std::string path, std::size_t limit);  // The start of a regular file.
+  static Io home_of(std::string user);                  // For ~user.
 
   // Until a process calls set_foreground, the whole job is in the foreground and Ctrl-C is the job's. So
   // only an interactive shell should call it. From then on, use from the background brings SIGTTIN, SIGTTOU
@@ -81,8 +84,9 @@ class Io {
 
  private:
   friend class Streams;
-  explicit Io(std::unique_ptr<Call> call);
-  std::unique_ptr<Call> call_;
+  explicit Io(streams::Task task, Stream stream = nullptr);
+
+  std::shared_ptr<streams::Call> call_;
 };
 
 }  // namespace vproc

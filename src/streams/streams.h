@@ -8,39 +8,12 @@
 #include <optional>
 #include <string>
 
+#include "streams/attachment.h"
 #include "streams/client_streams.h"
 #include "streams/io.h"
 #include "vproc/kernel.h"
 
 namespace vproc {
-
-struct StreamParts;
-
-// Where a job's client is, as the job ledger knows it.
-struct ClientPlace {
-  enum class State : std::uint8_t {
-    attached,  // At `node`, or last seen there and expected back. If it is not there, we ask again soon.
-    detached,  // Output is discarded and input is at its end, until a client attaches.
-    gone,      // Hung up: writes fail with EIO, and input is at its end.
-  };
-  State state = State::gone;
-  NodeId node{};
-};
-
-struct StreamHooks {
-  // Asked only when the client is not at the job's origin, or wherever it last was. `done` must be called
-  // in the end, and may be called at once. Without this hook, such a client is gone.
-  std::function<void(JobId job, std::function<void(ClientPlace)> done)> locate_client;
-};
-
-// A client's connection to this node, for one job. Destroy it when the connection ends or the client is
-// replaced, and before the Streams.
-class Attachment {
- public:
-  virtual ~Attachment() = default;
-  // Takes a frame from the client's ClientStreams. False if it is damaged.
-  virtual bool receive(std::string_view frame) = 0;
-};
 
 // Construct it after the Kernel, whose confirm_holdings hook it sets. Descriptions and calls that are
 // still held when it is destroyed may be destroyed later, but not used.
@@ -85,15 +58,17 @@ class Streams {
   // Call from KernelHooks::leader_exited. Hangs up the terminal's foreground group.
   void leader_exited(const LeaderExit& exit);
 
-  // For a drain, once the processes have left: moves every stream whose home is here to a node that holds
-  // it. `done` gets a description of each that had to stay.
-  void evacuate(std::function<void(std::vector<std::string> stuck)> done);
-  std::size_t home_count() const;
+  // For a drain: starts moving away each stream whose home is here and that no process here holds. It goes
+  // to one of its holders, or else to `choose()`. May be called again and again.
+  void evacuate(const std::function<NodeId()>& choose);
+  // Describes every stream that stopping this node would harm.
+  std::vector<std::string> homes_here() const;
   // The size of every table, by name. All reach 0 some time after the last job has ended.
   std::map<std::string, std::size_t> census() const;
 
  private:
-  std::shared_ptr<StreamParts> parts_;
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
 };
 
 }  // namespace vproc

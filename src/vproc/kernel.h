@@ -29,6 +29,7 @@ struct LeaderExit {
   Status status;
   // Every process of the job ended before its parent did, so none is left and await_job_end is not needed.
   bool job_ended = false;
+  Uid uid{};  // The job's.
 };
 
 // What the core tells and asks the layers above it. All are optional.

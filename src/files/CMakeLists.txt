@@ -1,0 +1,1 @@
+vproc_library(files USES vproc_streams Threads::Threads)

@@ -1,0 +1,106 @@
+#include "files/descriptor.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+#include <sys/stat.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <climits>
+
+namespace vproc::files {
+namespace {
+
+constexpr std::size_t likely_line = 512;
+
+// Waits on `waitable`, which it returns as the owner of the wait.
+template <class Waitable, class... How>
+std::shared_ptr<void> await(std::shared_ptr<Waitable> waitable, std::function<void()> ready, How... how) {
+  waitable->async_wait(how..., [weak = std::weak_ptr(waitable), ready = std::move(ready)](const auto&) {
+    if (!weak.expired()) ready();
+  });
+  return waitable;
+}
+
+}  // namespace
+
+Descriptor::Descriptor(int fd) : fd_(fd) {
+  struct stat status {};
+  if (fstat(fd, &status) == 0) type_ = status.st_mode & S_IFMT;
+}
+
+Descriptor::~Descriptor() {
+  if (fd_ >= 0) close(fd_);
+}
+
+bool Descriptor::is_storage() const { return !S_ISFIFO(type_) && !S_ISCHR(type_) && !S_ISSOCK(type_); }
+
+ssize_t Descriptor::transfer(Direction direction, char* bytes, std::size_t size) {
+  const bool in = direction == Direction::in;
+  if (!is_storage() && has_nowait_) {
+    const iovec span{bytes, size};
+    const ssize_t count = (in ? preadv2 : pwritev2)(fd_, &span, 1, -1, RWF_NOWAIT);
+    if (count >= 0 || errno != EOPNOTSUPP) return count;
+    has_nowait_ = false;
+  }
+  if (!is_storage()) {
+    pollfd wanted{fd_, static_cast<short>(in ? POLLIN : POLLOUT), 0};
+    if (poll(&wanted, 1, 0) <= 0) return errno = EAGAIN, -1;
+    if (!in) size = std::min<std::size_t>(size, PIPE_BUF);  // All the room that POLLOUT promises.
+  }
+  const ssize_t count = in ? ::read(fd_, bytes, size) : ::write(fd_, bytes, size);
+  if (count < 0 && errno == EINTR) errno = EAGAIN;
+  return count;
+}
+
+OrErrno<std::string> Descriptor::read(std::size_t limit, Until until) {
+  if (until == Until::newline && !is_storage()) return read_line_by_bytes(limit);
+  std::string data(until == Until::any ? limit : std::min(limit, likely_line), '\0');
+  const ssize_t count = transfer(Direction::in, data.data(), data.size());
+  if (count < 0) return last_error();
+  data.resize(count);
+  if (const auto end = data.find('\n'); until == Until::newline && end < data.size() - 1) {
+    if (lseek(fd_, static_cast<off_t>(end + 1) - count, SEEK_CUR) < 0) return last_error();
+    data.resize(end + 1);
+  }
+  return data;
+}
+
+// What is read from a pipe cannot be put back.
+OrErrno<std::string> Descriptor::read_line_by_bytes(std::size_t limit) {
+  std::string line;
+  while (line.size() < std::min(limit, likely_line) && !line.ends_with('\n')) {
+    char byte = 0;
+    const ssize_t count = transfer(Direction::in, &byte, 1);
+    if (count < 0 && line.empty()) return last_error();
+    if (count <= 0) break;
+    line.push_back(byte);
+  }
+  return line;
+}
+
+OrErrno<std::size_t> Descriptor::write(std::string_view data) {
+  const ssize_t count = transfer(Direction::out, const_cast<char*>(data.data()), data.size());
+  if (count < 0) return last_error();
+  return count;
+}
+
+// Asio sets O_NONBLOCK on whatever it waits for, so it is given an epoll set that holds the descriptor.
+std::shared_ptr<void> watch(boost::asio::io_context& loop, int fd, Direction direction,
+                            std::function<void()> ready) {
+  using boost::asio::posix::stream_descriptor;
+  epoll_event wanted{.events = direction == Direction::in ? EPOLLIN : EPOLLOUT};
+  if (const int set = epoll_create1(EPOLL_CLOEXEC); set >= 0) {
+    auto waitable = std::make_shared<stream_descriptor>(loop, set);
+    if (epoll_ctl(set, EPOLL_CTL_ADD, fd, &wanted) == 0) {
+      return await(std::move(waitable), std::move(ready), stream_descriptor::wait_read);
+    }
+  }
+  // Out of descriptors, or a device that cannot be polled.
+  return await(std::make_shared<boost::asio::steady_timer>(loop, std::chrono::milliseconds(10)),
+               std::move(ready));
+}
+
+}  // namespace vproc::files

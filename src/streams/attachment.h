@@ -1,0 +1,37 @@
+// How the nodes reach a job's client.
+#pragma once
+
+#include <functional>
+#include <string_view>
+
+#include "base/ids.h"
+
+namespace vproc {
+
+// Where a job's client is, as the job ledger knows it.
+struct ClientPlace {
+  enum class State : std::uint8_t {
+    attached,  // At `node`, or last seen there and expected back. If it is not there, we ask again soon.
+    detached,  // Output is discarded and input is at its end, until a client attaches.
+    gone,      // Hung up: writes fail with EIO, and input is at its end.
+  };
+  State state = State::gone;
+  NodeId node{};
+};
+
+struct StreamHooks {
+  // Asked only when the client is not at the job's origin, or wherever it last was. `done` must be called
+  // in the end, and may be called at once. Without this hook, such a client is gone.
+  std::function<void(JobId job, std::function<void(ClientPlace)> done)> locate_client;
+};
+
+// A client's connection to this node, for one job. Destroy it when the connection ends or the client is
+// replaced, and before the Streams.
+class Attachment {
+ public:
+  virtual ~Attachment() = default;
+  // Takes a frame from the client's ClientStreams. False if it is damaged.
+  virtual bool receive(std::string_view frame) = 0;
+};
+
+}  // namespace vproc

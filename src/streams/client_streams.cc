@@ -1,0 +1,233 @@
+#include "streams/client_streams.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+#include <termios.h>
+
+#include <deque>
+
+#include "base/invariant.h"
+#include "streams/byte_queue.h"
+#include "streams/protocol.h"
+
+namespace vproc {
+
+using namespace streams;
+
+class ClientStreams::Home {
+ public:
+  Home(ClientDevices& devices, std::function<void(std::string)> send)
+      : devices_(devices), send_(std::move(send)) {}
+
+  bool receive(std::string_view frame) {
+    Reader in(frame);
+    while (!in.rest().empty()) {
+      const auto item = in.take<FrameToClient>();
+      auto request = decode<ClientRequest>(item.request);
+      if (!request || request->channel > Channel::terminal) return false;
+      serve(item.from, *request);
+    }
+    send_frame();  // Before the devices are written, so that the processes go on meanwhile.
+    flush();
+    if (was_full_ && has_room()) wake_all();
+    send_frame();
+    return in.ok();
+  }
+
+  void on_ready() {
+    flush();
+    if (was_empty_ || (was_full_ && has_room())) wake_all();
+    send_frame();
+  }
+
+  void discard_input() { input_of(Channel::terminal) = {}; }
+
+ private:
+  friend class ClientStreams;
+  static constexpr std::size_t capacity = 128 << 10;
+
+  struct Output {
+    Channel channel;
+    ByteQueue bytes;
+  };
+  // Invariant: an answer is kept until its node says that it will not ask again. A node repeats whatever
+  // was unanswered when a gateway was lost, and cannot know which of those we had done.
+  struct Asker {
+    Ticket oldest = 0;
+    absl::btree_map<Ticket, Answer> answers;
+  };
+
+  void serve(Incarnation from, ClientRequest& request) {
+    Asker& asker = askers_[from];
+    asker.oldest = std::max(asker.oldest, request.ticket - request.age);
+    asker.answers.erase(asker.answers.begin(), asker.answers.lower_bound(asker.oldest));
+    if (request.ticket < asker.oldest) return tell(from, Reply{request.ticket, {.error = EIO}});
+
+    const auto [entry, fresh] = asker.answers.try_emplace(request.ticket);
+    if (fresh) entry->second = perform(request);
+    const Answer& answer = entry->second;
+    tell(from, Reply{request.ticket, answer});
+    if (!fresh) RARE("streams: the client answers a repeated request");
+    if (!answer.is_wait()) return;
+    if (fresh) {
+      waiting_.insert(from);
+    } else {
+      tell(from, std::nullopt);  // The word to try again may have been lost too.
+    }
+  }
+
+  Answer perform(ClientRequest& request) {
+    const Channel channel = request.channel;
+    if (is_barred(request)) return {.background = true};
+    return std::visit(Overloaded{[&](const Read& op) { return read(channel, op); },
+                                 [&](const Write& op) { return write(channel, op.data); },
+                                 [&](const Unread& op) {
+                                   input_of(channel).push_front(op.data);
+                                   wake_all();
+                                   return Answer{};
+                                 },
+                                 [&](const Seek&) { return Answer{.error = ESPIPE}; },
+                                 [&](const auto& op) {
+                                   return devices_.is_terminal(channel) ? control(op)
+                                                                        : Answer{.error = ENOTTY};
+                                 }},
+                      request.operation);
+  }
+
+  // POSIX, "Terminal Access Control".
+  bool is_barred(const ClientRequest& request) {
+    if (!foreground_ || !request.user || request.user->group == foreground_->number) return false;
+    const Operation& op = request.operation;
+    if (std::holds_alternative<Read>(op)) return true;
+    if (request.user->ignores_ttou) return false;
+    if (std::holds_alternative<Write>(op)) return (devices_.modes().local & TOSTOP) != 0;
+    return std::holds_alternative<SetForeground>(op) || std::holds_alternative<SetModes>(op);
+  }
+
+  ByteQueue& input_of(Channel channel) { return devices_.is_terminal(channel) ? typed_ : input_; }
+
+  Answer read(Channel channel, const Read& op) {
+    ByteQueue& input = input_of(channel);
+    if (input.empty()) {
+      if (devices_.is_terminal(channel)) flush();  // The prompt comes before the echo of its answer.
+      const auto data = devices_.read(channel, op.until == Until::any ? op.limit : chunk_size);
+      was_empty_ |= !data && data.error() == EAGAIN;
+      if (!data) return {.error = data.error()};
+      input.push(*data);
+    }
+    return {.data = input.take(op.limit, op.until)};
+  }
+
+  Answer write(Channel channel, std::string_view data) {
+    if (queued_ >= capacity && !was_full_) flush();
+    if (const int error = errors_[static_cast<int>(channel)]) return {.error = error};
+    if (queued_ >= capacity) {
+      was_full_ = true;
+      return {.error = EAGAIN};
+    }
+    if (output_.empty() || output_.back().channel != channel) output_.push_back({channel});
+    output_.back().bytes.push(data);
+    queued_ += data.size();
+    return {.count = data.size()};
+  }
+
+  bool has_room() const { return queued_ <= capacity / 2; }
+
+  // One queue for all the channels keeps their order when they lead to the same place.
+  void flush() {
+    while (!output_.empty()) {
+      auto& [channel, bytes] = output_.front();
+      int& error = errors_[static_cast<int>(channel)];
+      const auto written = error == 0 ? devices_.write(channel, bytes.view()) : tl::unexpected(error);
+      if (!written && written.error() == EAGAIN) return;
+      if (!written) error = written.error();
+      const std::size_t gone = written.value_or(bytes.size());
+      queued_ -= gone;
+      bytes.drop(gone);
+      if (bytes.empty()) output_.pop_front();
+    }
+  }
+
+  Answer control(const GetTerminal&) {
+    return {.terminal =
+                TerminalState{devices_.modes(), devices_.window(), foreground_.value_or(Pgid{}).number}};
+  }
+  Answer control(const SetForeground& op) {
+    if (hung_up_) return {.error = ENOTTY};
+    foreground_ = Pgid{op.group};
+    wake_all();
+    return {};
+  }
+  Answer control(const SetModes& op) {
+    flush();
+    if (op.discard_input) discard_input();
+    devices_.set_modes(op.modes, op.discard_input);
+    wake_all();  // Half a line may have become readable.
+    return {};
+  }
+  Answer control(const SetWindow& op) {
+    devices_.set_window(op.window);
+    return {};
+  }
+  Answer control(const HangUp&) {
+    hung_up_ = true;
+    wake_all();
+    return {.count = std::exchange(foreground_, std::nullopt).value_or(Pgid{}).number};
+  }
+  static Answer control(const AwaitWriter&) { return {}; }
+
+  void wake_all() {
+    was_empty_ = was_full_ = false;
+    for (const Incarnation node : std::exchange(waiting_, {})) tell(node, std::nullopt);
+  }
+
+  void tell(Incarnation node, std::optional<Reply> reply) {
+    Writer out(frame_);
+    out(FrameFromClient{node, std::move(reply)});
+    if (frame_.size() >= chunk_size) send_frame();
+  }
+
+  void send_frame() {
+    if (!frame_.empty()) send_(std::exchange(frame_, {}));
+  }
+
+  ClientDevices& devices_;
+  std::function<void(std::string)> send_;
+  std::string frame_;
+  absl::btree_map<Incarnation, Asker> askers_;
+  absl::btree_set<Incarnation> waiting_;
+  bool was_empty_ = false, was_full_ = false;  // Why they wait.
+
+  ByteQueue input_, typed_;
+  std::deque<Output> output_;
+  std::size_t queued_ = 0;
+  std::array<int, 4> errors_{};  // By channel. After one, nothing more is written there.
+
+  std::optional<Pgid> foreground_;
+  bool hung_up_ = false;
+};
+
+ClientStreams::ClientStreams(ClientDevices& devices, std::function<void(std::string)> send)
+    : home_(std::make_unique<Home>(devices, std::move(send))) {}
+ClientStreams::~ClientStreams() = default;
+
+ClientLayout ClientStreams::layout() const {
+  const ClientDevices& devices = home_->devices_;
+  return {{devices.is_terminal(Channel::input), devices.is_terminal(Channel::output),
+           devices.is_terminal(Channel::error)}};
+}
+
+bool ClientStreams::receive(std::string_view frame) { return home_->receive(frame); }
+void ClientStreams::on_ready() { home_->on_ready(); }
+bool ClientStreams::is_flushed() const { return home_->output_.empty(); }
+std::optional<Pgid> ClientStreams::foreground() const { return home_->foreground_; }
+void ClientStreams::discard_input() { home_->discard_input(); }
+
+int ClientStreams::lost_output() const {
+  for (const int error : home_->errors_) {
+    if (error != 0 && error != EPIPE) return error;
+  }
+  return 0;
+}
+
+}  // namespace vproc

@@ -1,0 +1,55 @@
+#include "streams/holder/call.h"
+
+namespace vproc::streams {
+
+void Waiters::add(Call& call) {
+  call.unlink();
+  calls_.push_back(call);
+}
+
+void Waiters::wake_all() {
+  while (!calls_.empty()) {
+    auto& call = static_cast<Call&>(calls_.front());
+    calls_.pop_front();
+    call.wake();
+  }
+}
+
+bool Waiters::empty() const { return calls_.empty(); }
+
+Operation Call::next_request() const {
+  if (const auto* write = operation<Write>()) return Write{write->data.substr(result.count, chunk_size)};
+  return std::get<Operation>(task.what);
+}
+
+void Call::accept(Answer answer, Waiters& waiters) {
+  if (answer.is_wait()) {
+    waiters.add(*this);
+    if (answer.background && !task.is_relay) return move_to(Stage::background);
+    return task.may_wait ? move_to(Stage::blocked) : end(result.count == 0 ? EAGAIN : 0);
+  }
+  if (answer.error != 0) return end(answer.error);
+  if (const auto* write = operation<Write>()) {
+    result.count += std::min<std::uint64_t>(answer.count, write->data.size() - result.count);
+    return result.count < write->data.size() ? move_to(Stage::ready) : end(0);
+  }
+  if (const auto* read = operation<Read>(); read != nullptr && answer.data.size() > read->limit)
+    return end(EIO);
+  result.count = answer.count;
+  result.data = std::move(answer.data);
+  result.terminal = answer.terminal.value_or(TerminalState{});
+  end(0);
+}
+
+void Call::end(int error) {
+  unlink();
+  result.error = error;
+  move_to(Stage::done);
+}
+
+void Call::move_to(Stage stage) {
+  task.stage = stage;
+  if (!is_polled && wake) wake();
+}
+
+}  // namespace vproc::streams

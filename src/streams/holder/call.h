@@ -1,0 +1,75 @@
+// The state of one Io.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+#include <functional>
+
+#include "streams/io.h"
+#include "streams/protocol.h"
+
+namespace vproc::streams {
+
+struct PathOperation {
+  enum class Kind : std::uint8_t { open, stat, link_stat, access, list, resolve, load, home_of };
+  Kind kind = Kind::open;
+  std::string path;
+  int flags = 0;           // open's flags, or access's mode.
+  std::uint64_t size = 0;  // open's mode, or load's limit.
+};
+
+// What a call is to do, and how far it has got. With its stream and result, this is all that moves.
+struct Task {
+  enum class Stage : std::uint8_t {
+    ready,       // To ask.
+    in_flight,   // Has asked.
+    blocked,     // Was told to wait, and asks again when woken.
+    background,  // Was refused by the terminal.
+    inquiring,   // Has asked whether its group is orphaned.
+    signalling,  // Is sending its group TTIN or TTOU.
+    done,
+  };
+  std::variant<Operation, PathOperation> what;
+  Stage stage = Stage::ready;
+  bool opening = false;  // An open that has its stream, and is checking it.
+  bool may_wait = true;
+  bool is_relay = false;
+  bool interrupted = false;
+};
+
+using WaiterHook =
+    boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+// The calls that wait for one thing. A call leaves by being woken or destroyed.
+class Waiters {
+ public:
+  void add(Call& call);
+  void wake_all();
+  bool empty() const;
+
+ private:
+  boost::intrusive::list<WaiterHook, boost::intrusive::constant_time_size<false>> calls_;
+};
+
+struct Call : WaiterHook {
+  using Stage = Task::Stage;
+
+  template <class Op>
+  const Op* operation() const {
+    return std::get_if<Op>(std::get_if<Operation>(&task.what));
+  }
+  // What to ask next. It stays the same until the answer comes.
+  Operation next_request() const;
+  // Takes the home's answer. If it says to wait, the call joins `waiters`.
+  void accept(Answer answer, Waiters& waiters);
+  void end(int error);
+  void move_to(Stage stage);
+
+  Task task;
+  Stream stream;
+  IoResult result;
+  std::function<void()> wake;
+  bool is_polled = false;     // Right now, so there is nobody to wake.
+  std::uint32_t retries = 0;  // Of the opening of a FIFO.
+};
+
+}  // namespace vproc::streams

@@ -1,0 +1,221 @@
+#include "streams/holder/calls.h"
+
+#include <sys/stat.h>
+
+#include "base/invariant.h"
+
+namespace vproc::streams {
+namespace {
+
+using Stage = Task::Stage;
+using Kind = PathOperation::Kind;
+
+bool ignores(const Vproc& self, int signal) {
+  const Disposition disposition = self.disposition(signal);
+  return disposition == Disposition::ignored || disposition == Disposition::ignored_in_background ||
+         (self.blocked() & bit_of(signal)) != 0;
+}
+
+bool is_in_terminal_session(const Vproc& self) { return self.sid().number == self.job().id.number; }
+
+// The result of a call that need not trouble the stream's home, if it is one.
+std::optional<int> local_verdict(Call& call) {
+  const Description* stream = call.stream.get();
+  if (stream == nullptr) return EBADF;
+  const bool is_null = stream->kind() == Description::Kind::null;
+  return std::visit(Overloaded{[&](const Read& op) -> std::optional<int> {
+                                 if (!stream->is_readable()) return EBADF;
+                                 return is_null || op.limit == 0 ? std::optional(0) : std::nullopt;
+                               },
+                               [&](const Write& op) -> std::optional<int> {
+                                 if (!stream->is_writable()) return EBADF;
+                                 if (is_null) call.result.count = op.data.size();
+                                 return call.result.count >= op.data.size() ? std::optional(0) : std::nullopt;
+                               },
+                               [&]<class Op>(const Op&) -> std::optional<int> {
+                                 if (std::is_same_v<Op, Unread> || std::is_same_v<Op, Seek> ||
+                                     std::is_same_v<Op, AwaitWriter>) {
+                                   return is_null ? std::optional(0) : std::nullopt;
+                                 }
+                                 return stream->is_terminal() ? std::nullopt : std::optional(ENOTTY);
+                               }},
+                    std::get<Operation>(call.task.what));
+}
+
+// A callback that ends the call, keeping the value in `field` of its result.
+template <class T>
+FileCallback<T> into(const std::shared_ptr<Call>& call, T IoResult::*field) {
+  return [field, weak = std::weak_ptr(call)](OrErrno<T> value) {
+    const auto wanted = weak.lock();
+    if (wanted == nullptr) return;
+    if (value) wanted->result.*field = std::move(*value);
+    wanted->end(value ? 0 : value.error());
+  };
+}
+
+// Turns an open into a question about the stream that it has found.
+void check_opened(Call& call, Stream stream, Operation check) {
+  call.stream = std::move(stream);
+  call.task.what = std::move(check);
+  call.task.opening = true;
+  call.move_to(Stage::ready);
+}
+
+}  // namespace
+
+Calls::Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Holdings& holdings,
+             ClientRoutes& clients)
+    : files_(files),
+      descriptions_(descriptions),
+      holdings_(holdings),
+      clients_(clients),
+      fifo_timer_(timers, [this] { fifo_openers_.wake_all(); }) {}
+
+bool Calls::advance(const std::shared_ptr<Call>& call, Vproc& self) {
+  call->wake = [&self] { self.wake(); };
+  call->is_polled = true;
+  while (step(call, self)) {
+  }
+  call->is_polled = false;
+  if (call->task.stage != Stage::done) return false;
+  conclude(*call, self);
+  return true;
+}
+
+// False when there is nothing more to do for now.
+bool Calls::step(const std::shared_ptr<Call>& call, Vproc& self) {
+  Task& task = call->task;
+  switch (task.stage) {
+    case Stage::ready:
+      task.stage = Stage::in_flight;
+      std::holds_alternative<Operation>(task.what) ? ask_home(call, self) : ask_files(call, self);
+      return true;
+    case Stage::blocked:
+      if (task.interrupted) return call->end(EINTR), true;
+      if (call->is_linked()) return false;
+      task.stage = Stage::ready;
+      return true;
+    case Stage::background:
+    case Stage::inquiring:
+    case Stage::signalling: return step_in_background(*call, self);
+    default: return false;
+  }
+}
+
+void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
+  if (const auto verdict = local_verdict(*call)) return call->end(*verdict);
+  const Plain* plain = as_plain(*call->stream);
+  if (plain == nullptr) {
+    return holdings_.ask(
+        call, call->task.opening ? retry_soon(*call) : static_cast<Holding&>(*call->stream).waiters);
+  }
+  std::optional<TerminalUser> user;
+  if (plain->is_terminal() && is_in_terminal_session(self)) {
+    user = {self.pgid().number, call->task.is_relay || ignores(self, SIGTTOU)};
+  } else if (call->operation<SetForeground>() != nullptr) {
+    return call->end(ENOTTY);
+  }
+  clients_.ask(call, self.job().id, *plain->fields.channel, user);
+}
+
+// POSIX, "Terminal Access Control". A call that has left its Waiters has heard that the foreground changed.
+bool Calls::step_in_background(Call& call, Vproc& self) {
+  const int signal = call.operation<Read>() != nullptr ? SIGTTIN : SIGTTOU;
+  Stage& stage = call.task.stage;
+  if (stage == Stage::background) {
+    if (!call.is_linked()) return stage = Stage::ready, true;
+    if (signal == SIGTTIN && ignores(self, signal)) return call.end(EIO), true;
+    self.ask_if_orphaned();
+    stage = Stage::inquiring;
+    return true;
+  }
+  const auto answer = self.take_result();
+  if (!answer) return false;
+  if (stage == Stage::signalling) {
+    // We may have just been stopped, and must not ask again until we are continued and run.
+    call.unlink();
+    call.task.interrupted |= self.has_signal();
+    stage = Stage::blocked;
+    self.wake();
+    return false;
+  }
+  if (!call.is_linked()) return stage = Stage::ready, true;
+  if (answer->orphaned) return call.end(EIO), true;
+  self.kill(Scope::of(self.pgid()), signal);
+  stage = Stage::signalling;
+  return true;
+}
+
+void Calls::ask_files(const std::shared_ptr<Call>& call, const Vproc& self) {
+  const PathOperation op = std::get<PathOperation>(call->task.what);
+  if (op.kind == Kind::open && open_without_files(*call, op, self)) return;
+  if (call->stream != nullptr) {
+    call->result.status.mode = Descriptions::type_of(*call->stream) | S_IRUSR | S_IWUSR;
+    return call->end(0);
+  }
+  if (op.path.empty() || op.path.find('\0') != std::string::npos) return call->end(ENOENT);
+
+  const Job& job = self.job();
+  switch (op.kind) {
+    case Kind::open:
+      return files_.open(job, op.path, op.flags, static_cast<std::uint32_t>(op.size),
+                         [this, job, alive = std::weak_ptr(alive_), weak = std::weak_ptr(call)](auto file) {
+                           const auto wanted = weak.lock();
+                           if (wanted != nullptr && !alive.expired())
+                             on_opened(*wanted, job, std::move(file));
+                         });
+    case Kind::stat:
+    case Kind::link_stat:
+      return files_.stat(job, op.path, op.kind == Kind::stat, into(call, &IoResult::status));
+    case Kind::access:
+      return files_.access(job, op.path, op.flags, [weak = std::weak_ptr(call)](OrErrno<void> allowed) {
+        if (const auto wanted = weak.lock()) wanted->end(allowed ? 0 : allowed.error());
+      });
+    case Kind::list: return files_.list(job, op.path, into(call, &IoResult::names));
+    case Kind::resolve: return files_.resolve(job, op.path, into(call, &IoResult::data));
+    case Kind::load: return files_.load(job, op.path, op.size, into(call, &IoResult::data));
+    case Kind::home_of: return files_.home_of(job, op.path, into(call, &IoResult::data));
+  }
+  call->end(EINVAL);
+}
+
+bool Calls::open_without_files(Call& call, const PathOperation& open, const Vproc& self) {
+  if (open.path == "/dev/tty") {
+    if (!is_in_terminal_session(self)) return call.end(ENXIO), true;
+    check_opened(call, descriptions_.client(Channel::terminal, true), GetTerminal{});
+    return true;
+  }
+  if (open.path == "/dev/null") call.stream = descriptions_.null(open.flags);
+  if (call.stream == nullptr) return false;
+  call.result.stream = call.stream;
+  call.end(0);
+  return true;
+}
+
+void Calls::on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>> file) {
+  if (!file && file.error() == EAGAIN) return call.accept({.error = EAGAIN}, retry_soon(call));
+  if (!file) return call.end(file.error());
+  const auto& open = std::get<PathOperation>(call.task.what);
+  Stream stream = descriptions_.adopt({*file, job, open.path}, open.flags);
+  if ((*file)->awaits_writer()) return check_opened(call, std::move(stream), AwaitWriter{});
+  call.result.stream = std::move(stream);
+  call.end(0);
+}
+
+Waiters& Calls::retry_soon(Call& call) {
+  fifo_timer_.set_within(std::min<Duration>(++call.retries * 200us, 50ms));
+  return fifo_openers_;
+}
+
+void Calls::conclude(Call& call, Vproc& self) {
+  IoResult& result = call.result;
+  if (call.task.opening) {
+    if (result.error == 0) result.stream = call.stream;
+    if (result.error == ENOTTY) result.error = ENXIO;
+  }
+  if (result.error == EPIPE && !call.task.is_relay) self.raise({SIGPIPE, self.pid().number, self.job().uid});
+  result.terminal.session = self.job().id.number;
+  if (result.terminal.foreground == 0) result.terminal.foreground = self.pgid().number;
+}
+
+}  // namespace vproc::streams

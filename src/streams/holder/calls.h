@@ -1,0 +1,37 @@
+// Takes a process's calls from one stage to the next.
+#pragma once
+
+#include "streams/holder/client_routes.h"
+#include "streams/holder/descriptions.h"
+#include "vproc/vproc.h"
+
+namespace vproc::streams {
+
+class Calls {
+ public:
+  Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Holdings& holdings,
+        ClientRoutes& clients);
+
+  // True once the call has its result.
+  bool advance(const std::shared_ptr<Call>& call, Vproc& self);
+
+ private:
+  bool step(const std::shared_ptr<Call>& call, Vproc& self);
+  void ask_home(const std::shared_ptr<Call>& call, Vproc& self);
+  void ask_files(const std::shared_ptr<Call>& call, const Vproc& self);
+  bool open_without_files(Call& call, const PathOperation& open, const Vproc& self);
+  void on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>> file);
+  Waiters& retry_soon(Call& call);
+  static bool step_in_background(Call& call, Vproc& self);
+  static void conclude(Call& call, Vproc& self);
+
+  FileSystem& files_;
+  Descriptions& descriptions_;
+  Holdings& holdings_;
+  ClientRoutes& clients_;
+  Waiters fifo_openers_;  // The kernel gives no notice that a FIFO's other end has been opened.
+  Timer fifo_timer_;
+  std::shared_ptr<const bool> alive_ = std::make_shared<bool>();  // File calls may outlast us.
+};
+
+}  // namespace vproc::streams

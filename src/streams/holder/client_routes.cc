@@ -1,0 +1,132 @@
+#include "streams/holder/client_routes.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace vproc::streams {
+namespace {
+
+using State = ClientPlace::State;
+
+constexpr Duration first_pause = 20ms, longest_pause = 500ms;
+constexpr Duration absence_life = 250ms;  // A client may attach, so word that there is none goes stale.
+constexpr Duration route_life = 10s;
+
+Answer answer_without_client(State state, const Operation& operation) {
+  if (std::holds_alternative<Read>(operation) || std::holds_alternative<Unread>(operation)) return {};
+  const auto* write = std::get_if<Write>(&operation);
+  return write != nullptr && state == State::detached ? Answer{.count = write->data.size()}
+                                                      : Answer{.error = EIO};
+}
+
+}  // namespace
+
+ClientRoutes::Route::Route(ClientRoutes& routes, JobId id)
+    : job(id),
+      place({State::attached, id.origin()}),
+      timer(routes.timers_, [&routes, id] { routes.on_timer(id); }) {}
+
+ClientRoutes::ClientRoutes(Roster& roster, Timers& timers, Post& post, const StreamHooks& hooks)
+    : roster_(roster), timers_(timers), post_(post), hooks_(hooks) {
+  post.on<FromClient>([this](Incarnation, FromClient message) {
+    const auto route = find(message.job);
+    if (route == nullptr) return;
+    route->pause = {};
+    message.reply ? answer(*route, message.reply->ticket, std::move(message.reply->answer))
+                  : route->waiters.wake_all();
+    tidy(*route);
+  });
+  post.on<ClientNotHere>([this](Incarnation from, ClientNotHere message) {
+    const auto route = find(message.job);
+    if (route != nullptr && route->place && route->place->node == from.node) lose(*route);
+  });
+  roster.on_change([this](const ViewChange& change) {
+    if (change.died.none()) return;
+    for (const auto& [job, route] : decltype(routes_)(routes_)) {
+      if (route->place && change.has_died(route->place->node)) lose(*route);
+    }
+  });
+}
+
+std::shared_ptr<ClientRoutes::Route> ClientRoutes::find(JobId job) const {
+  const auto found = routes_.find(job);
+  return found == routes_.end() ? nullptr : found->second;
+}
+
+void ClientRoutes::ask(const std::shared_ptr<Call>& call, JobId job, Channel channel,
+                       std::optional<TerminalUser> user) {
+  auto route = find(job);
+  if (route == nullptr) route = routes_[job] = std::make_shared<Route>(*this, job);
+  const Ticket ticket = next_ticket_++;
+  route->requests.emplace(ticket, OpenRequest{call, channel, user});
+  if (!route->place) return;
+  const bool is_stale = route->place->state == State::attached
+                            ? !roster_.is_up(route->place->node)
+                            : timers_.now() - route->learned > absence_life;
+  is_stale ? lose(*route) : send(*route, ticket);
+}
+
+void ClientRoutes::send(Route& route, Ticket ticket) {
+  const OpenRequest& open = route.requests.at(ticket);
+  const auto call = open.call.lock();
+  if (call == nullptr) return answer(route, ticket, {});
+  if (route.place->state != State::attached) {
+    return answer(route, ticket, answer_without_client(route.place->state, call->next_request()));
+  }
+  const Ticket age = ticket - route.requests.begin()->first;
+  const std::string request =
+      encode(ClientRequest{ticket, age, open.channel, open.user, call->next_request()});
+  post_.send(route.place->node, ToClient{route.job, request});
+}
+
+void ClientRoutes::answer(Route& route, Ticket ticket, Answer answer) {
+  const auto request = route.requests.extract(ticket);
+  if (!request) return;  // The answer to a repetition.
+  if (const auto call = request.mapped().call.lock()) call->accept(std::move(answer), route.waiters);
+}
+
+// Those that wait ask again, which finds the client; if none does, nobody need look for it.
+void ClientRoutes::lose(Route& route) {
+  route.waiters.wake_all();
+  if (route.requests.empty()) return void(routes_.erase(route.job));
+  route.place.reset();
+  route.timer.set(route.pause);
+  route.pause = std::clamp(route.pause * 2, first_pause, longest_pause);
+}
+
+void ClientRoutes::on_timer(JobId job) {
+  const auto route = find(job);
+  if (!route->place) return locate(*route);
+  if (route->requests.empty() && route->waiters.empty()) return void(routes_.erase(job));
+  route->timer.set(route_life);
+}
+
+void ClientRoutes::locate(Route& route) {
+  if (!hooks_.locate_client) return settle_at(route, {});
+  hooks_.locate_client(route.job, [this, weak = std::weak_ptr(find(route.job))](ClientPlace place) {
+    if (const auto still_wanted = weak.lock()) settle_at(*still_wanted, place);
+  });
+}
+
+void ClientRoutes::settle_at(Route& route, ClientPlace place) {
+  if (place.state != State::attached) place.node = no_node, route.pause = {};
+  route.place = place;
+  route.learned = timers_.now();
+  route.timer.set(route_life);
+  if (place.state == State::attached && !roster_.is_up(place.node)) return lose(route);
+  route.waiters.wake_all();
+  for (const auto& [ticket, request] : decltype(route.requests)(route.requests)) {
+    RARE("streams: a request is sent after looking for the client");
+    send(route, ticket);
+  }
+}
+
+// A route that leads to the job's origin holds nothing worth a timer.
+void ClientRoutes::tidy(Route& route) {
+  if (!route.place || !route.requests.empty()) return;
+  if (route.waiters.empty() && route.place->node == route.job.origin()) return void(routes_.erase(route.job));
+  route.timer.set(route_life);
+}
+
+}  // namespace vproc::streams

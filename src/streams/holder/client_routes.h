@@ -1,0 +1,57 @@
+// Carries this node's calls to their jobs' clients, wherever those are connected now.
+//
+// A client's streams have no holders to count and no address to carry: a process finds its client by its
+// job. The first guess is the job's origin, so while all goes well nobody asks the ledger.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "link/post.h"
+#include "streams/attachment.h"
+#include "streams/holder/call.h"
+
+namespace vproc::streams {
+
+class ClientRoutes {
+ public:
+  ClientRoutes(Roster& roster, Timers& timers, Post& post, const StreamHooks& hooks);
+
+  void ask(const std::shared_ptr<Call>& call, JobId job, Channel channel, std::optional<TerminalUser> user);
+  std::size_t size() const { return routes_.size(); }
+
+ private:
+  struct OpenRequest {
+    std::weak_ptr<Call> call;
+    Channel channel;
+    std::optional<TerminalUser> user;
+  };
+  struct Route {
+    Route(ClientRoutes& routes, JobId id);
+
+    JobId job;
+    std::optional<ClientPlace> place;  // Empty while we are finding out.
+    Instant learned{};
+    Duration pause{};  // Before the next question to the ledger.
+    Timer timer;       // Asks that question, or forgets a route that is not in use.
+    absl::btree_map<Ticket, OpenRequest> requests;
+    Waiters waiters;
+  };
+
+  std::shared_ptr<Route> find(JobId job) const;
+  void send(Route& route, Ticket ticket);
+  void answer(Route& route, Ticket ticket, Answer answer);
+  void lose(Route& route);
+  void locate(Route& route);
+  void settle_at(Route& route, ClientPlace place);
+  void on_timer(JobId job);
+  void tidy(Route& route);
+
+  Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  const StreamHooks& hooks_;
+  absl::btree_map<JobId, std::shared_ptr<Route>> routes_;
+  Ticket next_ticket_ = 1;
+};
+
+}  // namespace vproc::streams

@@ -1,0 +1,88 @@
+#include "streams/holder/descriptions.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace vproc::streams {
+namespace {
+
+using Saved = std::variant<std::monostate, Plain::Fields, Reference>;
+
+bool allows_reading(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
+bool allows_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
+
+const Reference& reference_of(const Description& stream) {
+  return static_cast<const Holding&>(stream).reference;
+}
+
+}  // namespace
+
+Stream Descriptions::pipe_end(const StreamId& id, Direction side) {
+  return holdings_.add({.end = {id, side},
+                        .type = S_IFIFO,
+                        .readable = side == Direction::in,
+                        .writable = side == Direction::out});
+}
+
+std::pair<Stream, Stream> Descriptions::make_pipe() {
+  const StreamId id = homes_.add_pipe({}, true);
+  return {pipe_end(id, Direction::in), pipe_end(id, Direction::out)};
+}
+
+Stream Descriptions::make_text(std::string_view text) {
+  return pipe_end(homes_.add_pipe(text, false), Direction::in);
+}
+
+Stream Descriptions::adopt(OpenFile file, int flags) {
+  const std::uint32_t type = file.file->type();
+  return holdings_.add({.end = {homes_.add_file(std::move(file))},
+                        .type = type,
+                        .is_file = true,
+                        .readable = allows_reading(flags),
+                        .writable = allows_writing(flags)});
+}
+
+Stream Descriptions::null(int flags) {
+  return plain({std::nullopt, allows_reading(flags), allows_writing(flags)});
+}
+
+Stream Descriptions::client(Channel channel, bool is_terminal) {
+  const bool is_input = channel == Channel::input;
+  return plain({channel, is_terminal || is_input, is_terminal || !is_input, is_terminal});
+}
+
+Stream Descriptions::plain(const Plain::Fields& fields) {
+  Stream& stream = plain_[fields];
+  if (stream == nullptr) stream = std::make_shared<Plain>(fields);
+  return stream;
+}
+
+std::uint32_t Descriptions::type_of(const Description& stream) {
+  if (as_plain(stream) == nullptr) return reference_of(stream).type;
+  return stream.kind() == Description::Kind::null || stream.is_terminal() ? S_IFCHR : S_IFIFO;
+}
+
+int Descriptions::kernel_descriptor(const Description& stream) const {
+  if (stream.kind() != Description::Kind::file) return -1;
+  const auto home = homes_.find(reference_of(stream).end.stream);
+  return home != nullptr && home->open && !home->moving_to ? home->open->file->kernel_descriptor() : -1;
+}
+
+void Descriptions::save(Writer& image, const Stream& stream) {
+  if (stream == nullptr) return image(Saved{});
+  const Plain* plain = as_plain(*stream);
+  image(plain != nullptr ? Saved{plain->fields} : Saved{reference_of(*stream)});
+}
+
+Stream Descriptions::restore(Reader& image) {
+  const auto saved = image.take<Saved>();
+  if (!image.ok() || saved.index() == 0) return nullptr;
+  const auto* fields = std::get_if<Plain::Fields>(&saved);
+  if (fields != nullptr && fields->channel <= Channel::terminal) return plain(*fields);
+  const auto* reference = std::get_if<Reference>(&saved);
+  if (reference != nullptr && reference->end.side <= Direction::out) return holdings_.share(*reference);
+  image.reject();
+  return nullptr;
+}
+
+}  // namespace vproc::streams

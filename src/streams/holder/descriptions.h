@@ -1,0 +1,51 @@
+// Makes streams, and finds them again from images.
+#pragma once
+
+#include "streams/holder/holdings.h"
+
+namespace vproc::streams {
+
+// /dev/null, or a channel of the client of whichever job uses it. Neither has anything to count or close.
+struct Plain final : Description {
+  struct Fields {
+    std::optional<Channel> channel;
+    bool readable = false, writable = false, terminal = false;
+    auto operator<=>(const Fields&) const = default;
+  };
+  explicit Plain(const Fields& of)
+      : Description(of.channel ? Kind::client : Kind::null, of.readable, of.writable, of.terminal),
+        fields(of) {}
+  Fields fields;
+};
+
+inline const Plain* as_plain(const Description& stream) {
+  const bool plain = stream.kind() == Description::Kind::null || stream.kind() == Description::Kind::client;
+  return plain ? static_cast<const Plain*>(&stream) : nullptr;
+}
+
+class Descriptions {
+ public:
+  Descriptions(Homes& homes, Holdings& holdings) : homes_(homes), holdings_(holdings) {}
+
+  std::pair<Stream, Stream> make_pipe();
+  Stream make_text(std::string_view text);
+  Stream adopt(OpenFile file, int flags);
+  Stream null(int flags);
+  Stream client(Channel channel, bool is_terminal);
+
+  static std::uint32_t type_of(const Description& stream);
+  int kernel_descriptor(const Description& stream) const;
+
+  static void save(Writer& image, const Stream& stream);
+  Stream restore(Reader& image);
+
+ private:
+  Stream pipe_end(const StreamId& id, Direction side);
+  Stream plain(const Plain::Fields& fields);
+
+  Homes& homes_;
+  Holdings& holdings_;
+  absl::btree_map<Plain::Fields, Stream> plain_;
+};
+
+}  // namespace vproc::streams

@@ -1,0 +1,84 @@
+// The pipes and files that this node's processes hold, and their requests to the homes.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "streams/holder/call.h"
+#include "streams/home/homes.h"
+
+namespace vproc::streams {
+
+class Holdings;
+
+// All that one node must tell another about an end.
+struct Reference {
+  End end;
+  Address address;
+  std::uint32_t type = 0;  // S_IFIFO and the like.
+  bool is_file = false;
+  bool readable = false, writable = false;
+};
+
+// A node's share of one end. A home counts nodes, not processes, so fork, dup and most closes send nothing.
+struct Holding final : Description, std::enable_shared_from_this<Holding> {
+  Holding(Holdings& holdings, const Reference& to);
+  ~Holding();
+
+  Holdings* owner;  // Null once that is destroyed.
+  Reference reference;
+  Waiters waiters;
+};
+
+class Holdings {
+ public:
+  Holdings(Roster& roster, Post& post, Barrier& barrier, Homes& homes);
+  ~Holdings();
+
+  // For an end that has just been made here, and so already counts this node.
+  Stream add(Reference reference);
+  // For an end that a process has brought with it.
+  Stream share(const Reference& reference);
+  // Calls `done` once the homes know of every holding that this node has now.
+  void confirm(std::function<void()> done);
+
+  // `call` is on a Holding. If it is told to wait, it joins `waiters`.
+  void ask(const std::shared_ptr<Call>& call, Waiters& waiters);
+
+  std::size_t size() const { return holdings_.size(); }
+  std::size_t unanswered() const { return requests_.size() + holds_.size() + confirmations_.size(); }
+
+ private:
+  friend struct Holding;
+  struct OpenRequest {
+    std::weak_ptr<Call> call;
+    std::shared_ptr<Holding> holding;  // The home must outlast the request, even if the call does not.
+    Waiters* waiters;
+    Incarnation home;
+  };
+  struct OpenHold {
+    End end;
+    Incarnation home;
+  };
+
+  Holding* find(const End& end) const;
+  void send_hold(Ticket ticket, const Holding& holding);
+  void send_release(const End& end, Incarnation home);
+  void drop_hold(Ticket ticket);
+  void on_reply(Reply reply);
+  void on_redirect(const Redirect& redirect);
+  static void readdress(Holding& holding, const Address& address);
+  void on_homes_lost();
+
+  Roster& roster_;
+  Post& post_;
+  Homes& homes_;
+  absl::btree_map<End, Holding*> holdings_;
+  Ticket next_ticket_ = 1;
+  absl::btree_map<Ticket, OpenRequest> requests_;
+  absl::btree_map<Ticket, OpenHold> holds_;
+  std::deque<std::pair<Ticket, std::function<void()>>> confirmations_;  // Each awaits the holds before it.
+};
+
+}  // namespace vproc::streams

@@ -1,0 +1,96 @@
+#include "streams/home/gateway.h"
+
+#include "streams/protocol.h"
+
+namespace vproc::streams {
+
+// Sent to ourselves, so that it is handled after all the requests that this turn has brought.
+struct Gateway::SendFrame {
+  static constexpr std::string_view name = "SendClientFrame";
+  JobId job;
+};
+
+class Gateway::Client final : public Attachment {
+ public:
+  Client(Gateway& gateway, JobId job, std::function<void(std::string)> send)
+      : gateway_(&gateway), job_(job), send_(std::move(send)) {}
+  ~Client() override { detach(); }
+
+  void forward(Incarnation from, std::string_view request) {
+    if (frame_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
+    Writer out(frame_);
+    out(FrameToClient{from, request});
+    ++owed_[from].replies;
+    if (frame_.size() >= 4 * chunk_size) send_frame();
+  }
+
+  void send_frame() {
+    if (!frame_.empty()) send_(std::exchange(frame_, {}));
+  }
+
+  bool receive(std::string_view frame) override {
+    Reader in(frame);
+    while (gateway_ != nullptr && !in.rest().empty()) {
+      auto item = in.take<FrameFromClient>();
+      if (!in.ok()) return false;
+      settle(item);
+      gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)});
+    }
+    return true;
+  }
+
+  // Tells only the nodes that are waiting for the client, so the end of a job tells nobody.
+  void detach() {
+    if (gateway_ == nullptr) return;
+    for (const auto& [node, owed] : owed_) gateway_->post_.send(node, ClientNotHere{job_});
+    std::exchange(gateway_, nullptr)->clients_.erase(job_);
+  }
+
+  void abandon() { gateway_ = nullptr; }
+
+ private:
+  struct Owed {
+    std::size_t replies = 0;
+    bool wake_up = false;
+  };
+
+  void settle(const FrameFromClient& item) {
+    const auto entry = owed_.find(item.to);
+    if (entry == owed_.end()) return;
+    Owed& owed = entry->second;
+    if (item.reply && owed.replies > 0) --owed.replies;
+    owed.wake_up = item.reply && (owed.wake_up || item.reply->answer.is_wait());
+    if (owed.replies == 0 && !owed.wake_up) owed_.erase(entry);
+  }
+
+  Gateway* gateway_;  // Null once another client has taken its place.
+  JobId job_;
+  std::function<void(std::string)> send_;
+  std::string frame_;
+  absl::btree_map<Incarnation, Owed> owed_;
+};
+
+Gateway::Gateway(Roster& roster, Post& post) : roster_(roster), post_(post) {
+  post.on<ToClient>([this](Incarnation from, ToClient message) {
+    const auto client = clients_.find(message.job);
+    if (client == clients_.end()) return post_.send(from, ClientNotHere{message.job});
+    client->second->forward(from, message.request);
+  });
+  post.on<SendFrame>([this](Incarnation, SendFrame message) {
+    if (const auto client = clients_.find(message.job); client != clients_.end())
+      client->second->send_frame();
+  });
+}
+
+Gateway::~Gateway() {
+  for (const auto& [job, client] : clients_) client->abandon();
+}
+
+std::unique_ptr<Attachment> Gateway::attach(JobId job, std::function<void(std::string)> send) {
+  if (const auto previous = clients_.find(job); previous != clients_.end()) previous->second->detach();
+  auto client = std::make_unique<Client>(*this, job, std::move(send));
+  clients_[job] = client.get();
+  return client;
+}
+
+}  // namespace vproc::streams

@@ -1,0 +1,62 @@
+// The one authoritative record of a pipe or an open file.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "streams/byte_queue.h"
+#include "streams/protocol.h"
+
+namespace vproc::streams {
+
+// One for each Direction.
+template <class T>
+struct BySide {
+  T in{}, out{};
+  T& operator[](Direction side) { return side == Direction::in ? in : out; }
+  const T& operator[](Direction side) const { return side == Direction::in ? in : out; }
+};
+inline constexpr std::array both_sides{Direction::in, Direction::out};
+
+using Holders = BySide<absl::btree_set<Incarnation>>;
+
+// The nodes that were told to wait, longest first.
+struct Watchers {
+  std::vector<Incarnation> queue;
+  std::optional<Incarnation> woken;  // Has been told to try again, and has not yet.
+};
+
+struct OpenFile {
+  std::shared_ptr<File> file;
+  Job job;
+  std::string path;   // For people.
+  int immovable = 0;  // The errno with which the last attempt to move it failed.
+};
+
+struct Home {
+  // A write that finds room is taken whole, so a pipe may hold up to a chunk more than this.
+  static constexpr std::size_t pipe_capacity = 64 << 10;
+
+  StreamId id;
+  std::uint32_t moves = 0;
+  // Invariant: every node with a process that holds an end is listed, or the node that the process came
+  // from still is. So an end with no holder is closed for good.
+  Holders holders;
+  BySide<Watchers> watchers;
+  ByteQueue bytes;                 // A pipe's.
+  std::unique_ptr<OpenFile> open;  // Null for a pipe.
+
+  // While the home is moving, messages about it wait here, to be handled by whichever node has it then.
+  std::optional<Incarnation> moving_to;
+  std::vector<std::function<void()>> deferred;
+  std::optional<Incarnation> moved_from;
+
+  bool is_closed(Direction side) const { return holders[side].empty(); }
+  bool is_held_by(Incarnation node) const { return holders.in.contains(node) || holders.out.contains(node); }
+};
+
+}  // namespace vproc::streams

@@ -1,0 +1,260 @@
+#include "streams/home/homes.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <climits>
+
+#include "base/invariant.h"
+
+namespace vproc::streams {
+namespace {
+
+constexpr std::size_t few_watchers = 4;
+constexpr Duration turn_patience = 20ms;
+constexpr Duration forward_life = 20s;
+
+Direction side_of(const Operation& operation) {
+  return std::holds_alternative<Write>(operation) ? Direction::out : Direction::in;
+}
+
+Direction opposite(Direction side) { return side == Direction::in ? Direction::out : Direction::in; }
+
+}  // namespace
+
+Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
+    : roster_(roster),
+      post_(post),
+      barrier_(barrier),
+      turn_timer_(timers,
+                  [this] {
+                    for (const StreamId& id : std::exchange(turns_taken_, {})) {
+                      if (const auto pipe = find(id)) wake_for_pipe(*pipe, true);
+                    }
+                  }),
+      forward_timer_(timers, [this] { forwards_.clear(); }) {
+  post.on<Request>([this](Incarnation from, Request request) { serve(from, std::move(request)); });
+  post.on<Hold>([this](Incarnation from, Hold message) { hold(from, message); });
+  post.on<Release>([this](Incarnation from, Release message) { release(from, message.end); });
+  barrier.on_settled([this] {
+    for (const auto& [id, home] : Table(homes_)) drop_dead_holders(*home);
+  });
+}
+
+std::shared_ptr<Home> Homes::find(const StreamId& id) const {
+  const auto found = homes_.find(id);
+  return found == homes_.end() ? nullptr : found->second;
+}
+
+Home& Homes::add() {
+  auto home = std::make_shared<Home>();
+  home->id = {roster_.self(), next_serial_++};
+  home->holders.in.insert(roster_.self());
+  return *homes_.emplace(home->id, home).first->second;
+}
+
+StreamId Homes::add_pipe(std::string_view contents, bool has_writer) {
+  Home& pipe = add();
+  pipe.bytes.push(contents);
+  if (has_writer) pipe.holders.out.insert(roster_.self());
+  return pipe.id;
+}
+
+StreamId Homes::add_file(OpenFile file) {
+  Home& home = add();
+  home.open = std::make_unique<OpenFile>(std::move(file));
+  return home.id;
+}
+
+void Homes::serve(Incarnation from, Request request) {
+  const auto home = find(request.stream);
+  if (home == nullptr) {
+    if (!redirect(from, request.ticket, request.stream)) reply(from, request.ticket, {.error = EIO});
+    return;
+  }
+  if (home->moving_to) return home->deferred.push_back([=, this] { serve(from, request); });
+  if (!roster_.is_alive(from)) return;  // It died while this was deferred, and may have been reported dead.
+  if (home->open) return perform_on_file(home, from, std::move(request));
+
+  const Direction side = side_of(request.operation);
+  if (home->watchers[side].woken == from) home->watchers[side].woken.reset();
+  Answer answer = perform_on_pipe(*home, request.operation);
+  if (answer.is_wait()) add_watcher(*home, side, from);
+  reply(from, request.ticket, std::move(answer));
+  wake_for_pipe(*home);
+}
+
+Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) {
+  return std::visit(Overloaded{[&](const Read& op) -> Answer {
+                                 if (pipe.bytes.empty() && !pipe.is_closed(Direction::out))
+                                   return {.error = EAGAIN};
+                                 return {.data = pipe.bytes.take(op.limit, op.until)};
+                               },
+                               [&](const Write& op) -> Answer {
+                                 if (pipe.is_closed(Direction::in)) return {.error = EPIPE};
+                                 if (pipe.bytes.size() >= Home::pipe_capacity) return {.error = EAGAIN};
+                                 pipe.bytes.push(op.data);
+                                 return {.count = op.data.size()};
+                               },
+                               [&](const Unread& op) {
+                                 pipe.bytes.push_front(op.data);
+                                 return Answer{};
+                               },
+                               [](const Seek&) { return Answer{.error = ESPIPE}; },
+                               [](const auto&) { return Answer{.error = ENOTTY}; }},
+                    operation);
+}
+
+void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request) {
+  const auto done = [this, from, ticket = request.ticket, side = side_of(request.operation),
+                     weak = std::weak_ptr(home)]<class T>(OrErrno<T> result) {
+    const auto still_open = weak.lock();
+    if (still_open == nullptr) return;
+    Answer answer;
+    if (!result) {
+      answer.error = result.error();
+    } else if constexpr (std::is_integral_v<T>) {
+      answer.count = *result;
+    } else {
+      answer.data = std::move(*result);
+    }
+    answer_from_file(*still_open, side, from, ticket, std::move(answer));
+  };
+  File& file = *home->open->file;
+  std::visit(
+      Overloaded{
+          [&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
+          [&](Write& op) { file.write(std::move(op.data), done); },
+          [&](Unread& op) { file.seek(-std::ssize(op.data), SEEK_CUR, done); },
+          [&](Seek& op) { file.seek(op.offset, op.whence, done); },
+          [&](AwaitWriter&) { reply(from, request.ticket, {.error = file.awaits_writer() ? EAGAIN : 0}); },
+          [&](auto&) { reply(from, request.ticket, {.error = ENOTTY}); }},
+      request.operation);
+}
+
+void Homes::answer_from_file(Home& home, Direction side, Incarnation to, Ticket ticket, Answer answer) {
+  const bool waits = answer.is_wait();
+  reply(to, ticket, std::move(answer));
+  if (!waits) return;
+  add_watcher(home, side, to);
+  home.open->file->watch(side, [this, side, weak = std::weak_ptr(find(home.id))] {
+    if (const auto still_open = weak.lock()) wake_all(*still_open, side);
+  });
+}
+
+void Homes::reply(Incarnation to, Ticket ticket, Answer answer) {
+  if (to == roster_.self()) return local_reply_({ticket, std::move(answer)});
+  post_.send(to, Reply{ticket, std::move(answer)});
+}
+
+void Homes::add_watcher(Home& home, Direction side, Incarnation node) {
+  auto& queue = home.watchers[side].queue;
+  if (std::ranges::find(queue, node) == queue.end()) queue.push_back(node);
+}
+
+void Homes::wake_all(Home& home, Direction side) {
+  const End end{home.id, home.open ? Direction::in : side};
+  for (const Incarnation node : std::exchange(home.watchers[side], {}).queue) post_.send(node, Ready{end});
+}
+
+// Waking hundreds of nodes for room that one will take makes them all send their data again. So many
+// watchers take turns, each passing the turn on when it asks. One that never does costs `turn_patience`.
+void Homes::wake_for_pipe(Home& pipe, bool everyone) {
+  for (const Direction side : both_sides) {
+    Watchers& watchers = pipe.watchers[side];
+    if (everyone) watchers.woken.reset();
+    if (watchers.queue.empty()) continue;
+    const bool is_over = pipe.is_closed(opposite(side));
+    const bool is_ready =
+        side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() + PIPE_BUF <= Home::pipe_capacity;
+    if (!is_over && !is_ready) continue;
+    if (is_over || everyone || watchers.queue.size() <= few_watchers) {
+      wake_all(pipe, side);
+    } else if (!watchers.woken) {
+      watchers.woken = watchers.queue.front();
+      watchers.queue.erase(watchers.queue.begin());
+      post_.send(*watchers.woken, Ready{{pipe.id, side}});
+      turns_taken_.insert(pipe.id);
+      turn_timer_.set_within(turn_patience);
+    }
+  }
+}
+
+void Homes::hold(Incarnation from, const Hold& message) {
+  const auto home = find(message.end.stream);
+  if (home == nullptr && redirect(from, message.ticket, message.end.stream)) return;
+  if (home != nullptr && home->moving_to) return home->deferred.push_back([=, this] { hold(from, message); });
+  // Only a copy whose move was given up can come too late, and it never runs.
+  if (home != nullptr && !home->is_closed(message.end.side)) home->holders[message.end.side].insert(from);
+  post_.send(from, Held{message.ticket});
+}
+
+void Homes::release(Incarnation from, const End& end) {
+  const auto home = find(end.stream);
+  if (home == nullptr) return;  // If it has moved, Rehomed will make the holder say so again.
+  if (home->moving_to) return home->deferred.push_back([=, this] { release(from, end); });
+  home->holders[end.side].erase(from);
+  std::erase(home->watchers[end.side].queue, from);
+  after_release(*home);
+}
+
+void Homes::after_release(Home& home) {
+  if (home.is_closed(Direction::in) && home.is_closed(Direction::out)) {
+    homes_.erase(home.id);
+  } else if (!home.open) {
+    wake_for_pipe(home);
+  }
+}
+
+// Only in a settled view: until then a dead holder stands for the processes that it had sent away.
+void Homes::drop_dead_holders(Home& home) {
+  if (!barrier_.is_settled() || home.moving_to) return;
+  std::size_t dropped = 0;
+  for (const Direction side : both_sides) {
+    dropped += absl::erase_if(home.holders[side], [&](Incarnation node) { return !roster_.is_alive(node); });
+  }
+  if (dropped == 0) return;
+  RARE("streams: a dead node's holdings are dropped");
+  after_release(home);
+}
+
+bool Homes::redirect(Incarnation to, Ticket ticket, const StreamId& id) {
+  const auto forward = forwards_.find(id);
+  if (forward == forwards_.end()) return false;
+  RARE("streams: a former home redirects");
+  post_.send(to, Redirect{ticket, forward->second});
+  return true;
+}
+
+void Homes::arrive(std::shared_ptr<Home> home) {
+  forwards_.erase(home->id);
+  homes_[home->id] = home;
+  drop_dead_holders(*home);
+}
+
+void Homes::depart(Home& home, const Address& address) {
+  forwards_[home.id] = address;
+  forward_timer_.set(forward_life);
+  announce(home, address);
+  homes_.erase(home.id);
+  for (const auto& handle : std::exchange(home.deferred, {})) handle();
+}
+
+void Homes::resume(Home& home) {
+  home.moving_to.reset();
+  for (const auto& handle : std::exchange(home.deferred, {})) handle();
+  drop_dead_holders(home);
+  if (!home.open) wake_for_pipe(home, true);
+}
+
+void Homes::announce(const Home& home, const Address& address) {
+  for (const Direction side : both_sides) {
+    for (const Incarnation node : home.holders[side]) post_.send(node, Rehomed{{home.id, side}, address});
+  }
+}
+
+bool Homes::has_departed_within(Duration span) const {
+  return forward_timer_.is_set() && forward_life - forward_timer_.remaining() < span;
+}
+
+}  // namespace vproc::streams

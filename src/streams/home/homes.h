@@ -1,0 +1,64 @@
+// The pipes and open files whose home is this node.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "link/barrier.h"
+#include "streams/home/home.h"
+
+namespace vproc::streams {
+
+class Homes {
+ public:
+  Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier);
+
+  // Replies to this node's own requests come this way, often before `serve` returns.
+  void on_local_reply(std::function<void(Reply)> handler) { local_reply_ = std::move(handler); }
+
+  // Each starts with this node as its only holder.
+  StreamId add_pipe(std::string_view contents, bool has_writer);
+  StreamId add_file(OpenFile file);
+
+  void serve(Incarnation from, Request request);
+  void hold(Incarnation from, const Hold& message);
+  void release(Incarnation from, const End& end);
+
+  using Table = absl::btree_map<StreamId, std::shared_ptr<Home>>;
+  const Table& all() const { return homes_; }
+  std::shared_ptr<Home> find(const StreamId& id) const;
+
+  // For moving homes. `depart` redirects what was deferred and what comes later; `resume` handles it here.
+  void arrive(std::shared_ptr<Home> home);
+  void depart(Home& home, const Address& address);
+  void resume(Home& home);
+  void announce(const Home& home, const Address& address);
+  bool has_departed_within(Duration span) const;
+  std::size_t forward_count() const { return forwards_.size(); }
+
+ private:
+  Home& add();
+  void reply(Incarnation to, Ticket ticket, Answer answer);
+  bool redirect(Incarnation to, Ticket ticket, const StreamId& id);
+  static Answer perform_on_pipe(Home& pipe, const Operation& operation);
+  void perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request);
+  void answer_from_file(Home& home, Direction side, Incarnation to, Ticket ticket, Answer answer);
+  static void add_watcher(Home& home, Direction side, Incarnation node);
+  void wake_all(Home& home, Direction side);
+  void wake_for_pipe(Home& pipe, bool everyone = false);
+  void after_release(Home& home);
+  void drop_dead_holders(Home& home);
+
+  Roster& roster_;
+  Post& post_;
+  Barrier& barrier_;
+  std::function<void(Reply)> local_reply_;
+  Table homes_;
+  std::uint64_t next_serial_ = 1;
+
+  absl::btree_set<StreamId> turns_taken_;  // Pipes whose watchers are being woken one at a time.
+  Timer turn_timer_;
+  absl::btree_map<StreamId, Address> forwards_;
+  Timer forward_timer_;
+};
+
+}  // namespace vproc::streams

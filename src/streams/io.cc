@@ -1,0 +1,101 @@
+#include "streams/io.h"
+
+#include <charconv>
+
+#include "streams/holder/call.h"
+
+namespace vproc {
+
+using namespace streams;
+
+namespace {
+
+using Kind = PathOperation::Kind;
+
+// These paths mean the caller's descriptors, never the daemon's.
+std::optional<int> descriptor_named_by(std::string_view path) {
+  if (path == "/dev/stdin") return 0;
+  if (path == "/dev/stdout") return 1;
+  if (path == "/dev/stderr") return 2;
+  for (const std::string_view folder : {"/dev/fd/", "/proc/self/fd/"}) {
+    if (!path.starts_with(folder)) continue;
+    int fd = -1;
+    const auto parsed = std::from_chars(path.begin() + folder.size(), path.end(), fd);
+    return parsed.ptr == path.end() ? fd : -1;
+  }
+  return std::nullopt;
+}
+
+Task on_path(Kind kind, std::string path, int flags = 0, std::uint64_t size = 0) {
+  return {PathOperation{kind, std::move(path), flags, size}};
+}
+
+// An empty path is one that does not exist.
+Stream take_alias(std::string& path, const Descriptors& descriptors) {
+  const auto fd = descriptor_named_by(path);
+  if (!fd) return nullptr;
+  path.clear();
+  return descriptors.get(*fd);
+}
+
+}  // namespace
+
+Io::Io(Task task, Stream stream) : call_(std::make_shared<Call>()) {
+  call_->task = std::move(task);
+  call_->stream = std::move(stream);
+}
+
+Io Io::read(Stream stream, std::size_t limit, Until until) {
+  return Io({Read{static_cast<std::uint32_t>(std::min(limit, chunk_size)), until}}, std::move(stream));
+}
+Io Io::write(Stream stream, std::string data) { return Io({Write{std::move(data)}}, std::move(stream)); }
+Io Io::unread(Stream stream, std::string data) { return Io({Unread{std::move(data)}}, std::move(stream)); }
+Io Io::seek(Stream stream, std::int64_t offset, int whence) {
+  return Io({Seek{offset, whence}}, std::move(stream));
+}
+
+Io Io::open(std::string path, int flags, std::uint32_t mode, const Descriptors& descriptors) {
+  Stream alias = take_alias(path, descriptors);
+  return Io(on_path(Kind::open, std::move(path), flags, mode), std::move(alias));
+}
+Io Io::stat(std::string path, bool follow_link, const Descriptors& descriptors) {
+  Stream alias = take_alias(path, descriptors);
+  return Io(on_path(follow_link ? Kind::stat : Kind::link_stat, std::move(path)), std::move(alias));
+}
+Io Io::access(std::string path, int mode) {
+  if (descriptor_named_by(path)) path = "/dev/null";
+  return Io(on_path(Kind::access, std::move(path), mode));
+}
+Io Io::list(std::string path) { return Io(on_path(Kind::list, std::move(path))); }
+Io Io::resolve(std::string path) { return Io(on_path(Kind::resolve, std::move(path))); }
+Io Io::load(std::string path, std::size_t limit) {
+  return Io(on_path(Kind::load, std::move(path), 0, limit));
+}
+Io Io::home_of(std::string user) { return Io(on_path(Kind::home_of, std::move(user))); }
+
+Io Io::get_terminal(Stream stream) { return Io({GetTerminal{}}, std::move(stream)); }
+Io Io::set_foreground(Stream stream, std::uint32_t group) {
+  return Io({SetForeground{group}}, std::move(stream));
+}
+Io Io::set_modes(Stream stream, const TerminalModes& modes, bool discard_input) {
+  return Io({SetModes{modes, discard_input}}, std::move(stream));
+}
+Io Io::set_window(Stream stream, WindowSize window) { return Io({SetWindow{window}}, std::move(stream)); }
+
+Io Io::without_waiting() && {
+  call_->task.may_wait = false;
+  return std::move(*this);
+}
+
+Io Io::as_relay() && {
+  call_->task.is_relay = true;
+  return std::move(*this);
+}
+
+bool Io::in_flight() const { return call_ != nullptr && call_->task.stage == Task::Stage::in_flight; }
+
+void Io::interrupt() {
+  if (call_ != nullptr) call_->task.interrupted = true;
+}
+
+}  // namespace vproc

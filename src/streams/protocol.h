@@ -1,0 +1,164 @@
+// What a stream's holders and its home say to each other. docs/streams.md tells the story.
+#pragma once
+
+#include <cerrno>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+
+#include "base/ids.h"
+#include "streams/client_streams.h"
+
+namespace vproc::streams {
+
+// The most that one request carries, so that bulk data cannot hold up other messages for long.
+inline constexpr std::size_t chunk_size = 64 << 10;
+
+struct Read {
+  std::uint32_t limit = 0;
+  Until until = Until::any;
+};
+struct Write {
+  std::string data;
+};
+struct Unread {
+  std::string data;
+};
+struct Seek {
+  std::int64_t offset = 0;
+  int whence = 0;
+};
+struct AwaitWriter {};  // The second half of opening a FIFO.
+struct GetTerminal {};
+struct SetForeground {
+  std::uint32_t group = 0;
+};
+struct SetModes {
+  TerminalModes modes;
+  bool discard_input = false;
+};
+struct SetWindow {
+  WindowSize window;
+};
+struct HangUp {};
+using Operation = std::variant<Read, Write, Unread, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
+                               SetWindow, HangUp>;
+
+// A home answers every request at once. With EAGAIN or `background` it has done nothing, and will tell the
+// asking node when to try again.
+struct Answer {
+  int error = 0;
+  std::uint64_t count = 0;
+  std::string data;
+  std::optional<TerminalState> terminal;
+  bool background = false;  // The caller may not use the terminal now.
+
+  bool is_wait() const { return error == EAGAIN || background; }
+};
+
+using Ticket = std::uint64_t;  // Numbers a node's requests, upward.
+
+// ---- Pipes and files, whose home is a node.
+
+struct StreamId {
+  Incarnation maker;
+  std::uint64_t serial = 0;
+  auto operator<=>(const StreamId&) const = default;
+};
+
+// A pipe has two ends. A file has only `in`, however it was opened.
+struct End {
+  StreamId stream;
+  Direction side = Direction::in;
+  auto operator<=>(const End&) const = default;
+};
+
+struct Address {
+  Incarnation home;
+  std::uint32_t moves = 0;  // Of two addresses for a stream, the one with more is the later.
+};
+
+struct Request {
+  static constexpr std::string_view name = "StreamRequest";
+  Ticket ticket = 0;
+  StreamId stream;
+  Operation operation;
+};
+struct Reply {
+  static constexpr std::string_view name = "StreamReply";
+  Ticket ticket = 0;
+  Answer answer;
+};
+struct Ready {
+  static constexpr std::string_view name = "StreamReady";
+  End end;
+};
+struct Hold {
+  static constexpr std::string_view name = "HoldStream";
+  Ticket ticket = 0;
+  End end;
+};
+struct Held {
+  static constexpr std::string_view name = "StreamHeld";
+  Ticket ticket = 0;
+};
+struct Release {
+  static constexpr std::string_view name = "ReleaseStream";
+  End end;
+};
+// From a former home, for a Request or a Hold that it has not acted on.
+struct Redirect {
+  static constexpr std::string_view name = "StreamRedirect";
+  Ticket ticket = 0;
+  Address address;
+};
+// To each node that the new home counts as a holder.
+struct Rehomed {
+  static constexpr std::string_view name = "StreamRehomed";
+  End end;
+  Address address;
+};
+
+// ---- A job's standard streams, whose home is its client. The node that it talks to is the gateway.
+
+// A member of the terminal's session.
+struct TerminalUser {
+  std::uint32_t group = 0;
+  bool ignores_ttou = false;
+};
+
+struct ClientRequest {
+  Ticket ticket = 0;
+  Ticket age = 0;  // No request before `ticket - age` will be repeated, so their answers can be forgotten.
+  Channel channel = Channel::input;
+  std::optional<TerminalUser> user;
+  Operation operation;
+};
+
+struct ToClient {
+  static constexpr std::string_view name = "ToClient";
+  JobId job;
+  std::string_view request;  // An encoded ClientRequest, which the gateway need not read.
+};
+struct FromClient {
+  static constexpr std::string_view name = "FromClient";
+  JobId job;
+  std::optional<Reply> reply;  // Without one: whatever was told to wait should try again.
+};
+struct ClientNotHere {
+  static constexpr std::string_view name = "ClientNotHere";
+  JobId job;
+};
+
+// A frame is a run of these, in its direction.
+struct FrameToClient {
+  Incarnation from;
+  std::string_view request;
+};
+struct FrameFromClient {
+  Incarnation to;
+  std::optional<Reply> reply;
+};
+
+}  // namespace vproc::streams

@@ -1,0 +1,167 @@
+#include "streams/streams.h"
+
+#include "base/invariant.h"
+#include "streams/holder/calls.h"
+#include "streams/home/gateway.h"
+#include "streams/home/handover.h"
+
+namespace vproc {
+
+using namespace streams;
+
+struct Streams::Parts {
+  Parts(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& core, FileSystem& files)
+      : kernel(core),
+        homes(roster, timers, post, barrier),
+        handover(roster, post, homes, files),
+        gateway(roster, post),
+        holdings(roster, post, barrier, homes),
+        clients(roster, timers, post, hooks),
+        descriptions(homes, holdings),
+        calls(timers, files, descriptions, holdings, clients) {}
+
+  Kernel& kernel;
+  StreamHooks hooks;
+  Homes homes;
+  Handover handover;
+  Gateway gateway;
+  Holdings holdings;
+  ClientRoutes clients;
+  Descriptions descriptions;
+  Calls calls;
+  absl::btree_map<JobId, std::shared_ptr<Call>> hang_ups;
+};
+
+Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
+                 FileSystem& files)
+    : parts_(std::make_unique<Parts>(roster, timers, post, barrier, kernel, files)) {
+  kernel.hooks().confirm_holdings = [this](std::function<void()> done) {
+    parts_->holdings.confirm(std::move(done));
+  };
+}
+
+Streams::~Streams() = default;
+
+StreamHooks& Streams::hooks() { return parts_->hooks; }
+
+std::optional<IoResult> Streams::poll(Io& io, Vproc& self) {
+  if (!io) return IoResult{.error = EINVAL};
+  if (!parts_->calls.advance(io.call_, self)) return std::nullopt;
+  return std::move(std::exchange(io.call_, nullptr)->result);
+}
+
+Streams::Pipe Streams::make_pipe() {
+  auto [read_end, write_end] = parts_->descriptions.make_pipe();
+  return {std::move(read_end), std::move(write_end)};
+}
+
+Stream Streams::make_text(std::string text) { return parts_->descriptions.make_text(text); }
+Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
+
+Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
+  return parts_->descriptions.adopt({std::move(file), job, "a descriptor"}, flags);
+}
+
+Descriptors Streams::client_descriptors(const ClientLayout& layout) {
+  Descriptors descriptors;
+  for (int fd = 0; fd < 3; ++fd) {
+    descriptors.set(fd, parts_->descriptions.client(static_cast<Channel>(fd), layout.is_terminal[fd]));
+  }
+  return descriptors;
+}
+
+int Streams::kernel_descriptor(const Stream& stream) const {
+  return stream == nullptr ? -1 : parts_->descriptions.kernel_descriptor(*stream);
+}
+
+std::uint32_t Streams::type_of(const Stream& stream) const {
+  return stream == nullptr ? 0 : Descriptions::type_of(*stream);
+}
+
+void Streams::save(Writer& image, const Stream& stream) const { Descriptions::save(image, stream); }
+Stream Streams::restore_stream(Reader& image) { return parts_->descriptions.restore(image); }
+
+void Streams::save(Writer& image, const Descriptors& descriptors) const {
+  image.shared(descriptors.entries_, [&](const auto& entries) {
+    image.varint(entries.size());
+    for (const Descriptors::Entry& entry : entries) {
+      image(entry.fd, entry.close_on_exec);
+      save(image, entry.stream);
+    }
+  });
+}
+
+Descriptors Streams::restore_descriptors(Reader& image) {
+  using Entries = std::vector<Descriptors::Entry>;
+  Descriptors descriptors;
+  descriptors.entries_ = image.shared<Entries>([&] {
+    auto entries = std::make_shared<Entries>(image.length());
+    int previous = -1;
+    for (Descriptors::Entry& entry : *entries) {
+      image(entry.fd, entry.close_on_exec);
+      entry.stream = restore_stream(image);
+      if (entry.stream == nullptr || entry.fd <= std::exchange(previous, entry.fd)) image.reject();
+    }
+    if (!image.ok()) entries->clear();
+    return entries;
+  });
+  return descriptors;
+}
+
+void Streams::save(Writer& image, const Io& io) const {
+  INVARIANT(!io.in_flight(), "a process is saved with a call in flight");
+  image(static_cast<bool>(io));
+  if (!io) return;
+  const Call& call = *io.call_;
+  const IoResult& result = call.result;
+  image(call.task, result.error, result.count, result.data, result.status, result.names, result.terminal);
+  save(image, call.stream);
+  save(image, result.stream);
+}
+
+Io Streams::restore_io(Reader& image) {
+  if (!image.take<bool>()) return {};
+  Io io(image.take<Task>());
+  Call& call = *io.call_;
+  IoResult& result = call.result;
+  image(result.error, result.count, result.data, result.status, result.names, result.terminal);
+  call.stream = restore_stream(image);
+  result.stream = restore_stream(image);
+  if (io.in_flight() || call.task.stage > Task::Stage::done) image.reject();
+  return image.ok() ? std::move(io) : Io();
+}
+
+std::unique_ptr<Attachment> Streams::attach(JobId job, std::function<void(std::string)> send) {
+  return parts_->gateway.attach(job, std::move(send));
+}
+
+// POSIX, _exit: when the controlling process ends, the foreground group is sent SIGHUP.
+void Streams::leader_exited(const LeaderExit& exit) {
+  if (exit.job_ended) return;
+  const auto call = parts_->hang_ups[exit.job] = std::make_shared<Call>();
+  call->task = {.what = HangUp{}, .may_wait = false};
+  call->wake = [&parts = *parts_, exit] {
+    const auto ended = parts.hang_ups.extract(exit.job);
+    const Pgid foreground{ended ? static_cast<std::uint32_t>(ended.mapped()->result.count) : 0};
+    if (foreground.number == 0) return;
+    // Bit 63 is a client's, as the terminal is. Bit 62 keeps clear of a job's other callers.
+    const RequestId id{std::uint64_t{3} << 62 | std::uint64_t{exit.job.birth} << 30 | exit.job.number, 1};
+    parts.kernel.kill(id, {Scope::of(foreground), {.signal = SIGHUP, .uid = exit.uid}, true},
+                      [](Result<>) {});
+  };
+  parts_->clients.ask(call, exit.job, Channel::terminal, std::nullopt);
+}
+
+void Streams::evacuate(const std::function<NodeId()>& choose) { parts_->handover.evacuate(choose); }
+std::vector<std::string> Streams::homes_here() const { return parts_->handover.homes_here(); }
+
+std::map<std::string, std::size_t> Streams::census() const {
+  return {{"stream homes", parts_->homes.all().size()},
+          {"stream forwards", parts_->homes.forward_count()},
+          {"stream holdings", parts_->holdings.size()},
+          {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size()},
+          {"client routes", parts_->clients.size()},
+          {"attached clients", parts_->gateway.size()}};
+}
+
+}  // namespace vproc
