@@ -77,6 +77,12 @@ void RealFile::locate(FileCallback<FilePlace> done) {
   in_turn([](Descriptor& file) { return place_of(file.fd()); }, std::move(done));
 }
 
+OrErrno<bool> RealFile::probe(Direction direction) {
+  pollfd wanted{descriptor_->fd(), static_cast<short>(direction == Direction::in ? POLLIN : POLLOUT), 0};
+  if (poll(&wanted, 1, 0) <= 0) return tl::unexpected(EAGAIN);
+  return (wanted.revents & POLLERR) != 0 || (wanted.revents & wanted.events) == 0;
+}
+
 void RealFile::watch(Direction direction, std::function<void()> ready) {
   watches_[static_cast<int>(direction)] =
       files::watch(workers_->loop(), descriptor_->fd(), direction,

@@ -16,7 +16,6 @@ class ByteQueue {
   bool empty() const { return size() == 0; }
 
   void push(std::string_view data) { bytes_.append(data); }
-  void push_front(std::string_view data) { bytes_.insert(head_, data); }
 
   void drop(std::size_t count) {
     head_ += count;

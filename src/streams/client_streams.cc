@@ -46,6 +46,10 @@ class ClientStreams::Home {
   friend class ClientStreams;
   static constexpr std::size_t capacity = 128 << 10;
 
+  struct Input {
+    ByteQueue bytes;
+    bool is_at_end = false;  // Until a read has seen it: a terminal reports it only once.
+  };
   struct Output {
     Channel channel;
     ByteQueue bytes;
@@ -81,10 +85,9 @@ class ClientStreams::Home {
     if (is_barred(request)) return {.background = true};
     return std::visit(Overloaded{[&](const Read& op) { return read(channel, op); },
                                  [&](const Write& op) { return write(channel, op.data); },
-                                 [&](const Unread& op) {
-                                   input_of(channel).push_front(op.data);
-                                   wake_all();
-                                   return Answer{};
+                                 [&](const Await& op) {
+                                   return op.direction == Direction::in ? await_input(channel, chunk_size)
+                                                                        : await_room(channel);
                                  },
                                  [&](const Seek&) { return Answer{.error = ESPIPE}; },
                                  [&](const auto& op) {
@@ -104,40 +107,53 @@ class ClientStreams::Home {
     return std::holds_alternative<SetForeground>(op) || std::holds_alternative<SetModes>(op);
   }
 
-  ByteQueue& input_of(Channel channel) { return devices_.is_terminal(channel) ? typed_ : input_; }
+  Input& input_of(Channel channel) { return devices_.is_terminal(channel) ? typed_ : input_; }
 
-  Answer read(Channel channel, const Read& op) {
-    ByteQueue& input = input_of(channel);
-    if (input.empty()) {
+  Answer await_input(Channel channel, std::size_t limit) {
+    Input& input = input_of(channel);
+    if (input.bytes.empty() && !input.is_at_end) {
       if (devices_.is_terminal(channel)) flush();  // The prompt comes before the echo of its answer.
-      const auto data = devices_.read(channel, op.until == Until::any ? op.limit : chunk_size);
+      const auto data = devices_.read(channel, limit);
       was_empty_ |= !data && data.error() == EAGAIN;
       if (!data) return {.error = data.error()};
-      input.push(*data);
+      input.bytes.push(*data);
+      input.is_at_end = data->empty();
     }
-    return {.data = input.take(op.limit, op.until)};
+    return {.count = input.is_at_end};
+  }
+
+  Answer read(Channel channel, const Read& op) {
+    if (Answer ready = await_input(channel, op.until == Until::any ? op.limit : chunk_size); ready.error != 0)
+      return ready;
+    Input& input = input_of(channel);
+    input.is_at_end = false;
+    return {.data = input.bytes.take(op.limit, op.until)};
+  }
+
+  Answer await_room(Channel channel) {
+    if (queued_ >= capacity && !was_full_) flush();
+    if (error_of(channel) != 0) return {.count = 1};
+    was_full_ |= queued_ >= capacity;
+    return {.error = queued_ >= capacity ? EAGAIN : 0};
   }
 
   Answer write(Channel channel, std::string_view data) {
-    if (queued_ >= capacity && !was_full_) flush();
-    if (const int error = errors_[static_cast<int>(channel)]) return {.error = error};
-    if (queued_ >= capacity) {
-      was_full_ = true;
-      return {.error = EAGAIN};
-    }
+    if (Answer ready = await_room(channel); ready.error != 0) return ready;
+    if (error_of(channel) != 0) return {.error = error_of(channel)};
     if (output_.empty() || output_.back().channel != channel) output_.push_back({channel});
     output_.back().bytes.push(data);
     queued_ += data.size();
     return {.count = data.size()};
   }
 
+  int& error_of(Channel channel) { return errors_[static_cast<int>(channel)]; }
   bool has_room() const { return queued_ <= capacity / 2; }
 
   // One queue for all the channels keeps their order when they lead to the same place.
   void flush() {
     while (!output_.empty()) {
       auto& [channel, bytes] = output_.front();
-      int& error = errors_[static_cast<int>(channel)];
+      int& error = error_of(channel);
       const auto written = error == 0 ? devices_.write(channel, bytes.view()) : tl::unexpected(error);
       if (!written && written.error() == EAGAIN) return;
       if (!written) error = written.error();
@@ -198,7 +214,7 @@ class ClientStreams::Home {
   absl::btree_set<Incarnation> waiting_;
   bool was_empty_ = false, was_full_ = false;  // Why they wait.
 
-  ByteQueue input_, typed_;
+  Input input_, typed_;
   std::deque<Output> output_;
   std::size_t queued_ = 0;
   std::array<int, 4> errors_{};  // By channel. After one, nothing more is written there.

@@ -49,6 +49,8 @@ class File {
   virtual void read(std::size_t limit, Until until, FileCallback<std::string> done) = 0;
   virtual void write(std::string data, FileCallback<std::size_t> done) = 0;
   virtual void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) = 0;
+  // EAGAIN if a read or write would give that now. Otherwise, whether the other end is closed.
+  virtual OrErrno<bool> probe(Direction /*direction*/) { return false; }
   // After EAGAIN: calls `ready` once, later, when it is worth trying again. Replaces the last for
   // `direction`.
   virtual void watch(Direction direction, std::function<void()> ready) = 0;

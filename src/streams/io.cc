@@ -49,7 +49,7 @@ Io Io::read(Stream stream, std::size_t limit, Until until) {
   return Io({Read{static_cast<std::uint32_t>(std::min(limit, chunk_size)), until}}, std::move(stream));
 }
 Io Io::write(Stream stream, std::string data) { return Io({Write{std::move(data)}}, std::move(stream)); }
-Io Io::unread(Stream stream, std::string data) { return Io({Unread{std::move(data)}}, std::move(stream)); }
+Io Io::await(Stream stream, Direction direction) { return Io({Await{direction}}, std::move(stream)); }
 Io Io::seek(Stream stream, std::int64_t offset, int whence) {
   return Io({Seek{offset, whence}}, std::move(stream));
 }

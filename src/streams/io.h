@@ -46,8 +46,9 @@ class Io {
   // Ends when the stream's home has all of `data`, so whatever the process does next comes after it. Up
   // to PIPE_BUF bytes stay together. EPIPE raises SIGPIPE.
   static Io write(Stream stream, std::string data);
-  // Gives back the last bytes read, which the next reader then gets first.
-  static Io unread(Stream stream, std::string data);
+  // For poll: ends when a read, or a write of PIPE_BUF bytes, would not wait. It takes and raises nothing.
+  // `count` is 1 if that is because the other end is closed.
+  static Io await(Stream stream, Direction direction);
   static Io seek(Stream stream, std::int64_t offset, int whence);
 
   // Paths are absolute, and `mode` has had the umask applied. /dev/stdin, /dev/stdout, /dev/stderr and
@@ -71,8 +72,7 @@ class Io {
 
   // Gives EAGAIN instead of waiting for data or room.
   Io without_waiting() &&;
-  // For a call that carries bytes to or from a real descriptor, and is not the process's own. It raises no
-  // signal and makes no Vproc call; a read from the background waits for the foreground.
+  // Raises no SIGPIPE.
   Io as_relay() &&;
 
   explicit operator bool() const { return call_ != nullptr; }

@@ -22,8 +22,8 @@ struct Read {
 struct Write {
   std::string data;
 };
-struct Unread {
-  std::string data;
+struct Await {
+  Direction direction = Direction::in;
 };
 struct Seek {
   std::int64_t offset = 0;
@@ -42,7 +42,7 @@ struct SetWindow {
   WindowSize window;
 };
 struct HangUp {};
-using Operation = std::variant<Read, Write, Unread, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
+using Operation = std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
                                SetWindow, HangUp>;
 
 // A home answers every request at once. With EAGAIN or `background` it has done nothing, and will tell the

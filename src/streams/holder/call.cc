@@ -25,7 +25,7 @@ Operation Call::next_request() const {
 void Call::accept(Answer answer, Waiters& waiters) {
   if (answer.is_wait()) {
     waiters.add(*this);
-    if (answer.background && !task.is_relay) return move_to(Stage::background);
+    if (answer.background) return move_to(Stage::background);
     return task.may_wait ? move_to(Stage::blocked) : end(result.count == 0 ? EAGAIN : 0);
   }
   if (answer.error != 0) return end(answer.error);

@@ -33,7 +33,7 @@ std::optional<int> local_verdict(Call& call) {
                                  return call.result.count >= op.data.size() ? std::optional(0) : std::nullopt;
                                },
                                [&]<class Op>(const Op&) -> std::optional<int> {
-                                 if (std::is_same_v<Op, Unread> || std::is_same_v<Op, Seek> ||
+                                 if (std::is_same_v<Op, Await> || std::is_same_v<Op, Seek> ||
                                      std::is_same_v<Op, AwaitWriter>) {
                                    return is_null ? std::optional(0) : std::nullopt;
                                  }
@@ -111,7 +111,7 @@ void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
   }
   std::optional<TerminalUser> user;
   if (plain->is_terminal() && is_in_terminal_session(self)) {
-    user = {self.pgid().number, call->task.is_relay || ignores(self, SIGTTOU)};
+    user = {self.pgid().number, ignores(self, SIGTTOU)};
   } else if (call->operation<SetForeground>() != nullptr) {
     return call->end(ENOTTY);
   }
@@ -159,11 +159,9 @@ void Calls::ask_files(const std::shared_ptr<Call>& call, const Vproc& self) {
   switch (op.kind) {
     case Kind::open:
       return files_.open(job, op.path, op.flags, static_cast<std::uint32_t>(op.size),
-                         [this, job, alive = std::weak_ptr(alive_), weak = std::weak_ptr(call)](auto file) {
-                           const auto wanted = weak.lock();
-                           if (wanted != nullptr && !alive.expired())
-                             on_opened(*wanted, job, std::move(file));
-                         });
+                         lifetime_.guard([this, job, weak = std::weak_ptr(call)](auto file) {
+                           if (const auto wanted = weak.lock()) on_opened(*wanted, job, std::move(file));
+                         }));
     case Kind::stat:
     case Kind::link_stat:
       return files_.stat(job, op.path, op.kind == Kind::stat, into(call, &IoResult::status));

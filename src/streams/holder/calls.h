@@ -1,6 +1,7 @@
 // Takes a process's calls from one stage to the next.
 #pragma once
 
+#include "base/lifetime.h"
 #include "streams/holder/client_routes.h"
 #include "streams/holder/descriptions.h"
 #include "vproc/vproc.h"
@@ -31,7 +32,7 @@ class Calls {
   ClientRoutes& clients_;
   Waiters fifo_openers_;  // The kernel gives no notice that a FIFO's other end has been opened.
   Timer fifo_timer_;
-  std::shared_ptr<const bool> alive_ = std::make_shared<bool>();  // File calls may outlast us.
+  Lifetime lifetime_;  // File calls may outlast us.
 };
 
 }  // namespace vproc::streams

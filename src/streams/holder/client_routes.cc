@@ -14,7 +14,7 @@ constexpr Duration absence_life = 250ms;  // A client may attach, so word that t
 constexpr Duration route_life = 10s;
 
 Answer answer_without_client(State state, const Operation& operation) {
-  if (std::holds_alternative<Read>(operation) || std::holds_alternative<Unread>(operation)) return {};
+  if (std::holds_alternative<Read>(operation) || std::holds_alternative<Await>(operation)) return {};
   const auto* write = std::get_if<Write>(&operation);
   return write != nullptr && state == State::detached ? Answer{.count = write->data.size()}
                                                       : Answer{.error = EIO};

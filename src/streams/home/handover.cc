@@ -84,12 +84,11 @@ void Handover::adopt(Incarnation from, Adopt offer) {
   }
   const auto& [job, place] = std::get<1>(offer.contents);
   home->open = std::make_unique<OpenFile>(OpenFile{nullptr, job, place.path});
-  reopen(job, place, [=, this, alive = std::weak_ptr(alive_)](OrErrno<std::shared_ptr<File>> file) {
-    if (alive.expired()) return;
+  reopen(job, place, lifetime_.guard([=, this](OrErrno<std::shared_ptr<File>> file) {
     if (!file) return post_.send(from, Adopted{home->id, file.error()});
     home->open->file = *file;
     accept();
-  });
+  }));
 }
 
 // The inode tells whether the path means the same file here as it did there.

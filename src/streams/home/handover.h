@@ -4,6 +4,7 @@
 // new home tells nobody while the old one lives, so the old one may carry on if the new one refuses or dies.
 #pragma once
 
+#include "base/lifetime.h"
 #include "streams/home/homes.h"
 
 namespace vproc::streams {
@@ -30,7 +31,7 @@ class Handover {
   Post& post_;
   Homes& homes_;
   FileSystem& files_;
-  std::shared_ptr<const bool> alive_ = std::make_shared<bool>();  // File calls may outlast us.
+  Lifetime lifetime_;  // File calls may outlast us.
 };
 
 }  // namespace vproc::streams

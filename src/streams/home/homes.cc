@@ -1,7 +1,5 @@
 #include "streams/home/homes.h"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <climits>
 
@@ -15,6 +13,9 @@ constexpr Duration turn_patience = 20ms;
 constexpr Duration forward_life = 20s;
 
 Direction side_of(const Operation& operation) {
+  if (const auto* await = std::get_if<Await>(&operation);
+      await != nullptr && await->direction != Direction::in)
+    return Direction::out;
   return std::holds_alternative<Write>(operation) ? Direction::out : Direction::in;
 }
 
@@ -85,24 +86,27 @@ void Homes::serve(Incarnation from, Request request) {
 }
 
 Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) {
-  return std::visit(Overloaded{[&](const Read& op) -> Answer {
-                                 if (pipe.bytes.empty() && !pipe.is_closed(Direction::out))
-                                   return {.error = EAGAIN};
-                                 return {.data = pipe.bytes.take(op.limit, op.until)};
-                               },
-                               [&](const Write& op) -> Answer {
-                                 if (pipe.is_closed(Direction::in)) return {.error = EPIPE};
-                                 if (pipe.bytes.size() >= Home::pipe_capacity) return {.error = EAGAIN};
-                                 pipe.bytes.push(op.data);
-                                 return {.count = op.data.size()};
-                               },
-                               [&](const Unread& op) {
-                                 pipe.bytes.push_front(op.data);
-                                 return Answer{};
-                               },
-                               [](const Seek&) { return Answer{.error = ESPIPE}; },
-                               [](const auto&) { return Answer{.error = ENOTTY}; }},
-                    operation);
+  const Direction side = side_of(operation);
+  const bool is_usable =
+      side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() < Home::pipe_capacity;
+  const bool is_over = pipe.is_closed(opposite(side));
+  const Answer wait{.error = EAGAIN};
+  return std::visit(
+      Overloaded{[&](const Read& op) {
+                   return is_usable || is_over ? Answer{.data = pipe.bytes.take(op.limit, op.until)} : wait;
+                 },
+                 [&](const Write& op) {
+                   if (is_over) return Answer{.error = EPIPE};
+                   if (is_usable) pipe.bytes.push(op.data);
+                   return is_usable ? Answer{.count = op.data.size()} : wait;
+                 },
+                 [&](const Await&) {
+                   const bool only_the_end = is_over && (side == Direction::out || !is_usable);
+                   return is_usable || is_over ? Answer{.count = only_the_end} : wait;
+                 },
+                 [](const Seek&) { return Answer{.error = ESPIPE}; },
+                 [](const auto&) { return Answer{.error = ENOTTY}; }},
+      operation);
 }
 
 void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request) {
@@ -125,7 +129,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
       Overloaded{
           [&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
           [&](Write& op) { file.write(std::move(op.data), done); },
-          [&](Unread& op) { file.seek(-std::ssize(op.data), SEEK_CUR, done); },
+          [&](Await& op) { done(file.probe(op.direction)); },
           [&](Seek& op) { file.seek(op.offset, op.whence, done); },
           [&](AwaitWriter&) { reply(from, request.ticket, {.error = file.awaits_writer() ? EAGAIN : 0}); },
           [&](auto&) { reply(from, request.ticket, {.error = ENOTTY}); }},
