@@ -22,13 +22,17 @@ using Action = std::function<int()>;  // Runs once the options are parsed, and g
 struct Command {
   // Only the command that the user names is set up, which keeps vp's start short.
   using Setup = Action (*)(CLI::App& app);
+  // For a traditional syntax that the parser does not know.
+  using Rewrite = void (*)(std::vector<std::string>& arguments);
 
-  Command(std::string_view command_name, std::string_view command_summary, Setup command_setup);
+  Command(std::string_view command_name, std::string_view command_summary, Setup command_setup,
+          Rewrite command_rewrite = nullptr);
   static std::vector<const Command*>& all();
 
   std::string_view name;
   std::string_view summary;
   Setup setup;
+  Rewrite rewrite;
 };
 
 }  // namespace vproc::cli

@@ -11,8 +11,9 @@
 
 namespace vproc::cli {
 
-Command::Command(std::string_view command_name, std::string_view command_summary, Setup command_setup)
-    : name(command_name), summary(command_summary), setup(command_setup) {
+Command::Command(std::string_view command_name, std::string_view command_summary, Setup command_setup,
+                 Rewrite command_rewrite)
+    : name(command_name), summary(command_summary), setup(command_setup), rewrite(command_rewrite) {
   all().push_back(this);
 }
 
@@ -51,6 +52,7 @@ void fill_standard_descriptors() {
 int run(const Command& command, std::vector<std::string> arguments) {
   CLI::App app(std::string(command.summary), fmt::format("vp {}", command.name));
   const Action action = command.setup(app);
+  if (command.rewrite != nullptr) command.rewrite(arguments);
   std::ranges::reverse(arguments);  // As CLI11 takes them.
   try {
     app.parse(arguments);

@@ -37,6 +37,13 @@ std::string printable(std::string_view text) {
   return clean;
 }
 
+std::string shortened(std::string_view text, std::size_t limit) {
+  if (text.size() <= limit) return std::string(text);
+  std::size_t kept = limit - 3;
+  while (kept > 0 && (text[kept] & 0xc0) == 0x80) --kept;
+  return std::string(text.substr(0, kept)) + "...";
+}
+
 Table::Table(std::vector<std::string_view> columns, bool json)
     : columns_(std::move(columns)), json_(json), widths_(columns_.size()), numeric_(columns_.size()) {
   if (json_) return;

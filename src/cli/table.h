@@ -36,5 +36,7 @@ class Table {
 
 // `text` with each control character as '?', since another user's command line must not drive our terminal.
 std::string printable(std::string_view text);
+// No more than `limit` bytes of it, cut between characters.
+std::string shortened(std::string_view text, std::size_t limit);
 
 }  // namespace vproc::cli

@@ -81,7 +81,7 @@ class Client {
 
   // Sleeps until the loop has something to do, and does it. Running the loop in any other way is as good.
   void wait();
-  // Goes to another node, as if this one were lost.
+  // Goes to another node, as if this one were lost. Not from inside a call's callback.
   void move_on();
   // Called on reaching another node, before the unanswered calls are repeated there.
   void on_reconnect(std::function<void()> listener) { on_reconnect_ = std::move(listener); }
@@ -127,10 +127,13 @@ class Client {
   std::function<void()> on_reconnect_;
 };
 
+// For request IDs and tokens, which no other client may share.
+std::uint64_t random_name();
+
 // Connects, and makes one call.
 template <class Request>
-Answer<typename Request::Reply> ask(const Request& request) {
-  return Client::connect().and_then([&](const auto& client) { return client->call(request); });
+Answer<typename Request::Reply> ask(const Request& request, const ClientOptions& options = {}) {
+  return Client::connect(options).and_then([&](const auto& client) { return client->call(request); });
 }
 
 }  // namespace vproc::client

@@ -8,6 +8,8 @@
 
 namespace vproc::client {
 
+inline constexpr std::size_t max_calls_at_once = 1024;  // Of kills, and of moves, on one connection.
+
 struct ListProcesses {
   static constexpr std::string_view name = "ps";
   using Item = std::vector<ProcessRow>;  // In order of PID.

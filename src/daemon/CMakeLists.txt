@@ -1,1 +1,1 @@
-vproc_library(daemon USES vproc_node)
+vproc_library(daemon USES vproc_node vproc_client)

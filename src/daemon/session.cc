@@ -97,6 +97,10 @@ void Session::handle(std::string_view frame) {
   const auto route = sessions_.routes_.find(request->name);
   if (route == sessions_.routes_.end()) return refuse("this node does not know that request: upgrade it");
   const auto& [name, handler] = *route;
+  // Notices are not counted, so only a request that starts nothing lasting may come as one.
+  if (request->call == client::no_call && handler.at_once != Sessions::notices_only) {
+    return dismiss({Error::invalid, fmt::format("'{}' needs a call number", name)});
+  }
   if (request->call != client::no_call) {
     std::size_t& count = open_by_request_[name];
     if (count >= handler.at_once) return refuse(fmt::format("at most {} '{}' calls at once", count, name));

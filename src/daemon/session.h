@@ -78,9 +78,9 @@ class Session : public std::enable_shared_from_this<Session> {
 
 // A handler's hold on one call. Copy it freely: it does nothing once answered, or once the client has gone.
 template <class Request>
-class Call {
+class ClientCall {
  public:
-  Call(const std::shared_ptr<Session>& session, client::CallId id) : session_(session), id_(id) {}
+  ClientCall(std::weak_ptr<Session> session, client::CallId id) : session_(std::move(session)), id_(id) {}
 
   template <client::Streamed Same = Request>
   void send(const typename Same::Item& item) const {
@@ -89,6 +89,12 @@ class Call {
   void reply(const typename Request::Reply& reply = {}) const { answer(Kind::reply, reply); }
   void fail(Error error, std::string message = {}) const {
     answer(Kind::failure, client::failure(error, std::move(message)).value());
+  }
+
+  // For requests that are answered alike.
+  template <class Other>
+  ClientCall<Other> as() const {
+    return {session_, id_};
   }
 
   bool is_open() const {

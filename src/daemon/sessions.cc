@@ -6,7 +6,7 @@ namespace vproc {
 
 Sessions::Sessions(Node& node, const SessionLimits& limits) : node_(node), limits_(limits) {
   node_.on_flush([this] { flush(); });
-  on<client::Ping>([](Session&, client::Ping, const Call<client::Ping>& call) { call.reply(); });
+  on<client::Ping>([](Session&, client::Ping, const ClientCall<client::Ping>& call) { call.reply(); });
 }
 
 std::weak_ptr<Session> Sessions::open(Caller caller, std::unique_ptr<ClientLine> line) {

@@ -1,7 +1,7 @@
 // The clients of one incarnation of a node, and the handlers of their requests. A new request is a struct
 // in src/client and a handler here:
 //
-//   sessions.on<client::Ping>([](Session&, client::Ping, Call<client::Ping> call) { call.reply(); });
+//   sessions.on<client::Ping>([](Session&, client::Ping, ClientCall<client::Ping> call) { call.reply(); });
 #pragma once
 
 #include <functional>
@@ -32,15 +32,16 @@ class Sessions {
   std::size_t count() const { return sessions_.size(); }
   Node& node() { return node_; }
 
-  // `handler(Session&, Request, Call<Request>)` runs inside a turn. String views in the request last only
-  // for the call. One session may have `at_once` such calls unanswered.
+  static constexpr std::size_t notices_only = 0;
+  // `handler(Session&, Request, ClientCall<Request>)` runs inside a turn. String views in the request last
+  // only for the call. One session may have `at_once` such calls unanswered.
   template <class Request, class Handler>
   void on(Handler handler, std::size_t at_once = 16) {
     routes_[Request::name] = {at_once, [handler](Session& session, client::CallId id, std::string_view body) {
                                 auto request = decode<Request>(body);
                                 if (!request) return false;
                                 handler(session, std::move(*request),
-                                        Call<Request>(session.shared_from_this(), id));
+                                        ClientCall<Request>(session.shared_from_this(), id));
                                 return true;
                               }};
   }

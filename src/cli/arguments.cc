@@ -1,0 +1,53 @@
+#include "cli/arguments.h"
+
+#include <fmt/core.h>
+#include <pwd.h>
+
+#include <charconv>
+#include <map>
+
+#include "client/job_requests.h"
+
+namespace vproc::cli {
+
+using Seconds = std::chrono::duration<double>;
+
+std::optional<Pid> parse_id(std::string_view text) {
+  std::int32_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error != std::errc() || end != text.end() || number <= 0) return std::nullopt;
+  return Pid{static_cast<std::uint32_t>(number)};
+}
+
+CLI::Option* add_id(CLI::App& app, const std::string& name, std::optional<Pid>& id, const std::string& help) {
+  const auto take = [&id, name](const std::string& text) {
+    id = parse_id(text);
+    if (!id) throw CLI::ValidationError(name, fmt::format("'{}' is not an ID", text));
+  };
+  return app.add_option_function<std::string>(name, take, help)->type_name("ID");
+}
+
+CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration& span, const std::string& help) {
+  const auto take = [&span, name](double seconds) {
+    const bool in_range = seconds >= 0 && seconds <= Seconds(client::max_grace).count();
+    if (!in_range) throw CLI::ValidationError(name, "give a number of seconds, such as 2 or 0.5");
+    span = std::chrono::duration_cast<Duration>(Seconds(seconds));
+  };
+  return app
+      .add_option_function<double>(name, take, fmt::format("{} (default {})", help, Seconds(span).count()))
+      ->type_name("SECONDS");
+}
+
+void add_json(CLI::App& app, bool& json) { app.add_flag("--json", json, "Print a JSON array of objects"); }
+
+std::string_view user_name(Uid uid) {
+  static std::map<Uid, std::string> names;
+  const auto [entry, fresh] = names.try_emplace(uid);
+  if (fresh) {
+    const passwd* user = getpwuid(static_cast<uid_t>(uid));
+    entry->second = user != nullptr ? user->pw_name : std::to_string(static_cast<uid_t>(uid));
+  }
+  return entry->second;
+}
+
+}  // namespace vproc::cli

@@ -1,0 +1,23 @@
+// Options that several commands share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <optional>
+#include <string_view>
+
+#include "base/ids.h"
+#include "base/timers.h"
+
+namespace vproc::cli {
+
+// The number of a process, group, session or job, as a user types it: decimal and positive.
+std::optional<Pid> parse_id(std::string_view text);
+// `id` stays as it is unless the option is given.
+CLI::Option* add_id(CLI::App& app, const std::string& name, std::optional<Pid>& id, const std::string& help);
+CLI::Option* add_seconds(CLI::App& app, const std::string& name, Duration& span, const std::string& help);
+void add_json(CLI::App& app, bool& json);
+
+// The user's name, or the number if this machine knows no name. The view lasts.
+std::string_view user_name(Uid uid);
+
+}  // namespace vproc::cli

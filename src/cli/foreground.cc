@@ -1,0 +1,216 @@
+#include "cli/foreground.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+#include <thread>
+
+#include "base/invariant.h"
+#include "cli/report.h"
+#include "cli/table.h"
+
+namespace vproc::cli {
+namespace {
+
+using client::Answer;
+
+// Giving up would hang the job up, and a stall of the cluster must kill nobody.
+constexpr client::ClientOptions steadfast{.persistence = 30s, .outwait_stalls = true};
+constexpr Duration refusal_pause = 200ms;
+constexpr int prompt_refusals = 3, max_refusals = 50;
+constexpr Duration explain_after = 3s;  // Beyond the default grace.
+constexpr Duration shell_linger = 300ms;
+
+}  // namespace
+
+Foreground::Foreground(client::Client& cluster, Keys keys)
+    : cluster_(cluster),
+      keys_(keys),
+      devices_(cluster.loop(), {.on_ready = [this] { streams_.on_ready(); },
+                                .shell_is_reading =
+                                    [this] {
+                                      return keys_ == Keys::line_editor && job_ && !status_ &&
+                                             streams_.foreground() == group_led_by(leader_of(*job_));
+                                    },
+                                .wait = [this] { cluster_.wait(); }}),
+      streams_(devices_, [this](const std::string& bytes) { cluster_.notify(client::StreamFrame{bytes}); }),
+      relay_(cluster, {.foreground = [this](int signal) { return offer_to_foreground(signal); },
+                       .interrupted = [this] { on_interrupt(); },
+                       .stopping = [this] { devices_.restore_terminal(); },
+                       .continued = [this] { devices_.resume_terminal(); },
+                       .exasperated =
+                           [this] {
+                             drop_output_ = true;
+                             status_ =
+                                 complain(try_again, fmt::format("job {} has not ended yet", job_->number));
+                           }}) {
+  cluster_.on_reconnect([this] { relay_.on_reconnect(); });
+}
+
+template <class Begin>
+int Foreground::run(Keys keys, Begin begin) {
+  const auto cluster = client::Client::connect(steadfast);
+  if (!cluster) return report(cluster.error());
+  Foreground self(**cluster, keys);
+  begin(self);
+  while (!self.is_done()) self.devices_.wants_line() ? self.devices_.edit_line() : self.cluster_.wait();
+  return self.finish();
+}
+
+int Foreground::start(client::StartJob request, Keys keys) {
+  return run(keys, [&](Foreground& self) {
+    request.client = self.token_;
+    request.layout = self.streams_.layout();
+    self.start_ = std::move(request);
+    self.send_start();
+  });
+}
+
+int Foreground::attach(JobId job) {
+  return run(Keys::foreground_group, [&](Foreground& self) {
+    self.job_ = job;
+    self.send_attach();
+  });
+}
+
+void Foreground::send_start() {
+  cluster_.start(*start_, std::bind_front(&Foreground::on_event, this),
+                 std::bind_front(&Foreground::on_answer, this), client::IfLost::fail);
+}
+
+void Foreground::send_attach() {
+  start_.reset();
+  cluster_.start(client::AttachJob{token_, *job_}, std::bind_front(&Foreground::on_event, this),
+                 std::bind_front(&Foreground::on_answer, this));
+}
+
+void Foreground::on_event(const client::JobEvent& event) {
+  std::visit(Overloaded{[this](const client::Attached& attached) {
+                          job_ = attached.job;
+                          attached_once_ = true;
+                          relay_.aim(attached);
+                        },
+                        [this](const client::StreamFrame& frame) {
+                          if (!streams_.receive(frame.bytes)) status_ = complain(final_no, "damaged output");
+                          if (keys_ == Keys::line_editor) leave_if_shell_has_ended();
+                        },
+                        [this](client::Draining) { change_node([] {}); }},
+             event);
+}
+
+void Foreground::on_answer(const Answer<Status>& answer) {
+  if (status_) return;
+  if (!answer) return on_failure(answer.error());
+  if (answer->kind == Status::Kind::node_failure) warn("the job's first process was killed by node failure");
+  status_ = answer->shell_code();
+}
+
+void Foreground::on_failure(const client::Failure& failure) {
+  if (failure.error == Error::unavailable && (attached_once_ || refusals_ < max_refusals)) {
+    return change_node([this] { job_ ? send_attach() : send_start(); });
+  }
+  if (failure.error == Error::outcome_unknown && start_ && job_) {
+    return send_attach();
+  }
+  if (failure.error == Error::no_such_process && attached_once_) return hang_up_unlisted();
+  status_ = report(failure, job_ ? fmt::format("job {}", job_->number) : "cannot start the job");
+  if (failure.error != Error::outcome_unknown) return;
+  warn(job_ ? fmt::format("'vp wait {}' will give its status", job_->number)
+            : "it may have begun, and if so is being hung up: see 'vp jobs'");
+}
+
+// The node died before it had listed the job. So did the first process, but its children may be elsewhere.
+void Foreground::hang_up_unlisted() {
+  cluster_.start(client::SendSignal{{client::random_name(), 1}, Scope::of(*job_), SIGKILL},
+                 [this](const auto&) { on_answer(Status::node_failure()); });
+}
+
+void Foreground::change_node(std::function<void()> then) {
+  after(refusals_++ < prompt_refusals ? Duration() : refusal_pause, [this, then = std::move(then)] {
+    cluster_.move_on();
+    then();
+  });
+}
+
+std::optional<Pgid> Foreground::offer_to_foreground(int signal) {
+  const auto group = keys_ == Keys::whole_job ? std::nullopt : streams_.foreground();
+  if (group && signal == SIGWINCH) devices_.resize();
+  if (group && signal != SIGWINCH) streams_.discard_input();
+  if (group && signal == SIGINT) devices_.cancel_line();
+  return group;
+}
+
+void Foreground::on_interrupt() {
+  drop_output_ = status_.has_value();  // The job has ended, and only a stalled reader keeps us.
+  if (isatty(STDERR_FILENO) == 0) return;
+  after(explain_after, [this] {
+    cluster_.start(client::ListJobs{job_}, [this](const Answer<std::vector<client::JobRow>>& rows) {
+      if (status_ || !rows || rows->empty() || rows->front().waiting_for.empty()) return;
+      warn("waiting for " + printable(rows->front().waiting_for));
+    });
+  });
+}
+
+// As with any shell, `exit` gives the terminal back at once, and leaves background commands running.
+void Foreground::leave_if_shell_has_ended() {
+  const bool had_terminal = std::exchange(shell_has_terminal_, streams_.foreground().has_value());
+  if (!had_terminal || shell_has_terminal_) return;
+  after(shell_linger, [this] {
+    cluster_.start(client::DetachJob{}, [this](const Answer<JobRecord>& job) {
+      if (!job || status_) return;
+      if (!job->ended)
+        warn(fmt::format("job {0} goes on in the background; 'vp kill --job {0}' ends it", job_->number));
+      status_ = job->status.value_or(Status{}).shell_code();
+    });
+  });
+}
+
+void Foreground::after(Duration delay, std::function<void()> action) {
+  const auto timer = std::make_shared<boost::asio::steady_timer>(cluster_.loop(), delay);
+  timer->async_wait([timer, action = std::move(action)](auto) { action(); });
+}
+
+bool Foreground::is_done() const { return status_ && (drop_output_ || streams_.is_flushed()); }
+
+int Foreground::finish() {
+  const int lost = streams_.lost_output();
+  if (lost == 0) return *status_;
+  warn(fmt::format("some of the job's output was lost: {}", std::strerror(lost)));
+  return *status_ == success ? final_no : *status_;
+}
+
+int start_detached(client::StartJob request) {
+  const auto connected = client::Client::connect();
+  if (!connected) return report(connected.error());
+  client::Client& cluster = **connected;
+  request.detached = true;
+
+  std::optional<JobId> job;
+  std::optional<Answer<Status>> answer;
+  int refusals = 0;
+  const auto send = [&] {
+    cluster.start(
+        request,
+        [&](const client::JobEvent& event) {
+          if (const auto* attached = std::get_if<client::Attached>(&event)) job = attached->job;
+        },
+        [&](Answer<Status> given) { answer = std::move(given); }, client::IfLost::fail);
+  };
+  for (send(); !job;) {
+    cluster.wait();
+    if (!answer || job) continue;
+    const client::Failure failure = answer->error();
+    if (failure.error != Error::unavailable || ++refusals > max_refusals) {
+      return report(failure, failure.error == Error::outcome_unknown ? "the job may have begun"
+                                                                     : "cannot start the job");
+    }
+    answer.reset();
+    if (refusals > prompt_refusals) std::this_thread::sleep_for(refusal_pause);
+    cluster.move_on();
+    send();
+  }
+  fmt::print("{}\n", job->number);
+  return success;
+}
+
+}  // namespace vproc::cli

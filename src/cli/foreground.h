@@ -1,0 +1,62 @@
+// A job in the foreground: vp lends it its streams, its terminal and its signals until it ends, through
+// whichever node is alive.
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+
+#include "cli/line_editor.h"
+#include "cli/signal_relay.h"
+
+namespace vproc::cli {
+
+// Who gets Ctrl-C and Ctrl-Z.
+enum class Keys : std::uint8_t {
+  whole_job,
+  foreground_group,  // If a process of the job has taken charge of the terminal; otherwise the whole job.
+  line_editor,       // The same, and the job is a shell whose command lines we edit.
+};
+
+class Foreground {
+ public:
+  // Each gives vp's exit status.
+  static int start(client::StartJob request, Keys keys);
+  static int attach(JobId job);
+
+ private:
+  Foreground(client::Client& cluster, Keys keys);
+
+  template <class Begin>
+  static int run(Keys keys, Begin begin);
+  void send_start();
+  void send_attach();
+  void on_event(const client::JobEvent& event);
+  void on_answer(const client::Answer<Status>& answer);
+  void on_failure(const client::Failure& failure);
+  void hang_up_unlisted();
+  void change_node(std::function<void()> then);
+  std::optional<Pgid> offer_to_foreground(int signal);
+  void on_interrupt();
+  void leave_if_shell_has_ended();
+  void after(Duration delay, std::function<void()> action);
+  bool is_done() const;
+  int finish();
+
+  client::Client& cluster_;
+  const Keys keys_;
+  const client::ClientToken token_{client::random_name()};
+  LineEditor devices_;
+  ClientStreams streams_;
+  SignalRelay relay_;
+
+  std::optional<client::StartJob> start_;  // Until the job is rejoined.
+  std::optional<JobId> job_;
+  bool attached_once_ = false, shell_has_terminal_ = false;
+  int refusals_ = 0;
+  std::optional<int> status_;
+  bool drop_output_ = false;
+};
+
+// For `vp run --detach`: prints the job's ID.
+int start_detached(client::StartJob request);
+
+}  // namespace vproc::cli

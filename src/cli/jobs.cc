@@ -1,0 +1,76 @@
+// vp jobs and vp wait
+#include <fmt/chrono.h>
+
+#include "cli/arguments.h"
+#include "cli/command.h"
+#include "cli/table.h"
+#include "client/client.h"
+#include "client/job_requests.h"
+
+namespace vproc::cli {
+namespace {
+
+struct Options {
+  std::optional<Pid> job;
+  bool json = false;
+};
+
+Cell unless_empty(std::string_view text) { return text.empty() ? Cell() : Cell(text); }
+
+std::string time_of(WallTime time, bool json) {
+  const std::time_t seconds = std::chrono::duration_cast<std::chrono::seconds>(time).count();
+  return json ? fmt::format("{:%FT%TZ}", fmt::gmtime(seconds))
+              : fmt::format("{:%m-%d %T}", fmt::localtime(seconds));
+}
+
+void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
+  Table table(
+      {"job", "user", "state", "status", "reason", "client", "started", "ended", "command", "waiting_for"},
+      json);
+  for (const auto& [job, waiting_for] : rows) {
+    const bool attached = !job.ended && !job.client.is_detached();
+    table.add({job.id.number, user_name(job.uid), job.ended ? "finished" : "running",
+               job.ended ? Cell(job.status->shell_code()) : Cell(),
+               unless_empty(job.ended ? job.status->reason() : ""),
+               attached ? Cell(number_of(job.client.node.node)) : Cell(), time_of(job.started, json),
+               unless_empty(job.ended ? time_of(*job.ended, json) : ""),
+               json ? job.command : shortened(job.command, 40), unless_empty(waiting_for)});
+  }
+  table.print();
+}
+
+int list_jobs(const Options& options) {
+  client::ListJobs request;
+  if (options.job) request.job = job_led_by(*options.job);
+  const auto rows = client::ask(request);
+  if (!rows) return report(rows.error());
+  print_jobs(*rows, options.json);
+  return success;
+}
+
+int wait_for_job(const Options& options) {
+  const auto job = client::ask(client::WaitJob{job_led_by(*options.job)}, {.outwait_stalls = true});
+  if (!job) return report(job.error(), std::to_string(options.job->number));
+  if (options.json) print_jobs({{*job}}, true);
+  return job->status->shell_code();
+}
+
+const Command jobs("jobs", "List running and finished jobs", [](CLI::App& app) -> Action {
+  const auto options = std::make_shared<Options>();
+  add_id(app, "JOB", options->job, "Only this job");
+  add_json(app, options->json);
+  app.footer("CLIENT is the node through which the job is attached. WAITING_FOR says why a job is stuck.");
+  return [options] { return list_jobs(*options); };
+});
+
+const Command wait("wait", "Wait for a job to end, and exit with its status", [](CLI::App& app) -> Action {
+  const auto options = std::make_shared<Options>();
+  add_id(app, "JOB", options->job, "The job's ID")->required();
+  app.add_flag("--json", options->json, "Print the finished job, as 'vp jobs --json' does");
+  app.footer(
+      "A job may itself end with 1, 2 or 75. With --json, a job was waited for only if it is printed.");
+  return [options] { return wait_for_job(*options); };
+});
+
+}  // namespace
+}  // namespace vproc::cli

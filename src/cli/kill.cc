@@ -1,0 +1,122 @@
+// vp kill
+#include <fmt/core.h>
+
+#include <boost/asio/steady_timer.hpp>
+
+#include "cli/arguments.h"
+#include "cli/command.h"
+#include "client/client.h"
+#include "client/process_requests.h"
+#include "jobs/request_ids.h"
+
+namespace vproc::cli {
+namespace {
+
+struct Options {
+  std::string signal = "TERM";
+  std::optional<Pid> job, session;
+  std::vector<std::string> words;  // Targets, perhaps after -SIGNAL.
+  std::string request_id;
+  Duration timeout = 30s;
+  bool list = false;
+};
+
+struct Target {
+  Scope scope;
+  std::string name;
+};
+
+tl::expected<std::vector<Target>, std::string> targets_of(const Options& options) {
+  std::vector<Target> targets;
+  if (options.job)
+    targets.push_back({Scope::of(job_led_by(*options.job)), fmt::format("job {}", options.job->number)});
+  if (const auto& session = options.session) {
+    targets.push_back({Scope::of(session_led_by(*session)), fmt::format("session {}", session->number)});
+  }
+  for (const std::string& word : options.words) {
+    const bool is_group = word.starts_with('-');
+    const auto id = parse_id(std::string_view(word).substr(is_group ? 1 : 0));
+    if (!id) return tl::unexpected(fmt::format("'{}' is neither a PID nor -PGID", word));
+    targets.push_back({is_group ? Scope::of(group_led_by(*id)) : Scope::of(*id), word});
+  }
+  if (targets.empty())
+    return tl::unexpected<std::string>("name a PID, -PGID, --job or --session. See 'vp kill --help'.");
+  return targets;
+}
+
+client::Answer<client::Done> deliver(client::Client& cluster, const client::SendSignal& request,
+                                     Duration timeout) {
+  // Shared, since after a timeout the call is still pending.
+  const auto answer = std::make_shared<std::optional<client::Answer<client::Done>>>();
+  bool repeated = false;
+  cluster.on_reconnect([&] { repeated = true; });
+  cluster.start(request, [answer](auto given) { *answer = std::move(given); });
+  boost::asio::steady_timer deadline(cluster.loop(), timeout);
+  deadline.async_wait([answer](boost::system::error_code cancelled) {
+    if (!cancelled && !*answer) *answer = client::failure(Error::outcome_unknown, "a node is not answering");
+  });
+  while (!*answer) cluster.wait();
+  cluster.on_reconnect({});
+
+  const auto& outcome = **answer;
+  if (repeated && request.signal != 0 && !outcome && outcome.error().error == Error::no_such_process) {
+    return client::failure(Error::outcome_unknown, "it has ended, perhaps from this very signal");
+  }
+  return outcome;
+}
+
+int send_signals(Options options) {
+  if (options.list) {
+    for (int signal = 1; signal <= max_signal; ++signal) fmt::print("{:2} {}\n", signal, signal_name(signal));
+    return success;
+  }
+  const auto signal = parse_signal(options.signal);
+  if (!signal)
+    return complain(usage_error, fmt::format("'{}' is not a signal. See 'vp kill -l'.", options.signal));
+  const auto targets = targets_of(options);
+  if (!targets) return complain(usage_error, targets.error());
+  const auto cluster = client::Client::connect();
+  if (!cluster) return report(cluster.error());
+
+  if (options.request_id.empty()) options.request_id = fmt::format("{:016x}", client::random_name());
+  int status = success;
+  std::map<Scope, int> mentions;  // As in Unix, a target that is named twice is signalled twice.
+  for (const auto& [scope, name] : *targets) {
+    const RequestId id = request_named(options.request_id, scope, *signal, mentions[scope]++);
+    const auto sent = deliver(**cluster, {id, scope, static_cast<std::uint8_t>(*signal)}, options.timeout);
+    if (!sent) status = std::max(status, report(sent.error(), name));
+  }
+  if (status == try_again) warn(fmt::format("to retry safely, add --request-id {}", options.request_id));
+  return status;
+}
+
+// `kill -KILL 7` and `kill -9 7`, as in Unix: only the first word can name the signal in this way.
+void accept_dash_signal(std::vector<std::string>& words) {
+  if (words.size() < 2 || !words[0].starts_with('-') || !parse_signal(words[0].substr(1))) return;
+  words[0].erase(0, 1);
+  words.insert(words.begin(), "-s");
+}
+
+Action set_up(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("-s,--signal", options->signal, "A name or number; 0 only probes (default TERM)")
+      ->type_name("SIG");
+  add_id(app, "--job", options->job, "Every process of this job");
+  add_id(app, "--session", options->session, "Every process of this session");
+  app.add_option("--request-id", options->request_id,
+                 "Any text. A repeat of the same call delivers nothing twice");
+  add_seconds(app, "--timeout", options->timeout, "How long to wait for a silent node's verdict");
+  app.add_flag("-l,--list", options->list, "List the signals");
+  app.add_option("TARGET", options->words, "PID, or -PGID for a process group");
+  app.footer(
+      "Success means that each process had the signal exactly once. After status 75 some may have had it:\n"
+      "repeat the command with the same --request-id.\n\n"
+      "Examples:\n  vp kill 1048580\n  vp kill -s INT -- -1048579\n  vp kill -KILL --job 1048577");
+  return [options] { return send_signals(*options); };
+}
+
+const Command kill("kill", "Send a signal to processes, groups, a session or a job", set_up,
+                   accept_dash_signal);
+
+}  // namespace
+}  // namespace vproc::cli

@@ -1,0 +1,159 @@
+// vp migrate
+#include <fmt/core.h>
+
+#include <boost/asio/steady_timer.hpp>
+#include <cstring>
+#include <deque>
+#include <sstream>
+
+#include "cli/arguments.h"
+#include "cli/command.h"
+#include "client/client.h"
+#include "client/process_requests.h"
+#include "files/standard_devices.h"
+
+namespace vproc::cli {
+namespace {
+
+using client::Migrate;
+using Outcome = client::Answer<client::Done>;
+
+// A silent node may yet make the moves that it was asked for, so we stay until it has had its verdict.
+constexpr client::ClientOptions patient{.silence = 8s};
+constexpr Duration retry_delay = 250ms;
+constexpr int max_retries = 60;
+constexpr std::size_t max_line = 256;
+
+// Runs moves concurrently, and those of one process in the order given.
+class Mover {
+ public:
+  using Listener = std::function<void(const Migrate&, const Outcome&)>;
+
+  Mover(client::Client& cluster, Listener listener) : cluster_(cluster), listener_(std::move(listener)) {
+    cluster_.on_reconnect([this] { ++reconnections_; });
+  }
+
+  std::size_t unfinished() const { return unfinished_; }
+  bool has_room() const { return unfinished_ < client::max_calls_at_once; }
+
+  void add(const Migrate& move) {
+    ++unfinished_;
+    auto& turns = turns_[move.pid];
+    turns.push_back(move);
+    if (turns.size() == 1) send(move, reconnections_, 0);
+  }
+
+ private:
+  // "Retry" promises that the process is at its source. If the node that we first asked was lost we cannot
+  // know that, so we ask on until there is a final answer.
+  void send(const Migrate& move, std::size_t reconnections_before, int retries) {
+    cluster_.start(move, [=, this](const Outcome& outcome) {
+      const bool in_doubt =
+          !outcome && outcome.error().error == Error::unavailable && reconnections_ != reconnections_before;
+      if (!in_doubt || retries == max_retries) return finish(move, outcome);
+      const auto pause = std::make_shared<boost::asio::steady_timer>(cluster_.loop(), retry_delay);
+      pause->async_wait([=, this, keep = pause](auto) { send(move, reconnections_before, retries + 1); });
+    });
+  }
+
+  void finish(const Migrate& move, const Outcome& outcome) {
+    --unfinished_;
+    listener_(move, outcome);
+    auto& turns = turns_[move.pid];
+    turns.pop_front();
+    if (turns.empty()) return void(turns_.erase(move.pid));
+    send(turns.front(), reconnections_, 0);
+  }
+
+  client::Client& cluster_;
+  Listener listener_;
+  std::map<Pid, std::deque<Migrate>> turns_;  // The first of each is under way.
+  std::size_t unfinished_ = 0, reconnections_ = 0;
+};
+
+// A number that no node can have is still a well-formed request, which the cluster refuses.
+std::optional<Migrate> parse_move(const std::string& line) {
+  std::string pid, node, extra;
+  std::istringstream(line) >> pid >> node >> extra;
+  const auto process = parse_id(pid), destination = parse_id(node);
+  if (!process || !destination || destination->number > UINT16_MAX || !extra.empty()) return std::nullopt;
+  return Migrate{*process, static_cast<NodeId>(destination->number)};
+}
+
+std::string_view word_for(const Outcome& outcome) {
+  if (outcome) return "ok";
+  if (outcome.error().error == Error::no_such_process) return "gone";
+  return is_retryable(outcome.error().error) ? "retry" : "refused";
+}
+
+int move_one(client::Client& cluster, const Migrate& move) {
+  int status = success;
+  Mover mover(cluster, [&](const Migrate&, const Outcome& outcome) {
+    if (!outcome) status = report(outcome.error(), std::to_string(move.pid.number));
+  });
+  for (mover.add(move); mover.unfinished() > 0;) cluster.wait();
+  return status;
+}
+
+// Takes a line from `text`, reading more as needed. EAGAIN if none has come yet; empty at the end.
+OrErrno<std::string> next_line(StandardDevices& input, std::string& text) {
+  while (text.find('\n') == std::string::npos && text.size() <= max_line) {
+    const auto more = input.read(Channel::input, 4096);
+    if (!more) return more;
+    if (more->empty()) return std::exchange(text, {});
+    text += *more;
+  }
+  const std::string line = text.substr(0, std::min(text.find('\n'), text.size() - 1) + 1);
+  text.erase(0, line.size());
+  return line;
+}
+
+int move_many(client::Client& cluster) {
+  int status = success;
+  Mover mover(cluster, [](const Migrate& move, const Outcome& outcome) {
+    const std::string_view word = word_for(outcome);
+    fmt::print("{} {} {}\n", move.pid.number, number_of(move.to), word);
+    if (word == "refused") report(outcome.error(), std::to_string(move.pid.number));
+  });
+  bool readable = true, ended = false;
+  StandardDevices input(cluster.loop(), [&] { readable = true; });
+  std::string text;
+  for (std::size_t line_number = 0;; cluster.wait()) {
+    while (readable && !ended && mover.has_room()) {
+      const auto line = next_line(input, text);
+      if (!line && line.error() == EAGAIN) {
+        readable = false;
+      } else if (!line || line->empty()) {
+        ended = true;
+        if (!line) status = complain(final_no, fmt::format("cannot read: {}", std::strerror(line.error())));
+      } else if (++line_number; const auto move = parse_move(*line)) {
+        mover.add(*move);
+      } else if (line->find_first_not_of(" \t\r\n") != std::string::npos) {
+        status = complain(usage_error, fmt::format("line {} is not 'PID NODE'", line_number));
+      }
+    }
+    std::fflush(stdout);
+    if (ended && mover.unfinished() == 0) return status;
+  }
+}
+
+int migrate(const std::vector<std::string>& words) {
+  const bool from_input = words == std::vector<std::string>{"-"};
+  const auto move = words.size() == 2 ? parse_move(words[0] + ' ' + words[1]) : std::nullopt;
+  if (!from_input && !move) return complain(usage_error, "give 'PID NODE', or '-'. See 'vp migrate --help'.");
+  const auto cluster = client::Client::connect(patient);
+  if (!cluster) return report(cluster.error());
+  return move ? move_one(**cluster, *move) : move_many(**cluster);
+}
+
+const Command command("migrate", "Move a running process to another node", [](CLI::App& app) -> Action {
+  const auto words = std::make_shared<std::vector<std::string>>();
+  app.add_option("MOVE", *words, "PID NODE, or - to read such lines from stdin")->required();
+  app.footer(
+      "With -, moves run concurrently, and 'PID NODE ok|gone|refused|retry' is printed as each ends.\n"
+      "Moves of one process take turns. One that is refused, or may be retried, left the process in place.");
+  return [words] { return migrate(*words); };
+});
+
+}  // namespace
+}  // namespace vproc::cli

@@ -1,0 +1,176 @@
+// vp run, vp shell and vp attach
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "cli/arguments.h"
+#include "cli/command.h"
+#include "cli/foreground.h"
+
+namespace vproc::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Words = std::vector<std::string>;
+
+constexpr int not_found = 127;
+const std::string shell_name = "vsh";
+
+struct Options {
+  client::StartJob request;
+  std::optional<std::string> text;
+  bool detach = false;
+};
+
+// Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there.
+bool is_shell_script(std::string_view head) {
+  if (head.starts_with("\177ELF")) return false;
+  head = head.substr(0, head.find('\n'));
+  if (!head.starts_with("#!")) return head.find('\0') == std::string_view::npos;
+  std::istringstream words{std::string(head.substr(2))};
+  std::string interpreter;
+  words >> interpreter;
+  if (fs::path(interpreter).filename() == "env") words >> interpreter;
+  const fs::path name = fs::path(interpreter).filename();
+  return name == "sh" || name == shell_name;
+}
+
+// Options for the shell from a first line such as "#!/bin/sh -e".
+std::optional<std::string> shebang_options(const std::string& head) {
+  const std::string line = head.substr(0, head.find('\n'));
+  const std::string last = line.substr(line.find_last_of(" \t") + 1);
+  if (!line.starts_with("#!") || !last.starts_with('-') || last == "-" || last == "--") return std::nullopt;
+  return last;
+}
+
+struct Invocation {
+  Words before;  // What the shell is given ahead of the user's words.
+  Keys keys = Keys::whole_job;
+};
+
+// A name with no slash means a file here if there is one, as for sh, and otherwise a program on PATH.
+std::optional<Invocation> invocation_of(std::string& name) {
+  const Invocation program{{"-c", R"(exec "$@")", shell_name}, Keys::foreground_group};
+  std::error_code error;
+  const fs::file_status file = fs::status(name, error);
+  const bool has_slash = name.find('/') != std::string::npos;
+  if (!has_slash && !fs::is_regular_file(file)) return program;
+  if (!fs::exists(file)) return warn(fmt::format("{}: {}", name, error.message())), std::nullopt;
+  if (fs::is_directory(file)) return program;  // Which fails as it would in a shell.
+
+  std::ifstream source(name, std::ios::binary);
+  if (!fs::is_regular_file(file) || name.starts_with("/dev/")) {  // Such as <(...), which no node can open.
+    return Invocation{{"-c", "--", std::string(std::istreambuf_iterator<char>(source), {})}};
+  }
+  std::string head(256, '\0');
+  head.resize(static_cast<std::size_t>(source.read(head.data(), std::ssize(head)).gcount()));
+  if (!source.is_open() || !is_shell_script(head)) {
+    if (!has_slash) name.insert(0, "./");
+    return program;
+  }
+  const auto options = shebang_options(head);
+  return Invocation{options ? Words{*options, "--"} : Words{"--"}};
+}
+
+// $PWD keeps the symbolic links by which the user came here, and those may be what other machines share.
+std::string working_directory() {
+  const char* logical = std::getenv("PWD");
+  std::error_code error;
+  if (logical != nullptr && *logical == '/' && fs::equivalent(logical, ".", error)) return logical;
+  return fs::current_path();
+}
+
+int launch(Options& options, Words arguments, Keys keys) {
+  client::Launch& launch = options.request.launch;
+  launch.arguments = std::move(arguments);
+  launch.arguments.insert(launch.arguments.begin(), shell_name);
+  for (char** variable = environ; *variable != nullptr; ++variable)
+    launch.environment.emplace_back(*variable);
+  launch.directory = working_directory();
+  launch.umask = umask(0);
+  umask(launch.umask);
+  if (options.detach) return start_detached(std::move(options.request));
+  return Foreground::start(std::move(options.request), keys);
+}
+
+int run(Options& options, Words words) {
+  if (!words.empty() && words.front() == "--")
+    words.erase(words.begin());
+  else if (!words.empty() && words.front().starts_with('-') && !options.text) {
+    return complain(usage_error, fmt::format("'{}' is not an option. See 'vp run --help'.", words.front()));
+  }
+  if (words.empty() && !options.text) {
+    return complain(usage_error, "name a script or program, or give -c TEXT. See 'vp run --help'.");
+  }
+  options.request.command = options.text.value_or(fmt::to_string(fmt::join(words, " ")));
+  auto invocation = options.text ? Invocation{{"-c", "--", *options.text}} : invocation_of(words.front());
+  if (!invocation) return not_found;
+  words.insert(words.begin(), invocation->before.begin(), invocation->before.end());
+  return launch(options, std::move(words), invocation->keys);
+}
+
+void add_job_options(CLI::App& app, client::StartJob& request) {
+  add_seconds(app, "--grace", request.grace, "From Ctrl-C to SIGKILL for what is left");
+  const auto choose = [&request](const std::string& name) {
+    request.place = name == "here"     ? PlacePolicy::here
+                    : name == "random" ? PlacePolicy::random
+                                       : PlacePolicy::automatic;
+  };
+  app.add_option_function<std::string>("--place", choose, "Where & commands start (default auto: by load)")
+      ->check(CLI::IsMember({"auto", "random", "here"}));
+}
+
+const Command run_command("run", "Run a script or program as a job", [](CLI::App& app) -> Action {
+  const auto options = std::make_shared<Options>();
+  app.add_option_function<std::string>(
+      "-c", [options](const std::string& text) { options->text = text; },
+      "Run this shell text; any words after it are $0, $1...");
+  add_job_options(app, options->request);
+  app.add_flag("-d,--detach", options->detach,
+               "Print the job's ID and return; output is discarded until 'vp attach'");
+  app.prefix_command();
+  app.footer(R"(After the options comes SCRIPT|PROGRAM [ARG...], unless there is -c.
+
+The job has this directory, environment, stdin, stdout and stderr. vp returns when no process of the job
+is left, with the first process's status (128 + the signal if it was killed).
+
+Ctrl-C sends SIGINT once to every process of the job. What is left after the grace, or at a second
+Ctrl-C, gets SIGKILL. SIGTERM and SIGHUP do likewise. Ctrl-Z stops the whole job, and fg continues it.
+
+Examples:
+  vp run shot.sh 1 100 200
+  vp run -c 'for i in 1 2 3; do whereami & done; wait'
+  vp run --detach python3 render.py)");
+  return [options, &app] { return run(*options, app.remaining()); };
+});
+
+const Command shell_command("shell", "An interactive shell on the cluster", [](CLI::App& app) -> Action {
+  const auto options = std::make_shared<Options>();
+  add_job_options(app, options->request);
+  app.footer(
+      "A POSIX shell with Ctrl-C, Ctrl-Z, jobs, fg and bg, whose & commands are placed across the cluster.\n"
+      "It adds: whereami, migrate [PID] NODE, wait -n, $VPID and $WAIT_REASON.\n"
+      "Lines are edited as in Emacs (see editrc(5)), and kept in ~/.vp_history or $VP_HISTORY.");
+  return [options] {
+    options->request.command = "vp shell";
+    const bool interactive = isatty(STDIN_FILENO) != 0 && isatty(STDERR_FILENO) != 0;
+    return launch(*options, {interactive ? "-i" : "-s"}, interactive ? Keys::line_editor : Keys::whole_job);
+  };
+});
+
+const Command attach_command("attach", "Bring a job to the foreground here", [](CLI::App& app) -> Action {
+  const auto job = std::make_shared<std::optional<Pid>>();
+  add_id(app, "JOB", *job, "The job's ID")->required();
+  app.footer(
+      "From now on the job has these streams, and Ctrl-C and Ctrl-Z act as for 'vp run'. A client that had "
+      "it\n"
+      "is turned away. If the job was started with --detach, it outlives this client too.");
+  return [job] { return Foreground::attach(job_led_by(**job)); };
+});
+
+}  // namespace
+}  // namespace vproc::cli

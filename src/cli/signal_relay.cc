@@ -1,0 +1,145 @@
+#include "cli/signal_relay.h"
+
+#include <sys/signalfd.h>
+
+#include "cli/report.h"
+
+namespace vproc::cli {
+namespace {
+
+constexpr Duration suspend_patience = 1s;  // A silent node must not keep the user from the prompt.
+constexpr Duration kill_patience = 3s;
+
+bool is_ignored(int signal) {
+  struct sigaction action {};
+  sigaction(signal, nullptr, &action);
+  return action.sa_handler == SIG_IGN;
+}
+
+// Linux queues a blocked signal even if it is ignored, so `kill -INT` reaches a vp that was started with `&`.
+int hold_signals() {
+  sigset_t held;
+  sigemptyset(&held);
+  sigaddset(&held, SIGINT);
+  for (const int signal : {SIGTERM, SIGHUP, SIGQUIT, SIGTSTP, SIGWINCH}) {
+    if (!is_ignored(signal)) sigaddset(&held, signal);
+  }
+  sigprocmask(SIG_BLOCK, &held, nullptr);
+  std::signal(SIGPIPE, SIG_IGN);
+  return signalfd(-1, &held, SFD_NONBLOCK | SFD_CLOEXEC);
+}
+
+// Each has a caller of its own, so it waits behind no other.
+RequestId fresh_request() { return {client::random_name(), 1}; }
+
+void complain_unless_ended(const client::Answer<client::Done>& answer) {
+  if (answer || answer.error().error == Error::no_such_process) return;
+  report(answer.error(), "cannot signal the job");
+}
+
+}  // namespace
+
+SignalRelay::SignalRelay(client::Client& cluster, Hooks hooks)
+    : cluster_(cluster),
+      hooks_(std::move(hooks)),
+      signals_(cluster.loop(), hold_signals()),
+      deaf_to_terminal_(is_ignored(SIGINT)),
+      suspend_deadline_(cluster.loop()),
+      last_queued_{client::random_name(), 0} {}
+
+void SignalRelay::aim(const client::Attached& job) {
+  if (!std::exchange(job_, job)) await_signals();
+}
+
+void SignalRelay::await_signals() {
+  signals_.async_wait(
+      boost::asio::posix::stream_descriptor::wait_read, [this](boost::system::error_code gone) {
+        if (gone) return;
+        for (signalfd_siginfo info{}; read(signals_.native_handle(), &info, sizeof info) > 0;) {
+          take(static_cast<int>(info.ssi_signo), info.ssi_code == SI_KERNEL);
+        }
+        await_signals();
+      });
+}
+
+void SignalRelay::take(int signal, bool from_terminal) {
+  if (signal == SIGINT && from_terminal && deaf_to_terminal_) return;
+  if (signal == SIGTERM || signal == SIGHUP) return interrupt(signal);
+  if (const auto group = hooks_.foreground(signal)) return send_in_turn(Scope::of(*group), signal);
+  if (signal == SIGINT) return interrupt(signal);
+  if (signal == SIGTSTP) return suspend();
+  send_in_turn(Scope::of(job_->job), signal);
+}
+
+void SignalRelay::interrupt(int signal) {
+  hooks_.interrupted();
+  if (stage_ == Stage::running) {
+    stage_ = Stage::interrupting;
+    const client::InterruptJob request{fresh_request(), job_->job, static_cast<std::uint8_t>(signal),
+                                       job_->grace};
+    cluster_.start(request, [this](const client::Answer<client::Done>& answer) {
+      if (stage_ == Stage::interrupting) stage_ = Stage::in_grace;
+      complain_unless_ended(answer);
+    });
+  } else if (signal == SIGHUP) {
+    return;  // A closing terminal sends it twice: once from the kernel, and once from the shell.
+  } else if (stage_ != Stage::killing) {
+    stage_ = Stage::killing;
+    killed_at_ = std::chrono::steady_clock::now();
+    cluster_.start(client::SendSignal{fresh_request(), Scope::of(job_->job), SIGKILL}, complain_unless_ended);
+  } else if (std::chrono::steady_clock::now() - killed_at_ > kill_patience) {
+    hooks_.exasperated();
+  }
+}
+
+void SignalRelay::on_reconnect() {
+  if (stage_ != Stage::in_grace) return;
+  cluster_.start(client::InterruptJob{fresh_request(), job_->job, 0, job_->grace}, complain_unless_ended);
+}
+
+// SIGSTOP, since a job's first group is orphaned from its start, and POSIX would discard a SIGTSTP.
+void SignalRelay::suspend() {
+  if (std::exchange(suspending_, true)) return;
+  send_in_turn(Scope::of(job_->job), SIGSTOP, [this] { stop_self(); });
+  suspend_deadline_.expires_after(suspend_patience);
+  suspend_deadline_.async_wait([this](boost::system::error_code cancelled) {
+    if (!cancelled) stop_self();
+  });
+}
+
+void SignalRelay::stop_self() {
+  if (!std::exchange(suspending_, false)) return;
+  suspend_deadline_.cancel();
+  hooks_.stopping();
+
+  // SIGTSTP is what a shell expects to see. If our own group is orphaned it does nothing, and no CONT comes.
+  sigset_t stop, resume;
+  sigemptyset(&stop), sigaddset(&stop, SIGTSTP);
+  sigemptyset(&resume), sigaddset(&resume, SIGCONT);
+  sigprocmask(SIG_BLOCK, &resume, nullptr);
+  std::raise(SIGTSTP);
+  sigprocmask(SIG_UNBLOCK, &stop, nullptr);
+  sigprocmask(SIG_BLOCK, &stop, nullptr);
+  if (const timespec at_once{}; sigtimedwait(&resume, nullptr, &at_once) < 0) std::raise(SIGSTOP);
+
+  hooks_.continued();
+  send_in_turn(Scope::of(job_->job), SIGCONT);
+}
+
+void SignalRelay::send_in_turn(Scope target, int signal, std::function<void()> delivered) {
+  ++last_queued_.sequence;
+  queue_.push_back({{last_queued_, target, static_cast<std::uint8_t>(signal)}, std::move(delivered)});
+  if (queue_.size() == 1) send_next();
+}
+
+void SignalRelay::send_next() {
+  cluster_.start(queue_.front().request, [this](const client::Answer<client::Done>& answer) {
+    complain_unless_ended(answer);
+    const Queued done = std::move(queue_.front());
+    queue_.pop_front();
+    if (!queue_.empty()) send_next();
+    if (done.delivered) done.delivered();
+  });
+}
+
+}  // namespace vproc::cli

@@ -1,0 +1,59 @@
+// Passes the signals that vp gets on to its job, so that the job feels as if it ran in vp's place.
+#pragma once
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+
+#include "client/client.h"
+#include "client/job_requests.h"
+#include "client/process_requests.h"
+
+namespace vproc::cli {
+
+class SignalRelay {
+ public:
+  struct Hooks {
+    // Offers a terminal's signal to the job's foreground group. Empty if it is for the whole job.
+    std::function<std::optional<Pgid>(int signal)> foreground;
+    std::function<void()> interrupted;          // At each INT, TERM or HUP for the whole job.
+    std::function<void()> stopping, continued;  // Around vp's own stop.
+    std::function<void()> exasperated;          // Ctrl-C yet again, long after a SIGKILL that did not help.
+  };
+
+  // From here on the signals are held, until `aim` names the job.
+  SignalRelay(client::Client& cluster, Hooks hooks);
+
+  void aim(const client::Attached& job);
+  // The node that kept the grace is lost, so the new one must keep it.
+  void on_reconnect();
+
+ private:
+  void await_signals();
+  void take(int signal, bool from_terminal);
+  void interrupt(int signal);
+  void suspend();
+  void stop_self();
+  void send_in_turn(Scope target, int signal, std::function<void()> delivered = {});
+  void send_next();
+
+  client::Client& cluster_;
+  Hooks hooks_;
+  boost::asio::posix::stream_descriptor signals_;
+  bool deaf_to_terminal_ = false;  // vp was started with `&`, so the terminal's Ctrl-C is not meant for it.
+  std::optional<client::Attached> job_;
+
+  enum class Stage : std::uint8_t { running, interrupting, in_grace, killing } stage_ = Stage::running;
+  Instant killed_at_{};
+  bool suspending_ = false;
+  boost::asio::steady_timer suspend_deadline_;
+
+  struct Queued {
+    client::SendSignal request;
+    std::function<void()> delivered;
+  };
+  std::deque<Queued> queue_;  // The first is under way.
+  RequestId last_queued_;
+};
+
+}  // namespace vproc::cli

@@ -1,0 +1,75 @@
+#include "client/client.h"
+
+#include <sys/random.h>
+
+#include "base/invariant.h"
+#include "client/uplink.h"
+
+namespace vproc::client {
+
+std::uint64_t random_name() {
+  std::uint64_t name = 0;
+  INVARIANT(getrandom(&name, sizeof name, 0) == sizeof name, "the kernel has no random numbers");
+  return name;
+}
+
+Client::Client(const ClientOptions& options)
+    : uplink_(std::make_unique<Uplink>(
+          options, Uplink::Listener{.on_frame = [this](std::string_view frame) { handle(frame); },
+                                    .on_reconnect = [this] { reconnected(); },
+                                    .on_give_up = [this](const Failure& why) { fail_all(why); }})) {}
+
+Client::~Client() = default;
+
+Answer<std::unique_ptr<Client>> Client::connect(const ClientOptions& options) {
+  std::unique_ptr<Client> client(new Client(options));
+  return client->uplink_->connect().map([&] { return std::move(client); });
+}
+
+NodeId Client::node() const { return uplink_->node(); }
+boost::asio::io_context& Client::loop() { return uplink_->loop(); }
+void Client::wait() { uplink_->loop().run_one(); }
+void Client::move_on() { uplink_->move_on(); }
+void Client::send(std::string_view frame) { uplink_->send(frame); }
+
+tl::unexpected<Failure> Client::damaged() {
+  return failure(Error::outcome_unknown, "the node's answer was damaged");
+}
+
+void Client::handle(std::string_view frame) {
+  const auto answer = decode<AnswerFrame>(frame);
+  if (!answer) return fail_all(damaged().value());
+  if (answer->kind == AnswerFrame::Kind::failure) {
+    Failure why = decode<Failure>(answer->body).value_or(damaged().value());
+    return answer->call == no_call ? fail_all(why) : finish(answer->call, tl::unexpected(std::move(why)));
+  }
+  if (answer->kind == AnswerFrame::Kind::reply) return finish(answer->call, answer->body);
+
+  const auto call = pending_.find(answer->call);
+  if (call == pending_.end()) return;
+  if (!call->second.on_item || !call->second.on_item(answer->body)) finish(answer->call, damaged());
+}
+
+void Client::reconnected() {
+  std::vector<CallId> lost;
+  for (const auto& [id, call] : pending_) {
+    if (call.if_lost == IfLost::fail) lost.push_back(id);
+  }
+  const CallId last_before = last_call_;
+  if (on_reconnect_) on_reconnect_();
+  for (const auto& [id, call] : pending_) {
+    if (call.if_lost == IfLost::repeat && id <= last_before) send(call.frame);
+  }
+  for (const CallId id : lost)
+    finish(id, failure(Error::outcome_unknown, "the node was lost before it answered"));
+}
+
+void Client::finish(CallId id, Answer<std::string_view> answer) {
+  if (auto call = pending_.extract(id)) call.mapped().on_answer(std::move(answer));
+}
+
+void Client::fail_all(const Failure& why) {
+  for (auto& [id, call] : std::exchange(pending_, {})) call.on_answer(tl::unexpected(why));
+}
+
+}  // namespace vproc::client

@@ -1,0 +1,100 @@
+// Requests about jobs.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/timers.h"
+#include "client/protocol.h"
+#include "jobs/job_record.h"
+#include "streams/client_streams.h"
+#include "vproc/types.h"
+
+namespace vproc::client {
+
+inline constexpr Duration max_grace = 24h * 365;
+
+// The first process of a job, which is always a shell: a real program is its `exec "$@"`.
+struct Launch {
+  std::vector<std::string> arguments;  // The shell's own, as for sh(1).
+  std::vector<std::string> environment;
+  std::string directory;
+  std::uint32_t umask = 022;
+};
+
+// Random, and the same on all of one client's connections.
+enum class ClientToken : std::uint64_t {};
+
+struct Attached {  // The job's streams lead to this connection.
+  JobId job;
+  Duration grace;
+};
+struct StreamFrame {  // Between ClientStreams and Streams. From the client it is a notice.
+  static constexpr std::string_view name = "streams";
+  using Reply = Done;
+  std::string_view bytes;
+};
+struct Draining {};  // The client should attach through another node.
+using JobEvent = std::variant<Attached, StreamFrame, Draining>;
+
+// A connection carries one job at a time. It is answered with the first process's status when no process is
+// left. A detached job gets `Attached` once its record is safe, and a meaningless reply at once.
+// Never repeat it, except after `unavailable`.
+struct StartJob {
+  static constexpr std::string_view name = "run";
+  using Item = JobEvent;
+  using Reply = Status;
+  ClientToken client{};
+  Launch launch;
+  std::string command;  // For listings.
+  ClientLayout layout;
+  PlacePolicy place = PlacePolicy::automatic;
+  Duration grace = 2s;
+  bool detached = false;
+};
+
+// Takes the job over from its last client, and is answered as StartJob is. Repeat it after `unavailable`.
+struct AttachJob {
+  static constexpr std::string_view name = "attach";
+  using Item = JobEvent;
+  using Reply = Status;
+  ClientToken client{};
+  JobId job;
+};
+
+// Leaves this connection's job to run with no client.
+struct DetachJob {
+  static constexpr std::string_view name = "detach";
+  using Reply = JobRecord;
+};
+
+// Ctrl-C, or its like with another signal. It is answered once the signal is delivered; the node then goes
+// on to kill what outlasts the grace. Signal 0 only starts the grace again, after the loss of that node.
+struct InterruptJob {
+  static constexpr std::string_view name = "interrupt";
+  using Reply = Done;
+  RequestId id;
+  JobId job;
+  std::uint8_t signal = SIGINT;
+  Duration grace = 2s;
+};
+
+struct WaitJob {
+  static constexpr std::string_view name = "wait";
+  using Reply = JobRecord;
+  JobId job;
+};
+
+struct JobRow {
+  JobRecord record;
+  std::string waiting_for;  // Empty unless the job is stuck.
+};
+
+struct ListJobs {
+  static constexpr std::string_view name = "jobs";
+  using Reply = std::vector<JobRow>;
+  std::optional<JobId> job;
+};
+
+}  // namespace vproc::client

@@ -1,0 +1,126 @@
+#include "client/uplink.h"
+
+#include <fmt/core.h>
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/post.hpp>
+#include <cstdlib>
+
+namespace vproc::client {
+namespace {
+
+using boost::asio::posix::stream_descriptor;
+
+constexpr Duration tick_period = 250ms;
+constexpr Duration ping_after = 2 * tick_period;
+constexpr Duration dial_timeout = 750ms;  // Dialing blocks, so this bounds how long a signal may wait.
+constexpr std::size_t max_former = 16;
+constexpr CallId ping_call = ~CallId{0};
+
+}  // namespace
+
+struct Uplink::Line {
+  Line(boost::asio::io_context& loop, std::unique_ptr<net::Channel> opened)
+      : channel(std::move(opened)), watch(loop, channel->fd()) {}
+  ~Line() { watch.release(); }
+
+  std::unique_ptr<net::Channel> channel;
+  stream_descriptor watch;
+  bool flush_due = false;
+};
+
+Uplink::Uplink(const ClientOptions& options, Listener listener)
+    : options_(options), listener_(std::move(listener)) {}
+
+Uplink::~Uplink() = default;
+
+Answer<void> Uplink::connect() {
+  net::DialOptions wanted;
+  if (const char* named = std::getenv("VP_NODE"); named != nullptr && *named != '\0') {
+    wanted.node = net::parse_node(named);
+    if (!wanted.node) {
+      return failure(Error::invalid,
+                     fmt::format("VP_NODE is '{}', not a number from 1 to {}", named, max_node));
+    }
+  }
+  auto dialed = dialer_.connect(wanted);
+  if (!dialed) {
+    return failure(dialed.error().retryable ? Error::unavailable : Error::refused, dialed.error().reason);
+  }
+  adopt(std::move(*dialed));
+  await_tick(tick_period);
+  return {};
+}
+
+void Uplink::adopt(net::Dialed dialed) {
+  if (line_) former_.push_back({node_, std::move(line_->channel)});
+  if (former_.size() > max_former) former_.pop_front();
+  node_ = dialed.node;
+  line_ = std::make_shared<Line>(loop_, std::move(dialed.channel));
+  silent_for_ = searching_for_ = {};
+  await_input();
+}
+
+void Uplink::await_input() {
+  line_->watch.async_wait(stream_descriptor::wait_read, [this, line = std::weak_ptr(line_)](auto) {
+    if (line.expired()) return;
+    silent_for_ = searching_for_ = {};
+    if (!line_->channel->receive(listener_.on_frame)) {
+      line_.reset();
+      return await_tick({});
+    }
+    await_input();
+  });
+}
+
+// All that one handler sends leaves in one write.
+void Uplink::send(std::string_view frame) {
+  if (!line_) return;
+  line_->channel->queue(frame);
+  if (std::exchange(line_->flush_due, true)) return;
+  boost::asio::post(loop_, [this, line = std::weak_ptr(line_)] {
+    if (!line.expired()) flush();
+  });
+}
+
+void Uplink::flush() {
+  line_->channel->flush();  // If it is broken, reading will say so.
+  line_->flush_due = line_->channel->wants_write();
+  if (!line_->flush_due) return;
+  line_->watch.async_wait(stream_descriptor::wait_write, [this, line = std::weak_ptr(line_)](auto) {
+    if (!line.expired()) flush();
+  });
+}
+
+void Uplink::await_tick(Duration delay) {
+  ticker_.expires_after(delay);
+  ticker_.async_wait([this](boost::system::error_code cancelled) {
+    if (!cancelled) tick();
+  });
+}
+
+void Uplink::tick() {
+  silent_for_ += tick_period;
+  if (silent_for_ == ping_after) send(request_frame(ping_call, Ping{}));
+  await_tick(tick_period);
+  if (!line_ || silent_for_ >= ping_after + options_.silence) move_on();
+}
+
+void Uplink::move_on() {
+  net::DialOptions wanted{.avoid = {node_}, .timeout = dial_timeout};
+  for (const net::Dialed& left : former_) wanted.avoid.push_back(left.node);
+  const Instant began = net::now();
+  auto dialed = dialer_.connect(wanted);
+  if (dialed) {
+    adopt(std::move(*dialed));
+    return listener_.on_reconnect();
+  }
+  if (line_ && options_.outwait_stalls) return;
+  searching_for_ += tick_period + std::min(net::now() - began, dial_timeout);
+  if (dialed.error().retryable && searching_for_ < options_.persistence) return;
+  searching_for_ = {};
+  listener_.on_give_up({Error::outcome_unknown, fmt::format("lost node {}, and found no other: {}",
+                                                            number_of(node_), dialed.error().reason)});
+}
+
+}  // namespace vproc::client

@@ -1,0 +1,53 @@
+// A client's line to some node. It notices when that node has died or fallen silent, and finds another.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+
+#include "client/client.h"
+#include "net/dialer.h"
+
+namespace vproc::client {
+
+class Uplink {
+ public:
+  struct Listener {
+    std::function<void(std::string_view)> on_frame;
+    std::function<void()> on_reconnect;
+    std::function<void(const Failure&)> on_give_up;  // The search goes on, for the sake of later calls.
+  };
+
+  Uplink(const ClientOptions& options, Listener listener);
+  ~Uplink();
+
+  Answer<void> connect();
+  NodeId node() const { return node_; }
+  boost::asio::io_context& loop() { return loop_; }
+  void send(std::string_view frame);  // Dropped while there is no line.
+  void move_on();
+
+ private:
+  struct Line;
+
+  void adopt(net::Dialed dialed);
+  void await_input();
+  void flush();
+  void await_tick(Duration delay);
+  void tick();
+
+  ClientOptions options_;
+  Listener listener_;
+  boost::asio::io_context loop_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE};
+  boost::asio::steady_timer ticker_{loop_};
+  net::Dialer dialer_;
+  NodeId node_{};
+  std::shared_ptr<Line> line_;  // Null from when it is closed until another is found.
+  // Lines that we left stay open. Closing one would tell its node that we had vanished, and it might hang
+  // up our job before it learned that we are elsewhere.
+  std::deque<net::Dialed> former_;
+  // Both count ticks, so that time that we spent stopped is not held against the node.
+  Duration silent_for_{}, searching_for_{};
+};
+
+}  // namespace vproc::client

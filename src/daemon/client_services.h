@@ -1,0 +1,22 @@
+// All that one incarnation of a node offers its clients.
+#pragma once
+
+#include "daemon/job_service.h"
+#include "membership/node_directory.h"
+
+namespace vproc {
+
+// Must be destroyed before the parts that it is given, with no turn in between.
+class ClientServices {
+ public:
+  ClientServices(Node& node, Ledger& ledger, Streams& streams, NodeDirectory& directory, ShellHost& shell);
+
+  Sessions& sessions() { return sessions_; }
+  const JobService& jobs() const { return jobs_; }
+
+ private:
+  Sessions sessions_;
+  JobService jobs_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,131 @@
+#include "daemon/job_service.h"
+
+#include <fmt/core.h>
+
+#include "daemon/process_service.h"
+#include "jobs/diagnosis.h"
+
+namespace vproc {
+namespace {
+
+using namespace client;  // NOLINT(google-build-using-namespace): this file is about nothing else.
+
+constexpr Duration ledger_patience = 10s;
+constexpr std::string_view one_job = "a connection carries one job at a time";
+
+bool is_sane(Duration grace) { return grace >= Duration::zero() && grace <= max_grace; }
+
+template <class Request>
+void fail_to_find(const ClientCall<Request>& call, Error error) {
+  call.fail(error, error == Error::no_such_process ? "no such job" : "");
+}
+
+}  // namespace
+
+template <class Request>
+void JobService::serve(Sessions& sessions,
+                       void (JobService::*handler)(Session&, Request, const ClientCall<Request>&)) {
+  sessions.on<Request>(std::bind_front(handler, this));
+}
+
+JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell)
+    : node_(sessions.node()),
+      ledger_(ledger),
+      streams_(streams),
+      shell_(shell),
+      interrupts_(node_.roster(), node_.timers(), node_.kernel()),
+      seats_(sessions, ledger, streams, interrupts_) {
+  serve(sessions, &JobService::start);
+  serve(sessions, &JobService::attach);
+  serve(sessions, &JobService::interrupt);
+  serve(sessions, &JobService::wait);
+  serve(sessions, &JobService::list);
+}
+
+void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {
+  if (request.place > PlacePolicy::here || request.launch.arguments.empty() ||
+      !request.launch.directory.starts_with('/') || !is_sane(request.grace)) {
+    return call.fail(Error::invalid);
+  }
+  if (seats_.is_seated(session)) return call.fail(Error::invalid, std::string(one_job));
+  const auto here = number_of(node_.roster().here());
+  if (is_draining(node_.roster()))
+    return call.fail(Error::unavailable, fmt::format("node {} is draining", here));
+  if (!node_.kernel().is_ready())
+    return call.fail(Error::unavailable, fmt::format("node {} is starting", here));
+
+  const Caller& caller = session.caller();
+  Program program{.arguments = std::move(request.launch.arguments),
+                  .environment = std::move(request.launch.environment),
+                  .directory = std::move(request.launch.directory),
+                  .umask = request.launch.umask & 0777,
+                  .descriptors = streams_.client_descriptors(request.layout)};
+  const Result<Vproc*> leader = node_.kernel().start_job(
+      {.uid = caller.uid, .gid = caller.gid, .groups = caller.groups, .place = request.place},
+      shell_.start(std::move(program)));
+  if (!leader) return call.fail(leader.error());
+
+  const JobId job = (*leader)->job().id;
+  if (request.detached) {
+    return ledger_.open(
+        job, caller.uid, std::move(request.command), request.grace, std::nullopt,
+        [call, attached = Attached{job, request.grace}] { call.send(attached), call.reply(); });
+  }
+  ledger_.open(job, caller.uid, std::move(request.command), request.grace,
+               static_cast<std::uint64_t>(request.client), [] {});
+  seats_.seat_first(session, request.client, job, request.grace, call.as<AttachJob>());
+}
+
+void JobService::attach(Session& session, AttachJob request, const ClientCall<AttachJob>& call) {
+  ledger_.get(request.job, ledger_patience, [this, &session, request, call](Result<JobRecord> job) {
+    if (!call.is_open()) return;  // And `session` may be gone.
+    if (!job) return fail_to_find(call, job.error());
+    if (!session.caller().may_control(job->uid)) return call.fail(Error::not_permitted);
+    if (job->ended) return call.reply(*job->status);
+    if (seats_.is_seated(session)) return call.fail(Error::invalid, std::string(one_job));
+    seats_.seat_next(session, request.client, *job, call);
+  });
+}
+
+// The kill itself checks permission, so Ctrl-C waits for no word from the ledger.
+void JobService::interrupt(Session& session, InterruptJob request, const ClientCall<InterruptJob>& call) {
+  if (request.signal > max_signal || request.id.sequence == 0 || !is_sane(request.grace)) {
+    return call.fail(Error::invalid);
+  }
+  const Caller& caller = session.caller();
+  interrupts_.interrupt(
+      {owned_by(caller, request.id), request.job, caller.uid, request.signal, request.grace},
+      [call](Result<> result) { result ? call.reply() : call.fail(result.error()); });
+}
+
+void JobService::wait(Session&, WaitJob request, const ClientCall<WaitJob>& call) {
+  const Ledger::Ticket question = ledger_.await_end(request.job, [call](Result<JobRecord> job) {
+    job ? call.reply(*job) : fail_to_find(call, job.error());
+  });
+  call.on_abandoned([this, question] { ledger_.cancel(question); });
+}
+
+void JobService::list(Session&, ListJobs request, const ClientCall<ListJobs>& call) {
+  const auto on_list = [this, call](Result<std::vector<JobRecord>> jobs) {
+    jobs ? explain(std::move(*jobs), call) : fail_to_find(call, jobs.error());
+  };
+  if (!request.job) return void(ledger_.list(ledger_patience, on_list));
+  ledger_.get(*request.job, ledger_patience, [on_list](Result<JobRecord> job) {
+    on_list(job.map([](const JobRecord& found) { return std::vector{found}; }));
+  });
+}
+
+void JobService::explain(std::vector<JobRecord> jobs, const ClientCall<ListJobs>& call) {
+  if (jobs.empty()) return call.reply();
+  const auto rows = std::make_shared<std::vector<JobRow>>(jobs.size());
+  const auto unexplained = std::make_shared<std::size_t>(jobs.size());
+  for (std::size_t i = 0; i < jobs.size(); ++i) {
+    JobRow& row = (*rows)[i] = {std::move(jobs[i])};
+    diagnose(node_.roster(), node_.kernel(), row.record, [rows, unexplained, call, &row](std::string reason) {
+      row.waiting_for = std::move(reason);
+      if (--*unexplained == 0) call.reply(*rows);
+    });
+  }
+}
+
+}  // namespace vproc

@@ -1,0 +1,36 @@
+// Serves the requests that start, rejoin, interrupt, await and list jobs.
+#pragma once
+
+#include "daemon/job_seats.h"
+#include "shell/host.h"
+
+namespace vproc {
+
+class JobService {
+ public:
+  JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell);
+
+  // False while stopping this node would leave a job without its client, or cut its grace short.
+  bool is_idle() const { return seats_.count() == 0 && interrupts_.graces_running() == 0; }
+
+ private:
+  void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
+  void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);
+  void interrupt(Session& session, client::InterruptJob request,
+                 const ClientCall<client::InterruptJob>& call);
+  void wait(Session& session, client::WaitJob request, const ClientCall<client::WaitJob>& call);
+  void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
+  void explain(std::vector<JobRecord> jobs, const ClientCall<client::ListJobs>& call);
+
+  template <class Request>
+  void serve(Sessions& sessions, void (JobService::*handler)(Session&, Request, const ClientCall<Request>&));
+
+  Node& node_;
+  Ledger& ledger_;
+  Streams& streams_;
+  ShellHost& shell_;
+  Interrupts interrupts_;
+  JobSeats seats_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,66 @@
+#include "daemon/process_service.h"
+
+#include "client/process_requests.h"
+#include "jobs/request_ids.h"
+
+namespace vproc {
+namespace {
+
+using client::ListProcesses;
+using client::Migrate;
+using client::SendSignal;
+
+constexpr Duration list_patience = 20s;  // Well past a silent node's verdict, after which a list is whole.
+constexpr Duration partial_list_patience = 2s;
+constexpr std::size_t rows_per_item = 4096;
+
+void list(Kernel& kernel, const ListProcesses& request, const ClientCall<ListProcesses>& call) {
+  if (request.scope.kind > Scope::Kind::cluster) return call.fail(Error::invalid);
+  const Duration patience = request.partial ? partial_list_patience : list_patience;
+  kernel.list(request.scope, patience, request.partial, [call](Result<Listing> listing) {
+    if (!listing && listing.error() == Error::no_such_process) return call.reply();
+    if (!listing) return call.fail(listing.error());
+    for (auto row = listing->rows.begin(); row != listing->rows.end() && call.is_open();) {
+      const auto end = row + std::min<std::ptrdiff_t>(rows_per_item, listing->rows.end() - row);
+      call.send(ListProcesses::Item(std::move_iterator(row), std::move_iterator(end)));
+      row = end;
+    }
+    call.reply({std::move(listing->gaps)});
+  });
+}
+
+void kill(Kernel& kernel, const Caller& caller, const SendSignal& request,
+          const ClientCall<SendSignal>& call) {
+  if (request.target.kind >= Scope::Kind::cluster || request.signal > max_signal ||
+      request.id.sequence == 0) {
+    return call.fail(Error::invalid);
+  }
+  kernel.kill(owned_by(caller, request.id), {request.target, {.signal = request.signal, .uid = caller.uid}},
+              [call](Result<> result) { result ? call.reply() : call.fail(result.error()); });
+}
+
+void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const ClientCall<Migrate>& call) {
+  if (!is_valid(request.to)) return call.fail(Error::no_such_node);
+  kernel.migrate(caller.uid, request.pid, request.to, [call](MoveResult result) {
+    result ? call.reply() : call.fail(result.error().error, result.error().reason);
+  });
+}
+
+}  // namespace
+
+RequestId owned_by(const Caller& caller, RequestId request) {
+  return {request_named(caller.uid, request.caller).caller, request.sequence};
+}
+
+void serve_processes(Sessions& sessions) {
+  Kernel& kernel = sessions.node().kernel();
+  sessions.on<ListProcesses>([&](Session&, auto request, auto call) { list(kernel, request, call); }, 4);
+  sessions.on<SendSignal>(
+      [&](Session& session, auto request, auto call) { kill(kernel, session.caller(), request, call); },
+      client::max_calls_at_once);
+  sessions.on<Migrate>(
+      [&](Session& session, auto request, auto call) { migrate(kernel, session.caller(), request, call); },
+      client::max_calls_at_once);
+}
+
+}  // namespace vproc

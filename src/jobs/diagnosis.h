@@ -1,0 +1,17 @@
+// What an unfinished job is waiting for.
+#pragma once
+
+#include <functional>
+#include <string>
+
+#include "jobs/job_record.h"
+#include "vproc/kernel.h"
+
+namespace vproc {
+
+// `done` is given a phrase for the user, or nothing if the job is simply running. It is advice: the job may
+// have gone on by then. It costs a list of the job only if the job has no leader or a node is suspect.
+void diagnose(const Roster& roster, Kernel& kernel, const JobRecord& job,
+              std::function<void(std::string)> done);
+
+}  // namespace vproc

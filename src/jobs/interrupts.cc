@@ -1,0 +1,85 @@
+#include "jobs/interrupts.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+#include "jobs/request_ids.h"
+
+namespace vproc {
+namespace {
+
+// The grace is spent in slices. After each, a null signal to the job takes a roll of its nodes: like any
+// signal it is not answered until a silent node has spoken or had its verdict, so the clock stops meanwhile.
+constexpr Duration slice = 500ms;
+// A roll this slow means that a node was silent for some of the slice, which is then given back. Parents
+// so get at least a slice after hearing of their lost children.
+constexpr Duration slow_roll = 300ms;
+// On an overloaded cluster every roll may be slow, and the job must still end.
+constexpr int max_refunds = 8;
+
+}  // namespace
+
+struct Interrupts::Grace {
+  Grace(Interrupts& owner, JobId of, Duration length)
+      : job(of), left(length), timer(owner.timers_, [this, &owner] { owner.take_roll(*this); }) {}
+
+  JobId job;
+  Duration left;
+  Timer timer;
+  Instant roll_began{};
+  int refunds = 0;
+};
+
+Interrupts::Interrupts(const Roster& roster, Timers& timers, Kernel& kernel)
+    : roster_(roster), timers_(timers), kernel_(kernel) {}
+
+Interrupts::~Interrupts() = default;
+
+void Interrupts::interrupt(const Order& order, std::function<void(Result<>)> delivered) {
+  const Kill kill{.target = Scope::of(order.job),
+                  .info = {.signal = static_cast<std::uint8_t>(order.signal), .uid = order.uid},
+                  .interrupt = order.signal != 0};
+  kernel_.kill(order.id, kill, [this, order, delivered = std::move(delivered)](Result<> result) {
+    // A full queue spared some process the signal, which is no reason to spare it the SIGKILL.
+    if (result || result.error() == Error::queue_full) start_grace(order.job, order.grace);
+    delivered(result);
+  });
+}
+
+void Interrupts::hang_up(JobId job, Duration grace) {
+  interrupt({request_named(std::string_view("hang up"), job), job, root_uid, SIGHUP, grace}, [](Result<>) {});
+}
+
+void Interrupts::start_grace(JobId job, Duration length) {
+  auto& grace = graces_[job];
+  if (grace) return;
+  grace = std::make_unique<Grace>(*this, job, length);
+  grace->timer.set(std::min(length, slice));
+}
+
+void Interrupts::take_roll(Grace& grace) {
+  grace.roll_began = timers_.now();
+  signal(grace.job, 0, [this, &grace](Result<> answer) { on_roll(grace, answer); });
+}
+
+void Interrupts::on_roll(Grace& grace, Result<> answer) {
+  const JobId job = grace.job;
+  if (!answer && answer.error() == Error::no_such_process) return void(graces_.erase(job));
+
+  if (timers_.now() - grace.roll_began >= slow_roll && grace.refunds++ < max_refunds) {
+    RARE("a silent node stops the grace");
+  } else {
+    grace.left -= slice;
+  }
+  if (grace.left > Duration::zero()) return grace.timer.set(std::min(grace.left, slice));
+  signal(job, SIGKILL, [this, job](Result<>) { graces_.erase(job); });
+}
+
+void Interrupts::signal(JobId job, int signal, std::function<void(Result<>)> done) {
+  const Kill kill{.target = Scope::of(job),
+                  .info = {.signal = static_cast<std::uint8_t>(signal), .uid = root_uid}};
+  kernel_.kill(request_named(std::string_view("grace"), roster_.self(), ++signals_sent_), kill,
+               std::move(done));
+}
+
+}  // namespace vproc
