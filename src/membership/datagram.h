@@ -9,19 +9,6 @@
 
 namespace vproc::membership {
 
-// A NodeSet in at most 128 bytes, and in none when it is empty.
-class PackedNodes {
- public:
-  PackedNodes() = default;
-  explicit PackedNodes(const NodeSet& nodes);
-  NodeSet unpack() const;
-  void write(Writer& out) const { out(bits_); }
-  void read(Reader& in) { in(bits_); }
-
- private:
-  std::string bits_;
-};
-
 // A node is admitted only after answering an Invitation: one that cannot hear would hold up every barrier.
 struct Join {
   std::string machine;

@@ -1,6 +1,7 @@
 // What membership takes from, and gives to, whoever drives it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -9,12 +10,21 @@
 
 #include "base/timers.h"
 #include "link/roster.h"
+#include "membership/packed_nodes.h"
 
 namespace vproc {
 
 struct Load {
+  static constexpr std::uint32_t one_core = 1000;
   std::uint32_t processes = 0;
-  std::uint32_t busy = 0;  // Runnable processes, averaged, in thousandths.
+  std::uint32_t busy = 0;  // Processes that keep wanting a core, in units of 1 / one_core.
+  bool shedding = false;   // The balancer is moving work away, or is about to.
+
+  // By more than placement in runs explains, or by enough that a move would speed something up.
+  bool is_well_above(const Load& mean) const {
+    return processes > mean.processes + mean.processes / 4 + 32 ||
+           (busy >= 2 * one_core && busy >= mean.busy + std::max(mean.busy / 4, one_core * 9 / 10));
+  }
   auto operator<=>(const Load&) const = default;
 };
 
@@ -27,6 +37,8 @@ struct PeerLoad {
 struct LoadHints {
   Load mean;
   std::vector<PeerLoad> light;  // A few lightly loaded ones, sampled afresh for each heartbeat.
+  PackedNodes crowded;          // Those well above the mean.
+  std::uint32_t shedding = 0;   // How many nodes are shedding.
 };
 
 enum class NodeState : std::uint8_t { up, suspect, draining, down };

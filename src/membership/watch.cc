@@ -79,15 +79,22 @@ void Watch::survey_loads() {
     busy += watched.latest->load.busy;
   }
   const std::size_t count = std::max<std::size_t>(light_.size(), 1);
-  mean_ = {static_cast<std::uint32_t>(processes / count), static_cast<std::uint32_t>(busy / count)};
+  const Load mean{static_cast<std::uint32_t>(processes / count), static_cast<std::uint32_t>(busy / count)};
+  NodeSet crowded;
+  std::uint32_t shedding = 0;
+  for (const auto& [node, load] : light_) {
+    crowded[number_of(node)] = load.is_well_above(mean);
+    shedding += load.shedding ? 1 : 0;
+  }
+  survey_ = {.mean = mean, .crowded = PackedNodes(crowded), .shedding = shedding};
   std::erase_if(light_, [&](const PeerLoad& peer) {
-    return peer.load.processes > mean_.processes && peer.load.busy >= mean_.busy;
+    return peer.load.processes > mean.processes && peer.load.busy >= mean.busy;
   });
 }
 
 LoadHints Watch::sample_hints() {
   constexpr std::size_t samples = 4;
-  LoadHints hints{.mean = mean_};
+  LoadHints hints = survey_;
   for (std::size_t i = 0; i < std::min(samples, light_.size()); ++i) {
     std::swap(light_[i], light_[i + context_.random() % (light_.size() - i)]);
     hints.light.push_back(light_[i]);

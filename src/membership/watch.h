@@ -44,7 +44,7 @@ class Watch {
   std::map<NodeId, Watched> members_;
   NodeSet suspects_, votes_, regrets_;
   PackedNodes packed_suspects_;
-  Load mean_;
+  LoadHints survey_;  // All but the sample.
   std::vector<PeerLoad> light_;
 };
 

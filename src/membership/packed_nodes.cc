@@ -1,6 +1,6 @@
-#include "membership/datagram.h"
+#include "membership/packed_nodes.h"
 
-namespace vproc::membership {
+namespace vproc {
 
 PackedNodes::PackedNodes(const NodeSet& nodes) {
   for (std::size_t bit = 0; bit < nodes.size(); ++bit) {
@@ -18,4 +18,4 @@ NodeSet PackedNodes::unpack() const {
   return nodes;
 }
 
-}  // namespace vproc::membership
+}  // namespace vproc

@@ -1,0 +1,151 @@
+#include "balance/balancer.h"
+
+#include <algorithm>
+
+namespace vproc::balance {
+namespace {
+
+constexpr std::uint32_t one_core = Load::one_core;
+constexpr int patience_beats = 4;  // Outlasts a launch, while the mean is still catching up.
+constexpr int rest_beats = 10;
+constexpr Duration beat = MembershipTiming{}.heartbeat;
+constexpr Duration refusal_memory = 60s;
+
+constexpr std::uint32_t excess(std::uint32_t amount, std::uint32_t limit) {
+  return amount > limit ? amount - limit : 0;
+}
+
+}  // namespace
+
+struct Balancer::AskRoom {
+  static constexpr std::string_view name = "AskRoom";
+  std::uint64_t round;
+  Weight weight;
+  std::uint32_t count;
+  Load load;  // The asker's.
+};
+struct Balancer::Room {
+  static constexpr std::string_view name = "Room";
+  std::uint64_t round;
+  std::uint32_t count;
+};
+
+Balancer::Balancer(Roster& roster, Timers& timers, Post& post, Residents& residents)
+    : roster_(roster), timers_(timers), post_(post), residents_(residents) {
+  post.on<AskRoom>([this](Incarnation from, const AskRoom& ask) {
+    if (const std::uint32_t count = room_for(ask)) post_.send(from, Room{ask.round, count});
+  });
+  post.on<Room>([this](Incarnation from, const Room& room) { fill(from.node, room); });
+}
+
+Load Balancer::measure(const LoadHints& hints) {
+  hints_ = hints;
+  const std::vector<Resident> earlier = std::exchange(running_, residents_.running());
+  hungry_.clear();
+  std::ranges::set_intersection(running_, earlier, std::back_inserter(hungry_), {}, &Resident::pid,
+                                &Resident::pid);
+
+  const Load now = load();
+  heavy_beats_ = now.is_well_above(hints_.mean) ? std::min(heavy_beats_ + 1, patience_beats) : 0;
+  if (resting_beats_ > 0) --resting_beats_;
+  if (heavy_beats_ == patience_beats && Load{.processes = now.processes}.is_well_above(hints_.mean)) {
+    thinning_ = true;
+  }
+  if (surplus(Weight::processes) == 0) thinning_ = false;
+  return load();
+}
+
+// Only the hungry count as busy: a burst of short-lived processes is over before it could be moved.
+Load Balancer::load() const {
+  return {.processes = static_cast<std::uint32_t>(residents_.count()),
+          .busy = static_cast<std::uint32_t>(hungry_.size()) * one_core,
+          .shedding = resting_beats_ == 0 && (thinning_ || heavy_beats_ > 0)};
+}
+
+bool Balancer::wants_review() const {
+  return settings_.enabled && resting_beats_ == 0 && !hints_.light.empty() &&
+         (thinning_ || heavy_beats_ == patience_beats);
+}
+
+std::uint32_t Balancer::surplus(Weight weight) const {
+  const Load& mean = hints_.mean;
+  if (weight == Weight::processes) {
+    return thinning_ ? excess(load().processes, mean.processes + mean.processes / 16 + 2) : 0;
+  }
+  const Load hunger{.busy = load().busy};
+  return hunger.is_well_above(mean) ? (hunger.busy - std::max(mean.busy, one_core) + one_core / 2) / one_core
+                                    : 0;
+}
+
+// The nodes that are shedding divide the cluster's rate among them.
+void Balancer::earn_moves() {
+  const double share = settings_.moves_per_minute * (std::chrono::duration<double>(beat) / 1min) /
+                       std::max<std::uint32_t>(hints_.shedding, 1);
+  allowance_ = std::min(allowance_ + share, share + 1);
+}
+
+void Balancer::review() {
+  earn_moves();
+  if (allowance_ < 1) return;
+  std::erase_if(left_alone_until_, [&](const auto& entry) { return entry.second <= timers_.now(); });
+  if (!ask_for_room(Weight::busy) && !ask_for_room(Weight::processes)) {
+    resting_beats_ = rest_beats;
+    thinning_ = false;
+  }
+}
+
+bool Balancer::ask_for_room(Weight weight) {
+  const std::uint32_t count = std::min(surplus(weight), static_cast<std::uint32_t>(allowance_));
+  if (count == 0) return false;
+  std::vector<Resident> movable = weight == Weight::busy ? hungry_ : residents_.all();
+  std::erase_if(movable,
+                [&](const Resident& one) { return one.pinned || left_alone_until_.contains(one.pid); });
+  std::ranges::stable_partition(movable, &Resident::costly);
+  const std::size_t taken = std::min<std::size_t>(count, movable.size());
+  candidates_.assign(movable.end() - static_cast<std::ptrdiff_t>(taken), movable.end());
+  if (candidates_.empty()) return false;
+
+  // Each is asked for its part, so that little room is promised and then not used.
+  const std::size_t part = (taken + hints_.light.size() - 1) / hints_.light.size();
+  const AskRoom ask{++round_, weight, static_cast<std::uint32_t>(part), load()};
+  for (const PeerLoad& peer : hints_.light) post_.send(peer.node, ask);
+  return true;
+}
+
+// Never so much that this node ends up heavier than the asker, or the move would be made again in reverse.
+std::uint32_t Balancer::room_for(const AskRoom& ask) {
+  if (!settings_.enabled || roster_.find(roster_.here())->draining) return 0;
+  std::erase_if(promises_, [&](const Promise& promise) { return promise.until <= timers_.now(); });
+  Load expected = load();
+  for (const Promise& promise : promises_) {
+    expected.processes += promise.count;
+    if (promise.weight == Weight::busy) expected.busy += promise.count * one_core;
+  }
+  const auto room = [](std::uint32_t own, std::uint32_t fair, std::uint32_t theirs) {
+    return std::min(excess(fair, own), excess(theirs, own) / 2);
+  };
+  const std::uint32_t count =
+      std::min(ask.count, ask.weight == Weight::busy
+                              ? room(expected.busy, hints_.mean.busy + one_core - 1, ask.load.busy) / one_core
+                              : room(expected.processes, hints_.mean.processes + 1, ask.load.processes));
+  // An arrival counts as hungry only after two heartbeats.
+  const Duration life = ask.weight == Weight::busy ? 3 * beat : beat / 2;
+  if (count > 0) promises_.push_back({timers_.now() + life, ask.weight, count});
+  return count;
+}
+
+void Balancer::fill(NodeId node, const Room& room) {
+  if (room.round != round_ || !settings_.enabled) return;
+  for (std::uint32_t left = room.count; left > 0 && !candidates_.empty(); --left) {
+    const Pid pid = candidates_.back().pid;
+    candidates_.pop_back();
+    allowance_ -= 1;
+    left_alone_until_[pid] = timers_.now() + refusal_memory;
+    residents_.move(pid, node, [this, pid](const MoveResult& result) {
+      if (result) ++moves_made_;
+      if (result || result.error().error != Error::refused) left_alone_until_.erase(pid);
+    });
+  }
+}
+
+}  // namespace vproc::balance

@@ -1,0 +1,138 @@
+#include "balance/drain.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace vproc::balance {
+namespace {
+
+constexpr Duration busy_pace = 50ms, idle_pace = 2s;
+constexpr Duration quiet_time = 150ms;  // Lets lazy messages out, and a process on its way here arrive.
+constexpr Duration retry_pause = 300ms;
+constexpr std::size_t moves_at_once = 128;
+constexpr int moves_per_destination = 8;
+// One refusal may come from a destination that has just begun to drain too.
+constexpr int refusals_believed = 3;
+
+}  // namespace
+
+Drain::Drain(Roster& roster, Timers& timers, Barrier& barrier, Residents& residents, Placer& placer)
+    : roster_(roster),
+      timers_(timers),
+      barrier_(barrier),
+      residents_(residents),
+      placer_(placer),
+      next_step_(timers, [this] { step(); }) {
+  duties_ = {[this] { return move_processes(); }, [this] { return hand_over_coordination(); }};
+  roster.on_change([this](const ViewChange&) {
+    last_busy_ = timers_.now();
+    if (is_draining()) return next_step_.set(0s);
+    next_step_.cancel();
+    queue_.clear();
+    refusals_.clear();
+  });
+}
+
+bool Drain::is_draining() const { return roster_.find(roster_.here())->draining; }
+
+void Drain::step() { next_step_.set(progress().waiting_for.empty() ? idle_pace : busy_pace); }
+
+DrainProgress Drain::progress() {
+  if (!is_draining()) return {.waiting_for = "the coordinators to mark it as draining"};
+  DrainProgress progress = take_duties();
+  if (!progress.waiting_for.empty()) {
+    last_busy_ = timers_.now();
+    next_step_.set_within(busy_pace);
+  } else if (timers_.now() - last_busy_ < quiet_time) {
+    progress.waiting_for = "its last messages to arrive";
+  }
+  return progress;
+}
+
+DrainProgress Drain::take_duties() {
+  // Until then a node that has not heard may still place work here.
+  if (!barrier_.is_settled()) return {.waiting_for = "every node to learn of the drain"};
+  DrainProgress all;
+  for (const Duty& duty : duties_) {
+    DrainProgress one = duty();
+    all.waiting_for = std::move(one.waiting_for);
+    std::ranges::move(one.stuck, std::back_inserter(all.stuck));
+    if (!all.waiting_for.empty()) break;
+  }
+  return all;
+}
+
+DrainProgress Drain::move_processes() {
+  const std::vector<Resident> residents = residents_.all();
+  if (!residents.empty() && placer_.next_peer() == no_node) {
+    return {.stuck = {fmt::format("{} processes: no other node can take work", residents.size())}};
+  }
+  DrainProgress progress;
+  std::map<Pid, Refusal> still_here;
+  queue_.clear();
+  for (const Resident& resident : residents) {
+    const auto refusal = refusals_.find(resident.pid);
+    const bool due = refusal == refusals_.end() || refusal->second.retry_at <= timers_.now();
+    if (due && !moving_.contains(resident.pid)) queue_.push_back(resident.pid);
+    if (refusal == refusals_.end()) continue;
+    if (refusal->second.times >= refusals_believed) {
+      progress.stuck.push_back(fmt::format("process {}: {}", resident.pid.number, refusal->second.reason));
+    }
+    still_here.insert(refusals_.extract(refusal));
+  }
+  refusals_ = std::move(still_here);
+  if (const std::size_t left = residents.size() - progress.stuck.size(); left > 0) {
+    progress.waiting_for = fmt::format("{} processes to move", left);
+  }
+  start_moves();
+  return progress;
+}
+
+void Drain::start_moves() {
+  if (std::exchange(starting_moves_, true)) return;  // A move may be answered inside its call.
+  while (!queue_.empty() && moving_.size() < moves_at_once) {
+    if (left_for_destination_ == 0 || !placer_.accepts_work(destination_)) {
+      destination_ = placer_.next_peer();
+      left_for_destination_ = moves_per_destination;
+    }
+    if (destination_ == no_node) break;
+    const Pid pid = queue_.back();
+    queue_.pop_back();
+    moving_.insert(pid);
+    --left_for_destination_;
+    residents_.move(pid, destination_, [this, pid](const MoveResult& result) { moved(pid, result); });
+  }
+  starting_moves_ = false;
+}
+
+void Drain::moved(Pid pid, const MoveResult& result) {
+  moving_.erase(pid);
+  if (!result && result.error().error != Error::no_such_process && is_draining()) {
+    const MoveError& why = result.error();
+    Refusal& refusal = refusals_[pid];
+    if (!is_retryable(why.error)) ++refusal.times;
+    // Each try freezes it for a moment, so one that will not move is tried seldom.
+    refusal.retry_at = timers_.now() + (refusal.times < refusals_believed ? retry_pause : idle_pace);
+    refusal.reason = why.reason.empty() ? std::string(describe(why.error)) : why.reason;
+    left_for_destination_ = 0;
+  }
+  start_moves();
+}
+
+// Membership replaces a draining coordinator by itself, if there is a node to replace it with.
+DrainProgress Drain::hand_over_coordination() const {
+  const View& view = roster_.view();
+  const auto coordinates = [&](NodeId node) { return std::ranges::count(view.coordinators, node) != 0; };
+  if (!coordinates(roster_.here())) return {};
+  const auto is_open = [&](NodeId node) { return placer_.accepts_work(node); };
+  const auto could_replace = [&](const Member& member) {
+    return is_open(member.node) && !coordinates(member.node);
+  };
+  if (std::ranges::any_of(view.members, could_replace)) return {.waiting_for = "another node to coordinate"};
+  const auto others = static_cast<std::size_t>(std::ranges::count_if(view.coordinators, is_open));
+  if (2 * others > view.coordinators.size()) return {};
+  return {.stuck = {"its duty as a coordinator: the others would not be a majority, so add a node first"}};
+}
+
+}  // namespace vproc::balance

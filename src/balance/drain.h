@@ -1,0 +1,64 @@
+// Empties a node, so that stopping it harms no job. It runs on the node itself for as long as the view says
+// that the node is draining, whether or not anybody waits for it.
+#pragma once
+
+#include <map>
+#include <set>
+#include <string>
+
+#include "balance/placer.h"
+#include "balance/residents.h"
+#include "link/barrier.h"
+
+namespace vproc::balance {
+
+struct DrainProgress {
+  std::string waiting_for;         // What is under way. Empty once nothing is.
+  std::vector<std::string> stuck;  // What cannot leave, and why.
+  bool is_complete() const { return waiting_for.empty() && stuck.empty(); }
+};
+
+class Drain {
+ public:
+  // Takes one step towards handing something over, and says how far it is. Duties are taken in the order
+  // given, each once those before it have nothing under way, and are asked again and again.
+  using Duty = std::function<DrainProgress()>;
+
+  Drain(Roster& roster, Timers& timers, Barrier& barrier, Residents& residents, Placer& placer);
+
+  void add_duty(Duty duty) { duties_.push_back(std::move(duty)); }
+  DrainProgress progress();
+
+ private:
+  struct Refusal {
+    int times = 0;
+    Instant retry_at;
+    std::string reason;
+  };
+
+  bool is_draining() const;
+  void step();
+  DrainProgress take_duties();
+  DrainProgress move_processes();
+  void start_moves();
+  void moved(Pid pid, const MoveResult& result);
+  DrainProgress hand_over_coordination() const;
+
+  Roster& roster_;
+  Timers& timers_;
+  Barrier& barrier_;
+  Residents& residents_;
+  Placer& placer_;
+  std::vector<Duty> duties_;
+  Timer next_step_;
+
+  std::vector<Pid> queue_;
+  std::set<Pid> moving_;
+  std::map<Pid, Refusal> refusals_;
+  bool starting_moves_ = false;
+  NodeId destination_ = no_node;
+  int left_for_destination_ = 0;
+  Instant last_busy_;
+};
+
+}  // namespace vproc::balance

@@ -1,0 +1,27 @@
+// A node's processes, as the balancer and a drain see them.
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "vproc/types.h"
+
+namespace vproc::balance {
+
+struct Resident {
+  Pid pid;
+  bool pinned = false;  // Its job asked to stay where it started. Only a drain moves it.
+  bool costly = false;  // A real program, or a group's leader, whose children's reports must follow it.
+};
+
+class Residents {
+ public:
+  virtual ~Residents() = default;
+  virtual std::size_t count() const = 0;
+  // Both are in order of PID, which keeps siblings together.
+  virtual std::vector<Resident> all() const = 0;
+  virtual std::vector<Resident> running() const = 0;
+  virtual void move(Pid pid, NodeId to, std::function<void(MoveResult)> done) = 0;
+};
+
+}  // namespace vproc::balance

@@ -1,0 +1,93 @@
+#include <gtest/gtest.h>
+
+#include "farm.h"
+
+namespace vproc::balance {
+namespace {
+
+void expect_quiet(Farm& farm) {
+  const int batches = farm.batches;
+  farm.run_for(30s);
+  EXPECT_EQ(farm.batches, batches);
+}
+
+TEST(Balancer, EvensOutALopsidedFarmWithoutMovingAnythingTwice) {
+  Farm farm(100);
+  for (int node = 1; node <= 10; ++node) farm.add(node, 1000, {});
+  farm.run_for(60s);
+  EXPECT_GE(farm.moves, 5000);
+  EXPECT_LE(farm.moves, Settings{}.moves_per_minute);
+  farm.run_for(60s);
+  EXPECT_LE(farm.fullest(), 108U);
+  EXPECT_LE(farm.moves, 9000);
+  expect_quiet(farm);
+}
+
+TEST(Balancer, KeepsToTheRateHoweverManyNodesAreShedding) {
+  Farm farm(400);
+  farm.configure({.moves_per_minute = 600});
+  for (int node = 1; node <= 200; ++node) farm.add(node, 200, {});
+  farm.run_for(60s);
+  EXPECT_GE(farm.moves, 400);
+  EXPECT_LE(farm.moves, 600);
+}
+
+TEST(Balancer, DoesNotHerdOntoTheNodeThatAllHaveSampled) {
+  Farm farm(21);
+  farm.only_sample = NodeId{21};
+  farm.configure({.moves_per_minute = 1'000'000});
+  for (int node = 1; node <= 20; ++node) farm.add(node, node <= 5 ? 400 : 170, {});
+  for (int step = 0; step < 100; ++step) {
+    farm.run_for(100ms);
+    ASSERT_LE(farm[21].count(), 4550U / 21 + 1);
+  }
+  EXPECT_GT(farm[21].count(), 200U);
+}
+
+TEST(Balancer, GivesHungryProcessesANodeEachAndLeavesTheSleepers) {
+  Farm farm(8);
+  farm.add(1, 8, {.hungry = true});
+  farm.add(1, 20, {});
+  farm.run_for(15s);
+  for (const auto& site : farm.sites) EXPECT_EQ(site->running().size(), 1U);
+  EXPECT_EQ(farm.moves, 7);
+  expect_quiet(farm);
+}
+
+TEST(Balancer, DoesNotPassAnOddProcessRound) {
+  Farm farm(4);
+  for (int node = 1; node <= 4; ++node) farm.add(node, 1, {.hungry = true});
+  farm.add(1, 1, {.hungry = true});
+  farm.run_for(30s);
+  EXPECT_EQ(farm.moves, 0);
+}
+
+TEST(Balancer, IgnoresABriefBulge) {
+  Farm farm(10);
+  farm.add(1, 1000, {});
+  farm.run_for(1400ms);
+  farm[1].processes.clear();
+  farm.run_for(10s);
+  EXPECT_EQ(farm.moves, 0);
+}
+
+TEST(Balancer, LeavesPinnedJobsAloneAndAsksTheImmovableOnce) {
+  Farm farm(10);
+  farm.add(1, 500, {.hungry = true, .pinned = true});
+  farm.add(1, 100, {});
+  farm.add(1, 50, {.immovable = true});
+  farm.run_for(50s);
+  EXPECT_EQ(farm[1].count(), 550U);
+  EXPECT_EQ(farm.attempts, 150);
+}
+
+TEST(Balancer, DoesNothingWhenOff) {
+  Farm farm(10);
+  farm.configure({.enabled = false});
+  farm.add(1, 1000, {});
+  farm.run_for(1s);
+  expect_quiet(farm);
+}
+
+}  // namespace
+}  // namespace vproc::balance
