@@ -1,0 +1,2 @@
+vproc_test(membership USES vproc_sim)
+target_sources(membership_test PRIVATE fleet.cc)

@@ -1,0 +1,194 @@
+#include "fleet.h"
+
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+namespace vproc::sim {
+
+struct Fleet::Daemon {
+  NodeId node{};
+  std::uint64_t boot = 0;
+  int rate_percent = 100;
+  bool paused = false;
+  std::vector<std::function<void()>> inputs;
+  Duration wake_at = Duration::max();
+  ViewNumber since = 0, view = 0;
+  NodeSet suspects;
+  Timers timers;
+  std::unique_ptr<Store> store;
+  std::unique_ptr<Membership> membership;
+};
+
+Fleet::Fleet(const FleetOptions& options)
+    : options_(options),
+      random_(options.seed),
+      network_(agenda_, random_, {}),
+      store_(agenda_, random_, network_) {
+  for (const NodeId node : nodes()) start(node);
+}
+
+Fleet::~Fleet() = default;
+
+void Fleet::run_for(Duration span) {
+  for (const Duration end = now() + span; agenda_.step(end);) {
+  }
+}
+
+bool Fleet::run_until(const std::function<bool()>& done, Duration limit) {
+  for (const Duration end = now() + limit; !done(); run_for(10ms)) {
+    if (now() >= end) return false;
+  }
+  return true;
+}
+
+void Fleet::start(NodeId node, bool replace_coordinators) {
+  Daemon& daemon = *(daemons_[node] = std::make_unique<Daemon>());
+  daemon.node = node;
+  daemon.boot = random_.next();
+  daemon.rate_percent += random_.one_of({-1, 0, 1}) * options_.drift_percent;
+  daemon.timers.set_now(clock(daemon));
+  daemon.store =
+      store_.connect(node, [this, node, boot = daemon.boot](auto answer) { input(node, boot, answer); });
+  const MembershipOptions options{
+      .node = node,
+      .machine = fmt::format("host{}", (number_of(node) - 1) / options_.per_machine),
+      .address = fmt::format("192.168.100.100:{}", 20000 + number_of(node)),
+      .seed = daemon.boot,
+      .replace_coordinators = replace_coordinators};
+  daemon.membership = std::make_unique<Membership>(options, daemon.timers, *daemon.store, hooks_for(daemon));
+  turn(daemon);
+}
+
+MembershipHooks Fleet::hooks_for(Daemon& daemon) {
+  MembershipHooks hooks;
+  hooks.send = [this, from = daemon.node](NodeId to, const std::string&, std::string_view datagram) {
+    EXPECT_LE(datagram.size(), Membership::max_datagram);
+    ++datagrams_;
+    network_.carry(from, to, [this, to, bytes = std::string(datagram)] {
+      on(to, [bytes](Membership& membership) { membership.receive(bytes); });
+    });
+  };
+  hooks.admitted = [&daemon](Incarnation self) { daemon.since = self.since; };
+  hooks.view_changed = [this, &daemon](const View& view) {
+    EXPECT_GT(view.number, std::exchange(daemon.view, view.number));
+    learn(view);
+  };
+  hooks.expelled = [this, &daemon] {
+    daemon.since = 0;
+    ++expulsions_;
+  };
+  hooks.lease_extended = [this, &daemon] { check_lease(daemon); };
+  hooks.suspects_changed = [&daemon](const NodeSet& suspects) { daemon.suspects = suspects; };
+  hooks.load = [&daemon] { return Load{.processes = 10U * number_of(daemon.node)}; };
+  if (options_.trace) {
+    hooks.log = [this, &daemon](std::string_view line) {
+      fmt::print("{:8} ms  n{} {}\n", now() / 1ms, number_of(daemon.node), line);
+    };
+  }
+  return hooks;
+}
+
+void Fleet::crash(NodeId node) { daemons_.erase(node); }
+
+void Fleet::pause(NodeId node) {
+  if (daemons_.contains(node)) daemons_[node]->paused = true;
+}
+
+void Fleet::resume(NodeId node) {
+  if (daemons_.contains(node) && std::exchange(daemons_[node]->paused, false)) turn(*daemons_[node]);
+}
+
+void Fleet::split(const std::vector<NodeId>& side) {
+  for (const NodeId outside : nodes()) {
+    if (std::ranges::count(side, outside) != 0) continue;
+    for (const NodeId inside : side) {
+      network_.cut(inside, outside);
+      network_.cut(outside, inside);
+    }
+  }
+}
+
+void Fleet::on(NodeId node, std::function<void(Membership&)> action) {
+  const auto found = daemons_.find(node);
+  if (found == daemons_.end()) return;
+  input(node, found->second->boot,
+        [&daemon = *found->second, action = std::move(action)] { action(*daemon.membership); });
+}
+
+void Fleet::input(NodeId node, std::uint64_t boot, std::function<void()> action) {
+  const auto found = daemons_.find(node);
+  if (found == daemons_.end() || found->second->boot != boot) return;
+  found->second->inputs.push_back(std::move(action));
+  turn(*found->second);
+}
+
+// After a pause, timers fire before the waiting datagrams are read: the worse order of the two.
+void Fleet::turn(Daemon& daemon) {
+  if (daemon.paused) return;
+  daemon.timers.set_now(clock(daemon));
+  daemon.timers.fire_due();
+  for (const auto& action : std::exchange(daemon.inputs, {})) action();
+
+  const std::optional<Instant> deadline = daemon.timers.next_deadline();
+  if (!deadline) return;
+  const Duration delay = std::max<Duration>(*deadline - clock(daemon), 0s) * 100 / daemon.rate_percent + 1us;
+  if (daemon.wake_at > now() && daemon.wake_at <= now() + delay) return;
+  daemon.wake_at = now() + delay;
+  after(delay, [this, node = daemon.node] {
+    if (daemons_.contains(node) && daemons_[node]->wake_at == now()) turn(*daemons_[node]);
+  });
+}
+
+Instant Fleet::clock(const Daemon& daemon) const {
+  return Instant(1h * (daemon.boot % 1000) + now() * daemon.rate_percent / 100);
+}
+
+void Fleet::learn(const View& view) {
+  const auto [known, fresh] = views_.try_emplace(view.number, view);
+  EXPECT_TRUE(known->second == view) << "two views are numbered " << view.number;
+  if (!fresh) return;
+  for (const auto& [node, daemon] : daemons_) check_lease(*daemon);
+}
+
+void Fleet::check_lease(const Daemon& daemon) const {
+  if (daemon.since > view().number || clock(daemon) >= daemon.membership->lease_end()) return;
+  const auto member = std::ranges::find(view().members, daemon.node, &Member::node);
+  EXPECT_TRUE(member != view().members.end() && member->since == daemon.since)
+      << "node " << number_of(daemon.node) << " holds a lease after its verdict, at " << now() / 1ms << " ms";
+}
+
+std::vector<NodeId> Fleet::nodes() const {
+  std::vector<NodeId> all;
+  for (int number = 1; number <= options_.nodes; ++number) all.push_back(static_cast<NodeId>(number));
+  return all;
+}
+
+NodeId Fleet::any_bystander() const {
+  return std::ranges::find_if(
+             view().members,
+             [&](const Member& member) { return std::ranges::count(view().coordinators, member.node) == 0; })
+      ->node;
+}
+
+bool Fleet::is_member(NodeId node) const {
+  return std::ranges::count(view().members, node, &Member::node) != 0;
+}
+
+bool Fleet::holds_lease(NodeId node) const {
+  return clock(*daemons_.at(node)) < membership(node).lease_end();
+}
+
+const Membership& Fleet::membership(NodeId node) const { return *daemons_.at(node)->membership; }
+
+const NodeSet& Fleet::suspects_of(NodeId node) const { return daemons_.at(node)->suspects; }
+
+bool Fleet::is_whole() const {
+  return view().members.size() == daemons_.size() &&
+         std::ranges::all_of(view().members, [&](const Member& member) {
+           const auto found = daemons_.find(member.node);
+           return found != daemons_.end() && found->second->since == member.since &&
+                  found->second->view == view().number && holds_lease(member.node);
+         });
+}
+
+}  // namespace vproc::sim

@@ -1,0 +1,252 @@
+// One story for each of membership's promises. Times are simulated.
+#include <gtest/gtest.h>
+
+#include "fleet.h"
+
+namespace vproc::sim {
+namespace {
+
+class MembershipTest : public testing::Test {
+ protected:
+  void form(const FleetOptions& options) {
+    fleet.emplace(options);
+    ASSERT_TRUE(becomes_whole(3s));
+    fleet->run_for(10s);
+    ASSERT_EQ(coordinators().size(), std::min(options.nodes, 3));
+  }
+  bool becomes_whole(Duration limit) {
+    return fleet->run_until([&] { return fleet->is_whole(); }, limit);
+  }
+  bool is_dropped(NodeId node, Duration limit) {
+    return fleet->run_until([&] { return !fleet->is_member(node); }, limit);
+  }
+  bool loses_a_lease(NodeId node, Duration span) {
+    return fleet->run_until([&] { return !fleet->holds_lease(node); }, span);
+  }
+  std::vector<NodeId> coordinators() const { return fleet->view().coordinators; }
+
+  std::optional<Fleet> fleet;
+};
+
+TEST_F(MembershipTest, AThousandNodesJoinInFewViewsAndAllHearOfAVerdictAtOnce) {
+  form({.nodes = 1000, .per_machine = 50});
+  EXPECT_LE(fleet->view().number, 6U);
+  const std::size_t before = fleet->datagrams();
+  fleet->run_for(1s);
+  EXPECT_LT(fleet->datagrams() - before, 13'000U);
+
+  const NodeId victim = fleet->any_bystander();
+  fleet->crash(victim);
+  ASSERT_TRUE(is_dropped(victim, 4500ms));
+  EXPECT_TRUE(becomes_whole(20ms));
+}
+
+TEST_F(MembershipTest, ATenthOfTheNodesAndACoordinatorAreLostTogetherOnALossyNetwork) {
+  form({.nodes = 300});
+  fleet->network().set_weather({.loss_percent = 5});
+  fleet->crash(coordinators()[0]);
+  for (std::uint16_t number = 100; number < 130; ++number) fleet->crash(NodeId{number});
+  EXPECT_TRUE(becomes_whole(7s));
+  EXPECT_EQ(fleet->expulsions(), 0);
+}
+
+TEST_F(MembershipTest, CoordinatorsAreOnDifferentMachines) {
+  form({.nodes = 12, .per_machine = 4});
+  std::set<int> machines;
+  for (const NodeId node : coordinators()) machines.insert((number_of(node) - 1) / 4);
+  EXPECT_EQ(machines.size(), 3U);
+}
+
+TEST_F(MembershipTest, ASilentNodeIsASuspectLongBeforeItsVerdictAndIsClearedWhenHeard) {
+  form({});
+  const NodeId victim = fleet->any_bystander();
+  const auto is_suspect = [&] { return fleet->suspects_of(coordinators()[1]).test(number_of(victim)); };
+  fleet->pause(victim);
+  EXPECT_TRUE(fleet->run_until(is_suspect, 2s));
+  fleet->resume(victim);
+  EXPECT_TRUE(fleet->run_until(std::not_fn(is_suspect), 1s));
+  EXPECT_EQ(fleet->expulsions(), 0);
+}
+
+TEST_F(MembershipTest, ACrashJustAfterACoordinatorsAndTheStoresLeadersIsAVerdictInTime) {
+  for (Duration gap = 0s; gap < 6s; gap += 300ms) {
+    form({.nodes = 8});
+    const NodeId victim = fleet->any_bystander();
+    fleet->crash(coordinators()[0]);
+    fleet->after(3800ms, [&] { fleet->store().stall(3400ms); });
+    fleet->run_for(gap);
+    fleet->crash(victim);
+    EXPECT_TRUE(is_dropped(victim, 9s)) << gap / 1ms;
+    EXPECT_EQ(fleet->expulsions(), 0);
+  }
+}
+
+TEST_F(MembershipTest, ANodePausedPastItsLeaseLearnsOfItsDeathAndRejoins) {
+  form({});
+  for (const NodeId victim : {fleet->any_bystander(), coordinators()[0]}) {
+    fleet->pause(victim);
+    ASSERT_TRUE(is_dropped(victim, 5s));
+    fleet->resume(victim);
+    EXPECT_TRUE(becomes_whole(2s));
+  }
+  EXPECT_EQ(fleet->expulsions(), 2);
+}
+
+TEST_F(MembershipTest, AStallOfEveryNodeKillsNobody) {
+  form({.nodes = 20});
+  for (const NodeId node : fleet->nodes()) fleet->pause(node);
+  fleet->run_for(60s);
+  for (const NodeId node : coordinators()) fleet->resume(node);
+  fleet->run_for(3s);
+  for (const NodeId node : fleet->nodes()) fleet->resume(node);
+  EXPECT_TRUE(becomes_whole(2s));
+  fleet->run_for(10s);
+  EXPECT_EQ(fleet->expulsions(), 0);
+}
+
+TEST_F(MembershipTest, WhileAllCoordinatorsLiveAnOutageOfTheStoreDoesNotEvenFreezeANode) {
+  form({});
+  const NodeId victim = fleet->any_bystander();
+  fleet->store().stall(60s);
+  fleet->crash(victim);
+  EXPECT_FALSE(loses_a_lease(coordinators()[2], 60s));
+  EXPECT_TRUE(becomes_whole(3s));
+  EXPECT_EQ(fleet->expulsions(), 0);
+}
+
+TEST_F(MembershipTest, AVoteIsWithdrawnWhenItsNodeIsHeardAgain) {
+  form({});
+  const NodeId node = fleet->any_bystander();
+  const std::vector<NodeId> seats = coordinators();
+  fleet->network().cut(node, seats[0]);
+  fleet->run_for(6s);
+  fleet->network().heal();
+  fleet->run_for(2s);
+  fleet->crash(seats[1]);  // Now the node needs the grant of the one that voted.
+  EXPECT_FALSE(loses_a_lease(node, 10s));
+}
+
+TEST_F(MembershipTest, ANodeThatIsHeardButCannotHearGetsAVerdictAndIsNotLetBackIn) {
+  form({});
+  const NodeId victim = fleet->any_bystander();
+  for (const NodeId node : fleet->nodes()) fleet->network().cut(node, victim);
+  ASSERT_TRUE(is_dropped(victim, 8s));
+  EXPECT_FALSE(fleet->run_until([&] { return fleet->is_member(victim); }, 30s));
+  fleet->network().heal();
+  EXPECT_TRUE(becomes_whole(6s));
+}
+
+TEST_F(MembershipTest, ACoordinatorCutOffFromTheNodesButNotFromTheStoreIsTheOnlyOneToDie) {
+  form({});
+  const NodeId victim = coordinators()[0];
+  fleet->split({victim});
+  fleet->run_for(30s);
+  EXPECT_FALSE(fleet->is_member(victim));
+  EXPECT_EQ(fleet->expulsions(), 1);
+}
+
+TEST_F(MembershipTest, TheLastCoordinatorReplacesTheOtherTwo) {
+  form({.nodes = 7});
+  const std::vector<NodeId> seats = coordinators();
+  fleet->crash(seats[0]);
+  fleet->crash(seats[1]);
+  EXPECT_TRUE(becomes_whole(10s));
+  EXPECT_EQ(coordinators().size(), 3U);
+  EXPECT_EQ(fleet->expulsions(), 0);
+}
+
+TEST_F(MembershipTest, TwoReplacedCoordinatorsThatNeverHearOfItStopGrantingBeforeTheirVerdict) {
+  form({.nodes = 8});
+  const std::vector<NodeId> side = {coordinators()[0], coordinators()[1], fleet->any_bystander()};
+  fleet->split(side);
+  for (const NodeId node : side) {  // They lose the store at the last moment that lets the third take over.
+    fleet->after(1800ms, [&, node] { fleet->network().cut(node, MemoryStore::address); });
+  }
+  EXPECT_TRUE(is_dropped(side[2], 10s));
+  EXPECT_EQ(fleet->view().members.size(), 5U);
+}
+
+TEST_F(MembershipTest, EitherOfTwoNodesOutlivesTheOther) {
+  for (const NodeId victim : {NodeId{1}, NodeId{2}}) {
+    form({.nodes = 2});
+    fleet->crash(victim);
+    EXPECT_TRUE(becomes_whole(10s));
+    EXPECT_EQ(fleet->expulsions(), 0);
+  }
+}
+
+TEST_F(MembershipTest, ARestartedNodeReplacesItsOldIncarnationWithoutWaitingForAVerdict) {
+  form({});
+  for (const NodeId node : fleet->nodes()) {
+    fleet->start(node);
+    EXPECT_TRUE(becomes_whole(1s));
+  }
+}
+
+TEST_F(MembershipTest, EverythingRestartsEvenIfOnlyOneCoordinatorComesBack) {
+  for (const int nodes : {1, 2, 3, 9}) {
+    form({.nodes = nodes});
+    for (const NodeId node : fleet->nodes()) fleet->start(node);
+    EXPECT_TRUE(becomes_whole(2s));
+    const NodeId last = coordinators().back();
+    for (const NodeId node : fleet->nodes()) fleet->crash(node);
+    fleet->start(last);
+    EXPECT_TRUE(becomes_whole(20s));
+  }
+}
+
+TEST_F(MembershipTest, TheOperatorCanReplaceAllTheCoordinators) {
+  form({.nodes = 7});
+  const NodeId heir = fleet->any_bystander();
+  for (const NodeId node : coordinators()) fleet->crash(node);
+  fleet->run_for(30s);
+  fleet->start(heir, true);
+  EXPECT_TRUE(becomes_whole(15s));
+  EXPECT_EQ(fleet->expulsions(), 0);
+}
+
+TEST_F(MembershipTest, NodesLeaveOneByOneWithoutVerdictsAndTheClusterCanBeFoundedAgain) {
+  form({});
+  for (const NodeId node : fleet->nodes()) {
+    bool left = false;
+    fleet->on(node, [&](Membership& membership) { membership.leave([&] { left = true; }); });
+    EXPECT_FALSE(fleet->holds_lease(node));
+    ASSERT_TRUE(fleet->run_until([&] { return left; }, 1500ms));
+    fleet->crash(node);
+    fleet->run_for(100ms);
+  }
+  fleet->start(NodeId{2});
+  EXPECT_TRUE(fleet->run_until([&] { return fleet->holds_lease(NodeId{2}); }, 1s));
+}
+
+TEST_F(MembershipTest, ADrainingCoordinatorHandsOverItsSeat) {
+  form({});
+  const NodeId node = coordinators()[0];
+  fleet->on(node, [](Membership& membership) { membership.set_draining(true); });
+  EXPECT_FALSE(loses_a_lease(node, 1s));
+  EXPECT_EQ(coordinators().size(), 3U);
+  EXPECT_EQ(std::ranges::count(coordinators(), node), 0);
+  EXPECT_EQ(fleet->membership(coordinators()[0]).table()[number_of(node) - 1].state, NodeState::draining);
+}
+
+TEST_F(MembershipTest, ASettingIsMadeOnceAndSurvivesARestartOfEverything) {
+  form({});
+  for (const NodeId node : fleet->nodes()) {
+    const std::string value = std::to_string(number_of(node));
+    fleet->on(node, [&](Membership& membership) { membership.set_setting("pace", value); });
+    fleet->run_for(1s);
+    EXPECT_EQ(fleet->view().settings.at("pace"), value);
+  }
+  for (const NodeId node : fleet->nodes()) fleet->start(node);
+  ASSERT_TRUE(becomes_whole(2s));
+  EXPECT_EQ(fleet->view().settings.at("pace"), "5");
+}
+
+TEST_F(MembershipTest, LoadsReachTheCoordinatorsAndTheirMeanReachesEveryone) {
+  form({});
+  EXPECT_EQ(fleet->membership(coordinators()[1]).table()[3].load.processes, 40U);
+  EXPECT_EQ(fleet->membership(fleet->any_bystander()).load_hints().mean.processes, 30U);
+}
+
+}  // namespace
+}  // namespace vproc::sim

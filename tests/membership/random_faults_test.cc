@@ -1,0 +1,88 @@
+// Random faults of every kind, with no care to spare a majority. The Fleet checks safety throughout, and
+// once the faults stop the cluster must become whole and stay so.
+//
+// RUNS=n sets the number of schedules, and SEED=n replays one with a trace.
+#include <fmt/core.h>
+#include <gtest/gtest.h>
+
+#include "fleet.h"
+
+namespace vproc::sim {
+namespace {
+
+constexpr Duration storm = 40s;
+
+void cut_for(Fleet& fleet, NodeId from, NodeId to, Duration span) {
+  fleet.network().cut(from, to);
+  fleet.after(span, [&fleet, from, to] { fleet.network().mend(from, to); });
+}
+
+void split_for(Fleet& fleet, NodeId victim, Duration span) {
+  std::vector<NodeId> side = fleet.nodes();
+  std::erase_if(side, [&](NodeId node) { return node != victim && fleet.random().percent(60); });
+  fleet.split(side);
+  if (fleet.random().percent(70)) {
+    for (const NodeId node : side) cut_for(fleet, node, MemoryStore::address, span);
+  }
+  fleet.after(span, [&fleet] { fleet.network().heal(); });
+}
+
+void strike(Fleet& fleet) {
+  Random& random = fleet.random();
+  const auto& coordinators = fleet.view().coordinators;
+  const NodeId victim =
+      !coordinators.empty() && random.percent(60) ? random.pick(coordinators) : random.pick(fleet.nodes());
+  const NodeId other = random.pick(fleet.nodes());
+  const Duration span = random.any_scale(20s, 4);
+  switch (random.below(10)) {
+    case 0: fleet.crash(victim); return fleet.after(span, [&fleet, victim] { fleet.start(victim); });
+    case 1: fleet.pause(victim); return fleet.after(span, [&fleet, victim] { fleet.resume(victim); });
+    case 2: return cut_for(fleet, victim, other, span);
+    case 3: return cut_for(fleet, other, victim, span);
+    case 4: return cut_for(fleet, MemoryStore::address, victim, span);
+    case 5: return fleet.store().stall(span);
+    case 6:
+      return fleet.network().set_weather({.loss_percent = random.between(0, 50),
+                                          .repeat_percent = 10,
+                                          .straggle_percent = 20,
+                                          .straggle = span / 2});
+    case 7:
+      return fleet.on(victim,
+                      [drain = random.percent(60)](Membership& member) { member.set_draining(drain); });
+    case 8:
+      fleet.on(victim, [](Membership& member) { member.leave([] {}); });
+      return fleet.after(span, [&fleet, victim] { fleet.start(victim); });
+    default: return split_for(fleet, victim, span);
+  }
+}
+
+void run(std::uint64_t seed, bool trace) {
+  SCOPED_TRACE(fmt::format("SEED={}", seed));
+  Fleet fleet({.nodes = static_cast<int>(1 + seed % 8),
+               .per_machine = 2,
+               .seed = seed,
+               .drift_percent = 5,
+               .trace = trace});
+  for (int faults = fleet.random().between(1, 25); faults > 0; --faults) {
+    fleet.after(fleet.random().between(0s, storm), [&] { strike(fleet); });
+  }
+  fleet.run_for(storm + 20s);
+  fleet.network().heal();
+  fleet.network().set_weather({});
+  fleet.run_for(20s);
+  ASSERT_TRUE(fleet.run_until([&] { return fleet.is_whole(); }, 10s));
+  const ViewNumber settled = fleet.view().number;
+  EXPECT_FALSE(fleet.run_until([&] { return !fleet.is_whole(); }, 10s));
+  EXPECT_EQ(fleet.view().number, settled);
+}
+
+TEST(Membership, NoLeaseOutlastsItsVerdictAndTheClusterHealsAfterRandomFaults) {
+  if (const char* seed = std::getenv("SEED")) return run(std::stoull(seed), true);
+  const char* runs = std::getenv("RUNS");
+  const std::uint64_t first = std::random_device()();
+  const std::uint64_t last = first + (runs != nullptr ? std::stoull(runs) : 1000);
+  for (std::uint64_t seed = first; seed < last && !HasFailure(); ++seed) run(seed, false);
+}
+
+}  // namespace
+}  // namespace vproc::sim
