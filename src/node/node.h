@@ -67,17 +67,18 @@ class Node {
 
   NodeDriver driver_;
   std::size_t slices_per_turn_;
+  // These outlast the layers, whose destructors may still submit.
+  std::optional<View> next_view_;
+  PacketQueue inbound_;
+  std::vector<std::function<void()>> tasks_, before_flush_, on_flush_;
+  bool flush_owed_ = false;  // The lease lapsed in the middle of a turn.
+
   Timers timers_;
   Roster roster_;
   Post post_;
   Links links_;
   Barrier barrier_;
   Kernel kernel_;
-
-  std::optional<View> next_view_;
-  PacketQueue inbound_;
-  std::vector<std::function<void()>> tasks_, before_flush_, on_flush_;
-  bool flush_owed_ = false;  // The lease lapsed in the middle of a turn.
 };
 
 }  // namespace vproc

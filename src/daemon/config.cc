@@ -1,0 +1,142 @@
+#include "daemon/config.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <boost/asio/ip/host_name.hpp>
+#include <set>
+
+namespace vproc {
+namespace {
+
+// Reads one table's settings. Only the first complaint is kept.
+class Section {
+ public:
+  Section(const toml::table& table, const std::filesystem::path& file, std::string& complaint)
+      : table_(table), file_(file), complaint_(complaint) {}
+
+  void complain(std::string_view key, std::string_view what) {
+    const toml::node* place = table_.contains(key) ? table_.get(key) : &table_;
+    if (complaint_.empty())
+      complaint_ = fmt::format("{}:{}: '{}' {}", file_.native(), place->source().begin.line, key, what);
+  }
+
+  // Call it first: a misspelt key explains a missing one.
+  void expect(const std::set<std::string_view>& required, const std::set<std::string_view>& optional) {
+    for (const auto& [key, value] : table_) {
+      if (!required.contains(key.str()) && !optional.contains(key.str()))
+        complain(key.str(), fmt::format("is not a setting here; those are {}, {}", fmt::join(required, ", "),
+                                        fmt::join(optional, ", ")));
+    }
+    for (const std::string_view key : required) {
+      if (!table_.contains(key)) complain(key, "is missing");
+    }
+  }
+
+  std::optional<std::int64_t> integer(std::string_view key, std::int64_t least, std::int64_t most) {
+    const auto value = table_[key].value_exact<std::int64_t>();
+    if (value && *value >= least && *value <= most) return value;
+    if (table_.contains(key)) complain(key, fmt::format("must be a whole number from {} to {}", least, most));
+    return std::nullopt;
+  }
+
+  std::optional<std::string> text(std::string_view key) {
+    auto value = table_[key].value_exact<std::string>();
+    if (value && !value->empty()) return value;
+    if (table_.contains(key)) complain(key, "must be text in quotes");
+    return std::nullopt;
+  }
+
+  // The first is the default.
+  std::string choice(std::string_view key, const std::vector<std::string>& choices) {
+    std::string value = text(key).value_or(choices.front());
+    if (std::ranges::count(choices, value) == 0)
+      complain(key, fmt::format("must be one of {}", fmt::join(choices, ", ")));
+    return value;
+  }
+
+  std::filesystem::path path(std::string_view key, const std::filesystem::path& otherwise = {}) {
+    const auto value = text(key);
+    return value ? file_.parent_path() / *value : otherwise;
+  }
+
+  std::vector<std::string> texts(std::string_view key) {
+    std::vector<std::string> values;
+    if (const auto* array = table_[key].as_array();
+        array != nullptr && array->is_homogeneous<std::string>()) {
+      for (const toml::node& item : *array) values.push_back(item.ref<std::string>());
+    }
+    if (values.empty()) complain(key, R"(must be a list such as ["a", "b"])");
+    return values;
+  }
+
+  std::optional<Section> section(std::string_view key) {
+    if (const auto* table = table_[key].as_table()) return Section(*table, file_, complaint_);
+    complain(key, fmt::format("must be a section, headed [{}]", key));
+    return std::nullopt;
+  }
+
+ private:
+  const toml::table& table_;
+  const std::filesystem::path& file_;
+  std::string& complaint_;
+};
+
+net::Address read_address(Section& top) {
+  const auto address = net::Address::resolve(top.text("address").value_or(""));
+  if (!address) top.complain("address", "cannot be used: " + address.error());
+  if (address && (address->text().starts_with("0.0.0.0:") || address->text().starts_with("[::]:")))
+    top.complain("address", "must be one that other nodes can call, not a wildcard");
+  return address.value_or(net::Address());
+}
+
+EtcdOptions read_etcd(Section etcd) {
+  etcd.expect({"endpoints"}, {"ca", "certificate", "key", "prefix"});
+  EtcdOptions options{.endpoints = etcd.texts("endpoints"),
+                      .ca_file = etcd.path("ca"),
+                      .certificate_file = etcd.path("certificate"),
+                      .key_file = etcd.path("key")};
+  options.prefix = etcd.text("prefix").value_or(options.prefix);
+  for (const std::string& url : options.endpoints) {
+    if (!url.starts_with("https://") && !url.starts_with("http://") && !url.starts_with("unix:"))
+      etcd.complain(
+          "endpoints",
+          fmt::format("has '{}', which is not https://HOST:PORT, http://HOST:PORT or unix:PATH", url));
+  }
+  return options;
+}
+
+Config read_config(Section top) {
+  top.expect({"node", "address", "credentials", "etcd"},
+             {"machine", "transport", "folder", "faults", "log_level", "stop_timeout"});
+  Config config;
+  config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
+  config.address = read_address(top);
+  config.machine = top.text("machine").value_or(boost::asio::ip::host_name());
+  if (config.machine.size() > 200) top.complain("machine", "is longer than 200 bytes");
+  config.always_tls = top.choice("transport", {"auto", "tls"}) == "tls";
+  config.credentials = top.path("credentials");
+  config.folder = top.path("folder", config.folder);
+  config.faults = top.path("faults");
+  config.log_level = spdlog::level::from_str(top.choice("log_level", {"info", "debug", "warning", "error"}));
+  config.stop_timeout = 1s * top.integer("stop_timeout", 0, 86'400).value_or(config.stop_timeout / 1s);
+  if (const auto etcd = top.section("etcd")) config.etcd = read_etcd(*etcd);
+  return config;
+}
+
+}  // namespace
+
+net::Outcome<Config> parse_config(std::string_view text, const std::filesystem::path& path) {
+  try {
+    std::string complaint;
+    const toml::table table = toml::parse(text);
+    Config config = read_config(Section(table, path, complaint));
+    if (!complaint.empty()) return net::failure(complaint);
+    return config;
+  } catch (const toml::parse_error& error) {
+    return net::failure(
+        fmt::format("{}:{}: {}", path.native(), error.source().begin.line, error.description()));
+  }
+}
+
+}  // namespace vproc

@@ -1,0 +1,31 @@
+// A daemon's configuration file. docs/running.md lists the settings.
+#pragma once
+
+#include <spdlog/common.h>
+
+#include <filesystem>
+#include <string>
+
+#include "etcd/etcd_store.h"
+#include "net/directory.h"
+#include "net/socket.h"
+
+namespace vproc {
+
+struct Config {
+  NodeId node{};
+  net::Address address;
+  std::string machine;      // Nodes that give the same name talk by Unix socket,
+  bool always_tls = false;  // unless this is set.
+  std::filesystem::path credentials;
+  std::filesystem::path folder = net::system_folder;
+  std::filesystem::path faults;  // Empty except in a local cluster.
+  spdlog::level::level_enum log_level = spdlog::level::info;
+  Duration stop_timeout = 30s;  // For processes to move away after SIGTERM.
+  EtcdOptions etcd;
+};
+
+// An error begins with the file's name and the line. Relative paths start from the file's folder.
+net::Outcome<Config> parse_config(std::string_view text, const std::filesystem::path& path);
+
+}  // namespace vproc

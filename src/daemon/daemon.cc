@@ -1,0 +1,261 @@
+#include "daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "daemon/life.h"
+#include "daemon/socket_line.h"
+
+namespace vproc {
+namespace {
+
+constexpr std::size_t most_clients = 8192;  // Leaves descriptors for peers and files.
+constexpr std::size_t most_early_bytes = 1 << 20;
+
+std::uint64_t random_seed() {
+  std::random_device random;
+  return std::uint64_t{random()} << 32 | random();
+}
+
+}  // namespace
+
+struct Daemon::Resources {
+  net::Credentials credentials;
+  net::Listeners listeners;
+  net::Fd udp;
+  std::shared_ptr<net::Faults> faults;
+};
+
+net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_coordinators) {
+  auto credentials = net::Credentials::load(config.credentials);
+  if (!credentials) return net::failure(credentials.error());
+  auto listeners = net::Listeners::open(config.address);
+  if (!listeners) return net::failure(listeners.error());
+  net::Fd udp = net::bind_udp(config.address);
+  if (!udp) return net::system_failure("cannot take heartbeats at " + config.address.text());
+  auto faults = config.faults.empty() ? nullptr : net::Faults::map(config.faults);
+  if (!faults) return net::failure(faults.error());
+
+  std::unique_ptr<Daemon> daemon(new Daemon(
+      std::move(config), {*credentials, std::move(*listeners), std::move(udp), std::move(*faults)}));
+  return daemon->join(replace_coordinators).map([&] { return std::move(daemon); });
+}
+
+Daemon::Daemon(Config config, Resources resources)
+    : config_(std::move(config)),
+      credentials_(resources.credentials),
+      stop_signals_(loop_, SIGTERM, SIGINT),
+      poller_(loop_, timers_),
+      weather_(timers_, std::move(resources.faults), config_.node),
+      datagrams_(poller_, std::move(resources.udp), credentials_,
+                 {.received = [this](std::string_view payload) { membership_->receive(payload); },
+                  .rejected = [this](std::string_view why) { warn_rarely("ignored a datagram", why); }}),
+      peers_(poller_, config_.node, credentials_, peer_hooks()),
+      gate_(poller_, std::move(resources.listeners), config_.node, credentials_, gate_hooks()),
+      stop_timer_(timers_, [this] { continue_stopping(); }) {
+  timers_.set_now(net::now());
+}
+
+Daemon::~Daemon() = default;
+
+net::Outcome<> Daemon::join(bool replace_coordinators) {
+  EtcdOptions etcd = config_.etcd;
+  etcd.is_cut = [this] { return weather_.is_cut_from(net::Faults::store); };
+  etcd.log = [](std::string_view line) { spdlog::warn("{}", line); };
+  etcd.deliver = [this](const std::function<void()>& answer) {
+    timers_.set_now(net::now());
+    answer();
+  };
+  auto store = open_etcd_store(loop_, std::move(etcd));
+  if (!store) return net::failure(store.error());
+  store_ = std::move(*store);
+  const MembershipOptions options{.node = config_.node,
+                                  .machine = config_.machine,
+                                  .address = config_.address.text(),
+                                  .seed = random_seed(),
+                                  .replace_coordinators = replace_coordinators};
+  membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
+  return net::Directory(config_.folder)
+      .announce(config_.node, options.address)
+      .map_error([](std::string why) { return why + " (set 'folder' to one that this user can write)"; });
+}
+
+net::PeerHooks Daemon::peer_hooks() {
+  return {
+      .route = [this](NodeId node) -> std::optional<net::PeerRoute> {
+        const Member* member = life_ ? life_->node().roster().find(node) : nullptr;
+        if (member == nullptr) return std::nullopt;
+        return net::PeerRoute{member->address, !config_.always_tls && member->machine == config_.machine};
+      },
+      .packet =
+          [this](std::string_view packet) {
+            if (life_) return life_->node().receive(packet);
+            if (early_packets_.bytes() < most_early_bytes) early_packets_.push(no_node, packet);
+          },
+      .lost =
+          [this](NodeId node) {
+            if (life_) life_->node().connection_lost(node);
+          },
+      .refused = [this](NodeId node,
+                        auto why) { warn_rarely(fmt::format("cannot call node {}", number_of(node)), why); }};
+}
+
+net::GateHooks Daemon::gate_hooks() {
+  return {.node = std::bind_front(&net::Peers::adopt, &peers_),
+          .client = std::bind_front(&Daemon::receive_client, this),
+          .turned_away = [this](std::string_view why) { warn_rarely("turned a caller away", why); }};
+}
+
+MembershipHooks Daemon::membership_hooks() {
+  MembershipHooks hooks;
+  hooks.send = [this](NodeId to, const std::string& address, std::string_view datagram) {
+    weather_.carry(to, datagram,
+                   [this, address](std::string_view bytes) { datagrams_.send(address, bytes); });
+  };
+  hooks.admitted = std::bind_front(&Daemon::begin_life, this);
+  hooks.view_changed = std::bind_front(&Daemon::install, this);
+  hooks.expelled = std::bind_front(&Daemon::end_life, this);
+  hooks.lease_extended = [this] {
+    if (life_) life_->extend_lease(membership_->lease_end());
+  };
+  hooks.suspects_changed = [this](const NodeSet& suspects) {
+    if (life_) life_->node().roster().set_suspects(suspects);
+  };
+  hooks.load = [this] { return life_ ? life_->load() : Load{}; };
+  hooks.log = [](std::string_view line) { spdlog::info("{}", line); };
+  return hooks;
+}
+
+void Daemon::run() {
+  spdlog::info("node {} of machine {} listens at {}", number_of(config_.node), config_.machine,
+               config_.address.text());
+  await_signal();
+  for (step(); phase_ != Phase::stopped; step()) wait();
+  net::Directory(config_.folder).withdraw(config_.node);
+  spdlog::info("stopped");
+}
+
+// A turn is bounded, and the daemon's timers and sockets are served between any two. So heartbeats wait for
+// one turn at most, however much work is queued.
+void Daemon::step() {
+  const auto is_due = [](std::optional<Instant> deadline) { return deadline && *deadline <= net::now(); };
+  if (is_due(timers_.next_deadline())) datagrams_.receive();  // We may have been the silent one.
+  timers_.set_now(net::now());
+  timers_.fire_due();
+  if (life_ && is_due(life_->node().next_deadline())) life_->node().turn(net::now());
+}
+
+void Daemon::wait() {
+  const Instant deadline =
+      std::min(timers_.next_deadline().value_or(Instant::max()),
+               (life_ ? life_->node().next_deadline() : std::nullopt).value_or(Instant::max()));
+  const Instant now = net::now();
+  if (deadline <= now) {
+    for (int handlers = 0; handlers < 16 && loop_.poll_one() != 0;) ++handlers;
+    return;
+  }
+  // An alarm that is too early stays: one idle wake-up costs less than moving it after every message.
+  if (!alarm_at_ || deadline < *alarm_at_) {
+    alarm_at_ = deadline;
+    alarm_.expires_after(deadline - now);
+    alarm_.async_wait([this](boost::system::error_code cancelled) {
+      if (!cancelled) alarm_at_.reset();
+    });
+  }
+  loop_.run_one();
+}
+
+bool Daemon::has_lease() const { return net::now() < membership_->lease_end(); }
+
+void Daemon::begin_life(Incarnation self) {
+  NodeDriver driver{.has_lease = [this] { return has_lease(); },
+                    .transmit =
+                        [this](NodeId to, std::string_view packet) {
+                          weather_.carry(to, packet,
+                                         [this, to](std::string_view bytes) { peers_.send(to, bytes); });
+                        }};
+  life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed());
+  std::exchange(early_packets_, {}).drain([this](NodeId, std::string_view packet) {
+    life_->node().receive(packet);
+    return true;
+  });
+}
+
+void Daemon::install(const View& view) {
+  NodeSet gone;
+  for (const Member& old : view_.members) {
+    const auto same = std::ranges::lower_bound(view.members, old.node, {}, &Member::node);
+    gone[number_of(old.node)] =
+        same == view.members.end() || same->node != old.node || same->since != old.since;
+  }
+  peers_.disconnect_if([&](NodeId node) { return gone.test(number_of(node)); });
+  view_ = view;
+  life_->node().install(view);
+}
+
+void Daemon::end_life() {
+  life_.reset();
+  view_ = {};
+  peers_.disconnect_if([](NodeId) { return true; });
+}
+
+void Daemon::receive_client(std::shared_ptr<net::Connection> connection, net::Identity identity,
+                            std::optional<bool> wants_passport) {
+  const auto refuse = [&](std::string_view why) {
+    connection->send(
+        encode(net::Reception(net::Refusal{true, fmt::format("node {} {}", number_of(config_.node), why)})));
+  };
+  if (phase_ != Phase::serving) return refuse("is stopping");
+  if (!life_ || !life_->is_ready()) return refuse("has not joined the cluster yet");
+  if (!has_lease()) return refuse("is out of touch with the cluster");
+  if (life_->sessions().count() >= most_clients) return refuse("has too many clients");
+
+  net::Welcome welcome{config_.node, static_cast<std::uint32_t>(view_.members.size())};
+  const auto is_remote = [&](const Member& member) { return member.machine != config_.machine; };
+  if (wants_passport && (*wants_passport || std::ranges::any_of(view_.members, is_remote))) {
+    welcome.passport = {credentials_.issue(identity)};
+    for (const Member& member : view_.members) welcome.passport->addresses[member.node] = member.address;
+  }
+  connection->send(encode(net::Reception(std::move(welcome))));
+  open_session(life_->sessions(), std::move(connection), std::move(identity));
+}
+
+void Daemon::await_signal() {
+  stop_signals_.async_wait([this](boost::system::error_code cancelled, int) {
+    if (cancelled) return;
+    await_signal();
+    timers_.set_now(net::now());
+    drain_ends_ = timers_.now();
+    if (phase_ == Phase::serving) {
+      spdlog::info("draining before we stop; a second signal stops us at once");
+      phase_ = Phase::draining;
+      drain_ends_ += config_.stop_timeout;
+      membership_->set_draining(true);
+    }
+    continue_stopping();
+  });
+}
+
+void Daemon::continue_stopping() {
+  if (phase_ != Phase::draining) {
+    phase_ = Phase::stopped;
+    return;
+  }
+  const bool has_heir = std::ranges::any_of(
+      view_.members, [&](const Member& member) { return member.node != config_.node && !member.draining; });
+  if (life_ && timers_.now() < drain_ends_ && !(has_heir ? life_->is_dispensable() : life_->is_flushed()))
+    return stop_timer_.set(50ms);
+  phase_ = Phase::leaving;
+  stop_timer_.set(2s);  // With nobody to take our leave, we are found dead like any other.
+  membership_->leave([this] { phase_ = Phase::stopped; });
+}
+
+// Anyone on the network can cause these, and must not be able to fill the disk.
+void Daemon::warn_rarely(std::string_view what, std::string_view why) {
+  if (timers_.now() < next_warning_) return;
+  next_warning_ = timers_.now() + 1s;
+  spdlog::warn("{}: {}", what, why);
+}
+
+}  // namespace vproc

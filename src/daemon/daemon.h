@@ -1,0 +1,77 @@
+// vpd: the sockets, the clock and the event loop around one node. It outlives the node's incarnations.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <memory>
+
+#include "daemon/config.h"
+#include "daemon/weather.h"
+#include "link/packet.h"
+#include "membership/membership.h"
+#include "net/datagrams.h"
+#include "net/gate.h"
+#include "net/peers.h"
+
+namespace vproc {
+
+class Life;
+
+class Daemon {
+ public:
+  // `replace_coordinators` is MembershipOptions's.
+  static net::Outcome<std::unique_ptr<Daemon>> open(Config config, bool replace_coordinators);
+  ~Daemon();
+
+  // Returns after SIGTERM or SIGINT, once the node has left the cluster.
+  void run();
+
+ private:
+  struct Resources;
+  Daemon(Config config, Resources resources);
+  net::Outcome<> join(bool replace_coordinators);
+  net::PeerHooks peer_hooks();
+  net::GateHooks gate_hooks();
+  MembershipHooks membership_hooks();
+
+  void step();
+  void wait();
+  bool has_lease() const;
+
+  void begin_life(Incarnation self);
+  void install(const View& view);
+  void end_life();
+  void receive_client(std::shared_ptr<net::Connection> connection, net::Identity identity,
+                      std::optional<bool> wants_passport);
+  void await_signal();
+  void continue_stopping();
+  void warn_rarely(std::string_view what, std::string_view why);
+
+  Config config_;
+  net::Credentials credentials_;
+  boost::asio::io_context loop_{1};
+  boost::asio::steady_timer alarm_{loop_};
+  std::optional<Instant> alarm_at_;
+  boost::asio::signal_set stop_signals_;
+
+  Timers timers_;  // They run with or without a lease, unlike the node's.
+  net::Poller poller_;
+  Weather weather_;
+  net::Datagrams datagrams_;
+  net::Peers peers_;
+  net::Gate gate_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Membership> membership_;
+
+  std::unique_ptr<Life> life_;  // Null between incarnations.
+  PacketQueue early_packets_;   // From peers that learn of our admission before we do.
+  View view_;
+  Instant next_warning_{};
+
+  enum class Phase : std::uint8_t { serving, draining, leaving, stopped } phase_ = Phase::serving;
+  Instant drain_ends_{};
+  Timer stop_timer_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,35 @@
+#include "daemon/life.h"
+
+namespace vproc {
+
+Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
+           Store& store, std::uint64_t seed)
+    : files_(loop, RealFiles::Mode::threaded, std::bind_front(&Node::submit, &node_)),
+      node_(self, {.kernel = {.seed = seed}}, std::move(driver)),
+      store_(store, node_),
+      streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
+      ledger_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), store_,
+              {.wall_clock =
+                   [] {
+                     return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
+                   }}),
+      directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
+      shell_(node_.timers(), streams_, nullptr),
+      sessions_(node_) {
+  node_.kernel().add_host(HostKind::shell, shell_);
+  auto& leader_exited = node_.kernel().hooks().leader_exited;
+  leader_exited = [this, earlier = std::move(leader_exited)](const LeaderExit& exit) {
+    streams_.leader_exited(exit);
+    earlier(exit);
+  };
+}
+
+void Life::extend_lease(Instant) {}
+
+Load Life::load() { return {static_cast<std::uint32_t>(node_.kernel().resident_count())}; }
+
+bool Life::is_dispensable() {
+  return node_.kernel().resident_count() == 0 && streams_.home_count() == 0 && is_flushed();
+}
+
+}  // namespace vproc

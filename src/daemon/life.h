@@ -1,0 +1,42 @@
+// All that a daemon builds for one incarnation, and throws away when that is declared dead.
+#pragma once
+
+#include "daemon/sessions.h"
+#include "daemon/turn_store.h"
+#include "files/real_files.h"
+#include "jobs/ledger.h"
+#include "membership/membership.h"
+#include "membership/node_directory.h"
+#include "node/node.h"
+#include "shell/host.h"
+#include "streams/streams.h"
+
+namespace vproc {
+
+class Life {
+ public:
+  Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
+       Store& store, std::uint64_t seed);
+
+  Node& node() { return node_; }
+  Sessions& sessions() { return sessions_; }
+
+  void extend_lease(Instant end);
+  Load load();
+  bool is_ready() { return node_.kernel().is_ready(); }
+  // Whether others have all our news, and whether stopping now would also harm no job.
+  bool is_flushed() const { return ledger_.is_flushed(); }
+  bool is_dispensable();
+
+ private:
+  RealFiles files_;
+  Node node_;
+  TurnStore store_;
+  Streams streams_;
+  Ledger ledger_;
+  NodeDirectory directory_;
+  ShellHost shell_;
+  Sessions sessions_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,58 @@
+// vpd: one node of a cluster.
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "daemon/daemon.h"
+
+namespace {
+
+void prepare_process() {
+  ::close_range(3, ~0U, CLOSE_RANGE_CLOEXEC);  // What our starter left us is not for users' programs.
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
+  if (rlimit descriptors{}; ::getrlimit(RLIMIT_NOFILE, &descriptors) == 0) {
+    descriptors.rlim_cur = descriptors.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &descriptors);
+  }
+}
+
+int give_up(int status, std::string_view why) {
+  fmt::print(stderr, "vpd: {}\n", why);
+  return status;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  constexpr int usage_error = 2;
+  std::string path;
+  bool replace_coordinators = false;
+  {
+    CLI::App app("One node of a vproc cluster. SIGTERM makes it move its processes away and leave.", "vpd");
+    app.add_option("-c,--config", path, "A TOML file with node, address, credentials and [etcd] endpoints")
+        ->required();
+    app.add_flag("--replace-coordinators", replace_coordinators,
+                 "Take over from the coordinators on record, which must all have stopped for good");
+    try {
+      app.parse(argc, argv);
+    } catch (const CLI::ParseError& error) {
+      return app.exit(error) == 0 ? 0 : usage_error;
+    }
+  }
+  auto config =
+      vproc::net::read_file(path).and_then([&](const auto& text) { return vproc::parse_config(text, path); });
+  if (!config) return give_up(usage_error, config.error());
+
+  prepare_process();
+  spdlog::set_default_logger(spdlog::stderr_logger_st("vpd"));
+  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+  spdlog::set_level(config->log_level);
+  const auto daemon = vproc::Daemon::open(std::move(*config), replace_coordinators);
+  if (!daemon) return give_up(1, daemon.error());
+  (*daemon)->run();
+}

@@ -1,0 +1,48 @@
+#include "daemon/socket_line.h"
+
+namespace vproc {
+namespace {
+
+constexpr std::size_t longest_request = 64 << 20;
+
+class SocketLine final : public ClientLine, private net::Connection::Owner {
+ public:
+  explicit SocketLine(std::shared_ptr<net::Connection> connection) : connection_(std::move(connection)) {
+    connection_->serve(*this);
+    connection_->channel().limit_frames(longest_request);
+  }
+  ~SocketLine() override { connection_->close(); }
+
+  void bind(std::weak_ptr<Session> session) { session_ = std::move(session); }
+
+  void send(std::vector<std::string> frames) override {
+    for (const std::string& frame : frames) connection_->channel().queue(frame);
+    connection_->flush();
+  }
+  std::size_t unsent() const override { return connection_->channel().unsent(); }
+  void set_reading(bool reading) override { connection_->pause_reading(!reading); }
+
+ private:
+  void on_frame(net::Connection&, std::string_view frame) override {
+    if (const auto session = session_.lock()) session->receive(frame);
+  }
+  void on_close(net::Connection&) override {
+    if (const auto session = session_.lock()) session->disconnected();
+  }
+  void on_drained(net::Connection&) override {
+    if (const auto session = session_.lock()) session->drained();
+  }
+
+  std::shared_ptr<net::Connection> connection_;
+  std::weak_ptr<Session> session_;
+};
+
+}  // namespace
+
+void open_session(Sessions& sessions, std::shared_ptr<net::Connection> connection, net::Identity identity) {
+  auto owner = std::make_unique<SocketLine>(std::move(connection));
+  SocketLine& line = *owner;
+  line.bind(sessions.open({identity.uid, identity.gid, std::move(identity.groups)}, std::move(owner)));
+}
+
+}  // namespace vproc

@@ -1,0 +1,34 @@
+// The store as a node's layers must see it: its answers come inside a turn, so never without a lease.
+#pragma once
+
+#include "base/lifetime.h"
+#include "membership/store.h"
+#include "node/node.h"
+
+namespace vproc {
+
+class TurnStore final : public Store {
+ public:
+  TurnStore(Store& store, Node& node) : store_(store), node_(node) {}
+
+  void read(std::string prefix, std::function<void(Result<Entries>)> done) override {
+    store_.read(std::move(prefix), in_turn(std::move(done)));
+  }
+  void commit(Transaction transaction, std::function<void(Result<bool>)> done) override {
+    store_.commit(std::move(transaction), in_turn(std::move(done)));
+  }
+
+ private:
+  template <class Answer>
+  std::function<void(Answer)> in_turn(std::function<void(Answer)> done) {
+    return lifetime_.guard([this, done = std::move(done)](Answer answer) {
+      node_.submit([done, answer = std::move(answer)]() mutable { done(std::move(answer)); });
+    });
+  }
+
+  Store& store_;
+  Node& node_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc
