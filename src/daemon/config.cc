@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <boost/asio/ip/host_name.hpp>
 #include <set>
 

@@ -15,7 +15,7 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
                    }}),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
       shell_(node_.timers(), streams_, nullptr),
-      sessions_(node_) {
+      clients_(node_, ledger_, streams_, directory_, shell_) {
   node_.kernel().add_host(HostKind::shell, shell_);
   auto& leader_exited = node_.kernel().hooks().leader_exited;
   leader_exited = [this, earlier = std::move(leader_exited)](const LeaderExit& exit) {
@@ -29,7 +29,7 @@ void Life::extend_lease(Instant) {}
 Load Life::load() { return {static_cast<std::uint32_t>(node_.kernel().resident_count())}; }
 
 bool Life::is_dispensable() {
-  return node_.kernel().resident_count() == 0 && streams_.home_count() == 0 && is_flushed();
+  return node_.kernel().resident_count() == 0 && streams_.homes_here().empty() && is_flushed();
 }
 
 }  // namespace vproc

@@ -1,7 +1,7 @@
 // All that a daemon builds for one incarnation, and throws away when that is declared dead.
 #pragma once
 
-#include "daemon/sessions.h"
+#include "daemon/client_services.h"
 #include "daemon/turn_store.h"
 #include "files/real_files.h"
 #include "jobs/ledger.h"
@@ -19,7 +19,7 @@ class Life {
        Store& store, std::uint64_t seed);
 
   Node& node() { return node_; }
-  Sessions& sessions() { return sessions_; }
+  Sessions& sessions() { return clients_.sessions(); }
 
   void extend_lease(Instant end);
   Load load();
@@ -36,7 +36,7 @@ class Life {
   Ledger ledger_;
   NodeDirectory directory_;
   ShellHost shell_;
-  Sessions sessions_;
+  ClientServices clients_;
 };
 
 }  // namespace vproc

@@ -58,7 +58,6 @@ struct Tls::Callbacks {
                         SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
                         SSL_CTX_set1_groups_list(context, "X25519") == 1;
     INVARIANT(usable, "OpenSSL lacks TLS 1.3");
-    SSL_CTX_set_verify(context, SSL_VERIFY_PEER, nullptr);  // We trust no certificate, so none will do.
     SSL_CTX_set_num_tickets(context, 0);
     SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
     SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
@@ -96,6 +95,7 @@ std::unique_ptr<Tls> Tls::client(std::string key_name, const Key& key) {
   std::unique_ptr<Tls> tls(new Tls);
   tls->key_name_ = std::move(key_name);
   tls->key_ = key;
+  SSL_set_verify(tls->ssl_, SSL_VERIFY_PEER, nullptr);  // We trust no certificate, so none will do.
   SSL_set_connect_state(tls->ssl_);
   return tls;
 }

@@ -1,0 +1,1 @@
+vproc_test(link USES vproc_link)

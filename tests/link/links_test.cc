@@ -1,0 +1,204 @@
+#include "link/links.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <random>
+#include <set>
+
+namespace vproc {
+namespace {
+
+struct Note {
+  static constexpr std::string_view name = "Note";
+  std::string text;
+};
+
+constexpr NodeId n1{1}, n2{2}, n3{3}, n4{4};
+using Texts = std::vector<std::string>;
+
+struct Station {
+  Station(Incarnation self, const LinkOptions& options)
+      : roster(self),
+        post(roster, timers),
+        links(roster, timers, post, options, [this](ViewNumber view, NodeId) { asked_for = view; }) {
+    post.on<Note>([this](Incarnation from, Note note) { heard[from.node].push_back(std::move(note.text)); });
+  }
+  void install(const View& view) {
+    roster.install(view);
+    links.release_held();
+  }
+
+  Timers timers;
+  Roster roster;
+  Post post;
+  Links links;
+  std::map<NodeId, Texts> heard;
+  ViewNumber asked_for = 0;
+  bool stalled = false;  // Packets queue for it, as they do in a socket.
+};
+
+class LinksTest : public testing::Test {
+ protected:
+  void start(const LinkOptions& options = {}) {
+    for (const NodeId node : {n1, n2, n3, n4}) view.members.push_back({node, 1});
+    for (const Member& member : view.members)
+      stations.try_emplace(member.node, Incarnation{member.node, 1}, options).first->second.install(view);
+  }
+  Station& at(NodeId node) { return stations.at(node); }
+  void send(NodeId from, NodeId to, std::string text) { at(from).post.send(to, Note{std::move(text)}); }
+
+  void run(Duration span) {
+    for (const Instant end = now + span; now < end; now += 1ms) {
+      for (auto& [node, station] : stations) {
+        if (!station.stalled) turn(node, station);
+      }
+    }
+  }
+
+  void turn(NodeId node, Station& station) {
+    station.timers.set_now(now);
+    auto& inbox = inboxes[node];
+    while (!inbox.empty() && inbox.begin()->first <= now)
+      station.links.receive(inbox.extract(inbox.begin()).mapped());
+    station.timers.fire_due();
+    station.links.flush();
+    station.links.outgoing().drain([&](NodeId hop, std::string_view packet) {
+      for (int copies = 1 + chance(repeats); copies > 0; --copies) {
+        if (!cut.contains({node, hop}) && !chance(loss))
+          inboxes[hop].emplace(now + 1ms * (1 + random() % jitter), packet);
+      }
+      return true;
+    });
+  }
+
+  bool chance(unsigned percent) { return random() % 100 < percent; }
+
+  View view{.number = 1};
+  std::map<NodeId, Station> stations;
+  std::map<NodeId, std::multimap<Instant, std::string>> inboxes;
+  std::set<std::pair<NodeId, NodeId>> cut;
+  unsigned loss = 0, repeats = 0, jitter = 1;
+  std::mt19937 random{1};
+  Instant now{};
+};
+
+TEST_F(LinksTest, EveryMessageArrivesOnceAndInOrderOverABadNetwork) {
+  start({.piece_size = 50, .window = 2000});
+  loss = 20, repeats = 20, jitter = 40;
+  std::map<std::pair<NodeId, NodeId>, Texts> sent;
+  for (int i = 0; i < 2000; ++i) {
+    const auto from = static_cast<NodeId>(1 + random() % 4);
+    const auto to = static_cast<NodeId>(1 + (number_of(from) + random() % 3) % 4);
+    send(from, to, sent[{from, to}].emplace_back(std::to_string(i) + std::string(random() % 200, '.')));
+    run(2ms);
+  }
+  run(120s);
+  for (const auto& [pair, texts] : sent) EXPECT_EQ(at(pair.second).heard[pair.first], texts);
+  for (const auto& [node, station] : stations) {
+    EXPECT_EQ(station.links.unacknowledged(), 0U);
+    EXPECT_FALSE(station.timers.next_deadline()) << "an idle node must sleep";
+  }
+}
+
+TEST_F(LinksTest, AReplyCarriesTheAcknowledgement) {
+  start();
+  send(n1, n2, "ping");
+  run(5ms);
+  send(n2, n1, "pong");
+  run(5s);
+  EXPECT_EQ(at(n2).links.counters().acks_sent, 0U);
+  EXPECT_EQ(at(n1).links.counters().acks_sent, 1U);
+  EXPECT_EQ(at(n1).links.counters().probes_sent + at(n2).links.counters().probes_sent, 0U);
+}
+
+TEST_F(LinksTest, ASlowPeerIsSentNothingTwice) {
+  start();
+  at(n2).stalled = true;
+  send(n1, n2, std::string(1 << 20, 'x'));
+  run(10s);
+  at(n2).stalled = false;
+  run(1s);
+  EXPECT_EQ(at(n2).heard[n1].size(), 1U);
+  EXPECT_EQ(at(n1).links.counters().pieces_resent, 0U);
+  EXPECT_LE(at(n1).links.counters().probes_sent, 12U);
+}
+
+TEST_F(LinksTest, ALargeBatchDoesNotWaitForLateAcknowledgements) {
+  start();
+  send(n1, n2, std::string(20 << 20, 'x'));
+  run(100ms);
+  EXPECT_EQ(at(n2).heard[n1], Texts{std::string(20 << 20, 'x')});
+}
+
+TEST_F(LinksTest, ABrokenLinkIsBypassedWithinASecondAndUsedAgainOnceMended) {
+  start();
+  cut = {{n1, n2}, {n2, n1}};
+  send(n1, n2, "first");
+  run(1s);
+  EXPECT_EQ(at(n2).heard[n1], Texts{"first"});
+  send(n1, n2, "second");
+  run(5ms);
+  EXPECT_EQ(at(n2).heard[n1].size(), 2U);
+
+  cut.clear();
+  run(3s);
+  send(n1, n2, "third");
+  run(1s);
+  cut = {{n1, n3}, {n1, n4}};
+  send(n1, n2, "fourth");
+  run(5ms);
+  EXPECT_EQ(at(n2).heard[n1].size(), 4U);
+}
+
+TEST_F(LinksTest, AcknowledgementsFindTheirWayRoundAOneWayLinkAndABadRelay) {
+  start();
+  cut = {{n2, n1}, {n2, n3}};
+  send(n1, n2, "hello");
+  run(3s);
+  EXPECT_EQ(at(n1).links.unacknowledged(), 0U);
+  EXPECT_EQ(at(n2).heard[n1], Texts{"hello"});
+}
+
+TEST_F(LinksTest, ALostConnectionIsRecoveredAtOnce) {
+  start();
+  cut = {{n1, n2}};
+  send(n1, n2, "hello");
+  run(2ms);
+  cut.clear();
+  at(n1).links.connection_lost(n2);
+  run(10ms);
+  EXPECT_EQ(at(n2).heard[n1], Texts{"hello"});
+}
+
+TEST_F(LinksTest, AMessageWaitsForTheViewInWhichItWasSent) {
+  start();
+  view.number = 2;
+  at(n1).install(view);
+  send(n1, n2, "hello");
+  run(10ms);
+  EXPECT_TRUE(at(n2).heard.empty());
+  EXPECT_EQ(at(n2).asked_for, 2U);
+  at(n2).install(view);
+  EXPECT_EQ(at(n2).heard[n1], Texts{"hello"});
+}
+
+TEST_F(LinksTest, NothingPassesBetweenADeadIncarnationAndTheLiving) {
+  start();
+  view.number = view.members[0].since = 2;
+  at(n2).install(view);
+  send(n1, n2, "from beyond");
+  run(2s);
+  EXPECT_TRUE(at(n2).heard.empty());
+
+  stations.erase(n1);
+  stations.try_emplace(n1, Incarnation{n1, 2}, LinkOptions{}).first->second.install(view);
+  send(n3, n1, "for its predecessor");
+  send(n1, n2, "reborn");
+  run(2s);
+  EXPECT_TRUE(at(n1).heard.empty());
+  EXPECT_EQ(at(n2).heard[n1], Texts{"reborn"});
+}
+
+}  // namespace
+}  // namespace vproc

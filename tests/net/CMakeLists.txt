@@ -1,0 +1,1 @@
+vproc_test(net USES vproc_net)
