@@ -1,0 +1,104 @@
+"""The calls, each of which runs vp once."""
+import json
+import os
+import subprocess
+import uuid
+from typing import Iterator, Optional, Sequence, Union
+
+from .errors import TryAgain, UsageError, error_for
+from .records import Job, Node, Process
+
+Command = Union[str, Sequence[object]]  # Shell text, or a script or program and its arguments.
+
+
+def _options(**values) -> list:
+    return [word for name, value in values.items() if value is not None
+            for word in ("--" + name.replace("_", "-"), value)]
+
+
+def _launch(command: Command, **options) -> list:
+    return [*_options(**options), *(["-c", command] if isinstance(command, str) else ["--", *command])]
+
+
+class Cluster:
+    def __init__(self, folder: Optional[os.PathLike] = None, node: Optional[int] = None, vp: str = "vp"):
+        """`folder` and `node` stand for VP_CLUSTER and VP_NODE."""
+        self._vp = vp
+        self._variables = {name: str(value) for name, value in (("VP_CLUSTER", folder), ("VP_NODE", node)) if value}
+
+    def run(self, command: Command, *, input: str = "", cwd=None, place: Optional[str] = None,
+            grace: Optional[float] = None) -> subprocess.CompletedProcess:
+        """Runs a job to its end, and gives its status and output. Any status is a result, not an error."""
+        return self._call(["run", *_launch(command, place=place, grace=grace)], input=input, cwd=cwd)
+
+    def start(self, command: Command, *, cwd=None, place: Optional[str] = None) -> int:
+        """Starts a detached job, whose output is discarded, and gives its ID."""
+        return int(self._output(["run", "--detach", *_launch(command, place=place)], cwd=cwd))
+
+    def wait(self, job: int, timeout: Optional[float] = None) -> Job:
+        """Waits until no process of the job is left."""
+        try:
+            done = self._call(["wait", job, "--json"], timeout=timeout)
+        except subprocess.TimeoutExpired:
+            raise TryAgain(f"job {job} has not ended after {timeout} s") from None
+        if not done.stdout:  # Otherwise the status is the job's own.
+            raise error_for(done.returncode, done.stderr)
+        return Job.of(json.loads(done.stdout)[0])
+
+    def processes(self, *, job: Optional[int] = None, pid: Optional[int] = None) -> list[Process]:
+        return self._list(Process, "ps", *_options(job=job, pid=pid))
+
+    def nodes(self) -> list[Node]:
+        return self._list(Node, "nodes")
+
+    def jobs(self) -> list[Job]:
+        return self._list(Job, "jobs")
+
+    def kill(self, pid: Optional[int] = None, *, group: Optional[int] = None, session: Optional[int] = None,
+             job: Optional[int] = None, signal: Union[int, str] = "TERM", request_id: Optional[str] = None,
+             timeout: Optional[float] = None) -> None:
+        """Signals a process, group, session or job. On return, each member has had the signal once."""
+        if [pid, group, session, job].count(None) != 3:
+            raise UsageError("name one of pid, group, session and job")
+        request_id = request_id or uuid.uuid4().hex
+        options = _options(signal=int(signal) if isinstance(signal, int) else signal, session=session, job=job,
+                           request_id=request_id, timeout=timeout)
+        target = ["--", pid] if pid is not None else ["--", -group] if group is not None else []
+        try:
+            self._output(["kill", *options, *target])
+        except TryAgain as error:
+            error.request_id = request_id
+            raise
+
+    def migrate(self, pid: int, node: int) -> None:
+        self._output(["migrate", pid, node])
+
+    def drain(self, node: int, timeout: Optional[float] = None) -> None:
+        """Returns once the node is safe to stop. `Refused` names whatever cannot move."""
+        self._output(["drain", node, *_options(timeout=timeout)])
+
+    def undrain(self, node: int) -> None:
+        self._output(["undrain", node])
+
+    def events(self) -> Iterator[dict]:
+        """Node changes, moves and deaths from the first `next` on, until the iterator is closed."""
+        with subprocess.Popen([self._vp, "events", "--json"], env={**os.environ, **self._variables}, text=True,
+                              stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watcher:
+            try:
+                yield from map(json.loads, watcher.stdout)
+                raise error_for(watcher.wait(), watcher.stderr.read())
+            finally:
+                watcher.terminate()
+
+    def _call(self, words: list, input: str = "", **options) -> subprocess.CompletedProcess:
+        return subprocess.run([self._vp, *map(str, words)], env={**os.environ, **self._variables}, input=input,
+                              capture_output=True, text=True, errors="surrogateescape", **options)
+
+    def _output(self, words: list, **options) -> str:
+        done = self._call(words, **options)
+        if done.returncode != 0:
+            raise error_for(done.returncode, done.stderr)
+        return done.stdout
+
+    def _list(self, record, *words) -> list:
+        return [record.of(row) for row in json.loads(self._output([*words, "--json"]))]

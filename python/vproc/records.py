@@ -1,0 +1,44 @@
+"""The rows of listings, with the fields of vp's JSON."""
+import dataclasses
+from typing import Optional
+
+
+class Record:
+    @classmethod
+    def of(cls, row: dict):
+        """Leaves out the fields that a later vp has added."""
+        return cls(**{field.name: row[field.name] for field in dataclasses.fields(cls)})
+
+
+@dataclasses.dataclass(frozen=True)
+class Process(Record):
+    pid: int
+    ppid: int
+    pgid: int
+    sid: int
+    job: int
+    node: int
+    origin: int
+    user: str
+    state: str  # running, sleeping, stopped or zombie
+    command: str
+
+
+@dataclasses.dataclass(frozen=True)
+class Node(Record):
+    node: int
+    state: str  # up, suspect, draining or down
+    machine: str
+    processes: int
+    load: float
+
+
+@dataclasses.dataclass(frozen=True)
+class Job(Record):
+    job: int
+    user: str
+    state: str  # running or finished
+    status: Optional[int]
+    reason: Optional[str]  # Such as "exited" or "killed by node failure".
+    command: str
+    waiting_for: Optional[str]
