@@ -14,12 +14,6 @@
 
 namespace vproc::balance {
 
-struct Birth {
-  bool leads_group = false;
-  std::uint32_t siblings = 0;     // The parent's unreaped children.
-  std::uint32_t parent_rank = 0;  // A process's rank is its parent's, plus the siblings it was born with.
-};
-
 class Placer {
  public:
   Placer(Roster& roster, std::uint64_t seed);

@@ -4,12 +4,7 @@
 
 namespace vproc {
 
-Post::Post(Roster& roster, Timers& timers)
-    : roster_(roster), lazy_timer_(timers, [this] {
-        for (const NodeId to : std::exchange(waiting_, {})) {
-          if (const auto box = outboxes_.find(to); box != outboxes_.end()) mark_due(to, box->second);
-        }
-      }) {
+Post::Post(Roster& roster, Timers& timers) : roster_(roster), lazy_timer_(timers, [this] { hurry(); }) {
   roster.on_change([this](const ViewChange& change) {
     absl::erase_if(outboxes_, [&](const auto& box) { return change.has_died(box.first); });
   });
@@ -25,6 +20,13 @@ std::string& Post::outbox(NodeId to, Urgency urgency) {
     lazy_timer_.set_within(lazy_delay);
   }
   return box.batch;
+}
+
+void Post::hurry() {
+  lazy_timer_.cancel();
+  for (const NodeId to : std::exchange(waiting_, {})) {
+    if (const auto box = outboxes_.find(to); box != outboxes_.end()) mark_due(to, box->second);
+  }
 }
 
 void Post::mark_due(NodeId to, Outbox& box) {

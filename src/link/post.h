@@ -77,6 +77,8 @@ class Post {
   // Handles what this node has sent to itself. False if there was nothing.
   bool deliver_local();
   bool has_local() const { return !local_.empty(); }
+  // Makes what is waiting lazily leave at the end of this turn.
+  void hurry();
   // Hands over every batch that is due.
   void flush(const Transmit& transmit);
 

@@ -35,7 +35,7 @@ struct LeaderExit {
 // What the core tells and asks the layers above it. All are optional.
 struct KernelHooks {
   // Where a placeable child of `parent` should start.
-  std::function<NodeId(const Vproc& parent)> place;
+  std::function<NodeId(const Vproc& parent, const Birth&)> place;
   // Runs on the node where the leader ended. A leader that is lost with its node causes no call.
   std::function<void(const LeaderExit&)> leader_exited;
   // A leader of a session, and not of a job, has ended here.
@@ -54,6 +54,8 @@ class Kernel {
  public:
   Kernel(Roster& roster, Timers& timers, Post& post, Barrier& barrier, const KernelOptions& options);
   ~Kernel();
+  // Ends every pproc, for a driver whose hosts must be destroyed first. Nothing else may follow.
+  void destroy_pprocs();
 
   KernelHooks& hooks();
   void add_host(HostKind kind, Host& host);
@@ -85,9 +87,13 @@ class Kernel {
 
   // This node's live processes, in order of PID, and their number.
   std::vector<Vproc*> residents() const;
+  // Those that are waiting for a slice, or whose pproc is busy.
+  std::vector<Vproc*> running() const;
   Pproc& pproc_of(Vproc& resident) const;
   std::size_t resident_count() const;
   std::size_t runnable_count() const;
+  // True if stopping this node would lose no process, status or call.
+  bool is_dispensable() const;
   // The size of every table, by name. All reach 0 some time after the last job has ended.
   std::map<std::string, std::size_t> census() const;
 

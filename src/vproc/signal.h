@@ -16,6 +16,8 @@ inline constexpr int max_signal = 64;
 using SignalMask = std::uint64_t;  // Bit 0 is signal 1, as in the kernel.
 constexpr SignalMask bit_of(int signal) { return SignalMask{1} << (signal - 1); }
 
+constexpr bool is_signal(int number) { return number >= 1 && number <= max_signal; }
+
 std::string signal_name(int signal);  // "INT", "RTMIN+1"
 // Takes a number from 0 to max_signal, or a name in any case, with or without "SIG".
 std::optional<int> parse_signal(std::string_view text);
@@ -62,6 +64,7 @@ struct Usage {
   std::uint64_t user_us = 0;
   std::uint64_t system_us = 0;
   std::uint64_t max_rss_kib = 0;
+  bool operator==(const Usage&) const = default;
 };
 
 }  // namespace vproc

@@ -23,6 +23,8 @@ struct Job {
   std::uint32_t max_processes = 200'000;
 };
 
+constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
+
 // A process, or all the members of a group, session or job. `cluster` is for listings only.
 struct Scope {
   enum class Kind : std::uint8_t { process, group, session, job, cluster };
@@ -35,6 +37,16 @@ struct Scope {
   static Scope of(JobId job) { return {Kind::job, leader_of(job)}; }
   static Scope cluster() { return {Kind::cluster, {}}; }
   auto operator<=>(const Scope&) const = default;
+
+  bool includes(Pid pid, Pgid group, Sid session, JobId job) const {
+    switch (kind) {
+      case Kind::process: return id.matches(pid);
+      case Kind::group: return id.matches(leader_of(group));
+      case Kind::session: return id.matches(leader_of(session));
+      case Kind::job: return id.matches(leader_of(job));
+      default: return true;
+    }
+  }
 };
 
 // Names a call, so that repeating it, from any node, does nothing twice. A caller has one call
@@ -58,6 +70,13 @@ struct ForkOptions {
   Group group = Group::inherit;
   std::uint32_t join = 0;  // For Group::join: the group of one of the caller's unreaped children.
   bool place = false;      // May start on another node. The child must then be ready to save at once.
+};
+
+// What placement may know of a new child.
+struct Birth {
+  bool leads_group = false;
+  std::uint32_t siblings = 0;     // The parent's unreaped children.
+  std::uint32_t parent_rank = 0;  // A process's rank is its parent's, plus the siblings it was born with.
 };
 
 struct WaitFor {

@@ -21,6 +21,8 @@ class Vproc {
 
   // Asks for Pproc::run, or for whichever of its methods last said "not yet".
   virtual void wake() = 0;
+  // It has been killed or stopped, perhaps by its own `raise`, and must do nothing more in this slice.
+  virtual bool must_yield() const = 0;
 
   // The child inherits dispositions and the mask; `child` is bound before this returns, and runs later.
   // `interrupted` while a signal is pending that the caller could take now, so that no fork escapes a

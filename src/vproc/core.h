@@ -1,0 +1,63 @@
+// The protocols of one node, each owning its state. They call one another through this.
+#pragma once
+
+#include <map>
+
+#include "vproc/kernel.h"
+#include "vproc/moves/arrivals.h"
+#include "vproc/moves/departures.h"
+#include "vproc/moves/moves.h"
+#include "vproc/process/calls.h"
+#include "vproc/process/residents.h"
+#include "vproc/process/scheduler.h"
+#include "vproc/relatives/children.h"
+#include "vproc/relatives/exits.h"
+#include "vproc/relatives/groups.h"
+#include "vproc/relatives/orphaned_groups.h"
+#include "vproc/relatives/parents.h"
+#include "vproc/routing/courier.h"
+#include "vproc/routing/seeker.h"
+#include "vproc/signals/signals.h"
+#include "vproc/tracking/job_ends.h"
+#include "vproc/tracking/job_sizes.h"
+#include "vproc/waves/echoes.h"
+#include "vproc/waves/sweeps.h"
+#include "vproc/waves/waves.h"
+
+namespace vproc {
+
+struct Core {
+  Roster& roster;
+  Timers& timers;
+  Post& post;
+  Barrier& barrier;
+  KernelOptions options;
+  KernelHooks hooks;
+  std::map<HostKind, Host*> hosts;
+
+  // They hear of a new view in this order, so trackers are known and claims repeated before anything else.
+  Tracker tracker{roster, post, barrier, options.serials};
+  Claims claims{roster, post, barrier, tracker};
+  Presences presences{*this};
+  Scheduler scheduler{*this};
+  Residents residents{*this};
+  Courier courier{*this};
+  Seeker seeker{*this};
+  Signals signals{*this};
+  Waves waves{*this};
+  Echoes echoes{*this};
+  Sweeps sweeps{*this};
+  Calls calls{*this};
+  Arrivals arrivals{*this};
+  Departures departures{*this};
+  Moves moves{*this};
+  Children children{*this};
+  Parents parents{*this};
+  Exits exits{*this};
+  Groups groups{*this};
+  OrphanedGroups orphaned_groups{*this};
+  JobEnds job_ends{*this};
+  JobSizes job_sizes{*this};
+};
+
+}  // namespace vproc

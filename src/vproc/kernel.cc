@@ -1,0 +1,134 @@
+#include "vproc/kernel.h"
+
+#include "vproc/core.h"
+
+namespace vproc {
+
+Kernel::Kernel(Roster& roster, Timers& timers, Post& post, Barrier& barrier, const KernelOptions& options)
+    : core_(new Core{roster, timers, post, barrier, options}) {
+  Core& core = *core_;
+  core.tracker.on_job_joined = [&core](JobId job, NodeId node) {
+    core.job_ends.on_joined(job, node);
+    core.job_sizes.on_joined(job, node);
+  };
+  core.tracker.on_emptied = [&core](const Claim& claim) {
+    if (claim.role == Role::anchor) core.orphaned_groups.on_last_anchor_gone(group_led_by(claim.id));
+    if (claim.role != Role::job) return;
+    core.job_ends.on_emptied(job_led_by(claim.id));
+    core.job_sizes.on_emptied(job_led_by(claim.id));
+  };
+}
+
+Kernel::~Kernel() { destroy_pprocs(); }
+
+void Kernel::destroy_pprocs() {
+  core_->arrivals.destroy_pprocs();
+  core_->departures.destroy_pprocs();
+  core_->residents.destroy_pprocs();
+}
+
+KernelHooks& Kernel::hooks() { return core_->hooks; }
+
+void Kernel::add_host(HostKind kind, Host& host) { core_->hosts[kind] = &host; }
+
+void Kernel::run(std::size_t slices) {
+  core_->scheduler.run(slices);
+  core_->departures.send_newborns();
+}
+
+bool Kernel::has_work() const { return core_->scheduler.runnable() != 0; }
+
+bool Kernel::is_ready() const { return core_->tracker.can_allocate(); }
+
+Result<Vproc*> Kernel::start_job(Job job, std::unique_ptr<Pproc> leader) {
+  return core_->children.start_job(std::move(job), std::move(leader));
+}
+
+void Kernel::reserve(JobId job) { core_->claims.hold({leader_of(job), Role::listed}); }
+
+void Kernel::unreserve(JobId job) { core_->claims.release({leader_of(job), Role::listed}); }
+
+void Kernel::await_claims(std::function<void()> done) {
+  core_->claims.confirm(NodeSet().set(), std::move(done));
+}
+
+void Kernel::await_job_end(JobId job, bool leader_gone, std::function<void()> done) {
+  core_->job_ends.await(job, leader_gone, std::move(done));
+}
+
+void Kernel::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
+  core_->signals.kill(id, request, std::move(done));
+}
+
+void Kernel::migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done) {
+  core_->calls.migrate(caller, pid, to, std::move(done));
+}
+
+void Kernel::list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done) {
+  if (scope.kind != Scope::Kind::process)
+    return core_->sweeps.list(scope, patience, partial, std::move(done));
+
+  struct Query {
+    std::function<void(Result<Listing>)> done;  // Empty once it has been called.
+    std::optional<Timer> deadline;
+  };
+  const auto query = std::make_shared<Query>(std::move(done));
+  query->deadline.emplace(core_->timers, [&core = *core_, &query = *query, scope, partial] {
+    const Listing gap{{}, {core.tracker.tracker_of(scope.id.origin())}};
+    std::exchange(query.done, nullptr)(partial ? Result<Listing>(gap) : fail(Error::unavailable));
+  });
+  query->deadline->set(patience);
+  core_->calls.inspect(scope.id, [query](Result<ProcessRow> row) {
+    query->deadline.reset();
+    if (!query->done) return;
+    if (row) return query->done(Listing{{std::move(*row)}});
+    query->done(row.error() == Error::no_such_process ? Result<Listing>() : fail(row.error()));
+  });
+}
+
+std::vector<Vproc*> Kernel::residents() const {
+  const std::vector<Resident*> all = core_->residents.in_order();
+  return {all.begin(), all.end()};
+}
+
+std::vector<Vproc*> Kernel::running() const { return core_->scheduler.running(); }
+
+Pproc& Kernel::pproc_of(Vproc& resident) const { return *static_cast<Resident&>(resident).pproc; }
+
+std::size_t Kernel::resident_count() const { return core_->residents.size(); }
+
+std::size_t Kernel::runnable_count() const { return core_->scheduler.runnable(); }
+
+bool Kernel::is_dispensable() const {
+  const Core& core = *core_;
+  return core.residents.size() + core.arrivals.size() + core.departures.size() + core.courier.errands() +
+             core.sweeps.size() ==
+         0;
+}
+
+std::map<std::string, std::size_t> Kernel::census() const {
+  const Core& core = *core_;
+  std::size_t marks = core.waves.marks();
+  for (const auto& [scope, presence] : core.presences.all()) marks += presence->marks.size();
+  return {{"arrivals", core.arrivals.size()},
+          {"children", core.children.size()},
+          {"claims", core.claims.size()},
+          {"departures", core.departures.size()},
+          {"echoes", core.echoes.size()},
+          {"errands", core.courier.errands()},
+          {"exits", core.exits.size()},
+          {"hints", core.courier.hints()},
+          {"job_ends", core.job_ends.size()},
+          {"job_sizes", core.job_sizes.size()},
+          {"marks", marks},
+          {"moves", core.moves.size()},
+          {"orphaned_groups", core.orphaned_groups.size()},
+          {"parents", core.parents.size()},
+          {"presences", core.presences.all().size()},
+          {"records", core.tracker.size()},
+          {"residents", core.residents.size()},
+          {"sweeps", core.sweeps.size()},
+          {"waves", core.waves.active()}};
+}
+
+}  // namespace vproc

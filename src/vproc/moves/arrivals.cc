@@ -1,0 +1,159 @@
+#include "vproc/moves/arrivals.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+
+namespace vproc {
+namespace {
+
+// Stands in for a newborn whose image could not be read, just long enough for it to be reported killed.
+class Unreadable final : public Pproc {
+  HostKind kind() const override { return HostKind::probe; }
+  std::string command() const override { return "<unreadable>"; }
+  void bind(Vproc& /*self*/) override {}
+  void run() override {}
+  void save(Writer& /*image*/, NodeId /*to*/) override {}
+};
+
+}  // namespace
+
+Arrivals::Arrivals(Core& core) : core_(core), timer_(core.timers, [this] { prepare_all(); }) {
+  Post& post = core.post;
+  post.on<move::Propose>([this](Incarnation from, const move::Propose& proposal) {
+    core_.post.send(from, move::Verdict{proposal.pid, proposal.attempt, refusal()});
+  });
+  post.on<move::Image>([this](Incarnation from, const move::Image& image) { on(from, image); });
+  post.on<move::Abort>([this](Incarnation from, const move::Abort& abort) {
+    arriving_.erase({from, abort.attempt});
+  });
+  post.on<move::Commit>([this](Incarnation from, move::Commit&& commit) { on(from, std::move(commit)); });
+  core.roster.on_change([this](const ViewChange&) {
+    absl::erase_if(arriving_, [&](const auto& entry) { return !core_.roster.is_alive(entry.first.first); });
+  });
+}
+
+std::optional<std::string> Arrivals::refusal() const {
+  const NodeId here = core_.roster.here();
+  if (core_.roster.find(here)->draining) return fmt::format("node {} is draining", number_of(here));
+  if (core_.residents.size() >= core_.options.max_residents)
+    return fmt::format("node {} is full", number_of(here));
+  return std::nullopt;
+}
+
+std::unique_ptr<Pproc> Arrivals::restore(HostKind kind, Reader& image, NodeId from) {
+  const auto host = core_.hosts.find(kind);
+  std::unique_ptr<Pproc> pproc =
+      host != core_.hosts.end() && image.ok() ? host->second->restore(image, from) : nullptr;
+  if (pproc == nullptr) image.reject();
+  return image.ok() ? std::move(pproc) : nullptr;
+}
+
+void Arrivals::on(Incarnation from, const move::Image& message) {
+  move::Verdict refused{message.pv.pid, message.attempt, refusal()};
+  Reader image(message.image);
+  std::unique_ptr<Pproc> pproc = restore(message.host, image, from.node);
+  if (pproc == nullptr) refused.refusal = "the destination cannot read its image";
+  if (refused.refusal) return core_.post.send(from, refused);
+
+  auto copy = std::make_unique<Resident>(core_, message.pv, std::make_shared<const Job>(message.job));
+  copy->residency = Residency::arriving;
+  copy->pproc = std::move(pproc);
+  copy->pproc->bind(*copy);
+  arriving_[{from, message.attempt}] = {std::move(copy)};
+  prepare_all();
+}
+
+void Arrivals::prepare_all() {
+  absl::erase_if(arriving_, [this](auto& entry) {
+    auto& [key, arriving] = entry;
+    if (arriving.ready) return false;
+    const Pproc::Freeze state = arriving.copy->pproc->prepare();
+    if (state.state == Pproc::Freeze::State::not_yet) return false;
+    arriving.ready = state.state == Pproc::Freeze::State::frozen;
+    const auto refused = arriving.ready ? std::nullopt : std::optional(state.reason);
+    core_.post.send(key.first, move::Verdict{arriving.copy->pv.pid, key.second, refused});
+    return !arriving.ready;
+  });
+}
+
+std::unique_ptr<Resident> Arrivals::copy_for(Incarnation from, const move::Commit& commit,
+                                             const move::Parcel& parcel, Reader& images) {
+  const auto job = commit.jobs.find(parcel.pv.job);
+  if (job == commit.jobs.end() || job->second.id != job->first) return nullptr;
+  if (core_.residents.find(Pid{parcel.pv.pid.number}) != nullptr) return nullptr;
+  if (commit.attempt != 0) {
+    auto prepared = arriving_.extract({from, commit.attempt});
+    if (!prepared) return nullptr;
+    prepared.mapped().copy->pv = parcel.pv;
+    return std::move(prepared.mapped().copy);
+  }
+  const Presence* known = core_.presences.find(Scope::of(parcel.pv.job));
+  auto copy = std::make_unique<Resident>(
+      core_, parcel.pv, known != nullptr ? known->job : std::make_shared<const Job>(job->second));
+  copy->residency = Residency::arriving;
+  copy->pproc = restore(parcel.host, images, from.node);
+  if (copy->pproc == nullptr) {
+    copy->pproc = std::make_unique<Unreadable>();
+    copy->dying = Status::killed(SIGKILL);
+  }
+  copy->pproc->bind(*copy);
+  return copy;
+}
+
+void Arrivals::on(Incarnation from, move::Commit&& commit) {
+  const bool placement = commit.attempt == 0;
+  Reader images(commit.images);
+  NodeSet origins;
+  for (move::Parcel& parcel : commit.parcels) {
+    std::unique_ptr<Resident> copy = copy_for(from, commit, parcel, images);
+    if (copy == nullptr) continue;  // No correct peer sends such a thing.
+    Resident& process = core_.residents.admit(std::move(copy), parcel.parent_node);
+    unpack(process, parcel, commit, origins);
+    if (!placement || process.pv.changes != 0) core_.parents.report(process);
+    if (!placement) {
+      core_.parents.announce(process);
+      if (core_.hooks.moved) core_.hooks.moved(process, from.node);
+    } else if (commit.view != core_.roster.view().number) {
+      RARE("child is placed across a view change");
+      core_.parents.check_alive(process.pv.parent.pid);
+    }
+  }
+  // Only now: had they gone into the presences first, an arrival would look as if it had had our waves.
+  for (const auto& [scope, marks] : commit.marks) {
+    if (Presence* presence = core_.presences.find(scope)) presence->marks.merge(marks);
+    core_.waves.age_marks_later();
+  }
+
+  const auto confirmations = std::make_shared<int>(core_.hooks.confirm_holdings ? 2 : 1);
+  const auto confirmed = [this, from, confirmations, ticket = commit.ticket] {
+    if (--*confirmations == 0) core_.post.send(from, move::Landed{ticket});
+  };
+  if (core_.hooks.confirm_holdings) core_.hooks.confirm_holdings(confirmed);
+  core_.claims.confirm(origins, confirmed);
+}
+
+void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit, NodeSet& origins) {
+  const auto note = [&](auto... ids) { (origins.set(number_of(ids.origin())), ...); };
+  note(process.pv.pid, process.pv.pgid, process.pv.sid, process.pv.job);
+  if (parcel.more) {
+    process.extras() = std::move(*parcel.more);
+    core_.waves.age_marks_later();
+  }
+  for (const SignalInfo& info : parcel.signals) {
+    if (!process.signals) process.signals = std::make_unique<PendingSignals>();
+    if (is_signal(info.signal)) process.signals->push(info);
+  }
+  static const Marks none;
+  core_.waves.on_arrival(process, [&](Scope scope) -> const Marks& {
+    const auto marks = commit.marks.find(scope);
+    return marks == commit.marks.end() ? none : marks->second;
+  });
+  if (!parcel.children.empty()) process.child_table().usage = std::move(parcel.children_usage);
+  for (const Child& child : parcel.children) {
+    note(child.pid, child.pgid, child.sid);
+    core_.children.adopt(process, child);
+  }
+  core_.calls.restart_if_lost(process);
+}
+
+}  // namespace vproc

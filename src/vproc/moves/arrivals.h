@@ -1,0 +1,41 @@
+// The destination's side of a move. It never runs an image without a commit.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "vproc/moves/messages.h"
+#include "vproc/process/resident.h"
+
+namespace vproc {
+
+class Arrivals {
+ public:
+  explicit Arrivals(Core& core);
+
+  // Some copy may have finished preparing.
+  void wake() { timer_.set_within(0ms); }
+  std::size_t size() const { return arriving_.size(); }
+  void destroy_pprocs() { arriving_.clear(); }
+
+ private:
+  using Key = std::pair<Incarnation, move::Attempt>;
+  struct Arriving {
+    std::unique_ptr<Resident> copy;
+    bool ready = false;
+  };
+
+  std::optional<std::string> refusal() const;
+  std::unique_ptr<Pproc> restore(HostKind kind, Reader& image, NodeId from);
+  void on(Incarnation from, const move::Image& message);
+  void prepare_all();
+  void on(Incarnation from, move::Commit&& commit);
+  std::unique_ptr<Resident> copy_for(Incarnation from, const move::Commit& commit, const move::Parcel& parcel,
+                                     Reader& images);
+  void unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit, NodeSet& origins);
+
+  Core& core_;
+  absl::btree_map<Key, Arriving> arriving_;
+  Timer timer_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,67 @@
+// A move, in order: Propose, Verdict, Image, Verdict, Commit, Landed. Until Commit the source may send Abort
+// instead. Placement is a Commit alone, of many newborn children and their images.
+#pragma once
+
+#include <string_view>
+
+#include "vproc/process/child_table.h"
+
+namespace vproc::move {
+
+using Attempt = std::uint64_t;  // Numbered by the source.
+
+struct Propose {
+  static constexpr std::string_view name = "ProposeMove";
+  Pid pid;
+  Attempt attempt;
+};
+
+struct Image {
+  static constexpr std::string_view name = "MoveImage";
+  Attempt attempt;
+  Pvproc pv;  // Only so that the host can prepare. The one in Commit counts.
+  Job job;
+  HostKind host;
+  std::string_view image;
+};
+
+struct Verdict {
+  static constexpr std::string_view name = "MoveVerdict";
+  Pid pid;
+  Attempt attempt;
+  std::optional<std::string> refusal;
+};
+
+struct Abort {
+  static constexpr std::string_view name = "AbortMove";
+  Attempt attempt;
+};
+
+// A pvproc as it stood at the commit, with everything that it accepted while it was frozen.
+struct Parcel {
+  Pvproc pv;
+  NodeId parent_node;
+  HostKind host;
+  std::optional<PvprocExtras> more;
+  std::vector<SignalInfo> signals;
+  std::vector<Child> children;
+  absl::btree_map<std::uint32_t, Usage> children_usage;
+};
+
+struct Commit {
+  static constexpr std::string_view name = "CommitMove";
+  std::uint64_t ticket;
+  ViewNumber view;
+  Attempt attempt;  // 0 for placement.
+  absl::btree_map<JobId, Job> jobs;
+  absl::btree_map<Scope, Marks> marks;  // Of every group, session and job that the parcels name.
+  std::vector<Parcel> parcels;
+  std::string_view images;  // For placement.
+};
+
+struct Landed {
+  static constexpr std::string_view name = "Landed";
+  std::uint64_t ticket;
+};
+
+}  // namespace vproc::move

@@ -1,0 +1,149 @@
+#include "vproc/moves/moves.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+
+namespace vproc {
+namespace {
+
+constexpr Duration watch_interval = 100ms;
+
+request::Answer about_node(Error error, NodeId node, std::string_view what) {
+  return {error, fmt::format("node {} {}", number_of(node), what)};
+}
+
+// These keep state on this node that does not travel, and are soon over.
+bool is_pinned(const Resident& process) {
+  return process.changing_group || process.asking_to_stop || process.next_pproc != nullptr;
+}
+
+}  // namespace
+
+Moves::Moves(Core& core) : core_(core), watch_(core.timers, [this] { give_up_on_silent_nodes(); }) {
+  core.post.on<move::Verdict>([this](Incarnation, const move::Verdict& verdict) { on(verdict); });
+  core.roster.on_change([this](const ViewChange&) { give_up_on_silent_nodes(); });
+}
+
+std::optional<request::Answer> Moves::objection(const Resident& process, const request::Move& request) const {
+  if (!may_control(request.caller, process.job().uid)) return request::Answer{Error::not_permitted};
+  if (request.to == core_.roster.here()) return request::Answer{};
+  const Member* member = core_.roster.find(request.to);
+  if (member == nullptr) return about_node(Error::no_such_node, request.to, "is not up");
+  if (member->draining) return about_node(Error::refused, request.to, "is draining");
+  if (core_.roster.is_suspect(request.to))
+    return about_node(Error::unavailable, request.to, "is not answering");
+  return std::nullopt;
+}
+
+void Moves::begin(Resident& process, const request::Move& request, ReturnAddress back) {
+  const Pvproc& pv = process.pv;
+  if (moves_.contains(pv.pid) || process.residency != Residency::settled) {
+    RARE("move waits its turn");
+    return core_.courier.bounce(back);
+  }
+  if (const auto answer = objection(process, request)) return core_.courier.answer(back, *answer);
+
+  const move::Attempt attempt = ++last_attempt_;
+  moves_[pv.pid] = {back, {request.to, core_.roster.find(request.to)->since}, attempt};
+  watch_.set_within(watch_interval);
+  const auto consented = [this, pid = pv.pid, attempt] { consent(pid, attempt); };
+  core_.post.send(request.to, move::Propose{pv.pid, attempt});
+  core_.parents.report(process, consented);
+  core_.claims.confirm(core_.presences.unconfirmed_origins(process.presence), consented);
+}
+
+Resident* Moves::moving(Pid pid, move::Attempt attempt) const {
+  const auto move = moves_.find(pid);
+  return move != moves_.end() && move->second.attempt == attempt ? core_.residents.find(pid) : nullptr;
+}
+
+void Moves::consent(Pid pid, move::Attempt attempt) {
+  Resident* process = moving(pid, attempt);
+  if (process == nullptr || --moves_.at(pid).consents_left != 0) return;
+  if (is_pinned(*process)) return postpone(*process);
+  moves_.at(pid).stage = Move::Stage::freezing;
+  process->residency = Residency::frozen;
+  advance(*process);
+}
+
+void Moves::advance(Resident& process) {
+  Move& move = moves_.at(process.pv.pid);
+  if (move.stage != Move::Stage::freezing) return;
+  const NodeId to = move.to.node;
+  const Pproc::Freeze freeze = process.pproc->freeze(to);
+  if (freeze.state == Pproc::Freeze::State::not_yet || process.residency != Residency::frozen) return;
+  if (freeze.state == Pproc::Freeze::State::refused) return abandon(process, {Error::refused, freeze.reason});
+
+  move.stage = Move::Stage::preparing;
+  std::string image;
+  Writer out(image);
+  process.pproc->save(out, to);
+  core_.post.send(to, move::Image{move.attempt, process.pv, process.job(), process.pproc->kind(), image});
+}
+
+void Moves::on(const move::Verdict& verdict) {
+  Resident* process = moving(verdict.pid, verdict.attempt);
+  if (process == nullptr) return;
+  if (verdict.refusal) return abandon(*process, {Error::refused, *verdict.refusal});
+  const Move::Stage stage = moves_.at(process->pv.pid).stage;
+  if (stage == Move::Stage::asking) return consent(process->pv.pid, verdict.attempt);
+  if (stage == Move::Stage::preparing) is_pinned(*process) ? postpone(*process) : commit(*process);
+}
+
+void Moves::commit(Resident& process) {
+  const Move move = moves_.extract(process.pv.pid).mapped();
+  core_.departures.commit(process, move.to, move.attempt,
+                          [this, back = move.back] { core_.courier.answer(back, {}); });
+}
+
+std::optional<ReturnAddress> Moves::undo(Resident& process) {
+  if (moves_.empty()) return std::nullopt;
+  const auto entry = moves_.extract(process.pv.pid);
+  if (!entry) return std::nullopt;
+  const Move& move = entry.mapped();
+  if (move.stage != Move::Stage::asking) {
+    RARE("frozen process is thawed");
+    process.residency = Residency::settled;
+    process.pproc->thaw();
+    process.wake();
+    core_.post.send(move.to, move::Abort{move.attempt});
+  }
+  if (!process.dying) core_.parents.report(process);
+  return move.back;
+}
+
+void Moves::abandon(Resident& process, const request::Answer& answer) {
+  if (const auto back = undo(process)) core_.courier.answer(*back, answer);
+}
+
+void Moves::postpone(Resident& process) {
+  if (const auto back = undo(process)) core_.courier.bounce(*back);
+}
+
+Incarnation Moves::destination_of(const Resident& process) const {
+  const auto move = moves_.find(process.pv.pid);
+  return move == moves_.end() ? Incarnation{} : move->second.to;
+}
+
+// Load alone never fails a move, so only a node that has missed its heartbeats is given up on.
+void Moves::give_up_on_silent_nodes() {
+  const Roster& roster = core_.roster;
+  std::vector<std::pair<Resident*, NodeId>> stuck;
+  for (const auto& [pid, move] : moves_) {
+    Resident* process = core_.residents.find(pid);
+    const NodeId parent_node = core_.parents.node_of(process->pv.parent.pid);
+    if (!roster.is_alive(move.to) || roster.is_suspect(move.to.node)) {
+      stuck.emplace_back(process, move.to.node);
+    } else if (move.stage == Move::Stage::asking && roster.is_up(parent_node) &&
+               roster.is_suspect(parent_node)) {
+      stuck.emplace_back(process, parent_node);
+    }
+  }
+  for (const auto& [process, node] : stuck) {
+    RARE("move gives up on a silent node");
+    abandon(*process, about_node(Error::unavailable, node, "is not answering"));
+  }
+  if (!moves_.empty()) watch_.set(watch_interval);
+}
+
+}  // namespace vproc

@@ -1,0 +1,53 @@
+// The source's side of a move, up to the commit. Until then it may give up alone, at any time.
+//
+// The process runs on until the destination has agreed, the parent has recorded both ends, and this node is
+// known to be in the process's node sets. Only then is it frozen, so a silent node costs it nothing.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "vproc/moves/messages.h"
+#include "vproc/process/resident.h"
+#include "vproc/routing/courier.h"
+
+namespace vproc {
+
+class Moves {
+ public:
+  explicit Moves(Core& core);
+
+  void begin(Resident& process, const request::Move& request, ReturnAddress back);
+  // The pproc may have finished freezing.
+  void advance(Resident& process);
+  // Both give up the process's move, if it has one. After `postpone` the asker tries again.
+  void abandon(Resident& process, const request::Answer& answer);
+  void postpone(Resident& process);
+
+  Incarnation destination_of(const Resident& process) const;
+  std::size_t size() const { return moves_.size(); }
+
+ private:
+  struct Move {
+    enum class Stage : std::uint8_t { asking, freezing, preparing };
+    ReturnAddress back;
+    Incarnation to;
+    move::Attempt attempt;
+    Stage stage = Stage::asking;
+    int consents_left = 3;
+  };
+
+  std::optional<request::Answer> objection(const Resident& process, const request::Move& request) const;
+  Resident* moving(Pid pid, move::Attempt attempt) const;
+  void consent(Pid pid, move::Attempt attempt);
+  void on(const move::Verdict& verdict);
+  void commit(Resident& process);
+  std::optional<ReturnAddress> undo(Resident& process);
+  void give_up_on_silent_nodes();
+
+  Core& core_;
+  absl::btree_map<Pid, Move> moves_;
+  move::Attempt last_attempt_ = 0;
+  Timer watch_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,104 @@
+#include "vproc/process/calls.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+
+namespace vproc {
+
+Calls::Calls(Core& core) : core_(core) {
+  core.roster.on_change([this](const ViewChange& change) {
+    if (change.died.none()) return;
+    for (Resident* caller : core_.residents.in_order()) restart_if_lost(*caller);
+  });
+}
+
+void Calls::start(Resident& caller, const Call& call) {
+  ++caller.pv.calls;
+  caller.extras().result.reset();
+  caller.more->call = call;
+  run(caller);
+}
+
+Calls::Finisher Calls::finisher(Resident& caller) {
+  caller.extras().result.reset();
+  return finisher_for(caller.pv.pid, ++caller.pv.calls);
+}
+
+Calls::Finisher Calls::finisher_for(Pid caller, std::uint64_t call) {
+  return [this, caller, call](const Vproc::CallResult& result) {
+    const request::CallReturns returned{call, result};
+    if (Resident* process = core_.residents.find(caller)) return on_return(*process, returned);
+    core_.courier.send(caller, returned, [](const request::Answer&, NodeId) {});
+  };
+}
+
+void Calls::finish(Resident& caller, const Vproc::CallResult& result) {
+  ++caller.pv.calls;  // So that a second copy of the result ends nothing.
+  caller.extras().call.reset();
+  caller.more->result = result;
+  caller.wake();
+}
+
+void Calls::on_return(Resident& caller, const request::CallReturns& returned) {
+  if (returned.call == caller.pv.calls) finish(caller, returned.result);
+}
+
+void Calls::restart_if_lost(Resident& caller) {
+  if (!caller.more || !caller.more->call || core_.roster.is_alive(caller.more->call->runs_at)) return;
+  RARE("call is made again after its node died");
+  run(caller);
+}
+
+void Calls::run(Resident& caller) {
+  caller.more->call->runs_at = core_.roster.self();
+  const Call call = *caller.more->call;  // A result that comes at once clears the original.
+  const Pvproc& pv = caller.pv;
+  const Finisher done = finisher_for(pv.pid, pv.calls);
+  std::visit(
+      Overloaded{
+          [&](const Call::Signal& kill) {
+            const RequestId id{std::uint64_t{pv.pid.number} << 32 | pv.pid.birth, pv.calls};
+            core_.signals.kill(id, kill.request, [done](Result<> result) {
+              done({result ? std::nullopt : std::optional(result.error())});
+            });
+          },
+          [&](const Call::SetGroup& change) {
+            core_.courier.send(change.child, request::SetGroup{pv.sid, change.pgid},
+                               [done](const request::Answer& answer, NodeId) { done({answer.error}); });
+          },
+          [&](const Call::Migrate& move) {
+            migrate(caller.job().uid, move.process, move.to, [done](const MoveResult& result) {
+              result ? done({}) : done({result.error().error, result.error().reason});
+            });
+          },
+          [&](const Call::Inspect& query) {
+            inspect(query.process, [done](const Result<ProcessRow>& row) {
+              row ? done({.pgid = row->pgid, .sid = row->sid}) : done({row.error()});
+            });
+          },
+          [&](const Call::AskIfOrphaned&) {
+            core_.orphaned_groups.ask(pv.pgid, [done](bool orphaned) { done({.orphaned = orphaned}); });
+          },
+      },
+      call.what);
+}
+
+void Calls::migrate(Uid caller, Pid process, NodeId to, std::function<void(MoveResult)> done) {
+  core_.courier.send(
+      process, request::Move{caller, to}, [done = std::move(done)](const request::Answer& answer, NodeId) {
+        if (!answer.error) return done({});
+        const auto* reason = std::get_if<std::string>(&answer.detail);
+        done(tl::unexpected(
+            MoveError{*answer.error, reason != nullptr ? *reason : std::string(describe(*answer.error))}));
+      });
+}
+
+void Calls::inspect(Pid process, std::function<void(Result<ProcessRow>)> done) {
+  core_.courier.send(process, request::Inspect{},
+                     [done = std::move(done)](const request::Answer& answer, NodeId) {
+                       const auto* row = std::get_if<ProcessRow>(&answer.detail);
+                       row != nullptr ? done(*row) : done(fail(answer.error.value_or(Error::unavailable)));
+                     });
+}
+
+}  // namespace vproc

@@ -1,0 +1,35 @@
+// A process's calls that other nodes must answer.
+//
+// A call stays on the node where it began, and its result follows the caller, so a process that is waiting
+// in one can still move. If that node dies, the caller's node makes the call again under the same ID.
+#pragma once
+
+#include "vproc/process/resident.h"
+#include "vproc/routing/requests.h"
+
+namespace vproc {
+
+class Calls {
+ public:
+  using Finisher = std::function<void(const Vproc::CallResult&)>;
+
+  explicit Calls(Core& core);
+
+  void start(Resident& caller, const Call& call);
+  // Begins a call that the caller's node sees to by itself. The result ends it, wherever the caller then is.
+  Finisher finisher(Resident& caller);
+  static void finish(Resident& caller, const Vproc::CallResult& result);
+  static void on_return(Resident& caller, const request::CallReturns& returned);
+  void restart_if_lost(Resident& caller);
+
+  void migrate(Uid caller, Pid process, NodeId to, std::function<void(MoveResult)> done);
+  void inspect(Pid process, std::function<void(Result<ProcessRow>)> done);
+
+ private:
+  Finisher finisher_for(Pid caller, std::uint64_t call);
+  void run(Resident& caller);
+
+  Core& core_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,63 @@
+// The signals that a process has received and not yet taken, in order of arrival. They never merge.
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+
+#include "base/timers.h"
+#include "vproc/signal.h"
+
+namespace vproc {
+
+class PendingSignals {
+ public:
+  SignalMask mask() const { return mask_; }
+  const std::deque<SignalInfo>& all() const { return queue_; }
+
+  void push(const SignalInfo& info) {
+    queue_.push_back(info);
+    ++count(info.signal);
+    mask_ |= bit_of(info.signal);
+  }
+
+  const SignalInfo* first_in(SignalMask wanted) const {
+    return (mask_ & wanted) == 0 ? nullptr : &*find(wanted);
+  }
+
+  std::optional<SignalInfo> take_first_in(SignalMask wanted) {
+    if ((mask_ & wanted) == 0) return std::nullopt;
+    const auto first = find(wanted);
+    const SignalInfo info = *first;
+    queue_.erase(first);
+    if (--count(info.signal) == 0) mask_ &= ~bit_of(info.signal);
+    fatal_waits_until.reset();
+    return info;
+  }
+
+  void discard(SignalMask unwanted) {
+    if ((mask_ & unwanted) == 0) return;
+    std::erase_if(queue_, [&](const SignalInfo& info) {
+      if ((bit_of(info.signal) & unwanted) == 0) return false;
+      count(info.signal) = 0;
+      return true;
+    });
+    mask_ &= ~unwanted;
+  }
+
+  // While a default action waits for the handlers ahead of it. Taking a signal is progress, and clears it.
+  std::optional<Instant> fatal_waits_until;
+
+ private:
+  std::uint32_t& count(int signal) { return counts_.at(signal - 1); }
+  std::deque<SignalInfo>::const_iterator find(SignalMask wanted) const {
+    return std::ranges::find_if(queue_,
+                                [&](const SignalInfo& info) { return (bit_of(info.signal) & wanted) != 0; });
+  }
+
+  std::deque<SignalInfo> queue_;
+  std::array<std::uint32_t, max_signal> counts_{};
+  SignalMask mask_ = 0;
+};
+
+}  // namespace vproc

@@ -1,0 +1,93 @@
+#include "vproc/process/presences.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+
+namespace vproc {
+namespace {
+
+Claim claim_for(Scope scope) { return {scope.id, role_of(scope.kind)}; }
+
+}  // namespace
+
+Presences::Presences(Core& core) : core_(core), timer_(core.timers, [this] { leave_idle(); }) {}
+
+Presence* Presences::find(Scope scope) const {
+  const auto found = presences_.find(scope);
+  return found == presences_.end() ? nullptr : found->second.get();
+}
+
+Presence* Presences::find_populated(Scope scope) const {
+  for (auto at = presences_.lower_bound(scope); at != presences_.end(); ++at) {
+    if (at->first.kind != scope.kind || !scope.id.matches(at->first.id)) break;
+    if (at->second->members() != 0) return at->second.get();
+  }
+  return nullptr;
+}
+
+Presence& Presences::acquire(Scope scope, const std::shared_ptr<const Job>& job, Sid session) {
+  if (Presence* existing = find(scope)) {
+    // A leader may found its group again in a session of its own, once the old group is empty.
+    if (existing->members() == 0) existing->session = session;
+    return retain(*existing);
+  }
+  Presence& presence = *presences_.emplace(scope, std::make_unique<Presence>()).first->second;
+  presence.scope = scope;
+  presence.job = job;
+  presence.session = session;
+  core_.waves.mark_active(presence);
+  core_.claims.hold(claim_for(scope));
+  presence.ticket = core_.claims.ticket(scope.id.origin());
+  return retain(presence);
+}
+
+Presence& Presences::retain(Presence& presence) {
+  ++presence.references;
+  return presence;
+}
+
+void Presences::release(Presence& presence) {
+  INVARIANT(presence.references > 0, "presence {} released twice", presence.scope.id.number);
+  if (--presence.references != 0) return;
+  presence.idle_since = core_.timers.now();
+  if (idle_.empty() || idle_.back() != presence.scope) idle_.push_back(presence.scope);
+  timer_.set_within(presence.closing ? 0ms : linger);
+}
+
+void Presences::close(JobId job) {
+  Presence* presence = find(Scope::of(job));
+  if (presence == nullptr) return;
+  presence->closing = true;
+  core_.post.hurry();  // Other nodes cannot leave before they have our lazy acknowledgements.
+  timer_.set_within(0ms);
+}
+
+NodeSet Presences::unconfirmed_origins(std::span<Presence* const> presences) const {
+  NodeSet origins;
+  for (const Presence* presence : presences) {
+    const NodeId origin = presence->scope.id.origin();
+    if (!core_.claims.is_confirmed(origin, presence->ticket)) origins.set(number_of(origin));
+  }
+  return origins;
+}
+
+void Presences::leave_idle() {
+  std::vector<Scope> candidates = std::exchange(idle_, {});
+  std::ranges::sort(candidates);
+  candidates.erase(std::unique(candidates.begin(), candidates.end()), candidates.end());
+  for (const Scope scope : candidates) {
+    const Presence* presence = find(scope);
+    if (presence == nullptr || presence->references != 0) continue;
+    const bool expired = presence->closing || core_.timers.now() - presence->idle_since >= linger;
+    if (!expired || core_.waves.needs(*presence)) {
+      idle_.push_back(scope);
+      timer_.set_within(presence->closing ? Post::lazy_delay : linger);
+      continue;
+    }
+    const Urgency urgency = presence->closing ? Urgency::prompt : Urgency::lazy;
+    presences_.erase(scope);
+    core_.claims.release(claim_for(scope), urgency);
+  }
+}
+
+}  // namespace vproc

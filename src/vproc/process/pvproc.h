@@ -1,0 +1,79 @@
+// The pvproc: the one authoritative record of a process. All of it travels when the process moves.
+#pragma once
+
+#include <optional>
+#include <variant>
+
+#include "vproc/vproc.h"
+#include "vproc/waves/marks.h"
+
+namespace vproc {
+
+// What a child knows of its parent.
+struct Kin {
+  Pid pid = init_pid;
+  Pgid pgid;
+  Sid sid;
+  std::uint32_t version = 0;
+};
+
+// Where a process may be. It tells its parent before it moves, so the parent always has both ends.
+struct Whereabouts {
+  Incarnation at;
+  Incarnation moving_to;  // no_node if it is not moving.
+  bool is_moving() const { return moving_to.node != no_node; }
+  NodeId likeliest() const { return is_moving() ? moving_to.node : at.node; }
+};
+
+// A call that other nodes answer. It stays with the node that started it, and its result follows the caller.
+struct Call {
+  struct Signal {
+    Kill request;
+  };
+  struct SetGroup {
+    Pid child;
+    std::uint32_t pgid;
+  };
+  struct Migrate {
+    Pid process;
+    NodeId to;
+  };
+  struct Inspect {
+    Pid process;
+  };
+  struct AskIfOrphaned {};
+
+  std::variant<Signal, SetGroup, Migrate, Inspect, AskIfOrphaned> what;
+  Incarnation runs_at;  // If that dies, the caller's node starts the call again.
+};
+
+struct Pvproc {
+  Pid pid;
+  Pgid pgid;
+  Sid sid;
+  JobId job;
+  Kin parent;
+  std::uint32_t kin_version = 0;     // Of what its children know of it.
+  std::uint32_t report_version = 0;  // Of what its parent knows of it.
+
+  SignalMask caught = 0, ignored = 0, in_background = 0, blocked = 0;
+  bool no_stop_signals = false, no_zombies = false;
+
+  std::uint16_t rank = 0;       // See Birth.
+  bool left_own_group = false;  // A group with its PID may exist without it.
+
+  std::uint8_t stopped_by = 0;  // The signal, or 0 while it runs.
+  std::uint32_t changes = 0;    // How often it has stopped or continued.
+  bool left_orphans = false;    // Some descendant may have outlived its parent.
+  std::uint64_t calls = 0;      // The sequence number of its last call.
+};
+
+// The parts of a pvproc that most processes never have.
+struct PvprocExtras {
+  Marks marks;  // Of signals addressed to this process alone.
+  Usage usage;
+  std::optional<Call> call;
+  std::optional<Vproc::CallResult> result;
+};
+
+}  // namespace vproc

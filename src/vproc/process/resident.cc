@@ -1,0 +1,120 @@
+#include "vproc/process/resident.h"
+
+#include "vproc/core.h"
+
+namespace vproc {
+
+Resident::Resident(Core& core, const Pvproc& record, std::shared_ptr<const Job> job)
+    : core(core), pv(record), shared_job(std::move(job)) {}
+
+PvprocExtras& Resident::extras() {
+  if (!more) more = std::make_unique<PvprocExtras>();
+  return *more;
+}
+
+ChildTable& Resident::child_table() {
+  if (!children) children = std::make_unique<ChildTable>();
+  return *children;
+}
+
+bool Resident::is_in(Scope scope) const { return scope.includes(pv.pid, pv.pgid, pv.sid, pv.job); }
+
+NodeId Resident::node() const { return core.roster.here(); }
+
+void Resident::wake() { core.scheduler.wake(*this); }
+
+bool Resident::must_yield() const { return dying || pv.stopped_by != 0 || asking_to_stop; }
+
+Result<Vproc*> Resident::fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
+                              bool signals_deferred) {
+  if (must_yield() || (!signals_deferred && unblocked_pending() != 0)) return fail(Error::interrupted);
+  return core.children.fork(*this, std::move(child), options);
+}
+
+void Resident::exec(std::unique_ptr<Pproc> replacement) {
+  for (int signal = 1; pv.caught != 0; ++signal) {
+    if (disposition(signal) == Disposition::caught) set_disposition(signal, Disposition::default_action);
+  }
+  set_child_flags(false, false);
+  if (!replacement) return;
+  next_pproc = std::move(replacement);
+  wake();
+}
+
+void Resident::exit(Status status) { core.exits.begin(*this, status); }
+
+void Resident::add_usage(const Usage& usage) {
+  Usage& total = extras().usage;
+  total.user_us += usage.user_us;
+  total.system_us += usage.system_us;
+  total.max_rss_kib = std::max(total.max_rss_kib, usage.max_rss_kib);
+}
+
+Result<std::optional<Waited>> Resident::wait(const WaitFor& what) { return core.children.wait(*this, what); }
+
+Disposition Resident::disposition(int signal) const {
+  if (!is_signal(signal)) return Disposition::default_action;
+  const SignalMask bit = bit_of(signal);
+  if ((pv.caught & bit) != 0) return Disposition::caught;
+  if ((pv.in_background & bit) != 0) return Disposition::ignored_in_background;
+  return (pv.ignored & bit) != 0 ? Disposition::ignored : Disposition::default_action;
+}
+
+void Resident::set_disposition(int signal, Disposition disposition) {
+  core.signals.set_disposition(*this, signal, disposition);
+}
+
+void Resident::set_blocked(SignalMask mask) { core.signals.set_blocked(*this, mask); }
+
+void Resident::set_child_flags(bool no_stop_signals, bool no_zombies) {
+  pv.no_stop_signals = no_stop_signals;
+  pv.no_zombies = no_zombies;
+}
+
+bool Resident::has_signal() const {
+  const SignalInfo* first = signals ? signals->first_in(~pv.blocked) : nullptr;
+  return first != nullptr && (pv.caught & bit_of(first->signal)) != 0;
+}
+
+std::optional<SignalInfo> Resident::take_signal() {
+  return has_signal() ? take_signal_in(~pv.blocked) : std::nullopt;
+}
+
+std::optional<SignalInfo> Resident::take_signal_in(SignalMask wanted) {
+  return signals ? signals->take_first_in(wanted) : std::nullopt;
+}
+
+void Resident::raise(const SignalInfo& info) { core.signals.raise(*this, info); }
+
+void Resident::kill(Scope target, int signal, std::optional<std::uint64_t> value) {
+  if (signal != 0 && !is_signal(signal)) return core.calls.finish(*this, {Error::invalid});
+  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, job().uid, std::nullopt, value};
+  core.calls.start(*this, {Call::Signal{{target, info}}});
+}
+
+void Resident::setpgid(std::uint32_t pid, std::uint32_t pgid) {
+  if (pid == 0 || pid == pv.pid.number) {
+    return core.groups.setpgid(*this, pgid, core.calls.finisher(*this));
+  }
+  const ChildTable::Entry* entry = children ? children->find(pid) : nullptr;
+  if (entry == nullptr) return core.calls.finish(*this, {Error::no_such_process});
+  core.calls.start(*this, {Call::SetGroup{entry->child.pid, pgid}});
+}
+
+void Resident::setsid() { core.groups.setsid(*this, core.calls.finisher(*this)); }
+
+void Resident::migrate(std::uint32_t pid, NodeId to) {
+  core.calls.start(*this, {Call::Migrate{pid == 0 ? pv.pid : Pid{pid}, to}});
+}
+
+void Resident::inspect(std::uint32_t pid) {
+  core.calls.start(*this, {Call::Inspect{pid == 0 ? pv.pid : Pid{pid}}});
+}
+
+void Resident::ask_if_orphaned() { core.calls.start(*this, {Call::AskIfOrphaned{}}); }
+
+std::optional<Vproc::CallResult> Resident::take_result() {
+  return more ? std::exchange(more->result, std::nullopt) : std::nullopt;
+}
+
+}  // namespace vproc

@@ -1,0 +1,88 @@
+// A process on this node: its pvproc, its pproc, and its ties to this node's tables. The Vproc calls only
+// route to the protocol that owns each one.
+#pragma once
+
+#include <array>
+#include <memory>
+
+#include "vproc/process/child_table.h"
+#include "vproc/process/pending_signals.h"
+#include "vproc/process/presences.h"
+
+namespace vproc {
+
+enum class Residency : std::uint8_t {
+  settled,   // The only copy, and it may run.
+  newborn,   // Has never run, and is about to be placed on another node.
+  frozen,    // Still the only copy, while its destination prepares.
+  arriving,  // Restored here, but not yet ours.
+  departed,  // Another node's now. Kept only for what it holds.
+};
+
+class Resident final : public Vproc, public Runnable {
+ public:
+  Resident(Core& core, const Pvproc& record, std::shared_ptr<const Job> job);
+
+  Pid pid() const override { return pv.pid; }
+  Pid ppid() const override { return pv.parent.pid; }
+  Pgid pgid() const override { return pv.pgid; }
+  Sid sid() const override { return pv.sid; }
+  const Job& job() const override { return *shared_job; }
+  NodeId node() const override;
+  void wake() override;
+  bool must_yield() const override;
+  Result<Vproc*> fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
+                      bool signals_deferred) override;
+  void exec(std::unique_ptr<Pproc> replacement) override;
+  void exit(Status status) override;
+  void add_usage(const Usage& usage) override;
+  Result<std::optional<Waited>> wait(const WaitFor& what) override;
+  Disposition disposition(int signal) const override;
+  void set_disposition(int signal, Disposition disposition) override;
+  SignalMask blocked() const override { return pv.blocked; }
+  void set_blocked(SignalMask mask) override;
+  void set_child_flags(bool no_stop_signals, bool no_zombies) override;
+  bool has_signal() const override;
+  std::optional<SignalInfo> take_signal() override;
+  SignalMask pending() const override { return signals ? signals->mask() : 0; }
+  std::optional<SignalInfo> take_signal_in(SignalMask wanted) override;
+  void raise(const SignalInfo& info) override;
+  void kill(Scope target, int signal, std::optional<std::uint64_t> value) override;
+  void setpgid(std::uint32_t pid, std::uint32_t pgid) override;
+  void setsid() override;
+  void migrate(std::uint32_t pid, NodeId to) override;
+  void inspect(std::uint32_t pid) override;
+  void ask_if_orphaned() override;
+  std::optional<CallResult> take_result() override;
+
+  PvprocExtras& extras();
+  ChildTable& child_table();
+  Kin as_parent() const { return {pv.pid, pv.pgid, pv.sid, pv.kin_version}; }
+  bool is_in(Scope scope) const;
+  SignalMask unblocked_pending() const { return pending() & ~pv.blocked; }
+
+  Core& core;
+  Pvproc pv;
+  std::shared_ptr<const Job> shared_job;
+  std::unique_ptr<PvprocExtras> more;
+  std::unique_ptr<PendingSignals> signals;
+  std::unique_ptr<ChildTable> children;
+
+  // Its group, session and job here, and its place in each one's list of residents.
+  enum Circle : std::uint8_t { in_group, in_session, in_job };
+  std::array<Presence*, 3> presence{};
+  std::array<std::uint32_t, 3> slot{};
+
+  Residency residency = Residency::settled;
+  std::optional<Status> dying;  // Set by the first cause of death.
+  bool pproc_stopped = false;   // What the pproc was last told.
+  bool claims_anchor = false;
+  bool claims_stopped = false;
+  bool changing_group = false;  // It does not move meanwhile.
+  bool asking_to_stop = false;  // It does not run until we know whether its group is orphaned.
+
+  // Last, so that they are destroyed while the rest can still answer them.
+  std::unique_ptr<Pproc> pproc, next_pproc;
+};
+
+}  // namespace vproc

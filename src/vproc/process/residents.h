@@ -1,0 +1,36 @@
+// The processes that live on this node.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "vproc/process/resident.h"
+
+namespace vproc {
+
+class Residents {
+ public:
+  explicit Residents(Core& core) : core_(core) {}
+
+  Resident* find(Pid pid) const;
+  Resident& start(const Pvproc& pv, std::shared_ptr<const Job> job, std::unique_ptr<Pproc> pproc);
+  // Makes it ours: claims it, and enters it in its group, session and job.
+  Resident& admit(std::unique_ptr<Resident> resident, NodeId parent_node);
+  // It is no longer a member here, but keeps its claims and presences until `let_go`.
+  std::unique_ptr<Resident> withdraw(Resident& resident);
+  void let_go(Resident& withdrawn, bool reaped = false);
+  // Takes over the caller's reference to `to`, and hands it the reference to the presence that was left.
+  Presence& transfer(Resident& resident, Resident::Circle circle, Presence& to);
+
+  std::vector<Resident*> in_order() const;
+  std::size_t size() const { return table_.size(); }
+  void destroy_pprocs();
+
+ private:
+  void enlist(Resident& resident, Resident::Circle circle);
+  void delist(Resident& resident, Resident::Circle circle);
+
+  Core& core_;
+  absl::flat_hash_map<std::uint32_t, std::unique_ptr<Resident>> table_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,282 @@
+#include "vproc/relatives/children.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+
+namespace vproc {
+
+// A child was moving between the receiver and a node that is now dead. The receiver has seen the verdict by
+// the time it reads this, so its answer is final: no image can come from the dead node any more.
+struct Children::AskFate {
+  static constexpr std::string_view name = "AskFate";
+  Pid child;
+  std::uint32_t version;
+};
+struct Children::Fate {
+  static constexpr std::string_view name = "Fate";
+  AskFate question;
+  bool here;
+};
+
+Children::Children(Core& core) : core_(core) {
+  core.post.on<AskFate>([this](Incarnation from, const AskFate& question) {
+    const bool here =
+        core_.residents.find(question.child) != nullptr || core_.exits.is_reporting(question.child);
+    core_.post.send(from, Fate{question, here});
+  });
+  core.post.on<Fate>([this](Incarnation from, const Fate& fate) { on(from, fate); });
+  core.roster.on_change([this](const ViewChange& change) {
+    if (change.died.none()) return;
+    for (Resident* parent : core_.residents.in_order()) {
+      if (!parent->children) continue;
+      std::vector<std::uint32_t> numbers;  // A parent that wants no zombies drops entries as we go.
+      for (const auto& [number, entry] : parent->children->entries()) numbers.push_back(number);
+      for (const std::uint32_t number : numbers) check_alive(*parent, *parent->children->find(number));
+    }
+  });
+}
+
+Result<Vproc*> Children::start_job(Job job, std::unique_ptr<Pproc> leader) {
+  if (core_.residents.size() >= core_.options.max_residents) return fail(Error::limit_reached);
+  const Result<Pid> pid = core_.tracker.allocate();
+  if (!pid) return fail(pid.error());
+  job.id = job_led_by(*pid);
+  const Pvproc pv{.pid = *pid, .pgid = group_led_by(*pid), .sid = session_led_by(*pid), .job = job.id};
+  return &core_.residents.start(pv, std::make_shared<const Job>(std::move(job)), std::move(leader));
+}
+
+Result<Pgid> Children::group_for(Resident& parent, Pid child, const ForkOptions& options) const {
+  if (options.group == ForkOptions::Group::inherit) return parent.pv.pgid;
+  if (options.group == ForkOptions::Group::lead) return group_led_by(child);
+  const auto fits = [&](const Child& other) {
+    return other.pgid.number == options.join && other.sid == parent.pv.sid;
+  };
+  ChildTable& table = parent.child_table();
+  if (const Entry* leader = table.find(options.join); leader != nullptr && fits(leader->child))
+    return leader->child.pgid;
+  for (const auto& [number, entry] : table.entries()) {
+    if (fits(entry.child)) return entry.child.pgid;
+  }
+  return fail(Error::not_permitted);
+}
+
+Result<Vproc*> Children::fork(Resident& parent, std::unique_ptr<Pproc> pproc, const ForkOptions& options) {
+  if (parent.residency >= Residency::arriving) return fail(Error::interrupted);
+  const Presence& job = *parent.presence[Resident::in_job];
+  if (job.full || job.members() >= parent.job().max_processes ||
+      core_.residents.size() >= core_.options.max_residents) {
+    return fail(Error::limit_reached);
+  }
+  const Result<Pid> pid = core_.tracker.allocate();
+  if (!pid) return fail(pid.error());
+  const Result<Pgid> pgid = group_for(parent, *pid, options);
+  if (!pgid) return fail(pgid.error());
+
+  const Pvproc& from = parent.pv;
+  const Birth birth{options.group == ForkOptions::Group::lead,
+                    static_cast<std::uint32_t>(parent.child_table().entries().size()), from.rank};
+  const Pvproc pv{.pid = *pid,
+                  .pgid = *pgid,
+                  .sid = from.sid,
+                  .job = from.job,
+                  .parent = parent.as_parent(),
+                  .caught = from.caught,
+                  .ignored = from.ignored,
+                  .in_background = from.in_background,
+                  .blocked = from.blocked,
+                  .no_stop_signals = from.no_stop_signals,
+                  .no_zombies = from.no_zombies,
+                  .rank = static_cast<std::uint16_t>(std::min(birth.parent_rank + birth.siblings, 0xffffU))};
+  enter(parent, {pv.pid, pv.pgid, pv.sid, {core_.roster.self()}});
+  Resident& child = core_.residents.start(pv, parent.shared_job, std::move(pproc));
+  if (options.place && core_.hooks.place) core_.departures.place(child, core_.hooks.place(parent, birth));
+  return &child;
+}
+
+Children::Entry& Children::enter(Resident& parent, const Child& child) {
+  const auto hold = [&](Scope scope, Presence* parents) {
+    return scope == parents->scope ? &Presences::retain(*parents)
+                                   : &core_.presences.acquire(scope, parent.shared_job, child.sid);
+  };
+  parent_of_[child.pid.number] = &parent;
+  core_.claims.hold({child.pid, Role::parent});
+  return parent.child_table().add({child, hold(Scope::of(child.pgid), parent.presence[Resident::in_group]),
+                                   hold(Scope::of(child.sid), parent.presence[Resident::in_session])});
+}
+
+std::optional<Children::Found> Children::find(Pid child) const {
+  const auto parent = parent_of_.find(child.number);
+  if (parent == parent_of_.end()) return std::nullopt;
+  Child& record = parent->second->children->find(child.number)->child;
+  return child.matches(record.pid) ? std::optional(Found{parent->second, &record}) : std::nullopt;
+}
+
+void Children::on_report(Resident& parent, const request::Report& report, ReturnAddress back) {
+  Entry* entry = parent.children ? parent.children->find(report.child.number) : nullptr;
+  NodeSet unconfirmed;
+  if (entry != nullptr && entry->child.pid == report.child) {
+    Child& child = entry->child;
+    const bool fresh = !child.is_zombie() && report.version > child.version;
+    if (fresh && (child.pgid != report.pgid || child.sid != report.sid))
+      regroup(parent, *entry, report.pgid, report.sid);
+    unconfirmed = core_.presences.unconfirmed_origins(std::array{entry->group, entry->session});
+    if (fresh) {
+      child.version = report.version;
+      child.where = report.where;
+      parent.pv.left_orphans |= report.left_orphans;
+      if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
+      const bool changed = std::exchange(child.changes, report.changes) != report.changes;
+      if (changed || report.status.is_final()) record(parent, *entry, report.status);
+      // A report that was sent before a verdict may name the dead node.
+      if (Entry* kept = parent.children->find(report.child.number)) check_alive(parent, *kept);
+    } else {
+      RARE("stale report is dropped");
+    }
+  }
+
+  // The child's node lets go of its group and session when it has this answer, so we must have them first.
+  const bool exited = report.status.is_final();
+  const request::Answer answer =
+      exited ? request::Answer{} : request::Answer{std::nullopt, parent.as_parent()};
+  const Urgency urgency =
+      exited && !parent.presence[Resident::in_job]->closing ? Urgency::lazy : Urgency::prompt;
+  if (unconfirmed.none()) return core_.courier.answer(back, answer, urgency);
+  core_.claims.confirm(unconfirmed, [this, back, answer] { core_.courier.answer(back, answer); });
+}
+
+void Children::regroup(Resident& parent, Entry& entry, Pgid pgid, Sid sid) {
+  Presence& group = core_.presences.acquire(Scope::of(pgid), parent.shared_job, sid);
+  Presence& session = core_.presences.acquire(Scope::of(sid), parent.shared_job);
+  core_.presences.release(*std::exchange(entry.group, &group));
+  core_.presences.release(*std::exchange(entry.session, &session));
+  entry.child.pgid = pgid;
+  entry.child.sid = sid;
+  parent.wake();  // It may be waiting for the group that the child has left.
+}
+
+void Children::record(Resident& parent, Entry& entry, Status news) {
+  const SignalInfo signal{SIGCHLD, entry.child.pid.number, parent.job().uid, news};
+  const bool ignores = (parent.pv.ignored & bit_of(SIGCHLD)) != 0;
+  parent.children->set_news(entry, news);
+  if (news.is_final()) {
+    count_zombie(parent, entry, +1);
+    core_.waves.on_zombie(parent, entry.child);
+    if (ignores || parent.pv.no_zombies) reap(parent, entry);
+  }
+  if (!ignores && (news.is_final() || !parent.pv.no_stop_signals)) core_.signals.deliver(parent, signal);
+  parent.wake();
+}
+
+void Children::count_zombie(Resident& parent, const Entry& entry, int change) {
+  Presence* job = parent.presence[Resident::in_job];
+  for (Presence* presence : {entry.group, entry.session, job}) presence->zombies += change;
+  core_.job_sizes.changed(*job);
+}
+
+Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& what) {
+  if (!parent.children || parent.residency >= Residency::arriving) return fail(Error::no_children);
+  const Result<Entry*> selected = parent.children->select(what);
+  if (!selected) return fail(selected.error());
+  if (*selected == nullptr) return std::nullopt;
+
+  Entry& entry = **selected;
+  Waited waited{entry.child.pid, *entry.child.news};
+  const auto usage = parent.children->usage.find(waited.pid.number);
+  if (usage != parent.children->usage.end()) waited.usage = usage->second;
+  if (what.peek) return waited;
+  if (waited.usage != Usage{}) parent.add_usage(waited.usage);
+  entry.child.is_zombie() ? reap(parent, entry) : parent.children->set_news(entry, std::nullopt);
+  return waited;
+}
+
+void Children::reap(Resident& parent, Entry& entry) {
+  count_zombie(parent, entry, -1);
+  parent_of_.erase(entry.child.pid.number);
+  release(entry, true);
+  parent.children->remove(entry);
+}
+
+void Children::release(const Entry& entry, bool reaped) {
+  const Claim claim{entry.child.pid, Role::parent};
+  reaped ? core_.claims.release_reaped(claim) : core_.claims.release(claim);
+  core_.presences.release(*entry.group);
+  core_.presences.release(*entry.session);
+}
+
+void Children::tell_kin(Resident& parent) {
+  ++parent.pv.kin_version;
+  if (!parent.children) return;
+  for (const auto& [number, entry] : parent.children->entries()) {
+    if (entry.child.is_zombie()) continue;
+    core_.courier.send(entry.child.pid, request::Reparent{parent.as_parent()},
+                       [](const request::Answer&, NodeId) {});
+  }
+}
+
+void Children::orphan_all(Resident& parent) {
+  if (!parent.children) return;
+  for (const auto& [number, entry] : parent.children->entries()) {
+    if (entry.child.is_zombie()) continue;
+    parent.pv.left_orphans = true;
+    core_.courier.send(entry.child.pid, request::Reparent{}, [](const request::Answer&, NodeId) {});
+  }
+  withdraw(parent);
+  for (const auto& [number, entry] : parent.children->entries()) release(entry, entry.child.is_zombie());
+  parent.children.reset();
+}
+
+void Children::withdraw(Resident& parent) {
+  if (!parent.children) return;
+  for (const auto& [number, entry] : parent.children->entries()) {
+    parent_of_.erase(number);
+    if (entry.child.is_zombie()) count_zombie(parent, entry, -1);
+  }
+}
+
+void Children::let_go(Resident& parent) {
+  if (!parent.children) return;
+  for (const auto& [number, entry] : parent.children->entries()) release(entry, false);
+}
+
+void Children::adopt(Resident& parent, const Child& child) {
+  if (parent_of_.contains(child.pid.number)) return;
+  Entry& entry = enter(parent, child);
+  if (!child.is_zombie()) return check_alive(parent, entry);  // Its source may not have seen every verdict.
+  count_zombie(parent, entry, +1);
+  core_.waves.on_zombie(parent, child);
+}
+
+// Needs no tracker and no settled view, so a second failure cannot delay the report of the first.
+void Children::check_alive(Resident& parent, Entry& entry) {
+  const Child& child = entry.child;
+  if (child.is_zombie()) return;
+  const auto [at, moving_to] = child.where;
+  const bool source_lives = core_.roster.is_alive(at);
+  const bool destination_lives = core_.roster.is_alive(moving_to);
+  if (source_lives && (destination_lives || !child.where.is_moving())) return;
+  if (!source_lives && !destination_lives) return lose(parent, entry, child.where.likeliest());
+  RARE("one end of a child's move has died");
+  core_.post.send(source_lives ? at : moving_to, AskFate{child.pid, child.version});
+}
+
+void Children::on(Incarnation from, const Fate& fate) {
+  const auto found = find(fate.question.child);
+  if (!found || found->child->is_zombie() || found->child->version != fate.question.version) return;
+  Whereabouts& where = found->child->where;
+  if (!where.is_moving()) return;
+  if (fate.here) {
+    where = {from};
+    return;
+  }
+  const NodeId dead = where.at == from ? where.moving_to.node : where.at.node;
+  lose(*found->parent, *found->parent->children->find(found->child->pid.number), dead);
+}
+
+void Children::lose(Resident& parent, Entry& entry, NodeId node) {
+  RARE("child is killed by node failure");
+  parent.pv.left_orphans = true;
+  if (core_.hooks.lost) core_.hooks.lost(entry.child.pid, parent.pv.job, node);
+  record(parent, entry, Status::node_failure());
+}
+
+}  // namespace vproc

@@ -1,0 +1,57 @@
+// The parent's side of the family: fork, the children's reports, wait, and children lost with a node.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "vproc/process/resident.h"
+#include "vproc/routing/courier.h"
+
+namespace vproc {
+
+class Children {
+ public:
+  explicit Children(Core& core);
+
+  Result<Vproc*> start_job(Job job, std::unique_ptr<Pproc> leader);
+  Result<Vproc*> fork(Resident& parent, std::unique_ptr<Pproc> pproc, const ForkOptions& options);
+  Result<std::optional<Waited>> wait(Resident& parent, const WaitFor& what);
+  void on_report(Resident& parent, const request::Report& report, ReturnAddress back);
+
+  // Tells its living children that it has changed group or session.
+  void tell_kin(Resident& parent);
+  // The parent is exiting: init takes its children, and reaps its zombies.
+  void orphan_all(Resident& parent);
+
+  // A table leaves this node in two steps, as its owner does, and enters another one entry at a time.
+  void withdraw(Resident& parent);
+  void let_go(Resident& parent);
+  void adopt(Resident& parent, const Child& child);
+
+  struct Found {
+    Resident* parent;
+    Child* child;
+  };
+  std::optional<Found> find(Pid child) const;
+  std::size_t size() const { return parent_of_.size(); }
+
+ private:
+  struct AskFate;
+  struct Fate;
+  using Entry = ChildTable::Entry;
+
+  Result<Pgid> group_for(Resident& parent, Pid child, const ForkOptions& options) const;
+  Entry& enter(Resident& parent, const Child& child);
+  void regroup(Resident& parent, Entry& entry, Pgid pgid, Sid sid);
+  void record(Resident& parent, Entry& entry, Status news);
+  void count_zombie(Resident& parent, const Entry& entry, int change);
+  void release(const Entry& entry, bool reaped);
+  void reap(Resident& parent, Entry& entry);
+  void check_alive(Resident& parent, Entry& entry);
+  void lose(Resident& parent, Entry& entry, NodeId node);
+  void on(Incarnation from, const Fate& fate);
+
+  Core& core_;
+  absl::flat_hash_map<std::uint32_t, Resident*> parent_of_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,57 @@
+#include "vproc/relatives/exits.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+
+namespace vproc {
+
+void Exits::begin(Resident& process, Status status) {
+  if (process.dying || process.residency >= Residency::arriving) return;
+  process.dying = status;
+  core_.moves.abandon(process, {Error::no_such_process});
+  process.residency = Residency::settled;
+  process.wake();
+}
+
+void Exits::finish(Resident& process) {
+  if (!process.pproc->finish()) return;
+  const Pvproc& pv = process.pv;
+  core_.children.orphan_all(process);
+  if (pv.pid == leader_of(pv.job)) {
+    if (core_.hooks.leader_exited)
+      core_.hooks.leader_exited({pv.job, *process.dying, !pv.left_orphans, process.job().uid});
+  } else if (pv.pid == leader_of(pv.sid) && core_.hooks.session_leader_exited) {
+    core_.hooks.session_leader_exited(pv.sid);
+  }
+
+  const NodeId parent_node = core_.parents.node_of(pv.parent.pid);
+  std::unique_ptr<Resident> ended = core_.residents.withdraw(process);
+  process.next_pproc.reset();
+  process.pproc.reset();
+  core_.orphaned_groups.drop_claims(process);
+  if (pv.parent.pid == init_pid) return core_.residents.let_go(process, true);
+
+  request::Report report = core_.parents.describe(process);
+  report.status = *process.dying;
+  report.left_orphans = pv.left_orphans;
+  if (process.more) report.usage = process.more->usage;
+  const std::uint64_t ticket = ++last_ticket_;
+  reporting_.emplace_hint(reporting_.end(), ticket, std::move(ended));
+  const auto acknowledged = [this, ticket](const request::Answer& answer, NodeId) {
+    if (answer.error) RARE("exit finds no parent");
+    core_.residents.let_go(*reporting_.extract(ticket).mapped());
+    core_.echoes.on_landing();
+  };
+  core_.courier.send(pv.parent.pid, report, acknowledged, parent_node);
+}
+
+bool Exits::is_reporting(Pid pid) const {
+  return std::ranges::any_of(reporting_, [&](const auto& entry) { return entry.second->pv.pid == pid; });
+}
+
+bool Exits::in_flight(Scope scope, std::uint64_t up_to_ticket) const {
+  return std::any_of(reporting_.begin(), reporting_.upper_bound(up_to_ticket),
+                     [&](const auto& entry) { return entry.second->is_in(scope); });
+}
+
+}  // namespace vproc

@@ -1,0 +1,34 @@
+// The end of a process.
+//
+// Invariant: we hold a child's status until its parent acknowledges that it holds a copy. Releasing it on
+// sending would lose the status whenever the report reaches a node that the parent has just left.
+// Init is PID 1 on every node: an orphan is reaped where it ends.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "vproc/process/resident.h"
+
+namespace vproc {
+
+class Exits {
+ public:
+  explicit Exits(Core& core) : core_(core) {}
+
+  // Only marks it, so it is safe while the members of a group are being visited.
+  void begin(Resident& process, Status status);
+  // Once its pproc has finished, takes it off this node and reports. It may be destroyed by this call.
+  void finish(Resident& process);
+
+  bool is_reporting(Pid pid) const;
+  std::uint64_t last_ticket() const { return last_ticket_; }
+  bool in_flight(Scope scope, std::uint64_t up_to_ticket) const;
+  std::size_t size() const { return reporting_.size(); }
+
+ private:
+  Core& core_;
+  absl::btree_map<std::uint64_t, std::unique_ptr<Resident>> reporting_;
+  std::uint64_t last_ticket_ = 0;
+};
+
+}  // namespace vproc

@@ -1,0 +1,128 @@
+#include "vproc/relatives/parents.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+#include "vproc/routing/relays.h"
+
+namespace vproc {
+namespace {
+
+constexpr std::size_t checks_at_a_time = 32;
+constexpr Duration check_interval = 250ms;
+
+}  // namespace
+
+struct Parents::ParentMoved {
+  static constexpr std::string_view name = "ParentMoved";
+  Pid parent;
+};
+
+Parents::Parents(Core& core) : core_(core), timer_(core.timers, [this] { check_some(); }) {
+  core.post.on<ParentMoved>(
+      [this](Incarnation from, const ParentMoved& news) { saw(news.parent, from.node); });
+  core.roster.on_change([this](const ViewChange& change) { on(change); });
+}
+
+void Parents::link(Pid parent, NodeId node) {
+  if (parent == init_pid) return;
+  Link& link = parents_[parent];
+  ++link.children;
+  if (node != no_node) link.node = node;
+}
+
+void Parents::unlink(Pid parent) {
+  const auto link = parents_.find(parent);
+  if (link != parents_.end() && --link->second.children == 0) parents_.erase(link);
+}
+
+NodeId Parents::node_of(Pid parent) const {
+  const auto link = parents_.find(parent);
+  return link == parents_.end() ? no_node : link->second.node;
+}
+
+void Parents::saw(Pid parent, NodeId node) {
+  if (const auto link = parents_.find(parent); link != parents_.end()) link->second.node = node;
+}
+
+request::Report Parents::describe(Resident& child) const {
+  Pvproc& pv = child.pv;
+  const Status state = pv.stopped_by != 0 ? Status::stopped(pv.stopped_by) : Status::continued();
+  return {pv.pid,
+          ++pv.report_version,
+          pv.pgid,
+          pv.sid,
+          {core_.roster.self(), core_.moves.destination_of(child)},
+          pv.changes,
+          state};
+}
+
+void Parents::report(Resident& child, std::function<void()> done) {
+  const Pid parent = child.pv.parent.pid;
+  if (parent == init_pid) return done ? done() : void();
+  core_.courier.send(
+      parent, describe(child),
+      [this, parent, pid = child.pv.pid, done = std::move(done)](const request::Answer& answer, NodeId from) {
+        const Kin* kin = std::get_if<Kin>(&answer.detail);
+        if (kin != nullptr) saw(parent, from);
+        if (Resident* process = core_.residents.find(pid)) learn(*process, kin != nullptr ? *kin : Kin{});
+        if (done) done();
+      });
+}
+
+void Parents::learn(Resident& child, const Kin& parent) {
+  Kin& known = child.pv.parent;
+  if (parent.pid == init_pid) {
+    unlink(known.pid);
+  } else if (parent.pid != known.pid || parent.version <= known.version) {
+    return;
+  }
+  known = parent;
+  core_.orphaned_groups.update_claims(child);
+}
+
+void Parents::announce(const Resident& parent) {
+  if (!parent.children) return;
+  std::vector<NodeId> nodes;
+  for (const auto& [number, entry] : parent.children->entries()) {
+    if (!entry.child.is_zombie()) nodes.push_back(entry.child.where.likeliest());
+  }
+  for (const NodeId node : nodes_in(set_of(nodes))) core_.post.send(node, ParentMoved{parent.pv.pid});
+}
+
+void Parents::check_alive(Pid parent) {
+  if (!parents_.contains(parent) || core_.residents.find(parent) != nullptr) return;
+  core_.courier.send(parent, request::AskKin{}, [this, parent](const request::Answer& answer, NodeId from) {
+    const Kin* kin = std::get_if<Kin>(&answer.detail);
+    if (kin != nullptr) saw(parent, from);
+    if (!parents_.contains(parent) || (kin != nullptr && kin->version == 0)) return;
+    if (kin == nullptr) RARE("children find that their parent is gone");
+    for (Resident* child : core_.residents.in_order()) {
+      if (child->pv.parent.pid == parent) learn(*child, kin != nullptr ? *kin : Kin{});
+    }
+  });
+}
+
+// Parents last seen on a dead node are asked after at once. A hint can be stale, and a parent's last word to
+// its children may have died with its node, so all the others are asked too, but a few at a time.
+void Parents::on(const ViewChange& change) {
+  if (change.died.none()) return;
+  unchecked_.clear();
+  for (const auto& [parent, link] : parents_) unchecked_.push_back(parent);
+  std::ranges::sort(unchecked_);
+  std::erase_if(unchecked_, [&](Pid parent) {
+    const bool likely_dead = change.has_died(node_of(parent));
+    if (likely_dead) check_alive(parent);
+    return likely_dead;
+  });
+  if (!unchecked_.empty()) timer_.set_within(check_interval);
+}
+
+void Parents::check_some() {
+  for (std::size_t i = 0; i < checks_at_a_time && !unchecked_.empty(); ++i) {
+    check_alive(unchecked_.back());
+    unchecked_.pop_back();
+  }
+  if (!unchecked_.empty()) timer_.set(check_interval);
+}
+
+}  // namespace vproc

@@ -1,0 +1,234 @@
+#include "vproc/routing/courier.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+#include "vproc/routing/dispatch.h"
+
+namespace vproc {
+namespace {
+
+constexpr Duration patience = 300ms;  // With a node that says nothing, before looking for another way.
+constexpr Duration hint_lifetime = 10s;
+constexpr int eager_bounces = 4;
+
+// Whether a second copy may be sent while the first is unanswered. A late move or setpgid would undo a later
+// one.
+bool may_repeat(const request::Any& request) {
+  return !std::holds_alternative<request::Move>(request) &&
+         !std::holds_alternative<request::SetGroup>(request);
+}
+
+// Whether it is worth a broadcast. Children hear of their parent's moves, so if the parent's node is silent
+// there is nothing to find, and hundreds of nodes would be looking.
+bool worth_seeking(const request::Any& request, bool has_lead) {
+  if (std::holds_alternative<request::Reparent>(request) ||
+      std::holds_alternative<request::AskKin>(request)) {
+    return false;
+  }
+  return !has_lead || std::holds_alternative<request::Signal>(request);
+}
+
+Duration doubled(Duration first, int times) { return first * (1 << std::min(times, 5)); }
+
+}  // namespace
+
+struct Courier::Ask {
+  static constexpr std::string_view name = "Ask";
+  std::uint64_t token;
+  Pid target;
+  request::Any request;
+};
+struct Courier::Answered {
+  static constexpr std::string_view name = "Answer";
+  std::uint64_t token;
+  request::Answer answer;
+};
+struct Courier::NotHere {
+  static constexpr std::string_view name = "NotHere";
+  std::uint64_t token;
+  NodeId hint;
+};
+struct Courier::Locate {
+  static constexpr std::string_view name = "Locate";
+  std::uint64_t token;
+  Pid target;
+  ViewNumber view;
+};
+struct Courier::Located {
+  static constexpr std::string_view name = "Located";
+  std::uint64_t token;
+  Pid target;
+  std::vector<NodeId> nodes;  // None: there is no such process.
+};
+
+Courier::Courier(Core& core)
+    : core_(core),
+      retry_timer_(core.timers, [this] { retry_due(); }),
+      forget_timer_(core.timers, [this] { hints_ = {}; }) {
+  Post& post = core.post;
+  post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from, ask); });
+  post.on<Answered>(
+      [this](Incarnation from, const Answered& reply) { finish(reply.token, reply.answer, from.node); });
+  post.on<NotHere>([this](Incarnation from, const NotHere& reply) { on(from, reply); });
+  post.on<Locate>([this](Incarnation from, const Locate& query) { on(from, query, false); });
+  post.on<Located>([this](Incarnation, const Located& reply) { on(reply); });
+  core.roster.on_change([this](const ViewChange& change) { on(change); });
+}
+
+void Courier::send(Pid target, request::Any request, Done done, NodeId hint) {
+  const std::uint64_t token = ++next_token_;
+  Errand& errand =
+      errands_.emplace_hint(errands_.end(), token, Errand{target, std::move(request), std::move(done)})
+          ->second;
+  if (!core_.roster.is_up(hint)) hint = hint_for(target);
+  core_.roster.is_up(hint) ? dispatch(token, errand, hint) : locate(token, errand);
+}
+
+NodeId Courier::hint_for(Pid target) const {
+  if (core_.residents.find(target) != nullptr) return core_.roster.here();
+  const auto entry = core_.children.find(target);
+  if (entry && entry->child->is_zombie()) return core_.roster.here();
+  if (entry && !entry->child->where.is_moving()) return entry->child->where.at.node;
+  if (const auto hint = hints_.find(target.number); hint != hints_.end()) return hint->second;
+  return entry ? entry->child->where.likeliest() : core_.parents.node_of(target);
+}
+
+void Courier::remember(Pid process, NodeId node) {
+  hints_[process.number] = node;
+  forget_timer_.set_within(hint_lifetime);
+}
+
+void Courier::dispatch(std::uint64_t token, Errand& errand, NodeId node) {
+  if (std::ranges::count(errand.asked, node) != 0) return;
+  if (!errand.asked.empty()) {
+    if (!may_repeat(errand.request)) return;
+    RARE("request goes round a silent node");
+  }
+  errand.asked.push_back(node);
+  core_.post.send(node, Ask{token, errand.target, errand.request});
+  retry_in(errand, doubled(patience, errand.silences));
+}
+
+void Courier::locate(std::uint64_t token, Errand& errand) {
+  const NodeId tracker = core_.tracker.tracker_of(errand.target.origin());
+  errand.locating = true;
+  core_.post.send(tracker, Locate{token, errand.target, core_.roster.view().number});
+  const bool hopeless = core_.roster.is_suspect(tracker) && errand.silences == 0;
+  retry_in(errand, hopeless ? 0ms : doubled(patience, errand.silences));
+}
+
+void Courier::retry_in(Errand& errand, Duration delay) {
+  errand.retry_at = core_.timers.now() + delay;
+  retry_timer_.set_within(delay);
+}
+
+void Courier::retry_due() {
+  const Instant now = core_.timers.now();
+  for (auto& [token, errand] : errands_) {
+    if (errand.retry_at > now) {
+      retry_timer_.set_within(std::max<Duration>(errand.retry_at - now, 2ms));
+    } else if (!errand.locating) {
+      locate(token, errand);
+      if (!errand.asked.empty()) ++errand.silences;
+    } else {
+      if (worth_seeking(errand.request, !errand.asked.empty())) core_.seeker.seek(Scope::of(errand.target));
+      retry_in(errand, doubled(patience, errand.silences++));
+    }
+  }
+}
+
+void Courier::found(const std::vector<Scope>& scopes, NodeId node) {
+  absl::flat_hash_map<std::uint32_t, Pid> processes;
+  for (const Scope scope : scopes) {
+    if (scope.kind == Scope::Kind::process) processes[scope.id.number] = scope.id;
+  }
+  for (auto& [token, errand] : errands_) {
+    const auto process = processes.find(errand.target.number);
+    if (!errand.locating || process == processes.end() || !errand.target.matches(process->second)) continue;
+    errand.target = process->second;
+    errand.silences = 0;
+    dispatch(token, errand, node);
+  }
+}
+
+void Courier::finish(std::uint64_t token, const request::Answer& answer, NodeId from) {
+  const auto found = errands_.find(token);
+  if (found == errands_.end()) return;
+  const Errand errand = std::move(found->second);
+  errands_.erase(found);
+  if (!answer.error && from != core_.roster.here() &&
+      std::holds_alternative<request::Signal>(errand.request)) {
+    remember(errand.target, from);
+  }
+  errand.done(answer, from);
+}
+
+void Courier::answer(ReturnAddress to, const request::Answer& answer, Urgency urgency) {
+  core_.post.send(to.asker, Answered{to.token, answer}, urgency);
+}
+
+void Courier::bounce(ReturnAddress to, NodeId hint) { core_.post.send(to.asker, NotHere{to.token, hint}); }
+
+void Courier::on(Incarnation from, const Ask& ask) {
+  const ReturnAddress back{from, ask.token};
+  if (!dispatch_request(core_, ask.target, ask.request, back)) bounce(back, hint_for(ask.target));
+}
+
+void Courier::on(Incarnation from, const NotHere& reply) {
+  const auto found = errands_.find(reply.token);
+  if (found == errands_.end()) return;
+  Errand& errand = found->second;
+  errand.asked.erase(std::remove(errand.asked.begin(), errand.asked.end(), from.node), errand.asked.end());
+  hints_.erase(errand.target.number);
+  // Hints can lead in a circle while a process or a status is in flight, so every few we stop to ask.
+  if (++errand.bounces % eager_bounces != 0 && reply.hint != from.node && core_.roster.is_up(reply.hint)) {
+    return dispatch(reply.token, errand, reply.hint);
+  }
+  if (errand.locating) return retry_in(errand, patience / 10);
+  if (errand.bounces <= eager_bounces) return locate(reply.token, errand);
+  RARE("request backs off");
+  retry_in(errand, doubled(2ms, errand.bounces / eager_bounces));
+}
+
+void Courier::on(Incarnation from, const Locate& query, bool certain) {
+  Located reply{query.token, query.target};
+  for (const Role role : {Role::host, Role::parent}) {
+    const std::optional<Pid> pid = core_.tracker.resolve(reply.target, role);
+    if (!pid) continue;
+    reply.target = *pid;
+    std::ranges::copy(core_.tracker.holders(*pid, role), std::back_inserter(reply.nodes));
+  }
+  if (certain || !reply.nodes.empty()) return core_.post.send(from, reply);
+  core_.tracker.when_settled(query.view, [this, from, query] { on(from, query, true); });
+}
+
+void Courier::on(const Located& reply) {
+  const auto found = errands_.find(reply.token);
+  if (found == errands_.end()) return;
+  Errand& errand = found->second;
+  errand.locating = false;
+  if (reply.nodes.empty()) {
+    // A copy that is still out may have been delivered, and be the very reason that the process is gone.
+    if (errand.asked.empty()) finish(reply.token, {Error::no_such_process}, no_node);
+    return;
+  }
+  errand.target = reply.target;
+  const NodeId node = reply.nodes[(errand.bounces / eager_bounces + errand.silences) % reply.nodes.size()];
+  if (core_.roster.is_up(node)) dispatch(reply.token, errand, node);
+}
+
+// The tracker may have changed, and drops the questions that it had put off.
+void Courier::on(const ViewChange& change) {
+  for (auto& [token, errand] : errands_) {
+    auto& asked = errand.asked;
+    const auto* const dead =
+        std::remove_if(asked.begin(), asked.end(), [&](NodeId n) { return change.has_died(n); });
+    if (dead != asked.end()) RARE("request outlives the node it was sent to");
+    asked.erase(dead, asked.end());
+    if (!asked.empty() && !errand.locating) continue;
+    errand.silences = 0;
+    locate(token, errand);
+  }
+}
+
+}  // namespace vproc

@@ -1,0 +1,79 @@
+// Carries a request to a process and brings back its answer, through moves and failures.
+//
+// It tries a hint, follows the hints that come back, and only then asks the tracker. It never gives up:
+// the answer is the process's own, or "no such process" from a tracker that is certain.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
+
+#include "link/post.h"
+#include "vproc/routing/requests.h"
+
+namespace vproc {
+
+struct Core;
+
+// The way back to whoever asked. Exactly one of Courier::answer and Courier::bounce must follow.
+struct ReturnAddress {
+  Incarnation asker;
+  std::uint64_t token = 0;
+};
+
+class Courier {
+ public:
+  using Done = std::function<void(const request::Answer& answer, NodeId from)>;
+
+  explicit Courier(Core& core);
+
+  // `done` never runs inside this call.
+  void send(Pid target, request::Any request, Done done, NodeId hint = no_node);
+
+  void answer(ReturnAddress to, const request::Answer& answer, Urgency urgency = Urgency::prompt);
+  // "Not here", or with no hint also "not now". The asker tries again.
+  void bounce(ReturnAddress to, NodeId hint = no_node);
+
+  void remember(Pid process, NodeId node);
+  void found(const std::vector<Scope>& scopes, NodeId node);
+  std::size_t errands() const { return errands_.size(); }
+  std::size_t hints() const { return hints_.size(); }
+
+ private:
+  struct Ask;
+  struct Answered;
+  struct NotHere;
+  struct Locate;
+  struct Located;
+  struct Errand {
+    Pid target;
+    request::Any request;
+    Done done;
+    absl::InlinedVector<NodeId, 2> asked;  // Nodes that have a copy and have not replied.
+    Instant retry_at;
+    std::uint16_t bounces = 0;
+    std::uint16_t silences = 0;
+    bool locating = false;
+  };
+
+  NodeId hint_for(Pid target) const;
+  void dispatch(std::uint64_t token, Errand& errand, NodeId node);
+  void locate(std::uint64_t token, Errand& errand);
+  void retry_in(Errand& errand, Duration delay);
+  void retry_due();
+  void finish(std::uint64_t token, const request::Answer& answer, NodeId from);
+  void on(Incarnation from, const Ask& ask);
+  void on(Incarnation from, const NotHere& reply);
+  void on(Incarnation from, const Locate& query, bool certain);
+  void on(const Located& reply);
+  void on(const ViewChange& change);
+
+  Core& core_;
+  absl::btree_map<std::uint64_t, Errand> errands_;
+  std::uint64_t next_token_ = 0;
+  absl::flat_hash_map<std::uint32_t, NodeId> hints_;
+  Timer retry_timer_, forget_timer_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,63 @@
+#include "vproc/routing/dispatch.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+#include "vproc/waves/rows.h"
+
+namespace vproc {
+namespace {
+
+// As on Linux, a process that has ended can be signalled and looked at until it is waited for.
+request::Answer answer_for_ended(const request::Any& request, const ProcessRow& row) {
+  if (std::holds_alternative<request::Inspect>(request)) return {std::nullopt, row};
+  const auto* signal = std::get_if<request::Signal>(&request);
+  if (signal == nullptr) return {Error::no_such_process};
+  if (!may_control(signal->info.uid, row.uid)) return {Error::not_permitted};
+  return {};
+}
+
+void serve(Core& core, Resident& target, const request::Any& request, ReturnAddress back) {
+  const auto answer = [&](const request::Answer& reply) { core.courier.answer(back, reply); };
+  std::visit(Overloaded{
+                 [&](const request::Report& report) { core.children.on_report(target, report, back); },
+                 [&](const request::Signal& signal) { answer({core.signals.receive(target, signal)}); },
+                 [&](const request::Reparent& news) {
+                   core.parents.learn(target, news.parent);
+                   core.courier.answer(back, {}, Urgency::lazy);
+                 },
+                 [&](const request::Move& move) { core.moves.begin(target, move, back); },
+                 [&](const request::SetGroup& change) { core.groups.on_request(target, change, back); },
+                 [&](const request::Inspect&) {
+                   answer({std::nullopt, row_of(core, target)});
+                 },
+                 [&](const request::AskKin&) {
+                   answer({std::nullopt, target.as_parent()});
+                 },
+                 [&](const request::CallReturns& returned) {
+                   core.calls.on_return(target, returned);
+                   core.courier.answer(back, {}, Urgency::lazy);
+                 },
+             },
+             request);
+}
+
+}  // namespace
+
+bool dispatch_request(Core& core, Pid target, const request::Any& request, ReturnAddress back) {
+  if (Resident* resident = core.residents.find(target)) {
+    // A dying parent still takes reports, so that a child that dies with it is not counted as an orphan.
+    if (resident->dying && !std::holds_alternative<request::Report>(request)) {
+      RARE("request for a dying process");
+      core.courier.answer(back, answer_for_ended(request, row_of(core, *resident)));
+    } else {
+      serve(core, *resident, request, back);
+    }
+    return true;
+  }
+  const auto entry = core.children.find(target);
+  if (!entry || !entry->child->is_zombie()) return false;
+  core.courier.answer(back, answer_for_ended(request, row_of(core, *entry->parent, *entry->child)));
+  return true;
+}
+
+}  // namespace vproc

@@ -1,0 +1,62 @@
+// The steps that are addressed to a process, wherever it is: the PVPOPs.
+#pragma once
+
+#include <variant>
+
+#include "vproc/process/pvproc.h"
+
+namespace vproc::request {
+
+// All that a parent knows of a child. The highest version wins, so reports may repeat and cross.
+struct Report {
+  Pid child;
+  std::uint32_t version = 0;
+  Pgid pgid;
+  Sid sid;
+  Whereabouts where;
+  std::uint32_t changes = 0;
+  Status status;  // Final once it has exited; until then, stopped or continued.
+  bool left_orphans = false;
+  Usage usage;
+};
+
+struct Signal {
+  RequestId id;
+  SignalInfo info;
+  bool interrupt = false;
+};
+
+// The parent has changed group or session, or with init's PID, has exited.
+struct Reparent {
+  Kin parent;
+};
+
+struct Move {
+  Uid caller{};
+  NodeId to{};
+};
+
+struct SetGroup {
+  Sid parent_session;
+  std::uint32_t pgid = 0;
+};
+
+struct Inspect {};
+
+// A child asks whether its parent is still alive.
+struct AskKin {};
+
+struct CallReturns {
+  std::uint64_t call = 0;
+  Vproc::CallResult result;
+};
+
+using Any = std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskKin, CallReturns>;
+
+struct Answer {
+  std::optional<Error> error;
+  // A move's reason, the answer to Inspect, or the answer to AskKin and to a living child's Report.
+  std::variant<std::monostate, std::string, ProcessRow, Kin> detail;
+};
+
+}  // namespace vproc::request

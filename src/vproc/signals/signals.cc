@@ -1,0 +1,203 @@
+#include "vproc/signals/signals.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+
+namespace vproc {
+namespace {
+
+constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
+constexpr SignalMask uncatchable = bit_of(SIGKILL) | bit_of(SIGSTOP);
+
+// Signals arrive in order, so a fatal one lets the handlers ahead of it run. This is how long it waits for a
+// handler that is getting nowhere.
+constexpr Duration handler_patience = 200ms;
+
+bool would_ignore(const Pvproc& pv, int signal) {
+  const SignalMask bit = bit_of(signal);
+  return (pv.ignored & bit) != 0 ||
+         ((pv.caught & bit) == 0 && default_action(signal) == DefaultAction::ignore);
+}
+
+}  // namespace
+
+Signals::Signals(Core& core)
+    : core_(core), timer_(core.timers, [this] {
+        for (const Pid pid : std::exchange(waiting_for_handlers_, {})) {
+          if (Resident* process = core_.residents.find(pid)) process->wake();
+        }
+      }) {}
+
+void Signals::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
+  const auto& [target, info, interrupt] = request;
+  if (info.signal > max_signal || target.kind >= Scope::Kind::cluster) return done(fail(Error::invalid));
+  if (target.kind != Scope::Kind::process) return core_.sweeps.signal(id, request, std::move(done));
+  if (target.id.number == init_pid.number) {  // As on Linux, init has no default actions.
+    return done(info.uid == root_uid ? Result<>() : fail(Error::not_permitted));
+  }
+  core_.courier.send(target.id, request::Signal{id, info, interrupt},
+                     [done = std::move(done)](const request::Answer& answer, NodeId) {
+                       done(answer.error ? fail(*answer.error) : Result<>());
+                     });
+}
+
+std::optional<Error> Signals::receive(Resident& target, const request::Signal& signal) {
+  if (!may_control(signal.info.uid, target.job().uid)) return Error::not_permitted;
+  if (!is_signal(signal.info.signal)) return std::nullopt;
+  if (target.more && target.more->marks.covers(signal.id)) {
+    RARE("repeated signal is dropped");
+    return std::nullopt;
+  }
+  if (!deliver(target, signal.info, signal.interrupt)) return Error::queue_full;
+  target.extras().marks.add(signal.id);
+  core_.waves.age_marks_later();
+  return std::nullopt;
+}
+
+bool Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
+  if (interrupt && target.disposition(info.signal) == Disposition::ignored_in_background)
+    info.signal = SIGTERM;
+  const SignalMask bit = bit_of(info.signal);
+  // The cluster's own SIGCHLD has no sender to refuse, and is bounded by the number of children.
+  const bool exempt = (bit & (uncatchable | bit_of(SIGCONT))) != 0 || info.child.has_value();
+  if (!exempt && target.signals && target.signals->all().size() >= core_.options.signal_queue &&
+      !would_ignore(target.pv, info.signal)) {
+    RARE("signal queue is full");
+    return false;
+  }
+  if (core_.hooks.signalled) core_.hooks.signalled(target, info);
+  if (target.dying) return true;
+
+  if (target.signals && info.signal == SIGCONT) target.signals->discard(terminal_stops);
+  if (target.signals && default_action(info.signal) == DefaultAction::stop)
+    target.signals->discard(bit_of(SIGCONT));
+  if (info.signal == SIGKILL) {
+    core_.exits.begin(target, Status::killed(SIGKILL));
+  } else if (info.signal == SIGSTOP) {
+    stop(target, SIGSTOP);
+  } else {
+    if (info.signal == SIGCONT || interrupt) resume(target);
+    // Ctrl-C does not wait for a move: the process takes it here, and whoever asked for the move tries again.
+    if (enqueue(target, info) && interrupt) core_.moves.postpone(target);
+  }
+  return true;
+}
+
+// False if nothing is left for the process itself to take.
+bool Signals::enqueue(Resident& target, const SignalInfo& info) {
+  const Pvproc& pv = target.pv;
+  const SignalMask bit = bit_of(info.signal);
+  if ((pv.blocked & bit) == 0) {
+    if (would_ignore(pv, info.signal)) return false;
+    const bool fatal = (pv.caught & bit) == 0 && default_action(info.signal) == DefaultAction::terminate;
+    if (fatal && pv.stopped_by == 0 && target.unblocked_pending() == 0 &&
+        !target.pproc->is_handling_signals()) {
+      core_.exits.begin(target, Status::killed(info.signal));
+      return false;
+    }
+  }
+  if (!target.signals) target.signals = std::make_unique<PendingSignals>();
+  target.signals->push(info);
+  target.wake();
+  return true;
+}
+
+void Signals::raise(Resident& target, const SignalInfo& info) {
+  if (!is_signal(info.signal) || target.residency >= Residency::arriving) return;
+  deliver(target, info);
+  take_default_actions(target);
+}
+
+void Signals::set_disposition(Resident& process, int signal, Disposition disposition) {
+  if (!is_signal(signal) || (bit_of(signal) & uncatchable) != 0) return;
+  const SignalMask bit = bit_of(signal);
+  const auto assign = [bit](SignalMask& mask, bool set) { mask = set ? mask | bit : mask & ~bit; };
+  assign(process.pv.caught, disposition == Disposition::caught);
+  assign(process.pv.ignored, disposition >= Disposition::ignored);
+  assign(process.pv.in_background, disposition == Disposition::ignored_in_background);
+  if ((process.pending() & bit) == 0) return;
+  if (would_ignore(process.pv, signal)) process.signals->discard(bit);
+  process.wake();
+}
+
+void Signals::set_blocked(Resident& process, SignalMask mask) {
+  const SignalMask unblocked = process.pv.blocked & ~mask & process.pending();
+  process.pv.blocked = mask & ~uncatchable;
+  if (unblocked == 0) return;
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((unblocked & bit_of(signal)) != 0 && would_ignore(process.pv, signal))
+      process.signals->discard(bit_of(signal));
+  }
+  process.wake();
+}
+
+void Signals::take_default_actions(Resident& process) {
+  while (process.signals && !process.must_yield()) {
+    const SignalMask uncaught = process.unblocked_pending() & ~process.pv.caught;
+    if (uncaught == 0) {
+      if (process.pending() == 0) process.signals.reset();
+      return;
+    }
+    const int signal = process.signals->first_in(uncaught)->signal;
+    if (would_ignore(process.pv, signal)) {
+      process.signals->discard(bit_of(signal));
+    } else if (must_wait_for_handlers(process)) {
+      return;
+    } else if (default_action(signal) == DefaultAction::stop) {
+      stop_unless_orphaned(process);
+    } else {
+      core_.exits.begin(process, Status::killed(signal));
+    }
+  }
+}
+
+bool Signals::must_wait_for_handlers(Resident& process) {
+  if (!process.pproc->is_handling_signals()) return false;
+  std::optional<Instant>& deadline = process.signals->fatal_waits_until;
+  if (!deadline || process.residency != Residency::settled) deadline = core_.timers.now() + handler_patience;
+  if (core_.timers.now() >= *deadline) {
+    RARE("fatal signal overtakes a stuck handler");
+    return false;
+  }
+  waiting_for_handlers_.insert(process.pv.pid);
+  timer_.set_within(*deadline - core_.timers.now());
+  return true;
+}
+
+// POSIX: a terminal stop does not stop an orphaned group, since nobody would be left to continue it.
+void Signals::stop_unless_orphaned(Resident& process) {
+  process.asking_to_stop = true;
+  core_.orphaned_groups.ask(process.pv.pgid, [this, pid = process.pv.pid](bool orphaned) {
+    Resident* target = core_.residents.find(pid);
+    if (target == nullptr) return;
+    target->asking_to_stop = false;
+    target->wake();
+    const auto info = target->take_signal_in(terminal_stops & ~target->pv.blocked & ~target->pv.caught);
+    if (!info) return;  // SIGCONT came meanwhile.
+    if (!orphaned) return stop(*target, info->signal);
+    RARE("terminal stop of an orphaned group is discarded");
+  });
+}
+
+void Signals::stop(Resident& process, int signal) {
+  if (process.pv.stopped_by != 0 || process.dying) return;
+  process.pv.stopped_by = static_cast<std::uint8_t>(signal);
+  ++process.pv.changes;
+  process.wake();
+  core_.orphaned_groups.update_claims(process);
+  // A parent that sees the stop may exit at once, and the tracker must then know that it has a group to wake.
+  core_.claims.confirm(process.pv.pgid.origin(), [this, pid = process.pv.pid] {
+    Resident* stopped = core_.residents.find(pid);
+    if (stopped != nullptr && !stopped->dying) core_.parents.report(*stopped);
+  });
+}
+
+void Signals::resume(Resident& process) {
+  if (std::exchange(process.pv.stopped_by, 0) == 0) return;
+  ++process.pv.changes;
+  process.wake();
+  core_.orphaned_groups.update_claims(process);
+  core_.parents.report(process);
+}
+
+}  // namespace vproc

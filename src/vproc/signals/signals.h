@@ -1,0 +1,40 @@
+// What a signal does once it has reached its process: the queue, dispositions, stop and continue.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "vproc/process/resident.h"
+#include "vproc/routing/courier.h"
+
+namespace vproc {
+
+class Signals {
+ public:
+  explicit Signals(Core& core);
+
+  // To a process, group, session or job, wherever its members are.
+  void kill(RequestId id, const Kill& request, std::function<void(Result<>)> done);
+
+  // A signal addressed to this process alone. A repeat succeeds and does nothing.
+  std::optional<Error> receive(Resident& target, const request::Signal& signal);
+  // False if its queue is full.
+  bool deliver(Resident& target, SignalInfo info, bool interrupt = false);
+  void raise(Resident& target, const SignalInfo& info);
+
+  void set_disposition(Resident& process, int signal, Disposition disposition);
+  void set_blocked(Resident& process, SignalMask mask);
+  void take_default_actions(Resident& process);
+
+ private:
+  bool enqueue(Resident& target, const SignalInfo& info);
+  bool must_wait_for_handlers(Resident& process);
+  void stop_unless_orphaned(Resident& process);
+  void stop(Resident& process, int signal);
+  void resume(Resident& process);
+
+  Core& core_;
+  absl::btree_set<Pid> waiting_for_handlers_;
+  Timer timer_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,63 @@
+// The claimant's side of tracking: this node's claims, kept known to whoever tracks each ID.
+//
+// Invariant: a node that passes something on keeps its claims until the receiver's are confirmed. So a
+// tracker never sees a gap, in which it would free the ID or call the group empty.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+
+#include "vproc/tracking/tracker.h"
+
+namespace vproc {
+
+class Claims {
+ public:
+  Claims(Roster& roster, Post& post, Barrier& barrier, Tracker& tracker);
+
+  // Counted: the tracker hears of the first hold and the last release.
+  void hold(const Claim& claim);
+  void release(const Claim& claim, Urgency urgency = Urgency::lazy);
+  void release_reaped(const Claim& claim);
+  bool holds(const Claim& claim) const { return counts_.contains(claim); }
+
+  // Stands for all claims made so far on IDs of this origin.
+  using Ticket = std::uint64_t;
+  Ticket ticket(NodeId origin) const;
+  bool is_confirmed(NodeId origin, Ticket ticket) const;
+  // Calls `done`, perhaps at once, when the trackers of these origins have all the claims made so far.
+  void confirm(const NodeSet& origins, std::function<void()> done);
+  void confirm(NodeId origin, std::function<void()> done);
+
+  std::size_t size() const { return counts_.size(); }
+
+ private:
+  struct Confirm;
+  struct Confirmed;
+  struct Waiter {
+    std::size_t origins_left;
+    std::function<void()> done;
+  };
+  // Our dealings with one origin's tracker.
+  struct Account {
+    Ticket claimed = 0, asked = 0, confirmed = 0;
+    std::vector<std::pair<Ticket, std::shared_ptr<Waiter>>> waiters;
+  };
+
+  void tell(const Claim& claim, ClaimChange::Op op, Urgency urgency);
+  void ask(NodeId origin, Account& account);
+  void on_confirmed(NodeId origin, Ticket ticket);
+  void reclaim();
+
+  Roster& roster_;
+  Post& post_;
+  Tracker& tracker_;
+  absl::flat_hash_map<Claim, std::uint32_t> counts_;
+  absl::btree_map<NodeId, Account> accounts_;
+  ViewNumber last_view_ = 0;
+};
+
+}  // namespace vproc

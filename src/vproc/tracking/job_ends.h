@@ -1,0 +1,44 @@
+// Waiting for the last process of a job, when its leader's exit did not prove that it was the last.
+// The job has ended when its tracker, in a settled view, has no node left in its set.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <vector>
+
+#include "link/post.h"
+
+namespace vproc {
+
+struct Core;
+
+class JobEnds {
+ public:
+  explicit JobEnds(Core& core);
+
+  void await(JobId job, bool leader_gone, std::function<void()> done);
+
+  // At the tracker.
+  void on_joined(JobId job, NodeId node);
+  void on_emptied(JobId job);
+  std::size_t size() const { return awaited_.size() + watched_.size(); }
+
+ private:
+  struct Watch;
+  struct Closing;
+  struct Ended;
+  template <class Waiter>
+  struct Waiters {
+    bool leader_gone = false;
+    std::vector<Waiter> all;
+  };
+  void send_watch(JobId job, bool leader_gone);
+  void on(Incarnation from, const Watch& request);
+
+  Core& core_;
+  absl::btree_map<JobId, Waiters<std::function<void()>>> awaited_;
+  absl::btree_map<JobId, Waiters<Incarnation>> watched_;  // At the tracker, for this view.
+};
+
+}  // namespace vproc

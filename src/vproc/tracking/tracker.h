@@ -1,0 +1,73 @@
+// The tracker's side of tracking: which nodes have a stake in each ID of the origins that we track.
+//
+// Nothing here is stored. The truth is the claims that other nodes hold, and they repeat them to a new
+// tracker. So "found" is always safe to say, and "absent" only in a settled view.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "link/barrier.h"
+#include "vproc/tracking/claim.h"
+
+namespace vproc {
+
+class Tracker {
+ public:
+  Tracker(Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials);
+
+  // The origin itself while it is up, and otherwise a surrogate.
+  NodeId tracker_of(NodeId origin) const;
+  // The view since which that tracker has had the origin. Claims made before it must be made again.
+  ViewNumber term_of(NodeId origin) const;
+
+  bool can_allocate() const { return recovered_; }
+  // Next-fit. The caller must claim the PID before allocating another.
+  Result<Pid> allocate();
+
+  void apply(NodeId from, const ClaimChange& change);
+
+  // The ID with its birth filled in, if some node claims it in this role.
+  std::optional<Pid> resolve(Pid id, Role role) const;
+  // The live nodes that do.
+  std::vector<NodeId> holders(Pid id, Role role) const;
+  // Runs `answer` once this view is settled, if it is `view`. An asker asks again in each new view.
+  void when_settled(ViewNumber view, std::function<void()> answer);
+
+  // Called when a node claims an ID as a job, and when the last claim in a collective role goes.
+  std::function<void(JobId, NodeId)> on_job_joined;
+  std::function<void(const Claim&)> on_emptied;
+
+  std::size_t size() const { return records_.size() + deferred_.size(); }
+
+ private:
+  struct Holder {
+    Role role;
+    NodeId node;  // no_node once it has died, until the view settles: it may have been passing this on.
+    auto operator<=>(const Holder&) const = default;
+  };
+  struct Record {
+    absl::InlinedVector<Holder, 4> holders;  // Sorted.
+    bool reaped = false;
+    bool has(Role role) const;
+  };
+
+  NodeId choose_surrogate(NodeId origin) const;
+  void on_view(const ViewChange& change);
+  void on_settled();
+
+  Roster& roster_;
+  Barrier& barrier_;
+  absl::btree_map<Pid, Record> records_;
+  mutable absl::flat_hash_map<NodeId, NodeId> surrogates_;  // For this view.
+  std::vector<std::function<void()>> deferred_;
+  bool recovered_ = false;
+  bool has_dead_holders_ = false;
+  std::uint32_t serials_, next_serial_, lap_ = 0;
+};
+
+}  // namespace vproc

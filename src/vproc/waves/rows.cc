@@ -1,0 +1,37 @@
+#include "vproc/waves/rows.h"
+
+#include "vproc/core.h"
+
+namespace vproc {
+namespace {
+
+RunState state_of(const Resident& process) {
+  if (process.pv.stopped_by != 0) return RunState::stopped;
+  return process.is_linked() || process.pproc->is_busy() ? RunState::running : RunState::sleeping;
+}
+
+}  // namespace
+
+ProcessRow row_of(const Core& core, const Resident& process) {
+  const Pvproc& pv = process.pv;
+  return {pv.pid,
+          pv.parent.pid.number,
+          pv.pgid.number,
+          pv.sid.number,
+          pv.job.number,
+          core.roster.here(),
+          process.job().uid,
+          state_of(process),
+          process.pproc->command()};
+}
+
+// A zombie is shown where it ended, for as long as that node is in service.
+ProcessRow row_of(const Core& core, const Resident& parent, const Child& zombie) {
+  const Incarnation ended_at = zombie.where.at;
+  const bool in_service = core.roster.is_alive(ended_at) && !core.roster.find(ended_at.node)->draining;
+  return {zombie.pid,        parent.pv.pid.number, zombie.pgid.number,
+          zombie.sid.number, parent.pv.job.number, in_service ? ended_at.node : core.roster.here(),
+          parent.job().uid,  RunState::zombie,     "<defunct>"};
+}
+
+}  // namespace vproc

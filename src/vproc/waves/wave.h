@@ -1,0 +1,46 @@
+// A wave visits every member of a group, session or job, by way of their nodes.
+#pragma once
+
+#include <optional>
+
+#include "vproc/waves/marks.h"
+
+namespace vproc {
+
+struct Wave {
+  // All but `signal` only look, so they are forgotten at a view change and started afresh.
+  enum class Purpose : std::uint8_t { signal, probe, join, list };
+
+  RequestId id;
+  Scope scope;
+  Purpose purpose = Purpose::signal;
+  SignalInfo info;
+  bool interrupt = false;
+  ViewNumber view = 0;
+};
+
+struct Outcome {
+  bool reached = false;  // Some member...
+  bool denied = false;   // ...belongs to another user...
+  bool full = false;     // ...or had no room for the signal.
+
+  bool is_known() const { return reached || denied; }
+  void merge(const Outcome& other) { reached |= other.reached, denied |= other.denied, full |= other.full; }
+};
+
+// What a wave met on one node or many. Merging the same findings twice does no harm.
+struct Findings {
+  Outcome outcome;
+  std::optional<Sid> session;  // join: the group's session,
+  Marks marks;                 // and the signals that are over for it.
+  std::vector<ProcessRow> rows;
+
+  void merge(Findings&& other) {
+    outcome.merge(other.outcome);
+    if (other.session) session = other.session;
+    marks.merge(other.marks);
+    std::ranges::move(other.rows, std::back_inserter(rows));
+  }
+};
+
+}  // namespace vproc

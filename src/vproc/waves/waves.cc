@@ -1,0 +1,230 @@
+#include "vproc/waves/waves.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+#include "vproc/waves/rows.h"
+
+namespace vproc {
+
+struct Waves::Learn {
+  static constexpr std::string_view name = "Wave";
+  Wave wave;
+};
+struct Waves::Retire {
+  static constexpr std::string_view name = "RetireWave";
+  RequestId id;
+  Outcome outcome;
+};
+struct Waves::Adopt {
+  static constexpr std::string_view name = "AdoptWave";
+  Wave wave;
+};
+
+Waves::Waves(Core& core) : core_(core), ageing_(core.timers, [this] { age_marks(); }) {
+  core.post.on<Learn>([this](Incarnation from, const Learn& news) { activate(news.wave, from.node); });
+  core.post.on<Retire>(
+      [this](Incarnation from, const Retire& news) { retire(news.id, news.outcome, from.node); });
+  core.post.on<Adopt>([this](Incarnation from, const Adopt& request) {
+    if (const auto outcome = retired(request.wave.id))
+      return tell_retired(from.node, request.wave.id, *outcome);
+    activate(request.wave);
+    subscribe(request.wave.id, from.node);
+    core_.sweeps.adopt(request.wave);
+  });
+  core.roster.on_change([this](const ViewChange& change) { on(change); });
+}
+
+void Waves::activate(const Wave& wave, NodeId teller) {
+  if (order_of_.contains(wave.id)) return;
+  if (retired(wave.id)) {
+    RARE("late copy of a retired wave");
+    return;
+  }
+  const bool signals = wave.purpose == Wave::Purpose::signal;
+  if (signals ? !is_signal(wave.info.signal) : wave.view != core_.roster.view().number) return;
+  if (active_.empty()) core_.post.set_preface([this](NodeId peer) { tell(peer); });
+  order_of_[wave.id] = ++last_order_;
+  age_marks_later();
+  apply(active_.emplace_hint(active_.end(), last_order_, Active{wave, teller})->second);
+}
+
+void Waves::apply(Active& active) {
+  const Wave& wave = active.wave;
+  Presence* presence = core_.presences.find(wave.scope);
+  if (wave.purpose == Wave::Purpose::list) {
+    // A zombie may be in a group that its parent is not in, but never in another job.
+    const Presence* job = presence != nullptr ? core_.presences.find(Scope::of(presence->job->id)) : nullptr;
+    if (job == nullptr && wave.scope.id.birth != 0) return;
+    for (const Resident* process : job != nullptr ? job->residents : core_.residents.in_order())
+      list(active, *process);
+    return;
+  }
+  if (presence == nullptr) return;
+  if (presence->zombies != 0) note_member(active, *presence->job);
+  const bool had = presence->marks.covers(wave.id);
+  if (wave.purpose == Wave::Purpose::signal) presence->marks.add(wave.id);
+  for (Resident* member : presence->residents) reach(active, *member, had);
+}
+
+void Waves::list(Active& active, const Resident& process) {
+  std::vector<ProcessRow>& rows = active.findings.rows;
+  const Scope scope = active.wave.scope;
+  if (process.is_in(scope)) rows.push_back(row_of(core_, process));
+  if (!process.children) return;
+  for (const auto& [number, entry] : process.children->entries()) {
+    const Child& child = entry.child;
+    if (child.is_zombie() && scope.includes(child.pid, child.pgid, child.sid, process.pv.job)) {
+      rows.push_back(row_of(core_, process, child));
+    }
+  }
+}
+
+bool Waves::note_member(Active& active, const Job& job) {
+  const bool permitted = may_control(active.wave.info.uid, job.uid);
+  (permitted ? active.findings.outcome.reached : active.findings.outcome.denied) = true;
+  return permitted;
+}
+
+void Waves::reach(Active& active, Resident& member, bool had) {
+  const Wave& wave = active.wave;
+  if (!note_member(active, member.job()) || had || wave.purpose != Wave::Purpose::signal) return;
+  if (!core_.signals.deliver(member, wave.info, wave.interrupt)) active.findings.outcome.full = true;
+}
+
+void Waves::on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had) {
+  for (auto& [order, active] : active_) {
+    if (active.wave.purpose == Wave::Purpose::list) {
+      list(active, process);
+    } else if (process.is_in(active.wave.scope)) {
+      const bool covered = had(active.wave.scope).covers(active.wave.id);
+      if (!covered) RARE("wave reaches a member on arrival");
+      reach(active, process, covered);
+    }
+  }
+}
+
+void Waves::on_zombie(const Resident& parent, const Child& child) {
+  for (auto& [order, active] : active_) {
+    if (!active.wave.scope.includes(child.pid, child.pgid, child.sid, parent.pv.job)) continue;
+    note_member(active, parent.job());
+    if (active.wave.purpose == Wave::Purpose::list)
+      active.findings.rows.push_back(row_of(core_, parent, child));
+  }
+}
+
+void Waves::mark_active(Presence& presence) const {
+  for (const auto& [order, active] : active_) {
+    const Wave& wave = active.wave;
+    if (wave.purpose == Wave::Purpose::signal && wave.scope == presence.scope) presence.marks.add(wave.id);
+  }
+}
+
+bool Waves::needs(const Presence& presence) const {
+  return std::ranges::any_of(active_, [&](const auto& entry) {
+    const Wave& wave = entry.second.wave;
+    return wave.scope == presence.scope && (!presence.closing || wave.purpose == Wave::Purpose::list);
+  });
+}
+
+Findings Waves::findings(RequestId id, bool with_rows) const {
+  const auto order = order_of_.find(id);
+  if (order == order_of_.end()) return {retired(id).value_or(Outcome{})};
+  const Active& active = active_.at(order->second);
+  Findings findings{active.findings.outcome};
+  if (with_rows) findings.rows = active.findings.rows;
+  const Presence* group = core_.presences.find(active.wave.scope);
+  if (active.wave.purpose == Wave::Purpose::join && findings.outcome.reached && group != nullptr) {
+    findings.session = group->session;
+    findings.marks = group->marks;
+  }
+  return findings;
+}
+
+void Waves::tell(NodeId peer) {
+  if (retiring_) return;  // That news is no effect of any signal, and must not spread waves further.
+  if (told_up_to_.size() <= number_of(peer)) told_up_to_.resize(number_of(peer) + 1);
+  const std::uint64_t told = std::exchange(told_up_to_[number_of(peer)], last_order_);
+  if (told == last_order_) return;
+  for (auto next = active_.upper_bound(told); next != active_.end(); ++next) {
+    Active& active = next->second;
+    if (active.teller == peer) continue;
+    core_.post.send(peer, Learn{active.wave}, Urgency::lazy);
+    active.told.push_back(peer);
+  }
+}
+
+void Waves::subscribe(RequestId id, NodeId node) {
+  const auto order = order_of_.find(id);
+  if (order != order_of_.end() && node != core_.roster.here()) active_.at(order->second).told.push_back(node);
+}
+
+void Waves::retire(RequestId id, Outcome outcome, NodeId teller) {
+  std::uint8_t lifetime = Marks::lifetime;
+  if (const auto order = order_of_.find(id); order != order_of_.end()) {
+    const Active& active = active_.at(order->second);
+    if (active.wave.purpose != Wave::Purpose::signal) lifetime = 2;  // A late copy would only look.
+    for (const NodeId node : active.told) {
+      if (node != teller) tell_retired(node, id, outcome);
+    }
+    forget(id);
+  }
+  Retired& mark = retired_[id.caller];
+  if (mark.sequence < id.sequence) mark = {id.sequence, outcome, lifetime};
+  age_marks_later();
+}
+
+void Waves::tell_retired(NodeId node, RequestId id, Outcome outcome) {
+  retiring_ = true;
+  core_.post.send(node, Retire{id, outcome}, Urgency::lazy);
+  retiring_ = false;
+}
+
+std::optional<Outcome> Waves::retired(RequestId id) const {
+  const auto mark = retired_.find(id.caller);
+  if (mark == retired_.end() || mark->second.sequence < id.sequence) return std::nullopt;
+  return mark->second.sequence == id.sequence ? mark->second.outcome : Outcome{.reached = true};
+}
+
+void Waves::forget(RequestId id) {
+  active_.erase(order_of_.extract(id).mapped());
+  if (active_.empty()) core_.post.set_preface(nullptr);
+}
+
+// Whoever was seeing a wave through, or would have told us of its end, may be dead. Its tracker then does
+// both.
+void Waves::on(const ViewChange& change) {
+  std::vector<Wave> waves;
+  for (auto& [order, active] : active_) {
+    waves.push_back(active.wave);
+    if (change.has_died(active.teller)) active.teller = no_node;
+  }
+  for (std::size_t peer = 0; peer < told_up_to_.size(); ++peer) {
+    if (change.died.test(peer)) told_up_to_[peer] = 0;
+  }
+  for (const Wave& wave : waves) {
+    if (wave.purpose != Wave::Purpose::signal) forget(wave.id);
+  }
+  if (change.died.none()) return;
+  for (const Wave& wave : waves) {
+    if (wave.purpose != Wave::Purpose::signal) continue;
+    core_.post.send(core_.tracker.tracker_of(wave.scope.id.origin()), Adopt{wave});
+  }
+}
+
+void Waves::age_marks() {
+  std::size_t left = active_.size();
+  absl::erase_if(retired_, [](auto& mark) { return --mark.second.ticks_left == 0; });
+  for (const auto& [scope, presence] : core_.presences.all()) {
+    presence->marks.age();
+    mark_active(*presence);
+    left += presence->marks.size();
+  }
+  for (Resident* process : core_.residents.in_order()) {
+    if (!process->more) continue;
+    process->more->marks.age();
+    left += process->more->marks.size();
+  }
+  if (left + retired_.size() != 0) age_marks_later();
+}
+
+}  // namespace vproc

@@ -1,0 +1,77 @@
+// The waves that are active on this node.
+//
+// A node applies a wave as soon as it learns of it, and to every member that arrives without it until the
+// wave is retired. It tells a peer of its active waves before it tells that peer anything else. So no effect
+// of a signal (an exit, an end of file, another signal, a move) can overtake the signal itself.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "vproc/process/resident.h"
+#include "vproc/waves/wave.h"
+
+namespace vproc {
+
+class Waves {
+ public:
+  explicit Waves(Core& core);
+
+  // Does nothing if it is active already, or has been retired.
+  void activate(const Wave& wave, NodeId teller = no_node);
+  // Makes sure that `node` hears of its retirement.
+  void subscribe(RequestId id, NodeId node);
+  // Every member has had it. The news goes, at leisure, wherever we have spread the wave.
+  void retire(RequestId id, Outcome outcome, NodeId teller = no_node);
+  void tell_retired(NodeId node, RequestId id, Outcome outcome);
+  std::optional<Outcome> retired(RequestId id) const;
+  // Rows are large, so they are given only once asked for.
+  Findings findings(RequestId id, bool with_rows) const;
+
+  // A new presence has no members, so it has had everything.
+  void mark_active(Presence& presence) const;
+  // An active wave keeps a node in the node set, so that its findings can still be collected.
+  bool needs(const Presence& presence) const;
+  // `had` gives the marks that its group, session or job had at its source.
+  void on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had);
+  void on_zombie(const Resident& parent, const Child& child);
+
+  void age_marks_later() { ageing_.set_within(Marks::tick); }
+  std::size_t active() const { return active_.size(); }
+  std::size_t marks() const { return retired_.size(); }
+
+ private:
+  struct Learn;
+  struct Retire;
+  struct Adopt;
+  struct Active {
+    Wave wave;
+    NodeId teller;
+    std::vector<NodeId> told;
+    Findings findings;
+  };
+  struct Retired {
+    std::uint64_t sequence = 0;
+    Outcome outcome;
+    std::uint8_t ticks_left = 0;
+  };
+
+  void apply(Active& active);
+  void list(Active& active, const Resident& process);
+  void reach(Active& active, Resident& member, bool had);
+  static bool note_member(Active& active, const Job& job);
+  void tell(NodeId peer);
+  void forget(RequestId id);
+  void on(const ViewChange& change);
+  void age_marks();
+
+  Core& core_;
+  absl::btree_map<std::uint64_t, Active> active_;  // In the order learnt, which is the order told.
+  absl::btree_map<RequestId, std::uint64_t> order_of_;
+  std::uint64_t last_order_ = 0;
+  std::vector<std::uint64_t> told_up_to_;  // By peer.
+  bool retiring_ = false;
+  absl::btree_map<std::uint64_t, Retired> retired_;  // By caller.
+  Timer ageing_;
+};
+
+}  // namespace vproc
