@@ -48,9 +48,7 @@ MembershipHooks Machine::membership_hooks() {
   hooks.suspects_changed = [this](const NodeSet& suspects) {
     if (node_) node_->roster().set_suspects(suspects);
   };
-  hooks.load = [this] {
-    return Load{.processes = static_cast<std::uint32_t>(node_ ? node_->kernel().resident_count() : 0)};
-  };
+  hooks.load = [this] { return node_ ? node_->heartbeat(membership_->load_hints()) : Load{}; };
   if (cluster_.options().trace) {
     hooks.log = [this](std::string_view line) { cluster_.trace("n{} membership: {}", number_of(id_), line); };
   }
@@ -62,6 +60,7 @@ void Machine::admit(Incarnation self) {
   options.kernel.seed = cluster_.random().next();
   NodeDriver driver;
   driver.has_lease = [this] { return membership_->holds_lease(); };
+  driver.set_draining = [this](bool draining) { membership_->set_draining(draining); };
   driver.transmit = [this](NodeId to, std::string_view packet) {
     outbox_.push_back({to, false, std::string(packet)});
   };

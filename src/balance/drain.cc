@@ -27,6 +27,7 @@ Drain::Drain(Roster& roster, Timers& timers, Barrier& barrier, Residents& reside
   duties_ = {[this] { return move_processes(); }, [this] { return hand_over_coordination(); }};
   roster.on_change([this](const ViewChange&) {
     last_busy_ = timers_.now();
+    settled_ = false;
     if (is_draining()) return next_step_.set(0s);
     next_step_.cancel();
     queue_.clear();
@@ -47,6 +48,7 @@ DrainProgress Drain::progress() {
   } else if (timers_.now() - last_busy_ < quiet_time) {
     progress.waiting_for = "its last messages to arrive";
   }
+  settled_ = progress.waiting_for.empty();
   return progress;
 }
 

@@ -28,6 +28,8 @@ class Drain {
 
   void add_duty(Duty duty) { duties_.push_back(std::move(duty)); }
   DrainProgress progress();
+  // Whether nothing was under way at the last step. It needs no turn.
+  bool has_settled() const { return settled_; }
 
  private:
   struct Refusal {
@@ -59,6 +61,7 @@ class Drain {
   NodeId destination_ = no_node;
   int left_for_destination_ = 0;
   Instant last_busy_;
+  bool settled_ = false;
 };
 
 }  // namespace vproc::balance

@@ -3,5 +3,10 @@ find_package(nlohmann_json REQUIRED)
 
 # Commands register themselves, so they are linked as objects and not from an archive.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
-vproc_program(vp SOURCES ${sources} USES vproc_client vproc_files CLI11::CLI11 nlohmann_json::nlohmann_json edit)
+vproc_program(vp SOURCES ${sources} USES vproc_client vproc_files CLI11::CLI11 nlohmann_json::nlohmann_json edit ncurses)
 target_compile_definitions(vp PRIVATE VPROC_VERSION="${PROJECT_VERSION}")
+
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS watch/page.html)
+file(READ watch/page.html web_page)
+configure_file(watch/page.h.in page.h @ONLY)
+target_include_directories(vp PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

@@ -8,23 +8,13 @@
 namespace vproc::cli {
 namespace {
 
-std::string_view name_of(NodeState state) {
-  switch (state) {
-    case NodeState::up: return "up";
-    case NodeState::suspect: return "suspect";
-    case NodeState::draining: return "draining";
-    case NodeState::down: break;
-  }
-  return "down";
-}
-
 int list_nodes(bool json) {
   const auto nodes = client::ask(client::ListNodes{});
   if (!nodes) return report(nodes.error());
   Table table({"node", "state", "machine", "processes", "load", "role"}, json);
   for (const NodeRow& row : *nodes) {
     table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes,
-               row.load.busy / 1000.0, row.coordinator ? "coordinator" : "worker"});
+               row.load.busy / double{Load::one_core}, row.coordinator ? "coordinator" : "worker"});
   }
   table.print();
   return success;
@@ -35,7 +25,7 @@ const Command nodes("nodes", "List the nodes", [](CLI::App& app) -> Action {
   add_json(app, *json);
   app.footer(
       "A node is up, suspect (silent, and awaiting its verdict), draining or down.\n"
-      "Its load is the average number of its processes that are ready to run.");
+      "Its load is the number of its processes that keep wanting a core.");
   return [json] { return list_nodes(*json); };
 });
 

@@ -123,7 +123,7 @@ MembershipHooks Daemon::membership_hooks() {
   hooks.suspects_changed = [this](const NodeSet& suspects) {
     if (life_) life_->node().roster().set_suspects(suspects);
   };
-  hooks.load = [this] { return life_ ? life_->load() : Load{}; };
+  hooks.load = [this] { return life_ ? life_->node().heartbeat(membership_->load_hints()) : Load{}; };
   hooks.log = [](std::string_view line) { spdlog::info("{}", line); };
   return hooks;
 }
@@ -176,6 +176,10 @@ void Daemon::begin_life(Incarnation self) {
                           weather_.carry(to, packet,
                                          [this, to](std::string_view bytes) { peers_.send(to, bytes); });
                         }};
+  driver.set_draining = [this](bool draining) {
+    timers_.set_now(net::now());
+    membership_->set_draining(draining || phase_ != Phase::serving);
+  };
   life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed());
   std::exchange(early_packets_, {}).drain([this](NodeId, std::string_view packet) {
     life_->node().receive(packet);

@@ -1,5 +1,9 @@
 #include "daemon/life.h"
 
+#include <unistd.h>
+
+#include "daemon/drain_duties.h"
+
 namespace vproc {
 
 Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
@@ -15,7 +19,9 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
                    }}),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
       shell_(node_.timers(), streams_, nullptr),
-      clients_(node_, ledger_, streams_, directory_, shell_) {
+      clients_(node_, ledger_, streams_, directory_, shell_),
+      farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)) {
+  add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.kernel().add_host(HostKind::shell, shell_);
   auto& leader_exited = node_.kernel().hooks().leader_exited;
   leader_exited = [this, earlier = std::move(leader_exited)](const LeaderExit& exit) {
@@ -26,10 +32,8 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
 
 void Life::extend_lease(Instant) {}
 
-Load Life::load() { return {static_cast<std::uint32_t>(node_.kernel().resident_count())}; }
-
 bool Life::is_dispensable() {
-  return node_.kernel().resident_count() == 0 && streams_.homes_here().empty() && is_flushed();
+  return node_.kernel().resident_count() == 0 && node_.balance().drain().has_settled();
 }
 
 }  // namespace vproc

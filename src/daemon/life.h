@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/client_services.h"
+#include "daemon/farm_service.h"
 #include "daemon/turn_store.h"
 #include "files/real_files.h"
 #include "jobs/ledger.h"
@@ -22,7 +23,6 @@ class Life {
   Sessions& sessions() { return clients_.sessions(); }
 
   void extend_lease(Instant end);
-  Load load();
   bool is_ready() { return node_.kernel().is_ready(); }
   // Whether others have all our news, and whether stopping now would also harm no job.
   bool is_flushed() const { return ledger_.is_flushed(); }
@@ -37,6 +37,7 @@ class Life {
   NodeDirectory directory_;
   ShellHost shell_;
   ClientServices clients_;
+  FarmService farm_;
 };
 
 }  // namespace vproc

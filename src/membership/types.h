@@ -43,6 +43,16 @@ struct LoadHints {
 
 enum class NodeState : std::uint8_t { up, suspect, draining, down };
 
+constexpr std::string_view name_of(NodeState state) {
+  switch (state) {
+    case NodeState::up: return "up";
+    case NodeState::suspect: return "suspect";
+    case NodeState::draining: return "draining";
+    case NodeState::down: break;
+  }
+  return "down";
+}
+
 struct NodeRow {
   NodeId node{};
   NodeState state = NodeState::down;

@@ -1,1 +1,1 @@
-vproc_library(node USES vproc_link vproc_core)
+vproc_library(node USES vproc_link vproc_core vproc_balance)

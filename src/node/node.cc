@@ -19,7 +19,8 @@ Node::Node(Incarnation self, const NodeOptions& options, NodeDriver driver)
       post_(roster_, timers_),
       links_(roster_, timers_, post_, options.links, driver_.catch_up),
       barrier_(roster_, post_),
-      kernel_(roster_, timers_, post_, barrier_, options.kernel) {}
+      kernel_(roster_, timers_, post_, barrier_, options.kernel),
+      balance_(roster_, timers_, post_, barrier_, kernel_, driver_.set_draining, options.kernel.seed) {}
 
 void Node::install(View view) {
   if (view.number > (next_view_ ? *next_view_ : roster_.view()).number) next_view_ = std::move(view);
@@ -27,6 +28,12 @@ void Node::install(View view) {
 
 void Node::receive(std::string_view packet) {
   if (inbound_.bytes() < most_inbound) inbound_.push(no_node, packet);
+}
+
+Load Node::heartbeat(const LoadHints& hints) {
+  const Load load = balance_.measure(hints);
+  if (has_lease() && balance_.balancer().wants_review()) submit([this] { balance_.balancer().review(); });
+  return load;
 }
 
 void Node::turn(Instant now) {

@@ -9,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "balance/balance.h"
 #include "link/links.h"
 #include "vproc/kernel.h"
 
@@ -28,6 +29,7 @@ struct NodeDriver {
   std::function<void(NodeId to, std::string_view packet)> transmit = [](NodeId, std::string_view) {};
   // `peer` has a view that we lack.
   Links::Behind catch_up = [](ViewNumber, NodeId) {};
+  std::function<void(bool)> set_draining = [](bool) {};
 };
 
 class Node {
@@ -40,6 +42,9 @@ class Node {
   void connection_lost(NodeId peer) { links_.connection_lost(peer); }
   // How outside events (a client's request, a finished file operation) reach the layers.
   void submit(std::function<void()> task) { tasks_.push_back(std::move(task)); }
+
+  // The load to send with a heartbeat, given what the last one brought back.
+  Load heartbeat(const LoadHints& hints);
 
   // Takes the inputs and due timers, runs processes for a bounded time, and sends one batch to each peer.
   void turn(Instant now);
@@ -59,6 +64,7 @@ class Node {
   const Links& links() const { return links_; }
   Barrier& barrier() { return barrier_; }
   Kernel& kernel() { return kernel_; }
+  balance::Balance& balance() { return balance_; }
 
  private:
   void take_inputs();
@@ -79,6 +85,7 @@ class Node {
   Links links_;
   Barrier barrier_;
   Kernel kernel_;
+  balance::Balance balance_;
 };
 
 }  // namespace vproc

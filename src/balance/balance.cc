@@ -1,0 +1,102 @@
+#include "balance/balance.h"
+
+#include <algorithm>
+
+namespace vproc::balance {
+namespace {
+
+constexpr Duration order_patience = 10s;
+
+}  // namespace
+
+struct Balance::DrainOrder {
+  static constexpr std::string_view name = "DrainOrder";
+  std::uint64_t order;
+  bool draining;
+};
+struct Balance::DrainReport {
+  static constexpr std::string_view name = "DrainReport";
+  std::uint64_t order;
+  DrainProgress progress;
+};
+
+Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
+                 std::function<void(bool)> set_draining, std::uint64_t seed)
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      kernel_(kernel),
+      set_draining_(std::move(set_draining)),
+      placer_(roster, seed),
+      balancer_(roster, timers, post, *this),
+      drain_(roster, timers, barrier, *this, placer_) {
+  kernel.hooks().place = [this](const Vproc& parent, const Birth& birth) {
+    return placer_.place(parent.pid(), parent.job().place, birth);
+  };
+  roster.on_change([this](const ViewChange&) {
+    const Settings settings = Settings::in(roster_.view());
+    placer_.set_fixed_run(settings.run_length);
+    balancer_.configure(settings);
+  });
+  drain_.add_duty([this] {
+    // A process that is still here at this stage has been named as stuck.
+    const bool done = kernel_.is_dispensable() || kernel_.resident_count() > 0;
+    return DrainProgress{done ? "" : "moves, signals and exit reports to finish"};
+  });
+  post.on<DrainOrder>([this](Incarnation from, const DrainOrder& order) {
+    post_.send(from, DrainReport{order.order, obey(order)});
+  });
+  post.on<DrainReport>(
+      [this](Incarnation, DrainReport report) { finish(report.order, std::move(report.progress)); });
+}
+
+Load Balance::measure(const LoadHints& hints) {
+  placer_.set_crowded(hints.crowded.unpack());
+  return balancer_.measure(hints);
+}
+
+std::vector<Resident> Balance::running() const {
+  std::vector<Resident> residents = describe(kernel_.running());
+  std::ranges::sort(residents, {}, &Resident::pid);
+  return residents;
+}
+
+std::vector<Resident> Balance::describe(const std::vector<Vproc*>& processes) const {
+  std::vector<Resident> residents;
+  residents.reserve(processes.size());
+  for (Vproc* process : processes) {
+    const bool leads = process->pgid() == group_led_by(process->pid());
+    residents.push_back({.pid = process->pid(),
+                         .pinned = process->job().place == PlacePolicy::here,
+                         .costly = leads || kernel_.pproc_of(*process).kind() == HostKind::native});
+  }
+  return residents;
+}
+
+void Balance::move(Pid pid, NodeId to, std::function<void(MoveResult)> done) {
+  kernel_.migrate(root_uid, pid, to, std::move(done));
+}
+
+void Balance::order_drain(NodeId node, bool draining, Progress done) {
+  if (!roster_.is_up(node)) return done(fail(Error::no_such_node));
+  const std::uint64_t number = ++last_order_;
+  Order& order = orders_[number];
+  order.done = std::move(done);
+  order.patience =
+      std::make_unique<Timer>(timers_, [this, number] { finish(number, fail(Error::unavailable)); });
+  order.patience->set(order_patience);
+  post_.send(node, DrainOrder{number, draining});
+}
+
+DrainProgress Balance::obey(const DrainOrder& order) {
+  set_draining_(order.draining);
+  if (order.draining) return drain_.progress();
+  if (!roster_.find(roster_.here())->draining) return {};
+  return {.waiting_for = "the coordinators to open it to work"};
+}
+
+void Balance::finish(std::uint64_t order, Result<DrainProgress> progress) {
+  if (const auto entry = orders_.extract(order)) entry.mapped().done(std::move(progress));
+}
+
+}  // namespace vproc::balance

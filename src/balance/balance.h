@@ -1,0 +1,58 @@
+// One node's part in deciding where processes run: placement, the balancer and drains. It touches no
+// socket, clock or thread. See docs/balancing.md.
+#pragma once
+
+#include "balance/balancer.h"
+#include "balance/drain.h"
+#include "balance/placer.h"
+#include "vproc/kernel.h"
+
+namespace vproc::balance {
+
+class Balance final : private Residents {
+ public:
+  // `set_draining` is Membership's. Takes KernelHooks::place for itself.
+  Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
+          std::function<void(bool)> set_draining, std::uint64_t seed);
+
+  // The load to send with a heartbeat. It needs no turn.
+  Load measure(const LoadHints& hints);
+  Placer& placer() { return placer_; }
+  Balancer& balancer() { return balancer_; }
+  Drain& drain() { return drain_; }
+
+  // Starts or ends the drain of any node, and gives its progress so far. To follow it, ask again.
+  // `unavailable` if the node does not answer soon.
+  using Progress = std::function<void(Result<DrainProgress>)>;
+  void order_drain(NodeId node, bool draining, Progress done);
+
+ private:
+  struct DrainOrder;
+  struct DrainReport;
+  struct Order {
+    Progress done;
+    std::unique_ptr<Timer> patience;
+  };
+
+  std::size_t count() const override { return kernel_.resident_count(); }
+  std::vector<Resident> all() const override { return describe(kernel_.residents()); }
+  std::vector<Resident> running() const override;
+  void move(Pid pid, NodeId to, std::function<void(MoveResult)> done) override;
+  std::vector<Resident> describe(const std::vector<Vproc*>& processes) const;
+
+  DrainProgress obey(const DrainOrder& order);
+  void finish(std::uint64_t order, Result<DrainProgress> progress);
+
+  Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  Kernel& kernel_;
+  std::function<void(bool)> set_draining_;
+  Placer placer_;
+  Balancer balancer_;
+  Drain drain_;
+  std::map<std::uint64_t, Order> orders_;
+  std::uint64_t last_order_ = 0;
+};
+
+}  // namespace vproc::balance

@@ -1,0 +1,109 @@
+// vp drain, vp undrain and vp balance.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "cli/arguments.h"
+#include "cli/command.h"
+#include "cli/table.h"
+#include "client/client.h"
+#include "client/farm_requests.h"
+
+namespace vproc::cli {
+namespace {
+
+using client::AdjustBalance;
+using client::DrainNode;
+using Clock = std::chrono::steady_clock;
+
+// Repeats a request until `is_final` likes its reply, or the time is up, and gives the last answer.
+template <class Request, class IsFinal>
+client::Answer<typename Request::Reply> follow(const Request& request, double seconds, IsFinal is_final) {
+  const auto began = Clock::now();
+  return client::Client::connect().and_then([&](const auto& client) {
+    for (;; std::this_thread::sleep_for(40ms)) {
+      auto answer = client->call(request);
+      if (!answer || is_final(*answer) || Clock::now() - began > seconds * 1s) return answer;
+    }
+  });
+}
+
+int drain(const DrainNode& request, double timeout) {
+  const std::string node = fmt::format("node {}", number_of(request.node));
+  auto next_word = Clock::now() + 2s;
+  const auto progress = follow(request, timeout, [&](const balance::DrainProgress& so_far) {
+    if (!so_far.waiting_for.empty() && Clock::now() > next_word && isatty(STDERR_FILENO) != 0) {
+      warn(fmt::format("{} is waiting for {}", node, so_far.waiting_for));
+      next_word = Clock::now() + 2s;
+    }
+    return so_far.waiting_for.empty();
+  });
+  if (!progress) return report(progress.error(), node);
+  for (const std::string& thing : progress->stuck) warn(fmt::format("{} keeps {}", node, printable(thing)));
+  if (!progress->waiting_for.empty()) {
+    return complain(try_again, fmt::format("{} is still waiting for {}", node, progress->waiting_for));
+  }
+  if (progress->is_complete()) return success;
+  return complain(final_no, fmt::format("{} is not safe to stop. It takes no new work until 'vp undrain {}'",
+                                        node, number_of(request.node)));
+}
+
+Action set_up_drain(CLI::App& app, bool draining) {
+  auto node = std::make_shared<std::uint16_t>();
+  auto timeout = std::make_shared<double>(600);
+  app.add_option("NODE", *node, "The node's number")->required()->check(CLI::Range(1, int{max_node}));
+  app.add_option("--timeout", *timeout, "Seconds to wait (600). The node carries on without us")
+      ->check(CLI::NonNegativeNumber);
+  return [=] { return drain({NodeId{*node}, draining}, *timeout); };
+}
+
+const Command drain_command("drain", "Empty a node, so that stopping it harms no job", [](CLI::App& app) {
+  app.footer(
+      "Moves the node's processes and streams elsewhere, and hands over its clients and duties.\n"
+      "Status 0 means that the node is safe to stop. Status 1 comes with a list of what cannot move.");
+  return set_up_drain(app, true);
+});
+
+const Command undrain_command("undrain", "Let a drained node take work again",
+                              [](CLI::App& app) { return set_up_drain(app, false); });
+
+int adjust(const AdjustBalance& request, bool json) {
+  const bool changes = request.enabled || request.moves_per_minute || request.run_length;
+  const auto reply = follow(request, changes ? 20 : 0, [](const auto& so_far) { return so_far.in_force; });
+  if (!reply) return report(reply.error());
+  if (changes && !reply->in_force) return complain(try_again, "the change has not reached every node yet");
+  const balance::Settings& settings = reply->settings;
+  Table table({"balancer", "rate", "run_length"}, json);
+  table.add({settings.enabled ? "on" : "off", std::int64_t{settings.moves_per_minute},
+             settings.run_length == 0 ? Cell{} : std::int64_t{settings.run_length}});
+  table.print();
+  return success;
+}
+
+const Command balance_command(
+    "balance", "Show or set the balancer, for the whole cluster", [](CLI::App& app) -> Action {
+      struct Options {
+        std::string state;
+        AdjustBalance request;
+        bool json = false;
+      };
+      auto options = std::make_shared<Options>();
+      app.add_option("STATE", options->state, "Turn it on or off")->check(CLI::IsMember({"on", "off"}));
+      app.add_option("--rate", options->request.moves_per_minute, "The most moves it makes in a minute")
+          ->check(CLI::Range(1, 1'000'000));
+      app.add_option("--run-length", options->request.run_length,
+                     "How many siblings start on one node, after a job's first few. 0 follows the job's size")
+          ->check(CLI::Range(0, 4096));
+      add_json(app, options->json);
+      app.footer(
+          "The balancer moves processes from nodes well above the mean load to nodes below it.\n"
+          "It leaves alone the jobs that were started with '--place here'.");
+      return [options] {
+        if (!options->state.empty()) options->request.enabled = options->state == "on";
+        return adjust(options->request, options->json);
+      };
+    });
+
+}  // namespace
+}  // namespace vproc::cli

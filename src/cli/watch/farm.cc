@@ -1,0 +1,76 @@
+#include "cli/watch/farm.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "cli/arguments.h"
+#include "cli/table.h"
+
+namespace vproc::cli {
+namespace {
+
+Farm::Job describe(const client::JobRow& row, observe::Census& census) {
+  const JobRecord& record = row.record;
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  Farm::Job job{.id = record.id.number,
+                .user = std::string(user_name(record.uid)),
+                .command = printable(record.command),
+                .state = row.waiting_for.empty() ? "running" : "waiting for " + printable(row.waiting_for),
+                .ended = record.ended.has_value(),
+                .age = std::chrono::duration_cast<std::chrono::seconds>((record.ended ? *record.ended : now) -
+                                                                        record.started),
+                .share = census.jobs[record.id.number]};
+  if (job.ended && record.status) {
+    const Status status = *record.status;
+    job.failed = status.shell_code() != 0;
+    job.state = status.kind == Status::Kind::exited ? fmt::format("exited {}", status.code) : status.reason();
+  }
+  return job;
+}
+
+struct Look {
+  std::function<void(client::Answer<Farm>)> done;
+  Farm farm;
+  std::vector<client::JobRow> jobs;
+  std::optional<client::Failure> failure;
+  int awaited = 3;
+
+  void finish() {
+    if (failure) return done(tl::unexpected(*failure));
+    std::ranges::reverse(jobs);
+    for (const client::JobRow& row : jobs) farm.jobs.push_back(describe(row, farm.census));
+    std::ranges::stable_sort(farm.jobs, std::greater{},
+                             [](const Farm::Job& job) { return std::pair(!job.ended, job.share.processes); });
+    done(std::move(farm));
+  }
+};
+
+template <class Reply>
+auto into(const std::shared_ptr<Look>& look, Reply& part) {
+  return [look, &part](client::Answer<Reply> answer) {
+    if (answer) part = std::move(*answer);
+    if (!answer) look->failure = answer.error();
+    if (--look->awaited == 0) look->finish();
+  };
+}
+
+}  // namespace
+
+std::size_t Farm::count(NodeState state) const { return std::ranges::count(nodes, state, &NodeRow::state); }
+
+std::uint64_t Farm::total(const std::string& measure) const {
+  std::uint64_t sum = 0;
+  for (const auto& [node, measures] : census.nodes)
+    sum += measures.contains(measure) ? measures.at(measure) : 0;
+  return sum;
+}
+
+void look_at_farm(client::Client& client, std::function<void(client::Answer<Farm>)> done) {
+  const auto look = std::make_shared<Look>(std::move(done));
+  client.start(client::ListNodes{}, into(look, look->farm.nodes));
+  client.start(client::ListJobs{}, into(look, look->jobs));
+  client.start(client::TakeCensus{}, into(look, look->farm.census));
+}
+
+}  // namespace vproc::cli

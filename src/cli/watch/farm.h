@@ -1,0 +1,31 @@
+// The whole farm at a glance, for top, web and metrics.
+#pragma once
+
+#include "client/client.h"
+#include "client/farm_requests.h"
+#include "client/job_requests.h"
+#include "client/node_requests.h"
+
+namespace vproc::cli {
+
+struct Farm {
+  struct Job {
+    std::uint32_t id = 0;
+    std::string user, command;
+    std::string state;  // "running", what it is waiting for, or how it ended.
+    bool ended = false, failed = false;
+    std::chrono::seconds age{};
+    observe::JobShare share;
+  };
+
+  std::vector<NodeRow> nodes;
+  std::vector<Job> jobs;  // The running ones, largest first; then the ended ones, latest first.
+  observe::Census census;
+
+  std::size_t count(NodeState state) const;
+  std::uint64_t total(const std::string& measure) const;
+};
+
+void look_at_farm(client::Client& client, std::function<void(client::Answer<Farm>)> done);
+
+}  // namespace vproc::cli

@@ -1,0 +1,196 @@
+// vp web: serves page.html on loopback, and answers its questions with the user's own rights.
+#include <absl/strings/numbers.h>
+#include <fmt/format.h>
+#include <openssl/crypto.h>
+
+#include <deque>
+#include <random>
+#include <set>
+
+#include "cli/command.h"
+#include "cli/process_tree.h"
+#include "cli/watch/event_text.h"
+#include "cli/watch/farm.h"
+#include "cli/watch/http.h"
+#include "client/process_requests.h"
+#include "page.h"
+
+namespace vproc::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+constexpr std::size_t events_kept = 60;
+
+http::Response as_json(const Json& json) {
+  return {200, json.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"};
+}
+
+template <class T, class Render>
+http::Response response_to(const client::Answer<T>& answer, Render render) {
+  if (answer) return as_json(render(*answer));
+  return {is_retryable(answer.error().error) ? 503U : 409U, answer.error().message};
+}
+
+std::string word_in(const http::Request& request, const std::string& key) {
+  const auto found = request.query.find(key);
+  return found == request.query.end() ? "" : found->second;
+}
+
+std::uint32_t number_in(const http::Request& request, const std::string& key) {
+  std::uint32_t number = 0;
+  return absl::SimpleAtoi(word_in(request, key), &number) ? number : 0;
+}
+
+struct Group {
+  std::array<std::uint32_t, 4> by_state{};
+  std::set<NodeId> nodes;
+  std::string command;  // Its leader's, or failing that any member's.
+};
+
+Json json_of(const std::map<std::uint32_t, Group>& groups) {
+  Json rows = Json::array();
+  for (const auto& [pgid, group] : groups) {
+    Json& row =
+        rows.emplace_back(Json{{"pgid", pgid}, {"nodes", group.nodes.size()}, {"command", group.command}});
+    for (std::size_t state = 0; state < group.by_state.size(); ++state)
+      row[std::string(name_of(RunState(state)))] = group.by_state[state];
+  }
+  return rows;
+}
+
+class Dashboard {
+ public:
+  explicit Dashboard(client::Client& client) : client_(client) {
+    std::random_device entropy;
+    token_ = fmt::format("{:08x}{:08x}{:08x}{:08x}", entropy(), entropy(), entropy(), entropy());
+  }
+
+  const std::string& token() const { return token_; }
+
+  void handle(const http::Request& request, const http::Respond& respond) {
+    const std::string token = request.bearer_token.empty() ? word_in(request, "token") : request.bearer_token;
+    if (token.size() != token_.size() || CRYPTO_memcmp(token.data(), token_.data(), token.size()) != 0) {
+      return respond({401, "Open the address that 'vp web' printed, with its token.\n"});
+    }
+    const std::string route = request.method + " " + request.path;
+    if (route == "GET /") return respond({200, web_page, "text/html; charset=utf-8"});
+    if (route == "GET /farm") return show_farm(respond);
+    if (route == "GET /groups") return show_groups(JobId{number_in(request, "job")}, respond);
+    if (route == "POST /signal") return signal(request, respond);
+    if (route == "POST /drain" || route == "POST /undrain") return drain(request, respond);
+    respond({404, "There is no such page.\n"});
+  }
+
+  void follow_events() {
+    if (std::exchange(following_, true)) return;
+    const auto keep = [this](const client::WatchEvents::Item& item) {
+      auto& kept = item.event.kind == observe::Event::Kind::moved ? moves_ : changes_;
+      kept.push_front(cli::json_of(item.event));
+      if (kept.size() > events_kept) kept.pop_back();
+    };
+    client_.start(client::WatchEvents{}, keep, [this](const auto&) { following_ = false; });
+  }
+
+ private:
+  void show_farm(const http::Respond& respond) {
+    follow_events();
+    look_at_farm(client_, [this, respond](const client::Answer<Farm>& answer) {
+      respond(response_to(answer, [this](const Farm& farm) { return render(farm); }));
+    });
+  }
+
+  Json render(const Farm& farm) const {
+    Json nodes = Json::array(), jobs = Json::array();
+    for (const NodeRow& row : farm.nodes) {
+      nodes.push_back({{"node", number_of(row.node)},
+                       {"state", name_of(row.state)},
+                       {"machine", row.machine},
+                       {"processes", row.load.processes},
+                       {"load", row.load.busy / double{Load::one_core}}});
+    }
+    for (const Farm::Job& job : farm.jobs) {
+      jobs.push_back({{"job", job.id},
+                      {"user", job.user},
+                      {"command", job.command},
+                      {"state", job.state},
+                      {"ended", job.ended},
+                      {"failed", job.failed},
+                      {"seconds", job.age.count()},
+                      {"processes", job.share.processes},
+                      {"nodes", job.share.nodes}});
+    }
+    return {{"nodes", nodes},
+            {"jobs", jobs},
+            {"arrivals", farm.total("arrivals_total")},
+            {"moves", moves_},
+            {"changes", changes_}};
+  }
+
+  void show_groups(JobId job, const http::Respond& respond) {
+    const auto groups = std::make_shared<std::map<std::uint32_t, Group>>();
+    const auto fold = [groups](const std::vector<ProcessRow>& rows) {
+      for (const ProcessRow& row : rows) {
+        Group& group = (*groups)[row.pgid];
+        ++group.by_state[static_cast<std::size_t>(row.state) % group.by_state.size()];
+        group.nodes.insert(row.node);
+        if (group.command.empty() || row.pid.number == row.pgid) group.command = row.command;
+      }
+    };
+    const auto answer = [=](const auto& reply) {
+      respond(response_to(reply, [&](const auto&) { return json_of(*groups); }));
+    };
+    client_.start(client::ListProcesses{Scope::of(job), true}, fold, answer, client::IfLost::fail);
+  }
+
+  void signal(const http::Request& request, const http::Respond& respond) {
+    const std::uint32_t job = number_in(request, "job"), group = number_in(request, "group");
+    const auto signal = parse_signal(word_in(request, "signal"));
+    if (!signal || (job == 0) == (group == 0))
+      return respond({400, "Name a signal, and a job or a group.\n"});
+    const client::SendSignal send{{client::random_name(), 1},
+                                  job != 0 ? Scope::of(JobId{job}) : Scope::of(Pgid{group}),
+                                  static_cast<std::uint8_t>(*signal)};
+    client_.start(send, [respond](const auto& reply) {
+      respond(response_to(reply, [](const auto&) { return Json::object(); }));
+    });
+  }
+
+  void drain(const http::Request& request, const http::Respond& respond) {
+    const std::uint32_t node = number_in(request, "node");
+    if (node == 0 || node > max_node) return respond({400, "Name a node.\n"});
+    client_.start(client::DrainNode{NodeId(node), request.path == "/drain"}, [respond](const auto& reply) {
+      respond(response_to(reply, [](const balance::DrainProgress& progress) {
+        return Json{{"waiting_for", progress.waiting_for}, {"stuck", progress.stuck}};
+      }));
+    });
+  }
+
+  client::Client& client_;
+  std::string token_;
+  std::deque<Json> moves_, changes_;  // The latest first.
+  bool following_ = false;
+};
+
+int serve(std::uint16_t port) {
+  const auto client = client::Client::connect();
+  if (!client) return report(client.error());
+  Dashboard dashboard(**client);
+  dashboard.follow_events();
+  port = http::listen((*client)->loop(), "127.0.0.1", port, std::bind_front(&Dashboard::handle, &dashboard));
+  fmt::print("http://127.0.0.1:{}/?token={}\n", port, dashboard.token());
+  std::fflush(stdout);
+  for (;;) (*client)->wait();
+}
+
+const Command web("web", "Serve a live page of the farm to a browser on this machine",
+                  [](CLI::App& app) -> Action {
+                    auto port = std::make_shared<std::uint16_t>(0);
+                    app.add_option("--port", *port, "The port, on 127.0.0.1. The default is any free one");
+                    app.footer(
+                        "Prints an address with a secret token. Whoever has it can do on the page what you "
+                        "can do with vp.");
+                    return [port] { return serve(*port); };
+                  });
+
+}  // namespace
+}  // namespace vproc::cli

@@ -1,0 +1,47 @@
+// Requests for those who run the farm, or watch it. Each may be repeated.
+#pragma once
+
+#include <optional>
+
+#include "balance/drain.h"
+#include "balance/settings.h"
+#include "client/protocol.h"
+#include "observe/types.h"
+
+namespace vproc::client {
+
+// Answered at once, with the progress so far. The drain goes on by itself; repeat this to follow it.
+struct DrainNode {
+  static constexpr std::string_view name = "drain";
+  using Reply = balance::DrainProgress;
+  NodeId node{};
+  bool draining = true;
+};
+
+// Answered at once. Repeat it until the changes are `in_force`.
+struct AdjustBalance {
+  static constexpr std::string_view name = "balance";
+  struct Reply {
+    balance::Settings settings;
+    bool in_force = false;  // On every node.
+  };
+  std::optional<bool> enabled;
+  std::optional<std::uint32_t> moves_per_minute;
+  std::optional<std::uint16_t> run_length;
+};
+
+struct WatchEvents {  // Never answered.
+  static constexpr std::string_view name = "events";
+  struct Item {
+    observe::Event event;
+    std::uint64_t dropped = 0;  // Just before this one, because the client did not keep up.
+  };
+  using Reply = Done;
+};
+
+struct TakeCensus {
+  static constexpr std::string_view name = "census";
+  using Reply = observe::Census;
+};
+
+}  // namespace vproc::client

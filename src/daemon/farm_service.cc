@@ -1,0 +1,77 @@
+#include "daemon/farm_service.h"
+
+#include <fmt/core.h>
+
+namespace vproc {
+namespace {
+
+using client::AdjustBalance;
+using client::DrainNode;
+using client::TakeCensus;
+using client::WatchEvents;
+
+constexpr std::size_t most_unread_events = 1 << 20;  // Bytes.
+constexpr const char* administrators_only = "only root, or the user who runs the cluster, may do that";
+
+}  // namespace
+
+FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
+    : sessions_(sessions),
+      node_(sessions.node()),
+      owner_(owner),
+      set_setting_(std::move(set_setting)),
+      events_(node_.roster(), node_.timers(), node_.post(), node_.kernel()),
+      survey_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), [this] { return measure(); }) {
+  sessions.on<DrainNode>(
+      [this](Session& session, auto request, auto call) { drain(session.caller(), request, call); });
+  sessions.on<AdjustBalance>(
+      [this](Session& session, auto request, auto call) { adjust(session.caller(), request, call); });
+  sessions.on<WatchEvents>([this](Session&, auto, auto call) { watch(call); }, 1);
+  sessions.on<TakeCensus>([this](Session&, auto, auto call) {
+    survey_.take([call](const observe::Census& census) { call.reply(census); });
+  });
+}
+
+void FarmService::drain(const Caller& caller, DrainNode request, const ClientCall<DrainNode>& call) {
+  if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
+  node_.balance().order_drain(
+      request.node, request.draining, [call](Result<balance::DrainProgress> progress) {
+        if (progress) return call.reply(*progress);
+        call.fail(progress.error(), progress.error() == Error::no_such_node ? "it is not up; see 'vp nodes'"
+                                                                            : "it does not answer");
+      });
+}
+
+void FarmService::adjust(const Caller& caller, AdjustBalance request, const ClientCall<AdjustBalance>& call) {
+  const auto present = balance::Settings::in(node_.roster().view());
+  const balance::Settings wanted{request.enabled.value_or(present.enabled),
+                                 request.moves_per_minute.value_or(present.moves_per_minute),
+                                 request.run_length.value_or(present.run_length)};
+  if (wanted == present) return call.reply({present, node_.barrier().is_settled()});
+  if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
+  set_setting_(balance::Settings::key, encode(wanted));
+  call.reply({present, false});
+}
+
+void FarmService::watch(const ClientCall<WatchEvents>& call) {
+  const auto ticket = events_.watch([call, dropped = std::uint64_t{0}](const observe::Event& event) mutable {
+    if (call.backlog() > most_unread_events) {
+      ++dropped;
+    } else {
+      call.send({event, std::exchange(dropped, 0)});
+    }
+  });
+  call.on_abandoned([this, ticket] { events_.unwatch(ticket); });
+}
+
+observe::Measures FarmService::measure() const {
+  const LinkCounters& links = node_.links().counters();
+  return {{"arrivals_total", events_.arrivals()},
+          {"balancer_moves_total", node_.balance().balancer().moves_made()},
+          {"children_lost_total", events_.losses()},
+          {"pieces_sent_total", links.pieces_sent},
+          {"pieces_resent_total", links.pieces_resent},
+          {"clients", sessions_.count()}};
+}
+
+}  // namespace vproc

@@ -1,0 +1,33 @@
+// Serves drain, balance, events and the census behind top, web and metrics. It lasts for one incarnation.
+#pragma once
+
+#include "client/farm_requests.h"
+#include "daemon/sessions.h"
+#include "observe/events.h"
+#include "observe/survey.h"
+
+namespace vproc {
+
+class FarmService {
+ public:
+  using SetSetting = std::function<void(std::string key, std::string value)>;
+
+  // Only root and `owner`, who runs the daemon, may change the farm.
+  FarmService(Sessions& sessions, Uid owner, SetSetting set_setting);
+
+ private:
+  void drain(const Caller& caller, client::DrainNode request, const ClientCall<client::DrainNode>& call);
+  void adjust(const Caller& caller, client::AdjustBalance request,
+              const ClientCall<client::AdjustBalance>& call);
+  void watch(const ClientCall<client::WatchEvents>& call);
+  observe::Measures measure() const;
+
+  Sessions& sessions_;
+  Node& node_;
+  Uid owner_;
+  SetSetting set_setting_;
+  observe::Events events_;
+  observe::Survey survey_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,1 @@
+vproc_library(observe USES vproc_core)

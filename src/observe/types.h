@@ -1,0 +1,42 @@
+// What `vp events`, `vp top`, `vp web` and the metrics are told.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "vproc/signal.h"
+
+namespace vproc::observe {
+
+struct Event {
+  enum class Kind : std::uint8_t {
+    node_up,
+    node_suspect,
+    node_draining,
+    node_down,
+    moved,         // `pid`, to `node` from `from`.
+    lost,          // `pid`, with `node`.
+    leader_ended,  // The first process of `job`, with `status`.
+  };
+  Kind kind = Kind::node_up;
+  NodeId node{}, from{};
+  std::uint32_t pid = 0, job = 0;
+  Status status;
+};
+
+struct JobShare {
+  std::uint32_t processes = 0, running = 0, nodes = 0;
+};
+
+// Numbers by the name of their metric. One that ends in _total only rises, for as long as the node lives.
+using Measures = std::map<std::string, std::uint64_t>;
+
+struct Census {
+  std::map<std::uint32_t, JobShare> jobs;
+  std::map<NodeId, Measures> nodes;
+  std::vector<NodeId> gaps;  // Live nodes that did not answer.
+};
+
+}  // namespace vproc::observe
