@@ -1,0 +1,167 @@
+// The lease rule: once a view has declared a node dead, that node holds no lease.
+//
+// One node, the coordinators A, B and C, and a spare D that may replace C. Any of them may pause at any step,
+// since time passes whether or not they act, and any message may be lost. A coordinator may restart with no
+// memory. A commit may land long after it was sent, even from a coordinator that has restarted since.
+// Clocks agree here: the margin for drift is tested on the real code, in tests/membership.
+//
+// check: restarts -DRESTARTS=1
+// check: succession -DSUCCESSION
+// refute: lease_from_receipt -DLEASE_FROM_RECEIPT
+// refute: early_vote -DEARLY_VOTE
+// refute: grant_after_vote -DGRANT_AFTER_VOTE
+// refute: vote_without_view -DVOTE_WITHOUT_VIEW
+// refute: restart_without_view -DRESTARTS=1 -DRESTART_WITHOUT_VIEW
+// refute: endless_mandate -DSUCCESSION -DENDLESS_MANDATE
+// refute: former_ignored -DSUCCESSION -DFORMER_IGNORED
+// refute: verdict_is_reachable -DSUCCESSION -DNEVER_DEAD
+
+#ifndef RESTARTS
+#define RESTARTS 0
+#endif
+#ifdef SUCCESSION
+#define SEATS 4
+#define LAST_VIEW 2
+#else
+#define SEATS 3
+#define LAST_VIEW 3
+#endif
+#define LEASE 1    // In ticks.
+#define MANDATE 2
+#ifdef EARLY_VOTE
+#define SILENCE 0
+#else
+#define SILENCE LEASE
+#endif
+#define A 0
+#define B 1
+#define C 2
+#define D 3
+#define bit_of(c) (1 << (c))
+#define EACH(c) for (c : 0 .. SEATS - 1)
+
+// The store. View 1 has the coordinators ABC. With SUCCESSION, view 2 has ABD.
+byte view = 1;
+bool dead;
+#ifdef SUCCESSION
+#define term_of(v) (v)
+#else
+#define term_of(v) 1
+#endif
+#define seats_in(term) ((term) == 1 -> 7 : 11)
+#define count(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define carries(set, term) (count((set) & seats_in(term)) >= 2)
+
+// The coordinators.
+byte known[SEATS] = 1;  // The view that each has.
+byte silent[SEATS];     // Ticks since it last granted, or started.
+byte voted;             // Who remembers a vote in the view it has.
+byte ballot[4];         // By view: whose votes are in the network, for ever.
+byte term_age;          // Ticks since the second term began.
+byte restarts;
+#define serves(c) (seats_in(term_of(known[c])) & bit_of(c))
+
+// The node. It has one heartbeat out at a time.
+byte node_term = 1;
+byte age;           // Of that heartbeat.
+byte acks[3];       // By term: who has granted on it.
+byte lease;         // Ticks left.
+
+inline tick() {
+  lease = (lease > 0 -> lease - 1 : 0);
+  age = (age < LEASE -> age + 1 : age);
+  term_age = (term_of(view) == 2 && term_age < MANDATE -> term_age + 1 : term_age);
+  EACH(i) {
+    silent[i] = (silent[i] < LEASE -> silent[i] + 1 : LEASE);
+  }
+  i = 0
+}
+
+active proctype clock() {
+  byte i;
+  do
+  :: d_step { tick() }
+  od
+}
+
+active proctype node() {
+  do
+  :: d_step { age = 0; acks[1] = 0; acks[2] = 0 }
+  :: d_step { node_term != term_of(view) -> node_term = term_of(view) }
+  :: d_step {
+       carries(acks[node_term], node_term) ->
+#ifdef LEASE_FROM_RECEIPT
+       lease = LEASE
+#else
+       lease = (LEASE - age > lease -> LEASE - age : lease)
+#endif
+     }
+  od
+}
+
+// At best, a mandate was proved at the very moment that its term ended. No grant outlasts it.
+#ifdef ENDLESS_MANDATE
+#define has_mandate true
+#else
+#define has_mandate (term_of(known[c]) == term_of(view) || term_age + LEASE <= MANDATE)
+#endif
+#ifdef GRANT_AFTER_VOTE
+#define bound_by_vote false
+#else
+#define bound_by_vote (voted & bit_of(c))
+#endif
+
+active [SEATS] proctype coordinator() {
+  byte c = _pid - 2;
+  do
+  :: d_step {  // Grant.
+       serves(c) && !bound_by_vote && has_mandate ->
+       acks[term_of(known[c])] = acks[term_of(known[c])] | bit_of(c);
+       silent[c] = 0
+     }
+  :: d_step {  // Vote.
+       serves(c) && silent[c] >= SILENCE ->
+       voted = voted | bit_of(c);
+       ballot[known[c]] = ballot[known[c]] | bit_of(c)
+     }
+  :: d_step {  // Learn of a view in which the node lives, which voids its vote. It may never hear of the verdict.
+       known[c] != view ->
+       silent[c] = (serves(c) -> silent[c] : 0);
+       known[c] = view;
+       voted = voted & ~bit_of(c)
+     }
+  :: d_step {  // Restart, and commit a view before serving.
+       restarts < RESTARTS && view < LAST_VIEW && !dead ->
+       restarts++;
+#ifndef RESTART_WITHOUT_VIEW
+       view++;
+#endif
+       known[c] = view;
+       silent[c] = 0;
+       voted = voted & ~bit_of(c)
+     }
+  od
+}
+
+#ifdef VOTE_WITHOUT_VIEW
+#define votes (ballot[1] | ballot[2] | ballot[3])
+#else
+#define votes ballot[view]
+#endif
+#ifdef FORMER_IGNORED
+#define former_outlasted true
+#else
+#define former_outlasted (term_of(view) == 1 || carries(votes, 1) || term_age >= MANDATE)
+#endif
+
+// Compare-and-swap: a verdict lands only on the view in which its votes were cast.
+active proctype store() {
+  do
+  :: d_step { !dead && view < LAST_VIEW -> view++ }
+  :: d_step { !dead && carries(votes, term_of(view)) && former_outlasted -> dead = true }
+#ifdef NEVER_DEAD
+  :: assert(!dead)
+#endif
+  :: assert(!(dead && lease > 0))
+  od
+}

@@ -1,0 +1,1 @@
+vproc_test(etcd USES vproc_etcd)
