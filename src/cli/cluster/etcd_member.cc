@@ -9,8 +9,6 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "cli/cluster/plan.h"
-
 namespace vproc::cli {
 namespace {
 
@@ -24,7 +22,7 @@ std::optional<Json> call(Server member, const std::string& verb, const Json& bod
   request.set(http::field::host, "etcd");
   request.prepare_payload();
   boost::system::error_code error;
-  socket.connect(etcd_socket(member), error);
+  socket.connect(member.socket_name(), error);
   if (!error) http::write(socket, request, error);
   if (error) return std::nullopt;
 

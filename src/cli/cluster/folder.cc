@@ -46,7 +46,7 @@ std::vector<std::string> command_of(Server server) {
 }
 
 // In the child. Returns only on failure.
-void become(Server server, const Folder& folder, std::vector<std::string> command) {
+void become(Server server, const Folder& folder, const Fd& locks, std::vector<std::string> command) {
   ::setsid();
   sigset_t none;
   ::sigemptyset(&none);
@@ -54,12 +54,15 @@ void become(Server server, const Folder& folder, std::vector<std::string> comman
   ::close_range(3, ~0U, CLOSE_RANGE_CLOEXEC);
   const Fd input(::open("/dev/null", O_RDONLY | O_CLOEXEC));
   const Fd log(::open(folder.log_of(server).c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
-  const Fd locks(::open(folder.secret("locks").c_str(), O_RDWR));  // It and its lock outlast exec.
+  ::fcntl(locks.get(), F_SETFD, 0);  // Closing it at exec would give up the lock.
   struct flock lock = lock_of(server);
   if (::fcntl(locks.get(), F_SETLK, &lock) != 0 || ::dup2(input.get(), 0) < 0 || ::dup2(log.get(), 1) < 0 ||
       ::dup2(log.get(), 2) < 0 || ::chdir(folder.secret("").c_str()) != 0)
     return;
-  if (!server.is_node()) ::setenv("GOMAXPROCS", "4", 0);  // Fewer threads, and less spinning when idle.
+  if (!server.is_node()) {
+    ::unlink(server.socket_name().c_str());  // etcd will not replace the one that a crash left.
+    ::setenv("GOMAXPROCS", "4", 0);          // Fewer threads, and less spinning when idle.
+  }
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   ::execvp(arguments[0], arguments.data());
@@ -150,7 +153,7 @@ Outcome<> Folder::start(Server server, const std::vector<std::string>& extra_arg
   if (const Fd reporter(ends[1]); const pid_t child = ::fork()) {
     if (child < 0) return system_failure("cannot start " + server.name());
   } else {
-    become(server, *this, command);
+    become(server, *this, locks_, command);
     const int error = errno;
     ::_exit(::write(reporter.get(), &error, sizeof error) < 0 ? 126 : 127);
   }

@@ -30,6 +30,8 @@ struct Server {
   NodeId node() const { return NodeId{number}; }
   std::string name() const;
   std::string config_name() const;
+  // Of a local etcd member, within private/. etcd names it after the host and port of its URL.
+  std::string socket_name() const { return name() + ":2379"; }
   auto operator<=>(const Server&) const = default;
 };
 

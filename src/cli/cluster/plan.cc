@@ -108,9 +108,6 @@ Files machine_files(const FarmPlan& plan, const std::vector<std::string>& hosts,
 
 }  // namespace
 
-// etcd takes a Unix socket's name from the host and port of its URL.
-std::string etcd_socket(Server member) { return member.name() + ":2379"; }
-
 Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
   const auto host = choose_host(folder);
   if (!host) return failure(host.error());
@@ -123,12 +120,12 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
   std::vector<std::string> endpoints;
   std::vector<std::string> peer_urls;
   for (std::size_t i = 0; i < Server::etcd_members; ++i) {
-    endpoints.push_back("unix:" + etcd_socket(etcd_member(i)));
+    endpoints.push_back("unix:" + etcd_member(i).socket_name());
     peer_urls.push_back(fmt::format("unix://{}:2380", etcd_member(i).name()));
   }
   for (std::size_t i = 0; i < Server::etcd_members; ++i)
     files[etcd_member(i).config_name()] =
-        etcd_config(i, "unix://" + etcd_socket(etcd_member(i)), peer_urls).dump(2);
+        etcd_config(i, "unix://" + etcd_member(i).socket_name(), peer_urls).dump(2);
 
   for (const Server old : folder.planned()) fs::remove(folder.secret(old.config_name()), ignored);
   const auto rest = fmt::format("transport = \"{}\"\nfaults = \"faults\"\n\n[etcd]\nendpoints = {}\n",

@@ -23,7 +23,4 @@ struct FarmPlan {
 // A folder for each machine, below `parent`.
 Outcome<> write_plan(const std::filesystem::path& parent, const FarmPlan& plan);
 
-// The Unix socket of a local etcd member, within private/.
-std::string etcd_socket(Server member);
-
 }  // namespace vproc::cli
