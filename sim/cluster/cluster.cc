@@ -42,8 +42,13 @@ bool Cluster::run_until(const std::function<bool()>& done, Duration limit) {
 }
 
 bool Cluster::await_ready(Duration limit) {
-  for (const Duration end = now() + limit; !is_ready() && now() < end;) run_for(10ms);
-  return is_ready();
+  constexpr Duration calm = 300ms;  // Coordinators are seated one view at a time, after the last join.
+  for (const Duration end = now() + limit; now() < end;) {
+    const ViewNumber before = view_.number;
+    run_for(calm);
+    if (view_.number == before && is_ready()) return true;
+  }
+  return false;
 }
 
 bool Cluster::is_ready() const {
@@ -55,6 +60,7 @@ bool Cluster::is_ready() const {
 
 void Cluster::skip(Duration span) {
   trace("every clock jumps {} s", std::chrono::duration_cast<std::chrono::seconds>(span).count());
+  skipped_ += span;
   for (const auto& one : machines_) one->skip(span);
 }
 

@@ -42,7 +42,7 @@ struct Sent {
 
 class Cluster {
  public:
-  // Builds the layers above the core, for each new incarnation. The result is destroyed before the Node.
+  // Builds the layers above the core, for each new incarnation. The result outlives the pprocs, not the Node.
   using Equip = std::function<std::shared_ptr<void>(Node&)>;
 
   explicit Cluster(const ClusterOptions& options, Equip equip = {});
@@ -55,6 +55,7 @@ class Cluster {
 
   // Time passes only inside the three calls that run.
   Duration now() const { return agenda_.now(); }
+  Duration wall_clock() const { return now() + skipped_; }
   void after(Duration delay, std::function<void()> action) { agenda_.after(delay, std::move(action)); }
   void run_for(Duration span);
   bool run_until(const std::function<bool()>& done, Duration limit);  // False if the limit came first.
@@ -109,6 +110,7 @@ class Cluster {
   Agenda agenda_;
   Random random_;
   Network network_;
+  Duration skipped_{};
   View view_;
   std::vector<ViewNumber> admitted_;  // By node: its incarnation in view_, or 0.
   std::vector<std::function<void(const Sent&)>> observers_;

@@ -79,6 +79,7 @@ void Machine::observe(NodeId to, std::string_view name, std::string_view bytes) 
 void Machine::expel() {
   if (node_ == nullptr) return;
   last_ended_ = node_->roster().self().since;
+  node_->kernel().destroy_pprocs();
   equipment_.reset();
   node_.reset();
 }

@@ -1,0 +1,24 @@
+# The simulator: see docs/simulator.md.
+VPSIM = $(BUILD)/bin/vpsim
+RUNS ?= 1000000
+
+.PHONY: vpsim sim sim-campaign sim-farm sim-costs plants
+
+vpsim: configure
+	@cmake --build $(BUILD) -j $(JOBS) --target vpsim >&2
+
+sim: vpsim
+	$(if $(SEED),,$(error say which run to replay: make sim SEED=n))
+	@$(VPSIM) trace $(SEED)
+
+sim-campaign: vpsim
+	nice $(VPSIM) random --runs $(RUNS) --workers $(JOBS)
+
+sim-farm: vpsim
+	$(VPSIM) scenarios sim/scenarios/farm.txt --from 1 --runs 1 --cpu-seconds 3600
+
+sim-costs: vpsim
+	@$(VPSIM) scenarios sim/scenarios/costs.txt --from 1 --runs 1
+
+plants: configure
+	sim/plants/run --jobs $(JOBS) --work $(BUILD)/plants

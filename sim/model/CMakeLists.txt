@@ -1,0 +1,1 @@
+vproc_library(sim_model USES vproc_sim vproc_jobs)

@@ -1,0 +1,58 @@
+#include "sim/model/affiliation.h"
+
+#include <algorithm>
+
+namespace vproc::sim {
+
+void Affiliation::accept(Stamp call, Pid id, Stamp now) {
+  for (Tenure& tenure : tenures_) {
+    if (tenure.from == call) {
+      if (tenure.id.birth == 0) tenure.id = id;
+      tenure.answered = now;
+    } else if (tenure.answered < call) {  // One that overlapped this call may have come after it.
+      tenure.until = std::min(tenure.until, now);
+    }
+  }
+}
+
+void Affiliation::reject(Stamp call) {
+  const auto rejected = std::ranges::find(tenures_, call, &Tenure::from);
+  if (rejected != tenures_.end()) tenures_.erase(rejected);
+}
+
+bool Affiliation::observe(Pid id, Stamp now) {
+  bool possible = false;
+  for (Tenure& tenure : tenures_) {
+    if (tenure.until != never) continue;
+    if (tenure.is(id)) {
+      possible = true;
+      if (tenure.answered != never) tenure.id = id;
+    } else if (tenure.answered != never) {
+      tenure.until = now;
+    }
+  }
+  return possible;
+}
+
+Stamp Affiliation::sure_since(Pid id) const {
+  Stamp since = tenures_.front().from;
+  for (const Tenure& tenure : tenures_) {
+    if (!tenure.is(id)) since = std::max(since, tenure.until);
+  }
+  return since;
+}
+
+bool Affiliation::maybe_in(Pid id, Stamp from, Stamp until) const {
+  return std::ranges::any_of(tenures_, [&](const Tenure& tenure) {
+    return tenure.is(id) && tenure.from <= until && tenure.until >= from;
+  });
+}
+
+Pid Affiliation::latest() const {
+  const auto settled = std::find_if(tenures_.rbegin(), tenures_.rend(), [](const Tenure& tenure) {
+    return tenure.until == never && tenure.answered != never;
+  });
+  return (settled == tenures_.rend() ? tenures_.back() : *settled).id;
+}
+
+}  // namespace vproc::sim

@@ -1,0 +1,143 @@
+#include "sim/model/groups.h"
+
+#include <algorithm>
+
+namespace vproc::sim {
+namespace {
+
+Scope group_numbered(std::uint32_t number) { return Scope::of(Pgid{number, 0}); }
+
+}  // namespace
+
+Stamp Groups::begin_setpgid(Process& caller, std::uint32_t pid, std::uint32_t pgid) {
+  const Stamp call = world_.tick();
+  Process* target = pid == 0 ? &caller : world_.latest_owner(pid);
+  if (target != &caller && (target == nullptr || target->parent != &caller || target->gone != never)) {
+    regroupings_[call] = {};
+    return call;
+  }
+  const std::uint32_t group = pgid == 0 ? target->pid.number : pgid;
+  regroupings_[call] = {target, group};
+  target->group.propose(call, group);
+  world_.enrol(*target, group);
+  return call;
+}
+
+void Groups::end_setpgid(Process& caller, Stamp call, std::optional<Error> error) {
+  const Regrouping change = regroupings_.extract(call).mapped();
+  if (change.target == nullptr) {
+    PROMISE(world_, error.has_value(), "{} changed the group of a stranger", name_of(caller.pid));
+    return;
+  }
+  Process& target = *change.target;
+  if (!error) {
+    PROMISE(world_, maybe_allowed(caller, change, call), "{} was let into group {}", name_of(target.pid),
+            name_of(Pid{change.group}));
+    const Process* leader = change.group == target.pid.number ? &target : world_.latest_owner(change.group);
+    if (leader != nullptr) target.group.accept(call, leader->pid, world_.tick());
+    return;
+  }
+  // A child that was lost with its node may have changed before it was.
+  if (!world_.is_at_risk(target)) target.group.reject(call);
+  PROMISE(world_, !surely_allowed(caller, change, call), "{} was kept out of group {}: {}",
+          name_of(target.pid), name_of(Pid{change.group}), describe(*error));
+}
+
+bool Groups::surely_allowed(const Process& caller, const Regrouping& change, Stamp call) const {
+  const Process& target = *change.target;
+  const Pid session = caller.session.latest();
+  if (!world_.surely_lives(target) || (&target != &caller && target.has_execed)) return false;
+  if (session == target.pid || target.session.sure_since(session) > call) return false;
+  if (change.group == target.pid.number) return true;
+  const Scope group = group_numbered(change.group);
+  return std::ranges::any_of(world_.candidates(group), [&](const Process* member) {
+    return world_.surely_lives(*member) && member->born < call &&
+           world_.member_since(*member, group) < call && member->session.sure_since(session) < call;
+  });
+}
+
+bool Groups::maybe_allowed(const Process& caller, const Regrouping& change, Stamp call) const {
+  const Process& target = *change.target;
+  const Pid session = caller.session.latest();
+  if (target.is_dying()) return true;  // It makes no difference to a zombie.
+  if (session == target.pid || !target.session.maybe_in(session, call)) return false;
+  if (change.group == target.pid.number) return true;
+  return std::ranges::any_of(
+      world_.possible_members(group_numbered(change.group), call), [&](const Process* member) {
+        const bool was_in = member != &target || target.group.maybe_in({change.group, 0}, call, call - 1);
+        return was_in && member->session.maybe_in(session, call);
+      });
+}
+
+Stamp Groups::begin_setsid(Process& caller) {
+  const Stamp call = world_.tick();
+  caller.group.propose(call, caller.pid.number);
+  caller.session.propose(call, caller.pid.number);
+  return call;
+}
+
+void Groups::end_setsid(Process& caller, Stamp call, std::optional<Error> error) {
+  const Scope group = Scope::of(group_led_by(caller.pid));
+  if (error) {
+    caller.group.reject(call);
+    caller.session.reject(call);
+    PROMISE(world_, *error == Error::not_permitted && !world_.possible_members(group, call).empty(),
+            "{} was refused a session: {}", name_of(caller.pid), describe(*error));
+    return;
+  }
+  for (const Process* member : world_.candidates(group)) {
+    const bool in_the_way = world_.member_since(*member, group) < call && world_.surely_lives(*member);
+    PROMISE(world_, !in_the_way, "{} started a session while its group had {} in it", name_of(caller.pid),
+            name_of(member->pid));
+  }
+  caller.group.accept(call, caller.pid, world_.tick());
+  caller.session.accept(call, caller.pid, world_.tick());
+}
+
+void Groups::end_inspect(std::uint32_t pid, Stamp call, const Vproc::CallResult& answer) {
+  const Scope scope = Scope::of(Pid{pid, 0});
+  if (answer.error) {
+    PROMISE(world_, *answer.error == Error::no_such_process, "getpgid failed: {}", describe(*answer.error));
+    return world_.expect_empty(scope, call, "No wrong answers: getpgid found no such process");
+  }
+  const auto fits = [&](const Process* process) {
+    return world_.maybe_member(*process, group_numbered(answer.pgid), call) &&
+           world_.maybe_member(*process, Scope::of(Sid{answer.sid, 0}), call);
+  };
+  PROMISE(world_, std::ranges::any_of(world_.possible_members(scope, call), fits),
+          "No wrong answers: {} is not in group {} and session {}", name_of(scope.id),
+          name_of(Pid{answer.pgid}), name_of(Pid{answer.sid}));
+}
+
+// A member anchors its group if its parent is in another group of the same session.
+bool Groups::surely_anchors(const Process& member, const Scope& group, Stamp call) const {
+  const Process* parent = member.parent;
+  const Pid session = member.session.latest();
+  return parent != nullptr && member.born < call && world_.surely_lives(member) &&
+         world_.surely_lives(*parent) && world_.member_since(member, group) < call &&
+         !world_.maybe_member(*parent, group, call) && member.session.sure_since(session) < call &&
+         parent->session.sure_since(session) < call;
+}
+
+bool Groups::maybe_anchors(const Process& member, const Scope& group, Stamp call) const {
+  // The news of a parent's end, or of its new group, takes time to reach its children.
+  const Process* parent = member.parent;
+  return parent != nullptr && parent->gone > call &&
+         (parent->group.has_changed() || world_.member_since(*parent, group) == never);
+}
+
+void Groups::end_ask_if_orphaned(const Process& caller, Stamp call, const Vproc::CallResult& answer) {
+  PROMISE(world_, !answer.error, "the question whether a group is orphaned failed: {}",
+          describe(*answer.error));
+  const Scope group{Scope::Kind::group, caller.group.latest()};
+  if (world_.member_since(caller, group) > call) return;
+  const auto members = world_.possible_members(group, call);
+  const bool wrong =
+      answer.orphaned
+          ? std::ranges::any_of(members, [&](auto* member) { return surely_anchors(*member, group, call); })
+          : std::ranges::none_of(members, [&](auto* member) { return maybe_anchors(*member, group, call); });
+  PROMISE(world_, !wrong, "{} was wrongly said {}to be orphaned", name_of(group),
+          answer.orphaned ? "" : "not ");
+}
+
+}  // namespace vproc::sim

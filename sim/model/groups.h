@@ -1,0 +1,35 @@
+// Checks setpgid, setsid, getpgid and the question whether a group is orphaned, by POSIX's rules.
+#pragma once
+
+#include "sim/model/world.h"
+#include "vproc/vproc.h"
+
+namespace vproc::sim {
+
+// Each `begin` returns the stamp that names the call to its `end`.
+class Groups {
+ public:
+  explicit Groups(World& world) : world_(world) {}
+
+  Stamp begin_setpgid(Process& caller, std::uint32_t pid, std::uint32_t pgid);
+  void end_setpgid(Process& caller, Stamp call, std::optional<Error> error);
+  Stamp begin_setsid(Process& caller);
+  void end_setsid(Process& caller, Stamp call, std::optional<Error> error);
+  void end_inspect(std::uint32_t pid, Stamp call, const Vproc::CallResult& answer);
+  void end_ask_if_orphaned(const Process& caller, Stamp call, const Vproc::CallResult& answer);
+
+ private:
+  struct Regrouping {
+    Process* target = nullptr;  // Null if it is neither the caller nor its child.
+    std::uint32_t group = 0;
+  };
+  bool surely_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
+  bool maybe_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
+  bool surely_anchors(const Process& member, const Scope& group, Stamp call) const;
+  bool maybe_anchors(const Process& member, const Scope& group, Stamp call) const;
+
+  World& world_;
+  absl::flat_hash_map<Stamp, Regrouping> regroupings_;
+};
+
+}  // namespace vproc::sim

@@ -1,0 +1,12 @@
+// Checks that a listing has every process once, even while they move, and says nothing false.
+#pragma once
+
+#include "sim/model/world.h"
+
+namespace vproc::sim {
+
+void check_listing(World& world, const Scope& scope, Stamp call, const Result<Listing>& answer);
+// For a listing taken while all was quiet, which must match the model in every field.
+void check_exact_listing(World& world, const Listing& listing);
+
+}  // namespace vproc::sim

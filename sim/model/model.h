@@ -1,0 +1,24 @@
+// All the checkers, over one World.
+#pragma once
+
+#include "sim/model/groups.h"
+#include "sim/model/jobs.h"
+#include "sim/model/kills.h"
+#include "sim/model/listings.h"
+#include "sim/model/lives.h"
+#include "sim/model/moves.h"
+
+namespace vproc::sim {
+
+struct Model {
+  explicit Model(Cluster& cluster) : world(cluster) {}
+
+  World world;
+  Lives lives{world};
+  Kills kills{world, lives};
+  Moves moves{world};
+  Groups groups{world};
+  Jobs jobs{world};
+};
+
+}  // namespace vproc::sim

@@ -1,0 +1,64 @@
+#include "sim/model/moves.h"
+
+#include <algorithm>
+
+namespace vproc::sim {
+
+bool was_on(const Process& process, NodeId node, Stamp from) {
+  return process.home.node == node || (process.bound && process.bound->node == node) ||
+         std::ranges::any_of(process.left,
+                             [&](auto stay) { return stay.first == node && stay.second > from; });
+}
+
+const MoveCall& Moves::begin(Uid caller, Pid target, NodeId to) {
+  const MoveCall& call = calls_.emplace_back(MoveCall{calls_.size(), caller, target, to, world_.tick()});
+  unanswered_[target.number].push_back(&call);
+  return call;
+}
+
+void Moves::end(const MoveCall& call, std::optional<Error> error) {
+  std::erase(unanswered_[call.target.number], &call);
+  if (error) return fail(call, *error);
+  succeed(call);
+}
+
+void Moves::succeed(const MoveCall& call) {
+  const auto moved = [&](const Process* process) {
+    return (call.caller == root_uid || call.caller == process->uid) && was_on(*process, call.to, call.start);
+  };
+  PROMISE(world_, std::ranges::any_of(world_.possible_members(Scope::of(call.target), call.start), moved),
+          "One place: the move of {} to node {} succeeded, but it did not go there", name_of(call.target),
+          number_of(call.to));
+}
+
+void Moves::fail(const MoveCall& call, Error error) {
+  bool has_cause = !world_.is_calm() || error == Error::no_such_process ||
+                   number_of(call.to) > world_.cluster().options().nodes;
+  for (Process* process : world_.possible_members(Scope::of(call.target), call.start)) {
+    has_cause |= error == Error::refused && process->refused > call.start;
+    has_cause |= error == Error::not_permitted && call.caller != process->uid;
+    if (error == Error::no_such_process) {
+      if (process->born < call.start) world_.expect_dead(*process, "One place: a move found it gone");
+    } else if (process->bound && process->bound->node == call.to && !is_wanted(*process, call.to)) {
+      process->bound.reset();  // From now on it is wrong for it to show there, or to die with that node.
+    }
+  }
+  PROMISE(world_, has_cause, "the move of {} failed without a fault: {}", name_of(call.target),
+          describe(error));
+}
+
+void Moves::save(Process& process, Incarnation to) {
+  PROMISE(world_, is_wanted(process, to.node), "One place: nobody asked to move {} to node {}",
+          name_of(process.pid), number_of(to.node));
+  process.bound = to;
+}
+
+bool Moves::is_wanted(const Process& process, NodeId to) const {
+  if (process.placeable) return true;
+  const auto calls = unanswered_.find(process.pid.number);
+  return calls != unanswered_.end() && std::ranges::any_of(calls->second, [&](const MoveCall* call) {
+           return call->to == to && call->target.matches(process.pid);
+         });
+}
+
+}  // namespace vproc::sim

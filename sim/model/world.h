@@ -1,0 +1,134 @@
+// The one machine that the cluster pretends to be: every process that has ever lived, as an observer who
+// sees all nodes at once knows it. The checkers beside this file keep it, and compare each answer with it.
+//
+// Answers take time, so they are judged over the whole call: what was surely so throughout must be in the
+// answer, and what cannot have been so at any moment must not.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/cluster/cluster.h"
+#include "sim/model/affiliation.h"
+#include "sim/model/inbox.h"
+#include "vproc/types.h"
+
+namespace vproc::sim {
+
+struct KillCall;
+using KillCalls = std::vector<KillCall*>;
+
+struct Process {
+  Pid pid;
+  Process* parent = nullptr;  // The one that forked it; null for a job's leader.
+  std::vector<Process*> children;
+  JobId job;
+  Uid uid{};
+  Stamp born = 0;
+  Stamp in_job_since = 0;  // A fork counts as a member for as long as its parent has been one.
+  Affiliation group, session;
+  std::uint64_t steps = 0;  // How often it has run. Its image must agree.
+
+  Incarnation home;                  // Where it last did anything.
+  std::optional<Incarnation> bound;  // Where its image has been sent, until it shows there or thaws.
+  bool placeable = false;            // It may move once without being asked to.
+  std::vector<std::pair<NodeId, Stamp>> left;  // Earlier homes, and when it was first seen at the next.
+  Stamp refused = 0;                           // When its host last refused a move.
+
+  Inbox inbox;
+  bool host_stopped = false;  // What its host was last told.
+  bool stop_unreported = false;
+  int stops_reported = 0;
+  bool discards_zombies = false;  // Now, or at some time.
+  bool has_execed = false;
+  KillCalls owed;     // These have succeeded, so it must have had them before it does anything more.
+  KillCalls heard;    // Unfinished group signals that it has had, or seen an effect of.
+  KillCalls excused;  // Its parent had these before the fork.
+
+  std::optional<Status> exit;      // What it gave to exit, if that came before any fatal signal.
+  Stamp finished = never;          // When its host had finished, or it was known to be lost.
+  std::optional<Status> reported;  // The first final status that anyone was told.
+  Stamp reported_at = never;
+  bool sigchld_sent = false;
+  Stamp listed = never;          // Since when the ledger must know the job that it leads.
+  Stamp gone = never;            // When it was surely no longer even a zombie.
+  const char* denial = nullptr;  // An answer that is wrong unless it never runs again.
+
+  bool is_stopped() const {
+    return inbox.stopped() == Inbox::Stopped::yes ||
+           (inbox.stopped() == Inbox::Stopped::maybe && host_stopped);
+  }
+  bool is_dying() const { return exit || inbox.fatal() != 0 || finished != never; }
+};
+
+std::string name_of(Pid pid);  // "3.17": origin and serial.
+std::string name_of(const Scope& scope);
+std::string name_of(Status status);
+
+class World {
+ public:
+  explicit World(Cluster& cluster) : cluster_(cluster) {}
+
+  Cluster& cluster() const { return cluster_; }
+  Stamp tick() { return ++now_; }
+  // Until this is called, a retryable error is a violation.
+  void allow_faults() { calm_ = false; }
+  bool is_calm() const { return calm_; }
+
+  Process& add(Process process);
+  Process& at(Pid pid) const;
+  Process* latest_owner(std::uint32_t number) const;
+  std::deque<Process>& processes() { return processes_; }
+  // Notes that `process` is, or may become, a member of something with this number.
+  void enrol(Process& process, std::uint32_t number);
+  // All that may ever have been in the scope, and more.
+  const std::vector<Process*>& candidates(const Scope& scope) const;
+
+  Stamp member_since(const Process& process, const Scope& scope) const;  // Surely; or `never`.
+  bool maybe_member(const Process& process, const Scope& scope, Stamp from, Stamp until = never) const;
+  bool is_at_risk(const Process& process) const;  // A node that it may be on is dead.
+  bool surely_lives(const Process& process) const { return !process.is_dying() && !is_at_risk(process); }
+  bool surely_exists(const Process& process) const;  // Alive, or a zombie of a living parent.
+  // The members, zombies too, that the scope may have had since `from`.
+  std::vector<Process*> possible_members(const Scope& scope, Stamp from) const;
+
+  // An answer implies that the process is dead, or is not even a zombie. If that cannot be judged yet,
+  // because it was moving to or from a dead node, it is judged when the process next runs.
+  void expect_dead(Process& process, const char* answer);
+  void expect_gone(Process& process, const char* answer);
+  // An answer implies that the process, or every process, was outside the scope at some time since `from`.
+  void expect_left(Process& process, const Scope& scope, Stamp from, const char* answer);
+  void expect_empty(const Scope& scope, Stamp from, const char* answer);
+
+  // Only the first violation is kept: the model is no guide after it.
+  template <class... Arguments>
+  void violate(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+    if (violation_) return;
+    violation_ = fmt::format(format, std::forward<Arguments>(arguments)...);
+    cluster_.trace("VIOLATION: {}", *violation_);
+  }
+  const std::optional<std::string>& violation() const { return violation_; }
+
+ private:
+  Cluster& cluster_;
+  Stamp now_ = 0;
+  bool calm_ = true;
+  std::deque<Process> processes_;
+  std::vector<Process*> everyone_;
+  absl::flat_hash_map<Pid, Process*> by_pid_;
+  absl::flat_hash_map<std::uint32_t, Process*> owners_;
+  absl::flat_hash_map<std::uint32_t, std::vector<Process*>> enrolled_;
+  std::optional<std::string> violation_;
+};
+
+}  // namespace vproc::sim
+
+// Unless `condition` holds, records that a promise is broken.
+#define PROMISE(world, condition, ...)              \
+  do {                                              \
+    if (!(condition)) (world).violate(__VA_ARGS__); \
+  } while (false)

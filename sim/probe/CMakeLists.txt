@@ -1,0 +1,1 @@
+vproc_library(sim_probe USES vproc_sim_model)

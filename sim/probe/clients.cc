@@ -1,0 +1,149 @@
+#include "sim/probe/clients.h"
+
+#include <algorithm>
+
+namespace vproc::sim {
+namespace {
+
+constexpr std::string_view end_of_job = "the end of a job";
+
+template <class Answer>
+std::optional<Error> error_of(const Answer& answer) {
+  return answer ? std::nullopt : std::optional(answer.error());
+}
+
+std::string_view describe(std::optional<Error> error) { return error ? vproc::describe(*error) : "ok"; }
+
+}  // namespace
+
+struct Clients::KillInProgress {
+  RequestId id;
+  KillCall& call;
+  Done done;
+};
+
+bool Clients::attempt(NodeId via, const char* what, Call call) {
+  const int nodes = cluster_.options().nodes;
+  const int first = via == no_node ? cluster_.random().between(1, nodes) : number_of(via);
+  for (int i = 0; i < nodes; ++i) {
+    const auto id = static_cast<NodeId>((first - 1 + i) % nodes + 1);
+    if (cluster_.node(id) == nullptr) continue;
+    const std::uint64_t number = next_attempt_++;
+    attempts_[number] = {what, cluster_.node(id)->roster().self()};
+    cluster_.on(id, [=, this](Node& node) {
+      call(node, [=, this] {
+        const bool first_answer = attempts_.erase(number) == 1;
+        PROMISE(testbed_.world(), first_answer, "{} was answered twice", what);
+      });
+    });
+    return true;
+  }
+  return false;
+}
+
+void Clients::start_job(NodeId via, Uid uid, std::function<void(Process&)> started) {
+  attempt(via, "the start of a job", [=, this](Node& node, const auto& answered) {
+    answered();
+    if (!node.kernel().is_ready()) return;
+    const auto leader = testbed_.start_job(node, uid);
+    if (leader && started) started(**leader);
+  });
+}
+
+void Clients::kill(NodeId via, const Kill& request, Duration patience, Done done) {
+  if (idle_callers_.empty()) idle_callers_.push_back({cluster_.random().next() | std::uint64_t{1} << 63, 0});
+  RequestId id = idle_callers_.back();
+  idle_callers_.pop_back();
+  ++id.sequence;
+  ++kills_in_progress_;
+  KillCall& call = testbed_.model().kills.begin(nullptr, request);
+  try_kill(via, std::make_shared<KillInProgress>(KillInProgress{id, call, std::move(done)}), patience);
+}
+
+void Clients::try_kill(NodeId via, const std::shared_ptr<KillInProgress>& kill, Duration patience) {
+  attempt(via, "a kill", [=, this](Node& node, const auto& answered) {
+    const Kill& request = kill->call.request;
+    cluster_.trace("n{} client: kill #{} -{} {}", number_of(node.roster().here()), kill->call.value,
+                   signal_name(request.info.signal), name_of(request.target));
+    node.kernel().kill(kill->id, request, [=, this](Result<> answer) {
+      answered();
+      if (kill->call.end != never) return;
+      cluster_.trace("client: kill #{} = {}", kill->call.value, describe(error_of(answer)));
+      testbed_.model().kills.end(kill->call, answer);
+      --kills_in_progress_;
+      idle_callers_.push_back(kill->id);
+      if (kill->done) kill->done(error_of(answer));
+    });
+  });
+  cluster_.after(patience, [=, this] {
+    if (kill->call.end != never) return;
+    kill->call.retried = true;
+    try_kill(no_node, kill, std::min<Duration>(patience * 2, 8s));
+  });
+}
+
+void Clients::migrate(NodeId via, Uid caller, Pid pid, NodeId to, Done done) {
+  attempt(via, "a move", [=, this](Node& node, const auto& answered) {
+    cluster_.trace("n{} client: migrate {} to n{}", number_of(node.roster().here()), name_of(pid),
+                   number_of(to));
+    const MoveCall& call = testbed_.model().moves.begin(caller, pid, to);
+    node.kernel().migrate(caller, pid, to, [=, this, &call](const MoveResult& answer) {
+      answered();
+      const auto error = answer ? std::nullopt : std::optional(answer.error().error);
+      cluster_.trace("client: migrate {} to n{} = {}", name_of(pid), number_of(to), describe(error));
+      testbed_.model().moves.end(call, error);
+      if (done) done(error);
+    });
+  });
+}
+
+void Clients::list(NodeId via, Scope scope, bool partial, std::function<void(const Result<Listing>&)> done) {
+  attempt(via, "a listing", [=, this](Node& node, const auto& answered) {
+    cluster_.trace("n{} client: list {}", number_of(node.roster().here()), name_of(scope));
+    const Stamp call = testbed_.world().tick();
+    node.kernel().list(scope, 5s, partial, [=, this](const Result<Listing>& answer) {
+      answered();
+      cluster_.trace("client: list {} = {}", name_of(scope), describe(error_of(answer)));
+      PROMISE(testbed_.world(), partial || !answer || answer->gaps.empty(), "a full listing has gaps");
+      check_listing(testbed_.world(), scope, call, answer);
+      if (done) done(answer);
+    });
+  });
+}
+
+void Clients::await_job_end(NodeId via, JobId job) {
+  attempt(via, end_of_job.data(), [=, this](Node& node, const auto& answered) {
+    if (Ledger* ledger = testbed_.ledger(node.roster().here())) {
+      ledger->await_end(job, [=, this, call = testbed_.world().tick()](const Result<JobRecord>& record) {
+        answered();
+        cluster_.trace("client: the ledger's last word on job {} = {}", name_of(leader_of(job)),
+                       describe(error_of(record)));
+        testbed_.model().jobs.check_record(job, call, record);
+      });
+      return;
+    }
+    const bool leader_gone = testbed_.world().at(leader_of(job)).reported.has_value();
+    node.kernel().await_job_end(job, leader_gone, [=, this] {
+      answered();
+      cluster_.trace("client: job {} has ended", name_of(leader_of(job)));
+      testbed_.model().jobs.end(job);
+    });
+  });
+}
+
+std::optional<std::string> Clients::unanswered() const {
+  for (const auto& [number, attempt] : attempts_) {
+    if (attempt.what == end_of_job || cluster_.is_dead(attempt.via)) continue;
+    return fmt::format("{} through node {}", attempt.what, number_of(attempt.via.node));
+  }
+  if (kills_in_progress_ > 0) return "a kill that is being retried";
+  return std::nullopt;
+}
+
+bool Clients::awaits_job_end() const {
+  return std::ranges::any_of(attempts_, [&](const auto& entry) {
+    return entry.second.what == end_of_job && !cluster_.is_dead(entry.second.via);
+  });
+}
+
+}  // namespace vproc::sim

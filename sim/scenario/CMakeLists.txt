@@ -1,0 +1,1 @@
+vproc_library(sim_scenario USES vproc_sim_trial absl::strings)

@@ -1,0 +1,187 @@
+#include "sim/scenario/stage.h"
+
+#include <numeric>
+
+#include "sim/cluster/faults.h"
+#include "sim/probe/rest.h"
+#include "sim/scenario/cast.h"
+
+namespace vproc::sim {
+namespace {
+
+struct Setting {
+  ClusterOptions cluster{.nodes = 4};
+  Quirks quirks;
+};
+
+Setting read_setting(const Scenario& scenario, std::uint64_t seed, bool trace) {
+  Setting setting;
+  Random random(seed);
+  setting.cluster.seed = random.next();
+  setting.cluster.trace = trace;
+  setting.cluster.weather.straggle_percent = random.one_of({0, 20});
+  setting.cluster.weather.straggle = 5ms;
+  setting.quirks.hesitate_percent = random.one_of({0, 30});
+  for (const std::string& line : scenario.lines) {
+    for (Words words(line); words.skip("given");) {
+      if (words.skip("nodes")) setting.cluster.nodes = words.number();
+      if (words.skip("pids")) setting.cluster.node.kernel.serials = words.number();
+      if (words.skip("fanout")) setting.cluster.node.kernel.fanout = words.number();
+      if (words.skip("queue")) setting.cluster.node.kernel.signal_queue = words.number();
+      if (words.skip("refusals")) setting.quirks.refuse_percent = words.number();
+      if (!words.empty()) words.reject("nodes, pids, fanout, queue or refusals, in that order");
+    }
+  }
+  return setting;
+}
+
+class Stage {
+ public:
+  Stage(const Setting& setting, bool sabotaged)
+      : sabotaged_(sabotaged), testbed_(setting.cluster, cast_, setting.quirks) {
+    cast_.take_charge(testbed_, clients_);
+    cluster_.observe([this](const Sent& sent) { watch(sent); });
+  }
+
+  Violation perform(const Scenario& scenario) {
+    if (!cluster_.await_ready()) return "Liveness: the cluster did not start";
+    if (sabotaged_) {
+      cast_.expect_nothing();
+      world_.allow_faults();
+    }
+    const std::size_t ambush = cluster_.random().below(scenario.lines.size());
+    for (std::size_t i = 0; i < scenario.lines.size(); ++i) {
+      if (sabotaged_ && i == ambush)
+        faults_.aim("", 1 + static_cast<int>(cluster_.random().any_scale(60ns, 4).count()));
+      expand(scenario.lines[i], [this](const std::string& line) {
+        if (!world_.violation()) follow(Words(line));
+      });
+    }
+    if (sabotaged_) run_for(cluster_.random().one_of<Duration>({10ms, 6s}));
+    faults_.stop();
+    settle();
+    cast_.check_all_done();
+    cast_.dismiss();
+    rest_.end_jobs(SIGKILL);
+    rest_.check_nothing_left();
+    return world_.violation();
+  }
+
+ private:
+  void follow(Words words) {
+    const std::string first(words.next());
+    if (first == "given") return;
+    if (first == "client:") return call_from_outside(words);
+    if (first.ends_with(':')) return cast_.cue(first.substr(0, first.size() - 1), words.rest());
+    if (first == "rest") return sabotaged_ ? run_for(cluster_.random().any_scale(8s, 10)) : settle();
+    if (first == "run") return run_for(words.number() * 1ms);
+    if (first == "count") return sent_.clear();
+    if (first == "report") return report(words.rest());
+    if (first == "expect") return sabotaged_ ? void() : expect(words);
+    if (first == "job") {
+      const std::string name(words.next());
+      return cast_.start_job(name, words.skip("on") ? cast_.take_node(words) : no_node);
+    }
+    world_.allow_faults();
+    strike(first, words);
+  }
+
+  void call_from_outside(Words& words) {
+    const Duration window = words.skip("within") ? words.number() * 1ms : 1ms;
+    cluster_.after(cluster_.random().between(0ms, window),
+                   [this, line = std::string(words.rest())] { cast_.cue_client(line); });
+    busy_until_ = std::max(busy_until_, cluster_.now() + window);
+  }
+
+  void strike(const std::string& fault, Words& words) {
+    if (fault == "heal") return cluster_.network().heal();
+    if (fault == "after") {
+      trigger_ = words.next();
+      triggered_ = words.rest();
+      return;
+    }
+    const NodeId node = cast_.take_node(words);
+    if (fault == "crash") return cluster_.crash(node);
+    if (fault == "restart") return cluster_.restart(node);
+    if (fault == "pause") return cluster_.pause(node);
+    if (fault == "resume") return cluster_.resume(node);
+    if (fault == "isolate") return cluster_.isolate(node);
+    const NodeId other = cast_.take_node(words);
+    if (fault == "cut") return cluster_.network().cut(node, other);
+    if (fault == "slow") return cluster_.network().slow(node, other, words.number() * 1ms);
+    words.reject("a known command");
+  }
+
+  void watch(const Sent& sent) {
+    if (sent.from.node != sent.to) ++sent_[sent.name];
+    if (sent.name != trigger_) return;
+    trigger_.clear();
+    follow(Words(triggered_));
+  }
+
+  void expect(Words& words) {
+    const std::string line(words.rest());
+    if (words.skip("messages")) {
+      PROMISE(world_, messages() <= words.number(), "expected at most so many {}, but there were {}", line,
+              messages());
+      return;
+    }
+    const std::string name(words.next());
+    const Process* process = cast_.find(name);
+    PROMISE(world_, process != nullptr && holds(name, *process, words), "expected: {}", line);
+  }
+
+  bool holds(const std::string& name, const Process& process, Words& words) {
+    if (words.skip("alive")) return world_.surely_lives(process) && !process.is_stopped();
+    if (words.skip("dead")) return process.finished != never;
+    if (words.skip("stopped")) return process.is_stopped();
+    if (words.skip("on")) return world_.surely_lives(process) && process.home.node == cast_.take_node(words);
+    if (!words.skip("caught")) words.reject("alive, dead, stopped, on or caught");
+    const int signal = words.signal();
+    return cast_.times_caught(name, signal) == words.number();
+  }
+
+  int messages() const {
+    return std::accumulate(sent_.begin(), sent_.end(), 0,
+                           [](int sum, const auto& kind) { return sum + kind.second; });
+  }
+
+  void report(std::string_view label) {
+    if (sabotaged_) return;
+    std::string kinds;
+    for (const auto& [name, count] : sent_)
+      kinds += fmt::format("{}{} {}", kinds.empty() ? "" : ", ", name, count);
+    fmt::print("| {} | {} | {} |\n", label, messages(), kinds);
+  }
+
+  void settle() {
+    run_for(std::max(busy_until_ - cluster_.now(), Duration::zero()));
+    rest_.settle();
+  }
+
+  void run_for(Duration span) {
+    cluster_.run_until([this] { return world_.violation().has_value(); }, span);
+  }
+
+  bool sabotaged_;
+  Cast cast_;
+  Testbed testbed_;
+  Cluster& cluster_ = testbed_.cluster();
+  World& world_ = testbed_.world();
+  Clients clients_{testbed_};
+  Faults faults_{cluster_};
+  Rest rest_{testbed_, clients_};
+  std::map<std::string_view, int> sent_;  // Between nodes, since the last `count`.
+  Duration busy_until_{};                 // Clients' calls are yet to start until then.
+  std::string trigger_, triggered_;
+};
+
+}  // namespace
+
+Violation perform(const Scenario& scenario, std::uint64_t seed, bool trace) try {
+  return Stage(read_setting(scenario, seed, trace), seed % 2 == 0).perform(scenario);
+} catch (const ScriptError& error) {
+  return error.what();
+}
+
+}  // namespace vproc::sim

@@ -1,0 +1,1 @@
+vproc_library(sim_trial USES vproc_sim_probe)

@@ -1,0 +1,55 @@
+// Directs probes and clients at random. They act in bursts, since races need calls that overlap.
+#pragma once
+
+#include "sim/probe/clients.h"
+
+namespace vproc::sim {
+
+class Improviser final : public Director {
+ public:
+  // Each run favours its own few kinds of call.
+  void take_charge(Testbed& testbed, Clients& clients);
+
+  void burst();
+  void fall_silent();
+  // From now on each process waits for all its children, and exits.
+  void wind_down() { winding_down_ = true; }
+
+  Action next(const Process& process) override;
+  void done(const Process& process, const Action& action, const Outcome& outcome) override;
+  void view_changed() override;
+
+ private:
+  using Choice = Action (Improviser::*)(const Process&);
+  Action sleep(const Process& process);
+  Action fork(const Process& process);
+  Action exec(const Process& process);
+  Action exit(const Process& process);
+  Action wait(const Process& process);
+  Action signal(const Process& process);
+  Action handle(const Process& process);
+  Action block(const Process& process);
+  Action regroup(const Process& process);
+  Action move(const Process& process);
+  Action inquire(const Process& process);
+  void call_from_outside();
+
+  Random& random() const { return testbed_->cluster().random(); }
+  std::vector<Process*> living() const;
+  const Process& anyone(const Process* near = nullptr) const;
+  Scope any_scope(const Process& member) const;
+  NodeId any_node() const;
+
+  Testbed* testbed_ = nullptr;
+  Clients* clients_ = nullptr;
+  std::vector<Choice> choices_;  // Each as often as its weight.
+  std::vector<int> signals_;     // Likewise.
+  std::size_t population_ = 0;
+  Duration pace_{};
+  int budget_ = 0;  // Of actions, in this burst.
+  int bursts_on_view_change_ = 0;
+  bool burst_is_due_ = false, silent_ = false, winding_down_ = false;
+  absl::flat_hash_set<Pid> childless_;
+};
+
+}  // namespace vproc::sim

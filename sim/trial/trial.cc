@@ -1,0 +1,152 @@
+#include "sim/trial/trial.h"
+
+#include <algorithm>
+
+#include "sim/cluster/faults.h"
+#include "sim/probe/rest.h"
+#include "sim/trial/improviser.h"
+
+namespace vproc::sim {
+namespace {
+
+// Three of the promises hold only under certain faults, so some runs keep to those.
+enum class Climate : std::uint8_t {
+  calm,     // "Without a fault, load slows a call and never fails it."
+  stalls,   // "A stall of the whole cluster, or of etcd, kills nobody."
+  crashes,  // "Its processes are reported dead within 10 seconds."
+  chaos,
+};
+
+ClusterOptions draw_options(Random& random, Climate climate) {
+  ClusterOptions options{.nodes = random.one_of({2, 3, 3, 4, 4, 5, 5, 6, 9}), .seed = random.next()};
+  if (climate == Climate::crashes) options.nodes = std::max(options.nodes, 3);
+  options.drift_ppm = random.one_of({0, 100, 40'000});
+  options.weather.jitter = random.one_of<Duration>({20us, 300us, 3ms});
+  options.weather.straggle_percent = random.one_of({0, 0, 5, 25});
+  options.weather.straggle = random.one_of<Duration>({5ms, 50ms});
+  options.weather.repeat_percent = random.one_of({0, 0, 5});
+  if (climate == Climate::chaos) options.weather.loss_percent = random.one_of({0, 0, 0, 1, 5});
+  options.node.slices_per_turn = random.one_of({1, 4, 256});
+  options.node.links.piece_size = random.one_of({48, 60'000, 60'000});
+  options.node.kernel.fanout = random.one_of({2, 2, 32});
+  if (random.percent(35)) options.node.kernel.serials = random.between(3, 10);
+  return options;
+}
+
+class RandomTrial {
+ public:
+  RandomTrial(const ClusterOptions& options, Climate climate, const Quirks& quirks)
+      : climate_(climate), testbed_(options, improviser_, quirks) {}
+
+  Violation run() {
+    if (!cluster_.await_ready()) return "Liveness: the cluster did not start";
+    const View first_view = cluster_.view();
+    improviser_.take_charge(testbed_, clients_);
+    const Duration span = random_.one_of<Duration>({20ms, 300ms, 3s, 10s});
+    improviser_.burst();
+    for (int bursts = random_.between(1, 6); bursts > 0; --bursts) {
+      cluster_.after(random_.between(0s, span), [this] { improviser_.burst(); });
+    }
+    if (climate_ != Climate::calm) world_.allow_faults();
+    suffer(span);
+
+    faults_.stop();
+    improviser_.fall_silent();
+    Rest rest(testbed_, clients_);
+    rest.settle();
+    if (climate_ == Climate::calm || climate_ == Climate::stalls) {
+      PROMISE(world_, cluster_.view().members == first_view.members,
+              "Node failure: a healthy node was expelled");
+    }
+    const bool gently = random_.percent(60);
+    if (gently) improviser_.wind_down();
+    rest.end_jobs(gently ? SIGCONT : SIGKILL);
+    rest.check_nothing_left();
+    return world_.violation();
+  }
+
+ private:
+  void suffer(Duration span) {
+    switch (climate_) {
+      case Climate::calm: return run_for(span);
+      case Climate::stalls: return stall(span);
+      case Climate::crashes: return crash_a_minority(span);
+      case Climate::chaos:
+        faults_.spread(random_.one_of({1, 1, 2, 3, 5, 8}), span);
+        return run_for(span + random_.one_of<Duration>({0s, 6s, 12s}));
+    }
+  }
+
+  void stall(Duration span) {
+    run_for(random_.any_scale(span, 6));
+    const Duration length = random_.between(1s, 30s);
+    const bool whole_cluster = random_.percent(70);
+    if (!whole_cluster || random_.percent(50)) cluster_.stall_store(length);
+    for (const NodeId node : whole_cluster ? cluster_.nodes() : std::vector<NodeId>{}) {
+      cluster_.after(random_.any_scale(50ms), [=, this] { cluster_.pause(node); });
+      cluster_.after(length + random_.any_scale(50ms), [=, this] { cluster_.resume(node); });
+    }
+    run_for(length + span);
+  }
+
+  void crash_a_minority(Duration span) {
+    run_for(random_.any_scale(span, 10));
+    const std::vector<NodeId> coordinators = cluster_.view().coordinators;
+    std::size_t spare_coordinators = (coordinators.size() - 1) / 2;
+    for (int victims = random_.between(1, 3); victims > 0; --victims) {
+      const auto victim = static_cast<NodeId>(random_.between(1, cluster_.options().nodes));
+      if (std::ranges::count(coordinators, victim) != 0) {
+        if (spare_coordinators == 0) continue;
+        --spare_coordinators;
+      }
+      cluster_.crash(victim);
+    }
+    std::vector<const Process*> doomed;
+    for (const Process& process : world_.processes()) {
+      if (process.parent != nullptr && cluster_.is_dead(process.home)) doomed.push_back(&process);
+    }
+    run_for(10s);
+    for (const Process* process : doomed) {
+      const bool excused = !world_.is_at_risk(*process) || process->finished != never ||
+                           !world_.surely_lives(*process->parent);
+      PROMISE(world_, excused || process->reported, "Node failure: {} was not reported dead within 10 s",
+              name_of(process->pid));
+    }
+  }
+
+  void run_for(Duration span) {
+    cluster_.run_until([this] { return world_.violation().has_value(); }, span);
+  }
+
+  Climate climate_;
+  Improviser improviser_;
+  Testbed testbed_;
+  Cluster& cluster_ = testbed_.cluster();
+  World& world_ = testbed_.world();
+  Random& random_ = cluster_.random();
+  Clients clients_{testbed_};
+  Faults faults_{cluster_};
+};
+
+}  // namespace
+
+Violation run_random_trial(std::uint64_t seed, bool trace) {
+  Random random(seed);
+  const int draw = random.between(0, 99);
+  const Climate climate = draw < 8    ? Climate::calm
+                          : draw < 12 ? Climate::stalls
+                          : draw < 22 ? Climate::crashes
+                                      : Climate::chaos;
+  ClusterOptions options = draw_options(random, climate);
+  options.trace = trace;
+  if (trace) {
+    constexpr std::array climates{"calm", "stalls", "crashes", "chaos"};
+    fmt::print("seed {}: {}, {} nodes, {} PIDs each, fanout {}, {}% loss\n", seed,
+               climates.at(static_cast<std::size_t>(climate)), options.nodes, options.node.kernel.serials,
+               options.node.kernel.fanout, options.weather.loss_percent);
+  }
+  const Quirks quirks{random.one_of({0, 0, 30}), random.one_of({0, 0, 15}), random.percent(50)};
+  return RandomTrial(options, climate, quirks).run();
+}
+
+}  // namespace vproc::sim

@@ -1,0 +1,15 @@
+// One simulated run.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace vproc::sim {
+
+using Violation = std::optional<std::string>;  // Empty if every promise held.
+
+// A random cluster, workload and schedule of faults, all drawn from `seed`.
+Violation run_random_trial(std::uint64_t seed, bool trace);
+
+}  // namespace vproc::sim
