@@ -180,6 +180,7 @@ void Daemon::begin_life(Incarnation self) {
     timers_.set_now(net::now());
     membership_->set_draining(draining || phase_ != Phase::serving);
   };
+  driver.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
   life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed());
   std::exchange(early_packets_, {}).drain([this](NodeId, std::string_view packet) {
     life_->node().receive(packet);
@@ -216,7 +217,7 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, net::Id
   if (!has_lease()) return refuse("is out of touch with the cluster");
   if (life_->sessions().count() >= most_clients) return refuse("has too many clients");
 
-  net::Welcome welcome{config_.node, static_cast<std::uint32_t>(view_.members.size())};
+  net::Welcome welcome{config_.node, {view_.members.size(), view_.coordinators.size()}};
   const auto is_remote = [&](const Member& member) { return member.machine != config_.machine; };
   if (wants_passport && (*wants_passport || std::ranges::any_of(view_.members, is_remote))) {
     welcome.passport = {credentials_.issue(identity)};

@@ -30,6 +30,8 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
   };
 }
 
+Life::~Life() { node_.kernel().destroy_pprocs(); }
+
 void Life::extend_lease(Instant) {}
 
 bool Life::is_dispensable() {

@@ -18,6 +18,7 @@ class Life {
  public:
   Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
        Store& store, std::uint64_t seed);
+  ~Life();
 
   Node& node() { return node_; }
   Sessions& sessions() { return clients_.sessions(); }

@@ -24,6 +24,7 @@ class Membership::Agent {
   }
 
   void receive(std::string_view bytes);
+  void catch_up(ViewNumber view, NodeId peer);
   void leave(std::function<void()> done);
   void voice_wishes();
 
@@ -82,6 +83,11 @@ void Membership::Agent::receive(std::string_view bytes) {
                  [&](Piece& piece) { chronicle_.on(std::move(piece), view, from); }},
       datagram->body);
   if (!std::holds_alternative<Piece>(datagram->body)) chronicle_.learn_of(view, from);
+}
+
+void Membership::Agent::catch_up(ViewNumber view, NodeId peer) {
+  if (const Enrolment* known = context.charter.find_alive(peer))
+    chronicle_.learn_of(view, {peer, known->member.address});
 }
 
 void Membership::Agent::follow_charter() {
@@ -190,6 +196,8 @@ Membership::Membership(MembershipOptions options, Timers& timers, Store& store, 
 Membership::~Membership() = default;
 
 void Membership::receive(std::string_view datagram) { agent_->receive(datagram); }
+
+void Membership::catch_up(ViewNumber view, NodeId peer) { agent_->catch_up(view, peer); }
 
 bool Membership::holds_lease() const { return agent_->context.now() < lease_end(); }
 

@@ -20,6 +20,8 @@ class Membership {
 
   // An authenticated datagram. Damaged, late, repeated and replayed ones do no harm.
   void receive(std::string_view datagram);
+  // `peer` has shown that it has `view`. Fetches it, rather than wait for the next heartbeat to bring it.
+  void catch_up(ViewNumber view, NodeId peer);
 
   // The incarnation may run, and send, only while this holds. Ask on every turn.
   bool holds_lease() const;

@@ -129,7 +129,7 @@ class Dialer::Search {
                             answered.channel->tls() != nullptr ? ", or does not know this ticket" : "");
     } else if (auto* welcome = std::get_if<Welcome>(&*reception)) {
       if (welcome->passport) dialer_.passport_ = std::move(welcome->passport);
-      answered.members = welcome->members;
+      answered.muster = welcome->muster;
       if (welcome->node == answered.node) found_ = std::move(answered);
     } else if (const auto& refusal = std::get<Refusal>(*reception); refusal.retryable) {
       excuse_ = refusal.reason;

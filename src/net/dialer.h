@@ -23,7 +23,7 @@ struct DialOptions {
 struct Dialed {
   NodeId node;
   std::unique_ptr<Channel> channel;
-  std::uint32_t members = 0;  // How many nodes it knows to be up.
+  Muster muster;
 };
 
 class Dialer {

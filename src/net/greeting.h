@@ -42,9 +42,14 @@ struct Refusal {
   std::string reason;
 };
 
+// How far the cluster has come up, in one node's view.
+struct Muster {
+  std::size_t members = 0, coordinators = 0;
+};
+
 struct Welcome {
   NodeId node{};
-  std::uint32_t members = 0;  // In the node's view.
+  Muster muster;
   std::optional<Passport> passport;
 };
 

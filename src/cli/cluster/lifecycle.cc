@@ -48,6 +48,11 @@ std::string last_words(const Folder& folder, Server server) {
                      : fmt::format(". The end of its log:\n{}", log.substr(start, log.size() - start - 1));
 }
 
+// Until it has all its coordinators, a cluster cannot survive the loss of one.
+bool is_complete(const net::Muster& muster, std::size_t members) {
+  return muster.members >= members && muster.coordinators >= std::min<std::size_t>(members, 3);
+}
+
 // Waits until each node welcomes a client, and knows of at least `members` nodes.
 Outcome<> await_ready(const Folder& folder, const std::vector<Server>& servers, std::size_t members,
                       Duration patience, const Interruption& interruption) {
@@ -59,7 +64,7 @@ Outcome<> await_ready(const Folder& folder, const std::vector<Server>& servers, 
       const bool announced = net::Directory(folder.path()).find(node.node()).has_value();
       if (announced) {
         const auto dialed = dialer.connect({.node = node.node(), .timeout = 0s});
-        if (dialed && dialed->members >= members) break;
+        if (dialed && is_complete(dialed->muster, members)) break;
       }
       if (interruption.happened()) return failure("interrupted");
       if (net::now() > deadline)
