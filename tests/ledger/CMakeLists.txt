@@ -1,0 +1,1 @@
+vproc_test(ledger USES vproc_sim vproc_jobs)

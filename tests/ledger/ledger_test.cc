@@ -1,0 +1,246 @@
+// The ledger on the real core and membership, in the simulator. RUNS=n and SEED=n steer the random test.
+#include <gtest/gtest.h>
+
+#include "office.h"
+#include "sim/cluster/faults.h"
+
+namespace vproc::sim {
+namespace {
+
+class LedgerTest : public testing::Test {
+ protected:
+  void build(const ClusterOptions& cluster_options) {
+    options.wall_clock = [this] { return std::chrono::floor<WallTime>(cluster->now() + skipped); };
+    cluster.emplace(cluster_options, [this](Node& node) {
+      auto office = std::make_shared<Office>(*cluster, node, options);
+      office->ledger.on_abandoned([this](const JobRecord& record) { abandoned.push_back(record.id); });
+      return office;
+    });
+  }
+  void form(const ClusterOptions& cluster_options = {.nodes = 6}) {
+    build(cluster_options);
+    ASSERT_TRUE(cluster->await_ready());
+    cluster->run_for(10s);
+    coordinators = cluster->view().coordinators;
+    others = cluster->nodes();
+    std::erase_if(others, [&](NodeId node) { return std::ranges::count(coordinators, node) != 0; });
+  }
+  void at(NodeId node, std::function<void(Office&)> action) {
+    cluster->on(node,
+                [this, node, action = std::move(action)](Node&) { action(cluster->layers<Office>(node)); });
+  }
+  // Runs the cluster until `call` has passed an answer to the function that it is given.
+  template <class T, class Call>
+  T await(NodeId node, Call call) {
+    const auto answer = std::make_shared<std::optional<T>>();
+    at(node, [=](Office& office) { call(office, [answer](T given) { *answer = std::move(given); }); });
+    EXPECT_TRUE(cluster->run_until([&] { return answer->has_value(); }, 60s));
+    return answer->value();
+  }
+  JobId start(NodeId node, const Plan& plan, std::optional<std::uint64_t> session = 1) {
+    return await<JobId>(node, [=](Office& office, auto done) { office.start(plan, session, done); });
+  }
+  Result<JobRecord> get(NodeId node, JobId job) {
+    return await<Result<JobRecord>>(node,
+                                    [=](Office& office, auto done) { office.ledger.get(job, 2s, done); });
+  }
+  Status wait(NodeId node, JobId job) {
+    const auto ask = [=](Office& office, auto done) { office.ledger.await_end(job, done); };
+    return await<Result<JobRecord>>(node, ask).value().status.value();
+  }
+  std::vector<JobRecord> list(NodeId node) {
+    const auto ask = [](Office& office, auto done) { office.ledger.list(2s, done); };
+    return await<Result<std::vector<JobRecord>>>(node, ask).value();
+  }
+  void move(NodeId from, JobId job, NodeId to, std::function<void(MoveResult)> done) {
+    cluster->on(from, [=](Node& node) { node.kernel().migrate(root_uid, leader_of(job), to, done); });
+  }
+  void move(NodeId from, JobId job, NodeId to) {
+    ASSERT_TRUE(await<MoveResult>(from, [=, this](Office&, auto done) { move(from, job, to, done); }));
+  }
+  void restart_everything() {
+    for (const NodeId node : cluster->nodes()) cluster->restart(node);
+    ASSERT_TRUE(cluster->await_ready());
+  }
+  void expect_nothing_left() {
+    for (const NodeId node : cluster->nodes()) {
+      auto census = cluster->layers<Office>(node).ledger.census();
+      census.merge(cluster->node(node)->kernel().census());
+      for (const auto& [table, size] : census) EXPECT_EQ(size, 0U) << table << " on node " << number_of(node);
+    }
+  }
+  void run_random_faults(std::uint64_t seed, bool trace);
+
+  LedgerOptions options;
+  Duration skipped{};
+  std::vector<JobId> abandoned;
+  std::optional<Cluster> cluster;
+  std::vector<NodeId> coordinators, others;
+};
+
+TEST_F(LedgerTest, AJobIsKnownEverywhereByItsNumberAndEndsWithItsLastProcess) {
+  form();
+  const Duration started = cluster->now();
+  const JobId job = start(others[0], {.leader_lives = 1s, .code = 3, .child_lives = 5s});
+  const JobRecord record = get(others[1], {job.number, 0}).value();
+  EXPECT_EQ(record.id, job);
+  EXPECT_EQ(record.command, "nap");
+  EXPECT_EQ(record.client.node.node, others[0]);
+  EXPECT_EQ(get(others[1], {job.number + 1, 0}), fail(Error::no_such_process));
+  EXPECT_EQ(wait(others[2], job), Status::exited(3));
+  EXPECT_GE(cluster->now() - started, 5s);
+}
+
+TEST_F(LedgerTest, WithoutAMajorityTheAnswerIsRetryableAndNeverNoSuchJob) {
+  form();
+  cluster->pause(coordinators[0]);
+  cluster->pause(coordinators[1]);
+  EXPECT_EQ(get(others[0], {12345, 0}), fail(Error::unavailable));
+}
+
+TEST_F(LedgerTest, AJobWhoseLeaderIsLostEndsByNodeFailureOnceItsOtherProcessesHave) {
+  form();
+  const Duration started = cluster->now();
+  const JobId job = start(others[0], {.leader_lives = 1h, .child_lives = 20s}, std::nullopt);
+  move(others[0], job, coordinators[0]);
+  cluster->crash(coordinators[0]);
+  EXPECT_EQ(wait(others[1], job), Status::node_failure());
+  EXPECT_GE(cluster->now() - started, 20s);
+}
+
+TEST_F(LedgerTest, AStatusThatIsSlowToReachTheFirstCoordinatorIsNotTakenForNodeFailure) {
+  form();
+  const JobId job = start(others[0], {.leader_lives = 10s, .code = 9});
+  move(others[0], job, others[1]);
+  cluster->crash(others[2]);  // So that the first coordinator watches the job.
+  cluster->run_for(9s);
+  cluster->network().slow(others[1], coordinators[0], 2s);
+  EXPECT_EQ(wait(others[0], job), Status::exited(9));
+  cluster->run_for(10s);
+  restart_everything();
+  EXPECT_EQ(wait(others[0], job), Status::exited(9));
+}
+
+TEST_F(LedgerTest, RecordsAndTheirIdsSurviveARestartOfEverything) {
+  ClusterOptions tiny{.nodes = 4};
+  tiny.node.kernel.serials = 8;
+  form(tiny);
+  const JobId finished = start(others[0], {.code = 4});
+  const JobId running = start(others[0], {.leader_lives = 1h});
+  cluster->run_for(1s);
+  std::set<std::uint32_t> numbers = {finished.number, running.number};
+  for (int restarts = 0; restarts < 5; ++restarts) {
+    restart_everything();
+    EXPECT_TRUE(numbers.insert(start(others[0], {}).number).second);
+    cluster->run_for(1s);
+  }
+  EXPECT_EQ(wait(others[0], finished), Status::exited(4));
+  EXPECT_EQ(wait(others[0], running), Status::node_failure());
+  EXPECT_EQ(list(others[0]).size(), 7U);
+}
+
+TEST_F(LedgerTest, FinishedJobsExpireByNumberAndByAgeAndRunningOnesNever) {
+  options.max_finished = 2;
+  options.retention = 60s;
+  form();
+  const JobId running = start(others[0], {.leader_lives = 1h});
+  for (int jobs = 0; jobs < 5; ++jobs) start(others[1], {});
+  cluster->run_for(3s);
+  EXPECT_EQ(list(others[2]).size(), 3U);
+  cluster->run_for(60s);
+  options.retention = 24h;  // What the store still held would now come back.
+  restart_everything();
+  ASSERT_EQ(list(others[2]).size(), 1U);
+  EXPECT_EQ(list(others[2])[0].id, running);
+}
+
+TEST_F(LedgerTest, OnlyAJobWhoseClientIsLostAndDoesNotComeBackIsAbandoned) {
+  form();
+  const JobId lost = start(others[0], {.leader_lives = 1h});
+  const JobId found = start(others[0], {.leader_lives = 1h});
+  const JobId detached = start(others[0], {.leader_lives = 1h}, std::nullopt);
+  for (const JobId job : {lost, found, detached}) move(others[0], job, others[1]);
+  std::optional<ClientSeat> seat;
+  at(others[1], [&](Office& office) {
+    office.ledger.await_client(found, 1, [&](Result<JobRecord> record) { seat = record->client; });
+  });
+  cluster->crash(others[0]);
+  cluster->run_for(8s);
+  EXPECT_FALSE(seat);
+  const JobRecord known = get(others[2], found).value();
+  const auto attach = [&](Office& office, auto done) { office.ledger.attach(known, 5, done); };
+  const auto attached = await<ClientSeat>(others[2], attach);
+  cluster->run_for(30s);
+  EXPECT_EQ(seat, attached);
+  EXPECT_EQ(abandoned, std::vector{lost});
+}
+
+TEST_F(LedgerTest, AStatusThatWasToldStandsWhicheverNodeDiesAtThatMoment) {
+  for (const int nodes : {1, 2, 3, 6}) {
+    for (int victim = 1; victim <= nodes; ++victim) {
+      form({.nodes = nodes});
+      const JobId job = start(NodeId{1}, {.leader_lives = 1s, .code = 6});
+      cluster->after(900ms, [&] { cluster->network().cut(coordinators[0], no_node); });  // From the store.
+      cluster->after(3s, [&] { cluster->network().heal(); });
+      ASSERT_EQ(wait(NodeId{1}, job), Status::exited(6));
+      cluster->restart(static_cast<NodeId>(victim));
+      ASSERT_TRUE(cluster->await_ready());
+      EXPECT_EQ(wait(NodeId{1}, job), Status::exited(6)) << "node " << victim << " of " << nodes;
+    }
+  }
+}
+
+void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
+  SCOPED_TRACE(fmt::format("SEED={}", seed));
+  options.retention = 10min;
+  skipped = 0s;
+  build({.nodes = static_cast<int>(1 + seed % 7), .seed = seed, .trace = trace});
+  Faults faults(*cluster);
+  ASSERT_TRUE(cluster->await_ready());
+  Random& random = cluster->random();
+  std::set<JobId> listed;
+  std::map<JobId, Status> told;
+  const auto follow = [&](JobId job) {
+    listed.insert(job);
+    move(random.pick(cluster->nodes()), job, random.pick(cluster->nodes()), [](const MoveResult&) {});
+    for (const NodeId node : cluster->nodes()) {
+      at(node, [&, job](Office& office) {
+        office.ledger.await_end(job, [&, job](const Result<JobRecord>& record) {
+          ASSERT_TRUE(record) << "job " << job.number << " was listed";
+          EXPECT_EQ(told.try_emplace(job, *record->status).first->second, record->status) << job.number;
+        });
+      });
+    }
+  };
+  for (int code = 0; code < 30; ++code) {
+    Plan plan{.leader_lives = random.any_scale(8s), .code = code};
+    if (random.percent(30)) plan.child_lives = random.any_scale(8s);
+    cluster->after(random.between(0s, 20s), [&, plan] {
+      at(random.pick(cluster->nodes()), [&, plan](Office& office) { office.start(plan, 1, follow); });
+    });
+  }
+  faults.spread(random.between(1, 6), 20s);
+  cluster->run_for(30s);
+  faults.stop();
+  ASSERT_TRUE(cluster->await_ready());
+  cluster->run_for(30s);
+  restart_everything();
+  for (const JobId job : listed) {
+    const Status status = wait(NodeId{1}, job);
+    EXPECT_EQ(told.try_emplace(job, status).first->second, status) << job.number;
+  }
+  cluster->skip(skipped = 11min);
+  cluster->run_for(30s);
+  expect_nothing_left();
+}
+
+TEST_F(LedgerTest, UnderRandomFaultsEveryListedJobEndsWithOneStatusAndNothingIsLeft) {
+  if (const char* seed = std::getenv("SEED")) return run_random_faults(std::stoull(seed), true);
+  const char* runs = std::getenv("RUNS");
+  const std::uint64_t first = std::random_device()();
+  const std::uint64_t last = first + (runs != nullptr ? std::stoull(runs) : 300);
+  for (std::uint64_t seed = first; seed < last && !HasFailure(); ++seed) run_random_faults(seed, false);
+}
+
+}  // namespace
+}  // namespace vproc::sim
