@@ -71,7 +71,7 @@ void Ledger::Parts::on_view_change() {
     coroner.reset();
     return shelf.clear();
   }
-  keeper.emplace(context, shelf, seat == coordinators.begin());
+  keeper.emplace(context, shelf, seat - coordinators.begin());
   if (seat != coordinators.begin()) return coroner.reset();
   if (!coroner) {
     coroner.emplace(context, shelf, scribe, [this](const JobRecord& record) {

@@ -98,6 +98,32 @@ TEST_F(LedgerTest, WithoutAMajorityTheAnswerIsRetryableAndNeverNoSuchJob) {
   EXPECT_EQ(get(others[0], {12345, 0}), fail(Error::unavailable));
 }
 
+TEST_F(LedgerTest, JobsStartAndEndWhileTheFirstCoordinatorIsSilent) {
+  form();
+  cluster->pause(coordinators[0]);
+  const ViewNumber view = cluster->view().number;
+  EXPECT_EQ(wait(others[1], start(others[0], {.code = 2})), Status::exited(2));
+  EXPECT_EQ(cluster->view().number, view);
+}
+
+TEST_F(LedgerTest, CoordinatorsThatWereReplacedUnawaresDoNotDenyANewJob) {
+  form({.nodes = 7});
+  for (const NodeId inside : {coordinators[0], coordinators[1]}) {
+    cluster->network().cut(inside, no_node);
+    for (const NodeId outside : {coordinators[2], others[0], others[1], others[2], others[3]}) {
+      cluster->network().cut(inside, outside);
+      cluster->network().cut(outside, inside);
+    }
+  }
+  ASSERT_TRUE(cluster->run_until([&] { return cluster->view().coordinators != coordinators; }, 3s));
+  const JobId job = start(others[0], {});
+  std::optional<Result<JobRecord>> answer;
+  at(coordinators[0],
+     [&](Office& office) { office.ledger.get(job, 100ms, [&](auto got) { answer = got; }); });
+  cluster->run_for(200ms);
+  EXPECT_EQ(answer, fail(Error::unavailable));
+}
+
 TEST_F(LedgerTest, AJobWhoseLeaderIsLostEndsByNodeFailureOnceItsOtherProcessesHave) {
   form();
   const Duration started = cluster->now();

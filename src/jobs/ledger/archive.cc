@@ -14,10 +14,10 @@ std::string key_of(JobId job) { return fmt::format("{}{}.{}", folder, job.number
 
 }  // namespace
 
-Archive::Archive(Context& context, Shelf& shelf, bool writes, std::function<void()> progressed)
+Archive::Archive(Context& context, Shelf& shelf, std::size_t rank, std::function<void()> progressed)
     : context_(context),
       shelf_(shelf),
-      writes_(writes),
+      deference_(static_cast<int>(rank) * retry_delay),
       progressed_(std::move(progressed)),
       write_timer_(context.timers, [this] { write(); }),
       retry_timer_(context.timers, [this] { load(); }) {
@@ -25,14 +25,28 @@ Archive::Archive(Context& context, Shelf& shelf, bool writes, std::function<void
 }
 
 void Archive::note_change(JobId job) {
-  if (!writes_) return;
   changed_.insert(job);
-  write_timer_.set_within(0s);
+  write_timer_.set_within(deference_);
+}
+
+void Archive::note_expiry(JobId job) {
+  if (deference_ == 0s) note_change(job);
+}
+
+void Archive::note_stored(const JobRecord& record) {
+  shelf_.merge_stored(record);
+  if (shelf_.entries().at(record.id).stored) changed_.erase(record.id);
+}
+
+// Another coordinator is writing, so leave it to go on.
+void Archive::on(const Stored& stored) {
+  for (const JobRecord& record : stored.records) note_stored(record);
+  changed_.empty() ? write_timer_.cancel() : write_timer_.set(deference_);
 }
 
 void Archive::load() {
   context_.store.read(folder, lifetime_.guard([this](const Result<Store::Entries>& entries) {
-    entries ? take(*entries) : retry();
+    entries ? take(*entries) : retry(retry_delay);
   }));
 }
 
@@ -42,13 +56,13 @@ void Archive::take(const Store::Entries& entries) {
     if (key == last_write_key) {
       last_write_ = value;
     } else if (const auto record = decode<JobRecord>(value)) {
-      shelf_.merge_stored(*record);
+      note_stored(*record);
     }
   }
   for (const auto& [job, entry] : shelf_.entries()) {
     if (!entry.stored) note_change(job);
   }
-  if (loaded_ && writes_) {  // The write that seemed to fail may have been made.
+  if (loaded_) {  // The write that seemed to fail may have been made.
     Stored stored{context_.view(), {}};
     for (const auto& [job, entry] : shelf_.entries()) {
       if (entry.stored) stored.records.push_back(entry.record);
@@ -57,7 +71,7 @@ void Archive::take(const Store::Entries& entries) {
   }
   loaded_ = true;
   busy_ = false;
-  write();
+  if (!write_timer_.is_set()) write();
   progressed_();
 }
 
@@ -76,9 +90,9 @@ void Archive::write() {
     }
   }
   context_.store.commit(std::move(transaction), lifetime_.guard([this, number, stored](Result<bool> made) {
-    if (!made || !*made) return retry();
+    if (!made || !*made) return retry(made ? retry_delay / 10 : retry_delay);
     last_write_ = number;
-    for (const JobRecord& record : stored.records) shelf_.merge_stored(record);
+    for (const JobRecord& record : stored.records) note_stored(record);
     context_.tell_coordinators(stored);
     busy_ = false;
     write();
@@ -87,9 +101,9 @@ void Archive::write() {
 }
 
 // Loading again shows what became of a write, and what is left to write.
-void Archive::retry() {
+void Archive::retry(Duration delay) {
   RARE("the ledger had to load its records again");
-  retry_timer_.set(retry_delay);
+  retry_timer_.set(delay);
 }
 
 }  // namespace vproc::ledger

@@ -1,4 +1,5 @@
-// A coordinator's dealings with the store, for one view. Each one loads the records; only the first writes.
+// A coordinator's dealings with the store, for one view. The first coordinator writes at once, and the
+// others write what it has failed to.
 //
 // Invariant: nothing reaches the store behind the back of a load. Writes are fenced by the view, so those of
 // earlier views have landed or never will. They are also numbered, so one that timed out cannot land on top
@@ -15,21 +16,23 @@ namespace vproc::ledger {
 class Archive {
  public:
   // `progressed` is called after each load and each write.
-  Archive(Context& context, Shelf& shelf, bool writes, std::function<void()> progressed);
+  Archive(Context& context, Shelf& shelf, std::size_t rank, std::function<void()> progressed);
 
   bool is_loaded() const { return loaded_; }
-  // The job's record has changed or expired.
   void note_change(JobId job);
+  void note_expiry(JobId job);
+  void on(const Stored& stored);
 
  private:
   void load();
   void take(const Store::Entries& entries);
   void write();
-  void retry();
+  void retry(Duration delay);
+  void note_stored(const JobRecord& record);
 
   Context& context_;
   Shelf& shelf_;
-  const bool writes_;
+  const Duration deference_;
   std::function<void()> progressed_;
   bool loaded_ = false;
   bool busy_ = true;

@@ -39,13 +39,15 @@ void Inquirer::on_reply(NodeId from, const Reply& reply) {
   if (found == open_.end()) return;
   Inquiry& inquiry = found->second;
   if (reply.records.empty() && inquiry.question.kind != Question::Kind::list) {
-    if (context_.is_majority(inquiry.denied.set(number_of(from))))
+    if (context_.is_everyone(inquiry.denied.set(number_of(from))))
       finish(reply.ticket, fail(Error::no_such_process));
     return;
   }
   for (const JobRecord& record : reply.records)
     inquiry.records.try_emplace(record.id, record).first->second.merge(record);
-  if (!context_.is_majority(inquiry.answered.set(number_of(from)))) return;
+  inquiry.answered.set(number_of(from));
+  const bool is_list = inquiry.question.kind == Question::Kind::list;
+  if (!(is_list ? context_.is_everyone(inquiry.answered) : context_.is_majority(inquiry.answered))) return;
 
   std::vector<JobRecord> records;
   records.reserve(inquiry.records.size());

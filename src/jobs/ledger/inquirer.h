@@ -1,4 +1,7 @@
-// Puts this node's questions to all the coordinators, and believes a majority.
+// Puts this node's questions to all the coordinators, and says when their replies amount to an answer.
+//
+// A majority may have been replaced without knowing it yet, but then the last one knows. So only all of them
+// together can say that a job is not listed, or that a list is complete.
 #pragma once
 
 #include "jobs/ledger/protocol.h"

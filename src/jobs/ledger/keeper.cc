@@ -2,8 +2,8 @@
 
 namespace vproc::ledger {
 
-Keeper::Keeper(Context& context, Shelf& shelf, bool is_first)
-    : context_(context), shelf_(shelf), archive_(context, shelf, is_first, [this] { respond(); }) {}
+Keeper::Keeper(Context& context, Shelf& shelf, std::size_t rank)
+    : context_(context), shelf_(shelf), archive_(context, shelf, rank, [this] { respond(); }) {}
 
 void Keeper::recover(std::function<void()> done) {
   recovered_ = std::move(done);
@@ -19,7 +19,7 @@ void Keeper::on(NodeId from, const Submit& submit) {
 
 void Keeper::on(NodeId from, const Stored& stored) {
   if (from == context_.roster.here()) return;
-  for (const JobRecord& record : stored.records) shelf_.merge_stored(record);
+  archive_.on(stored);
   respond();
 }
 

@@ -7,11 +7,11 @@ namespace vproc::ledger {
 
 class Keeper {
  public:
-  Keeper(Context& context, Shelf& shelf, bool is_first);
+  Keeper(Context& context, Shelf& shelf, std::size_t rank);
 
   // Calls `done` once the shelf holds all that the store does, with the IDs reserved.
   void recover(std::function<void()> done);
-  void note_expiry(JobId job) { archive_.note_change(job); }
+  void note_expiry(JobId job) { archive_.note_expiry(job); }
   // Sends every acknowledgement and reply that is due.
   void respond();
 

@@ -22,6 +22,7 @@ struct Context {
   ViewNumber view() const { return roster.view().number; }
   const std::vector<NodeId>& coordinators() const { return roster.view().coordinators; }
   bool is_majority(const NodeSet& nodes) const { return nodes.count() > coordinators().size() / 2; }
+  bool is_everyone(const NodeSet& nodes) const { return nodes.count() == coordinators().size(); }
 
   template <class M>
   void tell_coordinators(const M& message, Urgency urgency = Urgency::prompt) {
@@ -53,7 +54,7 @@ struct Filed {
   ViewNumber view;
   std::uint64_t submission;
 };
-// From the first coordinator to the others.
+// From the coordinator that wrote them to the others.
 struct Stored {
   static constexpr std::string_view name = "JobRecordsStored";
   ViewNumber view;

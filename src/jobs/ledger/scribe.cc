@@ -40,7 +40,7 @@ void Scribe::on_held(NodeId from, std::uint64_t submission) {
 void Scribe::on_filed(NodeId from, std::uint64_t submission) {
   const auto found = pending_.find(submission);
   if (found == pending_.end()) return;
-  if (found->second.filed.set(number_of(from)).count() < context_.coordinators().size()) return;
+  if (!context_.is_everyone(found->second.filed.set(number_of(from)))) return;
   if (found->second.record.is_opened()) context_.kernel.unreserve(found->second.record.id);
   pending_.erase(found);
   check_filing();
