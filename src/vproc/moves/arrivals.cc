@@ -149,10 +149,8 @@ void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commi
     return marks == commit.marks.end() ? none : marks->second;
   });
   if (!parcel.children.empty()) process.child_table().usage = std::move(parcel.children_usage);
-  for (const Child& child : parcel.children) {
-    note(child.pid, child.pgid, child.sid);
-    core_.children.adopt(process, child);
-  }
+  for (const Child& child : parcel.children) note(child.pid, child.pgid, child.sid);
+  core_.children.adopt(process, parcel.children);
   core_.calls.restart_if_lost(process);
 }
 

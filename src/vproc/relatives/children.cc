@@ -27,12 +27,7 @@ Children::Children(Core& core) : core_(core) {
   core.post.on<Fate>([this](Incarnation from, const Fate& fate) { on(from, fate); });
   core.roster.on_change([this](const ViewChange& change) {
     if (change.died.none()) return;
-    for (Resident* parent : core_.residents.in_order()) {
-      if (!parent->children) continue;
-      std::vector<std::uint32_t> numbers;  // A parent that wants no zombies drops entries as we go.
-      for (const auto& [number, entry] : parent->children->entries()) numbers.push_back(number);
-      for (const std::uint32_t number : numbers) check_alive(*parent, *parent->children->find(number));
-    }
+    for (Resident* parent : core_.residents.in_order()) check_all_alive(*parent);
   });
 }
 
@@ -238,12 +233,23 @@ void Children::let_go(Resident& parent) {
   for (const auto& [number, entry] : parent.children->entries()) release(entry, false);
 }
 
-void Children::adopt(Resident& parent, const Child& child) {
-  if (parent_of_.contains(child.pid.number)) return;
-  Entry& entry = enter(parent, child);
-  if (!child.is_zombie()) return check_alive(parent, entry);  // Its source may not have seen every verdict.
-  count_zombie(parent, entry, +1);
-  core_.waves.on_zombie(parent, child);
+void Children::adopt(Resident& parent, const std::vector<Child>& table) {
+  for (const Child& child : table) {
+    if (parent_of_.contains(child.pid.number)) continue;
+    const Entry& entry = enter(parent, child);
+    if (!child.is_zombie()) continue;
+    count_zombie(parent, entry, +1);
+    core_.waves.on_zombie(parent, child);
+  }
+  // Its source may not have seen every verdict. Only now, so that a loss is ordered after all the older news.
+  check_all_alive(parent);
+}
+
+void Children::check_all_alive(Resident& parent) {
+  if (!parent.children) return;
+  std::vector<std::uint32_t> numbers;  // A parent that wants no zombies drops entries as we go.
+  for (const auto& [number, entry] : parent.children->entries()) numbers.push_back(number);
+  for (const std::uint32_t number : numbers) check_alive(parent, *parent.children->find(number));
 }
 
 // Needs no tracker and no settled view, so a second failure cannot delay the report of the first.

@@ -22,10 +22,10 @@ class Children {
   // The parent is exiting: init takes its children, and reaps its zombies.
   void orphan_all(Resident& parent);
 
-  // A table leaves this node in two steps, as its owner does, and enters another one entry at a time.
+  // A table leaves this node in two steps, as its owner does.
   void withdraw(Resident& parent);
   void let_go(Resident& parent);
-  void adopt(Resident& parent, const Child& child);
+  void adopt(Resident& parent, const std::vector<Child>& table);
 
   struct Found {
     Resident* parent;
@@ -46,6 +46,7 @@ class Children {
   void count_zombie(Resident& parent, const Entry& entry, int change);
   void release(const Entry& entry, bool reaped);
   void reap(Resident& parent, Entry& entry);
+  void check_all_alive(Resident& parent);
   void check_alive(Resident& parent, Entry& entry);
   void lose(Resident& parent, Entry& entry, NodeId node);
   void on(Incarnation from, const Fate& fate);
