@@ -68,7 +68,6 @@ bool Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (core_.hooks.signalled) core_.hooks.signalled(target, info);
   if (target.dying) return true;
 
-  if (target.signals && info.signal == SIGCONT) target.signals->discard(terminal_stops);
   if (target.signals && default_action(info.signal) == DefaultAction::stop)
     target.signals->discard(bit_of(SIGCONT));
   if (info.signal == SIGKILL) {
@@ -169,11 +168,10 @@ void Signals::stop_unless_orphaned(Resident& process) {
   process.asking_to_stop = true;
   core_.orphaned_groups.ask(process.pv.pgid, [this, pid = process.pv.pid](bool orphaned) {
     Resident* target = core_.residents.find(pid);
-    if (target == nullptr) return;
-    target->asking_to_stop = false;
+    if (target == nullptr || !std::exchange(target->asking_to_stop, false)) return;
     target->wake();
     const auto info = target->take_signal_in(terminal_stops & ~target->pv.blocked & ~target->pv.caught);
-    if (!info) return;  // SIGCONT came meanwhile.
+    if (!info) return;
     if (!orphaned) return stop(*target, info->signal);
     RARE("terminal stop of an orphaned group is discarded");
   });
@@ -193,6 +191,8 @@ void Signals::stop(Resident& process, int signal) {
 }
 
 void Signals::resume(Resident& process) {
+  if (process.signals) process.signals->discard(terminal_stops);
+  if (std::exchange(process.asking_to_stop, false)) process.wake();  // The tracker may be slow to answer.
   if (std::exchange(process.pv.stopped_by, 0) == 0) return;
   ++process.pv.changes;
   process.wake();
