@@ -121,6 +121,7 @@ void Sweeps::restart(Key key, Sweep& sweep) {
   }
   sweep.wave.view = core_.roster.view().number;
   sweep.round = purpose == Wave::Purpose::list ? Round::flush : Round::deliver;
+  sweep.flushed_again = false;
   sweep.flood = 0;
   ask_nodes(key, sweep);
   if (purpose != Wave::Purpose::signal) return;
@@ -157,6 +158,12 @@ void Sweeps::on(const Nodes& answer) {
   sweep.question = 0;
   sweep.slow.cancel();
   sweep.wave.scope.id = answer.id;
+  // A member may have gone to a node that the flush did not visit, and exited before that node heard of us.
+  if (sweep.round == Round::collect && (set_of(answer.nodes) & ~sweep.targets).any() &&
+      !std::exchange(sweep.flushed_again, true)) {
+    RARE("wave flushes nodes that joined meanwhile");
+    sweep.round = Round::flush;
+  }
   // Nodes that have left the set since an earlier round may hold the only proof that anyone was reached.
   sweep.targets = (sweep.targets | set_of(answer.nodes)) & all_members(core_.roster);
   if (sweep.targets.none()) return finish(answer.key);

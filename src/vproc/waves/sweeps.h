@@ -37,6 +37,7 @@ class Sweeps {
     Wave wave;
     std::function<void(Sweep&)> done;
     Round round = Round::deliver;
+    bool flushed_again = false;
     std::uint64_t question = 0;  // Which AskNodes we are waiting on, if any.
     Echoes::Token echo = 0, flood = 0;
     NodeSet targets, trackers;
