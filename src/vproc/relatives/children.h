@@ -1,6 +1,7 @@
 // The parent's side of the family: fork, the children's reports, wait, and children lost with a node.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "vproc/process/resident.h"
@@ -32,7 +33,10 @@ class Children {
     Child* child;
   };
   std::optional<Found> find(Pid child) const;
-  std::size_t size() const { return parent_of_.size(); }
+  // Those that were moving to or from a dead node, until the other end says. Each is alive or a zombie, so a
+  // wave must count it, but it may be on no node.
+  std::vector<Found> in_doubt() const;
+  std::size_t size() const { return parent_of_.size() + in_doubt_.size(); }
 
  private:
   struct AskFate;
@@ -48,11 +52,13 @@ class Children {
   void reap(Resident& parent, Entry& entry);
   void check_all_alive(Resident& parent);
   void check_alive(Resident& parent, Entry& entry);
+  bool is_in_doubt(const Child& child) const;
   void lose(Resident& parent, Entry& entry, NodeId node);
   void on(Incarnation from, const Fate& fate);
 
   Core& core_;
   absl::flat_hash_map<std::uint32_t, Resident*> parent_of_;
+  absl::btree_set<Pid> in_doubt_;
 };
 
 }  // namespace vproc
