@@ -199,14 +199,19 @@ void Children::release(const Entry& entry, bool reaped) {
   core_.presences.release(*entry.session);
 }
 
-void Children::tell_kin(Resident& parent) {
+void Children::tell_kin(Resident& parent, std::function<void()> done) {
   ++parent.pv.kin_version;
-  if (!parent.children) return;
+  if (!parent.children) return done();
+  const auto untold = std::make_shared<std::size_t>(1);
+  const auto told = [untold, done = std::move(done)](auto&&...) {
+    if (--*untold == 0) done();
+  };
   for (const auto& [number, entry] : parent.children->entries()) {
     if (entry.child.is_zombie()) continue;
-    core_.courier.send(entry.child.pid, request::Reparent{parent.as_parent()},
-                       [](const request::Answer&, NodeId) {});
+    ++*untold;
+    core_.courier.send(entry.child.pid, request::Reparent{parent.as_parent()}, told);
   }
+  told();
 }
 
 void Children::orphan_all(Resident& parent) {

@@ -18,8 +18,8 @@ class Children {
   Result<std::optional<Waited>> wait(Resident& parent, const WaitFor& what);
   void on_report(Resident& parent, const request::Report& report, ReturnAddress back);
 
-  // Tells its living children that it has changed group or session.
-  void tell_kin(Resident& parent);
+  // Tells its living children that it has changed group or session. `done` may run at once.
+  void tell_kin(Resident& parent, std::function<void()> done);
   // The parent is exiting: init takes its children, and reaps its zombies.
   void orphan_all(Resident& parent);
 

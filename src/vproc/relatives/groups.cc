@@ -111,8 +111,12 @@ void Groups::enter(Resident& process, Change& change) {
   if (change.session != nullptr)
     change.session = &core_.residents.transfer(process, Resident::in_session, *change.session);
   core_.orphaned_groups.update_claims(process);
-  core_.children.tell_kin(process);
-  core_.parents.report(process, [this, change] { end(change, std::nullopt); });
+  // Its children may have become their group's anchors, which must be so by the time the call returns.
+  const auto told = [this, change, untold = std::make_shared<int>(2)] {
+    if (--*untold == 0) end(change, std::nullopt);
+  };
+  core_.children.tell_kin(process, told);
+  core_.parents.report(process, told);
 }
 
 void Groups::end(const Change& change, std::optional<Error> error) {

@@ -25,9 +25,12 @@ OrphanedGroups::OrphanedGroups(Core& core)
     is_anchored(question.group) ? answer() : core_.tracker.when_settled(question.view, answer);
   });
   core.post.on<Answer>([this](Incarnation, const Answer& answer) {
-    const auto waiting = questions_.extract(answer.group);
+    auto waiting = questions_.extract(answer.group);
     if (!waiting) return;
-    for (const auto& done : waiting.mapped()) done(answer.orphaned);
+    const auto tell = [askers = std::move(waiting.mapped())](bool orphaned) {
+      for (const auto& done : askers) done(orphaned);
+    };
+    answer.orphaned ? ask_members(answer.group, tell) : tell(false);
   });
   core.roster.on_change([this](const ViewChange&) {
     for (const auto& [group, waiting] : questions_) send_question(group);
@@ -62,6 +65,14 @@ void OrphanedGroups::ask(Pgid group, std::function<void(bool)> done) {
   if (waiting.size() == 1) send_question(group);
 }
 
+// The tracker hears of a new anchor at leisure, so only the members can say that there is none.
+void OrphanedGroups::ask_members(Pgid group, std::function<void(bool)> done) {
+  core_.sweeps.probe_group(group, [done = std::move(done)](Pgid, const Findings& findings) {
+    if (findings.anchored) RARE("group has an anchor that its tracker has not heard of");
+    done(!findings.anchored);
+  });
+}
+
 void OrphanedGroups::send_question(Pgid group) {
   core_.post.send(core_.tracker.tracker_of(group.origin()), Ask{group, core_.roster.view().number});
 }
@@ -80,11 +91,14 @@ void OrphanedGroups::hang_up_unanchored() {
   if (!core_.barrier.is_settled()) return;
   for (const Pgid group : std::exchange(unanchored_, {})) {
     if (is_anchored(group) || !core_.tracker.resolve(leader_of(group), Role::stopped)) continue;
-    RARE("orphaned group with a stopped member is hung up");
     const auto send = [this, group](std::uint8_t signal, std::function<void(Result<>)> done) {
       core_.sweeps.signal(core_.sweeps.fresh_id(), {Scope::of(group), {signal}}, std::move(done));
     };
-    send(SIGHUP, [send](Result<>) { send(SIGCONT, [](Result<>) {}); });
+    ask_members(group, [send](bool orphaned) {
+      if (!orphaned) return;
+      RARE("orphaned group with a stopped member is hung up");
+      send(SIGHUP, [send](Result<>) { send(SIGCONT, [](Result<>) {}); });
+    });
   }
 }
 

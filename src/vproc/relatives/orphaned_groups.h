@@ -28,6 +28,7 @@ class OrphanedGroups {
   struct Answer;
   void set_claim(const Resident& process, Role role, bool& held, bool wanted);
   void send_question(Pgid group);
+  void ask_members(Pgid group, std::function<void(bool orphaned)> done);
   bool is_anchored(Pgid group) const;
   void hang_up_unanchored();
 

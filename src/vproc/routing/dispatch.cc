@@ -23,7 +23,8 @@ void serve(Core& core, Resident& target, const request::Any& request, ReturnAddr
                  [&](const request::Signal& signal) { answer({core.signals.receive(target, signal)}); },
                  [&](const request::Reparent& news) {
                    core.parents.learn(target, news.parent);
-                   core.courier.answer(back, {}, Urgency::lazy);
+                   core.courier.answer(back, {},
+                                       news.parent.pid == init_pid ? Urgency::lazy : Urgency::prompt);
                  },
                  [&](const request::Move& move) { core.moves.begin(target, move, back); },
                  [&](const request::SetGroup& change) { core.groups.on_request(target, change, back); },

@@ -32,13 +32,15 @@ struct Outcome {
 struct Findings {
   Outcome outcome;
   std::optional<Sid> session;  // join: the group's session,
-  Marks marks;                 // and the signals that are over for it.
+  Marks marks;                 // the signals that are over for it,
+  bool anchored = false;       // and whether some member keeps it from being orphaned.
   std::vector<ProcessRow> rows;
 
   void merge(Findings&& other) {
     outcome.merge(other.outcome);
     if (other.session) session = other.session;
     marks.merge(other.marks);
+    anchored |= other.anchored;
     std::ranges::move(other.rows, std::back_inserter(rows));
   }
 };

@@ -61,6 +61,9 @@ void Waves::apply(Active& active) {
     return;
   }
   if (presence == nullptr) return;
+  // Now, since the claim of a member that has been sent away goes when it lands.
+  active.findings.anchored =
+      wave.purpose == Wave::Purpose::join && core_.claims.holds({wave.scope.id, Role::anchor});
   if (presence->zombies != 0) note_member(active, *presence->job);
   const bool had = presence->marks.covers(wave.id);
   if (wave.purpose == Wave::Purpose::signal) presence->marks.add(wave.id);
@@ -133,7 +136,7 @@ Findings Waves::findings(RequestId id, bool with_rows) const {
   const auto order = order_of_.find(id);
   if (order == order_of_.end()) return {retired(id).value_or(Outcome{})};
   const Active& active = active_.at(order->second);
-  Findings findings{active.findings.outcome};
+  Findings findings{.outcome = active.findings.outcome, .anchored = active.findings.anchored};
   if (with_rows) findings.rows = active.findings.rows;
   const Presence* group = core_.presences.find(active.wave.scope);
   if (active.wave.purpose == Wave::Purpose::join && findings.outcome.reached && group != nullptr) {
