@@ -119,25 +119,27 @@ bool Groups::surely_anchors(const Process& member, const Scope& group, Stamp cal
          parent->session.sure_since(session) < call;
 }
 
-bool Groups::maybe_anchors(const Process& member, const Scope& group, Stamp call) const {
-  // The news of a parent's end, or of its new group, takes time to reach its children.
-  const Process* parent = member.parent;
-  return parent != nullptr && parent->gone > call &&
-         (parent->group.has_changed() || world_.member_since(*parent, group) == never);
-}
-
+// The news that an anchor has gone may lag, which can only let a terminal stop come first.
 void Groups::end_ask_if_orphaned(const Process& caller, Stamp call, const Vproc::CallResult& answer) {
   PROMISE(world_, !answer.error, "the question whether a group is orphaned failed: {}",
           describe(*answer.error));
   const Scope group{Scope::Kind::group, caller.group.latest()};
   if (world_.member_since(caller, group) > call) return;
   const auto members = world_.possible_members(group, call);
-  const bool wrong =
-      answer.orphaned
-          ? std::ranges::any_of(members, [&](auto* member) { return surely_anchors(*member, group, call); })
-          : std::ranges::none_of(members, [&](auto* member) { return maybe_anchors(*member, group, call); });
-  PROMISE(world_, !wrong, "{} was wrongly said {}to be orphaned", name_of(group),
-          answer.orphaned ? "" : "not ");
+  const bool anchored =
+      std::ranges::any_of(members, [&](auto* member) { return surely_anchors(*member, group, call); });
+  const bool in_doubt = !world_.is_at_rest() || std::ranges::any_of(members, [&](const Process* member) {
+    return member->finished == never &&
+           (is_in_doubt(*member) || (member->parent != nullptr && is_in_doubt(*member->parent)));
+  });
+  PROMISE(world_, answer.orphaned ? !anchored : anchored || in_doubt, "{} was wrongly said {}to be orphaned",
+          name_of(group), answer.orphaned ? "" : "not ");
+}
+
+// A stopped process may have a fatal signal pending, or not have seen the result of a change of group.
+bool Groups::is_in_doubt(const Process& process) {
+  return process.finished == never &&
+         (process.is_dying() || process.group.sure_since(process.group.latest()) == never);
 }
 
 }  // namespace vproc::sim

@@ -78,6 +78,9 @@ class World {
   // Until this is called, a retryable error is a violation.
   void allow_faults() { calm_ = false; }
   bool is_calm() const { return calm_; }
+  // All news has arrived, and nothing is changing.
+  void set_at_rest(bool at_rest) { at_rest_ = at_rest; }
+  bool is_at_rest() const { return at_rest_; }
 
   Process& add(Process process);
   Process& at(Pid pid) const;
@@ -116,7 +119,7 @@ class World {
  private:
   Cluster& cluster_;
   Stamp now_ = 0;
-  bool calm_ = true;
+  bool calm_ = true, at_rest_ = false;
   std::deque<Process> processes_;
   std::vector<Process*> everyone_;
   absl::flat_hash_map<Pid, Process*> by_pid_;

@@ -56,6 +56,13 @@ void Improviser::fall_silent() {
   budget_ = 0;
 }
 
+void Improviser::quiz() {
+  for (const Process* process : living()) {
+    quizzed_.insert(process->pid);
+    testbed_->wake(*process);
+  }
+}
+
 // Recovery is when most can go wrong.
 void Improviser::view_changed() {
   if (testbed_ == nullptr || burst_is_due_ || bursts_on_view_change_ == 0 || !random().percent(30)) return;
@@ -66,6 +73,7 @@ void Improviser::view_changed() {
 
 Action Improviser::next(const Process& process) {
   if (winding_down_) return childless_.contains(process.pid) ? exit(process) : act::Wait{};
+  if (quizzed_.erase(process.pid) != 0) return act::AskIfOrphaned{};
   if (budget_ <= 0) return act::Idle{};
   // Most jobs catch the commonest signal, so that they live to count it.
   if (process.parent == nullptr && process.steps == 1) return act::Handle{SIGUSR1};

@@ -12,6 +12,8 @@ class Improviser final : public Director {
 
   void burst();
   void fall_silent();
+  // Has each process ask whether its group is orphaned.
+  void quiz();
   // From now on each process waits for all its children, and exits.
   void wind_down() { winding_down_ = true; }
 
@@ -49,7 +51,7 @@ class Improviser final : public Director {
   int budget_ = 0;  // Of actions, in this burst.
   int bursts_on_view_change_ = 0;
   bool burst_is_due_ = false, silent_ = false, winding_down_ = false;
-  absl::flat_hash_set<Pid> childless_;
+  absl::flat_hash_set<Pid> quizzed_, childless_;
 };
 
 }  // namespace vproc::sim
