@@ -13,6 +13,12 @@ namespace vproc {
 
 struct Core;
 
+template <class Waiter>
+struct JobWaiters {
+  bool leader_gone = false;
+  std::vector<Waiter> all;
+};
+
 class JobEnds {
  public:
   explicit JobEnds(Core& core);
@@ -28,17 +34,12 @@ class JobEnds {
   struct Watch;
   struct Closing;
   struct Ended;
-  template <class Waiter>
-  struct Waiters {
-    bool leader_gone = false;
-    std::vector<Waiter> all;
-  };
   void send_watch(JobId job, bool leader_gone);
   void on(Incarnation from, const Watch& request);
 
   Core& core_;
-  absl::btree_map<JobId, Waiters<std::function<void()>>> awaited_;
-  absl::btree_map<JobId, Waiters<Incarnation>> watched_;  // At the tracker, for this view.
+  absl::btree_map<JobId, JobWaiters<std::function<void()>>> awaited_;
+  absl::btree_map<JobId, JobWaiters<Incarnation>> watched_;  // At the tracker, for this view.
 };
 
 }  // namespace vproc
