@@ -1,6 +1,5 @@
-// Readiness of many sockets as one Asio event. Asio would spend two or three system calls on each small
-// message, and hand them over one at a time; this spends one, and takes all that are ready before the
-// node's next turn.
+// Readiness of many sockets as one Asio event. So all that are ready are read before the node's next turn,
+// into one shared buffer: Asio's own reads would need a buffer for each of a thousand connections.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
