@@ -50,6 +50,8 @@ class Writer {
     out_.push_back(static_cast<char>(value));
   }
 
+  std::string_view written() const { return out_; }
+
   template <class... T>
   void operator()(const T&... values) {
     (put(values), ...);

@@ -1,0 +1,84 @@
+// `cd` and `pwd`. A shell's directory is a path, which means the same on every node.
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "shell/builtins/builtin.h"
+
+namespace vproc::shell {
+namespace {
+
+bool wants_physical(Invocation& call) {
+  bool physical = false;
+  while (const char option = call.next_option("LP")) physical = option == 'P';
+  return physical;
+}
+
+const Answer& resolve(Process& process, std::string_view path) {
+  return process.ask([&] { return Io::resolve(process.absolute(path)); });
+}
+
+// The new directory, or an errno.
+OrErrno<std::string> try_directory(Process& process, std::string_view path, bool physical) {
+  std::string directory = std::filesystem::path(process.absolute(path)).lexically_normal();
+  if (directory.size() > 1 && directory.ends_with('/')) directory.pop_back();
+  if (physical) {
+    const Answer& resolved = resolve(process, path);
+    if (resolved.error != 0) return tl::unexpected(resolved.error);
+    directory = resolved.data;
+  }
+  const Answer& found = process.stat(directory);
+  if (found.error != 0 || !S_ISDIR(found.status.mode))
+    return tl::unexpected(found.error != 0 ? found.error : ENOTDIR);
+  if (!process.can_access(directory, X_OK)) return tl::unexpected(EACCES);
+  return directory;
+}
+
+Outcome cd(Invocation& call) {
+  Process& process = call.process;
+  const bool physical = wants_physical(call);
+  std::string_view target =
+      call.operands.empty() ? process.value_of(names::home) : call.operands.front().view();
+  bool announces = target == "-";
+  if (announces) target = process.value_of(names::oldpwd);
+  if (target.empty()) target = ".";
+
+  OrErrno<std::string> directory = tl::unexpected(ENOENT);
+  const std::string_view first = target.substr(0, target.find('/'));
+  if (const std::string_view cdpath = process.value_of(names::cdpath);
+      !cdpath.empty() && !first.empty() && first != "." && first != "..") {
+    for (const std::string_view base : split(cdpath, ':')) {
+      directory = try_directory(process, fmt::format("{}/{}", base.empty() ? "." : base, target), physical);
+      if (!directory) continue;
+      announces = announces || !base.empty();
+      break;
+    }
+  }
+  if (!directory) directory = try_directory(process, target, physical);
+  if (!directory) raise_error("can't cd to {}: {}", target, describe_errno(directory.error()));
+
+  if (announces) call.out = *directory + '\n';
+  const std::string previous = std::exchange(unshare(process.state.settings).directory, *directory);
+  process.assign(names::oldpwd, Text(previous)).exported = true;
+  process.assign(names::pwd, Text(*directory)).exported = true;
+  return 0;
+}
+
+Outcome pwd(Invocation& call) {
+  const std::string& directory = call.process.state.settings->directory;
+  if (!wants_physical(call)) return call.out = directory + '\n', 0;
+  const Answer& resolved = resolve(call.process, directory);
+  if (resolved.error != 0) throw ShellError{std::string(describe_errno(resolved.error)), 1};
+  call.out = resolved.data + '\n';
+  return 0;
+}
+
+}  // namespace
+
+std::span<const Builtin> directory_builtins() {
+  static constexpr auto table = std::to_array<Builtin>({{"cd", cd}, {"pwd", pwd}});
+  return table;
+}
+
+}  // namespace vproc::shell

@@ -1,0 +1,200 @@
+// `trap`, and the builtins that act on other processes, wherever those are.
+#include <absl/strings/ascii.h>
+
+#include "shell/builtins/builtin.h"
+#include "shell/builtins/job_operands.h"
+#include "shell/run/jobs.h"
+#include "shell/run/traps.h"
+
+namespace vproc::shell {
+namespace {
+
+using Target = vproc::Scope;
+
+std::optional<int> parse_condition(std::string_view text) {
+  return absl::AsciiStrToUpper(std::string(text)) == "EXIT" ? 0 : parse_signal(text);
+}
+
+Outcome trap(Invocation& call) {
+  call.skip_options();
+  if (call.operands.empty()) {
+    for (const Trap& each : call.process.state.traps) {
+      call.out += fmt::format("trap -- {} {}\n", quote(each.action),
+                              each.signal == 0 ? "EXIT" : signal_name(each.signal));
+    }
+    return 0;
+  }
+  const Text& first = call.operands.front();
+  const bool has_action = call.operands.size() > 1 && !(parse_count(first) && parse_signal(first));
+  for (const Text& condition : call.operands.subspan(has_action ? 1 : 0)) {
+    if (const std::optional<int> signal = parse_condition(condition)) {
+      set_trap(call.process, *signal, has_action && first != "-" ? std::optional(first) : std::nullopt);
+    } else {
+      call.warn(fmt::format("{}: bad trap", condition.view()));
+    }
+  }
+  return call.errors.empty() ? 0 : 1;
+}
+
+// Makes the call that `start` begins, unless it is under way. Empty until it has an answer.
+template <class Start>
+std::optional<Vproc::CallResult> call_core(Process& process, Start start) {
+  bool& calling = process.scratch().progress.calling;
+  if (!calling) start();
+  std::optional<Vproc::CallResult> result = process.self.take_result();
+  calling = !result;
+  return result;
+}
+
+int status_of(Error error) { return is_retryable(error) ? retryable_status : 1; }
+
+Outcome list_signals(Invocation& call) {
+  if (call.operands.empty()) {
+    for (int signal = 1; signal <= max_signal; ++signal) call.out += signal_name(signal) + '\n';
+  }
+  for (const Text& operand : call.operands) {
+    const std::optional<int> status = parse_count(operand);
+    const int signal = status ? *status & 127 : parse_signal(operand).value_or(0);
+    if (signal == 0 || signal > max_signal || status > 255)
+      raise_error("invalid signal number or exit status: {}", operand.view());
+    call.out += (status ? signal_name(signal) : std::to_string(signal)) + '\n';
+  }
+  return 0;
+}
+
+int take_signal_option(Invocation& call) {
+  const auto take = [&] { return std::exchange(call.operands, call.operands.subspan(1)).front().view(); };
+  const auto is_at = [&](auto fits) { return !call.operands.empty() && fits(call.operands.front().view()); };
+  std::string_view name = "TERM";
+  if (is_at([](std::string_view word) { return word.size() > 1 && word[0] == '-' && word != "--"; })) {
+    name = take().substr(1);
+    if (name == "s" && !call.operands.empty()) name = take();
+    if (!parse_signal(name) && name.starts_with('s')) name.remove_prefix(1);
+  }
+  if (is_at([](std::string_view word) { return word == "--"; })) take();
+  const std::optional<int> signal = parse_signal(name);
+  if (!signal) raise_error("invalid signal number or name: {}", name);
+  return *signal;
+}
+
+// Replaces operand `index`, a job, by its group. A job that has no group of its own gives way to its members.
+void resolve_job(Invocation& call, std::size_t index) {
+  std::vector<Text>& words = call.process.scratch().words;
+  const ShellJob& job = *call.process.jobs().find(job_named(call.process, call.operands[index]));
+  std::vector<Text> targets;
+  for (const ShellJob::Member& member : job.members) {
+    if (job.group == 0 && !member.status.is_final()) targets.push_back(Text::of(member.pid));
+  }
+  if (targets.empty())
+    targets.push_back(Text::of(job.group != 0 ? -std::int64_t{job.group} : job.members.back().pid));
+  const auto at = words.end() - static_cast<std::ptrdiff_t>(call.operands.size() - index);
+  if (index == 0 && *(at - 1) != "--") targets.emplace(targets.begin(), "--");
+  words.insert(words.erase(at), targets.begin(), targets.end());
+}
+
+Target target_of(const Process& process, std::string_view operand) {
+  const bool is_group = operand.starts_with('-');
+  const auto number = static_cast<std::uint32_t>(count_operand(operand.substr(is_group ? 1 : 0)));
+  if (number == 0) return Target::of(process.self.pgid());
+  // All the processes that we may signal: on a shared cluster, that is our job.
+  if (is_group && number == 1) return Target::of(process.self.job().id);
+  return is_group ? Target::of(Pgid{number}) : Target::of(Pid{number});
+}
+
+Outcome kill(Invocation& call) {
+  Process& process = call.process;
+  if (!call.operands.empty() && call.operands.front() == "-l") {
+    call.operands = call.operands.subspan(1);
+    return list_signals(call);
+  }
+  const int signal = take_signal_option(call);
+  if (call.operands.empty())
+    raise_error("Usage: kill [-s SIGNAL | -SIGNAL] [--] PID|-PGID|%JOB..., or kill -l [STATUS]");
+  Progress& progress = process.scratch().progress;
+  if (progress.done >= call.operands.size()) return progress.status;
+  const std::string_view operand = call.operands[progress.done];
+  if (operand.starts_with('%')) return resolve_job(call, progress.done), Outcome::Kind::again;
+
+  const auto result = call_core(process, [&] { process.self.kill(target_of(process, operand), signal); });
+  if (!result) return Outcome::Kind::blocked;
+  if (result->error) {
+    call.warn(fmt::format("{}: {}", operand, describe(*result->error)));
+    progress.status = std::max(progress.status, status_of(*result->error));
+  }
+  ++progress.done;
+  process.yield();
+  return Outcome::Kind::again;
+}
+
+// `fg` and `bg`.
+Outcome continue_job(Invocation& call) {
+  Process& process = call.process;
+  Progress& progress = process.scratch().progress;
+  const bool foreground = call.name == "fg";
+  call.skip_options();
+  if (progress.done >= std::max<std::size_t>(call.operands.size(), 1)) return 0;
+  if (!progress.waited) {
+    const JobTable::Number number =
+        job_named(process, call.operands.empty() ? "%+" : call.operands[progress.done].view());
+    const ShellJob& job = *process.jobs().find(number);
+    if (job.group == 0) raise_error("job %{} was not started under job control (set -m)", number);
+    call.out = foreground ? fmt::format("{}\n", job.command.view())
+                          : fmt::format("[{}] {}\n", number, job.command.view());
+    if (foreground && job.state() != ShellJob::State::done) give_terminal_to(process, job.group);
+    progress.status = static_cast<int>(number);
+    progress.waited = true;
+    return Outcome::Kind::again;
+  }
+  const auto number = static_cast<JobTable::Number>(progress.status);
+  require_intact(process.jobs().find(number) != nullptr);
+  const Pgid group{process.jobs().find(number)->group};
+  if (!call_core(process, [&] { process.self.kill(Target::of(group), SIGCONT); }))
+    return Outcome::Kind::blocked;
+
+  ShellJob job = process.jobs().take(number);
+  job.mark_continued();
+  job.changed = false;
+  if (foreground) {
+    process.state.foreground = std::make_unique<Foreground>(Foreground{std::move(job), number});
+    return 0;
+  }
+  process.state.last_background = job.members.back().pid;
+  process.jobs().add(std::move(job), number);
+  progress = {.done = progress.done + 1, .traced = progress.traced};
+  return Outcome::Kind::again;
+}
+
+Outcome migrate(Invocation& call) {
+  Process& process = call.process;
+  call.skip_options();
+  if (call.operands.empty() || call.operands.size() > 2) raise_error("Usage: migrate [PID] NODE");
+  const int pid = call.operands.size() == 2 ? count_operand(call.operands.front()) : 0;
+  const int node = count_operand(call.operands.back());
+  if (node == 0 || node > max_node) throw ShellError{std::string(describe(Error::no_such_node)), 1};
+  const auto result = call_core(process, [&] { process.self.migrate(pid, static_cast<NodeId>(node)); });
+  if (!result) return Outcome::Kind::blocked;
+  if (!result->error) return 0;
+  call.warn(result->reason.empty() ? describe(*result->error) : result->reason);
+  return status_of(*result->error);
+}
+
+Outcome whereami(Invocation& call) {
+  call.out = fmt::format("{}\n", number_of(call.process.self.node()));
+  return 0;
+}
+
+}  // namespace
+
+std::span<const Builtin> signal_builtins() {
+  static constexpr auto table = std::to_array<Builtin>({
+      {"trap", trap, true},
+      {"kill", kill},
+      {"fg", continue_job},
+      {"bg", continue_job},
+      {"migrate", migrate},
+      {"whereami", whereami},
+  });
+  return table;
+}
+
+}  // namespace vproc::shell

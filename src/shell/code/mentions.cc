@@ -1,0 +1,88 @@
+#include "shell/code/mentions.h"
+
+#include <algorithm>
+
+#include "shell/pattern.h"
+
+namespace vproc::shell {
+namespace {
+
+template <class T>
+void extend(std::vector<T>& items, const std::vector<T>& more) {
+  items.insert(items.end(), more.begin(), more.end());
+}
+
+template <class T>
+void make_set(std::vector<T>& items) {
+  std::ranges::sort(items);
+  items.erase(std::unique(items.begin(), items.end()), items.end());
+}
+
+}  // namespace
+
+void Mentions::note_command(const std::vector<ast::Word>& words) {
+  const std::size_t first = skip_command_builtin(words);
+  if (first > 0) commands.emplace_back("command");
+  if (first >= words.size()) return;
+  const std::optional<std::string> name = constant_value(words[first]);
+  if (!name || name == "eval" || name == "." || name == "alias") {
+    anything = true;
+    return;
+  }
+  commands.push_back(*name);
+  if (name == "set" && (first + 1 == words.size() || !constant_value(words[first + 1]))) anything = true;
+  if (name != "trap" && !is_declaration(*name)) return;
+
+  for (std::size_t index = first + 1; index < words.size(); ++index) {
+    if (name != "trap" && !assigned_name(words[index]).empty()) continue;
+    const std::optional<std::string> argument = constant_value(words[index]);
+    if (!argument) {
+      anything = true;
+    } else if (name != "trap") {
+      note_variable(*argument);
+    } else if (argument != "--") {
+      return trap_actions.push_back(*argument);
+    }
+  }
+}
+
+void Mentions::add(const Mentions& other) {
+  extend(variables, other.variables);
+  extend(commands, other.commands);
+  extend(trap_actions, other.trap_actions);
+  numbers = numbers || other.numbers;
+  anything = anything || other.anything;
+}
+
+void Mentions::remove_duplicates() {
+  make_set(variables);
+  make_set(commands);
+  make_set(trap_actions);
+}
+
+std::optional<std::string> constant_value(const ast::Word& word) {
+  std::string value, pattern;
+  for (const ast::Part& part : word) {
+    const auto* literal = std::get_if<ast::Literal>(&part.is);
+    if (literal == nullptr || (!part.quoted && value.empty() && literal->text.starts_with('~'))) return {};
+    value += literal->text;
+    if (!part.quoted) pattern += literal->text;
+  }
+  if (has_wildcard(pattern)) return std::nullopt;
+  return value;
+}
+
+std::size_t skip_command_builtin(const std::vector<ast::Word>& words) {
+  std::size_t index = 0;
+  for (; index < words.size(); ++index) {
+    const std::string word = constant_value(words[index]).value_or("");
+    if (word != "command" && (index == 0 || !word.starts_with('-'))) break;
+  }
+  return index;
+}
+
+bool is_declaration(std::string_view command) {
+  return command == "export" || command == "readonly" || command == "local";
+}
+
+}  // namespace vproc::shell

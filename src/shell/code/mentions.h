@@ -1,0 +1,31 @@
+// What a stretch of code could read of the variables that it inherits. It errs towards too much.
+#pragma once
+
+#include <vector>
+
+#include "shell/syntax/ast.h"
+#include "shell/text.h"
+
+namespace vproc::shell {
+
+struct Mentions {
+  void note_variable(std::string_view name) { variables.push_back(hash_of(name)); }
+  void note_command(const std::vector<ast::Word>& words);
+  void add(const Mentions& other);
+  void remove_duplicates();
+
+  std::vector<std::uint32_t> variables;  // The hashes of their names.
+  std::vector<std::string> commands;     // Any of them may be a function when it is run.
+  std::vector<std::string> trap_actions;
+  bool numbers = false;   // It computes the text of some arithmetic, which may then name any variable.
+  bool anything = false;  // It computes code or names.
+};
+
+// The word's value, if no expansion can change it.
+std::optional<std::string> constant_value(const ast::Word& word);
+// The index of the command's name, after any `command` and its options.
+std::size_t skip_command_builtin(const std::vector<ast::Word>& words);
+// Its arguments may be assignments.
+bool is_declaration(std::string_view command);
+
+}  // namespace vproc::shell

@@ -1,0 +1,26 @@
+// What POSIX calls a shell error: it ends a script, or returns an interactive shell to its prompt.
+#pragma once
+
+#include <fmt/core.h>
+
+#include <string>
+
+namespace vproc::shell {
+
+struct ShellError {
+  std::string message;  // Whoever catches it adds the file and line.
+  int status = 2;
+};
+
+template <class... Arguments>
+[[noreturn]] void raise_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  throw ShellError{fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+// A well-formed image may still pair a position with stacks that do not fit it. That process alone fails.
+inline void require_intact(bool condition) {
+  if (!condition) [[unlikely]]
+    throw ShellError{"the state of this process is damaged"};
+}
+
+}  // namespace vproc::shell

@@ -1,0 +1,27 @@
+#include "shell/host.h"
+
+#include "shell/run/start.h"
+#include "shell/shell.h"
+#include "shell/sleeper.h"
+
+namespace vproc {
+
+ShellHost::ShellHost(Timers& timers, Streams& streams, Launcher* launcher, const ShellOptions& options)
+    : services_(new shell::Services{timers, streams, launcher, options}) {}
+
+ShellHost::~ShellHost() = default;
+
+std::unique_ptr<Pproc> ShellHost::start(Program program) {
+  return std::make_unique<shell::Shell>(*services_, shell::initial_state(std::move(program), *services_));
+}
+
+std::unique_ptr<Pproc> ShellHost::restore(Reader& image, NodeId /*from*/) {
+  auto state = shell::load_image(image, *services_);
+  if (!state) return nullptr;
+  if (auto* sleep = std::get_if<shell::SleepState>(&*state)) {
+    return std::make_unique<shell::Sleeper>(*services_, std::move(*sleep));
+  }
+  return std::make_unique<shell::Shell>(*services_, std::get<shell::State>(std::move(*state)));
+}
+
+}  // namespace vproc

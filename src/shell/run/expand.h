@@ -1,0 +1,28 @@
+// Word expansion (XCU 2.6): the instructions that build words.
+#pragma once
+
+#include "shell/run/process.h"
+
+namespace vproc::shell {
+
+// Empty if the parameter is unset. Lists are joined.
+std::optional<Text> look_up(Process& process, const Parameter& parameter);
+// Obeys `set -u`.
+Text value_of(Process& process, const Parameter& parameter);
+bool is_set(Process& process, const Parameter& parameter, bool and_not_empty);
+
+void open_word(Process& process, WordMode mode);
+void close_word(Process& process);
+Flow close_fields(Process& process);
+
+void add_constant(Process& process, std::string_view text, const Instruction& instruction);
+void add_expansion(Process& process, std::string_view text, bool quoted);
+void add_parameter(Process& process, const Parameter& parameter, bool quoted);
+void add_trimmed(Process& process, const Parameter& parameter, const Instruction& instruction);
+void add_tilde(Process& process, std::string_view prefix);
+// False if one of its holes is not a numeral.
+bool add_formula(Process& process, const Formula& formula, bool quoted);
+
+constexpr bool is_ifs_blank(char c) { return c == ' ' || c == '\t' || c == '\n'; }
+
+}  // namespace vproc::shell

@@ -1,0 +1,207 @@
+#include "shell/run/interpreter.h"
+
+#include "shell/pattern.h"
+#include "shell/run/commands.h"
+#include "shell/run/control.h"
+#include "shell/run/expand.h"
+#include "shell/run/jobs.h"
+#include "shell/run/start.h"
+#include "shell/run/traps.h"
+
+namespace vproc::shell {
+namespace {
+
+Flow jump(Process& process, std::uint32_t target) {
+  process.state.at.next = target;
+  return Flow::again;
+}
+
+Flow jump_if(bool condition, Process& process, const Instruction& instruction) {
+  return condition ? jump(process, instruction.b) : Flow::next;
+}
+
+[[noreturn]] void fail_unset(Process& process, const Parameter& parameter, bool colon) {
+  const Text message = process.pop_word();
+  const std::string_view otherwise = colon ? "parameter not set or null" : "parameter not set";
+  raise_error("{}: {}", parameter.name.text.view(), message.empty() ? otherwise : message.view());
+}
+
+void add_output(Process& process, bool quoted) {
+  std::string& output = process.scratch().input;
+  add_expansion(process, std::string_view(output).substr(0, output.find_last_not_of('\n') + 1), quoted);
+  output.clear();
+}
+
+Flow check(Process& process, const Instruction& instruction) {
+  State& state = process.state;
+  process.scratch().substitution_status = 0;
+  if (process.has_signal()) return start_trap(process), Flow::again;
+  if (state.status == 0 || !process.has(Option::errexit) || state.tested ||
+      instruction.has(Instruction::tested)) {
+    return Flow::next;
+  }
+  exit_shell(process, state.status);
+  return Flow::again;
+}
+
+void open_loop(Process& process, const Instruction& instruction) {
+  Scratch& scratch = process.scratch();
+  Loop loop{.on_continue = instruction.a, .on_break = instruction.b};
+  if (!scratch.words.empty()) loop.items = std::exchange(scratch.words, {});
+  scratch.substitution_status = 0;
+  push_frame(process, std::move(loop));
+}
+
+bool next_item(Process& process, const Parameter& variable) {
+  auto& loop = top_frame<Loop>(process.state);
+  if (loop.next_item >= loop.items.size()) return false;
+  process.assign(variable.name, std::move(loop.items[loop.next_item++]));
+  return true;
+}
+
+void drop_subject(Process& process) {
+  process.pop_word();
+  process.scratch().substitution_status = 0;
+}
+
+bool subject_matches(Process& process) {
+  const Text pattern = process.pop_word();
+  require_intact(!process.scratch().words.empty());
+  const Text& subject = process.scratch().words.back();
+  process.burn(subject.size() + pattern.size());
+  if (!matches(pattern, subject)) return false;
+  drop_subject(process);
+  return true;
+}
+
+// An instruction that moves to other code says `again`, and may not touch `code` or `i` afterwards.
+Flow execute(Process& process, const Code& code, const Instruction& i) {
+  State& state = process.state;
+  const bool quoted = i.has(Instruction::quoted), colon = i.has(Instruction::colon);
+  switch (i.op) {
+    case Op::push_constant: process.scratch().words.push_back(code.constants[i.a]); break;
+    case Op::push_parameter:
+      process.scratch().words.push_back(value_of(process, code.parameters[i.a]));
+      break;
+    case Op::open_word: open_word(process, static_cast<WordMode>(i.a)); break;
+    case Op::close_word: close_word(process); break;
+    case Op::close_fields: return close_fields(process);
+    case Op::add_constant: add_constant(process, code.constants[i.a], i); break;
+    case Op::add_tilde: add_tilde(process, code.constants[i.a]); break;
+    case Op::add_parameter: add_parameter(process, code.parameters[i.a], quoted); break;
+    case Op::add_length:
+      add_expansion(process, Text::of(std::ssize(value_of(process, code.parameters[i.a]))), quoted);
+      break;
+    case Op::add_trimmed: add_trimmed(process, code.parameters[i.a], i); break;
+    case Op::add_formula: return jump_if(add_formula(process, code.formulas[i.a], quoted), process, i);
+    case Op::add_arithmetic: add_formula(process, Formula::compile(process.pop_word()), quoted); break;
+    case Op::add_output: add_output(process, quoted); break;
+    case Op::jump_if_set: return jump_if(is_set(process, code.parameters[i.a], colon), process, i);
+    case Op::jump_if_unset: return jump_if(!is_set(process, code.parameters[i.a], colon), process, i);
+    case Op::fail_unset: fail_unset(process, code.parameters[i.a], colon);
+    case Op::fail_malformed: raise_error("Bad substitution");
+
+    case Op::assign:
+    case Op::assign_scoped:
+    case Op::append: assign(process, code.parameters[i.a], i); break;
+    case Op::redirect: return jump_if(!try_redirect(process, i), process, i);
+    case Op::open_scope: push_frame(process, Scope{i.has(Instruction::scoped)}); break;
+    case Op::close_scope: top_frame<Scope>(state), pop_frame(process); break;
+    case Op::call: return call_command(process, i);
+
+    case Op::check: return check(process, i);
+    case Op::end: state.at = {}; return Flow::again;
+    case Op::fork:
+      if (fork_site(process, code.forks[i.a], i.has(Instruction::tested)) != Flow::next) return Flow::again;
+      return jump(process, i.b);
+    case Op::define:
+      unshare(state.functions).define({state.at.code, i.a});
+      state.status = 0;
+      return jump(process, i.b);
+    case Op::set_status: state.status = 0; break;
+    case Op::negate: state.status = state.status == 0 ? 1 : 0; break;
+    case Op::jump: return jump(process, i.b);
+    case Op::jump_if_success: return jump_if(state.status == 0, process, i);
+    case Op::jump_if_failure: return jump_if(state.status != 0, process, i);
+    case Op::jump_if_match: return jump_if(subject_matches(process), process, i);
+    case Op::drop: drop_subject(process); break;
+    case Op::open_loop: open_loop(process, i); break;
+    case Op::next_item: return jump_if(!next_item(process, code.parameters[i.a]), process, i);
+    case Op::repeat: top_frame<Loop>(state).status = state.status; return jump(process, i.b);
+    case Op::close_loop: state.status = top_frame<Loop>(state).status, pop_frame(process); break;
+  }
+  return Flow::next;
+}
+
+Flow run_instruction(Process& process) {
+  Position& at = process.state.at;
+  require_intact(at.next < at.code->instructions.size());
+  const Flow flow = execute(process, *at.code, at.code->instructions[at.next]);
+  if (flow == Flow::next) ++at.next;
+  return flow;
+}
+
+Flow apply_effect(Process& process) {
+  std::vector<Effect>& effects = process.scratch().effects;
+  const std::optional<IoResult> result = process.services.streams.poll(effects.front().io, process.self);
+  if (!result) return Flow::blocked;
+  const Text builtin = effects.front().builtin;
+  effects.erase(effects.begin());
+  if (result->error == 0) return Flow::again;
+  process.yield();
+  if (builtin.empty()) return Flow::again;
+  process.state.status = 1;
+  process.complain(fmt::format("{}: write error: {}", builtin.view(), describe_errno(result->error)));
+  return Flow::again;
+}
+
+Flow step(Process& process) {
+  const State& state = process.state;
+  if (!process.scratch().effects.empty()) return apply_effect(process);
+  if (state.foreground != nullptr) return await_foreground(process);
+  if (state.at.code != nullptr) return run_instruction(process);
+  return state.started ? resume_frame(process) : start_shell(process);
+}
+
+}  // namespace
+
+Flow interpret(Process& process) {
+  do {
+    try {
+      if (step(process) == Flow::blocked) return Flow::blocked;
+      if (!process.scratch().answers.empty()) process.forget_answers();
+    } catch (const Suspended&) {
+      return Flow::blocked;
+    } catch (const ShellError& error) {
+      fail_command(process, error);
+    }
+  } while (--process.fuel > 0);
+  return Flow::again;
+}
+
+void fail_command(Process& process, const ShellError& error) {
+  process.complain(error.message);
+  process.state.started = true;
+  process.state.foreground = nullptr;
+  process.fuel -= 100;
+  abandon_command(process, error.status);
+}
+
+std::string expand_prompt(Process& process, const Name& variable) {
+  std::string text(process.value_of(variable));
+  if (text.find_first_of("$\\") == std::string::npos) return text;
+  State& state = process.state;
+  Position resume = std::exchange(state.at, {});
+  std::unique_ptr<Scratch> set_aside = std::exchange(state.scratch, std::make_unique<Scratch>());
+  try {
+    for (state.at = {compile_prompt(text)}; state.at.code != nullptr;) run_instruction(process);
+    text = process.pop_word().view();
+  } catch (const SyntaxError&) {  // A bad prompt is shown as it is.
+  } catch (const ShellError&) {
+  }
+  state.at = std::move(resume);
+  state.scratch = std::move(set_aside);
+  return text;
+}
+
+}  // namespace vproc::shell

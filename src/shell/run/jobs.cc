@@ -1,0 +1,226 @@
+#include "shell/run/jobs.h"
+
+#include <fcntl.h>
+
+#include <cstring>
+
+#include "shell/run/control.h"
+#include "shell/run/traps.h"
+#include "shell/shell.h"
+
+namespace vproc::shell {
+namespace {
+
+using Kind = ForkSite::Kind;
+constexpr std::int64_t fuel_per_fork = 12;
+constexpr std::size_t capture_size = 1 << 16;
+
+std::string describe_signal(int signal) {
+  const char* text = sigdescr_np(signal);
+  return text != nullptr ? text : fmt::format("Signal {}", signal);
+}
+
+std::string describe_status(Status status) {
+  switch (status.kind) {
+    case Status::Kind::continued: return "Running";
+    case Status::Kind::exited: return status.code == 0 ? "Done" : fmt::format("Done({})", status.code);
+    case Status::Kind::node_failure: return "Killed by node failure";
+    default: return describe_signal(status.code);
+  }
+}
+
+// Adds a child to `job`, in the job's own process group if `grouped`.
+Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job, bool grouped, bool place) {
+  ForkOptions options{.place = place};
+  if (grouped) options.group = job.group == 0 ? ForkOptions::Group::lead : ForkOptions::Group::join;
+  options.join = job.group;
+  const Result<Vproc*> forked = process.self.fork(std::move(child), options, process.state.in_handler);
+  if (!forked) raise_error("Cannot fork: {}", describe(forked.error()));
+  Vproc& member = **forked;
+  reset_dispositions(process, member);
+  job.members.push_back({member.pid().number});
+  if (grouped && job.group == 0) job.group = member.pid().number;
+  process.fuel -= fuel_per_fork;
+  return member;
+}
+
+void make_foreground(Process& process, ShellJob job, bool is_substitution) {
+  give_terminal_to(process, job.group);
+  process.state.foreground = std::make_unique<Foreground>(Foreground{std::move(job), 0, is_substitution});
+}
+
+const Needs& needs_of(Process& process, const ForkSite& site) {
+  static const Needs everything;
+  const State& state = process.state;
+  // An alias can change what a trap's action means, and the prompt of `set -x` may name any variable.
+  if (!state.settings->aliases.empty() || process.value_of(names::ps4).find('$') != std::string_view::npos) {
+    return everything;
+  }
+  return state.functions->needs_of(state.at.code, site, process.services.library);
+}
+
+void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& job) {
+  const State& parent = process.state;
+  Streams& streams = process.services.streams;
+  const bool background = site.kind == Kind::background;
+  const bool grouped = process.has(Option::monitor) && site.kind != Kind::substitution;
+  const Needs& needs = needs_of(process, site);
+  Stream input = background && !grouped ? streams.null(O_RDONLY) : nullptr;
+  for (const std::uint32_t entry : site.stages) {
+    State child = subshell_state(process, needs);
+    child.at = {parent.at.code, entry};
+    child.tested = site.kind != Kind::substitution && (parent.tested || tested);
+    const auto lists = entry == site.stages.front() ? site.first_stage_lists : ForkSite::Lists::nothing;
+    if (lists == ForkSite::Lists::traps) child.traps = traps_for_subshell(parent, true);
+    if (lists == ForkSite::Lists::jobs && parent.jobs != nullptr)
+      child.jobs = std::make_unique<JobTable>(*parent.jobs);
+    if (input != nullptr) child.descriptors.set(0, std::exchange(input, nullptr));
+    if (entry != site.stages.back() || site.kind == Kind::substitution) {
+      Streams::Pipe pipe = streams.make_pipe();
+      child.descriptors.set(1, std::move(pipe.write_end));
+      input = std::move(pipe.read_end);
+    }
+    Vproc& member = fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job,
+                                grouped, background);
+    if (!background || grouped) continue;
+    for (const int signal : {SIGINT, SIGQUIT}) {
+      if (member.disposition(signal) != Disposition::ignored)
+        member.set_disposition(signal, Disposition::ignored_in_background);
+    }
+  }
+  process.scratch().capture = std::move(input);
+}
+
+// False until the substitution's output has ended.
+bool capture_output(Process& process) {
+  Scratch& scratch = process.scratch();
+  while (scratch.capture != nullptr && process.fuel > 0) {
+    std::optional<IoResult> result = process.perform([&] { return Io::read(scratch.capture, capture_size); });
+    if (!result) return false;
+    if (result->error != 0) raise_error("cannot read a command's output: {}", describe_errno(result->error));
+    if (result->data.empty()) scratch.capture = nullptr;
+    process.check_size(scratch.input.size() + result->data.size());
+    process.burn(result->data.size() + Process::bytes_per_fuel);
+    std::erase(result->data, '\0');
+    scratch.input += result->data;
+  }
+  return true;
+}
+
+}  // namespace
+
+State subshell_state(Process& process, const Needs& needs) {
+  State& parent = process.state;
+  State child{.variables = parent.variables.fork(needs),
+              .arguments = parent.arguments,
+              .functions = parent.functions,
+              .settings = parent.settings,
+              .traps = traps_for_subshell(parent, false),
+              .descriptors = parent.descriptors,
+              .options = parent.options,
+              .status = parent.status,
+              .last_background = parent.last_background,
+              .started = true,
+              .is_subshell = true,
+              .forked_in_function = parent.forked_in_function || innermost<FunctionCall>(parent) != nullptr,
+              .forked_in_loop = parent.forked_in_loop || innermost<Loop>(parent) != nullptr};
+  child.options.set(Option::monitor, false);
+  return child;
+}
+
+Flow fork_site(Process& process, const ForkSite& site, bool tested) {
+  if (process.has_signal()) return start_trap(process), Flow::again;
+  State& state = process.state;
+  ShellJob job{.command = site.command, .pipefail = process.has(Option::pipefail)};
+  fork_stages(process, site, tested, job);
+  if (site.kind != Kind::background) {
+    make_foreground(process, std::move(job), site.kind == Kind::substitution);
+    return Flow::next;
+  }
+  state.last_background = job.members.back().pid;
+  state.status = 0;
+  const JobTable::Number number = process.jobs().add(std::move(job));
+  if (process.is_interactive()) process.write(2, fmt::format("[{}] {}\n", number, state.last_background));
+  return Flow::next;
+}
+
+void fork_program(Process& process, std::unique_ptr<Pproc> child, std::string_view command) {
+  const bool grouped = process.has(Option::monitor);
+  ShellJob job{.command = Text(grouped ? command : "")};
+  fork_member(process, std::move(child), job, grouped, false);
+  make_foreground(process, std::move(job), false);
+}
+
+void reap(Process& process) {
+  State& state = process.state;
+  const bool monitor = process.has(Option::monitor);
+  while (true) {
+    const Result<std::optional<Waited>> news = process.self.wait({.stopped = monitor, .continued = monitor});
+    if (!news || !*news) return;
+    const auto& [pid, status, usage] = **news;
+    if (usage.user_us != 0 || usage.system_us != 0) {
+      process.jobs().usage.user_us += usage.user_us;
+      process.jobs().usage.system_us += usage.system_us;
+    }
+    if (state.foreground != nullptr && state.foreground->job.record(pid.number, status)) continue;
+    if (state.jobs != nullptr) state.jobs->record(pid.number, status);
+  }
+}
+
+void give_terminal_to(Process& process, std::uint32_t group) {
+  if (process.state.terminal == nullptr || group == 0) return;
+  process.scratch().effects.push_back({Io::set_foreground(process.state.terminal, group)});
+}
+
+bool heeds_stops(const Process& process) {
+  return process.has(Option::monitor) && (process.is_interactive() || !process.state.waits_through_stops);
+}
+
+Flow await_foreground(Process& process) {
+  State& state = process.state;
+  if (!capture_output(process)) return Flow::blocked;
+  if (process.scratch().capture != nullptr) return Flow::again;
+  const ShellJob::State job_state = state.foreground->job.state();
+  const bool has_stopped =
+      job_state == ShellJob::State::stopped && state.foreground->job.group != 0 && heeds_stops(process);
+  if (job_state != ShellJob::State::done && !has_stopped) return Flow::blocked;
+
+  auto [job, number, is_substitution] = std::move(*std::exchange(state.foreground, nullptr));
+  const Status status = job.status();
+  (is_substitution ? process.scratch().substitution_status : state.status) = status.shell_code();
+  if (job.group != 0) give_terminal_to(process, process.self.pgid().number);
+  if (has_stopped) {
+    job.changed = true;
+    process.jobs().add(std::move(job), number);
+    if (process.is_interactive()) process.write(2, "\n");
+  } else if (status == Status::killed(SIGINT)) {
+    // The terminal sent it to the job's group alone, but the user meant the whole command line.
+    if (process.is_interactive() && job.group != 0 && !state.in_handler) state.due_signal = SIGINT;
+  } else if (status.kind != Status::Kind::exited && status != Status::killed(SIGPIPE)) {
+    process.write(2, describe_status(status) + '\n');
+  }
+  return Flow::again;
+}
+
+std::string describe_job(const ShellJob& job, JobTable::Number number,
+                         std::pair<JobTable::Number, JobTable::Number> marked, bool with_pid) {
+  const char mark = number == marked.first ? '+' : number == marked.second ? '-' : ' ';
+  const Status status = job.state() == ShellJob::State::running ? Status::continued() : job.status();
+  const std::string pid = with_pid ? fmt::format("{} ", job.members.front().pid) : "";
+  return fmt::format("{:<32} {}\n", fmt::format("[{}] {} {}{}", number, mark, pid, describe_status(status)),
+                     job.command.view());
+}
+
+void report_changed_jobs(Process& process) {
+  JobTable& jobs = process.jobs();
+  const auto marked = jobs.current_and_previous();
+  std::string report;
+  for (const JobTable::Number number : jobs.numbers()) {
+    ShellJob& job = *jobs.find(number);
+    if (std::exchange(job.changed, false)) report += describe_job(job, number, marked, false);
+    if (job.state() == ShellJob::State::done) jobs.retire(number);
+  }
+  process.write(2, std::move(report));
+}
+
+}  // namespace vproc::shell

@@ -1,0 +1,132 @@
+#include "shell/run/process.h"
+
+#include <fcntl.h>
+
+#include <cstring>
+
+namespace vproc::shell {
+namespace {
+
+constexpr std::size_t max_spare_bytes = 1 << 16;
+
+}  // namespace
+
+Process::Process(State& its_state, Vproc& its_vproc, Services& node_services)
+    : state(its_state), self(its_vproc), services(node_services), fuel(services.options.slice) {
+  if (state.scratch == nullptr) state.scratch = std::move(services.spare_scratch);
+  if (state.scratch == nullptr) state.scratch = std::make_unique<Scratch>();
+}
+
+Process::~Process() {
+  Scratch& used = scratch();
+  if (!used.is_idle()) return;
+  const std::size_t kept = used.words.capacity() * sizeof(Text) + used.open.text.capacity() +
+                           used.open.pattern.capacity() + used.input.capacity();
+  used.progress = {};
+  if (kept <= max_spare_bytes) services.spare_scratch = std::move(state.scratch);
+  state.scratch.reset();
+}
+
+JobTable& Process::jobs() {
+  if (state.jobs == nullptr) state.jobs = std::make_unique<JobTable>();
+  return *state.jobs;
+}
+
+Text Process::pop_word() {
+  require_intact(!scratch().words.empty());
+  Text word = std::move(scratch().words.back());
+  scratch().words.pop_back();
+  return word;
+}
+
+void Process::check_size(std::size_t bytes) const {
+  if (bytes > services.options.max_process_bytes / 4) raise_error("Out of space: a string is too long");
+}
+
+Variable& Process::writable(const Name& name) {
+  Variable& variable = state.variables.modify(name);
+  if (variable.read_only) raise_error("{}: is read only", name.text.view());
+  variable.from_getopts = false;
+  return variable;
+}
+
+Variable& Process::assign(const Name& name, Text value) {
+  Variable& variable = writable(name);
+  variable.value = std::move(value);
+  variable.is_set = true;
+  variable.exported = variable.exported || has(Option::allexport);
+  return variable;
+}
+
+void Process::unset(const Name& name) {
+  if (state.variables.find(name) != nullptr) writable(name) = {.name = name.text, .hash = name.hash};
+}
+
+std::string_view Process::value_of(const Name& name, std::string_view if_unset) const {
+  const Text* value = state.variables.value(name);
+  return value != nullptr ? value->view() : if_unset;
+}
+
+void Process::write(int descriptor, std::string text, std::string_view builtin) {
+  if (text.empty()) return;
+  burn(text.size());
+  scratch().effects.push_back({Io::write(state.descriptors.get(descriptor), std::move(text)), Text(builtin)});
+}
+
+std::uint32_t Process::line() const {
+  const Position& at = state.at;
+  if (at.code == nullptr) return 0;
+  return at.code->instructions[std::min<std::size_t>(at.next, at.code->instructions.size() - 1)].line;
+}
+
+std::string Process::complaint(std::string_view message) const {
+  if (state.at.code == nullptr) return fmt::format("{}: {}\n", state.settings->name.view(), message);
+  return fmt::format("{}: {}: {}\n", state.at.code->file.view(), line(), message);
+}
+
+void Process::complain(std::string_view message) { write(2, complaint(message)); }
+
+void Process::remember(std::optional<IoResult> result) {
+  if (!result) throw Suspended{};
+  burn(1024 + result->data.size() + result->names.size() * bytes_per_fuel);
+  scratch().answers.push_back({result->error, std::move(result->data), std::move(result->stream),
+                               result->status, std::move(result->names)});
+}
+
+std::string Process::absolute(std::string_view path) const {
+  // No file has an empty name, or this one.
+  if (path.empty()) return "/dev/null/";
+  if (path.starts_with('/')) return std::string(path);
+  const std::string& directory = state.settings->directory;
+  return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", path);
+}
+
+const Answer& Process::stat(std::string_view path, bool follow_link) {
+  return ask([&] { return Io::stat(absolute(path), follow_link, state.descriptors); });
+}
+
+bool Process::can_access(std::string_view path, int mode) {
+  return ask([&] { return Io::access(absolute(path), mode); }).error == 0;
+}
+
+const Answer& Process::open(std::string_view path, int flags) {
+  return ask(
+      [&] { return Io::open(absolute(path), flags, 0666 & ~state.settings->umask, state.descriptors); });
+}
+
+std::string_view describe_errno(int error) {
+  const char* text = strerrordesc_np(error);
+  return text != nullptr ? text : "Unknown error";
+}
+
+std::string join(std::span<const Text> words, std::size_t limit) {
+  std::string text;
+  for (const Text& word : words) {
+    if (&word != words.data()) text += ' ';
+    if (text.size() >= limit) break;
+    text += word.view().substr(0, limit - text.size());
+  }
+  return text;
+}
+
+}  // namespace vproc::shell

@@ -1,0 +1,99 @@
+// A shell during one slice: its state, and the small operations that every instruction is made of.
+#pragma once
+
+#include "shell/error.h"
+#include "shell/services.h"
+#include "shell/state/state.h"
+#include "vproc/vproc.h"
+
+namespace vproc::shell {
+
+// An instruction that does not say `next` is run again from its start, perhaps on another node.
+enum class Flow : std::uint8_t {
+  next,
+  again,    // It has made progress.
+  blocked,  // Until the process is woken.
+};
+
+// Thrown by Process::ask. The instruction will start over, and get the earlier answers again at once.
+struct Suspended {};
+
+class Process {
+ public:
+  Process(State& its_state, Vproc& its_vproc, Services& node_services);
+  Process(const Process&) = delete;
+  ~Process();
+
+  Scratch& scratch() const { return *state.scratch; }
+  bool has(Option option) const { return state.options.has(option); }
+  bool is_interactive() const { return has(Option::interactive) && !state.is_subshell; }
+  JobTable& jobs();
+  Text pop_word();
+
+  // Work is paid for in fuel, and the slice ends when that runs out.
+  void burn(std::size_t bytes) { fuel -= static_cast<std::int64_t>(bytes / bytes_per_fuel); }
+  // Lets the core act on a signal that may just have stopped or killed us.
+  void yield() { fuel = std::min<std::int64_t>(fuel, 0); }
+  // For a string that one instruction could otherwise grow without bound.
+  void check_size(std::size_t bytes) const;
+
+  // Variables. These throw ShellError if one is read-only.
+  Variable& writable(const Name& name);
+  Variable& assign(const Name& name, Text value);
+  void unset(const Name& name);
+  std::string_view value_of(const Name& name, std::string_view if_unset = {}) const;
+
+  // Output is queued, and written before the next instruction.
+  void write(int descriptor, std::string text, std::string_view builtin = {});
+  void complain(std::string_view message);  // Adds the file and line.
+  std::string complaint(std::string_view message) const;
+  std::uint32_t line() const;
+
+  // One call at a time, which `make` starts unless it is already under way. Empty until it has ended.
+  template <class Make>
+  std::optional<IoResult> perform(Make make) {
+    if (!scratch().io) scratch().io = make();
+    return services.streams.poll(scratch().io, self);
+  }
+  // For questions to the file system. An instruction must change nothing until it has asked its last one.
+  template <class Make>
+  const Answer& ask(Make make) {
+    if (asked_ == scratch().answers.size()) remember(perform(make));
+    return scratch().answers[asked_++];
+  }
+  void forget_answers() { scratch().answers.clear(), asked_ = 0; }
+  std::string absolute(std::string_view path) const;
+  const Answer& stat(std::string_view path, bool follow_link = true);
+  bool can_access(std::string_view path, int mode);
+  const Answer& open(std::string_view path, int flags);
+
+  // Whether a trap could start now.
+  bool has_signal() const { return !state.in_handler && (state.due_signal != 0 || self.has_signal()); }
+
+  static constexpr std::size_t bytes_per_fuel = 32;
+  State& state;
+  Vproc& self;
+  Services& services;
+  std::int64_t fuel;
+  bool has_ended = false;  // By exit or exec.
+
+ private:
+  void remember(std::optional<IoResult> result);
+
+  std::size_t asked_ = 0;
+};
+
+// The variables that the shell itself uses. Each is short enough to own no memory.
+namespace names {
+inline const Name cdpath("CDPATH"), env("ENV"), home("HOME"), ifs("IFS"), oldpwd("OLDPWD"), optarg("OPTARG"),
+    optind("OPTIND"), path("PATH"), ppid("PPID"), ps1("PS1"), ps2("PS2"), ps4("PS4"), pwd("PWD"),
+    wait_reason("WAIT_REASON");
+}
+inline constexpr std::string_view default_ifs = " \t\n";
+inline constexpr std::string_view default_path =
+    "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
+
+std::string_view describe_errno(int error);
+std::string join(std::span<const Text> words, std::size_t limit = std::string::npos);
+
+}  // namespace vproc::shell

@@ -1,0 +1,169 @@
+#include "shell/run/programs.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "shell/run/control.h"
+#include "shell/run/jobs.h"
+#include "shell/run/start.h"
+#include "shell/run/traps.h"
+#include "shell/shell.h"
+#include "shell/sleeper.h"
+
+namespace vproc::shell {
+namespace {
+
+using Words = std::span<const Text>;
+constexpr std::size_t header_size = 128;
+
+[[noreturn]] void cannot_run(std::string_view name, int error) {
+  if (error == ENOENT) throw ShellError{fmt::format("{}: not found", name), 127};
+  throw ShellError{fmt::format("{}: {}", name, describe_errno(error)), 126};
+}
+
+Program program_of(Process& process, std::string path, Words words) {
+  const Settings& settings = *process.state.settings;
+  Program program{.path = std::move(path),
+                  .directory = settings.directory,
+                  .umask = settings.umask,
+                  .limits = settings.limits,
+                  .descriptors = process.state.descriptors};
+  for (const Text& word : words) program.arguments.emplace_back(word.view());
+  for (const Variable* variable : process.state.variables.sorted()) {
+    if (!variable->exported || !variable->is_set) continue;
+    program.environment.push_back(fmt::format("{}={}", variable->name.view(), variable->value.view()));
+    process.burn(program.environment.back().size());
+  }
+  return program;
+}
+
+std::unique_ptr<Pproc> new_shell(Process& process, Program program) {
+  return std::make_unique<Shell>(process.services, initial_state(std::move(program), process.services));
+}
+
+// A subshell that does `exec "$@"`, for what must be done by the new process itself.
+std::unique_ptr<Pproc> executor(Process& process, Words words) {
+  State child = subshell_state(process, Needs{});
+  child.arguments = make_arguments(words);
+  child.options.set(Option::xtrace, false);
+  const std::string_view file = process.state.at.code->file;
+  child.at = {process.services.library.compile({file, process.line(), "exec \"$@\""}, {}).code};
+  return std::make_unique<Shell>(process.services, std::move(child));
+}
+
+std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_view search_path) {
+  const std::string_view name = words.front();
+  if (name == "sleep") {
+    SleepState state{parse_sleep(words.subspan(1)), Text(join(words, max_listed_command)),
+                     process.state.descriptors};
+    return std::make_unique<Sleeper>(process.services, std::move(state));
+  }
+  if (name == "setsid") return executor(process, words);
+  if (name == "vsh") return new_shell(process, program_of(process, "", words));
+
+  const OrErrno<std::string> path = search(process, name, search_path, X_OK);
+  if (!path) cannot_run(name, path.error());
+  const Answer& header = process.ask([&] { return Io::load(process.absolute(*path), header_size); });
+  Program program = program_of(process, *path, words);
+  const std::string_view first_line = std::string_view(header.data).substr(0, header.data.find('\n'));
+  if (header.error == 0 && !first_line.starts_with("#!") && !first_line.starts_with("\177ELF")) {
+    // Where execve would say ENOEXEC, the file is a script for this shell.
+    if (first_line.find('\0') != std::string_view::npos) cannot_run(name, ENOEXEC);
+    program.arguments.front() = *path;
+    program.arguments.insert(program.arguments.begin(), {"vsh", "--"});
+    return new_shell(process, std::move(program));
+  }
+  if (process.services.launcher == nullptr) cannot_run(name, ENOSYS);
+  OrErrno<std::unique_ptr<Pproc>> launched = process.services.launcher->launch(std::move(program));
+  if (!launched) cannot_run(name, launched.error());
+  return std::move(*launched);
+}
+
+// Becomes the leader of a session, and drops `setsid` and its options from the words.
+Flow run_setsid(Process& process, std::size_t first) {
+  Scratch& scratch = process.scratch();
+  const auto start = scratch.words.begin() + static_cast<std::ptrdiff_t>(first);
+  auto command = start + 1;
+  bool forks = process.self.pgid().number == process.self.pid().number && !scratch.progress.calling,
+       waits = false;
+  while (command != scratch.words.end() && command->view().starts_with('-')) {
+    const std::string_view option = *command++;
+    if (option == "--") break;
+    const std::string_view letters = option == "--fork" ? "f" : option == "--wait" ? "w" : option.substr(1);
+    if (letters.find_first_not_of("fw") != std::string_view::npos) {
+      throw ShellError{fmt::format("setsid: unrecognized option '{}'", option), 1};
+    }
+    forks = forks || letters.find('f') != std::string_view::npos;
+    waits = waits || letters.find('w') != std::string_view::npos;
+  }
+  if (command == scratch.words.end()) throw ShellError{"setsid: no command specified", 1};
+
+  if (forks) {
+    if (process.has_signal()) return start_trap(process), Flow::again;
+    scratch.words.erase(start + 1, command);
+    process.state.options.set(Option::monitor, false);
+    fork_program(process, executor(process, Words(scratch.words).subspan(first)), "");
+    if (!waits) process.state.foreground = nullptr;
+    process.state.is_exiting = true;
+    exit_shell(process, 0);
+    return Flow::again;
+  }
+  if (!std::exchange(scratch.progress.calling, true)) process.self.setsid();
+  const std::optional<Vproc::CallResult> result = process.self.take_result();
+  if (!result) return Flow::blocked;
+  scratch.progress.calling = false;
+  if (result->error) {
+    throw ShellError{fmt::format("setsid: {}", describe(*result->error)),
+                     is_retryable(*result->error) ? 75 : 1};
+  }
+  // What is left is run by `exec`, since it must not be taken for a function or a builtin.
+  scratch.words.erase(start, command);
+  scratch.words.erase(scratch.words.begin(), scratch.words.begin() + static_cast<std::ptrdiff_t>(first));
+  scratch.words.insert(scratch.words.begin(), {Text("exec"), Text("--")});
+  return Flow::again;
+}
+
+}  // namespace
+
+bool is_managed_program(std::string_view name) {
+  return name == "sleep" || name == "setsid" || name == "vsh";
+}
+
+OrErrno<std::string> search(Process& process, std::string_view name, std::string_view path, int mode) {
+  int error = ENOENT;
+  if (name.empty()) return tl::unexpected(error);
+  const bool as_given = name.find('/') != std::string_view::npos;
+  for (const std::string_view directory : split(as_given ? "" : path, ':')) {
+    std::string candidate = directory.empty() ? std::string(name) : fmt::format("{}/{}", directory, name);
+    const Answer& found = process.stat(candidate);
+    if (found.error == EIO || (as_given && found.error == EACCES)) return tl::unexpected(found.error);
+    if (found.error != 0) continue;
+    if (S_ISREG(found.status.mode) && process.can_access(candidate, mode)) return candidate;
+    error = EACCES;
+  }
+  return tl::unexpected(error);
+}
+
+Flow run_program(Process& process, std::size_t first, std::string_view path) {
+  // A question in flight must have its answer before the scratch is set aside.
+  if (process.has_signal() && !process.scratch().io) return start_trap(process), Flow::again;
+  const Words words = Words(process.scratch().words).subspan(first);
+  std::unique_ptr<Pproc> child = load_program(process, words, path);
+  if (process.has_signal()) return start_trap(process), Flow::again;
+  fork_program(process, std::move(child),
+               process.has(Option::monitor) ? join(words, max_listed_command) : "");
+  return Flow::next;
+}
+
+Flow exec_program(Process& process, std::size_t first, std::string_view path) {
+  const Words words = Words(process.scratch().words).subspan(first);
+  if (words.front() == "setsid") return run_setsid(process, first);
+  std::unique_ptr<Pproc> replacement = load_program(process, words, path);
+  if (process.has_signal()) return start_trap(process), Flow::again;
+  if (process.is_interactive()) reset_dispositions(process, process.self);
+  process.self.exec(std::move(replacement));
+  process.has_ended = true;
+  return Flow::blocked;
+}
+
+}  // namespace vproc::shell

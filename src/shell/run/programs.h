@@ -1,0 +1,20 @@
+// Commands that are neither functions nor builtins: real programs, and the managed `sleep`, `setsid` and
+// `vsh`.
+#pragma once
+
+#include "shell/run/process.h"
+
+namespace vproc::shell {
+
+bool is_managed_program(std::string_view name);
+
+// The first regular file of that name on `path` that allows `mode`. ENOENT, or EACCES if there was another.
+OrErrno<std::string> search(Process& process, std::string_view name, std::string_view path, int mode);
+
+// These take the command's words from `first` on, and throw ShellError with status 126 or 127.
+// Runs it as the foreground job, or else a trap that is due first.
+Flow run_program(Process& process, std::size_t first, std::string_view path);
+// Replaces this shell with it.
+Flow exec_program(Process& process, std::size_t first, std::string_view path);
+
+}  // namespace vproc::shell

@@ -1,0 +1,168 @@
+#include "shell/run/start.h"
+
+#include <fcntl.h>
+
+#include "shell/run/control.h"
+#include "shell/run/interpreter.h"
+#include "shell/run/traps.h"
+
+namespace vproc::shell {
+namespace {
+
+Variable variable_of(const Name& name, std::string_view value, bool exported = false) {
+  return {name.text, Text(value), name.hash, true, exported};
+}
+
+VariableTable initial_variables(const Program& program) {
+  VariableTable table;
+  table.add(variable_of(names::path, default_path));
+  table.add(variable_of(names::ps1, "$ "));
+  table.add(variable_of(names::ps2, "> "));
+  table.add(variable_of(names::ps4, "+ "));
+  for (const std::string_view entry : program.environment) {
+    const std::size_t equals = entry.find('=');
+    if (equals == std::string_view::npos) continue;
+    table.put(variable_of(Name(entry.substr(0, equals)), entry.substr(equals + 1), true));
+  }
+  table.put(variable_of(names::ifs, default_ifs));
+  table.put(variable_of(names::optind, "1"));
+  table.put(variable_of(names::ppid, "1"));
+  if (table.find(names::pwd.text, names::pwd.hash) == nullptr)
+    table.add(variable_of(names::pwd, program.directory, true));
+  return table;
+}
+
+// An inherited PWD may be another name for our directory, through symbolic links, or be out of date.
+std::string logical_directory(Process& process) {
+  const std::string& given = process.state.settings->directory;
+  const std::string_view pwd = process.value_of(names::pwd);
+  if (pwd == given || !pwd.starts_with('/') || pwd.find("/.") != std::string_view::npos) return given;
+  const Answer inherited = process.stat(pwd);
+  const FileStatus actual = process.stat(given).status;
+  const bool same = inherited.error == 0 && inherited.status.inode == actual.inode &&
+                    inherited.status.device == actual.device;
+  return same ? std::string(pwd) : given;
+}
+
+struct CommandLine {
+  Options options;
+  Input input;
+  Text name;
+  Arguments arguments;
+};
+
+CommandLine read_command_line(Process& process) {
+  const State& state = process.state;
+  CommandLine result{.name = state.settings->name};
+  std::span<const Text> words = state.arguments.list();
+  bool has_text = false, chose_monitor = false;
+  words = words.subspan(parse_options(words, result.options, [&](char letter, bool) {
+    has_text = has_text || letter == 'c';
+    chose_monitor = chose_monitor || letter == 'm';
+    return letter == 'c' || letter == 'l';
+  }));
+  const auto take = [&] { return std::exchange(words, words.subspan(1)).front(); };
+  if (!words.empty() && (words.front() == "-" || words.front() == "--")) take();
+
+  if (has_text) {
+    if (words.empty()) raise_error("-c requires an argument");
+    result.input.text = take();
+    if (!words.empty()) result.name = take();
+  } else if (!words.empty() && !result.options.has(Option::read_stdin)) {
+    result.name = take();
+    const Answer& script = process.open(result.name, O_RDONLY);
+    if (script.error != 0) {
+      throw ShellError{fmt::format("cannot open {}: {}", result.name.view(), describe_errno(script.error)),
+                       127};
+    }
+    result.input.stream = script.stream;
+  } else {
+    result.input = {.kind = Input::Kind::standard_input, .at_end = false};
+    result.options.set(Option::read_stdin, true);
+    const auto is_terminal = [&](int fd) {
+      return state.descriptors.get(fd) && state.descriptors.get(fd)->is_terminal();
+    };
+    if (is_terminal(0) && is_terminal(2)) result.options.set(Option::interactive, true);
+  }
+  if (result.options.has(Option::interactive) && !chose_monitor) result.options.set(Option::monitor, true);
+  result.input.file = result.name;
+  result.arguments = make_arguments(words);
+  return result;
+}
+
+void become_interactive(Process& process) {
+  State& state = process.state;
+  guard_interactive_shell(process);
+  const Stream& input = state.descriptors.get(0);
+  if (process.has(Option::monitor) && input != nullptr && input->is_terminal()) {
+    state.terminal = input;
+    process.scratch().effects.push_back({Io::set_foreground(input, process.self.pgid().number)});
+  }
+  if (process.value_of(names::env).empty()) return;
+  const std::string file = quote(expand_prompt(process, names::env));
+  state.frames.emplace_back(Input{.kind = Input::Kind::eval,
+                                  .file = state.settings->name,
+                                  .text = Text(fmt::format("if [ -r {0} ]; then . {0}; fi", file))});
+}
+
+}  // namespace
+
+State initial_state(Program program, Services& services) {
+  std::vector<Text> words(program.arguments.begin(), program.arguments.end());
+  if (words.empty()) words.emplace_back("vsh");
+  State state{.variables = Variables(initial_variables(program), services.environments),
+              .arguments = make_arguments(std::span(words).subspan(1)),
+              .functions = std::make_shared<Functions>(),
+              .settings = std::make_shared<Settings>(),
+              .descriptors = std::move(program.descriptors)};
+  *state.settings = {.name = words.front(),
+                     .directory = std::move(program.directory),
+                     .umask = program.umask,
+                     .limits = std::move(program.limits)};
+  if (words.size() > 1 && words[1] == "--") words.erase(words.begin() + 1);
+  state.settings->command = Text(join(words, max_listed_command));
+  return state;
+}
+
+Flow start_shell(Process& process) {
+  State& state = process.state;
+  std::string directory = logical_directory(process);
+  CommandLine command_line = read_command_line(process);
+
+  Settings& settings = unshare(state.settings);
+  settings.name = command_line.name;
+  settings.shell_pid = process.self.pid().number;
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if (process.self.disposition(signal) == Disposition::ignored) settings.ignored_on_entry |= bit_of(signal);
+  }
+  if (process.value_of(names::pwd) != directory) process.assign(names::pwd, Text(directory));
+  settings.directory = std::move(directory);
+  if (process.self.ppid() != init_pid) process.assign(names::ppid, Text::of(process.self.ppid().number));
+  state.options = command_line.options;
+  state.arguments = std::move(command_line.arguments);
+  state.frames.emplace_back(std::move(command_line.input));
+  state.started = true;
+  if (process.is_interactive()) become_interactive(process);
+  return Flow::again;
+}
+
+std::size_t parse_options(std::span<const Text> words, Options& options,
+                          const std::function<bool(char letter, bool on)>& other) {
+  std::size_t next = 0;
+  while (next < words.size()) {
+    const std::string_view word = words[next];
+    if (word == "-" || word == "--" || (!word.starts_with('-') && !word.starts_with('+'))) break;
+    ++next;
+    const bool on = word.front() == '-';
+    for (const char letter : word.substr(1)) {
+      if (letter == 'o' && next < words.size()) {
+        options.set_by_name(words[next++], on);
+      } else if (!other(letter, on)) {
+        options.set_by_letter(letter, on);
+      }
+    }
+  }
+  return next;
+}
+
+}  // namespace vproc::shell

@@ -1,0 +1,28 @@
+// What the managed processes of one node share.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "shell/code/library.h"
+#include "shell/host.h"
+#include "shell/state/scratch.h"
+#include "shell/state/variables.h"
+
+namespace vproc::shell {
+
+struct Services {
+  Timers& timers;
+  Streams& streams;
+  Launcher* launcher;
+  ShellOptions options;
+
+  Library library;
+  Interner<Environment> environments;
+  std::unique_ptr<Scratch> spare_scratch;
+  // The bytes that each job's larger shells hold here. The shells own the counts.
+  absl::flat_hash_map<JobId, std::weak_ptr<std::size_t>> job_bytes;
+  // Values of $WAIT_REASON, by kind of status and signal.
+  absl::flat_hash_map<std::pair<Status::Kind, int>, Text> wait_reasons;
+};
+
+}  // namespace vproc::shell

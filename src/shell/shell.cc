@@ -1,0 +1,114 @@
+#include "shell/shell.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+#include "shell/image.h"
+#include "shell/run/interpreter.h"
+#include "shell/run/jobs.h"
+
+namespace vproc::shell {
+namespace {
+
+constexpr std::size_t unaccounted_bytes = 4096;
+// A trap that loops for ever must not put off SIGTERM for ever.
+constexpr std::uint16_t max_shielded_slices = 1000;
+
+}  // namespace
+
+Shell::~Shell() {
+  if (account_ != nullptr) *account_->job_bytes -= account_->bytes;
+}
+
+void Shell::run() {
+  if (run_slice() && services_.options.restore_every_step && !has_call_in_flight()) restore_in_place();
+}
+
+bool Shell::run_slice() {
+  Process process(state_, *self_, services_);
+  if (services_.options.restore_every_step) process.fuel = 1;
+  const std::int64_t fuel = process.fuel;
+  if (state_.foreground != nullptr || state_.jobs != nullptr) reap(process);
+  Flow flow = interpret(process);
+  if (process.has_ended) return false;
+
+  // No unit of fuel allocates much, so measuring this seldom keeps both the cost and the overshoot small.
+  unaudited_fuel_ += static_cast<std::uint32_t>(std::min<std::int64_t>(fuel - process.fuel, 1 << 30));
+  const std::size_t known = account_ != nullptr ? account_->bytes : 0;
+  if (unaudited_fuel_ * Process::bytes_per_fuel > std::max(known / 4, 4 * unaccounted_bytes) &&
+      !has_call_in_flight()) {
+    try {
+      audit(process);
+    } catch (const ShellError& error) {
+      fail_command(process, error);
+      flow = Flow::again;
+    }
+  }
+  is_waiting_ = flow == Flow::blocked && process.scratch().effects.empty();
+  slices_in_handler_ = state_.in_handler ? std::min<int>(slices_in_handler_ + 1, max_shielded_slices) : 0;
+  if (flow == Flow::again) self_->wake();
+  return true;
+}
+
+void Shell::audit(Process& process) {
+  unaudited_fuel_ = 0;
+  const std::size_t bytes = footprint(state_);
+  if (account_ == nullptr) {
+    if (bytes < unaccounted_bytes) return;
+    auto& jobs = services_.job_bytes;
+    account_ = std::make_unique<Account>(Account{jobs[self_->job().id].lock()});
+    if (account_->job_bytes == nullptr) {
+      absl::erase_if(jobs, [](const auto& entry) { return entry.second.expired(); });
+      jobs[self_->job().id] = account_->job_bytes = std::make_shared<std::size_t>(0);
+    }
+  }
+  const bool has_grown = bytes > account_->bytes;
+  *account_->job_bytes += bytes - std::exchange(account_->bytes, bytes);
+  const ShellOptions& limits = process.services.options;
+  if (has_grown && bytes > limits.max_process_bytes) {
+    raise_error("Out of space: a shell may use {} MiB", limits.max_process_bytes >> 20);
+  }
+  if (has_grown && *account_->job_bytes > limits.max_job_bytes) {
+    raise_error("Out of space: a job's shells may use {} MiB on one node", limits.max_job_bytes >> 20);
+  }
+}
+
+bool Shell::is_handling_signals() const {
+  const bool has_more = state_.due_signal != 0 || self_->has_signal();
+  if (!state_.in_handler) return has_more && state_.foreground == nullptr;
+  const bool is_killing = state_.scratch != nullptr && state_.scratch->progress.calling;
+  return has_more || (!is_waiting_ && !is_killing && slices_in_handler_ < max_shielded_slices);
+}
+
+bool Shell::has_call_in_flight() const {
+  const Scratch* scratch = state_.scratch.get();
+  return scratch != nullptr &&
+         (scratch->io.in_flight() || (!scratch->effects.empty() && scratch->effects.front().io.in_flight()));
+}
+
+bool Shell::finish() {
+  if (has_call_in_flight()) return false;
+  state_.scratch.reset();
+  state_.frames.clear();
+  state_.descriptors.close_all();
+  state_.terminal.reset();
+  return true;
+}
+
+Pproc::Freeze Shell::freeze(NodeId /*to*/) {
+  return {has_call_in_flight() ? Freeze::State::not_yet : Freeze::State::frozen};
+}
+
+void Shell::save(Writer& image, NodeId /*to*/) { save_image(image, state_, services_); }
+
+void Shell::restore_in_place() {
+  std::string bytes;
+  Writer out(bytes);
+  save_image(out, state_, services_);
+  Reader in(bytes);
+  auto copy = load_image(in, services_);
+  INVARIANT(copy && in.rest().empty(), "process {} cannot read its own image", self_->pid().number);
+  state_ = std::get<State>(std::move(*copy));
+}
+
+}  // namespace vproc::shell

@@ -1,0 +1,78 @@
+#include "shell/state/functions.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+namespace vproc::shell {
+namespace {
+
+constexpr std::size_t max_analyses = 256;
+constexpr auto read_by_the_shell =
+    std::to_array<std::string_view>({"IFS", "PATH", "HOME", "PWD", "OLDPWD", "CDPATH", "OPTIND", "PS4"});
+
+// False if the action does not parse.
+bool compile_all(std::string_view action, Library& library, std::vector<CodePtr>& codes) {
+  try {
+    while (!action.empty()) {
+      const Compiled compiled = library.compile({.text = action}, {});
+      codes.push_back(compiled.code);
+      action.remove_prefix(compiled.length);
+    }
+    return true;
+  } catch (const SyntaxError&) {
+    return false;
+  }
+}
+
+}  // namespace
+
+const Function* Functions::find(std::string_view name) const {
+  const auto found = table_.find(name);
+  return found != table_.end() ? &found->second : nullptr;
+}
+
+void Functions::define(Function function) {
+  table_[std::string(function.site().name.view())] = function;
+  analyses_.clear();
+}
+
+void Functions::remove(std::string_view name) {
+  table_.erase(name);
+  analyses_.clear();
+}
+
+const Needs& Functions::needs_of(const CodePtr& code, const ForkSite& site, Library& library) const {
+  if (const auto known = analyses_.find(&site); known != analyses_.end()) return known->second.needs;
+  if (analyses_.size() == max_analyses) analyses_.clear();
+  return (analyses_[&site] = {code, analyse(site.mentions, library)}).needs;
+}
+
+Needs Functions::analyse(const Mentions& start, Library& library) const {
+  Needs needs{.everything = false};
+  for (const std::string_view name : read_by_the_shell) needs.hashes.push_back(hash_of(name));
+  std::vector<CodePtr> trap_code;
+  std::vector<const Mentions*> unvisited{&start};
+  absl::flat_hash_set<const Mentions*> seen;
+  while (!unvisited.empty()) {
+    const Mentions& mentions = *unvisited.back();
+    unvisited.pop_back();
+    if (!seen.insert(&mentions).second) continue;
+    if (mentions.anything) return {};
+    needs.numbers = needs.numbers || mentions.numbers;
+    needs.hashes.insert(needs.hashes.end(), mentions.variables.begin(), mentions.variables.end());
+    for (const std::string& command : mentions.commands) {
+      if (const Function* function = find(command)) unvisited.push_back(&function->site().mentions);
+    }
+    std::size_t fresh = trap_code.size();
+    for (const std::string& action : mentions.trap_actions) {
+      if (!compile_all(action, library, trap_code)) return {};
+    }
+    for (; fresh < trap_code.size(); ++fresh) unvisited.push_back(&trap_code[fresh]->mentions);
+  }
+  std::ranges::sort(needs.hashes);
+  needs.hashes.erase(std::unique(needs.hashes.begin(), needs.hashes.end()), needs.hashes.end());
+  return needs;
+}
+
+}  // namespace vproc::shell

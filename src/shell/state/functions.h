@@ -1,0 +1,42 @@
+// A shell's functions, shared between relatives until one of them defines another.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+
+#include "shell/code/library.h"
+#include "shell/state/variables.h"
+
+namespace vproc::shell {
+
+struct Function {
+  const FunctionSite& site() const { return code->functions[index]; }
+
+  CodePtr code;
+  std::uint32_t index = 0;
+};
+
+class Functions {
+ public:
+  using Table = absl::btree_map<std::string, Function, std::less<>>;
+
+  const Function* find(std::string_view name) const;
+  const Table& table() const { return table_; }
+  void define(Function function);
+  void remove(std::string_view name);
+
+  // What the stages of `site`, which is part of `code`, could read when these are the functions.
+  const Needs& needs_of(const CodePtr& code, const ForkSite& site, Library& library) const;
+
+ private:
+  struct Analysis {
+    CodePtr code;  // Keeps the site's address from being reused.
+    Needs needs;
+  };
+  Needs analyse(const Mentions& start, Library& library) const;
+
+  Table table_;
+  mutable absl::flat_hash_map<const ForkSite*, Analysis> analyses_;
+};
+
+}  // namespace vproc::shell

@@ -1,0 +1,78 @@
+// What a shell remembers of the children that it started with `&`, or that have stopped.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+#include <optional>
+
+#include "shell/text.h"
+#include "vproc/signal.h"
+
+namespace vproc::shell {
+
+// One pipeline. (A vproc::Job is everything descended from one `vp run`.)
+struct ShellJob {
+  enum class State : std::uint8_t { running, stopped, done };
+  struct Member {
+    std::uint32_t pid = 0;
+    Status status = Status::continued();  // Which stands for running.
+  };
+
+  State state() const;
+  Status status() const;                          // Of the whole, once it is not running.
+  bool record(std::uint32_t pid, Status status);  // False if that is no live member.
+  void mark_continued();
+
+  absl::InlinedVector<Member, 2> members;  // Never empty.
+  Text command;
+  std::uint32_t group = 0;    // 0 without job control.
+  std::uint32_t recency = 0;  // When it last started or stopped.
+  bool pipefail = false;
+  bool changed = false;  // Since the user was last told.
+};
+
+// Everything that `wait` and a child's exit do takes constant time, however many jobs there are.
+class JobTable {
+ public:
+  using Number = std::uint32_t;  // As in %1. 0 is no job.
+
+  Number add(ShellJob job, Number wanted = 0);
+  ShellJob* find(Number number);
+  Number number_of(std::uint32_t pid) const;
+  void record(std::uint32_t pid, Status status);
+  ShellJob take(Number number);
+
+  // A job that has been reported as done loses its number, but `wait` can still have its status.
+  void retire(Number number);
+  std::optional<Status> take_retired(std::uint32_t pid);
+
+  Number first_done();
+  bool has_unfinished() const { return unfinished_ > 0; }
+  bool has_running() const;
+  void forget_finished();
+  std::vector<Number> numbers() const;  // Rising.
+  std::pair<Number, Number> current_and_previous() const;
+  std::size_t footprint() const { return 128 * jobs_.size() + 16 * retired_.size(); }
+
+  void write(Writer& out) const;
+  void read(Reader& in);
+
+  Usage usage;  // Of the children waited for.
+
+ private:
+  void insert(Number number, ShellJob job);
+  bool is_done(const std::pair<Number, std::uint32_t>& entry);
+
+  absl::flat_hash_map<Number, ShellJob> jobs_;
+  absl::flat_hash_map<std::uint32_t, Number> numbers_;  // By member.
+  absl::btree_map<std::uint32_t, Status> retired_;
+  // Numbers and first PIDs, in the order that the jobs ended. Those taken since are skipped, not erased.
+  std::deque<std::pair<Number, std::uint32_t>> done_;
+  Number highest_ = 0;
+  std::uint32_t unfinished_ = 0, stopped_ = 0, clock_ = 0;
+};
+
+}  // namespace vproc::shell

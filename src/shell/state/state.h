@@ -1,0 +1,75 @@
+// The whole state of a shell. Its image is these fields, in order: see image.cc.
+#pragma once
+
+#include "shell/state/frames.h"
+#include "shell/state/functions.h"
+#include "shell/state/job_table.h"
+#include "shell/state/options.h"
+#include "streams/launcher.h"
+
+namespace vproc::shell {
+
+// What seldom changes, and is shared between relatives until it does.
+struct Settings {
+  Text name;     // $0
+  Text command;  // For `ps`.
+  std::uint32_t shell_pid = 0;
+  std::string directory;
+  std::uint32_t umask = 022;
+  std::vector<ResourceLimit> limits;
+  SignalMask ignored_on_entry = 0;
+  Aliases aliases;
+  std::map<std::string, std::string> hashed;  // By `hash`.
+};
+
+struct Trap {
+  Text action;  // Empty to ignore the signal.
+  std::uint32_t line = 0;
+  std::uint8_t signal = 0;  // 0 for EXIT.
+  bool inherited = false;   // Listed by `$(trap)`, but never run.
+};
+
+struct Foreground {
+  ShellJob job;
+  JobTable::Number number = 0;  // If `fg` brought it here.
+  bool is_substitution = false;
+};
+
+struct State {
+  Position at;
+  std::vector<Frame> frames;
+  std::unique_ptr<Scratch> scratch;
+  Variables variables;
+  Arguments arguments;
+  std::shared_ptr<Functions> functions;
+  std::shared_ptr<Settings> settings;
+  std::vector<Trap> traps;  // In order of signal.
+  Descriptors descriptors;
+  std::unique_ptr<JobTable> jobs;
+  std::unique_ptr<Foreground> foreground;
+  Stream terminal;  // Only in an interactive shell that has taken charge of it.
+  Options options;
+  int status = 0;
+  std::uint32_t last_background = 0;
+  std::uint8_t due_signal = 0;  // Taken by `wait`; its trap runs next.
+  bool started = false;
+  bool tested = false;      // Inside a command whose failure does not count for `set -e`.
+  bool in_handler = false;  // Of a signal.
+  bool is_exiting = false;  // The EXIT trap has started.
+  bool is_subshell = false;
+  bool forked_in_function = false, forked_in_loop = false;
+  // This shell was once stopped along with its children, so their stops say nothing about what it should do.
+  bool waits_through_stops = false;
+};
+
+// Gives `shared` an object of its own, if it has to.
+template <class T>
+T& unshare(std::shared_ptr<T>& shared) {
+  if (shared.use_count() > 1) shared = std::make_shared<T>(*shared);
+  return *shared;
+}
+
+// About how much memory it holds, counting only its share of what it shares.
+std::size_t footprint(const State& state);
+
+}  // namespace vproc::shell

@@ -1,0 +1,183 @@
+#include "shell/state/variables.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace vproc::shell {
+namespace {
+
+constexpr std::size_t max_unindexed = 12;
+// A fork copies up to this many small variables. With more, they go to the frozen layer first.
+constexpr std::size_t max_copied = 24;
+// Longer values are never frozen, so that a child that does not need them can leave them behind.
+constexpr std::size_t max_small = 128;
+
+bool is_small(const Variable& variable) { return variable.value.size() <= max_small; }
+
+std::shared_ptr<const Environment> intern(std::string_view identity, Interner<Environment>& environments) {
+  return environments.intern(identity, [&]() -> std::shared_ptr<const Environment> {
+    std::optional<VariableTable> table = decode<VariableTable>(identity);
+    if (!table) return nullptr;
+    return std::make_shared<Environment>(Environment{std::string(identity), std::move(*table)});
+  });
+}
+
+}  // namespace
+
+const Variable* VariableTable::find(std::string_view name, std::uint32_t hash) const {
+  if (slots_ == nullptr) {
+    for (const Variable& entry : entries_) {
+      if (entry.hash == hash && entry.name == name) return &entry;
+    }
+    return nullptr;
+  }
+  const std::vector<std::uint32_t>& slots = *slots_;
+  for (std::size_t at = hash; slots[at &= slots.size() - 1] != 0; ++at) {
+    const Variable& entry = entries_[slots[at] - 1];
+    if (entry.hash == hash && entry.name == name) return &entry;
+  }
+  return nullptr;
+}
+
+Variable& VariableTable::add(Variable variable) {
+  entries_.push_back(std::move(variable));
+  const auto count = static_cast<std::uint32_t>(entries_.size());
+  if (slots_ != nullptr && 2 * std::size_t{count} <= slots_->size()) {
+    index(count);
+  } else if (count > max_unindexed) {
+    slots_ = std::make_unique<std::vector<std::uint32_t>>(4 * std::bit_floor(count));
+    for (std::uint32_t position = 1; position <= count; ++position) index(position);
+  }
+  return entries_.back();
+}
+
+void VariableTable::index(std::uint32_t position) {
+  std::vector<std::uint32_t>& slots = *slots_;
+  std::size_t at = entries_[position - 1].hash;
+  while (slots[at &= slots.size() - 1] != 0) ++at;
+  slots[at] = position;
+}
+
+void VariableTable::put(Variable variable) {
+  if (Variable* entry = find(variable.name, variable.hash)) {
+    *entry = std::move(variable);
+  } else {
+    add(std::move(variable));
+  }
+}
+
+void VariableTable::read(Reader& in) {
+  for (std::size_t left = in.length(); left > 0 && in.ok(); --left) {
+    auto variable = in.take<Variable>();
+    if (variable.hash != hash_of(variable.name)) in.reject();
+    put(std::move(variable));
+  }
+}
+
+Variables::Variables(const VariableTable& initial, Interner<Environment>& environments)
+    : environment_(intern(encode(initial), environments)) {}
+
+const Variable* Variables::find(std::string_view name, std::uint32_t hash) const {
+  const Variable* variable = own_.find(name, hash);
+  return variable != nullptr ? variable : find_inherited(name, hash);
+}
+
+const Variable* Variables::find_inherited(std::string_view name, std::uint32_t hash) const {
+  const Variable* variable = frozen_ != nullptr ? frozen_->find(name, hash) : nullptr;
+  return variable != nullptr ? variable : environment_->table.find(name, hash);
+}
+
+Variable Variables::copy_of(const Name& name) const {
+  const Variable* variable = find(name);
+  return variable != nullptr ? *variable : Variable{.name = name.text, .hash = name.hash};
+}
+
+Variable& Variables::modify(const Name& name) {
+  if (Variable* variable = own_.find(name.text, name.hash)) return *variable;
+  if (own_.entries().size() >= 256 && std::has_single_bit(own_.entries().size())) drop_unset();
+  return own_.add(copy_of(name));
+}
+
+// Only when it frees a good part of the table, or the next new name would bring us here again.
+void Variables::drop_unset() {
+  const auto is_useless = [&](const Variable& variable) {
+    return !variable.is_set && !variable.has_attributes() &&
+           find_inherited(variable.name, variable.hash) == nullptr;
+  };
+  if (2 * std::ranges::count_if(own_.entries(), is_useless) < std::ssize(own_.entries())) return;
+  VariableTable kept;
+  for (const Variable& variable : own_.entries()) {
+    if (!is_useless(variable)) kept.add(variable);
+  }
+  own_ = std::move(kept);
+}
+
+std::vector<const Variable*> Variables::sorted() const {
+  std::vector<const Variable*> visible;
+  for (const VariableTable* layer : {&own_, frozen_.get(), &environment_->table}) {
+    if (layer == nullptr) continue;
+    for (const Variable& variable : layer->entries()) {
+      if (find(variable.name, variable.hash) == &variable) visible.push_back(&variable);
+    }
+  }
+  std::ranges::sort(visible, {}, [](const Variable* variable) { return variable->name.view(); });
+  return visible;
+}
+
+void Variables::freeze() {
+  auto frozen = std::make_shared<VariableTable>();
+  if (frozen_ != nullptr) {
+    for (const Variable& variable : frozen_->entries()) frozen->add(variable);
+  }
+  VariableTable large;
+  for (const Variable& variable : own_.entries()) (is_small(variable) ? *frozen : large).put(variable);
+  frozen_ = std::move(frozen);
+  own_ = std::move(large);
+}
+
+Variables Variables::fork(const Needs& needs) {
+  if (own_.entries().size() > max_copied &&
+      static_cast<std::size_t>(std::ranges::count_if(own_.entries(), is_small)) > max_copied) {
+    freeze();
+  }
+  Variables child;
+  child.environment_ = environment_;
+  child.frozen_ = frozen_;
+  for (const Variable& variable : own_.entries()) {
+    if (needs.everything || variable.has_attributes() ||
+        std::ranges::binary_search(needs.hashes, variable.hash) || (needs.numbers && is_small(variable))) {
+      child.own_.add(variable);
+    } else if (needs.numbers || find_inherited(variable.name, variable.hash) != nullptr) {
+      // The name must stay as far from a number as it was, and must not uncover an exported variable.
+      child.own_.add({variable.name, Text("(not inherited)"), variable.hash, variable.is_set});
+    }
+  }
+  return child;
+}
+
+std::size_t Variables::footprint() const {
+  const auto of_table = [](const VariableTable& table) {
+    std::size_t bytes = 0;
+    for (const Variable& variable : table.entries())
+      bytes += 2 * variable.name.footprint() + variable.value.footprint();
+    return bytes;
+  };
+  return of_table(own_) + (frozen_ != nullptr ? of_table(*frozen_) / frozen_.use_count() : 0);
+}
+
+void Variables::write(Writer& out) const {
+  out.shared(environment_, [&](const Environment& environment) { out(environment.identity); });
+  out.shared(frozen_, [&](const VariableTable& table) { out(table); });
+  out(own_);
+}
+
+void Variables::read(Reader& in, Interner<Environment>& environments) {
+  environment_ =
+      in.shared<const Environment>([&] { return intern(in.take<std::string_view>(), environments); });
+  frozen_ = in.shared<const VariableTable>(
+      [&] { return std::make_shared<VariableTable>(in.take<VariableTable>()); });
+  in(own_);
+  if (environment_ == nullptr) in.reject();
+}
+
+}  // namespace vproc::shell

@@ -1,0 +1,95 @@
+// A shell's variables, in three layers, so that a fork copies only the few that have changed lately.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "shell/interner.h"
+#include "shell/text.h"
+
+namespace vproc::shell {
+
+struct Variable {
+  bool has_attributes() const { return exported || read_only; }
+
+  Text name;
+  Text value;
+  std::uint32_t hash = 0;  // Of the name.
+  bool is_set = false;
+  bool exported = false;
+  bool read_only = false;
+  bool from_getopts = false;  // No one else has assigned to this OPTIND since.
+};
+
+class VariableTable {
+ public:
+  const Variable* find(std::string_view name, std::uint32_t hash) const;
+  Variable* find(std::string_view name, std::uint32_t hash) {
+    return const_cast<Variable*>(std::as_const(*this).find(name, hash));
+  }
+  Variable& add(Variable variable);  // Which must not be there yet.
+  void put(Variable variable);
+  void reserve(std::size_t count) { entries_.reserve(count); }
+  std::span<const Variable> entries() const { return entries_; }
+
+  void write(Writer& out) const { out(entries_); }
+  void read(Reader& in);
+
+ private:
+  void index(std::uint32_t position);
+
+  std::vector<Variable> entries_;
+  // Open addressing over positions counted from 1. A small table has none, and is searched in order.
+  std::unique_ptr<std::vector<std::uint32_t>> slots_;
+};
+
+// The variables that a shell starts with.
+struct Environment {
+  std::string identity;  // `table`, encoded.
+  VariableTable table;
+};
+
+// Which of its parent's variables a child could ever read. Those with attributes are always kept.
+struct Needs {
+  bool everything = true;
+  bool numbers = false;
+  std::vector<std::uint32_t> hashes;  // Sorted.
+};
+
+class Variables {
+ public:
+  Variables() = default;
+  Variables(const VariableTable& initial, Interner<Environment>& environments);
+
+  // Null, or an entry that may be unset. Pointers last until the next call that is not const.
+  const Variable* find(const Name& name) const { return find(name.text, name.hash); }
+  const Text* value(const Name& name) const {
+    const Variable* variable = find(name);
+    return variable != nullptr && variable->is_set ? &variable->value : nullptr;
+  }
+  Variable& modify(const Name& name);
+  Variable copy_of(const Name& name) const;
+  void put(Variable variable) { own_.put(std::move(variable)); }
+  std::vector<const Variable*> sorted() const;
+
+  Variables fork(const Needs& needs);
+  std::size_t footprint() const;
+
+  void write(Writer& out) const;
+  void read(Reader& in, Interner<Environment>& environments);
+
+ private:
+  const Variable* find(std::string_view name, std::uint32_t hash) const;
+  const Variable* find_inherited(std::string_view name, std::uint32_t hash) const;
+  void freeze();
+  void drop_unset();
+
+  // An entry hides those of the same name above it.
+  std::shared_ptr<const Environment> environment_;
+  std::shared_ptr<const VariableTable> frozen_;
+  VariableTable own_;
+};
+
+}  // namespace vproc::shell
