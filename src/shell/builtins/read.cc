@@ -82,9 +82,6 @@ Outcome read(Invocation& call) {
   scratch.input += result->data;
   const bool whole = is_whole_line(scratch.input, raw);
   if (!whole && !result->data.empty()) return Outcome::Kind::again;
-  if (result->error == EINTR && !scratch.input.empty()) {
-    scratch.effects.push_back({Io::unread(stream, std::exchange(scratch.input, {}))});
-  }
   // A lost pipe must not look like the end of the file.
   if (result->error == EIO) raise_error("{}", describe_errno(EIO));
 

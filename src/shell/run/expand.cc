@@ -11,8 +11,6 @@
 namespace vproc::shell {
 namespace {
 
-constexpr std::size_t max_passwd_bytes = 16 << 20;
-
 WordMode mode_of(const OpenWords& open) {
   require_intact(!open.marks.empty());
   return open.marks.back().mode;
@@ -112,15 +110,6 @@ class ShellOperands final : public Formula::Operands {
   Process& process_;
 };
 
-// The sixth field of that user's line.
-std::optional<std::string_view> home_in(std::string_view passwd, std::string_view user) {
-  for (const std::string_view line : split(passwd, '\n')) {
-    const std::vector<std::string_view> fields = split(line, ':');
-    if (fields.size() > 5 && fields[0] == user) return fields[5];
-  }
-  return std::nullopt;
-}
-
 }  // namespace
 
 std::optional<Text> look_up(Process& process, const Parameter& parameter) {
@@ -218,8 +207,8 @@ void add_tilde(Process& process, std::string_view prefix) {
     const std::string_view home = process.value_of(names::home, prefix);
     return add_whole(process, home, !home.empty());
   }
-  const Answer& passwd = process.ask([] { return Io::load("/etc/passwd", max_passwd_bytes); });
-  add_whole(process, home_in(passwd.data, prefix.substr(1)).value_or(prefix), true);
+  const Answer& home = process.ask([&] { return Io::home_of(std::string(prefix.substr(1))); });
+  add_whole(process, home.error == 0 ? home.data : prefix, true);
 }
 
 bool add_formula(Process& process, const Formula& formula, bool quoted) {
