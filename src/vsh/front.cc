@@ -1,0 +1,120 @@
+#include "vsh/front.h"
+
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+namespace vproc::vsh {
+namespace {
+
+// One real-time signal carries the messages both ways, in order, and none merges with another.
+int courier() { return SIGRTMAX; }
+constexpr int terminal_flag = 1 << 8;
+
+void send(pid_t to, int message) { sigqueue(to, courier(), {.sival_int = message}); }
+
+// Both processes are in one real group, so the kernel stops both if they use the terminal from the
+// background.
+sigset_t relayed_signals() {
+  sigset_t set;
+  sigfillset(&set);
+  sigdelset(&set, SIGTTIN);
+  sigdelset(&set, SIGTTOU);
+  return set;
+}
+
+int wait_status_of(Status status) {
+  return status.kind == Status::Kind::exited ? W_EXITCODE(status.code, 0) : W_EXITCODE(0, status.code);
+}
+
+void take_default_action(int number) {
+  sigset_t only;
+  sigemptyset(&only);
+  sigaddset(&only, number);
+  signal(number, SIG_DFL);
+  sigprocmask(SIG_UNBLOCK, &only, nullptr);
+  raise(number);
+  sigprocmask(SIG_BLOCK, &only, nullptr);
+}
+
+[[noreturn]] void end_as(int wait_status) {
+  if (WIFEXITED(wait_status)) _exit(WEXITSTATUS(wait_status));
+  const rlimit no_core{};
+  setrlimit(RLIMIT_CORE, &no_core);
+  take_default_action(WTERMSIG(wait_status));
+  _exit(128 + WTERMSIG(wait_status));
+}
+
+[[noreturn]] void run_front(pid_t back) {
+  close_range(0, ~0U, 0);  // So that the script can close them.
+  const sigset_t wanted = relayed_signals();
+  for (;;) {
+    siginfo_t info{};
+    const int number = sigwaitinfo(&wanted, &info);
+    if (number == SIGCHLD) {
+      if (int status = 0; waitpid(back, &status, WNOHANG) == back) end_as(status);
+    } else if (number == courier() && info.si_pid == back) {
+      if (!WIFSTOPPED(info.si_int)) end_as(info.si_int);
+      take_default_action(SIGTSTP);
+      send(back, SIGCONT);  // Even if an orphaned group kept us from stopping.
+    } else if (number > 0) {
+      send(back, number | (info.si_code == SI_KERNEL ? terminal_flag : 0));
+    }
+  }
+}
+
+}  // namespace
+
+Front Front::start() {
+  Front front;
+  front.pid_ = getpid();
+  for (int number = 1; number < SIGSYS; ++number) {
+    struct sigaction action {};
+    if (sigaction(number, nullptr, &action) == 0 && action.sa_handler == SIG_IGN)
+      front.ignored_ |= bit_of(number);
+  }
+  signal(SIGCHLD, SIG_DFL);
+  sigset_t set = relayed_signals();
+  sigprocmask(SIG_SETMASK, &set, nullptr);
+
+  const pid_t back = fork();
+  if (back < 0) {
+    perror("vsh: cannot fork");
+    _exit(2);
+  }
+  if (back > 0) run_front(back);
+
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != front.pid_) _exit(1);
+  sigemptyset(&set);
+  sigaddset(&set, courier());
+  front.signals_ = signalfd(-1, &set, SFD_CLOEXEC | SFD_NONBLOCK);
+  sigemptyset(&set);
+  sigaddset(&set, SIGCHLD);  // The host of real programs wants it.
+  sigprocmask(SIG_UNBLOCK, &set, nullptr);
+  return front;
+}
+
+std::optional<Front::Signal> Front::take_signal() {
+  signalfd_siginfo info{};
+  while (read(signals_, &info, sizeof info) == sizeof info) {
+    if (static_cast<pid_t>(info.ssi_pid) == pid_)
+      return Signal{info.ssi_int & ~terminal_flag, (info.ssi_int & terminal_flag) != 0};
+  }
+  return std::nullopt;
+}
+
+void Front::stop() const { send(pid_, W_STOPCODE(SIGTSTP)); }
+
+void Front::release(Status status) const {
+  prctl(PR_SET_PDEATHSIG, 0);
+  send(pid_, wait_status_of(status));
+}
+
+void Front::end_both(Status status) const { end_as(wait_status_of(status)); }
+
+}  // namespace vproc::vsh

@@ -1,0 +1,39 @@
+// vsh is two processes. The *front* is the one that its caller started, signals and waits for, and stands
+// for the script's first process. The *back* runs the node. So vsh returns when the script ends, as a shell
+// does, while what the script left in the background runs on.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+
+#include "vproc/signal.h"
+
+namespace vproc::vsh {
+
+// The front, as the back sees it.
+class Front {
+ public:
+  // Forks, and returns only in the back. Until `release`, the back dies with the front.
+  static Front start();
+
+  struct Signal {
+    int number = 0;
+    bool from_terminal = false;
+  };
+  int signal_descriptor() const { return signals_; }  // Readable when take_signal has something.
+  std::optional<Signal> take_signal();
+  SignalMask ignored_at_start() const { return ignored_; }
+
+  void stop() const;
+  // Ends the front with `status`, and leaves the back running.
+  void release(Status status) const;
+  [[noreturn]] void end_both(Status status) const;
+
+ private:
+  pid_t pid_ = 0;
+  int signals_ = -1;
+  SignalMask ignored_ = 0;
+};
+
+}  // namespace vproc::vsh

@@ -1,0 +1,122 @@
+#include "vsh/lone_node.h"
+
+#include <unistd.h>
+
+#include "base/invariant.h"
+#include "files/descriptor.h"
+
+namespace vproc::vsh {
+namespace {
+
+constexpr Incarnation only_node{NodeId{1}, 1};
+constexpr std::uint64_t signal_caller = std::uint64_t{1} << 63;
+
+}  // namespace
+
+LoneNode::LoneNode(Front front, const ShellOptions& options)
+    : front_(front),
+      node_(only_node, {}, {}),
+      files_(loop_, RealFiles::Mode::direct,
+             [this](std::function<void()> task) { node_.submit(std::move(task)); }),
+      streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
+      shell_(node_.timers(), streams_, nullptr, options),
+      devices_(loop_, [this] { terminal_.on_ready(); }),
+      terminal_(devices_, [this](std::string frame) {
+        node_.submit([this, frame = std::move(frame)] { attachment_->receive(frame); });
+      }) {
+  node_.kernel().add_host(HostKind::shell, shell_);
+  node_.kernel().hooks().leader_exited = [this](const LeaderExit& exit) { on_leader_exit(exit); };
+  node_.install({only_node.since, {{only_node.node, only_node.since}}, {only_node.node}});
+}
+
+void LoneNode::run(Inheritance inheritance) {
+  while (!node_.kernel().is_ready()) turn();
+  start(std::move(inheritance));
+  watch_signals();
+  for (turn(); !status_ || !terminal_.is_flushed(); turn()) wait_for_work();
+  devices_.restore_terminal();
+  if (has_job_ended_) front_.end_both(*status_);
+
+  blank_descriptor(STDERR_FILENO);
+  front_.release(*status_);
+  for (; !has_job_ended_ || !terminal_.is_flushed(); turn()) wait_for_work();
+  _exit(0);
+}
+
+void LoneNode::turn() { node_.turn(std::chrono::steady_clock::now()); }
+
+void LoneNode::wait_for_work() {
+  // The watch on signals is always pending, so the loop never runs out of work.
+  if (const auto deadline = node_.next_deadline(); !deadline) {
+    loop_.run_one();
+  } else if (*deadline > node_.timers().now()) {
+    loop_.run_one_until(*deadline);
+  }
+  loop_.poll();
+}
+
+void LoneNode::start(Inheritance inheritance) {
+  inheritance.program.descriptors = adopt(inheritance);
+  const auto leader = node_.kernel().start_job(inheritance.job, shell_.start(std::move(inheritance.program)));
+  INVARIANT(leader.has_value(), "a new node cannot start a job: {}", describe(leader.error()));
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((front_.ignored_at_start() & bit_of(signal)) != 0)
+      (*leader)->set_disposition(signal, Disposition::ignored);
+  }
+  job_ = (*leader)->job();
+  attachment_ = streams_.attach(job_.id, [this](const std::string& frame) { terminal_.receive(frame); });
+}
+
+Descriptors LoneNode::adopt(const Inheritance& inheritance) {
+  const Descriptors terminal = streams_.client_descriptors({{true, true, true}});
+  Descriptors all;
+  for (const auto& [fd, flags, copy] : inheritance.descriptors) {
+    all.set(fd, copy < 0 ? terminal.get(fd)
+                         : streams_.adopt(inheritance.job, files_.adopt(inheritance.job, copy), flags));
+  }
+  return all;
+}
+
+void LoneNode::on_leader_exit(const LeaderExit& exit) {
+  status_ = exit.status;
+  has_job_ended_ = exit.job_ended;
+  if (exit.job_ended) return;
+  // Only a shell that leads its real session is the terminal's controlling process.
+  if (getsid(0) == getppid()) streams_.leader_exited(exit);
+  node_.submit([this] { node_.kernel().await_job_end(job_.id, true, [this] { has_job_ended_ = true; }); });
+}
+
+void LoneNode::watch_signals() {
+  signal_watch_ = files::watch(loop_, front_.signal_descriptor(), Direction::in, [this] {
+    while (const auto signal = front_.take_signal()) node_.submit([this, signal] { forward(*signal); });
+    watch_signals();
+  });
+}
+
+void LoneNode::forward(Front::Signal signal) {
+  const Pid leader = leader_of(job_.id);
+  const auto foreground = terminal_.foreground();
+  if (signal.number == SIGCONT && std::exchange(is_stopped_, false)) {
+    devices_.resume_terminal();
+    return kill(Scope::of(job_.id), SIGCONT);
+  }
+  // The leader's group is orphaned, since its parent is outside the node, so TSTP would be discarded.
+  if (signal.number == SIGTSTP && !foreground) {
+    if ((front_.ignored_at_start() & bit_of(SIGTSTP)) != 0) return;
+    is_stopped_ = true;
+    kill(Scope::of(job_.id), SIGSTOP);
+    devices_.restore_terminal();
+    return front_.stop();
+  }
+  if (!signal.from_terminal || signal.number == SIGHUP) return kill(Scope::of(leader), signal.number);
+  if (signal.number != SIGWINCH) terminal_.discard_input();
+  kill(Scope::of(foreground.value_or(group_led_by(leader))), signal.number);
+}
+
+void LoneNode::kill(Scope target, int signal) {
+  node_.kernel().kill({signal_caller + ++kills_, 1},
+                      {target, {.signal = static_cast<std::uint8_t>(signal), .uid = job_.uid}},
+                      [](Result<>) {});
+}
+
+}  // namespace vproc::vsh
