@@ -1,0 +1,1 @@
+vproc_library(sim_shells USES vproc_sim vproc_shell)

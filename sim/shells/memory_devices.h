@@ -1,0 +1,42 @@
+// A simulated client's stdin, stdout and stderr.
+#pragma once
+
+#include <cerrno>
+#include <limits>
+
+#include "streams/client_streams.h"
+
+namespace vproc::sim {
+
+struct MemoryDevices final : ClientDevices {
+  OrErrno<std::string> read(Channel, std::size_t limit) override {
+    if (input.empty() && !is_input_closed) return tl::unexpected(EAGAIN);
+    std::string data = input.substr(0, limit);
+    input.erase(0, limit);
+    return data;
+  }
+
+  OrErrno<std::size_t> write(Channel channel, std::string_view data) override {
+    if (write_error != 0 || room == 0) return tl::unexpected(write_error != 0 ? write_error : EAGAIN);
+    data = data.substr(0, room);
+    room -= data.size();
+    (channel == Channel::error ? errors : output).append(data);
+    return data.size();
+  }
+
+  bool is_terminal(Channel) const override { return on_terminal; }
+  TerminalModes modes() override { return terminal.modes; }
+  void set_modes(const TerminalModes& modes, bool) override { terminal.modes = modes; }
+  WindowSize window() override { return terminal.window; }
+  void set_window(WindowSize window) override { terminal.window = window; }
+
+  std::string input;
+  bool is_input_closed = true;
+  std::string output, errors;
+  std::size_t room = std::numeric_limits<std::size_t>::max();  // How much more output is taken.
+  int write_error = 0;
+  bool on_terminal = false;
+  TerminalState terminal;
+};
+
+}  // namespace vproc::sim

@@ -1,0 +1,133 @@
+#include "sim/shells/memory_files.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <set>
+
+namespace vproc::sim {
+namespace {
+
+std::string normal(const std::string& path) {
+  std::string result = std::filesystem::path(path).lexically_normal();
+  if (result.size() > 1 && result.back() == '/') result.pop_back();
+  return result;
+}
+
+}  // namespace
+
+std::shared_ptr<Disk::Inode> Disk::find(const std::string& path) const {
+  const auto found = files_.find(normal(path));
+  return found == files_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<Disk::Inode> Disk::create(const std::string& path) {
+  return files_[normal(path)] = std::make_shared<Inode>(Inode{next_number_++});
+}
+
+std::optional<std::vector<std::string>> Disk::list(const std::string& directory) const {
+  const std::string prefix = normal(directory) == "/" ? "/" : normal(directory) + "/";
+  std::set<std::string> names;
+  if (prefix == "/") names.insert("tmp");
+  for (auto file = files_.lower_bound(prefix); file != files_.end() && file->first.starts_with(prefix);
+       ++file) {
+    const std::string below = file->first.substr(prefix.size());
+    names.insert(below.substr(0, below.find('/')));
+  }
+  if (names.empty() && prefix != "/tmp/") return std::nullopt;
+  return std::vector(names.begin(), names.end());
+}
+
+class MemoryFiles::OpenFile final : public File {
+ public:
+  OpenFile(MemoryFiles& files, std::shared_ptr<Disk::Inode> inode, std::string path, int flags)
+      : files_(files), inode_(std::move(inode)), place_{std::move(path), flags, inode_->number} {}
+
+  void read(std::size_t limit, Until until, FileCallback<std::string> done) override {
+    std::string data = inode_->bytes.substr(std::min(place_.offset, inode_->bytes.size()), limit);
+    if (until == Until::newline && data.find('\n') != std::string::npos) data.resize(data.find('\n') + 1);
+    place_.offset += data.size();
+    files_.answer(std::move(done), std::move(data));
+  }
+
+  void write(std::string data, FileCallback<std::size_t> done) override {
+    std::string& bytes = inode_->bytes;
+    if ((place_.flags & O_APPEND) != 0) place_.offset = bytes.size();
+    bytes.resize(std::max(bytes.size(), place_.offset));
+    bytes.replace(place_.offset, data.size(), data);
+    place_.offset += data.size();
+    files_.answer(std::move(done), data.size());
+  }
+
+  void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) override {
+    place_.offset = offset + (whence == SEEK_CUR   ? place_.offset
+                              : whence == SEEK_END ? inode_->bytes.size()
+                                                   : 0);
+    files_.answer(std::move(done), place_.offset);
+  }
+
+  void locate(FileCallback<FilePlace> done) override { files_.answer(std::move(done), place_); }
+  void watch(Direction, std::function<void()>) override {}
+  std::uint32_t type() const override { return S_IFREG; }
+
+ private:
+  MemoryFiles& files_;
+  std::shared_ptr<Disk::Inode> inode_;
+  FilePlace place_;
+};
+
+void MemoryFiles::open(const Job&, std::string path, int flags, std::uint32_t,
+                       FileCallback<std::shared_ptr<File>> done) {
+  const auto refuse = [&](int error) { answer(std::move(done), tl::unexpected(error)); };
+  auto inode = disk_.find(path);
+  if (disk_.list(path)) return refuse(EISDIR);
+  if (inode != nullptr && (flags & O_EXCL) != 0) return refuse(EEXIST);
+  if (inode == nullptr) {
+    if ((flags & O_CREAT) == 0 || !disk_.list(std::filesystem::path(path).parent_path()))
+      return refuse(ENOENT);
+    inode = disk_.create(path);
+  }
+  if ((flags & O_TRUNC) != 0) inode->bytes.clear();
+  answer(std::move(done), std::make_shared<OpenFile>(*this, inode, path, flags));
+}
+
+OrErrno<FileStatus> MemoryFiles::status_of(const std::string& path) const {
+  if (const auto inode = disk_.find(path))
+    return FileStatus{.mode = S_IFREG | 0644, .size = inode->bytes.size(), .inode = inode->number};
+  if (disk_.list(path)) return FileStatus{.mode = S_IFDIR | 0755};
+  if (path == "/dev/null") return FileStatus{.mode = S_IFCHR | 0666};
+  return tl::unexpected(ENOENT);
+}
+
+void MemoryFiles::stat(const Job&, std::string path, bool, FileCallback<FileStatus> done) {
+  answer(std::move(done), status_of(path));
+}
+
+void MemoryFiles::access(const Job&, std::string path, int mode, FileCallback<void> done) {
+  answer(std::move(done), status_of(path).and_then([&](const FileStatus& status) -> OrErrno<void> {
+    if ((mode & X_OK) != 0 && !S_ISDIR(status.mode)) return tl::unexpected(EACCES);
+    return {};
+  }));
+}
+
+void MemoryFiles::list(const Job&, std::string path, FileCallback<std::vector<std::string>> done) {
+  if (auto names = disk_.list(path)) return answer(std::move(done), std::move(*names));
+  answer(std::move(done), tl::unexpected(ENOENT));
+}
+
+void MemoryFiles::resolve(const Job&, std::string path, FileCallback<std::string> done) {
+  answer(std::move(done), status_of(path).map([&](const FileStatus&) { return normal(path); }));
+}
+
+void MemoryFiles::load(const Job&, std::string path, std::size_t limit, FileCallback<std::string> done) {
+  if (const auto inode = disk_.find(path)) return answer(std::move(done), inode->bytes.substr(0, limit));
+  answer(std::move(done), tl::unexpected(disk_.list(path) ? EISDIR : ENOENT));
+}
+
+void MemoryFiles::home_of(const Job&, std::string, FileCallback<std::string> done) {
+  answer(std::move(done), tl::unexpected(ENOENT));
+}
+
+}  // namespace vproc::sim

@@ -1,0 +1,55 @@
+// The shared disk of a simulated farm, as one node sees it.
+#pragma once
+
+#include <map>
+
+#include "streams/file_system.h"
+
+namespace vproc::sim {
+
+// Regular files only. A directory is "/", "/tmp", or any path with a file below it.
+class Disk {
+ public:
+  struct Inode {
+    std::uint64_t number = 0;
+    std::string bytes;
+  };
+
+  std::shared_ptr<Inode> find(const std::string& path) const;
+  std::shared_ptr<Inode> create(const std::string& path);
+  void remove(const std::string& path) { files_.erase(path); }
+  std::optional<std::vector<std::string>> list(const std::string& directory) const;
+
+ private:
+  std::map<std::string, std::shared_ptr<Inode>> files_;
+  std::uint64_t next_number_ = 1;
+};
+
+class MemoryFiles final : public FileSystem {
+ public:
+  // Calls take effect at once. `later` runs their callbacks, in order.
+  using Later = std::function<void(std::function<void()>)>;
+  MemoryFiles(Disk& disk, Later later) : disk_(disk), later_(std::move(later)) {}
+
+  void open(const Job& job, std::string path, int flags, std::uint32_t mode,
+            FileCallback<std::shared_ptr<File>> done) override;
+  void stat(const Job& job, std::string path, bool follow_link, FileCallback<FileStatus> done) override;
+  void access(const Job& job, std::string path, int mode, FileCallback<void> done) override;
+  void list(const Job& job, std::string path, FileCallback<std::vector<std::string>> done) override;
+  void resolve(const Job& job, std::string path, FileCallback<std::string> done) override;
+  void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) override;
+  void home_of(const Job& job, std::string user, FileCallback<std::string> done) override;
+
+ private:
+  class OpenFile;
+  template <class T>
+  void answer(FileCallback<T> done, std::type_identity_t<OrErrno<T>> result) {
+    later_([done = std::move(done), result = std::move(result)] { done(result); });
+  }
+  OrErrno<FileStatus> status_of(const std::string& path) const;
+
+  Disk& disk_;
+  Later later_;
+};
+
+}  // namespace vproc::sim

@@ -1,0 +1,156 @@
+// A job's standard streams and terminal.
+#include <termios.h>
+
+#include "scripts.h"
+
+namespace vproc::sim {
+namespace {
+
+const ClusterOptions three{.nodes = 3};
+
+TEST(Client, ASlowReaderHoldsUpTheWritersAndGetsEverything) {
+  ShellCluster farm(three);
+  farm.devices.room = 0;
+  farm.start(tools + "widen 2048; numbered a 200 & numbered b 200; wait");
+  farm.cluster().run_for(30s);
+  EXPECT_FALSE(farm.status());
+  for (int turn = 0; turn < 100; ++turn) {
+    farm.devices.room = 10'000;
+    farm.client().on_ready();
+    farm.cluster().run_for(50ms);
+  }
+  expect_clean_end(farm);
+  EXPECT_TRUE(
+      by_writer(farm.devices.output) ==
+      (std::map<std::string, std::string>{{"a", numbered("a", 200, 2048)}, {"b", numbered("b", 200, 2048)}}));
+}
+
+TEST(Client, AProcessThatIsBlockedOnAStalledClientCanBeMovedAndKilled) {
+  ShellCluster farm(three);
+  farm.devices.room = 0;
+  farm.start(tools + "widen 2048; numbered a 999");
+  farm.cluster().run_for(5s);
+  farm.shuffle(100ms);
+  farm.cluster().run_for(5s);
+  EXPECT_GT(farm.moves(), 0);
+  farm.signal(Scope::of(farm.job()), SIGTERM);
+  farm.cluster().run_for(1s);
+  EXPECT_EQ(farm.status(), Status::killed(SIGTERM));
+}
+
+TEST(Client, AClosedPipeBringsSigpipeAndAFullDiskIsReported) {
+  for (const int error : {EPIPE, ENOSPC}) {
+    ShellCluster farm(three);
+    farm.devices.write_error = error;
+    farm.start("while echo y 2>/dev/null; do :; done; exit 3");
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.status(), error == EPIPE ? Status::killed(SIGPIPE) : Status::exited(3));
+    EXPECT_EQ(farm.client().lost_output(), error == EPIPE ? 0 : error);
+  }
+}
+
+TEST(Client, ADetachedJobWritesOnAndALaterClientSeesWhatFollows) {
+  ShellCluster farm(three);
+  farm.start("sleep 1; echo unseen || exit 1; read x && exit 2; sleep 5; echo seen");
+  farm.disconnect(ClientPlace::State::detached);
+  farm.cluster().run_for(3s);
+  farm.reconnect(NodeId{3});
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "seen\n");
+}
+
+TEST(Client, WhenTheClientIsGoneAReadEndsAndAWriteFails) {
+  ShellCluster farm(three);
+  farm.devices.is_input_closed = false;
+  farm.start("read x; echo lost || exit 7");
+  farm.cluster().run_for(1s);
+  farm.disconnect(ClientPlace::State::gone);
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.status(), Status::exited(7));
+}
+
+TEST(Client, WritingAndEndingCostsTwoMessagesAndNoClose) {
+  ShellCluster farm(three);
+  std::map<std::string, int> sent;
+  farm.cluster().observe([&](const Sent& message) {
+    const bool ours =
+        message.name.find("Client") != std::string::npos || message.name.find("Stream") != std::string::npos;
+    if (ours && message.from.node != message.to) ++sent[std::string(message.name)];
+  });
+  farm.start("migrate 2; echo up </dev/null");
+  expect_clean_end(farm);
+  EXPECT_EQ(sent, (std::map<std::string, int>{{"FromClient", 1}, {"ToClient", 1}}));
+}
+
+TEST(Client, DamagedFramesAreRefused) {
+  ShellCluster farm(three);
+  EXPECT_FALSE(farm.client().receive("\xff\xff\xff"));
+  Random random(1);
+  for (int round = 0; round < 20'000; ++round) {
+    std::string frame(random.below(24), '\0');
+    for (char& byte : frame) byte = static_cast<char>(random.below(12));
+    farm.client().receive(frame);
+  }
+}
+
+// An interactive shell, which takes charge of the terminal.
+class Terminal : public testing::Test {
+ protected:
+  Terminal() {
+    farm.devices.on_terminal = true;
+    farm.devices.is_input_closed = false;
+    farm.start([](Streams&, ShellHost& shell, Descriptors descriptors) {
+      return shell.start(
+          {.arguments = {"vsh", "-i"}, .directory = "/tmp", .descriptors = std::move(descriptors)});
+    });
+    farm.shuffle(20ms);
+  }
+
+  // Gives what is printed in the next two seconds.
+  std::string type(const std::string& line) {
+    farm.devices.input += line + "\n";
+    farm.client().on_ready();
+    farm.cluster().run_for(2s);
+    return std::exchange(farm.devices.output, {}) + std::exchange(farm.devices.errors, {});
+  }
+  bool says(const std::string& line, std::string_view text) {
+    return type(line).find(text) != std::string::npos;
+  }
+
+  ShellCluster farm{three};
+};
+
+TEST_F(Terminal, ABackgroundReadStopsItsGroupUntilItIsInTheForeground) {
+  type("{ read x; echo got $x; } &");
+  EXPECT_TRUE(says("jobs", "Stopped"));
+  type("fg");
+  EXPECT_NE(farm.client().foreground()->number, farm.job().number);
+  EXPECT_TRUE(says("word", "got word"));
+  EXPECT_EQ(farm.client().foreground()->number, farm.job().number);
+}
+
+TEST_F(Terminal, ABackgroundReadFailsIfItIgnoresTtin) {
+  EXPECT_TRUE(says("{ trap '' TTIN; read x || echo refused; } &", "refused"));
+}
+
+TEST_F(Terminal, ABackgroundReadFailsIfItsGroupIsOrphaned) {
+  EXPECT_TRUE(says("({ sleep 0.5; read x </dev/tty || echo refused; } &)", "refused"));
+}
+
+TEST_F(Terminal, ABackgroundWriteStopsOnlyWithTostop) {
+  EXPECT_TRUE(says("echo $((40 + 1)) &", "41\n"));
+  farm.devices.terminal.modes.local = TOSTOP;
+  type("x=later; { echo \"$x on\"; } &");
+  EXPECT_TRUE(says("jobs", "Stopped"));
+  EXPECT_TRUE(says("fg", "later on\n"));
+}
+
+TEST_F(Terminal, TheForegroundGroupIsHungUpWhenTheLeaderEnds) {
+  type("(trap 'echo hung up; exit' HUP; while :; do sleep 0.1; done)");
+  farm.signal(Scope::of(leader_of(farm.job())), SIGKILL);
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "hung up\n");
+}
+
+}  // namespace
+}  // namespace vproc::sim

@@ -1,0 +1,142 @@
+// What users of a stream see when its home, one of its holders or its client goes away.
+#include "scripts.h"
+#include "sim/cluster/faults.h"
+
+namespace vproc::sim {
+namespace {
+
+const ClusterOptions six{.nodes = 6};
+
+// Runs the script until it says "set", crashes node 5, and gives what it says after that.
+std::string after_crash(const std::string& script) {
+  ShellCluster farm(six);
+  farm.start(tools + script);
+  EXPECT_TRUE(await_output(farm, "set\n"));
+  farm.cluster().run_for(100ms);
+  farm.cluster().crash(NodeId{5});
+  expect_clean_end(farm);
+  return farm.devices.output.substr(4);
+}
+
+TEST(Failures, AReaderGetsAnErrorAndNoEndOfFileWhenTheHomeDies) {
+  const std::string said = after_crash(
+      "migrate 5; { migrate 2; sleep 30; } | { migrate $$ 1; migrate 3; echo set; read x 2>&1; }; :");
+  EXPECT_NE(said.find("error"), std::string::npos) << said;
+}
+
+TEST(Failures, AWriterGetsAnErrorWhenTheHomeOfItsFileDies) {
+  EXPECT_EQ(after_crash("migrate 5; exec 3>f; migrate 2; echo set; sleep 1; echo x >&3 || echo failed"),
+            "failed\n");
+}
+
+TEST(Failures, AReaderGetsWhatWasWrittenAndThenTheEndWhenItsOnlyWriterDies) {
+  EXPECT_EQ(
+      after_crash(
+          "exec 3>&1; { migrate 5; echo last; echo set >&3; sleep 999; } | { sleep 1; copy; echo end; }"),
+      "last\nend\n");
+}
+
+TEST(Failures, AWriterGetsSigpipeWhenItsOnlyReaderDies) {
+  EXPECT_EQ(after_crash("exec 3>&1; { (while sleep 1; do echo y; done); echo $? >&3; } | { migrate 5; echo "
+                        "set; sleep 999; }"),
+            "141\n");
+}
+
+// The writer is known to the home only through node 5 for a moment, and node 5 dies at about that moment.
+TEST(Failures, AWriterThatEscapesADyingNodeKeepsThePipeOpen) {
+  int escapes = 0;
+  for_seeds(60, [&](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    Cluster& cluster = farm.cluster();
+    farm.start(tools +
+               "exec 3>&1; { migrate 5; echo set >&3; migrate 6; sleep 20; echo alive >&3; echo data; } | { "
+               "copy; echo end; }");
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    cluster.network().slow(NodeId{6}, NodeId{1}, cluster.random().any_scale(15s, 3));
+    cluster.run_for(cluster.random().between(0ms, 4ms));
+    cluster.crash(NodeId{5});
+    cluster.after(16s, [&] { cluster.network().heal(); });
+    expect_clean_end(farm);
+    const bool escaped = farm.devices.output.find("alive") != std::string::npos;
+    escapes += escaped ? 1 : 0;
+    EXPECT_EQ(farm.devices.output, escaped ? "set\nalive\ndata\nend\n" : "set\nend\n");
+  });
+  EXPECT_GT(escapes, 0);
+}
+
+TEST(Failures, OutputOutlivesTheNodeThatTheClientTalksTo) {
+  for_seeds(20, [](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    farm.start(tools + "migrate 2; numbered a 100", NodeId{5});
+    ASSERT_TRUE(await_output(farm, "a 20\n"));
+    farm.cluster().run_for(farm.cluster().random().any_scale(5ms));
+    farm.cluster().crash(NodeId{5});
+    farm.reconnect(NodeId{4});
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, numbered("a", 100));
+  });
+}
+
+TEST(Failures, ADrainedNodeCanBeStopped) {
+  ShellCluster farm(six);
+  farm.start(tools + R"(migrate 5; exec 3>f; echo one >&3
+    x=$(migrate $$ 2; migrate 3; echo before; echo set >&2; sleep 30; echo after); echo two >&3; echo $x; copy <f)");
+  ASSERT_TRUE(farm.cluster().run_until([&] { return !farm.devices.errors.empty(); }, 10s));
+  Streams& drained = farm.streams(NodeId{5});
+  farm.cluster().run_for(1s);
+  EXPECT_EQ(drained.homes_here().size(), 2);
+  farm.cluster().on(NodeId{5}, [&](Node&) { drained.evacuate([] { return NodeId{4}; }); });
+  ASSERT_TRUE(farm.cluster().run_until([&] { return drained.homes_here().empty(); }, 10s));
+  farm.cluster().crash(NodeId{5});
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "before after\none\ntwo\n");
+}
+
+TEST(Failures, ADrainNamesAFileThatCannotBeOpenedAgainAndLeavesItWorking) {
+  ShellCluster farm(six);
+  farm.start(tools + "migrate 5; echo kept >f; exec 3<f; migrate 2; echo set; sleep 5; copy <&3");
+  ASSERT_TRUE(await_output(farm, "set\n"));
+  farm.disk.create("/tmp/f");
+  farm.shuffle_homes(50ms);
+  farm.cluster().run_for(3s);
+  const auto stuck = farm.streams(NodeId{5}).homes_here();
+  ASSERT_EQ(stuck.size(), 1);
+  EXPECT_NE(stuck[0].find("/tmp/f of job"), std::string::npos);
+  EXPECT_NE(stuck[0].find("cannot be opened on another node"), std::string::npos);
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "set\nkept\n");
+}
+
+// Whatever dies, what was copied from each writer is a prefix of what it wrote. If the reader saw a true end
+// of file, it had every line that a surviving writer wrote without an error.
+TEST(Failures, RandomFaultsLeaveNoGapAndNoFalseEnd) {
+  for_seeds(100, [](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    Cluster& cluster = farm.cluster();
+    Faults faults(cluster);
+    farm.start(tools + R"(exec 3>&1
+      slowly() { i=0; while [ $i -lt 10 ]; do echo "$1 $i" 2>/dev/null || exit; i=$((i + 1)); sleep 0.05; done; }
+      { for w in a b c d; do { slowly $w; echo "wrote $w" >&3; } & done; } | { copy; echo end; })");
+    farm.shuffle(10ms);
+    farm.shuffle_homes(20ms);
+    faults.spread(3, 500ms);
+    cluster.run_for(12s);
+    faults.stop();
+    ASSERT_TRUE(cluster.await_ready());
+    farm.reconnect(NodeId{2});
+    expect_clean_end(farm);
+
+    auto lines = by_writer(farm.devices.output);
+    const bool saw_end = lines.contains("end") && farm.devices.errors.find("read") == std::string::npos;
+    for (const std::string who : {"a", "b", "c", "d"}) {
+      EXPECT_TRUE(numbered(who, 10).starts_with(lines[who])) << lines[who];
+      const bool wrote_all = lines["wrote"].find("wrote " + who) != std::string::npos;
+      if (saw_end && wrote_all) {
+        EXPECT_EQ(lines[who], numbered(who, 10)) << farm.devices.errors;
+      }
+    }
+  });
+}
+
+}  // namespace
+}  // namespace vproc::sim

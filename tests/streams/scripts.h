@@ -1,0 +1,62 @@
+// Shell functions and checks that the tests of streams share.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <sstream>
+
+#include "sim/shells/shell_cluster.h"
+
+namespace vproc::sim {
+
+// `numbered WHO COUNT` writes "WHO 0" and so on, each with $pad after it. `copy` is cat.
+inline const std::string tools = R"(
+  numbered() { i=0; while [ $i -lt $2 ]; do echo "$1 $i$pad" || return; i=$((i + 1)); done; }
+  copy() { while IFS= read -r line; do printf '%s\n' "$line"; done; }
+  widen() { pad=.; while [ ${#pad} -lt $1 ]; do pad=$pad$pad; done; }
+)";
+
+inline std::string numbered(std::string_view who, int count, std::size_t pad = 0) {
+  std::string text;
+  for (int i = 0; i < count; ++i) text += fmt::format("{} {}{}\n", who, i, std::string(pad, '.'));
+  return text;
+}
+
+// The lines of each writer, by their first word.
+inline std::map<std::string, std::string> by_writer(const std::string& text) {
+  std::map<std::string, std::string> lines;
+  std::istringstream in(text);
+  for (std::string line; std::getline(in, line);) lines[line.substr(0, line.find(' '))] += line + "\n";
+  return lines;
+}
+
+// Runs `test` with `count` seeds, or with those from STREAMS_SEED, as many as STREAMS_SEEDS.
+template <class Test>
+void for_seeds(std::uint64_t count, Test test) {
+  const auto setting = [](const char* name, std::uint64_t otherwise) {
+    const char* text = std::getenv(name);
+    return text != nullptr ? std::stoull(text) : otherwise;
+  };
+  const std::uint64_t first = setting("STREAMS_SEED", 1), end = first + setting("STREAMS_SEEDS", count);
+  for (std::uint64_t seed = first; seed < end && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("STREAMS_SEED={}", seed));
+    const int bad = seed % 2 == 0 ? 2 : 0;
+    test(ClusterOptions{
+        .nodes = 6,
+        .seed = seed,
+        .weather = {.loss_percent = bad, .repeat_percent = bad, .straggle_percent = bad, .straggle = 20ms},
+        .trace = std::getenv("STREAMS_TRACE") != nullptr});
+  }
+}
+
+inline void expect_clean_end(ShellCluster& farm) {
+  EXPECT_TRUE(farm.finish()) << "stuck after: " << farm.devices.output.substr(0, 200);
+  EXPECT_EQ(farm.leftovers(), (std::map<std::string, std::size_t>{}));
+}
+
+inline bool await_output(ShellCluster& farm, std::string_view text) {
+  return farm.cluster().run_until([&] { return farm.devices.output.find(text) != std::string::npos; }, 60s);
+}
+
+}  // namespace vproc::sim
