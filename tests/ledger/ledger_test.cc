@@ -134,13 +134,13 @@ TEST_F(LedgerTest, AJobWhoseLeaderIsLostEndsByNodeFailureOnceItsOtherProcessesHa
   EXPECT_GE(cluster->now() - started, 20s);
 }
 
-TEST_F(LedgerTest, AStatusThatIsSlowToReachTheFirstCoordinatorIsNotTakenForNodeFailure) {
+TEST_F(LedgerTest, AStatusThatIsSlowToReachTheCoordinatorsIsNotTakenForNodeFailure) {
   form();
   const JobId job = start(others[0], {.leader_lives = 10s, .code = 9});
   move(others[0], job, others[1]);
   cluster->crash(others[2]);  // So that the first coordinator watches the job.
   cluster->run_for(9s);
-  cluster->network().slow(others[1], coordinators[0], 2s);
+  for (const NodeId node : coordinators) cluster->network().slow(others[1], node, 900ms);
   EXPECT_EQ(wait(others[0], job), Status::exited(9));
   cluster->run_for(10s);
   restart_everything();
