@@ -85,6 +85,7 @@ void Presences::leave_idle() {
       continue;
     }
     const Urgency urgency = presence->closing ? Urgency::prompt : Urgency::lazy;
+    core_.waves.on_leaving(*presence);
     presences_.erase(scope);
     core_.claims.release(claim_for(scope), urgency);
   }

@@ -40,6 +40,7 @@ struct Sweeps::Nodes {
   std::uint64_t question;
   Pid id;
   std::vector<NodeId> nodes;
+  Outcome outcome;  // So far, as the tracker knows it.
 };
 
 Sweeps::Sweeps(Core& core) : core_(core) {
@@ -149,6 +150,7 @@ void Sweeps::on(Incarnation from, const AskNodes& question) {
     answer.nodes = core_.tracker.holders(*id, role_of(wave.scope.kind));
     core_.waves.activate(wave);
   }
+  answer.outcome = core_.waves.findings(wave.id, false).outcome;
   core_.post.send(from, answer);
 }
 
@@ -159,6 +161,7 @@ void Sweeps::on(const Nodes& answer) {
   sweep.question = 0;
   sweep.slow.cancel();
   sweep.wave.scope.id = answer.id;
+  if (sweep.wave.purpose != Wave::Purpose::join) sweep.findings.outcome.merge(answer.outcome);
   // A member may have gone to a node that the flush did not visit, and exited before that node heard of us.
   if (sweep.round == Round::collect && (set_of(answer.nodes) & ~sweep.targets).any() &&
       !std::exchange(sweep.flushed_again, true)) {

@@ -20,6 +20,12 @@ struct Waves::Adopt {
   Wave wave;
 };
 
+struct Waves::Bequeath {
+  static constexpr std::string_view name = "BequeathOutcome";
+  RequestId id;
+  Outcome outcome;
+};
+
 Waves::Waves(Core& core) : core_(core), ageing_(core.timers, [this] { age_marks(); }) {
   core.post.on<Learn>([this](Incarnation from, const Learn& news) { activate(news.wave, from.node); });
   core.post.on<Retire>(
@@ -30,6 +36,10 @@ Waves::Waves(Core& core) : core_(core), ageing_(core.timers, [this] { age_marks(
     activate(request.wave);
     subscribe(request.wave.id, from.node);
     core_.sweeps.adopt(request.wave);
+  });
+  core.post.on<Bequeath>([this](Incarnation, const Bequeath& news) {
+    const auto order = order_of_.find(news.id);
+    if (order != order_of_.end()) active_.at(order->second).findings.outcome.merge(news.outcome);
   });
   core.roster.on_change([this](const ViewChange& change) { on(change); });
 }
@@ -130,6 +140,14 @@ bool Waves::needs(const Presence& presence) const {
     const Wave& wave = entry.second.wave;
     return wave.scope == presence.scope && (!presence.closing || wave.purpose == Wave::Purpose::list);
   });
+}
+
+void Waves::on_leaving(const Presence& presence) {
+  for (const auto& [order, active] : active_) {
+    if (active.wave.scope != presence.scope || !active.findings.outcome.is_known()) continue;
+    const NodeId tracker = core_.tracker.tracker_of(presence.scope.id.origin());
+    core_.post.send(tracker, Bequeath{active.wave.id, active.findings.outcome});
+  }
 }
 
 Findings Waves::findings(RequestId id, bool with_rows) const {

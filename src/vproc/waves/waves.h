@@ -31,6 +31,8 @@ class Waves {
   void mark_active(Presence& presence) const;
   // An active wave keeps a node in the node set, so that its findings can still be collected.
   bool needs(const Presence& presence) const;
+  // The node of a job that is ending leaves regardless, and the tracker keeps the proof that it had members.
+  void on_leaving(const Presence& presence);
   // `had` gives the marks that its group, session or job had at its source.
   void on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had);
   // A zombie, or a child whose fate is in doubt, has entered a table here.
@@ -44,6 +46,7 @@ class Waves {
   struct Learn;
   struct Retire;
   struct Adopt;
+  struct Bequeath;
   struct Active {
     Wave wave;
     NodeId teller;
