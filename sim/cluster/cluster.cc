@@ -53,9 +53,9 @@ bool Cluster::await_ready(Duration limit) {
 
 bool Cluster::is_ready() const {
   const auto running = std::ranges::count_if(machines_, [](const auto& one) { return !one->has_crashed(); });
-  return std::ssize(view_.members) == running && std::ranges::all_of(machines_, [](const auto& one) {
-           return one->has_crashed() || one->is_ready();
-         });
+  return !store_->is_stalled() && !network_.has_latecomers() && std::ssize(view_.members) == running &&
+         std::ranges::all_of(machines_,
+                             [](const auto& one) { return one->has_crashed() || one->is_ready(); });
 }
 
 void Cluster::skip(Duration span) {
@@ -92,7 +92,7 @@ void Cluster::isolate(NodeId id) {
 }
 
 void Cluster::stall_store(Duration span) {
-  if (span > Duration::zero()) trace("FAULT the store stalls for {} ms", span / 1ms);
+  trace("FAULT the store stalls for {} ms", span / 1ms);
   store_->stall(span);
 }
 

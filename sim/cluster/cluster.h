@@ -60,7 +60,8 @@ class Cluster {
   void run_for(Duration span);
   bool run_until(const std::function<bool()>& done, Duration limit);  // False if the limit came first.
   bool await_ready(Duration limit = 60s);
-  // Every node that has not crashed is in the latest view, has it settled, and can start jobs.
+  // Every node that has not crashed is in the latest view, has it settled, and can start jobs, and no fault
+  // is still holding anything up.
   bool is_ready() const;
   // Moves every clock on at once, as if all nodes had been paused that long.
   void skip(Duration span);

@@ -121,7 +121,7 @@ void Faults::stop() {
   cluster_.network().heal();
   const Weather& usual = cluster_.options().weather;
   cluster_.network().set_weather({.latency = usual.latency, .jitter = usual.jitter});
-  cluster_.stall_store(Duration::zero());
+
   for (const NodeId node : cluster_.nodes()) {
     cluster_.has_crashed(node) ? cluster_.restart(node) : cluster_.resume(node);
   }

@@ -18,7 +18,7 @@ class Faults {
   void spread(int count, Duration span);
   // Strikes one end of the `nth` message from now that has this name, or any name if it is empty.
   void aim(std::string name, int nth);
-  // Heals, resumes and restarts everything.
+  // Heals, resumes and restarts everything. A stall of the store runs its course.
   void stop();
 
  private:

@@ -14,7 +14,8 @@ class MemoryStore {
   MemoryStore(Agenda& agenda, Random& random, const Network& network)
       : agenda_(agenda), random_(random), network_(network) {}
 
-  void stall(Duration span) { stalled_until_ = agenda_.now() + span; }
+  void stall(Duration span) { stalled_until_ = std::max(stalled_until_, agenda_.now() + span); }
+  bool is_stalled() const { return agenda_.now() < stalled_until_; }
 
   // One daemon's connection. Answers are handed to `deliver`, to be run in the daemon's own time.
   using Deliver = std::function<void(std::function<void()> answer)>;

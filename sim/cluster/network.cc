@@ -5,6 +5,8 @@ namespace vproc::sim {
 void Network::carry(NodeId from, NodeId to, std::function<void()> arrive) {
   const Wire path = wire(from, to);
   if (path.cut || random_.percent(weather_.loss_percent)) return;
+  if (path.extra > Duration::zero())
+    last_slow_arrival_ = std::max(last_slow_arrival_, agenda_.now() + path.extra);
   if (random_.percent(weather_.repeat_percent)) {
     agenda_.after(path.extra + delay() + random_.any_scale(weather_.straggle), arrive);
   }

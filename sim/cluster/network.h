@@ -34,6 +34,7 @@ class Network {
   void slow(NodeId from, NodeId to, Duration extra) { wires_[{from, to}].extra = extra; }
   void mend(NodeId from, NodeId to) { wires_.erase({from, to}); }
   void heal() { wires_.clear(); }
+  bool has_latecomers() const { return agenda_.now() < last_slow_arrival_; }
   bool is_cut(NodeId from, NodeId to) const { return wire(from, to).cut; }
 
  private:
@@ -47,6 +48,7 @@ class Network {
   Agenda& agenda_;
   Random& random_;
   Weather weather_;
+  Duration last_slow_arrival_{};
   absl::flat_hash_map<std::pair<NodeId, NodeId>, Wire> wires_;  // Only those that are not sound.
 };
 

@@ -130,16 +130,16 @@ void Groups::end_ask_if_orphaned(const Process& caller, Stamp call, const Vproc:
       std::ranges::any_of(members, [&](auto* member) { return surely_anchors(*member, group, call); });
   const bool in_doubt = !world_.is_at_rest() || std::ranges::any_of(members, [&](const Process* member) {
     return member->finished == never &&
-           (is_in_doubt(*member) || (member->parent != nullptr && is_in_doubt(*member->parent)));
+           (is_in_doubt(*member, call) || (member->parent != nullptr && is_in_doubt(*member->parent, call)));
   });
   PROMISE(world_, answer.orphaned ? !anchored : anchored || in_doubt, "{} was wrongly said {}to be orphaned",
           name_of(group), answer.orphaned ? "" : "not ");
 }
 
 // A stopped process may have a fatal signal pending, or not have seen the result of a change of group.
-bool Groups::is_in_doubt(const Process& process) {
+bool Groups::is_in_doubt(const Process& process, Stamp call) {
   return process.finished == never &&
-         (process.is_dying() || process.group.sure_since(process.group.latest()) == never);
+         (process.is_dying() || process.group.sure_since(process.group.latest()) > call);
 }
 
 }  // namespace vproc::sim

@@ -26,7 +26,7 @@ class Groups {
   bool surely_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
   bool maybe_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
   bool surely_anchors(const Process& member, const Scope& group, Stamp call) const;
-  static bool is_in_doubt(const Process& process);
+  static bool is_in_doubt(const Process& process, Stamp call);
 
   World& world_;
   absl::flat_hash_map<Stamp, Regrouping> regroupings_;
