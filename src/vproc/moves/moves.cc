@@ -14,7 +14,8 @@ request::Answer about_node(Error error, NodeId node, std::string_view what) {
 
 // These keep state on this node that does not travel, and are soon over.
 bool is_pinned(const Resident& process) {
-  return process.changing_group || process.asking_to_stop || process.next_pproc != nullptr;
+  return process.changing_group || process.asking_to_stop || process.next_pproc != nullptr ||
+         process.core.children.has_doubts(process);
 }
 
 }  // namespace

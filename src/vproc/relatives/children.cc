@@ -11,6 +11,7 @@ struct Children::AskFate {
   static constexpr std::string_view name = "AskFate";
   Pid child;
   std::uint32_t version;
+  std::uint64_t ticket;
 };
 struct Children::Fate {
   static constexpr std::string_view name = "Fate";
@@ -27,7 +28,7 @@ Children::Children(Core& core) : core_(core) {
   core.post.on<Fate>([this](Incarnation from, const Fate& fate) { on(from, fate); });
   core.roster.on_change([this](const ViewChange& change) {
     if (change.died.none()) return;
-    in_doubt_.clear();
+    doubts_.clear();
     for (Resident* parent : core_.residents.in_order()) check_all_alive(*parent);
   });
 }
@@ -156,7 +157,7 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
   parent.children->set_news(entry, news);
   if (news.is_final()) {
     count_zombie(parent, entry, +1);
-    core_.waves.on_child(parent, entry.child);
+    core_.waves.on_zombie(parent, entry.child);
     if (ignores || parent.pv.no_zombies) reap(parent, entry);
   }
   if (!ignores && (news.is_final() || !parent.pv.no_stop_signals)) core_.signals.deliver(parent, signal);
@@ -245,7 +246,7 @@ void Children::adopt(Resident& parent, const std::vector<Child>& table) {
     const Entry& entry = enter(parent, child);
     if (!child.is_zombie()) continue;
     count_zombie(parent, entry, +1);
-    core_.waves.on_child(parent, child);
+    core_.waves.on_zombie(parent, child);
   }
   // Its source may not have seen every verdict. Only now, so that a loss is ordered after all the older news.
   check_all_alive(parent);
@@ -268,38 +269,27 @@ void Children::check_alive(Resident& parent, Entry& entry) {
   if (source_lives && (destination_lives || !child.where.is_moving())) return;
   if (!source_lives && !destination_lives) return lose(parent, entry, child.where.likeliest());
   RARE("one end of a child's move has died");
-  in_doubt_.insert(child.pid);
-  core_.waves.on_child(parent, child);
-  core_.post.send(source_lives ? at : moving_to, AskFate{child.pid, child.version});
+  doubts_[++last_ticket_] = parent.pv.pid;
+  core_.post.send(source_lives ? at : moving_to, AskFate{child.pid, child.version, last_ticket_});
+}
+
+bool Children::has_doubts(const Resident& parent) const {
+  return std::ranges::any_of(doubts_, [&](const auto& doubt) { return doubt.second == parent.pv.pid; });
 }
 
 void Children::on(Incarnation from, const Fate& fate) {
+  doubts_.erase(fate.question.ticket);
+  core_.echoes.on_landing();
   const auto found = find(fate.question.child);
-  if (found && is_in_doubt(*found->child) && found->child->version == fate.question.version) {
-    Whereabouts& where = found->child->where;
-    const NodeId dead = where.at == from ? where.moving_to.node : where.at.node;
-    if (fate.here) {
-      where = {from};
-    } else {
-      lose(*found->parent, *found->parent->children->find(found->child->pid.number), dead);
-    }
+  if (!found || found->child->is_zombie() || found->child->version != fate.question.version) return;
+  Whereabouts& where = found->child->where;
+  if (!where.is_moving()) return;
+  if (fate.here) {
+    where = {from};
+    return;
   }
-  const auto still = find(fate.question.child);
-  if (!still || !is_in_doubt(*still->child)) in_doubt_.erase(fate.question.child);
-}
-
-bool Children::is_in_doubt(const Child& child) const {
-  const auto [at, moving_to] = child.where;
-  return !child.is_zombie() && child.where.is_moving() &&
-         core_.roster.is_alive(at) != core_.roster.is_alive(moving_to);
-}
-
-std::vector<Children::Found> Children::in_doubt() const {
-  std::vector<Found> children;
-  for (const Pid pid : in_doubt_) {
-    if (const auto found = find(pid); found && is_in_doubt(*found->child)) children.push_back(*found);
-  }
-  return children;
+  const NodeId dead = where.at == from ? where.moving_to.node : where.at.node;
+  lose(*found->parent, *found->parent->children->find(found->child->pid.number), dead);
 }
 
 void Children::lose(Resident& parent, Entry& entry, NodeId node) {

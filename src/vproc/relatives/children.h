@@ -1,7 +1,6 @@
 // The parent's side of the family: fork, the children's reports, wait, and children lost with a node.
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "vproc/process/resident.h"
@@ -33,10 +32,11 @@ class Children {
     Child* child;
   };
   std::optional<Found> find(Pid child) const;
-  // Those that were moving to or from a dead node, until the other end says. Each is alive or a zombie, so a
-  // wave must count it, but it may be on no node.
-  std::vector<Found> in_doubt() const;
-  std::size_t size() const { return parent_of_.size() + in_doubt_.size(); }
+  // A child that was moving to or from a dead node may be on no node, and not yet a zombie. Until the other
+  // end has said, its parent stays here, and a wave that seeks every member waits.
+  bool has_doubts() const { return !doubts_.empty(); }
+  bool has_doubts(const Resident& parent) const;
+  std::size_t size() const { return parent_of_.size() + doubts_.size(); }
 
  private:
   struct AskFate;
@@ -52,13 +52,13 @@ class Children {
   void reap(Resident& parent, Entry& entry);
   void check_all_alive(Resident& parent);
   void check_alive(Resident& parent, Entry& entry);
-  bool is_in_doubt(const Child& child) const;
   void lose(Resident& parent, Entry& entry, NodeId node);
   void on(Incarnation from, const Fate& fate);
 
   Core& core_;
   absl::flat_hash_map<std::uint32_t, Resident*> parent_of_;
-  absl::btree_set<Pid> in_doubt_;
+  absl::btree_map<std::uint64_t, Pid> doubts_;  // The parent, for each AskFate that has no answer yet.
+  std::uint64_t last_ticket_ = 0;
 };
 
 }  // namespace vproc

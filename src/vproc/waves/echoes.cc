@@ -80,6 +80,7 @@ bool Echoes::try_answer(const Waiting& waiting) {
   if (visit.round != Round::collect && core_.departures.in_flight(visit.scope, flush, last_departure))
     return false;
   if (flush && core_.exits.in_flight(visit.scope, last_exit)) return false;
+  if (visit.round != Round::deliver && core_.children.has_doubts()) return false;
   const bool with_rows = visit.round == Round::collect;
   core_.post.send(asker,
                   Visited{visit.token, {core_.roster.here()}, core_.waves.findings(visit.wave, with_rows)});

@@ -21,7 +21,7 @@ class Echoes {
   enum class Round : std::uint8_t {
     deliver,  // Wait for members in flight.
     flush,    // And for zombies in flight: afterwards, every member has been seen by some node.
-    collect,  // Wait for nothing, and bring back the rows.
+    collect,  // Wait only for children in doubt, and bring back the rows.
   };
   using Token = std::uint64_t;
   using Progress = std::function<void(Findings&& findings, bool complete)>;

@@ -25,22 +25,13 @@ ProcessRow row_of(const Core& core, const Resident& process) {
           process.pproc->command()};
 }
 
-// A zombie is shown where it ended, for as long as that node is in service. A child whose fate is in doubt
-// has not been reported dead, and is shown at the dead end of its move: if it lives, its own node gives a
-// better row.
-ProcessRow row_of(const Core& core, const Resident& parent, const Child& child) {
-  ProcessRow row{child.pid,        parent.pv.pid.number, child.pgid.number,
-                 child.sid.number, parent.pv.job.number, child.where.at.node,
-                 parent.job().uid, RunState::sleeping};
-  if (!child.is_zombie()) {
-    if (core.roster.is_alive(child.where.at)) row.node = child.where.moving_to.node;
-    return row;
-  }
-  if (!core.roster.is_alive(child.where.at) || core.roster.find(row.node)->draining)
-    row.node = core.roster.here();
-  row.state = RunState::zombie;
-  row.command = "<defunct>";
-  return row;
+// A zombie is shown where it ended, for as long as that node is in service.
+ProcessRow row_of(const Core& core, const Resident& parent, const Child& zombie) {
+  const Incarnation ended_at = zombie.where.at;
+  const bool in_service = core.roster.is_alive(ended_at) && !core.roster.find(ended_at.node)->draining;
+  return {zombie.pid,        parent.pv.pid.number, zombie.pgid.number,
+          zombie.sid.number, parent.pv.job.number, in_service ? ended_at.node : core.roster.here(),
+          parent.job().uid,  RunState::zombie,     "<defunct>"};
 }
 
 }  // namespace vproc

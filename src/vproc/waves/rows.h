@@ -6,6 +6,6 @@
 namespace vproc {
 
 ProcessRow row_of(const Core& core, const Resident& process);
-ProcessRow row_of(const Core& core, const Resident& parent, const Child& child);
+ProcessRow row_of(const Core& core, const Resident& parent, const Child& zombie);
 
 }  // namespace vproc

@@ -19,8 +19,7 @@ Result<> result_of(const Outcome& outcome) {
 
 // A process that moved or exited meanwhile was seen more than once.
 std::vector<ProcessRow> once_each(std::vector<ProcessRow> rows) {
-  std::ranges::stable_sort(
-      rows, {}, [](const ProcessRow& row) { return std::pair(row.pid.number, row.command.empty()); });
+  std::ranges::stable_sort(rows, {}, [](const ProcessRow& row) { return row.pid.number; });
   const auto repeats = std::ranges::unique(rows, {}, [](const ProcessRow& row) { return row.pid.number; });
   rows.erase(repeats.begin(), repeats.end());
   return rows;

@@ -60,7 +60,6 @@ void Waves::activate(const Wave& wave, NodeId teller) {
 
 void Waves::apply(Active& active) {
   const Wave& wave = active.wave;
-  for (const auto& [parent, child] : core_.children.in_doubt()) note_child(active, *parent, *child);
   Presence* presence = core_.presences.find(wave.scope);
   if (wave.purpose == Wave::Purpose::list) {
     // A zombie may be in a group that its parent is not in, but never in another job.
@@ -117,15 +116,13 @@ void Waves::on_arrival(Resident& process, const std::function<const Marks&(Scope
   }
 }
 
-void Waves::on_child(const Resident& parent, const Child& child) {
-  for (auto& [order, active] : active_) note_child(active, parent, child);
-}
-
-void Waves::note_child(Active& active, const Resident& parent, const Child& child) const {
-  if (!active.wave.scope.includes(child.pid, child.pgid, child.sid, parent.pv.job)) return;
-  note_member(active, parent.job());
-  if (active.wave.purpose == Wave::Purpose::list)
-    active.findings.rows.push_back(row_of(core_, parent, child));
+void Waves::on_zombie(const Resident& parent, const Child& child) {
+  for (auto& [order, active] : active_) {
+    if (!active.wave.scope.includes(child.pid, child.pgid, child.sid, parent.pv.job)) continue;
+    note_member(active, parent.job());
+    if (active.wave.purpose == Wave::Purpose::list)
+      active.findings.rows.push_back(row_of(core_, parent, child));
+  }
 }
 
 void Waves::mark_active(Presence& presence) const {

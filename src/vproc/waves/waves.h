@@ -35,8 +35,7 @@ class Waves {
   void on_leaving(const Presence& presence);
   // `had` gives the marks that its group, session or job had at its source.
   void on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had);
-  // A zombie, or a child whose fate is in doubt, has entered a table here.
-  void on_child(const Resident& parent, const Child& child);
+  void on_zombie(const Resident& parent, const Child& child);
 
   void age_marks_later() { ageing_.set_within(Marks::tick); }
   std::size_t active() const { return active_.size(); }
@@ -61,7 +60,6 @@ class Waves {
 
   void apply(Active& active);
   void list(Active& active, const Resident& process);
-  void note_child(Active& active, const Resident& parent, const Child& child) const;
   void reach(Active& active, Resident& member, bool had);
   static bool note_member(Active& active, const Job& job);
   void tell(NodeId peer);
