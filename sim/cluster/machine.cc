@@ -134,9 +134,11 @@ void Machine::submit(std::function<void(Node&)> action) {
   wake_soon();
 }
 
+// A node whose lease is running out may yet be voted dead, though the fault is over.
 bool Machine::is_ready() const {
   return node_ != nullptr && !paused_ && node_->roster().view().number == cluster_.view().number &&
-         clock() < membership_->lease_end() && node_->barrier().is_settled() && node_->kernel().is_ready();
+         membership_->lease_end() - clock() > MembershipTiming().lease / 2 && node_->barrier().is_settled() &&
+         node_->kernel().is_ready();
 }
 
 Instant Machine::clock() const {

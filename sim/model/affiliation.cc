@@ -48,6 +48,8 @@ bool Affiliation::maybe_in(Pid id, Stamp from, Stamp until) const {
   });
 }
 
+Stamp Affiliation::last_answer() const { return std::ranges::max(tenures_, {}, &Tenure::answered).answered; }
+
 Pid Affiliation::latest() const {
   const auto settled = std::find_if(tenures_.rbegin(), tenures_.rend(), [](const Tenure& tenure) {
     return tenure.until == never && tenure.answered != never;

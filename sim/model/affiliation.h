@@ -30,6 +30,7 @@ class Affiliation {
   // The stamp since which it has surely been in `id`, or `never`.
   Stamp sure_since(Pid id) const;
   bool maybe_in(Pid id, Stamp from, Stamp until = never) const;
+  Stamp last_answer() const;  // `never` while a call is under way.
   bool has_changed() const { return tenures_.size() > 1; }
   Pid latest() const;
 

@@ -115,8 +115,8 @@ bool Groups::surely_anchors(const Process& member, const Scope& group, Stamp cal
   const Pid session = member.session.latest();
   return parent != nullptr && member.born < call && world_.surely_lives(member) &&
          world_.surely_lives(*parent) && world_.member_since(member, group) < call &&
-         !world_.maybe_member(*parent, group, call) && member.session.sure_since(session) < call &&
-         parent->session.sure_since(session) < call;
+         parent->group.last_answer() < call && !world_.maybe_member(*parent, group, call) &&
+         member.session.sure_since(session) < call && parent->session.sure_since(session) < call;
 }
 
 // The news that an anchor has gone may lag, which can only let a terminal stop come first.
@@ -138,8 +138,8 @@ void Groups::end_ask_if_orphaned(const Process& caller, Stamp call, const Vproc:
 
 // A stopped process may have a fatal signal pending, or not have seen the result of a change of group.
 bool Groups::is_in_doubt(const Process& process, Stamp call) {
-  return process.finished == never &&
-         (process.is_dying() || process.group.sure_since(process.group.latest()) > call);
+  return process.finished == never && (process.is_dying() || process.group.last_answer() > call ||
+                                       process.group.sure_since(process.group.latest()) > call);
 }
 
 }  // namespace vproc::sim
