@@ -14,8 +14,12 @@ resending is most likely exactly when the machine can least afford it.
 3. After silence, send a probe of about a dozen bytes. Its answer says what has arrived, and only a shortfall causes a resend.
 
 With 3, a peer that stalls for 10 s with 1 MiB waiting is sent no piece twice (`ASlowPeerIsSentNothingTwice`). The price is
-that a real loss which the transport does not report costs 500 ms. So `vp cluster degrade --loss` is harsher than the same
-loss on a wire, where TCP would repair it sooner.
+that a real loss which the transport does not report costs 500 ms.
+
+We thought that rare enough to ignore. Then a test that prints 2,000 lines from moving processes, with 5% loss and 5 ms of delay,
+took its file to 111 s: each line is a round trip, and a tenth of them lost a packet. So a link that has shown a loss is probed after
+30 ms for the next 5 s. The same file, and one more test, then took 32 s (one run each, on a busy machine). A merely slow peer never
+shows a loss, so it is still left in peace.
 
 **Relaying came almost free.** A probe can name a relay, and the answer returns the way the probe came. So the first answer
 picks a way that works in both directions, and one rule covers a broken link, a one-way link and a bad relay. The relay

@@ -40,6 +40,7 @@ struct Links::Peer {
   std::uint64_t first_open = 1;   // Answers to earlier rounds are stale.
   std::uint64_t sent_before = 0;  // How many pieces had been sent before round `first_open`.
   Instant retry_direct{};
+  Instant wary_until{};
 
   // Receiving.
   std::uint64_t received = 0;
@@ -82,9 +83,13 @@ void Links::emit(Peer& peer, PacketKind kind, NodeId via, std::uint64_t sequence
 
 // Rounds up, so that the timers of many peers share one wake-up.
 void Links::set_loosely(Timer& timer, Duration from_now) const {
-  const Duration grain = options_.ack_delay / 8;
+  const Duration grain = std::min(options_.ack_delay, from_now) / 8;
   const Duration phase = grain * (number_of(roster_.here()) % 16) / 16;  // Nodes may share a clock.
   timer.set(from_now + grain - (timers_.now().time_since_epoch() + from_now + phase) % grain);
+}
+
+Duration Links::patience_with(const Peer& peer) const {
+  return timers_.now() < peer.wary_until ? options_.wary_patience : options_.patience;
 }
 
 std::size_t Links::unacknowledged() const {
@@ -117,7 +122,7 @@ void Links::fill_window(Peer& peer) {
     peer.bytes_in_flight += cost_of(piece.bytes);
     ++counters_.pieces_sent;
   }
-  if (peer.in_flight != 0 && !peer.probe_timer.is_set()) set_loosely(peer.probe_timer, options_.patience);
+  if (peer.in_flight != 0 && !peer.probe_timer.is_set()) set_loosely(peer.probe_timer, patience_with(peer));
 }
 
 void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
@@ -152,7 +157,7 @@ void Links::probe(Peer& peer) {
 
   const int doublings = static_cast<int>(std::min(peer.silent_probes++ / 2, 8U));
   set_loosely(peer.probe_timer,
-              std::min(options_.patience / 2 * (1 << doublings), options_.longest_back_off));
+              std::min(patience_with(peer) / 2 * (1 << doublings), options_.longest_back_off));
 }
 
 // Depends on the peer and not on us, so that a silent node's many callers open few new connections.
@@ -191,6 +196,7 @@ void Links::take_answer(Peer& peer, const PacketHeader& answer) {
     for (std::size_t i = 0; i < peer.in_flight; ++i)
       emit(peer, peer.queue[i].kind, peer.via, peer.acknowledged + i, peer.queue[i].bytes);
     counters_.pieces_resent += peer.in_flight;
+    peer.wary_until = timers_.now() + options_.wary_span;
   }
   fill_window(peer);
 }

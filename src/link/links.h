@@ -20,7 +20,9 @@ struct LinkOptions {
   std::size_t window = 2 << 20;  // Bytes in flight to one peer.
   // Long enough that acknowledgements usually ride on replies, and otherwise follow the burst they are for.
   Duration ack_delay = 250ms;
-  Duration patience = 500ms;  // Until the first probe.
+  Duration patience = 500ms;      // Until the first probe.
+  Duration wary_patience = 30ms;  // The same, on a link that has lost a piece
+  Duration wary_span = 5s;        // within this long.
   Duration longest_back_off = 2s;
 };
 
@@ -58,6 +60,7 @@ class Links {
   Peer& peer_at(NodeId node);
   void emit(Peer& peer, PacketKind kind, NodeId via, std::uint64_t sequence, std::string_view payload = {});
   void set_loosely(Timer& timer, Duration from_now) const;
+  Duration patience_with(const Peer& peer) const;
 
   void enqueue(Peer& peer, std::string batch);
   void fill_window(Peer& peer);

@@ -171,6 +171,19 @@ TEST_F(LinksTest, ALostConnectionIsRecoveredAtOnce) {
   EXPECT_EQ(at(n2).heard[n1], Texts{"hello"});
 }
 
+TEST_F(LinksTest, ASecondLossIsRecoveredSooner) {
+  start();
+  for (const Duration allowed : {600ms, 50ms}) {
+    cut = {{n1, n2}};
+    send(n1, n2, "hello");
+    run(2ms);
+    cut.clear();
+    run(allowed);
+    EXPECT_EQ(std::exchange(at(n2).heard[n1], {}), Texts{"hello"});
+    run(1s);
+  }
+}
+
 TEST_F(LinksTest, AMessageWaitsForTheViewInWhichItWasSent) {
   start();
   view.number = 2;

@@ -1,0 +1,1 @@
+vproc_test(daemon USES vproc_daemon)

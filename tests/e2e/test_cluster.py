@@ -1,0 +1,155 @@
+"""Starting and stopping clusters, on one machine and on several."""
+import os
+import shutil
+import subprocess
+import tempfile
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import PATIENCE, VP, Cluster, eventually
+
+VPD = Path(VP).with_name("vpd")
+
+
+def processes_in(folder):
+    """Those whose working directory is, or was, below the folder."""
+    found = []
+    for link in Path("/proc").glob("[0-9]*/cwd"):
+        try:
+            if os.readlink(link).startswith(str(folder)):
+                found.append(link.parent.name)
+        except OSError:
+            pass
+    return found
+
+
+class Folder(Cluster):
+    """A cluster's folder, in which nothing has been started."""
+
+    def __init__(self, folder, files):
+        self.folder, self.root, self.files = folder, files, files
+
+
+class FolderTest(unittest.TestCase):
+    def setUp(self):
+        self.scratch = Path(self.enterContext(tempfile.TemporaryDirectory(prefix="vp-")))
+        self.scratch.chmod(0o755)
+
+    def folder(self, name):
+        cluster = Folder(self.scratch / name, self.scratch)
+        self.addCleanup(cluster.vp, "cluster", "down")
+        return cluster
+
+    def up(self, nodes, name="cluster"):
+        cluster = self.folder(name)
+        cluster.admin("up", "--nodes", nodes)
+        return cluster
+
+    def assert_job_outlives(self, cluster, home, fault, **how):
+        """Runs `fault` while a job waits on node `home`."""
+        job = cluster.start("run", "-c", f"migrate {home}; echo there; read line; echo $line; exit 3", **how)
+        self.addCleanup(job.close)
+        job.expect("there\n")
+        fault()
+        job.send("still here\n")
+        self.assertEqual(job.finish(), (3, "still here\n"))
+
+
+class Lifecycle(FolderTest):
+    def test_up_gives_working_nodes_and_down_leaves_nothing(self):
+        cluster = self.up(5)
+        self.assertEqual([(row["node"], row["state"]) for row in cluster.ask("nodes")],
+                         [(node, "up") for node in range(1, 6)])
+        self.assertEqual(cluster.must("run", "-c", "migrate 4; whereami", node=2), "4\n")
+        self.assertEqual(len(processes_in(cluster.folder)), 5 + 3)
+        self.assertIn("already running", cluster.vp("cluster", "up").stderr)
+
+        cluster.admin("pause", "2", "etcd1")
+        cluster.admin("down")
+        self.assertEqual(processes_in(cluster.folder), [])
+        self.assertFalse(cluster.folder.exists())
+        self.assertIn("vp cluster up", cluster.vp("nodes").stderr)
+
+    def test_a_failed_start_says_why_and_leaves_only_what_was_there(self):
+        shutil.copy(VP, self.scratch)
+        (self.scratch / "vpd").write_text("#!/bin/sh\necho out of cheese >&2\n")
+        (self.scratch / "vpd").chmod(0o755)
+        done = subprocess.run([self.scratch / "vp", "cluster", "up"], env=self.folder(".").environment(),
+                              capture_output=True, text=True)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("out of cheese", done.stderr)
+        self.assertEqual(processes_in(self.scratch), [])
+        self.assertEqual(sorted(os.listdir(self.scratch)), ["vp", "vpd"])
+
+    def test_clusters_in_two_folders_do_not_meet(self):
+        one, other = self.up(1), self.up(2, "deep" * 40)
+        one.must("run", "-c", "true")
+        self.assertEqual((len(one.ask("jobs")), len(other.ask("jobs"))), (1, 0))
+        one.admin("down")
+        self.assertEqual(len(other.ask("nodes")), 2)
+
+    def test_a_final_status_survives_a_wiped_etcd_member_and_a_restart_of_everything(self):
+        cluster = self.up(4)
+        self.assertEqual(cluster.vp("run", "-c", "exit 7").returncode, 7)
+        job = cluster.ask("jobs")[0]["job"]
+        cluster.admin("restart", "--wipe", "etcd2")
+        cluster.admin("kill", "etcd1")
+        cluster.admin("restart", "4")  # Which needs the new member's vote.
+        cluster.admin("down", "--keep")
+        cluster.admin("up")
+        self.assertEqual(cluster.vp("wait", job).returncode, 7)
+
+    def test_sigterm_moves_the_work_away_and_leaves(self):
+        cluster = self.up(4)
+
+        def stop():
+            cluster.admin("stop", 3)
+            eventually(lambda: len(processes_in(cluster.folder)) == 3 + 3, "the daemon to end")
+            eventually(lambda: cluster.ask("nodes")[2]["state"] == "down", "the node to be down")
+        self.assert_job_outlives(cluster, 3, stop, node=1)
+
+    def test_a_bad_configuration_names_its_line(self):
+        config = self.scratch / "node.toml"
+        config.write_text('node = 1\nadress = "127.0.0.1:7400"\n')
+        done = subprocess.run([VPD, "--config", config], capture_output=True, text=True)
+        self.assertEqual(done.returncode, 2)
+        self.assertIn(f"{config}:2: 'adress' is not a setting", done.stderr)
+
+    @unittest.skipUnless(os.geteuid() == 0, "only root can act as other users")
+    def test_a_cluster_needs_no_root_and_lends_its_owners_rights_to_nobody(self):
+        owner, guest = 61001, 61002
+        shutil.copy(VPD, self.scratch)
+        cluster = self.folder("cluster")
+        cluster.folder.mkdir()
+        os.chown(cluster.folder, owner, owner)
+        self.addCleanup(cluster.vp, "cluster", "down", user=owner)
+        cluster.must("cluster", "up", "--nodes", 2, user=owner)
+        self.assertEqual(cluster.must("run", "-c", "echo hello", user=owner), "hello\n")
+        self.assertEqual(len(cluster.ask("nodes", user=guest)), 2)
+        theft = cluster.vp("run", "-c", f"read x <{cluster.folder}/private/credentials; echo $x", user=guest)
+        self.assertEqual(theft.stdout.strip(), "")
+        self.assertEqual(cluster.vp("cluster", "down", user=guest).returncode, 1)
+
+
+class Farm(FolderTest):
+    """Loopback addresses stand for machines, so nodes, clients and etcd all use TLS between them."""
+
+    def setUp(self):
+        super().setUp()
+        hosts = [f"127.{64 + (os.getpid() >> 8) % 64}.{os.getpid() % 256}.{last}" for last in (1, 2, 3)]
+        self.first, *_ = machines = [self.folder(f"plan/{host}") for host in hosts]
+        self.first.admin("plan", self.scratch / "plan", *hosts, "--port", 24000)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda machine: machine.admin("up", "--timeout", PATIENCE), machines))
+        self.first.size = len(hosts)
+        self.first.await_all_up()
+
+    def test_a_client_uses_nodes_of_other_machines_with_or_without_one_of_its_own(self):
+        self.assertEqual(self.first.must("run", "-c", "whereami; migrate 2; whereami", node=3), "3\n2\n")
+        self.first.admin("ticket", "ticket")
+        laptop = self.folder("laptop")
+        self.assertEqual(laptop.must("run", "-c", "echo hello", env={"VP_TICKET": "ticket"}), "hello\n")
+
+    def test_a_client_outlives_the_only_node_of_its_machine(self):
+        self.assert_job_outlives(self.first, 2, lambda: self.first.admin("kill", 1, "etcd1"))
