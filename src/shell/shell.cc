@@ -11,8 +11,6 @@ namespace vproc::shell {
 namespace {
 
 constexpr std::size_t unaccounted_bytes = 4096;
-// A trap that loops for ever must not put off SIGTERM for ever.
-constexpr std::uint16_t max_shielded_slices = 1000;
 
 }  // namespace
 
@@ -45,7 +43,6 @@ bool Shell::run_slice() {
     }
   }
   is_waiting_ = flow == Flow::blocked && process.scratch().effects.empty();
-  slices_in_handler_ = state_.in_handler ? std::min<int>(slices_in_handler_ + 1, max_shielded_slices) : 0;
   if (flow == Flow::again) self_->wake();
   return true;
 }
@@ -77,7 +74,7 @@ bool Shell::is_handling_signals() const {
   const bool has_more = state_.due_signal != 0 || self_->has_signal();
   if (!state_.in_handler) return has_more && state_.foreground == nullptr;
   const bool is_killing = state_.scratch != nullptr && state_.scratch->progress.calling;
-  return has_more || (!is_waiting_ && !is_killing && slices_in_handler_ < max_shielded_slices);
+  return has_more || (!is_waiting_ && !is_killing);
 }
 
 bool Shell::has_call_in_flight() const {

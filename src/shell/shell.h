@@ -40,7 +40,7 @@ class Shell final : public Pproc {
   State state_;
   std::unique_ptr<Account> account_;
   std::uint32_t unaudited_fuel_ = 0;
-  std::uint16_t slices_in_handler_ = 0;
+
   bool is_waiting_ = false;  // For something that may take any time.
 };
 

@@ -35,6 +35,10 @@ Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job
   if (grouped) options.group = job.group == 0 ? ForkOptions::Group::lead : ForkOptions::Group::join;
   options.join = job.group;
   const Result<Vproc*> forked = process.self.fork(std::move(child), options, process.state.in_handler);
+  if (!forked && forked.error() == Error::interrupted) {
+    process.self.wake();  // The core has a default action to take first.
+    throw Suspended{};
+  }
   if (!forked) raise_error("Cannot fork: {}", describe(forked.error()));
   Vproc& member = **forked;
   reset_dispositions(process, member);

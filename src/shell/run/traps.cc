@@ -56,8 +56,8 @@ void set_trap(Process& process, int signal, std::optional<Text> action) {
     const auto place = std::ranges::lower_bound(state.traps, signal, {}, &Trap::signal);
     state.traps.insert(place, {std::move(*action), process.line(), static_cast<std::uint8_t>(signal)});
   }
-  if (signal != 0 && signal != SIGKILL && signal != SIGSTOP)
-    process.self.set_disposition(signal, disposition);
+  if (signal != 0) process.self.set_disposition(signal, disposition);
+  if (process.self.pending() != 0) process.yield();
 }
 
 void guard_interactive_shell(Process& process) {
@@ -76,8 +76,7 @@ std::vector<Trap> traps_for_subshell(const State& parent, bool for_listing) {
 void reset_dispositions(const Process& parent, Vproc& child) {
   const auto reset = [&](int signal) {
     const Trap* trap = find_trap(parent.state, signal);
-    if (signal == 0 || signal == SIGKILL || signal == SIGSTOP || (trap != nullptr && trap->action.empty()))
-      return;
+    if (signal == 0 || (trap != nullptr && trap->action.empty())) return;
     child.set_disposition(signal, Disposition::default_action);
   };
   for (const Trap& trap : parent.state.traps) reset(trap.signal);
@@ -117,6 +116,7 @@ void finish_trap(Process& process) {
   state.status = handler.status;
   if (handler.interrupted != nullptr) std::swap(state.scratch, handler.interrupted);
   pop_frame(process);
+  if (process.self.pending() != 0) process.yield();  // A fatal signal may have queued behind us.
 }
 
 void swap_scope_beneath_handler(State& state) {
