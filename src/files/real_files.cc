@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/openat2.h>
 #include <pwd.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -21,6 +22,12 @@ namespace {
 
 using Opened = std::shared_ptr<Descriptor>;
 
+// The last quarter of our descriptors is kept from jobs, so that none can cut the node off from its peers.
+bool is_reserved(int fd) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && static_cast<rlim_t>(fd) >= limit.rlim_cur / 4 * 3;
+}
+
 // No magic links: through /proc/self/fd, a path could reach the daemon's own descriptors.
 OrErrno<Opened> open_path(const std::string& path, int flags, std::uint32_t mode) {
   flags |= O_CLOEXEC | O_NOCTTY | O_NONBLOCK;
@@ -28,7 +35,11 @@ OrErrno<Opened> open_path(const std::string& path, int flags, std::uint32_t mode
                .mode = (flags & O_CREAT) != 0 ? mode & 07777 : 0,
                .resolve = RESOLVE_NO_MAGICLINKS};
   const auto fd = static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how));
-  if (fd >= 0) return std::make_shared<Descriptor>(fd);
+  if (fd >= 0) {
+    const auto opened = std::make_shared<Descriptor>(fd);
+    if (is_reserved(fd)) return tl::unexpected(ENFILE);
+    return opened;
+  }
   const int error = errno;
   std::error_code ignored;
   return tl::unexpected(error == ENXIO && std::filesystem::is_fifo(path, ignored) ? EAGAIN : error);

@@ -107,6 +107,26 @@ TEST(Failures, ADrainNamesAFileThatCannotBeOpenedAgainAndLeavesItWorking) {
   EXPECT_EQ(farm.devices.output, "set\nkept\n");
 }
 
+// The writer sets out for node 6 with the old address, and the file's home leaves node 5 while it is on its
+// way.
+TEST(Failures, AWriterThatMovesDuringADrainFindsTheNewHome) {
+  for_seeds(20, [](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    Cluster& cluster = farm.cluster();
+    farm.start(
+        "migrate 5; exec 3>f; migrate 2; sleep 1; echo set; migrate 6; echo one >&3; sleep 9; echo two >&3");
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    cluster.network().slow(NodeId{2}, NodeId{6}, cluster.random().any_scale(200ms));
+    cluster.run_for(cluster.random().any_scale(3ms));
+    Streams& drained = farm.streams(NodeId{5});
+    cluster.on(NodeId{5}, [&](Node&) { drained.evacuate([] { return NodeId{4}; }); });
+    ASSERT_TRUE(cluster.run_until([&] { return drained.homes_here().empty(); }, 10s));
+    cluster.crash(NodeId{5});
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.disk.find("/tmp/f")->bytes, "one\ntwo\n");
+  });
+}
+
 // Whatever dies, what was copied from each writer is a prefix of what it wrote. If the reader saw a true end
 // of file, it had every line that a surviving writer wrote without an error.
 TEST(Failures, RandomFaultsLeaveNoGapAndNoFalseEnd) {

@@ -1,6 +1,7 @@
 // The real file system.
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -108,6 +109,18 @@ TEST_F(Files, NoPathLeadsToTheDaemonsOwnDescriptors) {
   std::filesystem::create_symlink("/proc/self/fd/" + std::to_string(secret->kernel_descriptor()),
                                   folder + "/link");
   EXPECT_EQ(open("link", O_RDONLY).error(), ELOOP);
+}
+
+TEST_F(Files, AJobCannotUseUpTheDaemonsDescriptors) {
+  rlimit before{};
+  getrlimit(RLIMIT_NOFILE, &before);
+  const rlimit few{64, before.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  std::vector<OrErrno<Opened>> held{open("f", O_RDWR | O_CREAT)};
+  while (held.back()) held.push_back(open("f", O_RDONLY));
+  EXPECT_EQ(held.back().error(), ENFILE);
+  EXPECT_GE(files::Descriptor(dup(STDERR_FILENO)).fd(), 0);
+  setrlimit(RLIMIT_NOFILE, &before);
 }
 
 TEST_F(Files, OneUserCannotOpenAnothersFile) {

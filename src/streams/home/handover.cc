@@ -8,12 +8,6 @@
 #include "base/invariant.h"
 
 namespace vproc::streams {
-namespace {
-
-// A process that was moving when a home left still has the old address, and must find someone there.
-constexpr Duration linger = 1s;
-
-}  // namespace
 
 struct Handover::Adopt {
   static constexpr std::string_view name = "AdoptStream";
@@ -139,8 +133,7 @@ std::vector<std::string> Handover::homes_here() const {
     }
     names.push_back(std::move(name));
   }
-  if (homes_.has_departed_within(linger))
-    names.emplace_back("streams whose holders are learning their new homes");
+  if (homes_.is_lingering()) names.emplace_back("streams whose holders are learning their new homes");
   return names;
 }
 

@@ -10,7 +10,9 @@ namespace {
 
 constexpr std::size_t few_watchers = 4;
 constexpr Duration turn_patience = 20ms;
-constexpr Duration forward_life = 20s;
+// Both count the seconds in which this node has run, so that a stall of the cluster uses up neither.
+constexpr int forward_life = 20;
+constexpr int linger = 2;
 
 Direction side_of(const Operation& operation) {
   if (const auto* await = std::get_if<Await>(&operation);
@@ -33,7 +35,9 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
                       if (const auto pipe = find(id)) wake_for_pipe(*pipe, true);
                     }
                   }),
-      forward_timer_(timers, [this] { forwards_.clear(); }) {
+      forward_timer_(timers, [this] {
+        ++seconds_since_departure_ < forward_life ? forward_timer_.set(1s) : forwards_.clear();
+      }) {
   post.on<Request>([this](Incarnation from, Request request) { serve(from, std::move(request)); });
   post.on<Hold>([this](Incarnation from, Hold message) { hold(from, message); });
   post.on<Release>([this](Incarnation from, Release message) { release(from, message.end); });
@@ -238,7 +242,8 @@ void Homes::arrive(std::shared_ptr<Home> home) {
 
 void Homes::depart(Home& home, const Address& address) {
   forwards_[home.id] = address;
-  forward_timer_.set(forward_life);
+  seconds_since_departure_ = 0;
+  forward_timer_.set(1s);
   announce(home, address);
   homes_.erase(home.id);
   for (const auto& handle : std::exchange(home.deferred, {})) handle();
@@ -257,8 +262,6 @@ void Homes::announce(const Home& home, const Address& address) {
   }
 }
 
-bool Homes::has_departed_within(Duration span) const {
-  return forward_timer_.is_set() && forward_life - forward_timer_.remaining() < span;
-}
+bool Homes::is_lingering() const { return !forwards_.empty() && seconds_since_departure_ < linger; }
 
 }  // namespace vproc::streams

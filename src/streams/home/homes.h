@@ -32,7 +32,8 @@ class Homes {
   void depart(Home& home, const Address& address);
   void resume(Home& home);
   void announce(const Home& home, const Address& address);
-  bool has_departed_within(Duration span) const;
+  // A process that was moving when a home left still has the old address, and must find someone here.
+  bool is_lingering() const;
   std::size_t forward_count() const { return forwards_.size(); }
 
  private:
@@ -58,6 +59,7 @@ class Homes {
   absl::btree_set<StreamId> turns_taken_;  // Pipes whose watchers are being woken one at a time.
   Timer turn_timer_;
   absl::btree_map<StreamId, Address> forwards_;
+  int seconds_since_departure_ = 0;
   Timer forward_timer_;
 };
 
