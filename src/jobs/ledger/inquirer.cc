@@ -24,7 +24,8 @@ Ledger::Ticket Inquirer::ask(Question question, std::optional<Duration> patience
 void Inquirer::ask_again() {
   for (auto& [ticket, inquiry] : open_) {
     inquiry.question.view = context_.view();
-    inquiry.answered = inquiry.denied = {};
+    inquiry.witnesses = {};
+    inquiry.denied = {};
     inquiry.records.clear();
     context_.tell_coordinators(inquiry.question);
   }
@@ -45,9 +46,10 @@ void Inquirer::on_reply(NodeId from, const Reply& reply) {
   }
   for (const JobRecord& record : reply.records)
     inquiry.records.try_emplace(record.id, record).first->second.merge(record);
-  inquiry.answered.set(number_of(from));
+  inquiry.witnesses.add(from, reply.stored);
   const bool is_list = inquiry.question.kind == Question::Kind::list;
-  if (!(is_list ? context_.is_everyone(inquiry.answered) : context_.is_majority(inquiry.answered))) return;
+  if (!(is_list ? context_.is_everyone(inquiry.witnesses.holding) : inquiry.witnesses.suffice(context_)))
+    return;
 
   std::vector<JobRecord> records;
   records.reserve(inquiry.records.size());

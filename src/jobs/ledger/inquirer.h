@@ -24,7 +24,8 @@ class Inquirer {
   struct Inquiry {
     Question question{};
     Done done;
-    NodeSet answered, denied;
+    Witnesses witnesses;
+    NodeSet denied;
     std::map<JobId, JobRecord> records;
     std::optional<Timer> patience;
   };

@@ -31,9 +31,10 @@ class Keeper {
   struct Asker {
     Question question;
     bool denied = false;
+    bool answered = false;
   };
 
-  bool may_vouch_for(const Shelf::Entry& entry) const;
+  // These say whether they have sent their last word.
   bool acknowledge(const Submitter& submitter);
   bool answer(NodeId node, Asker& asker);
 
