@@ -94,6 +94,11 @@ Io Io::as_relay() && {
 
 bool Io::in_flight() const { return call_ != nullptr && call_->task.stage == Task::Stage::in_flight; }
 
+bool Io::awaits_core() const {
+  return call_ != nullptr &&
+         (call_->task.stage == Task::Stage::inquiring || call_->task.stage == Task::Stage::signalling);
+}
+
 void Io::interrupt() {
   if (call_ != nullptr) call_->task.interrupted = true;
 }

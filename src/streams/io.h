@@ -78,6 +78,8 @@ class Io {
   explicit operator bool() const { return call_ != nullptr; }
   // While true, Pproc::freeze and Pproc::finish must say "not yet". The process is woken when it changes.
   bool in_flight() const;
+  // While true, a Vproc call that it made for a terminal is outstanding.
+  bool awaits_core() const;
   // For a signal. The call ends with EINTR rather than wait, but keeps what it has got or done: go on
   // polling until it ends.
   void interrupt();

@@ -1,0 +1,94 @@
+#include "native/calls/calls.h"
+
+#include <linux/ioprio.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+
+#include "native/process/process.h"
+
+namespace vproc::native::calls {
+namespace {
+
+Task set_timer(Syscall& call) {
+  call.process.lineage.place = no_node;  // Timers outlive an exec.
+  co_return;
+}
+
+}  // namespace
+
+Task put_off(Syscall& call) {
+  call.restart();
+  co_return;
+}
+
+Task handle(Syscall& call) {
+  switch (call.number()) {
+    case SYS_fork:
+    case SYS_vfork:
+    case SYS_clone: return clone(call);
+    case SYS_wait4: return wait4(call);
+    case SYS_waitid: return waitid(call);
+    case SYS_getrusage: return getrusage(call);
+    case SYS_times: return times(call);
+
+    case SYS_getpid:
+    case SYS_getppid:
+    case SYS_gettid:
+    case SYS_getpgrp: return own_id(call);
+    case SYS_set_tid_address: return set_tid_address(call);
+    case SYS_getpgid:
+    case SYS_getsid: return group_or_session_of(call);
+    case SYS_setpgid: return setpgid(call);
+    case SYS_setsid: return setsid(call);
+    case SYS_perf_event_open: return with_pid(call, 1);
+    case SYS_getpriority:
+    case SYS_setpriority: return with_kind_and_pid(call, PRIO_PROCESS);
+    case SYS_ioprio_get:
+    case SYS_ioprio_set: return with_kind_and_pid(call, IOPRIO_WHO_PROCESS);
+    case SYS_clock_gettime:
+    case SYS_clock_getres: return with_cpu_clock(call);
+    case SYS_fcntl: return owner_of_file(call);
+
+    case SYS_kill:
+    case SYS_rt_sigqueueinfo: return kill(call);
+    case SYS_tkill:
+    case SYS_tgkill:
+    case SYS_rt_tgsigqueueinfo: return kill_thread(call);
+    case SYS_rt_sigaction: return sigaction(call);
+    case SYS_rt_sigreturn: return sigreturn(call);
+    case SYS_rt_sigtimedwait: return sigtimedwait(call);
+
+    case SYS_alarm:
+    case SYS_setitimer: return set_timer(call);
+    case SYS_timer_create: return with_cpu_clock(call);
+    case SYS_nanosleep:
+    case SYS_clock_nanosleep: return sleep(call);
+    case SYS_poll:
+    case SYS_ppoll:
+    case SYS_select:
+    case SYS_pselect6:
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+    case SYS_epoll_pwait2: return poll(call);
+
+    case SYS_read:
+    case SYS_readv:
+    case SYS_preadv2: return read(call);
+    case SYS_write:
+    case SYS_writev:
+    case SYS_pwritev2: return write(call);
+    case SYS_lseek: return lseek(call);
+    case SYS_vmsplice: return splice(call, {0, 0});
+    case SYS_sendfile:
+    case SYS_tee: return splice(call, {0, 1});
+    case SYS_splice: return splice(call, {0, 2});
+
+    case SYS_ioctl: return ioctl(call);
+    case SYS_open: return open(call, 0);
+    case SYS_openat: return open(call, 1);
+
+    default: return with_pid(call, 0);  // sched_setaffinity, prlimit64 and their kin.
+  }
+}
+
+}  // namespace vproc::native::calls

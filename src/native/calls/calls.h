@@ -1,0 +1,54 @@
+// The trapped system calls, with their cluster meaning. trace/filter.cc says which ones those are.
+#pragma once
+
+#include <array>
+
+#include "native/process/syscall.h"
+
+namespace vproc::native::calls {
+
+Task handle(Syscall& call);
+// While the process is stopped or frozen: the call is made again afterwards.
+Task put_off(Syscall& call);
+
+// family.cc
+Task clone(Syscall& call);
+Task wait4(Syscall& call);
+Task waitid(Syscall& call);
+Task getrusage(Syscall& call);
+Task times(Syscall& call);
+
+// identity.cc
+Task own_id(Syscall& call);
+Task set_tid_address(Syscall& call);
+Task group_or_session_of(Syscall& call);
+Task setpgid(Syscall& call);
+Task setsid(Syscall& call);
+Task with_pid(Syscall& call, int index);
+Task with_kind_and_pid(Syscall& call, int process_kind);
+Task with_cpu_clock(Syscall& call);
+Task owner_of_file(Syscall& call);
+
+// signals.cc
+Task kill(Syscall& call);
+Task kill_thread(Syscall& call);
+Task sigaction(Syscall& call);
+Task sigreturn(Syscall& call);
+Task sigtimedwait(Syscall& call);
+
+// waiting.cc
+Task sleep(Syscall& call);
+Task poll(Syscall& call);
+
+// transfer.cc
+Task read(Syscall& call);
+Task write(Syscall& call);
+Task lseek(Syscall& call);
+Task splice(Syscall& call, std::array<int, 2> descriptor_arguments);
+bool is_short_write(const Tracee& tracee, const Registers& registers);
+
+// terminal.cc
+Task ioctl(Syscall& call);
+Task open(Syscall& call, int path_index);
+
+}  // namespace vproc::native::calls

@@ -1,0 +1,191 @@
+// fork, clone and the wait family.
+#include <sched.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
+#include <sys/times.h>
+#include <sys/wait.h>
+
+#include "native/calls/calls.h"
+#include "native/process/process.h"
+
+namespace vproc::native::calls {
+namespace {
+
+class Counted {
+ public:
+  explicit Counted(int& count) : count_(++count) {}
+  Counted(const Counted&) = delete;
+  ~Counted() { --count_; }
+
+ private:
+  int& count_;
+};
+
+// The real child exists, but has not run. If the core will not have it, it is killed unseen.
+long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth) {
+  auto child = call.process.make_child(flags);
+  Process& process = *child;
+  const pid_t tid = call.tracee.cloned_tid();
+  const bool deferred = call.process.signals().state().depth > 0 || (call.self.pending() & ~call.tracee.blocked()) == 0;
+  const Result<Vproc*> forked = call.self.fork(std::move(child), {}, deferred);
+  if (!forked) {
+    ::kill(tid, SIGKILL);
+    return forked.error() == Error::interrupted ? restart_always : -EAGAIN;
+  }
+  const std::uint32_t pid = (*forked)->pid().number;
+  process.add_thread(pid, tid).birth = birth;
+  ++call.process.accounts.unreaped_children;
+  return pid;
+}
+
+// The real ID where it can be, so that futexes which name their owner work until the process moves.
+long adopt_thread(Syscall& call, const Thread::Birth& birth) {
+  const pid_t tid = call.tracee.cloned_tid();
+  constexpr std::uint32_t lowest_pid = 1U << serial_bits;
+  std::uint32_t id = tid % lowest_pid;
+  while (id <= init_pid.number || call.process.find_thread(id) != nullptr) id = (id + 1) % lowest_pid;
+  call.process.add_thread(id, tid).birth = birth;
+  return id;
+}
+
+int wait_status(Status status) {
+  switch (status.kind) {
+    case Status::Kind::exited: return W_EXITCODE(status.code, 0);
+    case Status::Kind::stopped: return W_STOPCODE(status.code);
+    case Status::Kind::continued: return __W_CONTINUED;
+    default: return status.code;
+  }
+}
+
+void add_time(timeval& time, std::uint64_t microseconds) {
+  microseconds += time.tv_usec;
+  time.tv_sec += static_cast<time_t>(microseconds / 1'000'000);
+  time.tv_usec = static_cast<suseconds_t>(microseconds % 1'000'000);
+}
+
+rusage plus(rusage used, const Usage& more) {
+  add_time(used.ru_utime, more.user_us);
+  add_time(used.ru_stime, more.system_us);
+  used.ru_maxrss = std::max(used.ru_maxrss, static_cast<long>(more.max_rss_kib));
+  return used;
+}
+
+// Leaves `child` empty after an error, which it answers, or if there is nothing to report yet.
+Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>& child) {
+  what.continued = (options & WCONTINUED) != 0;
+  what.stopped = (options & WSTOPPED) != 0;
+  Result<std::optional<Waited>> found;
+  while ((found = call.self.wait(what)) && !*found && (options & WNOHANG) == 0 && !call.was_interrupted()) {
+    call.doze();
+    co_await call.changed();
+  }
+  co_await call.rouse();
+  if (!found) co_return call.fail(errno_for(found.error()));
+  child = *found;
+  call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);
+  if (!child || !child->status.is_final() || what.peek) co_return;
+  Accounts& accounts = call.process.accounts;
+  add(accounts.children, child->usage);
+  accounts.unreaped_children -= accounts.unreaped_children > 0 ? 1 : 0;  // It may be a shell's, from before exec.
+}
+
+WaitFor group_or_own(const Syscall& call, std::uint32_t group) {
+  return {WaitFor::Kind::group, group != 0 ? group : call.self.pgid().number};
+}
+
+constexpr int which_threads = __WALL | __WCLONE | __WNOTHREAD;
+
+}  // namespace
+
+Task clone(Syscall& call) {
+  std::uint64_t flags = call.arg(0);
+  if (call.number() != SYS_clone) {
+    flags = SIGCHLD | (call.number() == SYS_vfork ? CLONE_VM | CLONE_VFORK : 0);
+    call.rewritten.set_call(SYS_clone);
+    call.rewritten.set_arg(1, 0);
+  }
+  const bool is_thread = (flags & CLONE_THREAD) != 0;
+  if ((flags & CLONE_PIDFD) != 0 || (!is_thread && (flags & CLONE_PARENT) != 0)) co_return call.fail(EINVAL);
+  // Every real process is the daemon's child, and none may slip out of its sight.
+  call.rewritten.set_arg(0, (flags | (is_thread ? 0 : CLONE_PARENT)) & ~std::uint64_t{CLONE_UNTRACED});
+
+  long id = 0;
+  {
+    const Tracer::Birth expected(call.process.services().tracer());
+    const Counted forking(call.process.signals().forks_under_way);
+    co_await call.run();
+    if (!call.has_cloned()) co_return;
+    const Thread::Birth birth{call.arg(0), call.arg(1), (flags & CLONE_CHILD_SETTID) != 0 ? call.arg(3) : 0};
+    id = is_thread ? adopt_thread(call, birth) : adopt_child(call, flags, birth);
+  }
+  if (id > 0 && (flags & CLONE_PARENT_SETTID) != 0) call.tracee.store(call.arg(2), static_cast<pid_t>(id));
+  co_await call.run();  // After vfork, until the child has executed a program.
+  call.answer(id);
+}
+
+Task wait4(Syscall& call) {
+  const std::int64_t pid = call.int_arg(0);
+  const int options = call.int_arg(2);
+  if ((options & ~(WNOHANG | WUNTRACED | WCONTINUED | which_threads)) != 0) co_return call.fail(EINVAL);
+  WaitFor what;
+  if (pid > 0) what = {WaitFor::Kind::child, static_cast<std::uint32_t>(pid)};
+  if (pid == 0 || pid < -1) what = group_or_own(call, -pid);
+  std::optional<Waited> child;
+  co_await await_child(call, what, options, child);
+  if (!child) co_return;
+  const bool stored = (call.arg(1) == 0 || call.tracee.store(call.arg(1), wait_status(child->status))) &&
+                      (call.arg(3) == 0 || call.tracee.store(call.arg(3), plus({}, child->usage)));
+  call.answer(stored ? long{child->pid.number} : -EFAULT);
+}
+
+Task waitid(Syscall& call) {
+  const int kind = call.int_arg(0), id = call.int_arg(1), options = call.int_arg(3);
+  constexpr int events = WEXITED | WSTOPPED | WCONTINUED;
+  if ((options & events) == 0 || (options & ~(events | WNOHANG | WNOWAIT | which_threads)) != 0 ||
+      (kind != P_ALL && !(kind == P_PID && id > 0) && !(kind == P_PGID && id >= 0))) {
+    co_return call.fail(EINVAL);
+  }
+  WaitFor what;
+  if (kind == P_PID) what = {WaitFor::Kind::child, static_cast<std::uint32_t>(id)};
+  if (kind == P_PGID) what = group_or_own(call, id);
+  what.exited = (options & WEXITED) != 0;
+  what.peek = (options & WNOWAIT) != 0;
+  std::optional<Waited> child;
+  co_await await_child(call, what, options, child);
+  if (call.result() != 0) co_return;
+  siginfo_t info{};
+  if (child) {
+    info.si_signo = SIGCHLD;
+    info.si_pid = static_cast<pid_t>(child->pid.number);
+    info.si_uid = static_cast<uid_t>(call.self.job().uid);
+    std::tie(info.si_code, info.si_status) = describe_child(child->status);
+    if (call.arg(4) != 0) call.tracee.store(call.arg(4), plus({}, child->usage));
+  }
+  if (call.arg(2) != 0) call.answer_with(call.arg(2), info);
+}
+
+Task getrusage(Syscall& call) {
+  const Accounts& accounts = call.process.accounts;
+  if (call.int_arg(0) == RUSAGE_CHILDREN) co_return call.answer_with(call.arg(1), plus({}, accounts.children));
+  if (call.int_arg(0) != RUSAGE_SELF) co_return;
+  co_await call.run();
+  const auto used = call.tracee.load<rusage>(call.arg(1));
+  if (call.result() == 0 && used) call.tracee.store(call.arg(1), plus(*used, accounts.before_moves));
+}
+
+Task times(Syscall& call) {
+  co_await call.run();
+  auto used = call.tracee.load<tms>(call.arg(0));
+  if (!used) co_return;
+  const auto ticks = [](std::uint64_t microseconds) {
+    return static_cast<clock_t>(microseconds * sysconf(_SC_CLK_TCK) / 1'000'000);
+  };
+  const Accounts& accounts = call.process.accounts;
+  used->tms_utime += ticks(accounts.before_moves.user_us);
+  used->tms_stime += ticks(accounts.before_moves.system_us);
+  used->tms_cutime = ticks(accounts.children.user_us);
+  used->tms_cstime = ticks(accounts.children.system_us);
+  call.tracee.store(call.arg(0), *used);
+}
+
+}  // namespace vproc::native::calls

@@ -1,0 +1,122 @@
+// Calls that give or take an ID. A program never sees a real PID, and so can never name a process of the host.
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include "native/calls/calls.h"
+#include "native/process/process.h"
+
+namespace vproc::native::calls {
+namespace {
+
+// The real thread behind a thread of the caller's or a real program on this node, or else 0.
+pid_t real_id(const Syscall& call, int id) {
+  if (const Thread* thread = call.process.find_thread(id)) return thread->tracee.tid();
+  for (const Process* process : call.process.services().processes) {
+    if (std::cmp_equal(process->self().pid().number, id) && process->is_running()) return process->real_pid();
+  }
+  return 0;
+}
+
+// For a process that our kernel cannot act on. Only the core can say that there is none.
+Task fail_out_of_reach(Syscall& call, int pid) {
+  if (pid < 0) co_return call.fail(ESRCH);
+  co_await call.ask([&] { call.self.inspect(pid); });
+  if (call.result() == 0) call.fail(EPERM);
+}
+
+// The ID of a CPU clock is negative, and holds a PID or a thread's ID above three bits of kind.
+constexpr int clock_kind_bits = 3;
+constexpr int clock_of_descriptor = 3;
+
+}  // namespace
+
+Task own_id(Syscall& call) {
+  switch (call.number()) {
+    case SYS_getpid: co_return call.answer(call.self.pid().number);
+    case SYS_getppid: co_return call.answer(call.self.ppid().number);
+    case SYS_getpgrp: co_return call.answer(call.self.pgid().number);
+    default: co_return call.answer(call.thread.id);
+  }
+}
+
+Task set_tid_address(Syscall& call) {
+  co_await call.run();
+  call.answer(call.thread.id);
+}
+
+Task group_or_session_of(Syscall& call) {
+  const int pid = call.int_arg(0);
+  if (pid < 0) co_return call.fail(ESRCH);
+  Vproc::CallResult found{.pgid = call.self.pgid().number, .sid = call.self.sid().number};
+  if (pid != 0 && call.process.find_thread(pid) == nullptr) co_await call.ask([&] { call.self.inspect(pid); }, &found);
+  if (!found.error) call.answer(call.number() == SYS_getsid ? found.sid : found.pgid);
+}
+
+Task setpgid(Syscall& call) {
+  if (call.int_arg(0) < 0 || call.int_arg(1) < 0) co_return call.fail(call.int_arg(1) < 0 ? EINVAL : ESRCH);
+  co_await call.ask([&] { call.self.setpgid(call.int_arg(0), call.int_arg(1)); });
+}
+
+Task setsid(Syscall& call) {
+  co_await call.ask([&] { call.self.setsid(); });
+  if (call.result() == 0) call.answer(call.self.pid().number);
+}
+
+Task with_pid(Syscall& call, int index) {
+  const int pid = call.int_arg(index);
+  if (pid <= 0) co_return;  // Names no other process.
+  const pid_t real = real_id(call, pid);
+  call.rewritten.set_arg(index, real);
+  co_await (real != 0 ? call.run() : fail_out_of_reach(call, pid));
+}
+
+// The real group and the real user reach beyond the job. So the caller alone answers for its own.
+Task with_kind_and_pid(Syscall& call, int process_kind) {
+  const int kind = call.int_arg(0) - process_kind;
+  if (kind == 0) co_return co_await with_pid(call, 1);
+  if (kind != 1 && kind != 2) co_return;
+  const std::uint32_t own = kind == 1 ? call.self.pgid().number : static_cast<std::uint32_t>(call.self.job().uid);
+  if (call.int_arg(1) != 0 && std::cmp_not_equal(call.int_arg(1), own)) co_return call.fail(EPERM);
+  call.rewritten.set_arg(0, process_kind);
+  call.rewritten.set_arg(1, 0);
+  co_await call.run();
+}
+
+// A PID does not fit in a clock's ID, so only what fits of it can be compared.
+Task with_cpu_clock(Syscall& call) {
+  const auto clock = static_cast<std::uint32_t>(call.int_arg(0));
+  const std::uint32_t kind = clock % (1U << clock_kind_bits);
+  const auto clock_of = [&](std::uint32_t id) { return ~id << clock_kind_bits | kind; };
+  if (call.int_arg(0) >= 0 || kind == clock_of_descriptor || clock == clock_of(0)) co_return;
+  for (const auto& thread : call.process.threads()) {
+    if (clock != clock_of(thread->id)) continue;
+    call.rewritten.set_arg(0, clock_of(thread->tracee.tid()));
+    co_return co_await call.run();
+  }
+  call.fail(EINVAL);
+}
+
+// SIGIO may go only to the caller.
+Task owner_of_file(Syscall& call) {
+  const int command = call.int_arg(1);
+  if (command == F_GETOWN || command == F_GETOWN_EX) {
+    co_await call.run();
+    auto owner = command == F_GETOWN ? std::nullopt : call.tracee.load<f_owner_ex>(call.arg(2));
+    for (const auto& thread : call.process.threads()) {
+      if (call.result() == thread->tracee.tid()) co_return call.answer(thread->id);
+      if (call.result() != 0 || !owner || owner->pid != thread->tracee.tid()) continue;
+      co_return call.answer_with(call.arg(2), f_owner_ex{owner->type, static_cast<pid_t>(thread->id)});
+    }
+    co_return;
+  }
+  auto owner = command == F_SETOWN ? f_owner_ex{F_OWNER_PID, call.int_arg(2)} : call.tracee.load<f_owner_ex>(call.arg(2));
+  if (!owner || owner->pid == 0) co_return;
+  const Thread* thread = call.process.find_thread(owner->pid);
+  if (thread == nullptr || owner->type == F_OWNER_PGRP) co_return call.fail(EPERM);
+  owner->pid = thread->tracee.tid();
+  call.rewritten.set_arg(1, F_SETOWN_EX);
+  call.rewritten.set_arg(2, call.stash(*owner));
+  co_await call.run();
+}
+
+}  // namespace vproc::native::calls

@@ -1,0 +1,91 @@
+// The kill family, and the few calls that tell the signal gate or the core something they need.
+#include <sys/syscall.h>
+
+#include "native/calls/calls.h"
+#include "native/process/process.h"
+
+namespace vproc::native::calls {
+namespace {
+
+struct KernelSigaction {
+  Address handler, flags;
+};
+constexpr Address ignoring_handler = 1;  // SIG_IGN
+
+bool is_signal(int signal) { return signal >= 0 && signal <= max_signal; }
+
+std::optional<std::uint64_t> value_in(const Syscall& call, Address info) {
+  const auto queued = call.tracee.load<siginfo_t>(info);
+  return queued ? std::optional(std::bit_cast<std::uint64_t>(queued->si_value)) : std::nullopt;
+}
+
+}  // namespace
+
+Task kill(Syscall& call) {
+  const std::int64_t pid = call.int_arg(0);
+  const int signal = call.int_arg(1);
+  if (!is_signal(signal)) co_return call.fail(EINVAL);
+  std::optional<std::uint64_t> value;
+  if (call.number() == SYS_rt_sigqueueinfo) {
+    if (!(value = value_in(call, call.arg(2)))) co_return call.fail(EFAULT);
+    if (pid <= 0) co_return call.fail(ESRCH);
+  }
+  if (pid == -1) co_return call.fail(EPERM);  // Every process of the user's on the whole farm.
+  Scope target = Scope::of(call.self.pgid());
+  if (pid > 0) target = Scope::of(call.process.find_thread(pid) != nullptr ? call.self.pid() : Pid{static_cast<std::uint32_t>(pid)});
+  if (pid < 0) target = Scope::of(Pgid{static_cast<std::uint32_t>(-pid)});
+  co_await call.ask([&] { call.self.kill(target, signal, value); });
+}
+
+// Threads have no name outside their process, so another's signal can go only to its first.
+Task kill_thread(Syscall& call) {
+  const int first = call.number() == SYS_tkill ? 0 : 1;
+  const int pid = call.int_arg(0), id = call.int_arg(first), signal = call.int_arg(first + 1);
+  if (pid <= 0 || id <= 0 || !is_signal(signal)) co_return call.fail(EINVAL);
+  std::optional<std::uint64_t> value;
+  if (call.number() == SYS_rt_tgsigqueueinfo && !(value = value_in(call, call.arg(3)))) co_return call.fail(EFAULT);
+
+  const bool is_own = call.number() == SYS_tkill || std::cmp_equal(pid, call.self.pid().number);
+  const Thread* thread = is_own ? call.process.find_thread(id) : nullptr;
+  if (thread == nullptr && pid != id) co_return call.fail(ESRCH);
+  if (thread != nullptr && signal != SIGKILL && signal != SIGSTOP && signal != SIGCONT) {
+    co_return call.answer(-call.process.signals().send_to(*thread, signal, value));
+  }
+  const Pid target = thread != nullptr ? call.self.pid() : Pid{static_cast<std::uint32_t>(pid)};
+  co_await call.ask([&] { call.self.kill(Scope::of(target), signal, value); });
+}
+
+Task sigaction(Syscall& call) {
+  const auto action = call.tracee.load<KernelSigaction>(call.arg(1));
+  if (!action) co_return;
+  const bool ignores = action->handler == ignoring_handler;
+  if (call.int_arg(0) == SIGCHLD) {
+    call.process.set_child_handling({.ignored = ignores,
+                                     .no_stop_signals = (action->flags & SA_NOCLDSTOP) != 0,
+                                     .no_zombies = (action->flags & SA_NOCLDWAIT) != 0});
+    co_return;
+  }
+  call.process.lineage.began_to_ignore_interrupts = ignores;
+  if (!ignores) call.self.set_disposition(SIGINT, Disposition::caught);
+}
+
+// The next signal waits until the old mask is back, or it would look blocked.
+Task sigreturn(Syscall& call) {
+  call.keep_registers();
+  co_await call.run();
+  call.process.signals().on_handler_returned();
+}
+
+Task sigtimedwait(Syscall& call) {
+  call.thread.awaited_signals = call.tracee.load<SignalMask>(call.arg(0)).value_or(0);
+  co_await call.run();
+  call.thread.awaited_signals = 0;
+  if (call.result() == -EINTR) call.answer(restart_unless_handled);
+  if (call.result() <= 0) co_return;
+  siginfo_t info = call.tracee.load<siginfo_t>(call.arg(1)).value_or(siginfo_t{});
+  info.si_signo = static_cast<int>(call.result());
+  call.process.signals().on_taken(info);
+  if (call.arg(1) != 0) call.tracee.store(call.arg(1), info);
+}
+
+}  // namespace vproc::native::calls

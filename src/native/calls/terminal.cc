@@ -1,0 +1,96 @@
+// The job's terminal is the client's. Its proxy only looks the part, so its controls are trapped too.
+#include <asm/termbits.h>
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
+
+#include "native/calls/calls.h"
+#include "native/process/process.h"
+
+namespace vproc::native::calls {
+namespace {
+
+termios to_kernel(const TerminalModes& modes) {
+  termios raw{modes.input, modes.output, modes.control, modes.local};
+  std::ranges::copy(modes.characters, raw.c_cc);
+  return raw;
+}
+
+TerminalModes from_kernel(const termios& raw) {
+  return {raw.c_iflag, raw.c_oflag, raw.c_cflag, raw.c_lflag, std::to_array(raw.c_cc)};
+}
+
+// Empty if the argument cannot be read.
+Io request_for(const Syscall& call, const Stream& terminal) {
+  const Address argument = call.arg(2);
+  switch (call.int_arg(1)) {
+    case TCSETS:
+    case TCSETSW:
+    case TCSETSF: {
+      const auto raw = call.tracee.load<termios>(argument);
+      return raw ? Io::set_modes(terminal, from_kernel(*raw), call.int_arg(1) == TCSETSF) : Io();
+    }
+    case TIOCSWINSZ: {
+      const auto size = call.tracee.load<winsize>(argument);
+      return size ? Io::set_window(terminal, {size->ws_row, size->ws_col}) : Io();
+    }
+    case TIOCSPGRP: {
+      const auto group = call.tracee.load<std::uint32_t>(argument);
+      return group ? Io::set_foreground(terminal, *group) : Io();
+    }
+    default: return Io::get_terminal(terminal);
+  }
+}
+
+// Where no group or session has been given the terminal, the caller's own has it.
+void report(Syscall& call, const TerminalState& state) {
+  const auto or_own = [](std::uint32_t id, std::uint32_t own) { return id != 0 ? id : own; };
+  const Address into = call.arg(2);
+  switch (call.int_arg(1)) {
+    case TCGETS: return call.answer_with(into, to_kernel(state.modes));
+    case TIOCGWINSZ: return call.answer_with(into, winsize{state.window.rows, state.window.columns});
+    case TIOCGPGRP: return call.answer_with(into, or_own(state.foreground, call.self.pgid().number));
+    case TIOCGSID: return call.answer_with(into, or_own(state.session, call.self.sid().number));
+    default: return call.answer(0);
+  }
+}
+
+// A real terminal, such as one that the program made, knows only real groups. So it has no job control.
+Task on_real_terminal(Syscall& call) {
+  call.rewritten.set_arg(1, TIOCGWINSZ);
+  call.rewritten.set_arg(2, call.stash(winsize{}));
+  co_await call.run();
+  if (call.result() == 0) report(call, {});
+}
+
+}  // namespace
+
+Task ioctl(Syscall& call) {
+  const int request = call.int_arg(1);
+  if (request == FIOSETOWN || request == SIOCSPGRP) co_return call.fail(EPERM);
+  const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
+  if (proxy == nullptr || !proxy->stream()->is_terminal()) {
+    if (request == TIOCGPGRP || request == TIOCSPGRP || request == TIOCGSID || request == TIOCSCTTY) {
+      co_await on_real_terminal(call);
+    }
+    co_return;
+  }
+  Io io = request_for(call, proxy->stream());
+  if (!io) co_return call.fail(EFAULT);
+  IoResult result;
+  co_await call.perform(std::move(io), true, result);
+  if (result.error != 0) co_return call.answer(result.error == EINTR ? restart_if_asked : -result.error);
+  report(call, result.terminal);
+}
+
+Task open(Syscall& call, int path_index) {
+  using Path = std::array<char, sizeof "/dev/tty">;
+  if (call.tracee.load<Path>(call.arg(path_index)) != std::to_array("/dev/tty")) co_return;
+  const auto terminal = call.process.services().proxies.terminal_of(call.self.job().id);
+  if (terminal == nullptr || terminal->path().empty()) co_return call.fail(ENXIO);
+  std::array<char, 32> path{};
+  terminal->path().copy(path.data(), path.size() - 1);
+  call.rewritten.set_arg(path_index, call.stash(path));
+  co_await call.run();
+}
+
+}  // namespace vproc::native::calls

@@ -1,0 +1,150 @@
+// Reads and writes on a proxy are made on its stream. Those on any other descriptor are left to the kernel.
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+
+#include "native/calls/calls.h"
+#include "native/process/process.h"
+
+namespace vproc::native::calls {
+namespace {
+
+constexpr std::size_t largest_piece = 256 << 10;
+constexpr std::uint64_t largest_transfer = 0x7ffff000;  // As in Linux.
+
+// The buffer of a read or write, or the buffers of a readv or writev, as one range.
+class Buffers {
+ public:
+  Buffers(const Tracee& tracee, const Registers& call) : tracee_(tracee) {
+    if (call.call() == SYS_read || call.call() == SYS_write) {
+      parts_ = {{call.arg(1), call.arg(2)}};
+    } else {
+      parts_.resize(std::min<std::uint64_t>(call.arg(2), IOV_MAX));
+      valid_ = call.arg(2) <= IOV_MAX &&
+               tracee.read(call.arg(1), {reinterpret_cast<char*>(parts_.data()), parts_.size() * sizeof(Part)});
+    }
+    for (const Part& part : parts_) size_ = std::min(size_ + std::min(part.size, largest_transfer), largest_transfer);
+  }
+
+  bool is_valid() const { return valid_; }
+  std::uint64_t size() const { return size_; }
+
+  bool gather(std::uint64_t from, std::span<char> into) const {
+    for (const Part& part : parts_) {
+      const std::uint64_t skipped = std::min(from, part.size);
+      const std::size_t count = std::min(part.size - skipped, into.size());
+      if (count > 0 && !tracee_.read(part.at + skipped, into.first(count))) return false;
+      from -= skipped;
+      into = into.subspan(count);
+    }
+    return true;
+  }
+  bool scatter(std::string_view data) const {
+    for (const Part& part : parts_) {
+      const std::string_view piece = data.substr(0, part.size);
+      if (!piece.empty() && !tracee_.write(part.at, piece)) return false;
+      data.remove_prefix(piece.size());
+    }
+    return true;
+  }
+
+ private:
+  struct Part {
+    Address at;
+    std::uint64_t size;
+  };
+  const Tracee& tracee_;
+  std::vector<Part> parts_;
+  std::uint64_t size_ = 0;
+  bool valid_ = true;
+};
+
+std::shared_ptr<Proxy> proxy_in(const Syscall& call, int index = 0) {
+  return call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(index));
+}
+
+bool has_offset(const Syscall& call) {
+  return (call.number() == SYS_preadv2 || call.number() == SYS_pwritev2) && call.arg(3) != ~Address{0};
+}
+
+Io as_opened(const Syscall& call, const Stream& stream, Io io) {
+  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
+  if ((procfs::field(info, "flags:", 8) & O_NONBLOCK) != 0) io = std::move(io).without_waiting();
+  // SIGPIPE is for the thread that wrote, so we raise it ourselves.
+  return stream->is_terminal() ? std::move(io) : std::move(io).as_relay();
+}
+
+long failure(int error) { return error == EINTR ? restart_if_asked : -error; }
+
+Task write_rest_in_kernel(Syscall& call, std::uint64_t written) {
+  if (call.number() == SYS_write) {
+    call.rewritten.set_arg(1, call.arg(1) + written);
+    call.rewritten.set_arg(2, call.arg(2) - written);
+    co_await call.run();
+  }
+  call.answer(static_cast<long>(written) + std::max(call.result(), 0L));
+}
+
+}  // namespace
+
+Task read(Syscall& call) {
+  const auto proxy = proxy_in(call);
+  if (proxy == nullptr || has_offset(call)) co_return;
+  const Buffers buffers(call.tracee, call.entry);
+  if (!buffers.is_valid() || buffers.size() == 0) co_return;
+  const Stream& stream = proxy->stream();
+  proxy->show_ready(Direction::in, false);
+  IoResult result;
+  co_await call.perform(as_opened(call, stream, Io::read(stream, std::min(buffers.size(), largest_piece))),
+                        stream->is_terminal(), result);
+  if (result.error != 0) co_return call.answer(failure(result.error));
+  call.answer(buffers.scatter(result.data) ? std::ssize(result.data) : -EFAULT);
+}
+
+Task write(Syscall& call) {
+  std::uint64_t written = std::exchange(call.thread.progress.written, 0);
+  call.thread.progress.resumes_before = 0;
+  const auto proxy = proxy_in(call);
+  if (proxy == nullptr && written != 0) co_await write_rest_in_kernel(call, written);
+  if (proxy == nullptr || has_offset(call)) co_return;
+  const Buffers buffers(call.tracee, call.entry);
+  if (!buffers.is_valid()) co_return;
+  const Stream& stream = proxy->stream();
+
+  IoResult result;
+  while (written < buffers.size()) {
+    std::string data(std::min(buffers.size() - written, largest_piece), '\0');
+    const std::size_t size = data.size();
+    if (!buffers.gather(written, data)) {
+      result.error = EFAULT;
+      break;
+    }
+    co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(data))), stream->is_terminal(), result);
+    written += result.count;
+    if (result.count < size) break;
+  }
+  if (result.error == EPIPE && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
+  call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
+}
+
+bool is_short_write(const Tracee& tracee, const Registers& registers) {
+  return (registers.call() == SYS_write || registers.call() == SYS_writev) && registers.result() > 0 &&
+         std::cmp_less(registers.result(), Buffers(tracee, registers).size());
+}
+
+Task lseek(Syscall& call) {
+  const auto proxy = proxy_in(call);
+  if (proxy == nullptr || call.process.services().streams.type_of(proxy->stream()) != S_IFREG) co_return;
+  IoResult result;
+  co_await call.perform(Io::seek(proxy->stream(), static_cast<std::int64_t>(call.arg(1)), call.int_arg(2)), false, result);
+  call.answer(result.error != 0 ? failure(result.error) : static_cast<long>(result.count));
+}
+
+// Programs take EINVAL to mean that they should read and write instead.
+Task splice(Syscall& call, std::array<int, 2> descriptor_arguments) {
+  for (const int index : descriptor_arguments) {
+    if (proxy_in(call, index) != nullptr) co_return call.fail(EINVAL);
+  }
+}
+
+}  // namespace vproc::native::calls

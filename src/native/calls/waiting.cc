@@ -1,0 +1,127 @@
+// Sleeps, which keep their deadline across a move, and polls, which may be waiting for a stream.
+#include <poll.h>
+#include <sys/syscall.h>
+
+#include "native/calls/calls.h"
+#include "native/process/process.h"
+
+namespace vproc::native::calls {
+namespace {
+
+constexpr std::int64_t longest_sleep_s = std::int64_t{1} << 32;
+constexpr std::size_t most_polled = 1 << 20;
+
+// Records when a sleep of `length` ends. If the sleep is one that a move interrupted, gives what is left of it.
+std::optional<Duration> time_left(Syscall& call, Duration length) {
+  CallProgress& progress = call.thread.progress;
+  const Duration now = read_clock(CLOCK_MONOTONIC);
+  if (std::exchange(progress.resumes_before, 0) != 0) return std::clamp(progress.wakes_at - now, 0ns, std::max(length, 0ns));
+  progress.wakes_at = now + length;
+  return std::nullopt;
+}
+
+// The streams among the descriptors that a call waits for.
+class Watches {
+ public:
+  explicit Watches(Syscall& call) : call_(call) {}
+
+  void add(int fd, std::uint64_t events) {
+    const auto proxy = call_.process.services().proxies.behind(call_.tracee.tid(), fd);
+    if (proxy == nullptr) return;
+    if ((events & POLLIN) != 0) watches_.push_back({proxy, Direction::in});
+    if ((events & POLLOUT) != 0) watches_.push_back({proxy, Direction::out});
+  }
+  bool empty() const { return watches_.empty(); }
+
+  // Asks of each that is not known to be ready.
+  void ask(bool may_wait) {
+    for (Watch& watch : watches_) {
+      if (watch.ready) continue;
+      watch.io = Io::await(watch.proxy->stream(), watch.direction).as_relay();
+      if (!may_wait) watch.io = std::move(watch.io).without_waiting();
+    }
+  }
+  // Shows the answers that have come on the proxies. True when there are no more to come.
+  bool take_answers() {
+    bool done = true;
+    for (Watch& watch : watches_) {
+      if (!watch.io) continue;
+      const auto answer = call_.process.services().streams.poll(watch.io, call_.self);
+      done &= answer.has_value();
+      if (!answer) continue;
+      watch.ready = answer->error != EAGAIN;
+      watch.proxy->show_ready(watch.direction, watch.ready);
+    }
+    return done;
+  }
+
+ private:
+  struct Watch {
+    std::shared_ptr<Proxy> proxy;
+    Direction direction;
+    Io io;
+    bool ready = false;
+  };
+  Syscall& call_;
+  std::vector<Watch> watches_;
+};
+
+void watch_array(const Syscall& call, Watches& watches) {
+  std::vector<pollfd> all(std::min<std::size_t>(static_cast<std::uint32_t>(call.arg(1)), most_polled));
+  if (!call.tracee.read(call.arg(0), {reinterpret_cast<char*>(all.data()), all.size() * sizeof(pollfd)})) return;
+  for (const pollfd& one : all) watches.add(one.fd, one.events);
+}
+
+void watch_set(const Syscall& call, Address set, std::uint64_t events, Watches& watches) {
+  const int count = std::clamp<int>(call.int_arg(0), 0, most_polled);
+  std::string bits((count + 7) / 8, '\0');
+  if (set == 0 || !call.tracee.read(set, bits)) return;
+  for (int fd = 0; fd < count; ++fd) {
+    if ((bits[fd / 8] >> fd % 8 & 1) != 0) watches.add(fd, events);
+  }
+}
+
+// "tfd:        0 events:       19 data: ..."
+void watch_epoll(const Syscall& call, Watches& watches) {
+  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
+  for (const std::string_view line : procfs::split(info, '\n')) {
+    if (!line.starts_with("tfd:")) continue;
+    watches.add(static_cast<int>(procfs::field(line, "tfd:")), procfs::field(line, "events:", 16));
+  }
+}
+
+void watch_all(const Syscall& call, Watches& watches) {
+  if (call.number() == SYS_poll || call.number() == SYS_ppoll) return watch_array(call, watches);
+  if (call.number() != SYS_select && call.number() != SYS_pselect6) return watch_epoll(call, watches);
+  watch_set(call, call.arg(1), POLLIN, watches);
+  watch_set(call, call.arg(2), POLLOUT, watches);
+}
+
+}  // namespace
+
+Task sleep(Syscall& call) {
+  const int index = call.number() == SYS_nanosleep ? 0 : 2;
+  const timespec length = call.tracee.load<timespec>(call.arg(index)).value_or(timespec{});
+  const auto left = time_left(call, std::clamp<std::int64_t>(length.tv_sec, 0, longest_sleep_s) * 1s +
+                                        std::clamp<Duration>(length.tv_nsec * 1ns, 0s, 1s));
+  if (!left) co_return;
+  call.rewritten.set_arg(index, call.stash(timespec{*left / 1s, (*left % 1s).count()}));
+  co_await call.run();
+}
+
+// The kernel still does the waiting, on proxies that we keep as ready as their streams.
+Task poll(Syscall& call) {
+  std::optional<Duration> left;
+  if (call.number() == SYS_poll) left = time_left(call, call.int_arg(2) * 1ms);  // The others keep their own time.
+  if (left && call.int_arg(2) > 0) call.rewritten.set_arg(2, std::chrono::ceil<std::chrono::milliseconds>(*left).count());
+
+  Watches watches(call);
+  if (call.process.traits.traps != TrapLevel::processes) watch_all(call, watches);
+  if (watches.empty() && !left) co_return;
+  watches.ask(false);
+  while (!watches.take_answers()) co_await call.changed();
+  watches.ask(true);
+  for (call.start(); call.is_running(); co_await call.changed()) watches.take_answers();
+}
+
+}  // namespace vproc::native::calls

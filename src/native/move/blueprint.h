@@ -1,0 +1,99 @@
+// All that a node needs to start a program, or to carry on with one: the image of a real process.
+#pragma once
+
+#include <sys/prctl.h>
+#include <sys/time.h>
+
+#include <cstring>
+#include <optional>
+
+#include "native/move/descriptors.h"
+#include "native/move/platform.h"
+#include "native/process/process.h"
+
+namespace vproc::native {
+
+// A structure of the kernel's, which travels as its bytes.
+template <class T>
+struct Raw {
+  T value{};
+
+  void write(Writer& out) const { out(std::string_view(reinterpret_cast<const char*>(&value), sizeof value)); }
+  void read(Reader& in) {
+    const auto bytes = in.take<std::string_view>();
+    if (bytes.size() != sizeof value) return in.reject();
+    std::memcpy(&value, bytes.data(), sizeof value);
+  }
+};
+
+struct ThreadImage {
+  std::uint32_t id = 0;
+  std::string name;
+  Raw<Registers> registers;
+  std::string extended_state;
+  SignalMask blocked = 0;
+  std::vector<Raw<siginfo_t>> pending;
+  Raw<stack_t> signal_stack;
+  Address cleared_at_exit = 0;
+  Extent robust_list, rseq;
+  std::uint32_t rseq_signature = 0;
+  CallProgress progress;
+};
+
+// Copies of a file on two machines are taken to be the same if these are.
+struct FileVersion {
+  std::int64_t size = 0, modified = 0;
+  bool operator==(const FileVersion&) const = default;
+};
+
+// The clocks when it was frozen.
+struct Clocks {
+  Duration real{};
+  Duration daemons{};  // Monotonic.
+  // How far the daemon's and the process's monotonic clocks are ahead of the machine's.
+  Duration daemons_offset{}, own_offset{};
+};
+
+struct Snapshot {
+  using Action = std::array<std::uint64_t, 4>;  // The kernel's struct sigaction.
+
+  Platform platform;
+  std::uint64_t vdso_hash = 0;
+  Clocks clocks;
+
+  std::vector<procfs::Mapping> mappings;
+  std::map<std::string, FileVersion> mapped_files;
+  Raw<prctl_mm_map> layout;
+  std::string auxiliary_vector;
+  std::vector<Extent> own_pages;
+  std::string first_pages;  // The rest are fetched.
+  std::uint64_t page_offer = 0;
+
+  std::array<Action, max_signal> actions{};
+  std::vector<Raw<siginfo_t>> pending;
+  SignalGate::State gate;
+  std::array<Raw<itimerval>, 3> timers;
+  std::vector<ThreadImage> threads;
+};
+
+struct Blueprint {
+  enum class Stage : std::uint8_t {
+    unstarted,  // As a shell asked for it. Its signals are still the core's to handle.
+    executed,   // The source has done the execve, but has run none of the program: it is simply done again.
+    running,
+  };
+  Stage stage = Stage::unstarted;
+  Setting setting;
+  DescriptorImage descriptors;
+  std::vector<Stream> streams;
+  Traits traits;
+  Accounts accounts;
+  std::optional<Snapshot> snapshot;  // When running.
+  NodeId source = no_node;
+
+  void save(Writer& image, const Streams& layer) const;
+  // Null if the image is damaged, or of another version.
+  static std::unique_ptr<Blueprint> restore(Reader& image, Streams& layer, NodeId source);
+};
+
+}  // namespace vproc::native

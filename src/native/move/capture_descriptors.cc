@@ -1,0 +1,186 @@
+#include <linux/kcmp.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <cstring>
+
+#include "native/move/descriptors.h"
+#include "native/process/process.h"
+
+namespace vproc::native {
+namespace {
+
+using Source = decltype(DescriptorImage::Open::source);
+
+// One open description of the process's.
+struct Held {
+  std::vector<int> numbers;
+  procfs::Inode inode;
+  std::string name;
+  int flags = 0;
+  std::int64_t offset = 0;
+  bool is_shared = false;
+
+  int fd() const { return numbers.front(); }
+  bool is_deleted() const { return name.ends_with(" (deleted)"); }
+};
+
+bool is_same_description(pid_t one, int one_fd, pid_t other, int other_fd) {
+  return syscall(SYS_kcmp, one, other, KCMP_FILE, one_fd, other_fd) == 0;
+}
+
+bool is_stateless_device(std::string_view name) {
+  return name == "/dev/null" || name == "/dev/zero" || name == "/dev/full" || name == "/dev/random" ||
+         name == "/dev/urandom";
+}
+
+class Capture {
+ public:
+  Capture(const Process& process, std::vector<Stream>& streams)
+      : process_(process), services_(process.services()), pid_(process.real_pid()), streams_(streams) {}
+
+  DescriptorImage take() {
+    for (const int fd : procfs::numbers_in(pid_, "fd")) list(fd);
+    find_sharers();
+    for (const Held& held : held_) image_.opens.push_back({source_of(held), held.numbers});
+    return std::move(image_);
+  }
+
+ private:
+  void list(int fd) {
+    const std::string info = procfs::read(pid_, fmt::format("fdinfo/{}", fd));
+    const auto flags = static_cast<int>(procfs::field(info, "flags:", 8));
+    const Held held{.numbers = {fd},
+                    .inode = procfs::inode_behind(pid_, fd).value_or(procfs::Inode{}),
+                    .name = procfs::read_link(pid_, fmt::format("fd/{}", fd)),
+                    .flags = flags & ~O_CLOEXEC,
+                    .offset = static_cast<std::int64_t>(procfs::field(info, "pos:"))};
+    if (info.find("\nlock:") != info.npos) throw Refusal(fmt::format("it holds a lock on {}", held.name));
+    if ((flags & O_ASYNC) != 0) throw Refusal(fmt::format("it gets SIGIO from descriptor {}", fd));
+    if ((flags & O_CLOEXEC) != 0) image_.close_on_exec.push_back(fd);
+    const auto original = std::ranges::find_if(held_, [&](const Held& other) {
+      return other.inode == held.inode && is_same_description(pid_, fd, pid_, other.fd());
+    });
+    original == held_.end() ? held_.push_back(held) : original->numbers.push_back(fd);
+  }
+
+  bool may_be_private(const Held& held) const {
+    const bool has_state = held.inode.type == S_IFIFO || held.inode.type == S_IFREG;
+    return has_state && !held.is_shared && services_.proxies.find(held.inode) == nullptr;
+  }
+
+  // A pipe is shared by any end of it, and a file only by the very description.
+  void compare(pid_t other, int fd) {
+    const auto inode = procfs::inode_behind(other, fd);
+    for (Held& held : held_) {
+      if (inode != held.inode) continue;
+      held.is_shared |= inode->type == S_IFIFO || is_same_description(pid_, held.fd(), other, fd);
+    }
+  }
+
+  // Only the job can share them. A process that is forking holds all that its unseen child does.
+  void find_sharers() {
+    const auto is_settled = [this] { return std::ranges::none_of(held_, std::bind_front(&Capture::may_be_private, this)); };
+    for (const Process* other : services_.processes) {
+      if (is_settled()) return;
+      if (other == &process_ || !other->is_running() || other->self().job().id != process_.self().job().id) continue;
+      const pid_t tid = other->threads().back()->tracee.tid();
+      for (const int fd : procfs::numbers_in(tid, "fd")) compare(tid, fd);
+    }
+    if (is_settled()) return;
+    for (const int fd : services_.shared_descriptors) compare(getpid(), fd);
+  }
+
+  Source source_of(const Held& held) {
+    if (const auto proxy = services_.proxies.find(held.inode)) return stream_end(proxy->stream(), held);
+    switch (held.inode.type) {
+      case S_IFIFO: return held.is_shared || held.name.starts_with('/') ? export_pipe(held) : private_pipe(held);
+      case S_IFREG:
+        if (!held.name.starts_with('/') || held.name.starts_with("/proc/") || held.name.starts_with("/sys/")) break;
+        return held.is_shared || held.is_deleted() ? export_file(held) : reopened(held);
+      case S_IFDIR:
+        if (held.is_deleted() || held.name.starts_with("/proc/")) break;
+        return reopened(held);
+      case S_IFSOCK: throw Refusal(fmt::format("it holds a socket (descriptor {})", held.fd()));
+      case S_IFCHR:
+        if (is_stateless_device(held.name)) return FileAtPath{held.name, held.flags};
+        throw Refusal(fmt::format("it holds the device {}", held.name));
+      default: break;
+    }
+    throw Refusal(fmt::format("it holds {} (descriptor {})", held.name, held.fd()));
+  }
+
+  Source reopened(const Held& held) const {
+    struct statx found {};
+    statx(AT_FDCWD, link_to(held).c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &found);
+    return FileAtPath{held.name, held.flags, held.offset, held.inode.number, found.stx_size};
+  }
+
+  // Elsewhere it can only be read, written and sought in, which is all that is asked of a redirection.
+  Source export_file(const Held& held) {
+    if (held.fd() > STDERR_FILENO && (held.flags & O_ACCMODE) != O_WRONLY) {
+      throw Refusal(held.is_deleted() ? fmt::format("it holds {}", held.name)
+                                      : fmt::format("it shares its offset in {} with another process", held.name));
+    }
+    const RealFd process(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
+    return adopt(RealFd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), held.fd(), 0))), held);
+  }
+
+  // The real pipe stays the pipe, and goes on serving those who stay.
+  Source export_pipe(const Held& held) {
+    return adopt(RealFd::open(link_to(held), (held.flags & O_ACCMODE) | O_NONBLOCK), held);
+  }
+
+  Source adopt(RealFd fd, const Held& held) {
+    if (!fd) throw Refusal(fmt::format("cannot take over {}: {}", held.name, std::strerror(errno)));
+    services_.shared_descriptors.insert(fd.get());
+    const Job& job = process_.self().job();
+    return stream_end(services_.streams.adopt(job, services_.files.adopt(job, fd.release()), held.flags & O_ACCMODE), held);
+  }
+
+  Source stream_end(Stream stream, const Held& held) {
+    streams_.push_back(std::move(stream));
+    return DescriptorImage::StreamEnd{static_cast<std::uint32_t>(streams_.size() - 1), held.flags};
+  }
+
+  Source private_pipe(const Held& held) {
+    const auto [entry, is_new] = pipes_.try_emplace(held.inode, image_.pipes.size());
+    if (is_new) image_.pipes.push_back(peek_pipe(held));
+    return DescriptorImage::PipeEnd{entry->second, held.flags};
+  }
+
+  // tee copies the contents and leaves them, should the move be given up.
+  DescriptorImage::PrivatePipe peek_pipe(const Held& held) const {
+    const RealFd pipe = RealFd::open(link_to(held), O_RDONLY | O_NONBLOCK);
+    int size = 0, ends[2] = {-1, -1};
+    const int capacity = fcntl(pipe.get(), F_GETPIPE_SZ);
+    bool copied = ioctl(pipe.get(), FIONREAD, &size) == 0 && pipe2(ends, O_CLOEXEC | O_NONBLOCK) == 0;
+    const RealFd reader(ends[0]), writer(ends[1]);
+    std::string contents(size, '\0');
+    if (copied && size > 0) {
+      fcntl(writer.get(), F_SETPIPE_SZ, capacity);
+      copied = tee(pipe.get(), writer.get(), size, SPLICE_F_NONBLOCK) == size && read(reader.get(), contents.data(), size) == size;
+    }
+    if (!copied) throw Refusal(fmt::format("cannot copy the contents of {}", held.name));
+    return {std::move(contents), capacity};
+  }
+
+  std::string link_to(const Held& held) const { return procfs::path(pid_, fmt::format("fd/{}", held.fd())); }
+
+  const Process& process_;
+  Services& services_;
+  pid_t pid_;
+  std::vector<Stream>& streams_;
+  std::vector<Held> held_;
+  std::map<procfs::Inode, std::uint32_t> pipes_;
+  DescriptorImage image_;
+};
+
+}  // namespace
+
+DescriptorImage capture_descriptors(const Process& process, std::vector<Stream>& streams) {
+  return Capture(process, streams).take();
+}
+
+}  // namespace vproc::native

@@ -1,0 +1,229 @@
+#include "native/move/departure.h"
+
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include "native/move/restore.h"
+#include "native/move/thread_image.h"
+
+namespace vproc::native {
+namespace {
+
+constexpr std::uint64_t pages_in_image = 1 << 20;
+constexpr std::size_t pages_scanned_at_once = 1 << 16;
+
+void check_mapping(const procfs::Mapping& mapping) {
+  const bool is_deleted = mapping.name.ends_with(" (deleted)");
+  if (mapping.shared && (is_deleted || !mapping.is_file() || (mapping.protection & PROT_WRITE) != 0)) {
+    throw Refusal(fmt::format("it has shared memory ({})", mapping.name));
+  }
+  const bool is_plain = mapping.name.empty() || mapping.name == "[heap]" || mapping.name == "[stack]" ||
+                        mapping.name.starts_with("[anon:") || mapping.is_kernels() || mapping.is_file();
+  if (is_deleted || !is_plain) throw Refusal(fmt::format("it has mapped {}", mapping.name));
+}
+
+// proc(5) numbers the fields of "stat" from 1. The second, the name, may hold anything.
+prctl_mm_map read_layout(pid_t pid) {
+  const std::string stat = procfs::read(pid, "stat");
+  std::vector<std::uint64_t> fields(3);
+  for (const auto word : procfs::split(std::string_view(stat).substr(stat.rfind(')') + 1), ' ')) {
+    fields.push_back(procfs::field(word, ""));
+  }
+  fields.resize(52);
+  return {.start_code = fields[26], .end_code = fields[27], .start_data = fields[45], .end_data = fields[46],
+          .start_brk = fields[47], .start_stack = fields[28], .arg_start = fields[48], .arg_end = fields[49],
+          .env_start = fields[50], .env_end = fields[51]};
+}
+
+Clocks read_clocks(pid_t pid) {
+  return {read_clock(CLOCK_REALTIME), read_clock(CLOCK_MONOTONIC), procfs::clock_offset(getpid()), procfs::clock_offset(pid)};
+}
+
+}  // namespace
+
+Departure::Departure(Process& process, NodeId to, bool has_just_executed)
+    : process_(process),
+      leader_(process.threads().front()->tracee),
+      to_(to),
+      turn_timer_(process.services().node.timers(), [this] { next_turn_.notify(); }),
+      task_(capture(has_just_executed)) {
+  task_->start();
+}
+
+void Departure::cancel() {
+  task_.reset();
+  offer_.reset();
+  refusal_ = "it has been killed";
+}
+
+Task Departure::capture(bool has_just_executed) {
+  try {
+    check_movable();
+    capture_setting(has_just_executed);
+    blueprint_.stage = has_just_executed ? Blueprint::Stage::executed : Blueprint::Stage::running;
+    blueprint_.descriptors = capture_descriptors(process_, blueprint_.streams);
+    blueprint_.traits = process_.traits;
+    blueprint_.accounts = process_.accounts;
+    if (!has_just_executed) {
+      co_await capture_state(blueprint_.snapshot.emplace());
+    } else if (!pending_signals(leader_, true).empty() || !pending_signals(leader_, false).empty()) {
+      throw Refusal("it has signals pending");
+    }
+  } catch (const Refusal& refusal) {
+    refusal_ = refusal.what();
+  }
+  process_.self().wake();
+}
+
+void Departure::check_movable() const {
+  const pid_t pid = leader_.tid();
+  const std::string status = procfs::read(pid, "status");
+  const auto uid = static_cast<std::uint32_t>(process_.self().job().uid);
+  if (status.find(fmt::format("\nUid:\t{0}\t{0}\t{0}\t{0}\n", uid)) == status.npos) throw Refusal("it has changed its user");
+  static const std::uint64_t inherited_filters = procfs::field(procfs::read(getpid(), "status"), "Seccomp_filters:");
+  if (procfs::field(status, "Seccomp_filters:") > inherited_filters + 1) throw Refusal("it has a seccomp filter of its own");
+  if (procfs::read_link(pid, "root") != "/") throw Refusal("it has changed its root directory");
+  for (const char* space : {"ns/mnt", "ns/net", "ns/user"}) {
+    if (procfs::read_link(pid, space) != procfs::read_link(getpid(), space)) throw Refusal("it is in a namespace of its own");
+  }
+  if (!procfs::read(pid, "timers").empty()) throw Refusal("it has a POSIX timer");
+}
+
+void Departure::capture_setting(bool with_arguments) {
+  const pid_t pid = leader_.tid();
+  Setting& setting = blueprint_.setting;
+  setting.path = procfs::read_link(pid, "exe");
+  setting.directory = procfs::read_link(pid, "cwd");
+  for (const std::string& path : {setting.path, setting.directory}) {
+    if (path.ends_with(" (deleted)")) throw Refusal(fmt::format("it is using {}", path));
+  }
+  setting.umask = procfs::field(procfs::read(pid, "status"), "Umask:", 8);
+  setting.niceness = getpriority(PRIO_PROCESS, pid);
+  setting.limits = procfs::limits(pid);
+  if (with_arguments) {
+    setting.arguments = procfs::strings_in(pid, "cmdline");
+    setting.environment = procfs::strings_in(pid, "environ");
+    setting.ignored = procfs::status(pid).ignored;
+    setting.blocked = leader_.blocked();
+  } else {
+    setting.arguments = {setting.path};
+    setting.blocked = ~SignalMask{0};
+  }
+}
+
+Task Departure::capture_state(Snapshot& snapshot) {
+  const auto& threads = process_.threads();
+  snapshot.mappings = procfs::mappings(leader_.tid());
+  std::ranges::for_each(snapshot.mappings, check_mapping);
+  Injector injector(leader_, snapshot.mappings);
+  snapshot.platform = Platform::here();
+  snapshot.vdso_hash = injector.vdso_hash();
+  snapshot.layout = {read_layout(leader_.tid())};
+  snapshot.auxiliary_vector = procfs::read(leader_.tid(), "auxv");
+  snapshot.gate = process_.signals().state();
+  for (const auto& thread : threads) {
+    snapshot.threads.push_back(look_at(*thread));
+    thread->tracee.set_blocked(~SignalMask{0});
+  }
+
+  std::exception_ptr failure;
+  try {
+    co_await injector.map_scratch(leader_, 0);
+    co_await ask_threads(injector, snapshot);
+    co_await ask_process(injector, snapshot);
+  } catch (const Refusal&) {
+    failure = std::current_exception();
+  }
+  co_await injector.unmap_scratch(leader_);
+  for (std::size_t i = 0; i < threads.size(); ++i) {
+    Tracee& tracee = threads[i]->tracee;
+    co_await Injector::park(tracee);
+    tracee.set_registers(snapshot.threads[i].registers.value);
+    tracee.set_blocked(snapshot.threads[i].blocked);
+    make_call_restartable(tracee, snapshot.threads[i]);
+  }
+  if (failure) std::rethrow_exception(failure);
+
+  co_await find_own_pages(snapshot);
+  Pages pages(leader_, snapshot.own_pages);
+  snapshot.first_pages.resize(std::min(pages.size(), pages_in_image));
+  if (!pages.read(0, snapshot.first_pages)) throw Refusal("its memory cannot be read");
+  snapshot.page_offer = offer_.emplace(process_.services().pages, to_, std::move(pages)).number();
+}
+
+Task Departure::ask_threads(Injector& injector, Snapshot& snapshot) {
+  for (std::size_t i = 0; i < snapshot.threads.size(); ++i) {
+    CallTable table = injector.new_table();
+    const Address stack = table.put(stack_t{}), cleared = table.put(Address{});
+    table.add("sigaltstack", SYS_sigaltstack, 0, stack);
+    table.add("this kernel cannot save threads", SYS_prctl, PR_GET_TID_ADDRESS, cleared);
+    co_await injector.run(process_.threads()[i]->tracee, table);
+    snapshot.threads[i].signal_stack = {table.get<stack_t>(stack)};
+    snapshot.threads[i].cleared_at_exit = table.get<Address>(cleared);
+  }
+}
+
+// For what only the process itself can find out. It also looks at the files, since that may block.
+Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
+  CallTable table = injector.new_table();
+  const std::map<std::string, Address> files = add_file_checks(table, snapshot.mappings);
+  const Address actions = table.put(snapshot.actions), used = table.put(rusage{});
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    table.add("sigaction", SYS_rt_sigaction, signal, 0, actions + (signal - 1) * sizeof(Snapshot::Action), sizeof(SignalMask));
+  }
+  table.add("getrusage", SYS_getrusage, RUSAGE_SELF, used);
+  const std::size_t brk = table.add("brk", SYS_brk, 0);
+  // The timers stand still while we look at the pending signals, so that an expiry is seen exactly once.
+  const Address timers = table.put(snapshot.timers), disarmed = table.put(itimerval{});
+  for (std::size_t which = 0; which < snapshot.timers.size(); ++which) {
+    table.add("setitimer", SYS_setitimer, which, disarmed, timers + which * sizeof(itimerval));
+  }
+  co_await injector.run(leader_, table);
+
+  for (const auto& [path, at] : files) snapshot.mapped_files[path] = version_in(table, at);
+  snapshot.actions = table.get<decltype(snapshot.actions)>(actions);
+  snapshot.timers = table.get<decltype(snapshot.timers)>(timers);
+  snapshot.layout.value.brk = table.result(brk);
+  snapshot.clocks = read_clocks(leader_.tid());
+  add(blueprint_.accounts.before_moves, usage_in(table.get<rusage>(used)));
+  snapshot.pending = pending_signals(leader_, true);
+  for (std::size_t i = 0; i < snapshot.threads.size(); ++i) {
+    snapshot.threads[i].pending = pending_signals(process_.threads()[i]->tracee, false);
+  }
+
+  table = injector.new_table();
+  add_timers(table, snapshot, {});
+  if (!table.empty()) co_await injector.run(leader_, table);
+}
+
+// Those that are present or swapped out, and are not a file's.
+Task Departure::find_own_pages(Snapshot& snapshot) {
+  constexpr std::uint64_t exists = std::uint64_t{3} << 62, is_files = std::uint64_t{1} << 61;
+  const RealFd page_map = RealFd::open(procfs::path(leader_.tid(), "pagemap"), O_RDONLY);
+  std::vector<Extent>& extents = snapshot.own_pages;
+  std::vector<std::uint64_t> entries;
+  for (const procfs::Mapping& mapping : snapshot.mappings) {
+    if (!mapping.has_own_pages || mapping.is_kernels()) continue;
+    for (Address at = mapping.start; at < mapping.end;) {
+      entries.resize(std::min<std::size_t>((mapping.end - at) / page_size, pages_scanned_at_once));
+      const auto size = static_cast<ssize_t>(entries.size() * sizeof entries[0]);
+      if (pread(page_map.get(), entries.data(), size, static_cast<off_t>(at / page_size * sizeof entries[0])) != size) {
+        throw Refusal("its page map cannot be read");
+      }
+      for (const std::uint64_t entry : entries) {
+        if ((entry & exists) != 0 && (entry & is_files) == 0) {
+          const bool adjoins = at != mapping.start && !extents.empty() && extents.back().start + extents.back().size == at;
+          (adjoins ? extents.back() : extents.emplace_back(Extent{at, 0})).size += page_size;
+        }
+        at += page_size;
+      }
+      if (entries.size() < pages_scanned_at_once) continue;
+      turn_timer_.set(0ms);
+      co_await next_turn_.wait();
+    }
+  }
+}
+
+}  // namespace vproc::native

@@ -1,0 +1,41 @@
+// Takes the image of a process whose threads are all parked. Whatever comes of it, the process is left exactly
+// as it was found, so the move can always be given up.
+#pragma once
+
+#include "native/move/blueprint.h"
+#include "native/trace/injector.h"
+
+namespace vproc::native {
+
+class Departure {
+ public:
+  // `has_just_executed`: none of the program has run, so its memory need not travel.
+  Departure(Process& process, NodeId to, bool has_just_executed);
+
+  // While it is, the threads are not to be touched. The process is woken afterwards.
+  bool is_working() const { return task_ && !task_->is_done(); }
+  const std::string& refusal() const { return refusal_; }
+  const Blueprint& blueprint() const { return blueprint_; }
+  void cancel();  // The process has been killed.
+
+ private:
+  Task capture(bool has_just_executed);
+  void check_movable() const;
+  void capture_setting(bool with_arguments);
+  Task capture_state(Snapshot& snapshot);
+  Task ask_threads(Injector& injector, Snapshot& snapshot);
+  Task ask_process(Injector& injector, Snapshot& snapshot);
+  Task find_own_pages(Snapshot& snapshot);
+
+  Process& process_;
+  Tracee& leader_;
+  NodeId to_;
+  Blueprint blueprint_;
+  std::string refusal_;
+  std::optional<PageExchange::Offer> offer_;
+  Rendezvous next_turn_;
+  Timer turn_timer_;
+  std::optional<Task> task_;
+};
+
+}  // namespace vproc::native

@@ -1,0 +1,94 @@
+#include <sys/stat.h>
+
+#include <cstring>
+
+#include "base/invariant.h"
+#include "native/move/descriptors.h"
+#include "native/process/services.h"
+
+namespace vproc::native {
+namespace {
+
+using Source = std::variant<RealFd, FileAtPath>;
+
+int access_mode(const Description& stream) {
+  return !stream.is_writable() ? O_RDONLY : stream.is_readable() ? O_RDWR : O_WRONLY;
+}
+
+RealFd checked(RealFd fd) {
+  if (!fd) throw Refusal(fmt::format("cannot set up descriptors: {}", std::strerror(errno)));
+  return fd;
+}
+
+template <class T>
+const T& item(const std::vector<T>& items, std::size_t index) {
+  if (index >= items.size()) throw Refusal("its image is damaged");
+  return items[index];
+}
+
+// The read end, which keeps the contents until the program's own ends are open.
+RealFd make_pipe(const DescriptorImage::PrivatePipe& pipe, Uid owner) {
+  int ends[2] = {-1, -1};
+  std::ignore = pipe2(ends, O_CLOEXEC | O_NONBLOCK);
+  RealFd reader = checked(RealFd(ends[0]));
+  const RealFd writer(ends[1]);
+  std::ignore = fchown(reader.get(), static_cast<uid_t>(owner), -1);
+  fcntl(writer.get(), F_SETPIPE_SZ, pipe.capacity);
+  if (write(writer.get(), pipe.contents.data(), pipe.contents.size()) != std::ssize(pipe.contents)) {
+    throw Refusal("a pipe of its own holds more than one may there");
+  }
+  return reader;
+}
+
+// At a stream's home the program gets the real thing, if there is one.
+RealFd lend(Services& services, const Stream& stream, int flags) {
+  const int real = services.streams.kernel_descriptor(stream);
+  if (real < 0) return RealFd();
+  services.shared_descriptors.insert(real);
+  const bool is_ours_alone = services.streams.type_of(stream) == S_IFIFO && (fcntl(real, F_GETFL) & O_NONBLOCK) != 0;
+  RealFd own = is_ours_alone ? RealFd::reopen(real, access_mode(*stream) | O_NONBLOCK) : RealFd();
+  if (!own) return checked(RealFd::duplicate(real));
+  fcntl(own.get(), F_SETFL, flags);
+  return own;
+}
+
+}  // namespace
+
+DescriptorImage describe(const Descriptors& descriptors, std::vector<Stream>& streams) {
+  DescriptorImage image;
+  for (const Descriptors::Entry& entry : descriptors.entries()) {
+    const auto index = static_cast<std::uint32_t>(std::ranges::find(streams, entry.stream) - streams.begin());
+    if (index == streams.size()) {
+      streams.push_back(entry.stream);
+      image.opens.push_back({DescriptorImage::StreamEnd{index}});
+    }
+    image.opens[index].numbers.push_back(entry.fd);
+  }
+  return image;
+}
+
+void open_descriptors(Services& services, const Job& job, const DescriptorImage& image,
+                      const std::vector<Stream>& streams, SpawnRequest& request) {
+  std::vector<RealFd> pipes;
+  pipes.reserve(image.pipes.size());
+  for (const auto& pipe : image.pipes) pipes.push_back(make_pipe(pipe, job.uid));
+  for (const DescriptorImage::Open& open : image.opens) {
+    const auto open_pipe = [&](const DescriptorImage::PipeEnd& end) -> Source {
+      return checked(RealFd::reopen(item(pipes, end.pipe).get(), end.flags & (O_ACCMODE | O_NONBLOCK)));
+    };
+    const auto open_stream = [&](const DescriptorImage::StreamEnd& end) -> Source {
+      const Stream& stream = item(streams, end.stream);
+      const int flags = end.flags & O_NONBLOCK;
+      if (stream == nullptr) throw Refusal("its image is damaged");
+      if (stream->kind() == Description::Kind::null) return FileAtPath{"/dev/null", access_mode(*stream)};
+      if (RealFd real = lend(services, stream, flags)) return real;
+      request.traps = std::max(request.traps, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
+      const bool is_input = !stream->is_writable() || (stream->is_readable() && open.numbers == std::vector{0});
+      return checked(services.proxies.open(job, stream, is_input ? Direction::in : Direction::out, flags));
+    };
+    const auto open_file = [](const FileAtPath& file) -> Source { return file; };
+    request.opens.push_back({std::visit(Overloaded{open_file, open_pipe, open_stream}, open.source), open.numbers});
+  }
+}
+
+}  // namespace vproc::native

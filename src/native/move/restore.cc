@@ -1,0 +1,231 @@
+#include "native/move/restore.h"
+
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+namespace vproc::native {
+namespace {
+
+using procfs::Mapping;
+using Mappings = std::vector<Mapping>;
+
+constexpr Address end_of_user_space = 0x7ffffffff000;
+constexpr Address room_for_vdso = 1 << 20;
+constexpr int thread_flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
+
+// What to add to a reading of the source daemon's monotonic clock, for one of ours. Between machines, the wall
+// clock is all that the two have in common.
+Duration clock_shift(const Snapshot& snapshot) {
+  const Clocks& then = snapshot.clocks;
+  if (snapshot.platform.boot == Platform::here().boot) return procfs::clock_offset(getpid()) - then.daemons_offset;
+  return read_clock(CLOCK_MONOTONIC) - std::max(read_clock(CLOCK_REALTIME) - then.real, 0ns) - then.daemons;
+}
+
+// For the scratch mapping, and for the vDSO on its way: room that neither address space uses.
+Address find_gap(Mappings taken, const Mappings& also_taken) {
+  taken.insert(taken.end(), also_taken.begin(), also_taken.end());
+  std::ranges::sort(taken, {}, &Mapping::start);
+  Address free = Address{1} << 32;
+  for (const Mapping& mapping : taken) {
+    if (mapping.start >= free + Injector::scratch_size + room_for_vdso) break;
+    free = std::max(free, mapping.end);
+  }
+  return free;
+}
+
+std::vector<std::pair<std::string, Address>> kernel_layout(const Mappings& mappings) {
+  std::vector<std::pair<std::string, Address>> layout;
+  for (const Mapping& mapping : mappings) {
+    if (mapping.is_kernels()) layout.emplace_back(mapping.name, mapping.size());
+  }
+  return layout;
+}
+
+class Restoration {
+ public:
+  Restoration(Process& process, const Blueprint& blueprint)
+      : process_(process),
+        blueprint_(blueprint),
+        snapshot_(*blueprint.snapshot),
+        leader_(process.threads().front()->tracee),
+        clock_shift_(clock_shift(snapshot_)),
+        fresh_(procfs::mappings(leader_.tid())),
+        scratch_(find_gap(fresh_, snapshot_.mappings)),
+        injector_(leader_, fresh_) {}
+
+  Task run() {
+    if (injector_.vdso_hash() != snapshot_.vdso_hash || kernel_layout(fresh_) != kernel_layout(snapshot_.mappings)) {
+      throw Refusal("the destination runs another kernel (its vDSO differs)");
+    }
+    co_await Injector::park(leader_);
+    co_await injector_.map_scratch(leader_, scratch_);
+    co_await rebuild_address_space();
+    const Pages pages(leader_, snapshot_.own_pages);
+    if (!pages.write(0, snapshot_.first_pages)) throw Refusal("its memory could not be copied");
+    co_await process_.services().pages.fetch(blueprint_.source, snapshot_.page_offer, pages, snapshot_.first_pages.size());
+
+    for (std::size_t i = 1; i < snapshot_.threads.size(); ++i) co_await clone_thread(snapshot_.threads[i].id);
+    for (std::size_t i = snapshot_.threads.size(); i-- > 0;) {
+      CallTable table = injector_.new_table();
+      Tracee& tracee = process_.threads()[i]->tracee;
+      add_thread_state(table, tracee, snapshot_.threads[i]);
+      if (i == 0) add_process_state(table);
+      co_await injector_.run(tracee, table);
+    }
+    co_await injector_.unmap_scratch(leader_);
+    co_await Injector::park(leader_);
+    for (std::size_t i = 0; i < snapshot_.threads.size(); ++i) set_registers(*process_.threads()[i], snapshot_.threads[i]);
+    process_.signals().carry_on(snapshot_.gate);
+  }
+
+ private:
+  Task rebuild_address_space() {
+    CallTable table = injector_.new_table();
+    const std::map<std::string, Address> files = add_file_checks(table, snapshot_.mappings);
+    add_mappings(table);
+    // Before any signal is queued, since setting an action can discard one.
+    for (int signal = 1; signal <= max_signal; ++signal) {
+      const Snapshot::Action& action = snapshot_.actions.at(signal - 1);
+      if (action != Snapshot::Action{}) table.add("sigaction", SYS_rt_sigaction, signal, table.put(action), 0, sizeof(SignalMask));
+    }
+    co_await injector_.run(leader_, table);
+    for (const auto& [path, at] : files) {
+      const auto there = snapshot_.mapped_files.find(path);
+      if (there == snapshot_.mapped_files.end() || there->second != version_in(table, at)) {
+        throw Refusal(fmt::format("{} is a different file there", path));
+      }
+    }
+  }
+
+  // The vDSO goes in two steps, since its old and new places may overlap.
+  void add_mappings(CallTable& table) {
+    const auto move = [&](Address from, Address to, Address size) {
+      table.add("moving the vDSO", SYS_mremap, from, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, to);
+    };
+    Address aside = scratch_ + Injector::scratch_size, end = aside;
+    for (const Mapping& mapping : fresh_) {
+      if (mapping.is_kernels()) move(mapping.start, std::exchange(end, end + mapping.size()), mapping.size());
+    }
+    table.add("munmap", SYS_munmap, 0, scratch_);
+    table.add("munmap", SYS_munmap, end, end_of_user_space - end);
+
+    const int fd = lowest_free_descriptor();
+    for (const Mapping& mapping : snapshot_.mappings) {
+      const int flags = MAP_FIXED | MAP_NORESERVE | (mapping.shared ? MAP_SHARED : MAP_PRIVATE);
+      if (mapping.is_kernels()) {
+        move(std::exchange(aside, aside + mapping.size()), mapping.start, mapping.size());
+        if (mapping.name == "[vdso]") injector_.vdso_moved_to(mapping.start);
+      } else if (mapping.is_file()) {
+        table.add(mapping.name, SYS_open, table.put_bytes(mapping.name), O_RDONLY);
+        table.add(mapping.name, SYS_mmap, mapping.start, mapping.size(), mapping.protection, flags, fd, mapping.offset);
+        table.add("close", SYS_close, fd);
+      } else {
+        table.add("mmap", SYS_mmap, mapping.start, mapping.size(), mapping.protection,
+                  flags | MAP_ANONYMOUS | (mapping.grows_down ? MAP_GROWSDOWN : 0), -1, 0);
+      }
+    }
+  }
+
+  int lowest_free_descriptor() const {
+    int fd = 0;
+    for (const int used : procfs::numbers_in(leader_.tid(), "fd")) fd += used == fd ? 1 : 0;
+    return fd;
+  }
+
+  Task clone_thread(std::uint32_t id) {
+    const Tracer::Birth expected(process_.services().tracer());
+    auto clone = RemoteCall::to(SYS_clone, thread_flags);
+    co_await injector_.call(leader_, clone);
+    if (leader_.last_stop().kind != Stop::Kind::cloned) throw Refusal("the destination cannot start its threads");
+    Tracee& thread = process_.add_thread(id, leader_.cloned_tid()).tracee;
+    co_await thread.next_stop();
+    co_await Injector::finish_call(leader_);
+  }
+
+  void add_thread_state(CallTable& table, const Tracee& tracee, const ThreadImage& image) const {
+    stack_t stack = image.signal_stack.value;
+    stack.ss_flags &= ~SS_ONSTACK;
+    table.add("sigaltstack", SYS_sigaltstack, table.put(stack), 0);
+    table.add("naming a thread", SYS_prctl, PR_SET_NAME, table.put_bytes(image.name));
+    table.add("set_tid_address", SYS_set_tid_address, image.cleared_at_exit);
+    if (image.robust_list.start != 0) table.add("set_robust_list", SYS_set_robust_list, image.robust_list.start, image.robust_list.size);
+    if (image.rseq.start != 0) table.add("rseq", SYS_rseq, image.rseq.start, image.rseq.size, 0, image.rseq_signature);
+    for (const auto& [info] : image.pending) {
+      table.add("a pending signal", SYS_rt_tgsigqueueinfo, leader_.tid(), tracee.tid(), info.si_signo, table.put(info));
+    }
+  }
+
+  void add_process_state(CallTable& table) const {
+    for (const auto& [info] : snapshot_.pending) {
+      table.add("a pending signal", SYS_rt_sigqueueinfo, leader_.tid(), info.si_signo, table.put(info));
+    }
+    prctl_mm_map layout = snapshot_.layout.value;
+    layout.auxv = std::bit_cast<__u64*>(table.put_bytes(snapshot_.auxiliary_vector));
+    layout.auxv_size = snapshot_.auxiliary_vector.size();
+    layout.exe_fd = ~0U;  // Left as it is, and so no privilege is needed.
+    table.add("the destination's kernel cannot restore processes", SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, table.put(layout), sizeof layout);
+    for (const int fd : blueprint_.descriptors.close_on_exec) table.add("fcntl", SYS_fcntl, fd, F_SETFD, FD_CLOEXEC);
+    add_timers(table, snapshot_, read_clock(CLOCK_MONOTONIC) - (snapshot_.clocks.daemons + clock_shift_));
+  }
+
+  void set_registers(Thread& thread, const ThreadImage& image) const {
+    if (!thread.tracee.set_extended_state(image.extended_state)) throw Refusal("the destination's CPU cannot take its registers");
+    thread.tracee.set_registers(image.registers.value);
+    thread.tracee.set_blocked(image.blocked);
+    thread.progress = image.progress;
+    thread.progress.wakes_at += clock_shift_;
+    thread.mark_parked();
+  }
+
+  Process& process_;
+  const Blueprint& blueprint_;
+  const Snapshot& snapshot_;
+  Tracee& leader_;
+  const Duration clock_shift_;
+  const Mappings fresh_;
+  const Address scratch_;
+  Injector injector_;
+};
+
+}  // namespace
+
+Duration clock_lead_for(const Snapshot& snapshot) {
+  return snapshot.clocks.own_offset - snapshot.clocks.daemons_offset - clock_shift(snapshot);
+}
+
+void add_timers(CallTable& table, const Snapshot& snapshot, Duration elapsed) {
+  for (std::size_t which = 0; which < snapshot.timers.size(); ++which) {
+    itimerval timer = snapshot.timers.at(which).value;
+    // A periodic timer whose signal is pending reads as zero, and would start again when that is taken.
+    if (!timerisset(&timer.it_value)) timer.it_value = timer.it_interval;
+    if (!timerisset(&timer.it_value)) continue;
+    const Duration left = timer.it_value.tv_sec * 1s + timer.it_value.tv_usec * 1us - (which == ITIMER_REAL ? elapsed : 0ns);
+    const auto microseconds = std::max<std::int64_t>(left / 1us, 1);
+    timer.it_value = {microseconds / 1'000'000, microseconds % 1'000'000};
+    table.add("setitimer", SYS_setitimer, which, table.put(timer), 0);
+  }
+}
+
+std::map<std::string, Address> add_file_checks(CallTable& table, const Mappings& mappings) {
+  std::map<std::string, Address> files;
+  const struct stat blank {};
+  for (const Mapping& mapping : mappings) {
+    if (!mapping.is_file() || files.contains(mapping.name)) continue;
+    table.add(mapping.name, SYS_stat, table.put_bytes(mapping.name), files[mapping.name] = table.put(blank));
+  }
+  return files;
+}
+
+FileVersion version_in(const CallTable& table, Address at) {
+  const auto found = table.get<struct stat>(at);
+  return {found.st_size, found.st_mtime};
+}
+
+Task restore(Process& process, const Blueprint& blueprint) {
+  Restoration restoration(process, blueprint);
+  co_await restoration.run();
+}
+
+}  // namespace vproc::native

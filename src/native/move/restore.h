@@ -1,0 +1,21 @@
+// Turns a process that has just executed the right binary into the copy of a snapshot.
+#pragma once
+
+#include "native/move/blueprint.h"
+#include "native/trace/injector.h"
+
+namespace vproc::native {
+
+// How far the copy's monotonic clock must be ahead of this daemon's, to go on from where it was.
+Duration clock_lead_for(const Snapshot& snapshot);
+
+// Sets the interval timers, `elapsed` after they were read.
+void add_timers(CallTable& table, const Snapshot& snapshot, Duration elapsed);
+// Looks at each mapped file. Gives, by path, where `version_in` will find what was seen.
+std::map<std::string, Address> add_file_checks(CallTable& table, const std::vector<procfs::Mapping>& mappings);
+FileVersion version_in(const CallTable& table, Address at);
+
+// Leaves every thread parked. Throws Refusal.
+Task restore(Process& process, const Blueprint& blueprint);
+
+}  // namespace vproc::native

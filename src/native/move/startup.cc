@@ -1,0 +1,104 @@
+#include "native/move/startup.h"
+
+#include "native/move/restore.h"
+
+namespace vproc::native {
+namespace {
+
+// So that programs which saturate every core cannot hold up the daemon's heartbeats.
+constexpr int fenced_niceness = 10;
+
+SignalMask ignored_by(const Vproc& self) {
+  SignalMask ignored = 0;
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    const Disposition disposition = self.disposition(signal);
+    if (disposition == Disposition::ignored || disposition == Disposition::ignored_in_background) ignored |= bit_of(signal);
+  }
+  return ignored;
+}
+
+Stream standard_error(const Blueprint& blueprint) {
+  for (const DescriptorImage::Open& open : blueprint.descriptors.opens) {
+    const auto* end = std::get_if<DescriptorImage::StreamEnd>(&open.source);
+    if (end != nullptr && end->stream < blueprint.streams.size() && std::ranges::count(open.numbers, STDERR_FILENO) != 0) {
+      return blueprint.streams[end->stream];
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+Startup::Startup(Process& process, std::unique_ptr<Blueprint> blueprint)
+    : process_(process), blueprint_(std::move(blueprint)) {
+  process.traits = blueprint_->traits;
+  process.accounts = blueprint_->accounts;
+}
+
+void Startup::begin() {
+  if (std::exchange(has_begun_, true)) return;
+  task_.emplace(bring_up()).start();
+}
+
+Task Startup::bring_up() {
+  try {
+    spawn();
+    Thread& leader = process_.add_thread(process_.self().pid().number, spawned_->pid());
+    co_await leader.tracee.next_stop();
+    while (leader.tracee.last_stop().kind != Stop::Kind::executed) {
+      leader.tracee.resume();
+      co_await leader.tracee.next_stop();
+    }
+    spawned_.reset();
+    leader.mark_parked();
+    if (blueprint_->snapshot) co_await restore(process_, *blueprint_);
+  } catch (const std::runtime_error& error) {
+    failure_.message = error.what();
+  }
+  process_.self().wake();
+}
+
+void Startup::spawn() {
+  Services& services = process_.services();
+  const Vproc& self = process_.self();
+  SpawnRequest request{.setting = blueprint_->setting};
+  if (services.options.fenced) request.setting.niceness = std::max(request.setting.niceness, fenced_niceness);
+  if (blueprint_->stage == Blueprint::Stage::unstarted) {
+    request.setting.ignored = ignored_by(self);
+    request.setting.blocked = self.blocked();
+    process_.traits.children.ignored = (request.setting.ignored & bit_of(SIGCHLD)) != 0;
+  }
+  if (const auto& snapshot = blueprint_->snapshot) {
+    Platform::here().require_all_of(snapshot->platform);
+    request.clock_lead = clock_lead_for(*snapshot);
+    const auto is_in_write = [](const ThreadImage& thread) { return thread.progress.written != 0; };
+    if (std::ranges::any_of(snapshot->threads, is_in_write)) request.traps = TrapLevel::streams;
+  }
+  const pid_t group = services.tracer().group();
+  open_descriptors(services, self.job(), blueprint_->descriptors, blueprint_->streams, request);
+  process_.traits.traps = request.traps;
+
+  auto spawned = Spawned::start(request, self.job(), group);
+  if (!spawned) throw Refusal(spawned.error().message);
+  spawned_ = std::move(*spawned);
+}
+
+void Startup::on_ended() {
+  task_.reset();
+  if (!failure_.message.empty()) return;
+  failure_ = (spawned_ ? spawned_->failure() : std::nullopt).value_or(SpawnError{0, "it was killed"});
+  if (could_not_execute() && blueprint_->stage != Blueprint::Stage::unstarted) {
+    failure_.message = fmt::format("{} cannot be started there: {}", blueprint_->setting.path, failure_.message);
+  }
+}
+
+std::optional<Status> Startup::report_failure() {
+  if (blueprint_->stage != Blueprint::Stage::unstarted) return Status::killed(SIGKILL);  // Between ready and go.
+  if (!complaint_) {
+    complaint_ = Io::write(standard_error(*blueprint_), fmt::format("vsh: {}: {}\n", blueprint_->setting.path, failure_.message)).as_relay();
+  }
+  if (!process_.services().streams.poll(complaint_, process_.self())) return std::nullopt;
+  return Status::exited(failure_.error == ENOENT ? 127 : 126);
+}
+
+}  // namespace vproc::native

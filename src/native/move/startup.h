@@ -1,0 +1,37 @@
+// Makes a real process from a blueprint, and leaves its threads parked.
+#pragma once
+
+#include "native/move/blueprint.h"
+
+namespace vproc::native {
+
+class Startup {
+ public:
+  Startup(Process& process, std::unique_ptr<Blueprint> blueprint);
+
+  const Blueprint& blueprint() const { return *blueprint_; }
+  bool has_begun() const { return has_begun_; }
+  // The process is woken when it is done. Does nothing a second time.
+  void begin();
+  bool is_done() const { return has_begun_ && (!task_ || task_->is_done()); }
+  void on_ended();  // A thread of the new process has.
+
+  const std::string& failure() const { return failure_.message; }
+  bool could_not_execute() const { return failure_.error != 0; }
+  // Says why on the program's descriptor 2, as a shell would. Then gives the status to exit with.
+  std::optional<Status> report_failure();
+
+ private:
+  Task bring_up();
+  void spawn();
+
+  Process& process_;
+  std::unique_ptr<Blueprint> blueprint_;
+  bool has_begun_ = false;
+  std::optional<Spawned> spawned_;
+  SpawnError failure_;
+  Io complaint_;
+  std::optional<Task> task_;
+};
+
+}  // namespace vproc::native

@@ -1,0 +1,249 @@
+#include "native/process/process.h"
+
+#include <absl/strings/str_join.h>
+#include <sched.h>
+
+#include "native/move/departure.h"
+#include "native/move/startup.h"
+
+namespace vproc::native {
+namespace {
+
+constexpr std::size_t longest_command = 1024;
+constexpr Pproc::Freeze::State not_yet = Pproc::Freeze::State::not_yet;
+
+}  // namespace
+
+void add(Usage& total, const Usage& more) {
+  total.user_us += more.user_us;
+  total.system_us += more.system_us;
+  total.max_rss_kib = std::max(total.max_rss_kib, more.max_rss_kib);
+}
+
+std::string command_line(const std::vector<std::string>& arguments) {
+  return absl::StrJoin(arguments, " ").substr(0, longest_command);
+}
+
+Process::Process(std::shared_ptr<Services> services, std::unique_ptr<Blueprint> blueprint)
+    : services_(std::move(services)), signals_(*this) {
+  if (blueprint) startup_ = std::make_unique<Startup>(*this, std::move(blueprint));
+}
+
+Process::~Process() {
+  kill_real();
+  services_->processes.erase(this);
+}
+
+void Process::bind(Vproc& self) {
+  self_ = &self;
+  services_->processes.insert(this);
+}
+
+void Process::kill_real() const {
+  if (is_running()) kill(real_pid(), SIGKILL);
+}
+
+void Process::run() {
+  if (std::exchange(stopped_, false)) signals_.carry_on(signals_.state());
+  if (startup_) startup_->begin();
+  if (!std::exchange(owns_signals_, true)) signals_.take_over();
+  if (startup_ && !take_over_from_startup()) return;
+  if (end_) return self_->exit(end_->status);
+  advance();
+}
+
+bool Process::take_over_from_startup() {
+  if (!startup_->is_done()) return false;
+  if (!startup_->failure().empty()) {
+    if (const auto status = startup_->report_failure()) self_->exit(*status);
+    return false;
+  }
+  startup_.reset();
+  set_child_handling(traits.children);
+  return true;
+}
+
+void Process::advance() {
+  if (departure_ && departure_->is_working()) return;
+  if (!freezing_) departure_.reset();
+  // A turn may outlast the lease, and must not then let go of what the fence has stopped.
+  if (!services_->node.has_lease()) return self_->wake();
+  last_advance_ = services_->node.timers().now();
+
+  if (awaited_reply_ && (*awaited_reply_ = self_->take_result())) {
+    awaited_reply_.reset();
+    placing_ = false;
+  }
+  signals_.deliver();
+  for (std::size_t i = 0; i < threads_.size(); ++i) threads_[i]->advance();  // NOLINT: a clone adds to them.
+  signals_.deliver();
+}
+
+// The core asks after every run, when the answer is plain without a look at /proc.
+bool Process::is_busy() const {
+  if (stopped_) return false;
+  return last_advance_ == services_->node.timers().now() || std::ranges::any_of(threads_, [](const auto& thread) {
+           return procfs::status(thread->tracee.tid()).state == 'R';
+         });
+}
+
+void Process::stop() {
+  stopped_ = true;
+  hold_threads();
+}
+
+void Process::hold_threads() {
+  if (startup_) return;
+  for (const auto& thread : threads_) thread->hold();
+}
+
+// The core knows whether the group is orphaned, and tells the parent. `run` follows when it is over.
+void Process::stop_by(int signal) {
+  stop();
+  owns_signals_ = false;
+  self_->set_disposition(signal, Disposition::default_action);
+  self_->raise({.signal = static_cast<std::uint8_t>(signal), .uid = self_->job().uid});
+}
+
+bool Process::finish() {
+  if (is_running()) {
+    kill_real();
+    return false;
+  }
+  std::erase_if(orphaned_calls_, [](const Io& io) { return !io.in_flight(); });
+  if (!orphaned_calls_.empty()) return false;
+  if (end_) add(accounts.before_moves, end_->usage);
+  self_->add_usage(accounts.before_moves);
+  return true;
+}
+
+Pproc::Freeze Process::freeze(NodeId to) {
+  if (startup_ && !startup_->has_begun()) return {};
+  if (startup_ && !startup_->is_done()) return {not_yet};
+  if (end_ || (startup_ && !startup_->failure().empty())) return {Freeze::State::refused, "it is ending"};
+  if (startup_) take_over_from_startup();
+  if (lineage.shares_state) return {Freeze::State::refused, "it shares memory or descriptors with another process"};
+
+  if (!freezing_) {
+    advance();
+    // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
+    if (departure_ || lineage.borrows_memory) return {not_yet};
+    if (procfs::status(real_pid()).state == 'Z') return {Freeze::State::refused, "its first thread has ended"};
+    freezing_ = true;
+    hold_threads();
+  }
+  if (!departure_) {
+    advance();
+    if (!std::ranges::all_of(threads_, &Thread::is_parked) || (awaited_reply_ && !placing_)) return {not_yet};
+    departure_ = std::make_unique<Departure>(*this, to, placing_);
+  }
+  if (departure_->is_working()) return {not_yet};
+  return departure_->refusal().empty() ? Freeze{} : Freeze{Freeze::State::refused, departure_->refusal()};
+}
+
+void Process::save(Writer& image, NodeId /*to*/) {
+  (startup_ ? startup_->blueprint() : departure_->blueprint()).save(image, services_->streams);
+}
+
+void Process::thaw() {
+  freezing_ = false;
+  signals_.carry_on(signals_.state());
+}
+
+Pproc::Freeze Process::prepare() {
+  if (startup_->blueprint().stage == Blueprint::Stage::unstarted) return {};
+  startup_->begin();
+  if (!startup_->is_done()) return {not_yet};
+  return startup_->failure().empty() ? Freeze{} : Freeze{Freeze::State::refused, startup_->failure()};
+}
+
+Thread* Process::find_thread(std::int64_t id) const {
+  const auto found = std::ranges::find_if(threads_, [id](const auto& thread) { return thread->id == id; });
+  return found == threads_.end() ? nullptr : found->get();
+}
+
+Thread& Process::add_thread(std::uint32_t id, pid_t tid) {
+  return *threads_.emplace_back(std::make_unique<Thread>(*this, id, tid));
+}
+
+// The leader's end is reported last. A thread that ends while all are parked has been killed with the rest.
+void Process::on_thread_ended(Thread& thread, const Stop& end) {
+  const bool is_leader = &thread == threads_.front().get();
+  if (departure_) departure_->cancel();
+  if (startup_) startup_->on_ended();
+  if (!is_leader) retire(thread);
+  while (is_leader && !threads_.empty()) retire(*threads_.back());
+  if (is_leader) end_ = end;
+  if (is_leader && !(startup_ && startup_->could_not_execute())) self_->exit(end.status);
+  self_->wake();
+}
+
+void Process::retire(Thread& thread) {
+  if (thread.io.in_flight()) orphaned_calls_.push_back(std::move(thread.io));
+  std::erase_if(threads_, [&](const auto& entry) { return entry.get() == &thread; });
+}
+
+// As in vsh, an only child stays beside its parent, which is most likely just waiting for it.
+std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
+  auto child = std::make_unique<Process>(services_, nullptr);
+  child->traits = traits;
+  child->accounts.rank = accounts.rank + accounts.unreaped_children;
+  Lineage& born = child->lineage;
+  born.is_forked = true;
+  born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;
+  born.shares_state = (clone_flags & (CLONE_FILES | CLONE_FS)) != 0 || ((clone_flags & CLONE_VM) != 0 && !born.borrows_memory);
+  lineage.shares_state |= born.shares_state;
+
+  const auto& place = services_->node.kernel().hooks().place;
+  if (place && (accounts.unreaped_children > 0 || self_->job().place == PlacePolicy::random)) {
+    born.place = place(*self_, {.siblings = accounts.unreaped_children, .parent_rank = accounts.rank});
+  }
+  return child;
+}
+
+void Process::on_executed() {
+  while (threads_.size() > 1) retire(*threads_.back());
+  threads_.front()->io = {};
+  threads_.front()->awaited_signals = 0;
+  traits.command = command_line(procfs::strings_in(real_pid(), "cmdline"));
+  signals_.reset();
+  set_child_handling({.ignored = traits.children.ignored});
+
+  const Lineage before = std::exchange(lineage, {});
+  // This is how a real shell starts a command with `&`.
+  if (before.is_forked && before.began_to_ignore_interrupts && (procfs::status(real_pid()).ignored & bit_of(SIGQUIT)) != 0) {
+    self_->set_disposition(SIGINT, Disposition::ignored_in_background);
+  }
+  if (before.place == no_node || before.place == self_->node() || is_held() || !can_ask()) return;
+  placing_ = true;
+  ask([&] { self_->migrate(0, before.place); });
+}
+
+void Process::set_child_handling(const ChildHandling& handling) {
+  traits.children = handling;
+  self_->set_child_flags(handling.no_stop_signals, handling.no_zombies || handling.ignored);
+}
+
+bool Process::can_ask() const {
+  return !awaited_reply_ && std::ranges::none_of(threads_, [](const auto& thread) { return thread->io.awaits_core(); });
+}
+
+Process::Reply Process::ask(const std::function<void()>& start_call) {
+  awaited_reply_ = std::make_shared<Reply::element_type>();
+  start_call();
+  self_->wake();
+  return awaited_reply_;
+}
+
+// What a background process may do to the terminal depends on signals that the core is not told about.
+std::optional<IoResult> Process::poll_terminal(Thread& thread) {
+  if (!can_ask() && !thread.io.awaits_core()) return std::nullopt;
+  if (signals_.state().sent == SIGTTIN || signals_.state().sent == SIGTTOU) thread.io.interrupt();
+  const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
+  self_->set_blocked((status.ignored | status.blocked) & (bit_of(SIGTTIN) | bit_of(SIGTTOU)));
+  auto result = services_->streams.poll(thread.io, *self_);
+  self_->set_blocked(0);
+  return result;
+}
+
+}  // namespace vproc::native

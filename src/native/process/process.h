@@ -1,0 +1,119 @@
+// A real program as the core sees it. Its threads' stops only wake it: all that touches the core happens
+// in `advance`, inside one of the core's own calls.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "native/process/services.h"
+#include "native/process/signal_gate.h"
+#include "native/process/thread.h"
+#include "native/trace/filter.h"
+#include "vproc/pproc.h"
+
+namespace vproc::native {
+
+class Departure;
+class Startup;
+struct Blueprint;
+
+struct ChildHandling {
+  bool ignored = false, no_stop_signals = false, no_zombies = false;
+};
+
+// What a child inherits.
+struct Traits {
+  TrapLevel traps = TrapLevel::processes;
+  ChildHandling children;
+  std::string command;
+};
+
+// What the real kernel has not counted.
+struct Accounts {
+  Usage before_moves, children;
+  std::uint32_t unreaped_children = 0;
+  std::uint32_t rank = 0;  // As in Birth.
+};
+void add(Usage& total, const Usage& more);
+
+std::string command_line(const std::vector<std::string>& arguments);
+
+// What matters between a fork and the exec that may follow it.
+struct Lineage {
+  NodeId place = no_node;  // Where to run the program.
+  bool is_forked = false;
+  bool began_to_ignore_interrupts = false;
+  bool borrows_memory = false;  // After vfork.
+  bool shares_state = false;    // After a clone that shares memory or tables with another process.
+};
+
+class Process final : public Pproc {
+ public:
+  Process(std::shared_ptr<Services> services, std::unique_ptr<Blueprint> blueprint);
+  ~Process() override;
+
+  HostKind kind() const override { return HostKind::native; }
+  std::string command() const override { return traits.command; }
+  void bind(Vproc& self) override;
+  void run() override;
+  bool is_busy() const override;
+  void stop() override;
+  bool finish() override;
+  Freeze freeze(NodeId to) override;
+  void save(Writer& image, NodeId to) override;
+  void thaw() override;
+  Freeze prepare() override;
+
+  Traits traits;
+  Accounts accounts;
+  Lineage lineage;
+
+  Services& services() const { return *services_; }
+  Vproc& self() const { return *self_; }
+  SignalGate& signals() { return signals_; }
+
+  // The first thread is the leader.
+  const std::vector<std::unique_ptr<Thread>>& threads() const { return threads_; }
+  bool is_running() const { return !threads_.empty(); }
+  pid_t real_pid() const { return threads_.front()->tracee.tid(); }
+  Thread* find_thread(std::int64_t id) const;
+  Thread& add_thread(std::uint32_t id, pid_t tid);
+  void on_thread_ended(Thread& thread, const Stop& end);
+  // While held, a thread parks as soon as it can, and starts no trapped call.
+  bool is_held() const { return stopped_ || freezing_ || placing_; }
+
+  std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
+  void on_executed();
+  void set_child_handling(const ChildHandling& handling);
+  void stop_by(int signal);
+
+  // The core takes one call at a time from a process, and calls on a terminal make some of their own.
+  using Reply = std::shared_ptr<std::optional<Vproc::CallResult>>;
+  bool can_ask() const;
+  Reply ask(const std::function<void()>& start_call);
+  std::optional<IoResult> poll_terminal(Thread& thread);
+
+ private:
+  void advance();
+  bool take_over_from_startup();
+  void hold_threads();
+  void retire(Thread& thread);
+  void kill_real() const;
+
+  std::shared_ptr<Services> services_;
+  Vproc* self_ = nullptr;
+  SignalGate signals_;
+  std::vector<std::unique_ptr<Thread>> threads_;
+  std::unique_ptr<Startup> startup_;
+  std::unique_ptr<Departure> departure_;
+  Reply awaited_reply_;
+  std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
+  std::optional<Stop> end_;
+  Instant last_advance_;
+  bool stopped_ = false;
+  bool freezing_ = false;
+  bool placing_ = false;  // Has executed a program, which has not begun, and has asked to move.
+  bool owns_signals_ = false;
+};
+
+}  // namespace vproc::native

@@ -1,0 +1,111 @@
+#include "native/process/proxies.h"
+
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+#include <termios.h>
+
+namespace vproc::native {
+namespace {
+
+// Raw, so that one byte makes it readable and is not echoed.
+RealFd open_pty() {
+  RealFd master = RealFd::open("/dev/ptmx", O_RDWR | O_NOCTTY | O_NONBLOCK);
+  termios modes{};
+  if (!master || unlockpt(master.get()) != 0 || tcgetattr(master.get(), &modes) != 0) return RealFd();
+  cfmakeraw(&modes);
+  tcsetattr(master.get(), TCSANOW, &modes);
+  return master;
+}
+
+RealFd open_pipe_end(Direction direction) {
+  int ends[2];
+  if (pipe2(ends, O_CLOEXEC | O_NONBLOCK) != 0) return RealFd();
+  RealFd reader(ends[0]), writer(ends[1]);
+  fcntl(ends[0], F_SETPIPE_SZ, page_size);
+  return direction == Direction::in ? std::move(reader) : std::move(writer);
+}
+
+}  // namespace
+
+Proxy::Proxy(boost::asio::io_context& loop, Stream stream, Uid owner, Direction direction)
+    : stream_(std::move(stream)), our_end_(loop), direction_(direction) {
+  RealFd ours = stream_->is_terminal() ? open_pty() : RealFd();
+  is_pty_ = static_cast<bool>(ours);
+  if (is_pty_) direction_ = Direction::in;
+  if (!is_pty_) ours = open_pipe_end(direction == Direction::in ? Direction::out : Direction::in);
+  boost::system::error_code error;
+  if (!ours || our_end_.assign(ours.get(), error)) return;
+  ours.release();
+  // So that the program can open /dev/stdout and the like.
+  std::ignore = fchown(open().get(), static_cast<uid_t>(owner), -1);
+}
+
+RealFd Proxy::open(int flags) {
+  const int ours = our_end_.native_handle();
+  if (is_pty_) return RealFd(ioctl(ours, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC | flags));
+  return RealFd::reopen(ours, (direction_ == Direction::in ? O_RDONLY : O_WRONLY) | flags);
+}
+
+std::string Proxy::path() {
+  char name[32] = "";
+  if (is_pty_) ptsname_r(our_end_.native_handle(), name, sizeof name);
+  return name;
+}
+
+// The pipe holds one page. Filled, it is readable and not writable.
+void Proxy::show_ready(Direction direction, bool ready) {
+  const bool incoming = direction == Direction::in;
+  const bool fill = ready == incoming;
+  if (direction != direction_ || fill == std::exchange(filled_, fill)) return;
+  const RealFd theirs = fill == incoming ? RealFd() : open(O_NONBLOCK);
+  const int end = theirs ? theirs.get() : our_end_.native_handle();
+  char byte = 0;
+  std::ignore = fill ? write(end, &byte, 1) : read(end, &byte, 1);
+}
+
+RealFd Proxies::open(const Job& job, const Stream& stream, Direction direction, int flags) {
+  const Key key{job.id, stream.get()};
+  if (const auto known = by_stream_.find(key); known != by_stream_.end()) return known->second->open(flags);
+  const auto proxy = std::make_shared<Proxy>(loop_, stream, job.uid, direction);
+  RealFd theirs = proxy->open(flags);
+  const auto inode = procfs::inode_behind(getpid(), theirs.get());
+  if (!inode) return RealFd();
+  by_stream_[key] = by_inode_[*inode] = proxy;
+  await_last_close(key, *inode, proxy);
+  return theirs;
+}
+
+void Proxies::await_last_close(const Key& key, const procfs::Inode& inode, const std::shared_ptr<Proxy>& proxy) {
+  proxy->our_end_.async_wait(proxy->our_end_.wait_error, [this, key, inode, weak = std::weak_ptr(proxy)](auto error) {
+    if (error || weak.expired()) return;
+    submit_([this, key, inode] {
+      const std::shared_ptr<Proxy> proxy = by_inode_.at(inode);
+      pollfd ours{.fd = proxy->our_end_.native_handle()};
+      if (poll(&ours, 1, 0) != 1) return await_last_close(key, inode, proxy);  // It has been opened again.
+      by_stream_.erase(key);
+      by_inode_.erase(inode);
+    });
+  });
+}
+
+std::shared_ptr<Proxy> Proxies::find(const procfs::Inode& inode) const {
+  const auto found = by_inode_.find(inode);
+  return found == by_inode_.end() ? nullptr : found->second;
+}
+
+std::shared_ptr<Proxy> Proxies::behind(pid_t tid, int fd) const {
+  const auto inode = procfs::inode_behind(tid, fd);
+  return inode ? find(*inode) : nullptr;
+}
+
+std::shared_ptr<Proxy> Proxies::terminal_of(JobId job) const {
+  std::shared_ptr<Proxy> best;
+  for (auto entry = by_stream_.lower_bound({job, nullptr}); entry != by_stream_.end() && entry->first.first == job; ++entry) {
+    const Stream& stream = entry->second->stream();
+    if (stream->is_terminal() && (!best || (stream->is_readable() && stream->is_writable()))) best = entry->second;
+  }
+  return best;
+}
+
+}  // namespace vproc::native

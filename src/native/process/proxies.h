@@ -1,0 +1,60 @@
+// Stand-ins for streams that have no real descriptor on this node.
+//
+// A program holds a real pipe or pseudo-terminal in the stream's place, so dup, fork, exec and close need no
+// help. No data ever passes through it: reads and writes are trapped and made on the stream itself, so nothing
+// is read ahead or left in a buffer. We hold its other end, to learn of the last close and to sway poll.
+#pragma once
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <functional>
+#include <map>
+
+#include "native/trace/procfs.h"
+#include "native/trace/real_fd.h"
+#include "streams/descriptors.h"
+#include "streams/file_system.h"
+
+namespace vproc::native {
+
+class Proxy {
+ public:
+  Proxy(boost::asio::io_context& loop, Stream stream, Uid owner, Direction direction);
+
+  const Stream& stream() const { return stream_; }
+  // Another open description for a program. Invalid if we are out of descriptors.
+  RealFd open(int flags = 0);
+  std::string path();  // Of a pseudo-terminal; otherwise empty.
+  // What poll is to say of it.
+  void show_ready(Direction direction, bool ready);
+
+ private:
+  friend class Proxies;
+  Stream stream_;
+  boost::asio::posix::stream_descriptor our_end_;
+  Direction direction_;  // Of the programs' end. A pseudo-terminal is always writable.
+  bool is_pty_ = false;
+  bool filled_ = false;
+};
+
+class Proxies {
+ public:
+  using Submit = std::function<void(std::function<void()>)>;
+  Proxies(boost::asio::io_context& loop, Submit submit) : loop_(loop), submit_(std::move(submit)) {}
+
+  // `direction` is how the program is likelier to use it.
+  RealFd open(const Job& job, const Stream& stream, Direction direction, int flags);
+  std::shared_ptr<Proxy> find(const procfs::Inode& inode) const;
+  std::shared_ptr<Proxy> behind(pid_t tid, int fd) const;
+  std::shared_ptr<Proxy> terminal_of(JobId job) const;
+
+ private:
+  using Key = std::pair<JobId, const Description*>;
+  void await_last_close(const Key& key, const procfs::Inode& inode, const std::shared_ptr<Proxy>& proxy);
+
+  boost::asio::io_context& loop_;
+  Submit submit_;
+  std::map<Key, std::shared_ptr<Proxy>> by_stream_;
+  std::map<procfs::Inode, std::shared_ptr<Proxy>> by_inode_;
+};
+
+}  // namespace vproc::native

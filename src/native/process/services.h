@@ -1,0 +1,47 @@
+// What the real programs of one node share. Each of them keeps it alive, since the core may outlast the host.
+#pragma once
+
+#include <optional>
+#include <set>
+
+#include "base/lifetime.h"
+#include "native/move/pages.h"
+#include "native/native_host.h"
+#include "native/process/proxies.h"
+#include "native/trace/fence.h"
+#include "native/trace/tracer.h"
+
+namespace vproc::native {
+
+class Process;
+
+Duration read_clock(clockid_t clock);
+
+struct Services {
+  Services(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files, NativeOptions options);
+
+  // Made for the first program. Throws std::system_error.
+  Tracer& tracer();
+  void renew_lease(Duration deadline);
+  // How the event loop reaches a process: `task` runs inside a turn.
+  void submit(std::function<void()> task);
+
+  boost::asio::io_context& loop;
+  Node& node;
+  Streams& streams;
+  RealFiles& files;
+  const NativeOptions options;
+  Proxies proxies;
+  PageExchange pages;
+  std::set<const Process*> processes;
+  // Our own descriptors whose descriptions programs may share. A stale number is harmless: it is only compared.
+  std::set<int> shared_descriptors;
+
+ private:
+  Duration lease_deadline_{};
+  std::optional<Fence> fence_;
+  std::optional<Tracer> tracer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::native

@@ -1,0 +1,177 @@
+#include "native/process/signal_gate.h"
+
+#include <sys/syscall.h>
+
+#include "native/process/process.h"
+
+namespace vproc::native {
+namespace {
+
+constexpr int packed_mark = 0x7670;  // In the upper half of si_errno, above the true si_code.
+constexpr SignalMask stop_signals = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
+
+// A handler may leave by longjmp, or wait for another signal, and neither shows.
+constexpr Duration asleep_outside_handler = 20ms;
+constexpr Duration longest_handler = 1s;
+
+}  // namespace
+
+std::pair<int, int> describe_child(Status status) {
+  switch (status.kind) {
+    case Status::Kind::exited: return {CLD_EXITED, status.code};
+    case Status::Kind::stopped: return {CLD_STOPPED, status.code};
+    case Status::Kind::continued: return {CLD_CONTINUED, status.code};
+    default: return {CLD_KILLED, status.code};
+  }
+}
+
+siginfo_t pack_signal(const SignalInfo& info, int code) {
+  siginfo_t packed{};
+  packed.si_signo = info.signal;
+  packed.si_code = SI_QUEUE;
+  packed.si_pid = static_cast<pid_t>(info.sender);
+  packed.si_uid = static_cast<uid_t>(info.uid);
+  if (info.child) {
+    std::tie(code, packed.si_status) = describe_child(*info.child);
+  } else if (info.value) {
+    code = SI_QUEUE;
+    packed.si_value = std::bit_cast<sigval>(*info.value);
+  }
+  packed.si_errno = packed_mark << 16 | static_cast<std::uint16_t>(code);
+  return packed;
+}
+
+SignalGate::SignalGate(Process& process)
+    : process_(process), look_again_(process.services().node.timers(), [this] { process_.self().wake(); }) {}
+
+void SignalGate::take_over() {
+  Vproc& self = process_.self();
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if (signal == SIGKILL || signal == SIGSTOP) continue;
+    // The core needs to know of this one, as Ctrl-C then sends SIGTERM.
+    if (signal == SIGINT && self.disposition(signal) == Disposition::ignored_in_background) continue;
+    self.set_disposition(signal, Disposition::caught);
+  }
+  self.set_blocked(0);
+}
+
+void SignalGate::deliver() {
+  Vproc& self = process_.self();
+  while (self.pending() != 0 && forks_under_way == 0 && !process_.is_held()) {
+    const procfs::ThreadStatus status = read_status();
+    std::optional<SignalInfo> next;
+    // A signal waits while one of its number is pending, lest they merge. SIGCHLDs may, as in Linux.
+    if (!must_wait(status)) next = self.take_signal_in(~status.pending_for_process | bit_of(SIGCHLD));
+    if (!next) {
+      const Duration waited = process_.services().node.timers().now() - since_;
+      return look_again_.set_within(std::clamp<Duration>(waited / 2, 1ms, 100ms));
+    }
+    send(*next, status);
+  }
+}
+
+// `blocked` is what no thread could take now.
+procfs::ThreadStatus SignalGate::read_status() const {
+  procfs::ThreadStatus status;
+  SignalMask blocked = ~SignalMask{0}, awaited = 0;
+  for (const auto& thread : process_.threads()) {
+    const procfs::ThreadStatus own = procfs::status(thread->tracee.tid());
+    if (own.state == 'Z' || own.state == 'X') continue;
+    status = own;
+    blocked &= own.blocked;
+    awaited |= thread->awaited_signals;
+  }
+  status.blocked = blocked;
+  status.caught |= awaited;
+  status.ignored &= ~awaited;
+  return status;
+}
+
+bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
+  const Duration age = process_.services().node.timers().now() - since_;
+  if (state_.sent != 0) {
+    const bool pending = (status.pending_for_process & bit_of(state_.sent)) != 0;
+    const bool blocked = (status.blocked & bit_of(state_.sent)) != 0;
+    if (!blocked && (pending || age < longest_handler)) return true;
+    state_.sent = 0;
+  }
+  if (state_.depth == 0) return false;
+  const bool has_left = status.state == 'S' && (status.blocked & bit_of(state_.handling)) == 0;
+  if (age < (has_left ? asleep_outside_handler : longest_handler)) return true;
+  state_.depth = 0;
+  return false;
+}
+
+void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status) {
+  const SignalMask bit = bit_of(info.signal);
+  const bool blocked = (status.blocked & bit) != 0;
+  const bool ignored = (status.ignored & bit) != 0 ||
+                       ((status.caught & bit) == 0 && default_action(info.signal) == DefaultAction::ignore);
+  const bool cancels_a_stop = info.signal == SIGCONT && (status.pending_for_process & stop_signals) != 0;
+  if (ignored && !blocked && !cancels_a_stop) return;  // The kernel would wake a tracee even for this.
+  siginfo_t packed = pack_signal(info, SI_USER);
+  // Over the user's limit on queued signals, it can still go without its sender.
+  if (syscall(SYS_rt_sigqueueinfo, process_.real_pid(), info.signal, &packed) != 0) kill(process_.real_pid(), info.signal);
+  if (!blocked) state_.sent = info.signal;
+  since_ = process_.services().node.timers().now();
+}
+
+int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value) {
+  const Vproc& self = process_.self();
+  siginfo_t packed = pack_signal(
+      {.signal = static_cast<std::uint8_t>(signal), .sender = self.pid().number, .uid = self.job().uid, .value = value},
+      SI_TKILL);
+  return syscall(SYS_rt_tgsigqueueinfo, process_.real_pid(), thread.tracee.tid(), signal, &packed) == 0 ? 0 : errno;
+}
+
+SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
+  if (signal == SIGSTOP) return Fate::dropped;  // The fence's. Only the core may stop a process.
+  siginfo_t info = thread.tracee.signal_info();
+  // From the terminal that we share with an embedded node, which passes it on to the job itself.
+  if (info.si_code == SI_KERNEL && (signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP)) return Fate::dropped;
+  on_taken(info);
+  thread.tracee.set_signal_info(info);
+
+  const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
+  if ((status.caught & bit_of(signal)) != 0) {
+    state_.handling = signal;
+    ++state_.depth;
+    since_ = process_.services().node.timers().now();
+    return Fate::handled;
+  }
+  if ((stop_signals & ~status.ignored & bit_of(signal)) == 0) return Fate::left_to_kernel;
+  stop_by_default(signal);
+  return Fate::dropped;
+}
+
+void SignalGate::stop_by_default(int signal) {
+  Vproc& self = process_.self();
+  if ((self.pending() & bit_of(SIGCONT)) != 0) return;  // Sent later, so it has already undone this stop.
+  process_.stop_by(signal);
+}
+
+void SignalGate::on_handler_returned() {
+  if (state_.depth > 0) --state_.depth;
+}
+
+void SignalGate::on_taken(siginfo_t& info) {
+  if (info.si_signo == state_.sent) state_.sent = 0;
+  unpack(info);
+}
+
+void SignalGate::unpack(siginfo_t& info) const {
+  if (info.si_code == SI_QUEUE && info.si_errno >> 16 == packed_mark) {
+    info.si_code = static_cast<std::int16_t>(std::exchange(info.si_errno, 0));
+  } else if (info.si_code == SI_USER || info.si_code == SI_TKILL) {  // A real PID means nothing to the program.
+    info.si_pid = info.si_pid == process_.real_pid() ? static_cast<pid_t>(process_.self().pid().number) : 0;
+  }
+}
+
+void SignalGate::carry_on(const State& state) {
+  state_ = state;
+  if (state_.sent > max_signal || state_.handling > max_signal || state_.handling == 0) state_.depth = 0;
+  if (state_.sent > max_signal) state_.sent = 0;
+  since_ = process_.services().node.timers().now();
+}
+
+}  // namespace vproc::native

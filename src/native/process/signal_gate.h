@@ -1,0 +1,67 @@
+// Passes signals from the core's queue to the real process, one at a time.
+//
+// The core is told that every signal is caught, and the real kernel applies the real mask and dispositions.
+// So sigprocmask, sigsuspend and most of sigaction need no trap. The kernel would merge and reorder signals,
+// so the next one is sent only when the last one's handler has returned, or when that one is blocked.
+#pragma once
+
+#include <signal.h>
+
+#include "base/timers.h"
+#include "native/trace/procfs.h"
+#include "vproc/vproc.h"
+
+namespace vproc::native {
+
+class Process;
+class Thread;
+
+// A signal with its true sender. The kernel lets us forge only some of the fields, so the rest are packed
+// into those, and `unpack` restores them just before the program looks.
+siginfo_t pack_signal(const SignalInfo& info, int code);
+// The si_code and si_status that tell of a child.
+std::pair<int, int> describe_child(Status status);
+
+class SignalGate {
+ public:
+  explicit SignalGate(Process& process);
+
+  // Makes the core leave every signal to us.
+  void take_over();
+  void deliver();
+  // Sends one thread a signal of its process's own. Gives an errno, or 0.
+  int send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value = {});
+
+  enum class Fate : std::uint8_t { dropped, handled, left_to_kernel };
+  Fate on_delivery(Thread& thread, int signal);
+  void on_handler_returned();
+  void on_taken(siginfo_t& info);  // By sigwait.
+  // No handler is running in a new program.
+  void reset() { state_ = {}; }
+
+  struct State {
+    std::uint8_t sent = 0;  // Unblocked, and not yet seen to arrive.
+    std::uint8_t handling = 0;
+    std::uint32_t depth = 0;  // Of handlers.
+  };
+  const State& state() const { return state_; }
+  // After a stop or a move, for which time does not count.
+  void carry_on(const State& state);
+
+  // No signal is taken from the core while this is above 0, so that a fork cannot miss one.
+  int forks_under_way = 0;
+
+ private:
+  procfs::ThreadStatus read_status() const;
+  bool must_wait(const procfs::ThreadStatus& status);
+  void send(const SignalInfo& info, const procfs::ThreadStatus& status);
+  void unpack(siginfo_t& info) const;
+  void stop_by_default(int signal);
+
+  Process& process_;
+  State state_;
+  Instant since_;  // The last change of state_.
+  Timer look_again_;
+};
+
+}  // namespace vproc::native

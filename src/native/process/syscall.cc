@@ -1,0 +1,92 @@
+#include "native/process/syscall.h"
+
+#include <sys/syscall.h>
+
+#include "native/process/process.h"
+
+namespace vproc::native {
+
+int errno_for(Error error) {
+  switch (error) {
+    case Error::no_such_process: return ESRCH;
+    case Error::no_children: return ECHILD;
+    case Error::not_permitted:
+    case Error::refused: return EPERM;
+    case Error::no_such_node:
+    case Error::invalid: return EINVAL;
+    case Error::interrupted: return EINTR;
+    default: return EAGAIN;
+  }
+}
+
+Syscall::Syscall(Process& process, Thread& thread, const Registers& at_entry)
+    : process(process), thread(thread), tracee(thread.tracee), self(process.self()), entry(at_entry), rewritten(at_entry) {}
+
+void Syscall::start() {
+  if (state_ == State::trapped) tracee.set_registers(rewritten);
+  state_ = State::running;
+  if (process.is_held()) tracee.interrupt();
+  tracee.resume_to_call_boundary();
+}
+
+Task Syscall::run() {
+  start();
+  while (is_running()) co_await changed();
+}
+
+void Syscall::doze() {
+  if (state_ != State::trapped) return;
+  rewritten.set_call(SYS_pause);
+  start();
+}
+
+Task Syscall::rouse() {
+  if (is_running()) tracee.interrupt();
+  while (is_running()) co_await changed();
+}
+
+Task Syscall::ask(std::function<void()> start_call, Vproc::CallResult* reply) {
+  while (!process.can_ask()) co_await changed();
+  const auto slot = process.ask(start_call);
+  while (!*slot) co_await changed();
+  const Vproc::CallResult& got = **slot;
+  answer(got.error ? -errno_for(*got.error) : 0);
+  if (reply != nullptr) *reply = got;
+}
+
+Task Syscall::perform(Io io, bool on_terminal, IoResult& result) {
+  thread.io = std::move(io);
+  for (;; co_await changed()) {
+    if (was_interrupted()) thread.io.interrupt();
+    if (auto ended = on_terminal ? process.poll_terminal(thread) : process.services().streams.poll(thread.io, self)) {
+      result = std::move(*ended);
+      break;
+    }
+    if (!thread.io.in_flight()) doze();
+  }
+  co_await rouse();
+}
+
+void Syscall::on_stop(Stop::Kind kind) {
+  state_ = kind == Stop::Kind::cloned ? State::cloned : State::returned;
+  if (state_ == State::returned) result_ = tracee.registers().result();
+}
+
+void Syscall::conclude() {
+  if (!result_ || keeps_registers_) return;
+  const bool restarts = *result_ <= restart_if_asked && *result_ >= restart_where_left;
+  Registers registers = entry;
+  registers.set_result(*result_);
+  if (state_ == State::trapped) {
+    registers.set_call(Registers::no_call);
+    if (restarts) {
+      registers.set_result(entry.call());
+      registers.rip -= Registers::call_size;
+    }
+  } else if (restarts) {
+    tracee.interrupt();  // Only in its signal path does the kernel understand these results.
+  }
+  tracee.set_registers(registers);
+}
+
+}  // namespace vproc::native

@@ -1,0 +1,90 @@
+// A trapped system call, from its trap to its result. The handlers in calls/ are tasks over one of these.
+// A freeze drives every call to its end or to a restart, so no task's frame ever needs saving.
+#pragma once
+
+#include <functional>
+
+#include "native/trace/tracee.h"
+#include "streams/io.h"
+#include "vproc/vproc.h"
+
+namespace vproc::native {
+
+class Process;
+class Thread;
+
+int errno_for(Error error);
+
+class Syscall {
+ public:
+  Syscall(Process& process, Thread& thread, const Registers& at_entry);
+
+  Process& process;
+  Thread& thread;
+  Tracee& tracee;
+  Vproc& self;
+  // As the program made the call. It gets these back, whatever is done to `rewritten`.
+  const Registers entry;
+  // What the kernel is to run.
+  Registers rewritten;
+
+  long number() const { return entry.call(); }
+  Address arg(int index) const { return entry.arg(index); }
+  int int_arg(int index) const { return entry.int_arg(index); }
+  // Puts a small value below the program's stack, for a rewritten argument to point to.
+  template <class T>
+  Address stash(const T& value) const {
+    static_assert(sizeof value <= 32);
+    const Address at = (entry.rsp - red_zone - sizeof value) & ~Address{15};
+    tracee.store(at, value);
+    return at;
+  }
+
+  // A handler that neither answers nor starts the call lets it run as it was made.
+  void answer(long result) { result_ = result; }
+  void fail(int error) { result_ = -error; }
+  // Answers 0, unless the program gave a bad address.
+  template <class T>
+  void answer_with(Address at, const T& value) {
+    result_ = tracee.store(at, value) ? 0 : -EFAULT;
+  }
+  void restart() { result_ = restart_always; }
+  long result() const { return result_.value_or(0); }
+
+  // Something may have happened: the thread has stopped, or the process was woken.
+  Rendezvous::Wait changed() { return changed_.wait(); }
+
+  // Lets the kernel run `rewritten`. It then is running until the call returns, or has cloned.
+  void start();
+  bool is_running() const { return state_ == State::running; }
+  bool has_cloned() const { return state_ == State::cloned; }
+  Task run();
+  // For rt_sigreturn, which replaces them all.
+  void keep_registers() { keeps_registers_ = true; }
+
+  // A call that must wait sleeps in pause, so the kernel wakes it for a signal and can restart it.
+  void doze();
+  bool was_interrupted() const { return state_ == State::returned; }
+  Task rouse();
+
+  // Makes a Vproc call, when no other is outstanding. Answers 0 or its error.
+  Task ask(std::function<void()> start_call, Vproc::CallResult* reply = nullptr);
+  // Runs `io` until it ends or a signal comes. Answers nothing.
+  Task perform(Io io, bool on_terminal, IoResult& result);
+
+ private:
+  friend class Thread;
+  static constexpr Address red_zone = 128;
+  enum class State : std::uint8_t { trapped, running, cloned, returned };
+
+  void on_stop(Stop::Kind kind);
+  // Sets the registers that the program is to go on with.
+  void conclude();
+
+  State state_ = State::trapped;
+  std::optional<long> result_;
+  bool keeps_registers_ = false;
+  Rendezvous changed_;
+};
+
+}  // namespace vproc::native

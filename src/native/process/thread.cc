@@ -1,0 +1,127 @@
+#include "native/process/thread.h"
+
+#include <sys/syscall.h>
+
+#include "native/calls/calls.h"
+#include "native/process/process.h"
+
+namespace vproc::native {
+namespace {
+
+// These give EINTR after any stop, though no handler has run.
+bool never_restarts(long call) {
+  return call == SYS_epoll_wait || call == SYS_epoll_pwait || call == SYS_epoll_pwait2 ||
+         call == SYS_rt_sigtimedwait || call == SYS_semop || call == SYS_semtimedop;
+}
+
+}  // namespace
+
+Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
+    : id(id),
+      tracee(process.services().tracer(), tid,
+             [this](const Stop& stop) {
+               if (stop.kind == Stop::Kind::ended) return process_.on_thread_ended(*this, stop);
+               unhandled_ = stop;  // The core may be called only while it is running the process.
+               process_.self().wake();
+             }),
+      process_(process) {}
+
+void Thread::advance() {
+  if (unhandled_) handle(*std::exchange(unhandled_, std::nullopt));
+  if (handler_ && !handler_->is_done()) call_->changed_.notify();
+  if (handler_ && handler_->is_done()) {
+    call_->conclude();
+    forget_call();
+    process_.signals().deliver();  // A signal that the call caused arrives before the call returns.
+    resume();
+  }
+  if (parked_ && !process_.is_held()) {
+    // Where writes are not trapped, one that was cut short stays short.
+    if (progress.written != 0 && process_.traits.traps == TrapLevel::processes) abandon_progress();
+    resume();
+  }
+}
+
+void Thread::hold() const {
+  if (!parked_) tracee.interrupt();
+}
+
+void Thread::forget_call() {
+  handler_.reset();
+  call_.reset();
+}
+
+void Thread::handle(const Stop& stop) {
+  if (birth) complete_birth();
+  switch (stop.kind) {
+    case Stop::Kind::trapped: return on_trap();
+    case Stop::Kind::signalled: return on_signal(stop.signal);
+    case Stop::Kind::parked: return on_parked();
+    case Stop::Kind::executed:
+      forget_call();
+      progress = {};
+      parked_ = true;
+      return process_.on_executed();
+    default: return call_ ? call_->on_stop(stop.kind) : resume();
+  }
+}
+
+// glibc's vfork keeps its return address in the first argument's register.
+void Thread::complete_birth() {
+  Registers registers = tracee.registers();
+  registers.set_arg(0, birth->first_argument);
+  registers.set_arg(1, birth->second_argument);
+  tracee.set_registers(registers);
+  if (birth->id_word != 0) tracee.store(birth->id_word, id);
+  birth.reset();
+}
+
+void Thread::on_trap() {
+  call_.emplace(process_, *this, tracee.registers());
+  handler_.emplace(process_.is_held() ? calls::put_off(*call_) : calls::handle(*call_));
+  handler_->start();
+}
+
+void Thread::on_signal(int signal) {
+  note_restartable(tracee.registers());
+  const SignalGate::Fate fate = process_.signals().on_delivery(*this, signal);
+  if (fate == SignalGate::Fate::handled && progress.resumes_before != 0) abandon_progress();
+  resume(fate == SignalGate::Fate::dropped ? 0 : signal);
+}
+
+// The program is not to notice that it was stopped.
+void Thread::on_parked() {
+  parked_ = true;
+  Registers registers = tracee.registers();
+  note_restartable(registers);
+  if (calls::is_short_write(tracee, registers)) {
+    progress.written = registers.result();
+    progress.resumes_before = registers.rip;
+  } else if (registers.result() != -EINTR || !never_restarts(registers.call())) {
+    return;
+  }
+  registers.set_result(restart_unless_handled);
+  tracee.set_registers(registers);
+}
+
+void Thread::note_restartable(const Registers& registers) {
+  if (registers.result() == restart_where_left && registers.call() != SYS_restart_syscall) {
+    progress.restartable = registers.call();
+  }
+}
+
+void Thread::abandon_progress() {
+  Registers registers = tracee.registers();
+  registers.rip = std::exchange(progress.resumes_before, 0);
+  registers.set_call(Registers::no_call);
+  registers.set_result(progress.written != 0 ? static_cast<long>(std::exchange(progress.written, 0)) : -EINTR);
+  tracee.set_registers(registers);
+}
+
+void Thread::resume(int signal) {
+  parked_ = false;
+  if (process_.is_held()) tracee.interrupt();
+  tracee.resume(signal);
+}
+
+}  // namespace vproc::native

@@ -1,0 +1,64 @@
+// One thread of a real program: what it does at each kind of stop.
+#pragma once
+
+#include <optional>
+
+#include "base/timers.h"
+#include "native/process/syscall.h"
+
+namespace vproc::native {
+
+// What a thread's current call needs if it is to carry on, rather than start afresh. It travels in a move.
+struct CallProgress {
+  long restartable = Registers::no_call;  // The call that restart_syscall stands for.
+  Duration wakes_at{};                    // Of the last relative sleep, on CLOCK_MONOTONIC.
+  std::uint64_t written = 0;              // By a write that a stop cut short.
+  // Set while the thread is about to make that sleep or write again: the address after the call.
+  Address resumes_before = 0;
+};
+
+class Thread {
+ public:
+  Thread(Process& process, std::uint32_t id, pid_t tid);
+
+  // Takes the thread as far as it can go.
+  void advance();
+  void hold() const;
+  bool is_parked() const { return parked_; }
+  // For a thread that a task has left stopped.
+  void mark_parked() { parked_ = true; }
+  // After an exec, which may have been made by another thread in this one's place.
+  void forget_call();
+
+  // What the program sees as its ID: the PID for the first thread, and a number below all PIDs for others.
+  const std::uint32_t id;
+  Tracee tracee;
+  CallProgress progress;
+  SignalMask awaited_signals = 0;  // In sigwait.
+  Io io;
+
+  // A new thread has the arguments of its parent's rewritten clone, and may have been told its real ID.
+  struct Birth {
+    Address first_argument = 0, second_argument = 0;
+    Address id_word = 0;
+  };
+  std::optional<Birth> birth;
+
+ private:
+  void handle(const Stop& stop);
+  void complete_birth();
+  void on_trap();
+  void on_signal(int signal);
+  void on_parked();
+  void note_restartable(const Registers& registers);
+  void abandon_progress();
+  void resume(int signal = 0);
+
+  Process& process_;
+  std::optional<Stop> unhandled_;
+  bool parked_ = false;
+  std::optional<Syscall> call_;
+  std::optional<Task> handler_;
+};
+
+}  // namespace vproc::native

@@ -1,0 +1,30 @@
+// Freezes every tracee when the lease lapses, with no help from the daemon, which may be stopped.
+//
+// A sentinel process sleeps on a timer that each renewal pushes back. When it rings, the sentinel sends
+// SIGSTOP to every thread. A traced thread then waits for its tracer, who drops the signal once it has a
+// lease again. It must be every thread: under ptrace, a SIGSTOP for the process stops only the one that
+// takes it.
+#pragma once
+
+#include "base/timers.h"
+#include "native/trace/real_fd.h"
+
+namespace vproc::native {
+
+class Fence {
+ public:
+  // Throws std::system_error. Deadlines are readings of CLOCK_BOOTTIME.
+  explicit Fence(Duration deadline);
+  Fence(const Fence&) = delete;
+  ~Fence();  // Kills and reaps the whole group.
+
+  void renew(Duration deadline) const;
+  // The sentinel leads a real process group, for the tracees to join.
+  pid_t sentinel() const { return sentinel_; }
+
+ private:
+  RealFd timer_;
+  pid_t sentinel_ = -1;
+};
+
+}  // namespace vproc::native

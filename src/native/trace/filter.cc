@@ -1,0 +1,115 @@
+#include "native/trace/filter.h"
+
+#include <linux/sockios.h>
+#include <seccomp.h>
+#include <signal.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <time.h>
+
+#include <array>
+#include <memory>
+
+#include "native/trace/real_fd.h"
+
+namespace vproc::native {
+namespace {
+
+// The upper half of an `int` argument's register holds anything.
+constexpr scmp_arg_cmp int_is(unsigned arg, std::uint32_t value) {
+  return {arg, SCMP_CMP_MASKED_EQ, 0xffffffff, value};
+}
+constexpr scmp_arg_cmp is_set(unsigned arg) { return {arg, SCMP_CMP_NE, 0, 0}; }
+constexpr scmp_arg_cmp is_negative(unsigned arg) { return {arg, SCMP_CMP_MASKED_EQ, 1U << 31, 1U << 31}; }
+
+class Rules {
+ public:
+  Rules() {
+    // The calls of other ABIs have other numbers, and would pass unseen.
+    seccomp_attr_set(rules_.get(), SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_ERRNO(ENOSYS));
+  }
+
+  void trap(std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
+    add(SCMP_ACT_TRACE(0), calls, only_if);
+  }
+  void deny(int error, std::initializer_list<int> calls) { add(SCMP_ACT_ERRNO(error), calls, {}); }
+
+  std::vector<sock_filter> compile() const {
+    const RealFd file(memfd_create("filter", MFD_CLOEXEC));
+    if (failed_ || seccomp_export_bpf(rules_.get(), file.get()) != 0) return {};
+    std::vector<sock_filter> program(BPF_MAXINSNS);
+    const ssize_t size = pread(file.get(), program.data(), program.size() * sizeof(sock_filter), 0);
+    program.resize(std::max<ssize_t>(size, 0) / sizeof(sock_filter));
+    return program;
+  }
+
+ private:
+  void add(std::uint32_t action, std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if) {
+    for (const int call : calls) {
+      failed_ |= seccomp_rule_add_array(rules_.get(), action, call, only_if.size(), only_if.begin()) != 0;
+    }
+  }
+
+  std::unique_ptr<void, decltype(&seccomp_release)> rules_{seccomp_init(SCMP_ACT_ALLOW), seccomp_release};
+  bool failed_ = false;
+};
+
+void trap_processes(Rules& rules) {
+  rules.trap({SYS_getpid, SYS_getppid, SYS_gettid, SYS_set_tid_address, SYS_getpgrp, SYS_getpgid, SYS_setpgid,
+              SYS_getsid, SYS_setsid, SYS_fork, SYS_vfork, SYS_clone, SYS_wait4, SYS_waitid, SYS_getrusage,
+              SYS_times, SYS_kill, SYS_tkill, SYS_tgkill, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo,
+              SYS_rt_sigreturn, SYS_rt_sigtimedwait, SYS_getpriority, SYS_setpriority, SYS_ioprio_get,
+              SYS_ioprio_set, SYS_nanosleep, SYS_alarm, SYS_setitimer, SYS_timer_create});
+  rules.trap({SYS_sched_setparam, SYS_sched_getparam, SYS_sched_setscheduler, SYS_sched_getscheduler,
+              SYS_sched_rr_get_interval, SYS_sched_setaffinity, SYS_sched_getaffinity, SYS_sched_setattr,
+              SYS_sched_getattr, SYS_prlimit64, SYS_get_robust_list, SYS_migrate_pages, SYS_move_pages,
+              SYS_process_vm_readv, SYS_process_vm_writev},
+             {is_set(0)});
+  rules.trap({SYS_perf_event_open}, {is_set(1)});
+  rules.trap({SYS_clock_gettime, SYS_clock_getres}, {is_negative(0)});  // The CPU clock of a PID.
+  rules.trap({SYS_clock_nanosleep}, {int_is(1, 0)});                    // Not until a given time.
+  for (const int signal : {SIGINT, SIGCHLD}) rules.trap({SYS_rt_sigaction}, {int_is(0, signal), is_set(1)});
+  for (const int command : {F_SETOWN, F_SETOWN_EX, F_GETOWN, F_GETOWN_EX}) {
+    rules.trap({SYS_fcntl}, {int_is(1, command)});
+  }
+  for (const int request : {TIOCGPGRP, TIOCSPGRP, TIOCGSID, TIOCSCTTY, FIOSETOWN, SIOCSPGRP}) {
+    rules.trap({SYS_ioctl}, {int_is(1, request)});
+  }
+  // Libraries fall back on older calls when these are missing.
+  rules.deny(ENOSYS, {SYS_clone3, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_kcmp, SYS_io_uring_setup});
+  rules.deny(EPERM, {SYS_ptrace});
+}
+
+void trap_streams(Rules& rules) {
+  rules.trap({SYS_read, SYS_readv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwritev2, SYS_lseek, SYS_sendfile,
+              SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_epoll_wait,
+              SYS_epoll_pwait, SYS_epoll_pwait2});
+}
+
+void trap_terminal(Rules& rules) {
+  rules.trap({SYS_open, SYS_openat});
+  for (const int request : {TCGETS, TCSETS, TCSETSW, TCSETSF, TIOCGWINSZ, TIOCSWINSZ}) {
+    rules.trap({SYS_ioctl}, {int_is(1, request)});
+  }
+}
+
+std::vector<sock_filter> compile(TrapLevel level) {
+  Rules rules;
+  trap_processes(rules);
+  if (level == TrapLevel::processes) rules.trap({SYS_poll}, {is_set(2)});  // For its timeout.
+  if (level >= TrapLevel::streams) trap_streams(rules);
+  if (level >= TrapLevel::terminal) trap_terminal(rules);
+  return rules.compile();
+}
+
+}  // namespace
+
+const std::vector<sock_filter>& filter_for(TrapLevel level) {
+  static std::array<std::vector<sock_filter>, 3> filters;
+  auto& filter = filters.at(static_cast<std::size_t>(level));
+  if (filter.empty()) filter = compile(level);
+  return filter;
+}
+
+}  // namespace vproc::native

@@ -1,0 +1,21 @@
+// The seccomp filter, which says which calls stop for the daemon. The rest run at full speed.
+#pragma once
+
+#include <linux/filter.h>
+
+#include <cstdint>
+#include <vector>
+
+namespace vproc::native {
+
+// A program and its descendants keep the level that it started with. Each level includes those before it.
+enum class TrapLevel : std::uint8_t {
+  processes,  // Calls that take or give a PID, and those that a move must know about.
+  streams,    // Reads, writes and polls: for a program that holds a stream of the cluster.
+  terminal,   // Opens, for the sake of /dev/tty.
+};
+
+// Empty if libseccomp fails.
+const std::vector<sock_filter>& filter_for(TrapLevel level);
+
+}  // namespace vproc::native

@@ -1,0 +1,144 @@
+#include "native/trace/procfs.h"
+
+#include <absl/strings/str_split.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <charconv>
+#include <filesystem>
+#include <sstream>
+
+#include "native/trace/real_fd.h"
+
+namespace vproc::native::procfs {
+namespace {
+
+std::uint64_t number(std::string_view text, int base) {
+  std::uint64_t value = 0;
+  std::from_chars(text.begin(), text.end(), value, base);
+  return value;
+}
+
+std::string_view after(std::string_view text, std::string_view key) {
+  const std::size_t at = text.find(key);
+  if (at == text.npos) return {};
+  return text.substr(std::min(text.find_first_not_of(" \t", at + key.size()), text.size()));
+}
+
+// "7fc324615000-7fc32463b000 r--p 00000000 fe:00 332835     /usr/lib/libc.so.6"
+Mapping parse_mapping(std::string_view line) {
+  std::vector<std::string_view> words = split(line, ' ');
+  const auto allows = [&](char right) { return words[1].find(right) != line.npos; };
+  return {
+      .start = number(words[0], 16),
+      .end = field(words[0], "-", 16),
+      .offset = number(words[2], 16),
+      .protection = (allows('r') ? PROT_READ : 0) | (allows('w') ? PROT_WRITE : 0) | (allows('x') ? PROT_EXEC : 0),
+      .shared = allows('s'),
+      .name = words.size() > 5 ? std::string(words[5].begin(), line.end()) : "",
+  };
+}
+
+}  // namespace
+
+std::string path(pid_t tid, std::string_view name) { return fmt::format("/proc/{}/{}", tid, name); }
+
+std::string read(pid_t tid, std::string_view name) {
+  const RealFd file = RealFd::open(path(tid, name), O_RDONLY);
+  std::string text;
+  char piece[16 << 10];
+  for (ssize_t size = 0; (size = ::read(file.get(), piece, sizeof piece)) > 0;) text.append(piece, size);
+  return text;
+}
+
+std::string read_link(pid_t tid, std::string_view name) {
+  std::error_code ignored;
+  return std::filesystem::read_symlink(path(tid, name), ignored);
+}
+
+std::vector<int> numbers_in(pid_t tid, std::string_view name) {
+  std::vector<int> numbers;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path(tid, name), error), end; entry != end; entry.increment(error)) {
+    numbers.push_back(static_cast<int>(number(entry->path().filename().native(), 10)));
+  }
+  std::ranges::sort(numbers);
+  return numbers;
+}
+
+std::vector<std::string> strings_in(pid_t tid, std::string_view name) {
+  std::vector<std::string> strings = absl::StrSplit(read(tid, name), '\0');
+  strings.pop_back();  // Each ends in a zero.
+  return strings;
+}
+
+std::vector<std::string_view> split(std::string_view text, char separator) {
+  std::vector<std::string_view> pieces;
+  for (const auto piece : absl::StrSplit({text.data(), text.size()}, separator, absl::SkipEmpty())) {
+    pieces.emplace_back(piece.data(), piece.size());
+  }
+  return pieces;
+}
+
+std::uint64_t field(std::string_view text, std::string_view key, int base) {
+  return number(after(text, key), base);
+}
+
+ThreadStatus status(pid_t tid) {
+  const std::string text = read(tid, "status");
+  const std::string_view state = after(text, "\nState:");
+  return {.state = state.empty() ? 'X' : state.front(),
+          .pending_for_process = field(text, "\nShdPnd:", 16),
+          .blocked = field(text, "\nSigBlk:", 16),
+          .ignored = field(text, "\nSigIgn:", 16),
+          .caught = field(text, "\nSigCgt:", 16)};
+}
+
+// A heading, and then a line for each resource in order, with its name in the first 26 columns.
+std::vector<ResourceLimit> limits(pid_t tid) {
+  constexpr std::size_t name_width = 26;
+  const auto amount = [](std::string_view word) { return word == "unlimited" ? RLIM_INFINITY : number(word, 10); };
+  const std::string text = read(tid, "limits");
+  const std::vector<std::string_view> lines = split(text, '\n');
+  std::vector<ResourceLimit> all;
+  for (int resource = 0; resource + 1 < std::ssize(lines); ++resource) {
+    const std::vector<std::string_view> words = split(lines[resource + 1].substr(name_width), ' ');
+    all.push_back({resource, amount(words.at(0)), amount(words.at(1))});
+  }
+  return all;
+}
+
+Duration clock_offset(pid_t tid, std::string_view clock) {
+  std::istringstream line{std::string(after(read(tid, "timens_offsets"), clock))};
+  std::int64_t seconds = 0, nanoseconds = 0;
+  line >> seconds >> nanoseconds;
+  return seconds * 1s + nanoseconds * 1ns;
+}
+
+std::optional<Inode> inode_behind(pid_t tid, int fd) {
+  struct statx found {};
+  const std::string link = fmt::format("/proc/{}/fd/{}", tid, fd);
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &found) != 0) return std::nullopt;
+  return Inode{makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino,
+               static_cast<std::uint32_t>(found.stx_mode & S_IFMT)};
+}
+
+std::vector<Mapping> mappings(pid_t tid) {
+  std::vector<Mapping> all;
+  const std::string text = read(tid, "smaps");
+  for (const std::string_view line : split(text, '\n')) {
+    if (std::isupper(line.front()) == 0) {
+      all.push_back(parse_mapping(line));
+    } else if (line.starts_with("Anonymous:") || line.starts_with("Swap:")) {
+      all.back().has_own_pages |= field(line, ":") != 0;
+    } else if (line.starts_with("VmFlags:")) {
+      all.back().grows_down = line.find(" gd") != line.npos;
+    }
+  }
+  std::erase_if(all, [](const Mapping& mapping) { return mapping.name == "[vsyscall]"; });
+  return all;
+}
+
+}  // namespace vproc::native::procfs

@@ -1,0 +1,64 @@
+// What /proc says about a real thread. One that has ended reads as empty.
+#pragma once
+
+#include <sys/types.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/timers.h"
+#include "native/trace/tracee.h"
+#include "streams/launcher.h"
+
+namespace vproc::native::procfs {
+
+std::string path(pid_t tid, std::string_view name);
+std::string read(pid_t tid, std::string_view name);
+std::string read_link(pid_t tid, std::string_view name);
+// The names in a folder such as "fd" or "task", in order.
+std::vector<int> numbers_in(pid_t tid, std::string_view name);
+// The strings of "cmdline" or "environ".
+std::vector<std::string> strings_in(pid_t tid, std::string_view name);
+// Leaves out the empty pieces.
+std::vector<std::string_view> split(std::string_view text, char separator);
+// The number after the first `key` in `text`, or 0.
+std::uint64_t field(std::string_view text, std::string_view key, int base = 10);
+
+struct ThreadStatus {
+  char state = 'X';  // As ps shows it.
+  SignalMask pending_for_process = 0, blocked = 0, ignored = 0, caught = 0;
+};
+ThreadStatus status(pid_t tid);
+
+// From /proc, as prlimit on another user's process needs a capability that root may lack.
+std::vector<ResourceLimit> limits(pid_t tid);
+
+// How far its monotonic clock is ahead of the machine's, in a time namespace.
+Duration clock_offset(pid_t tid, std::string_view clock = "monotonic");
+
+// Never waits for a file server.
+struct Inode {
+  std::uint64_t device = 0, number = 0;
+  std::uint32_t type = 0;  // The S_IFMT bits.
+  auto operator<=>(const Inode&) const = default;
+};
+std::optional<Inode> inode_behind(pid_t tid, int fd);
+
+struct Mapping {
+  Address start = 0, end = 0;
+  std::uint64_t offset = 0;
+  int protection = 0;
+  bool shared = false;
+  bool grows_down = false;
+  bool has_own_pages = false;  // Some differ from the file, or from zero.
+  std::string name;            // A path, a name in brackets, or nothing.
+
+  Address size() const { return end - start; }
+  bool is_file() const { return name.starts_with('/'); }
+  // The vDSO and its data, which can be moved but not made.
+  bool is_kernels() const { return name == "[vdso]" || name.starts_with("[vvar"); }
+};
+std::vector<Mapping> mappings(pid_t tid);
+
+}  // namespace vproc::native::procfs

@@ -1,0 +1,37 @@
+// A descriptor of the daemon's own.
+#pragma once
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <utility>
+
+namespace vproc::native {
+
+class RealFd {
+ public:
+  explicit RealFd(int fd = -1) : fd_(fd) {}
+  RealFd(RealFd&& other) noexcept : fd_(other.release()) {}
+  RealFd& operator=(RealFd other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~RealFd() {
+    if (fd_ >= 0) close(fd_);
+  }
+
+  static RealFd open(const std::string& path, int flags) { return RealFd(::open(path.c_str(), flags | O_CLOEXEC)); }
+  // Another open description of the same pipe, with flags of its own. Either end may be had from the other.
+  static RealFd reopen(int fd, int flags) { return open(fmt::format("/proc/self/fd/{}", fd), flags); }
+  static RealFd duplicate(int fd) { return RealFd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); }
+
+  explicit operator bool() const { return fd_ >= 0; }
+  int get() const { return fd_; }
+  int release() { return std::exchange(fd_, -1); }
+
+ private:
+  int fd_;
+};
+
+}  // namespace vproc::native

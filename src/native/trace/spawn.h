@@ -1,0 +1,68 @@
+// Starts a real program as a tracee. The child does all that might block, and does it as the job's user.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/timers.h"
+#include "native/trace/filter.h"
+#include "native/trace/real_fd.h"
+#include "streams/launcher.h"
+#include "vproc/types.h"
+
+namespace vproc::native {
+
+// A file as its path, and enough to tell whether that path means the same on another machine.
+struct FileAtPath {
+  std::string path;
+  int flags = 0;
+  std::int64_t offset = 0;
+  std::uint64_t inode = 0, size = 0;  // For a regular file: one of the two must match.
+};
+
+// What a program inherits through execve, but for its descriptors.
+struct Setting {
+  std::string path;
+  std::vector<std::string> arguments, environment;
+  std::string directory;
+  std::uint32_t umask = 022;
+  std::vector<ResourceLimit> limits;
+  SignalMask ignored = 0, blocked = 0;
+  int niceness = 0;  // The least: it is never below the daemon's own.
+};
+
+struct SpawnRequest {
+  struct Open {  // An open description, and its numbers in the program.
+    std::variant<RealFd, FileAtPath> source;
+    std::vector<int> numbers;
+  };
+  Setting setting;
+  std::vector<Open> opens;
+  TrapLevel traps = TrapLevel::processes;
+  // How far its monotonic clocks are to be ahead of the daemon's. Without the privilege for that, they may
+  // still jump forward, but never back.
+  Duration clock_lead{};
+};
+
+struct SpawnError {
+  int error = 0;  // An errno.
+  std::string message;
+};
+
+class Spawned {
+ public:
+  // The child joins the real process `group`. Its next stop, apart from traps, is `executed` or `ended`.
+  static tl::expected<Spawned, SpawnError> start(const SpawnRequest& request, const Job& job, pid_t group);
+
+  pid_t pid() const { return pid_; }
+  // Once it has ended without executing the program. Empty if something else killed it.
+  std::optional<SpawnError> failure() const;
+
+ private:
+  pid_t pid_ = 0;
+  RealFd channel_;
+};
+
+}  // namespace vproc::native

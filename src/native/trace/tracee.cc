@@ -1,0 +1,110 @@
+#include "native/trace/tracee.h"
+
+#include <elf.h>
+#include <sys/ptrace.h>
+#include <sys/uio.h>
+
+#include "native/trace/tracer.h"
+
+namespace vproc::native {
+namespace {
+
+constexpr std::size_t most_extended_state = 16 << 10;
+
+iovec remote(Address at, std::size_t size) {
+  return {reinterpret_cast<void*>(at), size};  // NOLINT(performance-no-int-to-ptr)
+}
+
+}  // namespace
+
+Usage usage_in(const rusage& used) {
+  const auto microseconds = [](const timeval& time) -> std::uint64_t { return time.tv_sec * 1'000'000 + time.tv_usec; };
+  return {microseconds(used.ru_utime), microseconds(used.ru_stime), static_cast<std::uint64_t>(used.ru_maxrss)};
+}
+
+Tracee::Tracee(Tracer& tracer, pid_t tid, std::function<void(const Stop&)> on_stop)
+    : tracer_(tracer), tid_(tid), on_stop_(std::move(on_stop)) {
+  tracer_.add(*this);
+}
+
+Tracee::~Tracee() { tracer_.remove(*this); }
+
+void Tracee::resume(int signal) const { ptrace(PTRACE_CONT, tid_, nullptr, static_cast<long>(signal)); }
+void Tracee::resume_to_call_boundary() const { ptrace(PTRACE_SYSCALL, tid_, nullptr, nullptr); }
+void Tracee::interrupt() const { ptrace(PTRACE_INTERRUPT, tid_, nullptr, nullptr); }
+
+void Tracee::report(const Stop& stop) {
+  last_stop_ = stop;
+  if (stop.kind != Stop::Kind::ended && stopped_.notify()) return;
+  const auto on_stop = on_stop_;  // It may destroy this object.
+  on_stop(stop);
+}
+
+Registers Tracee::registers() const {
+  Registers registers{};
+  registers.set_call(Registers::no_call);
+  ptrace(PTRACE_GETREGS, tid_, nullptr, &registers);
+  return registers;
+}
+
+void Tracee::set_registers(const Registers& registers) const {
+  ptrace(PTRACE_SETREGS, tid_, nullptr, &registers);
+}
+
+std::string Tracee::extended_state() const {
+  std::string state(most_extended_state, '\0');
+  iovec buffer{state.data(), state.size()};
+  ptrace(PTRACE_GETREGSET, tid_, long{NT_X86_XSTATE}, &buffer);
+  state.resize(buffer.iov_len);
+  return state;
+}
+
+bool Tracee::set_extended_state(std::string state) const {
+  iovec buffer{state.data(), state.size()};
+  return ptrace(PTRACE_SETREGSET, tid_, long{NT_X86_XSTATE}, &buffer) == 0;
+}
+
+SignalMask Tracee::blocked() const {
+  SignalMask mask = 0;
+  ptrace(PTRACE_GETSIGMASK, tid_, sizeof mask, &mask);
+  return mask;
+}
+
+void Tracee::set_blocked(SignalMask mask) const { ptrace(PTRACE_SETSIGMASK, tid_, sizeof mask, &mask); }
+
+siginfo_t Tracee::signal_info() const {
+  siginfo_t info{};
+  ptrace(PTRACE_GETSIGINFO, tid_, nullptr, &info);
+  return info;
+}
+
+void Tracee::set_signal_info(const siginfo_t& info) const { ptrace(PTRACE_SETSIGINFO, tid_, nullptr, &info); }
+
+std::vector<siginfo_t> Tracee::pending_signals(bool of_process) const {
+  std::vector<siginfo_t> pending;
+  __ptrace_peeksiginfo_args which{.off = 0, .flags = of_process ? unsigned{PTRACE_PEEKSIGINFO_SHARED} : 0U, .nr = 1};
+  for (siginfo_t info{}; ptrace(PTRACE_PEEKSIGINFO, tid_, &which, &info) == 1; ++which.off) {
+    pending.push_back(info);
+  }
+  return pending;
+}
+
+pid_t Tracee::cloned_tid() const {
+  unsigned long tid = 0;
+  ptrace(PTRACE_GETEVENTMSG, tid_, nullptr, &tid);
+  return static_cast<pid_t>(tid);
+}
+
+bool Tracee::read(Address at, std::span<char> into) const {
+  const iovec here{into.data(), into.size()};
+  const iovec there = remote(at, into.size());
+  return process_vm_readv(tid_, &here, 1, &there, 1, 0) == std::ssize(into);
+}
+
+bool Tracee::write(Address at, std::string_view bytes) const {
+  const iovec here{const_cast<char*>(bytes.data()), bytes.size()};
+  const iovec there = remote(at, bytes.size());
+  return process_vm_writev(tid_, &here, 1, &there, 1, 0) == std::ssize(bytes);
+}
+
+}  // namespace vproc::native

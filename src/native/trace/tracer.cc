@@ -1,0 +1,116 @@
+#include "native/trace/tracer.h"
+
+#include <sys/eventfd.h>
+#include <sys/ptrace.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <atomic>
+
+namespace vproc::native {
+namespace {
+
+std::atomic<int> sigchld_event{-1};
+
+void on_sigchld(int) {
+  const int saved = errno;
+  eventfd_write(sigchld_event, 1);
+  errno = saved;
+}
+
+Stop decode_stop(int status, const rusage& used) {
+  using enum Stop::Kind;
+  if (!WIFSTOPPED(status)) {
+    return {.kind = ended,
+            .status = WIFEXITED(status) ? Status::exited(WEXITSTATUS(status)) : Status::killed(WTERMSIG(status)),
+            .usage = usage_in(used)};
+  }
+  switch (status >> 16) {
+    case 0: break;
+    case PTRACE_EVENT_SECCOMP: return {trapped};
+    case PTRACE_EVENT_STOP: return {parked};
+    case PTRACE_EVENT_EXEC: return {executed};
+    default: return {cloned};
+  }
+  return WSTOPSIG(status) == (SIGTRAP | 0x80) ? Stop{call_boundary} : Stop{signalled, WSTOPSIG(status)};
+}
+
+}  // namespace
+
+Tracer::Tracer(boost::asio::io_context& io, pid_t group, std::function<void()> on_ready)
+    : group_(group),
+      on_ready_(std::move(on_ready)),
+      children_changed_(io, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  sigchld_event = children_changed_.native_handle();
+  // Not Asio's signal_set, which lacks SA_RESTART and so would fail other threads' calls.
+  struct sigaction action {};
+  action.sa_handler = on_sigchld;
+  action.sa_flags = SA_RESTART;
+  sigaction(SIGCHLD, &action, nullptr);
+  sigset_t sigchld;
+  sigemptyset(&sigchld);
+  sigaddset(&sigchld, SIGCHLD);
+  pthread_sigmask(SIG_UNBLOCK, &sigchld, nullptr);
+  await_children();
+}
+
+Tracer::~Tracer() {
+  dismiss_strangers();
+  signal(SIGCHLD, SIG_DFL);
+  sigchld_event = -1;
+}
+
+void Tracer::await_children() {
+  children_changed_.async_wait(children_changed_.wait_read, [this](const boost::system::error_code& error) {
+    if (error) return;
+    eventfd_t count = 0;
+    eventfd_read(children_changed_.native_handle(), &count);
+    await_children();
+    on_ready_();
+  });
+}
+
+void Tracer::dispatch() {
+  int status = 0;
+  rusage used{};
+  for (pid_t tid = 0; (tid = wait4(-group_, &status, __WALL | WNOHANG, &used)) > 0;) {
+    stops_.emplace_back(tid, decode_stop(status, used));
+  }
+  while (!stops_.empty()) {
+    const auto [tid, stop] = stops_.front();
+    stops_.pop_front();
+    if (const auto known = tracees_.find(tid); known != tracees_.end()) {
+      known->second->report(stop);
+    } else {
+      strangers_[tid] = {stop, next_birth_};
+    }
+  }
+  dismiss_strangers();
+}
+
+void Tracer::add(Tracee& tracee) {
+  tracees_[tracee.tid()] = &tracee;
+  if (const auto early = strangers_.extract(tracee.tid())) stops_.emplace_front(early.key(), early.mapped().stop);
+}
+
+void Tracer::remove(const Tracee& tracee) {
+  const auto entry = tracees_.find(tracee.tid());
+  if (entry != tracees_.end() && entry->second == &tracee) tracees_.erase(entry);
+}
+
+void Tracer::dismiss_strangers() {
+  std::erase_if(strangers_, [this](const auto& entry) {
+    const auto& [tid, stranger] = entry;
+    if (!births_.empty() && *births_.begin() < stranger.births_before) return false;
+    if (stranger.stop.kind != Stop::Kind::ended) kill(tid, SIGKILL);
+    return true;
+  });
+}
+
+Tracer::Birth::Birth(Tracer& tracer) : tracer_(tracer), number_(tracer.next_birth_++) {
+  tracer_.births_.insert(number_);
+}
+
+Tracer::Birth::~Birth() { tracer_.births_.erase(number_); }
+
+}  // namespace vproc::native

@@ -1,0 +1,62 @@
+// Collects the stops of every tracee. All of them are real children of this process, in one real process
+// group: their family tree exists only in the core. A process has at most one Tracer at a time.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <boost/asio/posix/stream_descriptor.hpp>
+#include <deque>
+#include <functional>
+#include <map>
+#include <set>
+
+#include "native/trace/tracee.h"
+
+namespace vproc::native {
+
+class Tracer {
+ public:
+  // `on_ready` asks for a call of `dispatch`.
+  Tracer(boost::asio::io_context& io, pid_t group, std::function<void()> on_ready);
+  ~Tracer();
+
+  pid_t group() const { return group_; }
+  // Reports the stops that are ready. Each tracee gets at most one, so none can starve the rest.
+  void dispatch();
+
+  // Held while a clone is under way, because its child may stop before its parent names it. A child that is
+  // never named, as its parent was killed, is killed too.
+  class Birth {
+   public:
+    explicit Birth(Tracer& tracer);
+    Birth(const Birth&) = delete;
+    ~Birth();
+
+   private:
+    Tracer& tracer_;
+    std::uint64_t number_;
+  };
+
+ private:
+  friend class Tracee;
+  struct Stranger {
+    Stop stop;
+    std::uint64_t births_before;
+  };
+
+  void add(Tracee& tracee);
+  void remove(const Tracee& tracee);
+  void await_children();
+  void dismiss_strangers();
+
+  pid_t group_;
+  std::function<void()> on_ready_;
+  boost::asio::posix::stream_descriptor children_changed_;
+  absl::flat_hash_map<pid_t, Tracee*> tracees_;
+  std::deque<std::pair<pid_t, Stop>> stops_;
+  std::map<pid_t, Stranger> strangers_;
+  std::set<std::uint64_t> births_;
+  std::uint64_t next_birth_ = 0;
+};
+
+}  // namespace vproc::native
