@@ -182,6 +182,7 @@ void Daemon::begin_life(Incarnation self) {
   };
   driver.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
   life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed());
+  life_->extend_lease(membership_->lease_end());
   std::exchange(early_packets_, {}).drain([this](NodeId, std::string_view packet) {
     life_->node().receive(packet);
     return true;

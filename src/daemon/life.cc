@@ -18,7 +18,8 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
                      return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
                    }}),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
-      shell_(node_.timers(), streams_, nullptr),
+      programs_(loop, node_, streams_, files_, {.fenced = true}),
+      shell_(node_.timers(), streams_, &programs_),
       clients_(node_, ledger_, streams_, directory_, shell_),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)) {
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
@@ -32,7 +33,7 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
 
 Life::~Life() { node_.kernel().destroy_pprocs(); }
 
-void Life::extend_lease(Instant) {}
+void Life::extend_lease(Instant end) { programs_.renew_lease(end.time_since_epoch()); }
 
 bool Life::is_dispensable() {
   return node_.kernel().resident_count() == 0 && node_.balance().drain().has_settled();

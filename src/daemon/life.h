@@ -8,6 +8,7 @@
 #include "jobs/ledger.h"
 #include "membership/membership.h"
 #include "membership/node_directory.h"
+#include "native/native_host.h"
 #include "node/node.h"
 #include "shell/host.h"
 #include "streams/streams.h"
@@ -36,6 +37,7 @@ class Life {
   Streams streams_;
   Ledger ledger_;
   NodeDirectory directory_;
+  NativeHost programs_;
   ShellHost shell_;
   ClientServices clients_;
   FarmService farm_;

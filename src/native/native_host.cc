@@ -4,8 +4,9 @@
 
 namespace vproc {
 
-NativeHost::NativeHost(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files, NativeOptions options)
-    : services_(std::make_shared<native::Services>(loop, node, streams, files, std::move(options))) {
+NativeHost::NativeHost(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files,
+                       NativeOptions options)
+    : services_(std::make_shared<native::Services>(loop, node, streams, files, options)) {
   node.kernel().add_host(HostKind::native, *this);
 }
 

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
-#include <functional>
 #include <memory>
 
 #include "files/real_files.h"
@@ -20,19 +19,18 @@ struct NativeOptions {
   // For a daemon: programs are niced, leave its terminal, and freeze when its lease lapses. Otherwise they
   // stay in this process's group, whose other children must not need waiting for.
   bool fenced = false;
-  // Asks the driver for a turn of the node. Called from the event loop.
-  std::function<void()> request_turn;
 };
 
 // One for each incarnation, and one at a time in a process, since it takes over SIGCHLD. It adds itself to
-// the node's kernel. Everything runs on the loop's thread, and the loop must outlive the node.
+// the node's kernel. The loop must outlive the node, and give it a turn after each handler.
 class NativeHost final : public Host, public Launcher {
  public:
   NativeHost(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files,
              NativeOptions options);
   ~NativeHost() override;
 
-  // Call at each renewal. Programs freeze once CLOCK_BOOTTIME reads `deadline`, even if the daemon is stopped.
+  // Call at each renewal. Programs freeze once CLOCK_BOOTTIME reads `deadline`, even if the daemon is
+  // stopped.
   void renew_lease(Duration deadline);
 
   OrErrno<std::unique_ptr<Pproc>> launch(Program program) override;

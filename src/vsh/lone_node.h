@@ -5,6 +5,7 @@
 
 #include "files/real_files.h"
 #include "files/standard_devices.h"
+#include "native/native_host.h"
 #include "node/node.h"
 #include "shell/host.h"
 #include "vsh/front.h"
@@ -34,6 +35,7 @@ class LoneNode {
   Node node_;
   RealFiles files_;
   Streams streams_;
+  NativeHost programs_;
   ShellHost shell_;
   StandardDevices devices_;
   ClientStreams terminal_;  // Other inherited descriptors are plain files, which real programs use directly.

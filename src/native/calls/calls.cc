@@ -1,6 +1,5 @@
 #include "native/calls/calls.h"
 
-#include <linux/ioprio.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -8,6 +7,8 @@
 
 namespace vproc::native::calls {
 namespace {
+
+constexpr int ioprio_who_process = 1;  // <linux/ioprio.h> is not valid C++.
 
 Task set_timer(Syscall& call) {
   call.process.lineage.place = no_node;  // Timers outlive an exec.
@@ -44,7 +45,7 @@ Task handle(Syscall& call) {
     case SYS_getpriority:
     case SYS_setpriority: return with_kind_and_pid(call, PRIO_PROCESS);
     case SYS_ioprio_get:
-    case SYS_ioprio_set: return with_kind_and_pid(call, IOPRIO_WHO_PROCESS);
+    case SYS_ioprio_set: return with_kind_and_pid(call, ioprio_who_process);
     case SYS_clock_gettime:
     case SYS_clock_getres: return with_cpu_clock(call);
     case SYS_fcntl: return owner_of_file(call);

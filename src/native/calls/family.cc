@@ -26,7 +26,8 @@ long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth)
   auto child = call.process.make_child(flags);
   Process& process = *child;
   const pid_t tid = call.tracee.cloned_tid();
-  const bool deferred = call.process.signals().state().depth > 0 || (call.self.pending() & ~call.tracee.blocked()) == 0;
+  const bool deferred =
+      call.process.signals().state().depth > 0 || (call.self.pending() & ~call.tracee.blocked()) == 0;
   const Result<Vproc*> forked = call.self.fork(std::move(child), {}, deferred);
   if (!forked) {
     ::kill(tid, SIGKILL);
@@ -86,7 +87,8 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   if (!child || !child->status.is_final() || what.peek) co_return;
   Accounts& accounts = call.process.accounts;
   add(accounts.children, child->usage);
-  accounts.unreaped_children -= accounts.unreaped_children > 0 ? 1 : 0;  // It may be a shell's, from before exec.
+  accounts.unreaped_children -=
+      accounts.unreaped_children > 0 ? 1 : 0;  // It may be a shell's, from before exec.
 }
 
 WaitFor group_or_own(const Syscall& call, std::uint32_t group) {
@@ -166,7 +168,8 @@ Task waitid(Syscall& call) {
 
 Task getrusage(Syscall& call) {
   const Accounts& accounts = call.process.accounts;
-  if (call.int_arg(0) == RUSAGE_CHILDREN) co_return call.answer_with(call.arg(1), plus({}, accounts.children));
+  if (call.int_arg(0) == RUSAGE_CHILDREN)
+    co_return call.answer_with(call.arg(1), plus({}, accounts.children));
   if (call.int_arg(0) != RUSAGE_SELF) co_return;
   co_await call.run();
   const auto used = call.tracee.load<rusage>(call.arg(1));

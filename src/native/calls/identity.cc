@@ -1,4 +1,5 @@
-// Calls that give or take an ID. A program never sees a real PID, and so can never name a process of the host.
+// Calls that give or take an ID. A program never sees a real PID, and so can never name a process of the
+// host.
 #include <fcntl.h>
 #include <sys/syscall.h>
 
@@ -48,7 +49,8 @@ Task group_or_session_of(Syscall& call) {
   const int pid = call.int_arg(0);
   if (pid < 0) co_return call.fail(ESRCH);
   Vproc::CallResult found{.pgid = call.self.pgid().number, .sid = call.self.sid().number};
-  if (pid != 0 && call.process.find_thread(pid) == nullptr) co_await call.ask([&] { call.self.inspect(pid); }, &found);
+  if (pid != 0 && call.process.find_thread(pid) == nullptr)
+    co_await call.ask([&] { call.self.inspect(pid); }, &found);
   if (!found.error) call.answer(call.number() == SYS_getsid ? found.sid : found.pgid);
 }
 
@@ -75,7 +77,8 @@ Task with_kind_and_pid(Syscall& call, int process_kind) {
   const int kind = call.int_arg(0) - process_kind;
   if (kind == 0) co_return co_await with_pid(call, 1);
   if (kind != 1 && kind != 2) co_return;
-  const std::uint32_t own = kind == 1 ? call.self.pgid().number : static_cast<std::uint32_t>(call.self.job().uid);
+  const std::uint32_t own =
+      kind == 1 ? call.self.pgid().number : static_cast<std::uint32_t>(call.self.job().uid);
   if (call.int_arg(1) != 0 && std::cmp_not_equal(call.int_arg(1), own)) co_return call.fail(EPERM);
   call.rewritten.set_arg(0, process_kind);
   call.rewritten.set_arg(1, 0);
@@ -109,7 +112,8 @@ Task owner_of_file(Syscall& call) {
     }
     co_return;
   }
-  auto owner = command == F_SETOWN ? f_owner_ex{F_OWNER_PID, call.int_arg(2)} : call.tracee.load<f_owner_ex>(call.arg(2));
+  auto owner = command == F_SETOWN ? f_owner_ex{F_OWNER_PID, call.int_arg(2)}
+                                   : call.tracee.load<f_owner_ex>(call.arg(2));
   if (!owner || owner->pid == 0) co_return;
   const Thread* thread = call.process.find_thread(owner->pid);
   if (thread == nullptr || owner->type == F_OWNER_PGRP) co_return call.fail(EPERM);

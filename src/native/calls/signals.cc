@@ -32,7 +32,9 @@ Task kill(Syscall& call) {
   }
   if (pid == -1) co_return call.fail(EPERM);  // Every process of the user's on the whole farm.
   Scope target = Scope::of(call.self.pgid());
-  if (pid > 0) target = Scope::of(call.process.find_thread(pid) != nullptr ? call.self.pid() : Pid{static_cast<std::uint32_t>(pid)});
+  if (pid > 0)
+    target = Scope::of(call.process.find_thread(pid) != nullptr ? call.self.pid()
+                                                                : Pid{static_cast<std::uint32_t>(pid)});
   if (pid < 0) target = Scope::of(Pgid{static_cast<std::uint32_t>(-pid)});
   co_await call.ask([&] { call.self.kill(target, signal, value); });
 }
@@ -43,7 +45,8 @@ Task kill_thread(Syscall& call) {
   const int pid = call.int_arg(0), id = call.int_arg(first), signal = call.int_arg(first + 1);
   if (pid <= 0 || id <= 0 || !is_signal(signal)) co_return call.fail(EINVAL);
   std::optional<std::uint64_t> value;
-  if (call.number() == SYS_rt_tgsigqueueinfo && !(value = value_in(call, call.arg(3)))) co_return call.fail(EFAULT);
+  if (call.number() == SYS_rt_tgsigqueueinfo && !(value = value_in(call, call.arg(3))))
+    co_return call.fail(EFAULT);
 
   const bool is_own = call.number() == SYS_tkill || std::cmp_equal(pid, call.self.pid().number);
   const Thread* thread = is_own ? call.process.find_thread(id) : nullptr;

@@ -20,10 +20,11 @@ class Buffers {
       parts_ = {{call.arg(1), call.arg(2)}};
     } else {
       parts_.resize(std::min<std::uint64_t>(call.arg(2), IOV_MAX));
-      valid_ = call.arg(2) <= IOV_MAX &&
-               tracee.read(call.arg(1), {reinterpret_cast<char*>(parts_.data()), parts_.size() * sizeof(Part)});
+      valid_ = call.arg(2) <= IOV_MAX && tracee.read(call.arg(1), {reinterpret_cast<char*>(parts_.data()),
+                                                                   parts_.size() * sizeof(Part)});
     }
-    for (const Part& part : parts_) size_ = std::min(size_ + std::min(part.size, largest_transfer), largest_transfer);
+    for (const Part& part : parts_)
+      size_ = std::min(size_ + std::min(part.size, largest_transfer), largest_transfer);
   }
 
   bool is_valid() const { return valid_; }
@@ -119,7 +120,8 @@ Task write(Syscall& call) {
       result.error = EFAULT;
       break;
     }
-    co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(data))), stream->is_terminal(), result);
+    co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(data))), stream->is_terminal(),
+                          result);
     written += result.count;
     if (result.count < size) break;
   }
@@ -136,7 +138,8 @@ Task lseek(Syscall& call) {
   const auto proxy = proxy_in(call);
   if (proxy == nullptr || call.process.services().streams.type_of(proxy->stream()) != S_IFREG) co_return;
   IoResult result;
-  co_await call.perform(Io::seek(proxy->stream(), static_cast<std::int64_t>(call.arg(1)), call.int_arg(2)), false, result);
+  co_await call.perform(Io::seek(proxy->stream(), static_cast<std::int64_t>(call.arg(1)), call.int_arg(2)),
+                        false, result);
   call.answer(result.error != 0 ? failure(result.error) : static_cast<long>(result.count));
 }
 

@@ -11,11 +11,13 @@ namespace {
 constexpr std::int64_t longest_sleep_s = std::int64_t{1} << 32;
 constexpr std::size_t most_polled = 1 << 20;
 
-// Records when a sleep of `length` ends. If the sleep is one that a move interrupted, gives what is left of it.
+// Records when a sleep of `length` ends. If the sleep is one that a move interrupted, gives what is left of
+// it.
 std::optional<Duration> time_left(Syscall& call, Duration length) {
   CallProgress& progress = call.thread.progress;
   const Duration now = read_clock(CLOCK_MONOTONIC);
-  if (std::exchange(progress.resumes_before, 0) != 0) return std::clamp(progress.wakes_at - now, 0ns, std::max(length, 0ns));
+  if (std::exchange(progress.resumes_before, 0) != 0)
+    return std::clamp(progress.wakes_at - now, 0ns, std::max(length, 0ns));
   progress.wakes_at = now + length;
   return std::nullopt;
 }
@@ -68,7 +70,8 @@ class Watches {
 
 void watch_array(const Syscall& call, Watches& watches) {
   std::vector<pollfd> all(std::min<std::size_t>(static_cast<std::uint32_t>(call.arg(1)), most_polled));
-  if (!call.tracee.read(call.arg(0), {reinterpret_cast<char*>(all.data()), all.size() * sizeof(pollfd)})) return;
+  if (!call.tracee.read(call.arg(0), {reinterpret_cast<char*>(all.data()), all.size() * sizeof(pollfd)}))
+    return;
   for (const pollfd& one : all) watches.add(one.fd, one.events);
 }
 
@@ -112,8 +115,10 @@ Task sleep(Syscall& call) {
 // The kernel still does the waiting, on proxies that we keep as ready as their streams.
 Task poll(Syscall& call) {
   std::optional<Duration> left;
-  if (call.number() == SYS_poll) left = time_left(call, call.int_arg(2) * 1ms);  // The others keep their own time.
-  if (left && call.int_arg(2) > 0) call.rewritten.set_arg(2, std::chrono::ceil<std::chrono::milliseconds>(*left).count());
+  if (call.number() == SYS_poll)
+    left = time_left(call, call.int_arg(2) * 1ms);  // The others keep their own time.
+  if (left && call.int_arg(2) > 0)
+    call.rewritten.set_arg(2, std::chrono::ceil<std::chrono::milliseconds>(*left).count());
 
   Watches watches(call);
   if (call.process.traits.traps != TrapLevel::processes) watch_all(call, watches);

@@ -18,9 +18,11 @@ std::unique_ptr<Blueprint> Blueprint::restore(Reader& image, Streams& layer, Nod
   auto blueprint = std::make_unique<Blueprint>();
   auto& [stage, setting, descriptors, streams, traits, accounts, snapshot, from] = *blueprint;
   image(stage, setting, descriptors, traits, accounts, snapshot);
-  for (std::size_t left = image.length(); left > 0 && image.ok(); --left) streams.push_back(layer.restore_stream(image));
+  for (std::size_t left = image.length(); left > 0 && image.ok(); --left)
+    streams.push_back(layer.restore_stream(image));
   from = source;
-  const bool is_whole = stage == Stage::running ? snapshot && !snapshot->threads.empty() : stage < Stage::running && !snapshot;
+  const bool is_whole =
+      stage == Stage::running ? snapshot && !snapshot->threads.empty() : stage < Stage::running && !snapshot;
   return image.ok() && is_whole ? std::move(blueprint) : nullptr;
 }
 

@@ -18,7 +18,9 @@ template <class T>
 struct Raw {
   T value{};
 
-  void write(Writer& out) const { out(std::string_view(reinterpret_cast<const char*>(&value), sizeof value)); }
+  void write(Writer& out) const {
+    out(std::string_view(reinterpret_cast<const char*>(&value), sizeof value));
+  }
   void read(Reader& in) {
     const auto bytes = in.take<std::string_view>();
     if (bytes.size() != sizeof value) return in.reject();

@@ -81,10 +81,13 @@ class Capture {
 
   // Only the job can share them. A process that is forking holds all that its unseen child does.
   void find_sharers() {
-    const auto is_settled = [this] { return std::ranges::none_of(held_, std::bind_front(&Capture::may_be_private, this)); };
+    const auto is_settled = [this] {
+      return std::ranges::none_of(held_, std::bind_front(&Capture::may_be_private, this));
+    };
     for (const Process* other : services_.processes) {
       if (is_settled()) return;
-      if (other == &process_ || !other->is_running() || other->self().job().id != process_.self().job().id) continue;
+      if (other == &process_ || !other->is_running() || other->self().job().id != process_.self().job().id)
+        continue;
       const pid_t tid = other->threads().back()->tracee.tid();
       for (const int fd : procfs::numbers_in(tid, "fd")) compare(tid, fd);
     }
@@ -95,9 +98,11 @@ class Capture {
   Source source_of(const Held& held) {
     if (const auto proxy = services_.proxies.find(held.inode)) return stream_end(proxy->stream(), held);
     switch (held.inode.type) {
-      case S_IFIFO: return held.is_shared || held.name.starts_with('/') ? export_pipe(held) : private_pipe(held);
+      case S_IFIFO:
+        return held.is_shared || held.name.starts_with('/') ? export_pipe(held) : private_pipe(held);
       case S_IFREG:
-        if (!held.name.starts_with('/') || held.name.starts_with("/proc/") || held.name.starts_with("/sys/")) break;
+        if (!held.name.starts_with('/') || held.name.starts_with("/proc/") || held.name.starts_with("/sys/"))
+          break;
         return held.is_shared || held.is_deleted() ? export_file(held) : reopened(held);
       case S_IFDIR:
         if (held.is_deleted() || held.name.starts_with("/proc/")) break;
@@ -120,8 +125,9 @@ class Capture {
   // Elsewhere it can only be read, written and sought in, which is all that is asked of a redirection.
   Source export_file(const Held& held) {
     if (held.fd() > STDERR_FILENO && (held.flags & O_ACCMODE) != O_WRONLY) {
-      throw Refusal(held.is_deleted() ? fmt::format("it holds {}", held.name)
-                                      : fmt::format("it shares its offset in {} with another process", held.name));
+      throw Refusal(held.is_deleted()
+                        ? fmt::format("it holds {}", held.name)
+                        : fmt::format("it shares its offset in {} with another process", held.name));
     }
     const RealFd process(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
     return adopt(RealFd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), held.fd(), 0))), held);
@@ -136,7 +142,8 @@ class Capture {
     if (!fd) throw Refusal(fmt::format("cannot take over {}: {}", held.name, std::strerror(errno)));
     services_.shared_descriptors.insert(fd.get());
     const Job& job = process_.self().job();
-    return stream_end(services_.streams.adopt(job, services_.files.adopt(job, fd.release()), held.flags & O_ACCMODE), held);
+    return stream_end(
+        services_.streams.adopt(job, services_.files.adopt(job, fd.release()), held.flags & O_ACCMODE), held);
   }
 
   Source stream_end(Stream stream, const Held& held) {
@@ -160,7 +167,8 @@ class Capture {
     std::string contents(size, '\0');
     if (copied && size > 0) {
       fcntl(writer.get(), F_SETPIPE_SZ, capacity);
-      copied = tee(pipe.get(), writer.get(), size, SPLICE_F_NONBLOCK) == size && read(reader.get(), contents.data(), size) == size;
+      copied = tee(pipe.get(), writer.get(), size, SPLICE_F_NONBLOCK) == size &&
+               read(reader.get(), contents.data(), size) == size;
     }
     if (!copied) throw Refusal(fmt::format("cannot copy the contents of {}", held.name));
     return {std::move(contents), capacity};

@@ -32,13 +32,21 @@ prctl_mm_map read_layout(pid_t pid) {
     fields.push_back(procfs::field(word, ""));
   }
   fields.resize(52);
-  return {.start_code = fields[26], .end_code = fields[27], .start_data = fields[45], .end_data = fields[46],
-          .start_brk = fields[47], .start_stack = fields[28], .arg_start = fields[48], .arg_end = fields[49],
-          .env_start = fields[50], .env_end = fields[51]};
+  return {.start_code = fields[26],
+          .end_code = fields[27],
+          .start_data = fields[45],
+          .end_data = fields[46],
+          .start_brk = fields[47],
+          .start_stack = fields[28],
+          .arg_start = fields[48],
+          .arg_end = fields[49],
+          .env_start = fields[50],
+          .env_end = fields[51]};
 }
 
 Clocks read_clocks(pid_t pid) {
-  return {read_clock(CLOCK_REALTIME), read_clock(CLOCK_MONOTONIC), procfs::clock_offset(getpid()), procfs::clock_offset(pid)};
+  return {read_clock(CLOCK_REALTIME), read_clock(CLOCK_MONOTONIC), procfs::clock_offset(getpid()),
+          procfs::clock_offset(pid)};
 }
 
 }  // namespace
@@ -81,12 +89,16 @@ void Departure::check_movable() const {
   const pid_t pid = leader_.tid();
   const std::string status = procfs::read(pid, "status");
   const auto uid = static_cast<std::uint32_t>(process_.self().job().uid);
-  if (status.find(fmt::format("\nUid:\t{0}\t{0}\t{0}\t{0}\n", uid)) == status.npos) throw Refusal("it has changed its user");
-  static const std::uint64_t inherited_filters = procfs::field(procfs::read(getpid(), "status"), "Seccomp_filters:");
-  if (procfs::field(status, "Seccomp_filters:") > inherited_filters + 1) throw Refusal("it has a seccomp filter of its own");
+  if (status.find(fmt::format("\nUid:\t{0}\t{0}\t{0}\t{0}\n", uid)) == status.npos)
+    throw Refusal("it has changed its user");
+  static const std::uint64_t inherited_filters =
+      procfs::field(procfs::read(getpid(), "status"), "Seccomp_filters:");
+  if (procfs::field(status, "Seccomp_filters:") > inherited_filters + 1)
+    throw Refusal("it has a seccomp filter of its own");
   if (procfs::read_link(pid, "root") != "/") throw Refusal("it has changed its root directory");
   for (const char* space : {"ns/mnt", "ns/net", "ns/user"}) {
-    if (procfs::read_link(pid, space) != procfs::read_link(getpid(), space)) throw Refusal("it is in a namespace of its own");
+    if (procfs::read_link(pid, space) != procfs::read_link(getpid(), space))
+      throw Refusal("it is in a namespace of its own");
   }
   if (!procfs::read(pid, "timers").empty()) throw Refusal("it has a POSIX timer");
 }
@@ -171,7 +183,8 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   const std::map<std::string, Address> files = add_file_checks(table, snapshot.mappings);
   const Address actions = table.put(snapshot.actions), used = table.put(rusage{});
   for (int signal = 1; signal <= max_signal; ++signal) {
-    table.add("sigaction", SYS_rt_sigaction, signal, 0, actions + (signal - 1) * sizeof(Snapshot::Action), sizeof(SignalMask));
+    table.add("sigaction", SYS_rt_sigaction, signal, 0, actions + (signal - 1) * sizeof(Snapshot::Action),
+              sizeof(SignalMask));
   }
   table.add("getrusage", SYS_getrusage, RUSAGE_SELF, used);
   const std::size_t brk = table.add("brk", SYS_brk, 0);
@@ -209,12 +222,14 @@ Task Departure::find_own_pages(Snapshot& snapshot) {
     for (Address at = mapping.start; at < mapping.end;) {
       entries.resize(std::min<std::size_t>((mapping.end - at) / page_size, pages_scanned_at_once));
       const auto size = static_cast<ssize_t>(entries.size() * sizeof entries[0]);
-      if (pread(page_map.get(), entries.data(), size, static_cast<off_t>(at / page_size * sizeof entries[0])) != size) {
+      if (pread(page_map.get(), entries.data(), size,
+                static_cast<off_t>(at / page_size * sizeof entries[0])) != size) {
         throw Refusal("its page map cannot be read");
       }
       for (const std::uint64_t entry : entries) {
         if ((entry & exists) != 0 && (entry & is_files) == 0) {
-          const bool adjoins = at != mapping.start && !extents.empty() && extents.back().start + extents.back().size == at;
+          const bool adjoins =
+              at != mapping.start && !extents.empty() && extents.back().start + extents.back().size == at;
           (adjoins ? extents.back() : extents.emplace_back(Extent{at, 0})).size += page_size;
         }
         at += page_size;

@@ -1,5 +1,5 @@
-// Takes the image of a process whose threads are all parked. Whatever comes of it, the process is left exactly
-// as it was found, so the move can always be given up.
+// Takes the image of a process whose threads are all parked. Whatever comes of it, the process is left
+// exactly as it was found, so the move can always be given up.
 #pragma once
 
 #include "native/move/blueprint.h"

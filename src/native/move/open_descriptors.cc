@@ -45,7 +45,8 @@ RealFd lend(Services& services, const Stream& stream, int flags) {
   const int real = services.streams.kernel_descriptor(stream);
   if (real < 0) return RealFd();
   services.shared_descriptors.insert(real);
-  const bool is_ours_alone = services.streams.type_of(stream) == S_IFIFO && (fcntl(real, F_GETFL) & O_NONBLOCK) != 0;
+  const bool is_ours_alone =
+      services.streams.type_of(stream) == S_IFIFO && (fcntl(real, F_GETFL) & O_NONBLOCK) != 0;
   RealFd own = is_ours_alone ? RealFd::reopen(real, access_mode(*stream) | O_NONBLOCK) : RealFd();
   if (!own) return checked(RealFd::duplicate(real));
   fcntl(own.get(), F_SETFL, flags);
@@ -82,12 +83,15 @@ void open_descriptors(Services& services, const Job& job, const DescriptorImage&
       if (stream == nullptr) throw Refusal("its image is damaged");
       if (stream->kind() == Description::Kind::null) return FileAtPath{"/dev/null", access_mode(*stream)};
       if (RealFd real = lend(services, stream, flags)) return real;
-      request.traps = std::max(request.traps, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
-      const bool is_input = !stream->is_writable() || (stream->is_readable() && open.numbers == std::vector{0});
+      request.traps =
+          std::max(request.traps, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
+      const bool is_input =
+          !stream->is_writable() || (stream->is_readable() && open.numbers == std::vector{0});
       return checked(services.proxies.open(job, stream, is_input ? Direction::in : Direction::out, flags));
     };
     const auto open_file = [](const FileAtPath& file) -> Source { return file; };
-    request.opens.push_back({std::visit(Overloaded{open_file, open_pipe, open_stream}, open.source), open.numbers});
+    request.opens.push_back(
+        {std::visit(Overloaded{open_file, open_pipe, open_stream}, open.source), open.numbers});
   }
 }
 

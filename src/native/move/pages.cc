@@ -24,7 +24,8 @@ RealFd memory_of(const Tracee& tracee) { return RealFd::open(procfs::path(tracee
 
 }  // namespace
 
-Pages::Pages(const Tracee& tracee, std::vector<Extent> extents) : tracee_(tracee), extents_(std::move(extents)) {
+Pages::Pages(const Tracee& tracee, std::vector<Extent> extents)
+    : tracee_(tracee), extents_(std::move(extents)) {
   for (const Extent& extent : extents_) ends_.push_back(size() + extent.size);
 }
 
@@ -66,7 +67,8 @@ PageExchange::PageExchange(Post& post) : post_(post) {
   post.on<WantChunk>(lifetime_.guard([this](Incarnation from, const WantChunk& want) {
     const auto found = offers_.find(want.offer);
     std::string bytes;
-    if (found != offers_.end() && found->second->to_ == from.node && want.offset < found->second->pages_.size()) {
+    if (found != offers_.end() && found->second->to_ == from.node &&
+        want.offset < found->second->pages_.size()) {
       const Pages& pages = found->second->pages_;
       bytes.resize(std::min(chunk_size, pages.size() - want.offset));
       if (!pages.read(want.offset, bytes)) bytes.clear();

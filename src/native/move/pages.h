@@ -1,5 +1,5 @@
-// The memory of a moving process. The destination asks for it a chunk at a time, and writes each straight into
-// the copy, so neither daemon holds the whole or is busy for long.
+// The memory of a moving process. The destination asks for it a chunk at a time, and writes each straight
+// into the copy, so neither daemon holds the whole or is busy for long.
 #pragma once
 
 #include <functional>

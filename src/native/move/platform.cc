@@ -32,13 +32,14 @@ struct FeatureWord {
 };
 
 constexpr std::array<FeatureWord, 7> feature_words{{
-    {1, 0, ecx, bits({0, 1, 9, 12, 13, 19, 20, 22, 23, 25, 26, 28, 29, 30})},      // SSE3 to AVX, FMA, AES
-    {7, 0, ebx, bits({0, 3, 5, 8, 11, 16, 17, 18, 19, 21, 23, 24, 28, 29, 30, 31})},  // BMI, AVX2, AVX-512, SHA
-    {7, 0, ecx, bits({1, 5, 6, 8, 9, 10, 11, 12, 14, 22, 27, 28})},                // VBMI, GFNI, VAES, VNNI
-    {7, 0, edx, bits({8, 14, 23})},                                                // SERIALIZE, FP16
-    {7, 1, eax, bits({4, 5})},                                                     // AVX-VNNI, BF16
-    {0xd, 1, eax, bits({0, 1})},                                                   // XSAVEOPT, XSAVEC
-    {0x80000001, 0, ecx, bits({0, 5, 6, 8, 11, 16, 21})},                          // LZCNT, SSE4a, XOP, FMA4
+    {1, 0, ecx, bits({0, 1, 9, 12, 13, 19, 20, 22, 23, 25, 26, 28, 29, 30})},  // SSE3 to AVX, FMA, AES
+    {7, 0, ebx,
+     bits({0, 3, 5, 8, 11, 16, 17, 18, 19, 21, 23, 24, 28, 29, 30, 31})},  // BMI, AVX2, AVX-512, SHA
+    {7, 0, ecx, bits({1, 5, 6, 8, 9, 10, 11, 12, 14, 22, 27, 28})},        // VBMI, GFNI, VAES, VNNI
+    {7, 0, edx, bits({8, 14, 23})},                                        // SERIALIZE, FP16
+    {7, 1, eax, bits({4, 5})},                                             // AVX-VNNI, BF16
+    {0xd, 1, eax, bits({0, 1})},                                           // XSAVEOPT, XSAVEC
+    {0x80000001, 0, ecx, bits({0, 5, 6, 8, 11, 16, 21})},                  // LZCNT, SSE4a, XOP, FMA4
 }};
 
 Platform examine() {
@@ -69,8 +70,9 @@ void Platform::require_all_of(const Platform& source) const {
     const std::uint32_t missing = source.features.at(i) & ~features.at(i);
     if (missing == 0) continue;
     const FeatureWord& word = feature_words.at(i);
-    throw Refusal(fmt::format("the destination's CPU lacks instructions that it may use (CPUID {:#x}.{} e{}x bit {})",
-                              word.leaf, word.subleaf, static_cast<char>('a' + word.which), std::countr_zero(missing)));
+    throw Refusal(
+        fmt::format("the destination's CPU lacks instructions that it may use (CPUID {:#x}.{} e{}x bit {})",
+                    word.leaf, word.subleaf, static_cast<char>('a' + word.which), std::countr_zero(missing)));
   }
   if (source.saved_registers != saved_registers || source.save_area_size != save_area_size) {
     throw Refusal("the destination's CPU has other vector registers");

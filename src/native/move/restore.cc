@@ -15,11 +15,12 @@ constexpr Address end_of_user_space = 0x7ffffffff000;
 constexpr Address room_for_vdso = 1 << 20;
 constexpr int thread_flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
 
-// What to add to a reading of the source daemon's monotonic clock, for one of ours. Between machines, the wall
-// clock is all that the two have in common.
+// What to add to a reading of the source daemon's monotonic clock, for one of ours. Between machines, the
+// wall clock is all that the two have in common.
 Duration clock_shift(const Snapshot& snapshot) {
   const Clocks& then = snapshot.clocks;
-  if (snapshot.platform.boot == Platform::here().boot) return procfs::clock_offset(getpid()) - then.daemons_offset;
+  if (snapshot.platform.boot == Platform::here().boot)
+    return procfs::clock_offset(getpid()) - then.daemons_offset;
   return read_clock(CLOCK_MONOTONIC) - std::max(read_clock(CLOCK_REALTIME) - then.real, 0ns) - then.daemons;
 }
 
@@ -56,7 +57,8 @@ class Restoration {
         injector_(leader_, fresh_) {}
 
   Task run() {
-    if (injector_.vdso_hash() != snapshot_.vdso_hash || kernel_layout(fresh_) != kernel_layout(snapshot_.mappings)) {
+    if (injector_.vdso_hash() != snapshot_.vdso_hash ||
+        kernel_layout(fresh_) != kernel_layout(snapshot_.mappings)) {
       throw Refusal("the destination runs another kernel (its vDSO differs)");
     }
     co_await Injector::park(leader_);
@@ -64,7 +66,8 @@ class Restoration {
     co_await rebuild_address_space();
     const Pages pages(leader_, snapshot_.own_pages);
     if (!pages.write(0, snapshot_.first_pages)) throw Refusal("its memory could not be copied");
-    co_await process_.services().pages.fetch(blueprint_.source, snapshot_.page_offer, pages, snapshot_.first_pages.size());
+    co_await process_.services().pages.fetch(blueprint_.source, snapshot_.page_offer, pages,
+                                             snapshot_.first_pages.size());
 
     for (std::size_t i = 1; i < snapshot_.threads.size(); ++i) co_await clone_thread(snapshot_.threads[i].id);
     for (std::size_t i = snapshot_.threads.size(); i-- > 0;) {
@@ -76,7 +79,8 @@ class Restoration {
     }
     co_await injector_.unmap_scratch(leader_);
     co_await Injector::park(leader_);
-    for (std::size_t i = 0; i < snapshot_.threads.size(); ++i) set_registers(*process_.threads()[i], snapshot_.threads[i]);
+    for (std::size_t i = 0; i < snapshot_.threads.size(); ++i)
+      set_registers(*process_.threads()[i], snapshot_.threads[i]);
     process_.signals().carry_on(snapshot_.gate);
   }
 
@@ -88,7 +92,8 @@ class Restoration {
     // Before any signal is queued, since setting an action can discard one.
     for (int signal = 1; signal <= max_signal; ++signal) {
       const Snapshot::Action& action = snapshot_.actions.at(signal - 1);
-      if (action != Snapshot::Action{}) table.add("sigaction", SYS_rt_sigaction, signal, table.put(action), 0, sizeof(SignalMask));
+      if (action != Snapshot::Action{})
+        table.add("sigaction", SYS_rt_sigaction, signal, table.put(action), 0, sizeof(SignalMask));
     }
     co_await injector_.run(leader_, table);
     for (const auto& [path, at] : files) {
@@ -119,7 +124,8 @@ class Restoration {
         if (mapping.name == "[vdso]") injector_.vdso_moved_to(mapping.start);
       } else if (mapping.is_file()) {
         table.add(mapping.name, SYS_open, table.put_bytes(mapping.name), O_RDONLY);
-        table.add(mapping.name, SYS_mmap, mapping.start, mapping.size(), mapping.protection, flags, fd, mapping.offset);
+        table.add(mapping.name, SYS_mmap, mapping.start, mapping.size(), mapping.protection, flags, fd,
+                  mapping.offset);
         table.add("close", SYS_close, fd);
       } else {
         table.add("mmap", SYS_mmap, mapping.start, mapping.size(), mapping.protection,
@@ -138,7 +144,8 @@ class Restoration {
     const Tracer::Birth expected(process_.services().tracer());
     auto clone = RemoteCall::to(SYS_clone, thread_flags);
     co_await injector_.call(leader_, clone);
-    if (leader_.last_stop().kind != Stop::Kind::cloned) throw Refusal("the destination cannot start its threads");
+    if (leader_.last_stop().kind != Stop::Kind::cloned)
+      throw Refusal("the destination cannot start its threads");
     Tracee& thread = process_.add_thread(id, leader_.cloned_tid()).tracee;
     co_await thread.next_stop();
     co_await Injector::finish_call(leader_);
@@ -150,10 +157,13 @@ class Restoration {
     table.add("sigaltstack", SYS_sigaltstack, table.put(stack), 0);
     table.add("naming a thread", SYS_prctl, PR_SET_NAME, table.put_bytes(image.name));
     table.add("set_tid_address", SYS_set_tid_address, image.cleared_at_exit);
-    if (image.robust_list.start != 0) table.add("set_robust_list", SYS_set_robust_list, image.robust_list.start, image.robust_list.size);
-    if (image.rseq.start != 0) table.add("rseq", SYS_rseq, image.rseq.start, image.rseq.size, 0, image.rseq_signature);
+    if (image.robust_list.start != 0)
+      table.add("set_robust_list", SYS_set_robust_list, image.robust_list.start, image.robust_list.size);
+    if (image.rseq.start != 0)
+      table.add("rseq", SYS_rseq, image.rseq.start, image.rseq.size, 0, image.rseq_signature);
     for (const auto& [info] : image.pending) {
-      table.add("a pending signal", SYS_rt_tgsigqueueinfo, leader_.tid(), tracee.tid(), info.si_signo, table.put(info));
+      table.add("a pending signal", SYS_rt_tgsigqueueinfo, leader_.tid(), tracee.tid(), info.si_signo,
+                table.put(info));
     }
   }
 
@@ -165,13 +175,16 @@ class Restoration {
     layout.auxv = std::bit_cast<__u64*>(table.put_bytes(snapshot_.auxiliary_vector));
     layout.auxv_size = snapshot_.auxiliary_vector.size();
     layout.exe_fd = ~0U;  // Left as it is, and so no privilege is needed.
-    table.add("the destination's kernel cannot restore processes", SYS_prctl, PR_SET_MM, PR_SET_MM_MAP, table.put(layout), sizeof layout);
-    for (const int fd : blueprint_.descriptors.close_on_exec) table.add("fcntl", SYS_fcntl, fd, F_SETFD, FD_CLOEXEC);
+    table.add("the destination's kernel cannot restore processes", SYS_prctl, PR_SET_MM, PR_SET_MM_MAP,
+              table.put(layout), sizeof layout);
+    for (const int fd : blueprint_.descriptors.close_on_exec)
+      table.add("fcntl", SYS_fcntl, fd, F_SETFD, FD_CLOEXEC);
     add_timers(table, snapshot_, read_clock(CLOCK_MONOTONIC) - (snapshot_.clocks.daemons + clock_shift_));
   }
 
   void set_registers(Thread& thread, const ThreadImage& image) const {
-    if (!thread.tracee.set_extended_state(image.extended_state)) throw Refusal("the destination's CPU cannot take its registers");
+    if (!thread.tracee.set_extended_state(image.extended_state))
+      throw Refusal("the destination's CPU cannot take its registers");
     thread.tracee.set_registers(image.registers.value);
     thread.tracee.set_blocked(image.blocked);
     thread.progress = image.progress;
@@ -201,7 +214,8 @@ void add_timers(CallTable& table, const Snapshot& snapshot, Duration elapsed) {
     // A periodic timer whose signal is pending reads as zero, and would start again when that is taken.
     if (!timerisset(&timer.it_value)) timer.it_value = timer.it_interval;
     if (!timerisset(&timer.it_value)) continue;
-    const Duration left = timer.it_value.tv_sec * 1s + timer.it_value.tv_usec * 1us - (which == ITIMER_REAL ? elapsed : 0ns);
+    const Duration left =
+        timer.it_value.tv_sec * 1s + timer.it_value.tv_usec * 1us - (which == ITIMER_REAL ? elapsed : 0ns);
     const auto microseconds = std::max<std::int64_t>(left / 1us, 1);
     timer.it_value = {microseconds / 1'000'000, microseconds % 1'000'000};
     table.add("setitimer", SYS_setitimer, which, table.put(timer), 0);

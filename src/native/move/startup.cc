@@ -12,7 +12,8 @@ SignalMask ignored_by(const Vproc& self) {
   SignalMask ignored = 0;
   for (int signal = 1; signal <= max_signal; ++signal) {
     const Disposition disposition = self.disposition(signal);
-    if (disposition == Disposition::ignored || disposition == Disposition::ignored_in_background) ignored |= bit_of(signal);
+    if (disposition == Disposition::ignored || disposition == Disposition::ignored_in_background)
+      ignored |= bit_of(signal);
   }
   return ignored;
 }
@@ -20,7 +21,8 @@ SignalMask ignored_by(const Vproc& self) {
 Stream standard_error(const Blueprint& blueprint) {
   for (const DescriptorImage::Open& open : blueprint.descriptors.opens) {
     const auto* end = std::get_if<DescriptorImage::StreamEnd>(&open.source);
-    if (end != nullptr && end->stream < blueprint.streams.size() && std::ranges::count(open.numbers, STDERR_FILENO) != 0) {
+    if (end != nullptr && end->stream < blueprint.streams.size() &&
+        std::ranges::count(open.numbers, STDERR_FILENO) != 0) {
       return blueprint.streams[end->stream];
     }
   }
@@ -88,14 +90,18 @@ void Startup::on_ended() {
   if (!failure_.message.empty()) return;
   failure_ = (spawned_ ? spawned_->failure() : std::nullopt).value_or(SpawnError{0, "it was killed"});
   if (could_not_execute() && blueprint_->stage != Blueprint::Stage::unstarted) {
-    failure_.message = fmt::format("{} cannot be started there: {}", blueprint_->setting.path, failure_.message);
+    failure_.message =
+        fmt::format("{} cannot be started there: {}", blueprint_->setting.path, failure_.message);
   }
 }
 
 std::optional<Status> Startup::report_failure() {
-  if (blueprint_->stage != Blueprint::Stage::unstarted) return Status::killed(SIGKILL);  // Between ready and go.
+  if (blueprint_->stage != Blueprint::Stage::unstarted)
+    return Status::killed(SIGKILL);  // Between ready and go.
   if (!complaint_) {
-    complaint_ = Io::write(standard_error(*blueprint_), fmt::format("vsh: {}: {}\n", blueprint_->setting.path, failure_.message)).as_relay();
+    complaint_ = Io::write(standard_error(*blueprint_),
+                           fmt::format("vsh: {}: {}\n", blueprint_->setting.path, failure_.message))
+                     .as_relay();
   }
   if (!process_.services().streams.poll(complaint_, process_.self())) return std::nullopt;
   return Status::exited(failure_.error == ENOENT ? 127 : 126);

@@ -11,8 +11,10 @@ constexpr std::uint16_t syscall_instruction = 0x050f;
 
 // The kernel would do this when the thread next ran, but our calls run first and hide where it was.
 void abort_restartable_sequence(const Tracee& tracee, Address area, Registers& registers) {
-  const auto sequence = tracee.load<rseq_cs>(tracee.load<Address>(area + offsetof(rseq, rseq_cs)).value_or(0));
-  if (sequence && registers.rip - sequence->start_ip < sequence->post_commit_offset) registers.rip = sequence->abort_ip;
+  const auto sequence =
+      tracee.load<rseq_cs>(tracee.load<Address>(area + offsetof(rseq, rseq_cs)).value_or(0));
+  if (sequence && registers.rip - sequence->start_ip < sequence->post_commit_offset)
+    registers.rip = sequence->abort_ip;
 }
 
 }  // namespace
@@ -46,7 +48,8 @@ std::vector<Raw<siginfo_t>> pending_signals(const Tracee& tracee, bool of_proces
 void make_call_restartable(const Tracee& tracee, ThreadImage& image) {
   Registers& registers = image.registers.value;
   CallProgress& progress = image.progress;
-  const bool is_about_to_restart = registers.result() == SYS_restart_syscall && progress.restartable != Registers::no_call &&
+  const bool is_about_to_restart = registers.result() == SYS_restart_syscall &&
+                                   progress.restartable != Registers::no_call &&
                                    tracee.load<std::uint16_t>(registers.rip) == syscall_instruction;
   if (is_about_to_restart) {
     registers.rip += Registers::call_size;
@@ -56,7 +59,8 @@ void make_call_restartable(const Tracee& tracee, ThreadImage& image) {
   const long call = progress.restartable;
   registers.set_call(call);
   registers.set_result(call == Registers::no_call ? -EINTR : restart_unless_handled);
-  if (call == SYS_nanosleep || call == SYS_clock_nanosleep || (call == SYS_poll && registers.int_arg(2) > 0)) {
+  if (call == SYS_nanosleep || call == SYS_clock_nanosleep ||
+      (call == SYS_poll && registers.int_arg(2) > 0)) {
     progress.resumes_before = registers.rip;
   }
 }

@@ -82,9 +82,9 @@ void Process::advance() {
 // The core asks after every run, when the answer is plain without a look at /proc.
 bool Process::is_busy() const {
   if (stopped_) return false;
-  return last_advance_ == services_->node.timers().now() || std::ranges::any_of(threads_, [](const auto& thread) {
-           return procfs::status(thread->tracee.tid()).state == 'R';
-         });
+  return last_advance_ == services_->node.timers().now() ||
+         std::ranges::any_of(
+             threads_, [](const auto& thread) { return procfs::status(thread->tracee.tid()).state == 'R'; });
 }
 
 void Process::stop() {
@@ -122,13 +122,15 @@ Pproc::Freeze Process::freeze(NodeId to) {
   if (startup_ && !startup_->is_done()) return {not_yet};
   if (end_ || (startup_ && !startup_->failure().empty())) return {Freeze::State::refused, "it is ending"};
   if (startup_) take_over_from_startup();
-  if (lineage.shares_state) return {Freeze::State::refused, "it shares memory or descriptors with another process"};
+  if (lineage.shares_state)
+    return {Freeze::State::refused, "it shares memory or descriptors with another process"};
 
   if (!freezing_) {
     advance();
     // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
     if (departure_ || lineage.borrows_memory) return {not_yet};
-    if (procfs::status(real_pid()).state == 'Z') return {Freeze::State::refused, "its first thread has ended"};
+    if (procfs::status(real_pid()).state == 'Z')
+      return {Freeze::State::refused, "its first thread has ended"};
     freezing_ = true;
     hold_threads();
   }
@@ -191,7 +193,8 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   Lineage& born = child->lineage;
   born.is_forked = true;
   born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;
-  born.shares_state = (clone_flags & (CLONE_FILES | CLONE_FS)) != 0 || ((clone_flags & CLONE_VM) != 0 && !born.borrows_memory);
+  born.shares_state = (clone_flags & (CLONE_FILES | CLONE_FS)) != 0 ||
+                      ((clone_flags & CLONE_VM) != 0 && !born.borrows_memory);
   lineage.shares_state |= born.shares_state;
 
   const auto& place = services_->node.kernel().hooks().place;
@@ -211,7 +214,8 @@ void Process::on_executed() {
 
   const Lineage before = std::exchange(lineage, {});
   // This is how a real shell starts a command with `&`.
-  if (before.is_forked && before.began_to_ignore_interrupts && (procfs::status(real_pid()).ignored & bit_of(SIGQUIT)) != 0) {
+  if (before.is_forked && before.began_to_ignore_interrupts &&
+      (procfs::status(real_pid()).ignored & bit_of(SIGQUIT)) != 0) {
     self_->set_disposition(SIGINT, Disposition::ignored_in_background);
   }
   if (before.place == no_node || before.place == self_->node() || is_held() || !can_ask()) return;
@@ -225,7 +229,8 @@ void Process::set_child_handling(const ChildHandling& handling) {
 }
 
 bool Process::can_ask() const {
-  return !awaited_reply_ && std::ranges::none_of(threads_, [](const auto& thread) { return thread->io.awaits_core(); });
+  return !awaited_reply_ &&
+         std::ranges::none_of(threads_, [](const auto& thread) { return thread->io.awaits_core(); });
 }
 
 Process::Reply Process::ask(const std::function<void()>& start_call) {

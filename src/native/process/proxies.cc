@@ -76,17 +76,20 @@ RealFd Proxies::open(const Job& job, const Stream& stream, Direction direction, 
   return theirs;
 }
 
-void Proxies::await_last_close(const Key& key, const procfs::Inode& inode, const std::shared_ptr<Proxy>& proxy) {
-  proxy->our_end_.async_wait(proxy->our_end_.wait_error, [this, key, inode, weak = std::weak_ptr(proxy)](auto error) {
-    if (error || weak.expired()) return;
-    submit_([this, key, inode] {
-      const std::shared_ptr<Proxy> proxy = by_inode_.at(inode);
-      pollfd ours{.fd = proxy->our_end_.native_handle()};
-      if (poll(&ours, 1, 0) != 1) return await_last_close(key, inode, proxy);  // It has been opened again.
-      by_stream_.erase(key);
-      by_inode_.erase(inode);
-    });
-  });
+void Proxies::await_last_close(const Key& key, const procfs::Inode& inode,
+                               const std::shared_ptr<Proxy>& proxy) {
+  proxy->our_end_.async_wait(proxy->our_end_.wait_error,
+                             [this, key, inode, weak = std::weak_ptr(proxy)](auto error) {
+                               if (error || weak.expired()) return;
+                               submit_([this, key, inode] {
+                                 const std::shared_ptr<Proxy> proxy = by_inode_.at(inode);
+                                 pollfd ours{.fd = proxy->our_end_.native_handle()};
+                                 if (poll(&ours, 1, 0) != 1)
+                                   return await_last_close(key, inode, proxy);  // It has been opened again.
+                                 by_stream_.erase(key);
+                                 by_inode_.erase(inode);
+                               });
+                             });
 }
 
 std::shared_ptr<Proxy> Proxies::find(const procfs::Inode& inode) const {
@@ -101,9 +104,11 @@ std::shared_ptr<Proxy> Proxies::behind(pid_t tid, int fd) const {
 
 std::shared_ptr<Proxy> Proxies::terminal_of(JobId job) const {
   std::shared_ptr<Proxy> best;
-  for (auto entry = by_stream_.lower_bound({job, nullptr}); entry != by_stream_.end() && entry->first.first == job; ++entry) {
+  for (auto entry = by_stream_.lower_bound({job, nullptr});
+       entry != by_stream_.end() && entry->first.first == job; ++entry) {
     const Stream& stream = entry->second->stream();
-    if (stream->is_terminal() && (!best || (stream->is_readable() && stream->is_writable()))) best = entry->second;
+    if (stream->is_terminal() && (!best || (stream->is_readable() && stream->is_writable())))
+      best = entry->second;
   }
   return best;
 }

@@ -1,8 +1,9 @@
 // Stand-ins for streams that have no real descriptor on this node.
 //
 // A program holds a real pipe or pseudo-terminal in the stream's place, so dup, fork, exec and close need no
-// help. No data ever passes through it: reads and writes are trapped and made on the stream itself, so nothing
-// is read ahead or left in a buffer. We hold its other end, to learn of the last close and to sway poll.
+// help. No data ever passes through it: reads and writes are trapped and made on the stream itself, so
+// nothing is read ahead or left in a buffer. We hold its other end, to learn of the last close and to sway
+// poll.
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>

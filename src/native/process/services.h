@@ -18,7 +18,8 @@ class Process;
 Duration read_clock(clockid_t clock);
 
 struct Services {
-  Services(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files, NativeOptions options);
+  Services(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files,
+           NativeOptions options);
 
   // Made for the first program. Throws std::system_error.
   Tracer& tracer();
@@ -34,7 +35,8 @@ struct Services {
   Proxies proxies;
   PageExchange pages;
   std::set<const Process*> processes;
-  // Our own descriptors whose descriptions programs may share. A stale number is harmless: it is only compared.
+  // Our own descriptors whose descriptions programs may share. A stale number is harmless: it is only
+  // compared.
   std::set<int> shared_descriptors;
 
  private:

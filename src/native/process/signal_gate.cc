@@ -111,24 +111,30 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
   if (ignored && !blocked && !cancels_a_stop) return;  // The kernel would wake a tracee even for this.
   siginfo_t packed = pack_signal(info, SI_USER);
   // Over the user's limit on queued signals, it can still go without its sender.
-  if (syscall(SYS_rt_sigqueueinfo, process_.real_pid(), info.signal, &packed) != 0) kill(process_.real_pid(), info.signal);
+  if (syscall(SYS_rt_sigqueueinfo, process_.real_pid(), info.signal, &packed) != 0)
+    kill(process_.real_pid(), info.signal);
   if (!blocked) state_.sent = info.signal;
   since_ = process_.services().node.timers().now();
 }
 
 int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value) {
   const Vproc& self = process_.self();
-  siginfo_t packed = pack_signal(
-      {.signal = static_cast<std::uint8_t>(signal), .sender = self.pid().number, .uid = self.job().uid, .value = value},
-      SI_TKILL);
-  return syscall(SYS_rt_tgsigqueueinfo, process_.real_pid(), thread.tracee.tid(), signal, &packed) == 0 ? 0 : errno;
+  siginfo_t packed = pack_signal({.signal = static_cast<std::uint8_t>(signal),
+                                  .sender = self.pid().number,
+                                  .uid = self.job().uid,
+                                  .value = value},
+                                 SI_TKILL);
+  return syscall(SYS_rt_tgsigqueueinfo, process_.real_pid(), thread.tracee.tid(), signal, &packed) == 0
+             ? 0
+             : errno;
 }
 
 SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   if (signal == SIGSTOP) return Fate::dropped;  // The fence's. Only the core may stop a process.
   siginfo_t info = thread.tracee.signal_info();
   // From the terminal that we share with an embedded node, which passes it on to the job itself.
-  if (info.si_code == SI_KERNEL && (signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP)) return Fate::dropped;
+  if (info.si_code == SI_KERNEL && (signal == SIGINT || signal == SIGQUIT || signal == SIGTSTP))
+    return Fate::dropped;
   on_taken(info);
   thread.tracee.set_signal_info(info);
 
@@ -162,7 +168,8 @@ void SignalGate::on_taken(siginfo_t& info) {
 void SignalGate::unpack(siginfo_t& info) const {
   if (info.si_code == SI_QUEUE && info.si_errno >> 16 == packed_mark) {
     info.si_code = static_cast<std::int16_t>(std::exchange(info.si_errno, 0));
-  } else if (info.si_code == SI_USER || info.si_code == SI_TKILL) {  // A real PID means nothing to the program.
+  } else if (info.si_code == SI_USER ||
+             info.si_code == SI_TKILL) {  // A real PID means nothing to the program.
     info.si_pid = info.si_pid == process_.real_pid() ? static_cast<pid_t>(process_.self().pid().number) : 0;
   }
 }

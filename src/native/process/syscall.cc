@@ -20,7 +20,12 @@ int errno_for(Error error) {
 }
 
 Syscall::Syscall(Process& process, Thread& thread, const Registers& at_entry)
-    : process(process), thread(thread), tracee(thread.tracee), self(process.self()), entry(at_entry), rewritten(at_entry) {}
+    : process(process),
+      thread(thread),
+      tracee(thread.tracee),
+      self(process.self()),
+      entry(at_entry),
+      rewritten(at_entry) {}
 
 void Syscall::start() {
   if (state_ == State::trapped) tracee.set_registers(rewritten);
@@ -58,7 +63,8 @@ Task Syscall::perform(Io io, bool on_terminal, IoResult& result) {
   thread.io = std::move(io);
   for (;; co_await changed()) {
     if (was_interrupted()) thread.io.interrupt();
-    if (auto ended = on_terminal ? process.poll_terminal(thread) : process.services().streams.poll(thread.io, self)) {
+    if (auto ended =
+            on_terminal ? process.poll_terminal(thread) : process.services().streams.poll(thread.io, self)) {
       result = std::move(*ended);
       break;
     }

@@ -114,7 +114,8 @@ void Thread::abandon_progress() {
   Registers registers = tracee.registers();
   registers.rip = std::exchange(progress.resumes_before, 0);
   registers.set_call(Registers::no_call);
-  registers.set_result(progress.written != 0 ? static_cast<long>(std::exchange(progress.written, 0)) : -EINTR);
+  registers.set_result(progress.written != 0 ? static_cast<long>(std::exchange(progress.written, 0))
+                                             : -EINTR);
   tracee.set_registers(registers);
 }
 

@@ -56,7 +56,8 @@ Fence::~Fence() {
 
 void Fence::renew(Duration deadline) const {
   deadline = std::max(deadline, 1ns);  // Zero would disarm the timer.
-  const itimerspec setting{.it_interval = ring_interval, .it_value = {deadline / 1s, (deadline % 1s).count()}};
+  const itimerspec setting{.it_interval = ring_interval,
+                           .it_value = {deadline / 1s, (deadline % 1s).count()}};
   timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 

@@ -45,7 +45,8 @@ class Rules {
   }
 
  private:
-  void add(std::uint32_t action, std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if) {
+  void add(std::uint32_t action, std::initializer_list<int> calls,
+           std::initializer_list<scmp_arg_cmp> only_if) {
     for (const int call : calls) {
       failed_ |= seccomp_rule_add_array(rules_.get(), action, call, only_if.size(), only_if.begin()) != 0;
     }
@@ -56,11 +57,37 @@ class Rules {
 };
 
 void trap_processes(Rules& rules) {
-  rules.trap({SYS_getpid, SYS_getppid, SYS_gettid, SYS_set_tid_address, SYS_getpgrp, SYS_getpgid, SYS_setpgid,
-              SYS_getsid, SYS_setsid, SYS_fork, SYS_vfork, SYS_clone, SYS_wait4, SYS_waitid, SYS_getrusage,
-              SYS_times, SYS_kill, SYS_tkill, SYS_tgkill, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo,
-              SYS_rt_sigreturn, SYS_rt_sigtimedwait, SYS_getpriority, SYS_setpriority, SYS_ioprio_get,
-              SYS_ioprio_set, SYS_nanosleep, SYS_alarm, SYS_setitimer, SYS_timer_create});
+  rules.trap({SYS_getpid,
+              SYS_getppid,
+              SYS_gettid,
+              SYS_set_tid_address,
+              SYS_getpgrp,
+              SYS_getpgid,
+              SYS_setpgid,
+              SYS_getsid,
+              SYS_setsid,
+              SYS_fork,
+              SYS_vfork,
+              SYS_clone,
+              SYS_wait4,
+              SYS_waitid,
+              SYS_getrusage,
+              SYS_times,
+              SYS_kill,
+              SYS_tkill,
+              SYS_tgkill,
+              SYS_rt_sigqueueinfo,
+              SYS_rt_tgsigqueueinfo,
+              SYS_rt_sigreturn,
+              SYS_rt_sigtimedwait,
+              SYS_getpriority,
+              SYS_setpriority,
+              SYS_ioprio_get,
+              SYS_ioprio_set,
+              SYS_nanosleep,
+              SYS_alarm,
+              SYS_setitimer,
+              SYS_timer_create});
   rules.trap({SYS_sched_setparam, SYS_sched_getparam, SYS_sched_setscheduler, SYS_sched_getscheduler,
               SYS_sched_rr_get_interval, SYS_sched_setaffinity, SYS_sched_getaffinity, SYS_sched_setattr,
               SYS_sched_getattr, SYS_prlimit64, SYS_get_robust_list, SYS_migrate_pages, SYS_move_pages,
@@ -83,8 +110,8 @@ void trap_processes(Rules& rules) {
 
 void trap_streams(Rules& rules) {
   rules.trap({SYS_read, SYS_readv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwritev2, SYS_lseek, SYS_sendfile,
-              SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_epoll_wait,
-              SYS_epoll_pwait, SYS_epoll_pwait2});
+              SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6,
+              SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});
 }
 
 void trap_terminal(Rules& rules) {

@@ -58,7 +58,8 @@ Address CallTable::put_bytes(std::string_view bytes) {
 Injector::Injector(const Tracee& tracee, const std::vector<procfs::Mapping>& mappings) {
   const auto vdso = std::ranges::find(mappings, "[vdso]", &procfs::Mapping::name);
   std::string text(vdso == mappings.end() ? 0 : vdso->size(), '\0');
-  if (text.empty() || !tracee.read(vdso->start, text) || (instruction_offset_ = text.find("\x0f\x05")) == text.npos) {
+  if (text.empty() || !tracee.read(vdso->start, text) ||
+      (instruction_offset_ = text.find("\x0f\x05")) == text.npos) {
     throw Refusal("its memory cannot be read, or it has no vDSO");
   }
   vdso_ = vdso->start;
@@ -66,8 +67,9 @@ Injector::Injector(const Tracee& tracee, const std::vector<procfs::Mapping>& map
 }
 
 Task Injector::map_scratch(Tracee& tracee, Address where) {
-  auto map = RemoteCall::to(SYS_mmap, where, scratch_size, PROT_READ | PROT_WRITE | PROT_EXEC,
-                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (where != 0 ? MAP_FIXED_NOREPLACE : 0), -1, 0);
+  auto map = RemoteCall::to(
+      SYS_mmap, where, scratch_size, PROT_READ | PROT_WRITE | PROT_EXEC,
+      MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | (where != 0 ? MAP_FIXED_NOREPLACE : 0), -1, 0);
   co_await call(tracee, map);
   if (is_error(map.result)) {
     throw Refusal(fmt::format("cannot map memory in it: {}", std::strerror(static_cast<int>(-map.result))));
@@ -85,7 +87,8 @@ Task Injector::unmap_scratch(Tracee& tracee) {
 Task Injector::run(Tracee& tracee, CallTable& table) const {
   table.add("", SYS_getpid);
   const Address calls_at = table.base_ + table.data_.size();
-  const std::span calls(reinterpret_cast<char*>(table.calls_.data()), table.calls_.size() * sizeof(RemoteCall));
+  const std::span calls(reinterpret_cast<char*>(table.calls_.data()),
+                        table.calls_.size() * sizeof(RemoteCall));
   if (calls_at + calls.size() > scratch_ + scratch_size || !tracee.write(table.base_, table.data_) ||
       !tracee.write(calls_at, {calls.data(), calls.size()})) {
     throw Refusal("it has too many mappings or signals");
@@ -106,7 +109,8 @@ Task Injector::run(Tracee& tracee, CallTable& table) const {
   tracee.read(calls_at, calls);
   for (std::size_t i = 0; i < table.calls_.size(); ++i) {
     if (!is_error(table.result(i))) continue;
-    throw Refusal(fmt::format("{}: {}", table.purposes_[i], std::strerror(static_cast<int>(-table.result(i)))));
+    throw Refusal(
+        fmt::format("{}: {}", table.purposes_[i], std::strerror(static_cast<int>(-table.result(i)))));
   }
 }
 

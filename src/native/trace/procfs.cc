@@ -35,7 +35,8 @@ Mapping parse_mapping(std::string_view line) {
       .start = number(words[0], 16),
       .end = field(words[0], "-", 16),
       .offset = number(words[2], 16),
-      .protection = (allows('r') ? PROT_READ : 0) | (allows('w') ? PROT_WRITE : 0) | (allows('x') ? PROT_EXEC : 0),
+      .protection =
+          (allows('r') ? PROT_READ : 0) | (allows('w') ? PROT_WRITE : 0) | (allows('x') ? PROT_EXEC : 0),
       .shared = allows('s'),
       .name = words.size() > 5 ? std::string(words[5].begin(), line.end()) : "",
   };
@@ -61,7 +62,8 @@ std::string read_link(pid_t tid, std::string_view name) {
 std::vector<int> numbers_in(pid_t tid, std::string_view name) {
   std::vector<int> numbers;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(path(tid, name), error), end; entry != end; entry.increment(error)) {
+  for (std::filesystem::directory_iterator entry(path(tid, name), error), end; entry != end;
+       entry.increment(error)) {
     numbers.push_back(static_cast<int>(number(entry->path().filename().native(), 10)));
   }
   std::ranges::sort(numbers);
@@ -76,7 +78,8 @@ std::vector<std::string> strings_in(pid_t tid, std::string_view name) {
 
 std::vector<std::string_view> split(std::string_view text, char separator) {
   std::vector<std::string_view> pieces;
-  for (const auto piece : absl::StrSplit({text.data(), text.size()}, separator, absl::SkipEmpty())) {
+  for (const auto piece :
+       absl::StrSplit(absl::string_view(text.data(), text.size()), separator, absl::SkipEmpty())) {
     pieces.emplace_back(piece.data(), piece.size());
   }
   return pieces;
@@ -99,7 +102,9 @@ ThreadStatus status(pid_t tid) {
 // A heading, and then a line for each resource in order, with its name in the first 26 columns.
 std::vector<ResourceLimit> limits(pid_t tid) {
   constexpr std::size_t name_width = 26;
-  const auto amount = [](std::string_view word) { return word == "unlimited" ? RLIM_INFINITY : number(word, 10); };
+  const auto amount = [](std::string_view word) {
+    return word == "unlimited" ? RLIM_INFINITY : number(word, 10);
+  };
   const std::string text = read(tid, "limits");
   const std::vector<std::string_view> lines = split(text, '\n');
   std::vector<ResourceLimit> all;
@@ -120,7 +125,8 @@ Duration clock_offset(pid_t tid, std::string_view clock) {
 std::optional<Inode> inode_behind(pid_t tid, int fd) {
   struct statx found {};
   const std::string link = fmt::format("/proc/{}/fd/{}", tid, fd);
-  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &found) != 0) return std::nullopt;
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &found) != 0)
+    return std::nullopt;
   return Inode{makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino,
                static_cast<std::uint32_t>(found.stx_mode & S_IFMT)};
 }

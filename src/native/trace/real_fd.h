@@ -21,7 +21,9 @@ class RealFd {
     if (fd_ >= 0) close(fd_);
   }
 
-  static RealFd open(const std::string& path, int flags) { return RealFd(::open(path.c_str(), flags | O_CLOEXEC)); }
+  static RealFd open(const std::string& path, int flags) {
+    return RealFd(::open(path.c_str(), flags | O_CLOEXEC));
+  }
   // Another open description of the same pipe, with flags of its own. Either end may be had from the other.
   static RealFd reopen(int fd, int flags) { return open(fmt::format("/proc/self/fd/{}", fd), flags); }
   static RealFd duplicate(int fd) { return RealFd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); }

@@ -22,7 +22,8 @@ namespace {
 
 // EXITKILL passes to every descendant, so all of them die with the daemon.
 constexpr long trace_options = PTRACE_O_EXITKILL | PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD |
-                               PTRACE_O_TRACEEXEC | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACECLONE;
+                               PTRACE_O_TRACEEXEC | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
+                               PTRACE_O_TRACECLONE;
 
 SpawnError last_error(std::string_view what) {
   const int error = errno;
@@ -40,7 +41,8 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
 // The forked child, up to its execve. glibc keeps malloc usable there.
 class Child {
  public:
-  Child(const SpawnRequest& request, int channel) : request_(request), setting_(request.setting), channel_(channel) {}
+  Child(const SpawnRequest& request, int channel)
+      : request_(request), setting_(request.setting), channel_(channel) {}
 
   [[noreturn]] void become(const Job& job, bool leave_terminal) {
     close_daemons_descriptors();
@@ -94,8 +96,9 @@ class Child {
       const auto whole = std::chrono::floor<std::chrono::seconds>(offset);
       offsets += fmt::format("{} {} {}\n", clock, whole.count(), (offset - whole).count());
     }
-    const bool shifted = unshare(CLONE_NEWTIME) == 0 &&
-                         write(RealFd::open("/proc/self/timens_offsets", O_WRONLY).get(), offsets.data(), offsets.size()) > 0;
+    const bool shifted =
+        unshare(CLONE_NEWTIME) == 0 &&
+        write(RealFd::open("/proc/self/timens_offsets", O_WRONLY).get(), offsets.data(), offsets.size()) > 0;
     require(shifted || request_.clock_lead < Duration::zero(),
             "its monotonic clock would run backward there, and the daemon cannot make a time namespace");
   }
@@ -111,7 +114,8 @@ class Child {
     const int fd = open(file.path.c_str(), file.flags | O_NOCTTY);
     struct stat found {};
     require(fd >= 0 && fstat(fd, &found) == 0, file.path);
-    if (S_ISREG(found.st_mode) && found.st_ino != file.inode && std::cmp_not_equal(found.st_size, file.size)) {
+    if (S_ISREG(found.st_mode) && found.st_ino != file.inode &&
+        std::cmp_not_equal(found.st_size, file.size)) {
       give_up({ESTALE, fmt::format("{} is a different file there", file.path)});
     }
     if (file.offset != 0) require(lseek(fd, file.offset, SEEK_SET) >= 0, file.path);
@@ -121,7 +125,8 @@ class Child {
   // Everything first goes to a number that the program does not use, so that no dup2 overwrites a source.
   void number_descriptors() {
     std::vector<int> wanted;
-    for (const auto& open : request_.opens) wanted.insert(wanted.end(), open.numbers.begin(), open.numbers.end());
+    for (const auto& open : request_.opens)
+      wanted.insert(wanted.end(), open.numbers.begin(), open.numbers.end());
     std::ranges::sort(wanted);
     const auto set_aside = [&](int fd) {
       for (int from = 0; std::ranges::binary_search(wanted, fd);) {
@@ -169,7 +174,8 @@ class Child {
   // This is no sandbox, so the program is spared the mitigation that would slow it down.
   void load_filter() const {
     const std::vector<sock_filter>& filter = filter_for(request_.traps);
-    const sock_fprog program{static_cast<unsigned short>(filter.size()), const_cast<sock_filter*>(filter.data())};
+    const sock_fprog program{static_cast<unsigned short>(filter.size()),
+                             const_cast<sock_filter*>(filter.data())};
     require(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
                 syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program) == 0,
             "real programs need seccomp filters, which this machine forbids");
@@ -211,7 +217,8 @@ tl::expected<Spawned, SpawnError> Spawned::start(const SpawnRequest& request, co
     error = last_error("cannot fence the process");
   } else if (ptrace(PTRACE_SEIZE, pid, nullptr, trace_options) != 0) {
     error = last_error(
-        "real programs need ptrace, which is forbidden here (see kernel.yama.ptrace_scope and the container's "
+        "real programs need ptrace, which is forbidden here (see kernel.yama.ptrace_scope and the "
+        "container's "
         "seccomp profile; under a debugger or vproc itself, it is already in use)");
   }
   if (error) {

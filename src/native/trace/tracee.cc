@@ -18,8 +18,11 @@ iovec remote(Address at, std::size_t size) {
 }  // namespace
 
 Usage usage_in(const rusage& used) {
-  const auto microseconds = [](const timeval& time) -> std::uint64_t { return time.tv_sec * 1'000'000 + time.tv_usec; };
-  return {microseconds(used.ru_utime), microseconds(used.ru_stime), static_cast<std::uint64_t>(used.ru_maxrss)};
+  const auto microseconds = [](const timeval& time) -> std::uint64_t {
+    return time.tv_sec * 1'000'000 + time.tv_usec;
+  };
+  return {microseconds(used.ru_utime), microseconds(used.ru_stime),
+          static_cast<std::uint64_t>(used.ru_maxrss)};
 }
 
 Tracee::Tracee(Tracer& tracer, pid_t tid, std::function<void(const Stop&)> on_stop)
@@ -82,7 +85,8 @@ void Tracee::set_signal_info(const siginfo_t& info) const { ptrace(PTRACE_SETSIG
 
 std::vector<siginfo_t> Tracee::pending_signals(bool of_process) const {
   std::vector<siginfo_t> pending;
-  __ptrace_peeksiginfo_args which{.off = 0, .flags = of_process ? unsigned{PTRACE_PEEKSIGINFO_SHARED} : 0U, .nr = 1};
+  __ptrace_peeksiginfo_args which{
+      .off = 0, .flags = of_process ? unsigned{PTRACE_PEEKSIGINFO_SHARED} : 0U, .nr = 1};
   for (siginfo_t info{}; ptrace(PTRACE_PEEKSIGINFO, tid_, &which, &info) == 1; ++which.off) {
     pending.push_back(info);
   }

@@ -21,9 +21,10 @@ void on_sigchld(int) {
 Stop decode_stop(int status, const rusage& used) {
   using enum Stop::Kind;
   if (!WIFSTOPPED(status)) {
-    return {.kind = ended,
-            .status = WIFEXITED(status) ? Status::exited(WEXITSTATUS(status)) : Status::killed(WTERMSIG(status)),
-            .usage = usage_in(used)};
+    return {
+        .kind = ended,
+        .status = WIFEXITED(status) ? Status::exited(WEXITSTATUS(status)) : Status::killed(WTERMSIG(status)),
+        .usage = usage_in(used)};
   }
   switch (status >> 16) {
     case 0: break;
@@ -90,7 +91,10 @@ void Tracer::dispatch() {
 
 void Tracer::add(Tracee& tracee) {
   tracees_[tracee.tid()] = &tracee;
-  if (const auto early = strangers_.extract(tracee.tid())) stops_.emplace_front(early.key(), early.mapped().stop);
+  const auto early = strangers_.extract(tracee.tid());
+  if (!early) return;
+  stops_.emplace_front(early.key(), early.mapped().stop);
+  on_ready_();
 }
 
 void Tracer::remove(const Tracee& tracee) {
