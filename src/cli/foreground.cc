@@ -27,11 +27,7 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
     : cluster_(cluster),
       keys_(keys),
       devices_(cluster.loop(), {.on_ready = [this] { streams_.on_ready(); },
-                                .shell_is_reading =
-                                    [this] {
-                                      return keys_ == Keys::line_editor && job_ && !status_ &&
-                                             streams_.foreground() == group_led_by(leader_of(*job_));
-                                    },
+                                .shell_is_reading = [this] { return shell_is_reading(); },
                                 .wait = [this] { cluster_.wait(); }}),
       streams_(devices_, [this](const std::string& bytes) { cluster_.notify(client::StreamFrame{bytes}); }),
       relay_(cluster, {.foreground = [this](int signal) { return offer_to_foreground(signal); },
@@ -130,6 +126,11 @@ void Foreground::change_node(std::function<void()> then) {
     cluster_.move_on();
     then();
   });
+}
+
+bool Foreground::shell_is_reading() const {
+  const auto group = streams_.foreground();
+  return keys_ == Keys::line_editor && !status_ && group && job_ && group->number == job_->number;
 }
 
 std::optional<Pgid> Foreground::offer_to_foreground(int signal) {

@@ -34,6 +34,7 @@ class Foreground {
   void on_failure(const client::Failure& failure);
   void hang_up_unlisted();
   void change_node(std::function<void()> then);
+  bool shell_is_reading() const;
   std::optional<Pgid> offer_to_foreground(int signal);
   void on_interrupt();
   void leave_if_shell_has_ended();

@@ -7,6 +7,7 @@
 #include <cstdlib>
 #include <cwchar>
 #include <regex>
+#include <sstream>
 
 namespace vproc::cli {
 namespace {
@@ -42,6 +43,7 @@ struct LineEditor::Libedit {
     el_set(line, EL_BIND, "^R", "em-inc-search-prev", nullptr);
     el_set(line, EL_BIND, "^W", "ed-delete-prev-word", nullptr);
     el_set(line, EL_BIND, "\033[3~", "ed-delete-next-char", nullptr);
+    el_set(line, EL_SETTY, "-d", "-inlcr", nullptr);  // Or lines typed ahead would end in CR.
     el_set(line, EL_PROMPT_ESC, give_prompt, zero_width);
     el_set(line, EL_GETCFN, give_key);
     el_source(line, nullptr);
@@ -73,7 +75,12 @@ struct LineEditor::Libedit {
 };
 
 LineEditor::LineEditor(boost::asio::io_context& loop, Hooks hooks)
-    : StandardDevices(loop, hooks.on_ready), hooks_(std::move(hooks)) {}
+    : StandardDevices(loop,
+                      [this] {
+                        may_have_key_ = true;
+                        hooks_.on_ready();
+                      }),
+      hooks_(std::move(hooks)) {}
 
 LineEditor::~LineEditor() = default;
 
@@ -96,8 +103,9 @@ OrErrno<std::string> LineEditor::read(Channel channel, std::size_t limit) {
   if (state_ == State::idle) return StandardDevices::read(channel, limit);
   if (state_ != State::entered) return tl::unexpected(EAGAIN);
 
-  std::string taken = line_.substr(0, limit);
-  line_.erase(0, limit);
+  // As from any terminal, a read gives one line, though several may have been pasted at once.
+  std::string taken = line_.substr(0, std::min(limit - 1, line_.find('\n')) + 1);
+  line_.erase(0, taken.size());
   if (line_.empty()) state_ = State::idle;
   return taken;
 }
@@ -129,8 +137,10 @@ void LineEditor::edit_line() {
 
 void LineEditor::enter(std::string line) {
   if (!libedit_) libedit_ = std::make_unique<Libedit>(*this);
-  if (line.find_first_not_of(" \t\n") != std::string::npos) {
-    history(libedit_->past, &libedit_->event, H_ENTER, line.substr(0, line.find('\n')).c_str());
+  std::istringstream lines(line);
+  for (std::string one; std::getline(lines, one);) {
+    if (one.find_first_not_of(" \t") != std::string::npos)
+      history(libedit_->past, &libedit_->event, H_ENTER, one.c_str());
   }
   prompt_.clear();
   line_ = std::move(line);
@@ -149,14 +159,16 @@ void LineEditor::resize() {
 // One byte at a time, so that what follows the line is left for whoever reads next.
 std::optional<wchar_t> LineEditor::await_key() {
   std::mbstate_t partial{};
-  for (;;) {
+  for (may_have_key_ = true;;) {
     if (!hooks_.shell_is_reading()) cancel_line();
     if (state_ != State::editing) return std::nullopt;
-    const auto byte = StandardDevices::read(Channel::input, 1);
-    if (!byte && byte.error() == EAGAIN) {
+    if (!may_have_key_) {
       hooks_.wait();
       continue;
     }
+    const auto byte = StandardDevices::read(Channel::input, 1);
+    may_have_key_ = byte || byte.error() != EAGAIN;
+    if (!may_have_key_) continue;
     if (!byte || byte->empty()) return std::nullopt;
     wchar_t key = 0;
     const auto decoded = static_cast<std::ptrdiff_t>(std::mbrtowc(&key, byte->data(), 1, &partial));

@@ -42,6 +42,7 @@ class LineEditor : public StandardDevices {
   Hooks hooks_;
   std::unique_ptr<Libedit> libedit_;  // Made at the first prompt.
   State state_ = State::idle;
+  bool may_have_key_ = false;
   std::string prompt_;  // What has been written to the terminal since the last newline.
   std::string line_;    // Entered and not yet read. Empty for the end of the file.
 };

@@ -98,9 +98,9 @@ int launch(Options& options, Words arguments, Keys keys) {
 }
 
 int run(Options& options, Words words) {
-  if (!words.empty() && words.front() == "--")
+  if (!words.empty() && words.front() == "--") {
     words.erase(words.begin());
-  else if (!words.empty() && words.front().starts_with('-') && !options.text) {
+  } else if (!words.empty() && words.front().starts_with('-')) {
     return complain(usage_error, fmt::format("'{}' is not an option. See 'vp run --help'.", words.front()));
   }
   if (words.empty() && !options.text) {

@@ -15,14 +15,17 @@ std::string name_silent(const std::vector<NodeId>& gaps) {
                      gaps.size() - 1);
 }
 
-std::string explain(const JobRecord& job, const Listing& listing) {
+bool is_alive(const ProcessRow& row) { return row.state != RunState::zombie; }
+
+// Empty if the leader has ended.
+std::optional<std::string> explain_by_leader(JobId job, const Listing& listing) {
   if (!listing.gaps.empty()) return name_silent(listing.gaps);
-  const auto is_alive = [](const ProcessRow& row) { return row.state != RunState::zombie; };
-  if (!job.status) {
-    const auto leader = std::ranges::find(listing.rows, leader_of(job.id), &ProcessRow::pid);
-    const bool stopped = leader != listing.rows.end() && leader->state == RunState::stopped;
-    return stopped ? "SIGCONT, as its first process is stopped" : "";
-  }
+  const auto leader = std::ranges::find(listing.rows, leader_of(job), &ProcessRow::pid);
+  if (leader == listing.rows.end() || !is_alive(*leader)) return std::nullopt;
+  return leader->state == RunState::stopped ? "SIGCONT, as its first process is stopped" : "";
+}
+
+std::string name_survivors(const Listing& listing) {
   const auto first = std::ranges::find_if(listing.rows, is_alive);
   if (first == listing.rows.end()) return "";
   const auto count = std::ranges::count_if(listing.rows, is_alive);
@@ -31,17 +34,28 @@ std::string explain(const JobRecord& job, const Listing& listing) {
                      first->command, number_of(first->node), count == 1 ? "" : ", ...");
 }
 
+void examine_all(Kernel& kernel, JobId job, std::function<void(std::string)> done) {
+  kernel.list(Scope::of(job), patience, /*partial=*/true,
+              [job, done = std::move(done)](Result<Listing> listing) {
+                if (!listing) return done("");
+                const auto reason = explain_by_leader(job, *listing);
+                done(reason ? *reason : name_survivors(*listing));
+              });
+}
+
 }  // namespace
 
 void diagnose(const Roster& roster, Kernel& kernel, const JobRecord& job,
               std::function<void(std::string)> done) {
   if (job.ended) return done("");
-  const bool troubled = job.status || std::ranges::any_of(roster.view().members, [&](const Member& member) {
-                          return roster.is_suspect(member.node);
-                        });
-  kernel.list(troubled ? Scope::of(job.id) : Scope::of(leader_of(job.id)), patience, /*partial=*/true,
-              [job, done = std::move(done)](Result<Listing> listing) {
-                done(listing ? explain(job, *listing) : "");
+  const auto is_suspect = [&](const Member& member) { return roster.is_suspect(member.node); };
+  if (job.status || std::ranges::any_of(roster.view().members, is_suspect)) {
+    return examine_all(kernel, job.id, std::move(done));
+  }
+  kernel.list(Scope::of(leader_of(job.id)), patience, /*partial=*/true,
+              [&kernel, id = job.id, done = std::move(done)](Result<Listing> listing) {
+                const auto reason = listing ? explain_by_leader(id, *listing) : std::nullopt;
+                reason ? done(*reason) : examine_all(kernel, id, done);
               });
 }
 
