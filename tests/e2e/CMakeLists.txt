@@ -5,5 +5,5 @@ foreach(script IN LISTS scripts)
   string(REPLACE "test_" "e2e_" name ${module})
   add_test(NAME ${name} COMMAND python3 -B -m unittest -v ${module}
            WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT VP=$<TARGET_FILE:vp> PROCESSORS 2 TIMEOUT 600)
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT VP=$<TARGET_FILE:vp> TIMEOUT 600)
 endforeach()

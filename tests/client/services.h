@@ -1,0 +1,115 @@
+// A simulated cluster whose nodes serve clients, and a client that speaks to one in frames.
+#pragma once
+
+#include <map>
+
+#include "daemon/client_services.h"
+#include "sim/cluster/cluster.h"
+
+namespace vproc::test {
+
+struct Services {
+  Services(sim::Cluster& cluster, Node& node)
+      : kernel(node.kernel()),
+        streams(node.roster(), node.timers(), node.post(), node.barrier(), kernel, no_files()),
+        ledger(node.roster(), node.timers(), node.post(), node.barrier(), kernel,
+               cluster.store(node.roster().here()),
+               {.wall_clock = [&cluster] { return std::chrono::floor<WallTime>(cluster.now()); }}),
+        directory(node.roster(), node.timers(), node.post(), [] { return std::vector<NodeRow>(); }),
+        shell(node.timers(), streams, nullptr),
+        clients(node, ledger, streams, directory, shell) {
+    kernel.add_host(HostKind::shell, shell);
+  }
+  ~Services() { kernel.destroy_pprocs(); }
+
+  Kernel& kernel;
+  Streams streams;
+  Ledger ledger;
+  NodeDirectory directory;
+  ShellHost shell;
+  ClientServices clients;
+};
+
+class ServedCluster : public sim::Cluster {
+ public:
+  explicit ServedCluster(int nodes)
+      : Cluster({.nodes = nodes}, [this](Node& node) { return std::make_shared<Services>(*this, node); }) {
+    await_ready();
+  }
+};
+
+class FrameClient {
+ public:
+  // What the node has done to this connection.
+  struct Wire {
+    std::vector<std::string> frames;
+    std::size_t unread = 0;
+    bool client_reads = true, node_reads = true, open = true;
+  };
+
+  FrameClient(sim::Cluster& cluster, NodeId node, Uid uid = Uid{1000})
+      : cluster_(cluster),
+        node_(node),
+        session_(
+            cluster.layers<Services>(node).clients.sessions().open({uid}, std::make_unique<Line>(wire))) {}
+
+  void send(std::string frame) {
+    input([frame = std::move(frame)](Session& session) { session.receive(frame); });
+  }
+  template <class Request>
+  client::CallId start(const Request& request) {
+    send(client::request_frame(++last_call_, request));
+    return last_call_;
+  }
+  void vanish() { input(&Session::disconnected); }
+  void resume_reading() {
+    wire->client_reads = true;
+    wire->unread = 0;
+    input(&Session::drained);
+  }
+
+  // Runs the cluster until `call` has a frame of this kind.
+  template <class Body>
+  std::optional<Body> await(client::CallId call, client::AnswerFrame::Kind kind, Duration limit = 60s) {
+    std::optional<Body> body;
+    const auto has_come = [&] {
+      for (const std::string& frame : wire->frames) {
+        const auto answer = decode<client::AnswerFrame>(frame);
+        if (!body && answer->call == call && answer->kind == kind) body = decode<Body>(answer->body);
+      }
+      return body.has_value();
+    };
+    cluster_.run_until(has_come, limit);
+    return body;
+  }
+
+  const std::shared_ptr<Wire> wire = std::make_shared<Wire>();
+
+ private:
+  struct Line final : ClientLine {
+    explicit Line(std::shared_ptr<Wire> to) : wire(std::move(to)) {}
+    ~Line() override { wire->open = false; }
+    void send(std::vector<std::string> frames) override {
+      for (std::string& frame : frames) {
+        if (!wire->client_reads) wire->unread += frame.size();
+        wire->frames.push_back(std::move(frame));
+      }
+    }
+    std::size_t unsent() const override { return wire->unread; }
+    void set_reading(bool reading) override { wire->node_reads = reading; }
+    std::shared_ptr<Wire> wire;
+  };
+
+  void input(std::function<void(Session&)> action) {
+    cluster_.on(node_, [weak = session_, action = std::move(action)](Node&) {
+      if (const auto session = weak.lock()) action(*session);
+    });
+  }
+
+  sim::Cluster& cluster_;
+  NodeId node_;
+  std::weak_ptr<Session> session_;
+  client::CallId last_call_ = client::no_call;
+};
+
+}  // namespace vproc::test

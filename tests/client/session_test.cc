@@ -1,0 +1,95 @@
+// Clients that are damaged, greedy or slow harm only themselves.
+#include <gtest/gtest.h>
+
+#include "client/process_requests.h"
+#include "services.h"
+
+namespace vproc::test {
+namespace {
+
+using namespace client;  // NOLINT(google-build-using-namespace)
+using Kind = AnswerFrame::Kind;
+
+class SessionTest : public testing::Test {
+ protected:
+  // Why the node ended the connection.
+  std::string dismissal() {
+    const auto why = client.await<Failure>(no_call, Kind::failure);
+    EXPECT_TRUE(cluster.run_until([&] { return !client.wire->open; }, 1s));
+    return why ? why->message : "";
+  }
+  static bool is_served(FrameClient& some) {
+    return some.await<Done>(some.start(Ping{}), Kind::reply).has_value();
+  }
+
+  ServedCluster cluster{1};
+  FrameClient client{cluster, NodeId{1}}, bystander{cluster, NodeId{1}};
+};
+
+TEST_F(SessionTest, AnotherVersionIsToldSo) {
+  client.send(encode(protocol_version + 1) + "whatever that version says");
+  EXPECT_NE(dismissal().find("protocol 2"), std::string::npos);
+  EXPECT_TRUE(is_served(bystander));
+}
+
+TEST_F(SessionTest, EveryTruncationOfARequestEndsItsConnection) {
+  const std::string whole = request_frame(1, SendSignal{{1, 1}, Scope::of(Pid{7}), SIGINT});
+  for (std::size_t length = 0; length < whole.size(); ++length) {
+    FrameClient cut(cluster, NodeId{1});
+    cut.send(whole.substr(0, length));
+    EXPECT_TRUE(cut.await<Failure>(no_call, Kind::failure)) << length;
+  }
+  EXPECT_TRUE(is_served(bystander));
+}
+
+TEST_F(SessionTest, AnUnknownRequestFailsAlone) {
+  client.send(encode(RequestFrame{.call = 99, .name = "from the future"}));
+  EXPECT_TRUE(client.await<Failure>(99, Kind::failure));
+  EXPECT_TRUE(is_served(client));
+}
+
+TEST_F(SessionTest, WorkCannotBeStartedByNoticesWhichNothingCounts) {
+  client.send(request_frame(no_call, ListProcesses{}));
+  EXPECT_NE(dismissal().find("call number"), std::string::npos);
+}
+
+TEST_F(SessionTest, ValuesOutOfRangeAreRefused) {
+  const auto is_invalid = [&](const auto& request) {
+    const auto why = client.await<Failure>(client.start(request), Kind::failure);
+    return why && why->error == Error::invalid;
+  };
+  EXPECT_TRUE(is_invalid(SendSignal{{1, 1}, Scope::cluster(), SIGKILL}));
+  EXPECT_TRUE(is_invalid(SendSignal{{1, 1}, Scope::of(Pid{7}), 200}));
+  EXPECT_TRUE(is_invalid(ListProcesses{{Scope::Kind{77}, Pid{7}}}));
+  EXPECT_TRUE(is_invalid(InterruptJob{{1, 1}, JobId{7}, SIGINT, Duration::max()}));
+  EXPECT_TRUE(is_invalid(StartJob{}));
+}
+
+TEST_F(SessionTest, UnansweredCallsAreLimited) {
+  const auto started = client.await<JobEvent>(
+      client.start(StartJob{.launch = {.arguments = {"vsh", "-c", "sleep 1000"}, .directory = "/"}}),
+      Kind::item);
+  CallId last = 0;
+  for (int i = 0; i < 17; ++i) last = client.start(WaitJob{std::get<Attached>(*started).job});
+  EXPECT_TRUE(client.await<Failure>(last, Kind::failure));
+  EXPECT_FALSE(client.await<Failure>(last - 1, Kind::failure, 1s));
+}
+
+TEST_F(SessionTest, AClientThatStopsReadingIsHeldBackAndLosesNothing) {
+  constexpr std::size_t requests = 400'000;
+  const std::string unknown = encode(RequestFrame{.call = 1, .name = "?"});
+  client.wire->client_reads = false;
+  for (std::size_t i = 0; i < requests; ++i) client.send(unknown);
+  cluster.run_for(5s);
+  EXPECT_FALSE(client.wire->node_reads);
+  EXPECT_LT(client.wire->unread, SessionLimits().backlog + 1000);
+  EXPECT_TRUE(is_served(bystander));
+
+  client.resume_reading();
+  cluster.run_for(5s);
+  EXPECT_EQ(client.wire->frames.size(), requests);
+  EXPECT_TRUE(client.wire->node_reads);
+}
+
+}  // namespace
+}  // namespace vproc::test

@@ -1,0 +1,89 @@
+"""Nodes that crash or pause, as the jobs on them see it."""
+import json
+import signal
+import time
+
+from faults import HOME, KILLED, PROMISED, REPORT, VICTIM, FaultTest, child_on
+from harness import RETRYABLE, eventually
+
+
+class Workers(FaultTest):
+    def test_a_crash_is_reported_in_time_with_its_reason(self):
+        client = self.launch(child_on(VICTIM, "sleep 1000") + REPORT)
+        crashed = time.monotonic()
+        self.crash(VICTIM)
+        self.assertEqual(client.line(), KILLED)
+        self.assertLess(time.monotonic() - crashed, PROMISED)
+        self.assertEqual(client.finish(), (0, ""))
+        self.assertEqual(self.cluster.ask("nodes")[VICTIM - 1]["state"], "down")
+
+    def test_a_node_that_was_declared_dead_runs_nothing_old(self):
+        log = self.cluster.files / "managed"
+        client = self.launch(child_on(VICTIM, f"while :; do echo . >>{log}; echo late; sleep 0.02; done")
+                             + REPORT + "read line")
+        eventually(log.exists, "the loop")
+        self.pause(VICTIM)
+        client.expect(KILLED + "\n")
+        self.cluster.admin("resume", VICTIM)
+        self.cluster.await_all_up()
+        written = log.read_text()
+        self.assertEqual(self.cluster.must("run", "-c", "sleep 0.3; whereami", node=VICTIM), f"{VICTIM}\n")
+        self.assertEqual(log.read_text(), written)
+        client.send("\n")
+        self.assertEqual(client.finish(), (0, ""))
+
+    def test_a_real_program_stops_with_the_lease_though_its_daemon_is_paused(self):
+        log = self.cluster.files / "real"
+        self.write("scribble.py", "import time\nlog = open('real', 'ab', 0)\n"
+                                  "while True:\n    log.write(b'.')\n    time.sleep(0.01)\n")
+        client = self.launch(child_on(VICTIM, "exec python3 scribble.py") + REPORT)
+        eventually(lambda: log.exists() and log.read_text(), "the program")
+        self.pause(VICTIM)
+        self.assertEqual(client.line(), KILLED)
+        written = log.read_text()
+        time.sleep(0.5)
+        self.cluster.admin("resume", VICTIM)
+        self.cluster.await_all_up()
+        self.assertEqual(log.read_text(), written)
+
+    def test_the_grace_waits_for_a_silent_nodes_verdict(self):
+        client = self.launch(f"trap '{REPORT} exit 0' INT\n" + child_on(VICTIM, "sleep 1000") + "sleep 1000",
+                             "--grace", "1")
+        self.crash(VICTIM)
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.finish(), (0, KILLED + "\n"))
+
+    def test_the_grace_stops_when_a_node_falls_silent_in_the_middle_of_it(self):
+        stubborn = "trap 'echo caught' INT; echo ready; while :; do read x; done"
+        client = self.launch(f"trap '' INT\n{child_on(VICTIM, stubborn)}{REPORT}", "--grace", "3")
+        client.expect("ready\n")
+        client.signal(signal.SIGINT)
+        client.expect("caught\n")
+        self.crash(VICTIM)
+        self.assertEqual(client.finish(), (0, KILLED + "\n"))
+
+    def test_a_second_ctrl_c_does_not_wait_behind_the_first(self):
+        client = self.launch("trap 'echo caught' INT\n" + child_on(VICTIM, "sleep 1000")
+                             + "while :; do wait $child; [ $? = 137 ] && echo collected; done")
+        self.crash(VICTIM)
+        client.signal(signal.SIGINT)
+        client.expect("caught\n")
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.finish(), (137, ""))
+
+
+class Answers(FaultTest):
+    """With etcd stopped there can be no verdict, so a silent node stays silent for as long as we like."""
+
+    def test_cannot_tell_is_never_no_or_a_shorter_list(self):
+        client = self.launch(child_on(VICTIM, "trap 'echo hit' USR1; echo $VPID; while :; do read x; done") + "wait")
+        child = int(client.line())
+        self.pause("etcd1,etcd2,etcd3")
+        self.pause(VICTIM)
+        whole = self.start("ps", "--job", client.job, "--json", node=HOME)
+        kill = self.start("kill", "-s", "USR1", "--timeout", "1", child, node=HOME)
+        partial = self.cluster.vp("ps", "--job", client.job, "--partial", "--json", node=HOME)
+        self.assertEqual(kill.status(), RETRYABLE)
+        self.assertRan(partial, 0, stderr=f"node {VICTIM} did not answer")
+        self.assertEqual([row["pid"] for row in json.loads(partial.stdout)], [client.job])
+        self.assertEqual(whole.finish(), (RETRYABLE, ""))
