@@ -20,5 +20,5 @@ sim-farm: vpsim
 sim-costs: vpsim
 	@$(VPSIM) scenarios sim/scenarios/costs.txt --from 1 --runs 1
 
-plants: configure
-	sim/plants/run --jobs $(JOBS) --work $(BUILD)/plants
+plants: vpsim
+	sim/plants/run --jobs $(JOBS) --build $(BUILD)

@@ -48,7 +48,10 @@ MembershipHooks Machine::membership_hooks() {
   hooks.suspects_changed = [this](const NodeSet& suspects) {
     if (node_) node_->roster().set_suspects(suspects);
   };
-  hooks.load = [this] { return node_ ? node_->heartbeat(membership_->load_hints()) : Load{}; };
+  hooks.load = [this] {
+    if (node_ == nullptr) return Load{};
+    return node_->heartbeat(cluster_.options().balancing ? membership_->load_hints() : LoadHints{});
+  };
   if (cluster_.options().trace) {
     hooks.log = [this](std::string_view line) { cluster_.trace("n{} membership: {}", number_of(id_), line); };
   }

@@ -54,7 +54,7 @@ void Moves::save(Process& process, Incarnation to) {
 }
 
 bool Moves::is_wanted(const Process& process, NodeId to) const {
-  if (process.placeable) return true;
+  if (process.placeable || drained_.test(number_of(process.home.node))) return true;
   const auto calls = unanswered_.find(process.pid.number);
   return calls != unanswered_.end() && std::ranges::any_of(calls->second, [&](const MoveCall* call) {
            return call->to == to && call->target.matches(process.pid);

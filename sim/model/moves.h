@@ -23,6 +23,8 @@ class Moves {
   void end(const MoveCall& call, std::optional<Error> error);
   const MoveCall& at(std::size_t index) const { return calls_.at(index); }
 
+  // From now on, processes may leave this node unasked.
+  void drain(NodeId node) { drained_.set(number_of(node)); }
   void save(Process& process, Incarnation to);
   void thaw(Process& process) { process.bound.reset(); }
   void refuse(Process& process) { process.refused = world_.tick(); }
@@ -33,6 +35,7 @@ class Moves {
   void fail(const MoveCall& call, Error error);
 
   World& world_;
+  NodeSet drained_;
   std::deque<MoveCall> calls_;
   absl::flat_hash_map<std::uint32_t, std::vector<const MoveCall*>> unanswered_;  // By the target's number.
 };

@@ -10,7 +10,7 @@ namespace vproc::sim {
 namespace {
 
 struct Setting {
-  ClusterOptions cluster{.nodes = 4};
+  ClusterOptions cluster{.nodes = 4, .balancing = false};
   Quirks quirks;
 };
 

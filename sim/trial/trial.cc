@@ -18,7 +18,8 @@ enum class Climate : std::uint8_t {
 };
 
 ClusterOptions draw_options(Random& random, Climate climate) {
-  ClusterOptions options{.nodes = random.one_of({2, 3, 3, 4, 4, 5, 5, 6, 9}), .seed = random.next()};
+  ClusterOptions options{
+      .nodes = random.one_of({2, 3, 3, 4, 4, 5, 5, 6, 9}), .seed = random.next(), .balancing = false};
   if (climate == Climate::crashes) options.nodes = std::max(options.nodes, 3);
   options.drift_ppm = random.one_of({0, 100, 40'000});
   options.weather.jitter = random.one_of<Duration>({20us, 300us, 3ms});
@@ -52,6 +53,7 @@ class RandomTrial {
 
     faults_.stop();
     improviser_.fall_silent();
+    for (const NodeId node : cluster_.nodes()) set_draining(node, false);
     Rest rest(testbed_, clients_);
     rest.settle();
     if (climate_ == Climate::calm || climate_ == Climate::stalls) {
@@ -76,9 +78,21 @@ class RandomTrial {
       case Climate::stalls: return stall(span);
       case Climate::crashes: return crash_a_minority(span);
       case Climate::chaos:
+        if (random_.percent(15)) drain_a_node(span);
         faults_.spread(random_.one_of({1, 1, 2, 3, 5, 8}), span);
         return run_for(span + random_.one_of<Duration>({0s, 6s, 12s}));
     }
+  }
+
+  void drain_a_node(Duration span) {
+    const auto node = static_cast<NodeId>(random_.between(1, cluster_.options().nodes));
+    testbed_.model().moves.drain(node);
+    cluster_.after(random_.between(0s, span), [=, this] { set_draining(node, true); });
+  }
+
+  void set_draining(NodeId node, bool draining) {
+    if (draining) cluster_.trace("n{} is told to drain", number_of(node));
+    cluster_.on(node, [=, this](Node&) { cluster_.membership(node).set_draining(draining); });
   }
 
   void stall(Duration span) {
