@@ -27,7 +27,7 @@ struct Waves::Bequeath {
 };
 
 Waves::Waves(Core& core) : core_(core), ageing_(core.timers, [this] { age_marks(); }) {
-  core.post.on<Learn>([this](Incarnation from, const Learn& news) { activate(news.wave, from.node); });
+  core.post.on<Learn>([this](Incarnation from, const Learn& news) { activate(news.wave, from); });
   core.post.on<Retire>(
       [this](Incarnation from, const Retire& news) { retire(news.id, news.outcome, from.node); });
   core.post.on<Adopt>([this](Incarnation from, const Adopt& request) {
@@ -44,7 +44,7 @@ Waves::Waves(Core& core) : core_(core), ageing_(core.timers, [this] { age_marks(
   core.roster.on_change([this](const ViewChange& change) { on(change); });
 }
 
-void Waves::activate(const Wave& wave, NodeId teller) {
+void Waves::activate(const Wave& wave, Incarnation teller) {
   if (order_of_.contains(wave.id)) return;
   if (retired(wave.id)) {
     RARE("late copy of a retired wave");
@@ -164,11 +164,13 @@ Findings Waves::findings(RequestId id, bool with_rows) const {
 void Waves::tell(NodeId peer) {
   if (retiring_) return;  // That news is no effect of any signal, and must not spread waves further.
   if (told_up_to_.size() <= number_of(peer)) told_up_to_.resize(number_of(peer) + 1);
-  const std::uint64_t told = std::exchange(told_up_to_[number_of(peer)], last_order_);
+  const Incarnation listener{peer, core_.roster.find(peer)->since};
+  const auto [since, order] = std::exchange(told_up_to_[number_of(peer)], {listener.since, last_order_});
+  const std::uint64_t told = since == listener.since ? order : 0;
   if (told == last_order_) return;
   for (auto next = active_.upper_bound(told); next != active_.end(); ++next) {
     Active& active = next->second;
-    if (active.teller == peer) continue;
+    if (active.teller == listener) continue;
     core_.post.send(peer, Learn{active.wave}, Urgency::lazy);
     active.told.push_back(peer);
   }
@@ -215,13 +217,7 @@ void Waves::forget(RequestId id) {
 // both.
 void Waves::on(const ViewChange& change) {
   std::vector<Wave> waves;
-  for (auto& [order, active] : active_) {
-    waves.push_back(active.wave);
-    if (change.has_died(active.teller)) active.teller = no_node;
-  }
-  for (std::size_t peer = 0; peer < told_up_to_.size(); ++peer) {
-    if (change.died.test(peer)) told_up_to_[peer] = 0;
-  }
+  for (const auto& [order, active] : active_) waves.push_back(active.wave);
   for (const Wave& wave : waves) {
     if (wave.purpose != Wave::Purpose::signal) forget(wave.id);
   }

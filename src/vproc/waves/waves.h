@@ -17,7 +17,7 @@ class Waves {
   explicit Waves(Core& core);
 
   // Does nothing if it is active already, or has been retired.
-  void activate(const Wave& wave, NodeId teller = no_node);
+  void activate(const Wave& wave, Incarnation teller = {});
   // Makes sure that `node` hears of its retirement.
   void subscribe(RequestId id, NodeId node);
   // Every member has had it. The news goes, at leisure, wherever we have spread the wave.
@@ -48,7 +48,7 @@ class Waves {
   struct Bequeath;
   struct Active {
     Wave wave;
-    NodeId teller;
+    Incarnation teller;
     std::vector<NodeId> told;
     Findings findings;
   };
@@ -71,7 +71,9 @@ class Waves {
   absl::btree_map<std::uint64_t, Active> active_;  // In the order learnt, which is the order told.
   absl::btree_map<RequestId, std::uint64_t> order_of_;
   std::uint64_t last_order_ = 0;
-  std::vector<std::uint64_t> told_up_to_;  // By peer.
+  // By peer: its incarnation, and the last wave that it was told of. Others may write to a new incarnation
+  // before we hear of the view, so this cannot wait to be reset then.
+  std::vector<std::pair<ViewNumber, std::uint64_t>> told_up_to_;
   bool retiring_ = false;
   absl::btree_map<std::uint64_t, Retired> retired_;  // By caller.
   Timer ageing_;
