@@ -32,9 +32,8 @@ Result<Vproc*> Resident::fork(std::unique_ptr<Pproc> child, const ForkOptions& o
 }
 
 void Resident::exec(std::unique_ptr<Pproc> replacement) {
-  for (int signal = 1; pv.caught != 0; ++signal) {
-    if (disposition(signal) == Disposition::caught) set_disposition(signal, Disposition::default_action);
-  }
+  // Not by set_disposition, which would discard a pending SIGCHLD: pending signals outlast an exec.
+  if ((std::exchange(pv.caught, 0) & pending()) != 0) wake();
   set_child_flags(false, false);
   if (!replacement) return;
   next_pproc = std::move(replacement);
