@@ -26,7 +26,7 @@ bool Affiliation::observe(Pid id, Stamp now) {
     if (tenure.until != never) continue;
     if (tenure.is(id)) {
       possible = true;
-      if (tenure.answered != never) tenure.id = id;
+      tenure.id = id;
     } else if (tenure.answered != never) {
       tenure.until = now;
     }

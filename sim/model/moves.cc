@@ -26,7 +26,11 @@ void Moves::succeed(const MoveCall& call) {
   const auto moved = [&](const Process* process) {
     return (call.caller == root_uid || call.caller == process->uid) && was_on(*process, call.to, call.start);
   };
-  PROMISE(world_, std::ranges::any_of(world_.possible_members(Scope::of(call.target), call.start), moved),
+  const std::vector<Process*> targets = world_.possible_members(Scope::of(call.target), call.start);
+  for (Process* process : targets) {
+    if (process->bound && process->bound->node == call.to) process->revocable_since = 0;
+  }
+  PROMISE(world_, std::ranges::any_of(targets, moved),
           "One place: the move of {} to node {} succeeded, but it did not go there", name_of(call.target),
           number_of(call.to));
 }
@@ -39,7 +43,8 @@ void Moves::fail(const MoveCall& call, Error error) {
     has_cause |= error == Error::not_permitted && call.caller != process->uid;
     if (error == Error::no_such_process) {
       if (process->born < call.start) world_.expect_dead(*process, "One place: a move found it gone");
-    } else if (process->bound && process->bound->node == call.to && !is_wanted(*process, call.to)) {
+    } else if (process->bound && process->bound->node == call.to && process->revocable_since > call.start &&
+               !is_wanted(*process, call.to)) {
       process->bound.reset();  // From now on it is wrong for it to show there, or to die with that node.
     }
   }
@@ -51,10 +56,13 @@ void Moves::save(Process& process, Incarnation to) {
   PROMISE(world_, is_wanted(process, to.node), "One place: nobody asked to move {} to node {}",
           name_of(process.pid), number_of(to.node));
   process.bound = to;
+  process.revocable_since = process.placeable ? 0 : world_.tick();
 }
 
 bool Moves::is_wanted(const Process& process, NodeId to) const {
+  const auto was_drained = [&](auto stay) { return drained_.test(number_of(stay.first)); };
   if (process.placeable || drained_.test(number_of(process.home.node))) return true;
+  if (std::ranges::any_of(process.left, was_drained)) return true;  // A drain's request follows its process.
   const auto calls = unanswered_.find(process.pid.number);
   return calls != unanswered_.end() && std::ranges::any_of(calls->second, [&](const MoveCall* call) {
            return call->to == to && call->target.matches(process.pid);

@@ -35,6 +35,7 @@ struct Process {
 
   Incarnation home;                  // Where it last did anything.
   std::optional<Incarnation> bound;  // Where its image has been sent, until it shows there or thaws.
+  Stamp revocable_since = 0;         // When the image was sent, unless its move is known to have been made.
   bool placeable = false;            // It may move once without being asked to.
   std::vector<std::pair<NodeId, Stamp>> left;  // Earlier homes, and when it was first seen at the next.
   Stamp refused = 0;                           // When its host last refused a move.
