@@ -45,6 +45,7 @@ Ledger::Parts::Parts(Context given) : context(std::move(given)) {
   context.roster.on_change([this](const ViewChange&) { on_view_change(); });
   context.barrier.add_participant([this](const Barrier::Done& done) { recover(done); });
   context.barrier.on_settled([this] {
+    shelf.on_settled();
     if (keeper) keeper->respond();
     if (coroner) coroner->on_settled();
   });

@@ -22,8 +22,12 @@ void Shelf::merge_stored(const JobRecord& record) {
 }
 
 void Shelf::clear() {
-  for (const auto& [job, entry] : std::exchange(entries_, {})) context_.kernel.unreserve(job);
+  for (const auto& [job, entry] : std::exchange(entries_, {})) handed_over_.push_back(job);
   expiry_.cancel();
+}
+
+void Shelf::on_settled() {
+  for (const JobId job : std::exchange(handed_over_, {})) context_.kernel.unreserve(job);
 }
 
 const Shelf::Entry* Shelf::find(JobId job) const {

@@ -18,7 +18,9 @@ class Shelf {
   void merge(const JobRecord& record);
   void merge_stored(const JobRecord& record);
   // For a node that is a coordinator no longer.
+  // Its IDs stay reserved until the view has settled, and so the new coordinators have reserved them.
   void clear();
+  void on_settled();
 
   const std::map<JobId, Entry>& entries() const { return entries_; }
   // Only a job whose start is on record.
@@ -30,6 +32,7 @@ class Shelf {
   Context& context_;
   std::function<void(JobId)> expired_;
   std::map<JobId, Entry> entries_;
+  std::vector<JobId> handed_over_;
   Timer expiry_;
 };
 
