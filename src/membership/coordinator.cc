@@ -8,6 +8,7 @@ namespace vproc::membership {
 namespace {
 
 constexpr int ticks_per_heartbeat = 5;
+constexpr Duration store_check_interval = 2s;
 
 }  // namespace
 
@@ -65,6 +66,12 @@ void Coordinator::tick() {
   if (watch_.votes().any()) {
     const Votes votes{PackedNodes(watch_.votes())};
     for (const NodeId coordinator : context_.charter.coordinators) context_.send(coordinator, votes);
+  }
+  // A commit that timed out may land later, unknown to all. Until that view is found, no fenced write
+  // succeeds.
+  if (context_.now() - std::max(view_seen_, store_checked_) >= store_check_interval) {
+    store_checked_ = context_.now();
+    chronicle_.read_store();
   }
   std::erase_if(applicants_, [&](const auto& entry) { return !is_admissible(entry.first, entry.second); });
   propose();

@@ -48,7 +48,7 @@ class Coordinator {
   std::map<NodeId, NodeSet> ballots_;  // Every coordinator's votes in this view.
   std::map<NodeId, Applicant> applicants_;
   ViewNumber term_ = 0;
-  Instant term_seen_, view_seen_, last_tick_;
+  Instant term_seen_, view_seen_, store_checked_, last_tick_;
   std::optional<Instant> wanted_since_;  // A new view, without a break.
   Duration alone_{};                     // Without a majority of the coordinators, but with the store.
   Timer ticker_;
