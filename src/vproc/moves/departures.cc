@@ -6,6 +6,18 @@
 
 namespace vproc {
 
+namespace {
+
+// A parent can fork into the group of any of its children.
+bool is_or_may_fork_in(const Resident& process, Scope scope) {
+  if (process.is_in(scope)) return true;
+  return scope.kind == Scope::Kind::group && process.children &&
+         std::ranges::any_of(process.children->entries(),
+                             [&](const auto& entry) { return entry.second.group->scope == scope; });
+}
+
+}  // namespace
+
 Departures::Departures(Core& core) : core_(core), retry_(core.timers, [this] { send_newborns(); }) {
   core.post.on<move::Landed>([this](Incarnation from, const move::Landed& news) {
     const auto found = departures_.find(news.ticket);
@@ -148,7 +160,8 @@ bool Departures::in_flight(Scope scope, bool with_zombies, std::uint64_t up_to_t
   const Presence* presence = with_zombies ? core_.presences.find(scope) : nullptr;
   if (presence != nullptr) scope = Scope::of(presence->job->id);  // Any process of the job may carry one.
   return std::any_of(departures_.begin(), departures_.upper_bound(up_to_ticket), [&](const auto& entry) {
-    return std::ranges::any_of(entry.second.copies, [&](const auto& copy) { return copy->is_in(scope); });
+    return std::ranges::any_of(entry.second.copies,
+                               [&](const auto& copy) { return is_or_may_fork_in(*copy, scope); });
   });
 }
 

@@ -50,7 +50,16 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
   const auto consented = [this, pid = pv.pid, attempt] { consent(pid, attempt); };
   core_.post.send(request.to, move::Propose{pv.pid, attempt});
   core_.parents.report(process, consented);
-  core_.claims.confirm(core_.presences.unconfirmed_origins(process.presence), consented);
+  core_.claims.confirm(unconfirmed_origins(process), consented);
+}
+
+NodeSet Moves::unconfirmed_origins(const Resident& process) const {
+  NodeSet origins = core_.presences.unconfirmed_origins(process.presence);
+  if (!process.children) return origins;
+  for (const auto& [number, entry] : process.children->entries()) {
+    origins |= core_.presences.unconfirmed_origins(std::array{entry.group});
+  }
+  return origins;
 }
 
 Resident* Moves::moving(Pid pid, move::Attempt attempt) const {

@@ -37,6 +37,7 @@ class Moves {
   };
 
   std::optional<request::Answer> objection(const Resident& process, const request::Move& request) const;
+  NodeSet unconfirmed_origins(const Resident& process) const;
   Resident* moving(Pid pid, move::Attempt attempt) const;
   void consent(Pid pid, move::Attempt attempt);
   void on(const move::Verdict& verdict);

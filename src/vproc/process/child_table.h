@@ -29,6 +29,7 @@ class ChildTable {
     Child child;
     Presence* group;  // Held, so that no ID that the entry names can be reused.
     Presence* session;
+    bool regrouped = false;  // Since the table came to this node.
   };
 
   Entry* find(std::uint32_t number);

@@ -45,14 +45,17 @@ Result<Vproc*> Children::start_job(Job job, std::unique_ptr<Pproc> leader) {
 Result<Pgid> Children::group_for(Resident& parent, Pid child, const ForkOptions& options) const {
   if (options.group == ForkOptions::Group::inherit) return parent.pv.pgid;
   if (options.group == ForkOptions::Group::lead) return group_led_by(child);
-  const auto fits = [&](const Child& other) {
-    return other.pgid.number == options.join && other.sid == parent.pv.sid;
+  // Until this node is known to be in a child's new group, waves may miss it, and the child's call has not
+  // returned.
+  const auto fits = [&](const Entry& other) {
+    return other.child.pgid.number == options.join && other.child.sid == parent.pv.sid &&
+           (!other.regrouped || core_.presences.unconfirmed_origins(std::array{other.group}).none());
   };
   ChildTable& table = parent.child_table();
-  if (const Entry* leader = table.find(options.join); leader != nullptr && fits(leader->child))
+  if (const Entry* leader = table.find(options.join); leader != nullptr && fits(*leader))
     return leader->child.pgid;
   for (const auto& [number, entry] : table.entries()) {
-    if (fits(entry.child)) return entry.child.pgid;
+    if (fits(entry)) return entry.child.pgid;
   }
   return fail(Error::not_permitted);
 }
@@ -114,8 +117,7 @@ void Children::on_report(Resident& parent, const request::Report& report, Return
   if (entry != nullptr && entry->child.pid == report.child) {
     Child& child = entry->child;
     const bool fresh = !child.is_zombie() && report.version > child.version;
-    if (fresh && (child.pgid != report.pgid || child.sid != report.sid))
-      regroup(parent, *entry, report.pgid, report.sid);
+    if (fresh && (child.pgid != report.pgid || child.sid != report.sid)) regroup(parent, *entry, report);
     unconfirmed = core_.presences.unconfirmed_origins(std::array{entry->group, entry->session});
     if (fresh) {
       child.version = report.version;
@@ -141,13 +143,16 @@ void Children::on_report(Resident& parent, const request::Report& report, Return
   core_.claims.confirm(unconfirmed, [this, back, answer] { core_.courier.answer(back, answer); });
 }
 
-void Children::regroup(Resident& parent, Entry& entry, Pgid pgid, Sid sid) {
-  Presence& group = core_.presences.acquire(Scope::of(pgid), parent.shared_job, sid);
-  Presence& session = core_.presences.acquire(Scope::of(sid), parent.shared_job);
+void Children::regroup(Resident& parent, Entry& entry, const request::Report& report) {
+  Presence& group = core_.presences.acquire(Scope::of(report.pgid), parent.shared_job, report.sid);
+  Presence& session = core_.presences.acquire(Scope::of(report.sid), parent.shared_job);
   core_.presences.release(*std::exchange(entry.group, &group));
   core_.presences.release(*std::exchange(entry.session, &session));
-  entry.child.pgid = pgid;
-  entry.child.sid = sid;
+  group.marks.merge(report.group_marks);
+  core_.waves.age_marks_later();
+  entry.regrouped = true;
+  entry.child.pgid = report.pgid;
+  entry.child.sid = report.sid;
   parent.wake();  // It may be waiting for the group that the child has left.
 }
 

@@ -45,7 +45,7 @@ class Children {
 
   Result<Pgid> group_for(Resident& parent, Pid child, const ForkOptions& options) const;
   Entry& enter(Resident& parent, const Child& child);
-  void regroup(Resident& parent, Entry& entry, Pgid pgid, Sid sid);
+  void regroup(Resident& parent, Entry& entry, const request::Report& report);
   void record(Resident& parent, Entry& entry, Status news);
   void count_zombie(Resident& parent, const Entry& entry, int change);
   void release(const Entry& entry, bool reaped);

@@ -47,13 +47,15 @@ void Parents::saw(Pid parent, NodeId node) {
 request::Report Parents::describe(Resident& child) const {
   Pvproc& pv = child.pv;
   const Status state = pv.stopped_by != 0 ? Status::stopped(pv.stopped_by) : Status::continued();
-  return {pv.pid,
-          ++pv.report_version,
-          pv.pgid,
-          pv.sid,
-          {core_.roster.self(), core_.moves.destination_of(child)},
-          pv.changes,
-          state};
+  request::Report report{pv.pid,
+                         ++pv.report_version,
+                         pv.pgid,
+                         pv.sid,
+                         {core_.roster.self(), core_.moves.destination_of(child)},
+                         pv.changes,
+                         state};
+  if (child.changing_group) report.group_marks = child.presence[Resident::in_group]->marks;
+  return report;
 }
 
 void Parents::report(Resident& child, std::function<void()> done) {

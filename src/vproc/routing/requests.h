@@ -18,6 +18,7 @@ struct Report {
   Status status;  // Final once it has exited; until then, stopped or continued.
   bool left_orphans = false;
   Usage usage;
+  Marks group_marks;  // While it changes group: its parent may fork into the new one.
 };
 
 struct Signal {
