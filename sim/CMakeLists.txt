@@ -3,3 +3,12 @@ foreach(folder cluster shells model probe trial scenario)
   add_subdirectory(${folder})
 endforeach()
 vproc_program(vpsim SOURCES main.cc USES vproc_sim_scenario)
+
+add_test(NAME sim.random COMMAND vpsim random --runs 10000)
+foreach(file exits groups moves signals)
+  add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 100)
+endforeach()
+foreach(file costs large)  # An odd seed adds no fault.
+  add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 1 --from 1)
+endforeach()
+add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replays-exactly $<TARGET_FILE:vpsim>)
