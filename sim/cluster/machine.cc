@@ -67,7 +67,7 @@ void Machine::admit(Incarnation self) {
   driver.transmit = [this](NodeId to, std::string_view packet) {
     outbox_.push_back({to, false, std::string(packet)});
   };
-  driver.catch_up = [this](ViewNumber view, NodeId peer) { membership_->catch_up(view, peer); };
+  driver.links.catch_up = [this](ViewNumber view, NodeId peer) { membership_->catch_up(view, peer); };
   node_ = std::make_unique<Node>(self, options, std::move(driver));
   if (cluster_.options().trace || !cluster_.observers_.empty()) {
     node_->post().observe([this](auto... message) { observe(message...); });

@@ -180,7 +180,8 @@ void Daemon::begin_life(Incarnation self) {
     timers_.set_now(net::now());
     membership_->set_draining(draining || phase_ != Phase::serving);
   };
-  driver.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
+  driver.links.reaches = [this](NodeId node) { return !weather_.is_broken(node) && peers_.reaches(node); };
+  driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
   life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed());
   life_->extend_lease(membership_->lease_end());
   std::exchange(early_packets_, {}).drain([this](NodeId, std::string_view packet) {

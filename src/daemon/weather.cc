@@ -4,6 +4,7 @@ namespace vproc {
 
 Weather::Weather(Timers& timers, std::shared_ptr<net::Faults> faults, NodeId self)
     : timers_(timers),
+      self_(self),
       faults_(std::move(faults)),
       ours_(faults_ ? &faults_->of(self) : nullptr),
       random_(number_of(self)),

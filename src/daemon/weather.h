@@ -14,6 +14,10 @@ class Weather {
   Weather(Timers& timers, std::shared_ptr<net::Faults> faults, NodeId self);
 
   bool is_cut_from(NodeId node) const { return ours_ != nullptr && ours_->cut.test(number_of(node)); }
+  // Whether TCP would fail on this link, which it does if either way is cut.
+  bool is_broken(NodeId node) const {
+    return is_cut_from(node) || (faults_ && faults_->of(node).cut.test(number_of(self_)));
+  }
 
   // Calls `send(bytes)` now, later or never.
   template <class Send>
@@ -29,6 +33,7 @@ class Weather {
   void release();
 
   Timers& timers_;
+  NodeId self_;
   std::shared_ptr<net::Faults> faults_;
   const net::Faults::Sender* ours_;
   std::minstd_rand random_;

@@ -51,8 +51,8 @@ struct Links::Peer {
   Timer ack_timer;
 };
 
-Links::Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& options, Behind behind)
-    : roster_(roster), timers_(timers), post_(post), options_(options), behind_(std::move(behind)) {
+Links::Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& options, LinkHooks hooks)
+    : roster_(roster), timers_(timers), post_(post), options_(options), hooks_(std::move(hooks)) {
   roster.on_change([this](const ViewChange& change) {
     for (auto& peer : peers_) {
       if (peer == nullptr) continue;
@@ -152,7 +152,8 @@ void Links::probe(Peer& peer) {
   ++peer.round;
   ++counters_.probes_sent;
   emit(peer, PacketKind::probe, no_node, peer.round);
-  const NodeId relay = peer.silent_probes == 0 ? peer.via : choose_relay(peer);
+  const std::uint32_t direct_only = peer.silent_probes != 0 && hooks_.reaches(peer.who.node) ? 9 : 1;
+  const NodeId relay = peer.silent_probes < direct_only ? peer.via : choose_relay(peer);
   if (relay != no_node) emit(peer, PacketKind::probe, relay, peer.round);
 
   const int doublings = static_cast<int>(std::min(peer.silent_probes++ / 2, 8U));
@@ -211,7 +212,7 @@ void Links::receive(std::string_view packet) {
   if (header.view > roster_.view().number) {
     RARE("link: packet from a later view");
     if (held_.bytes() < most_held) held_.push(no_node, packet);
-    return behind_(header.view, header.from.node);
+    return hooks_.catch_up(header.view, header.from.node);
   }
   const bool to_relay = header.via == roster_.here() && header.to.node != roster_.here();
   if (!roster_.is_alive(header.from) || !roster_.is_alive(header.to) ||

@@ -31,12 +31,17 @@ struct LinkCounters {
   std::uint64_t received = 0, relayed = 0, refused = 0, damaged = 0;
 };
 
+struct LinkHooks {
+  // Called for a packet from a view that we lack, which is held until we have it.
+  std::function<void(ViewNumber view, NodeId peer)> catch_up = [](ViewNumber, NodeId) {};
+  // Whether the transport sees its bytes arrive at the peer's machine. Silence then means that the peer is
+  // slow, and relays, whose connections would only add to the load, are tried late.
+  std::function<bool(NodeId peer)> reaches = [](NodeId) { return false; };
+};
+
 class Links {
  public:
-  // Called for a packet from a view that we lack, which is held until we have it.
-  using Behind = std::function<void(ViewNumber view, NodeId peer)>;
-
-  Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& options, Behind behind);
+  Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& options, LinkHooks hooks);
   ~Links();
 
   // Delivers to Post whatever the packet completes. Any bytes at all are safe.
@@ -77,7 +82,7 @@ class Links {
   Timers& timers_;
   Post& post_;
   LinkOptions options_;
-  Behind behind_;
+  LinkHooks hooks_;
   std::vector<std::unique_ptr<Peer>> peers_;  // By node; only live incarnations that we have talked to.
   PacketQueue held_, outgoing_;
   LinkCounters counters_;

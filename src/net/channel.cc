@@ -50,6 +50,8 @@ bool Channel::flush() {
   return true;
 }
 
+bool Channel::is_shaking_hands() const { return tls_ && !tls_->is_established(); }
+
 std::size_t Channel::unsent() const {
   return plain_.size() + wire_.size() - written_ + (tls_ ? tls_->held() : 0);
 }

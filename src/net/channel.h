@@ -28,7 +28,8 @@ class Channel {
   // Writes what the socket will take. False if the channel is broken; frames may still be left to read.
   bool flush();
   bool send(std::string_view frame) { return queue(frame), flush(); }
-  bool wants_write() const { return !broken_ && written_ < wire_.size(); }
+  bool wants_write() const { return !broken_ && (written_ < wire_.size() || !plain_.empty()); }
+  bool is_shaking_hands() const;
   std::size_t unsent() const;
 
   // Reads a bounded amount, and calls `on_frame` with each whole frame, which lasts only for the call.

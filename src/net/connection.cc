@@ -20,7 +20,9 @@ void Connection::close() {
   ::shutdown(channel_.fd(), SHUT_RDWR);
 }
 
-void Connection::flush() {
+void Connection::flush() { is_costly() ? update_interest() : write(); }
+
+void Connection::write() {
   if (owner_ == nullptr) return;
   if (!channel_.flush()) ::shutdown(channel_.fd(), SHUT_RDWR);  // So that the loop reports it.
   update_interest();
@@ -46,7 +48,7 @@ void Connection::update_interest() {
 void Connection::on_ready(std::uint32_t events) {
   const auto alive = shared_from_this();
   if ((events & EPOLLOUT) != 0) {
-    flush();
+    write();
     if (channel_.unsent() == 0) owner_->on_drained(*this);
   }
   // A peer that has hung up is read to the end even while paused: it can send no more than a buffer's worth.

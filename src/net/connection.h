@@ -38,7 +38,10 @@ class Connection final : public Poller::Watcher, public std::enable_shared_from_
   void pause_reading(bool paused);
   void on_ready(std::uint32_t events) override;
 
+  bool is_costly() const override { return channel_.is_shaking_hands(); }
+
  private:
+  void write();
   void update_interest();
 
   Poller& poller_;

@@ -111,6 +111,11 @@ void Peers::adopt(std::shared_ptr<Connection> connection, NodeId from) {
   if (!crossed || from < self_) chosen = &line;
 }
 
+bool Peers::reaches(NodeId node) const {
+  const Line* line = chosen_[number_of(node)];
+  return line != nullptr && is_getting_through(line->connection->channel().fd());
+}
+
 Peers::Line& Peers::add_line(NodeId node) {
   Line& line = lines_.emplace_back(*this, node);
   line.place = std::prev(lines_.end());

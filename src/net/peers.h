@@ -40,6 +40,8 @@ class Peers {
   void send(NodeId to, std::string_view packet);
   void adopt(std::shared_ptr<Connection> connection, NodeId from);
   void disconnect_if(const std::function<bool(NodeId)>& condition);
+  // Whether what we send arrives at its machine, as far as the kernel knows.
+  bool reaches(NodeId node) const;
   std::size_t connection_count() const { return lines_.size(); }
 
  private:

@@ -38,12 +38,21 @@ void Poller::wait() {
 }
 
 void Poller::dispatch() {
-  std::array<epoll_event, max_node + 1> events;
+  std::array<epoll_event, 2 * max_node> events;
   const int count = ::epoll_wait(epoll_.native_handle(), events.data(), events.size(), 0);
   timers_.set_now(now());
+  constexpr Duration costly_share = 5ms;
+  std::optional<Instant> costly_until;
   for (const epoll_event& event : std::span(events.data(), static_cast<std::size_t>(std::max(count, 0)))) {
-    if (Watcher* watcher = watchers_[static_cast<std::size_t>(event.data.fd)])
-      watcher->on_ready(event.events);
+    Watcher* watcher = watchers_[static_cast<std::size_t>(event.data.fd)];
+    if (watcher == nullptr) continue;
+    if (watcher->is_costly()) {
+      if (!costly_until)
+        costly_until = now() + costly_share;
+      else if (now() > *costly_until)
+        continue;  // It is still ready in the next round.
+    }
+    watcher->on_ready(event.events);
   }
 }
 

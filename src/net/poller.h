@@ -16,6 +16,8 @@ class Poller {
    public:
     // Level-triggered, with epoll's flags. May be called without cause, and may destroy any watcher.
     virtual void on_ready(std::uint32_t events) = 0;
+    // Such watchers share a little time in each round, so that a crowd of them delays no heartbeat or client.
+    virtual bool is_costly() const { return false; }
 
    protected:
     ~Watcher() = default;

@@ -121,6 +121,13 @@ Fd connect_local(std::string_view address) {
   return connect_to(open_socket(AF_UNIX, SOCK_STREAM), LocalName(address));
 }
 
+bool is_getting_through(int fd) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return true;  // A Unix socket.
+  return info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits == 0;
+}
+
 std::optional<Uid> peer_uid(int fd) {
   const auto credentials = peer_credentials(fd);
   return credentials ? std::optional(Uid{credentials->uid}) : std::nullopt;

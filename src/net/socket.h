@@ -41,6 +41,9 @@ Fd listen_local(std::string_view address);
 Fd connect_tcp(const Address& address);
 Fd connect_local(std::string_view address);
 
+// False if the kernel is still connecting, or resending: the way to the other machine may be broken.
+bool is_getting_through(int fd);
+
 struct Identity {
   Uid uid{};
   std::uint32_t gid = 0;

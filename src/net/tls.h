@@ -26,6 +26,7 @@ class Tls {
 
   // The key that the peer has proved it holds, once any plain bytes have come from it.
   const std::string& key_name() const { return key_name_; }
+  bool is_established() const { return established_; }
   // Plain bytes that wait for the handshake.
   std::size_t held() const { return held_.size(); }
 

@@ -17,7 +17,7 @@ Node::Node(Incarnation self, const NodeOptions& options, NodeDriver driver)
       slices_per_turn_(options.slices_per_turn),
       roster_(self),
       post_(roster_, timers_),
-      links_(roster_, timers_, post_, options.links, driver_.catch_up),
+      links_(roster_, timers_, post_, options.links, driver_.links),
       barrier_(roster_, post_),
       kernel_(roster_, timers_, post_, barrier_, options.kernel),
       balance_(roster_, timers_, post_, barrier_, kernel_, driver_.set_draining, options.kernel.seed) {}

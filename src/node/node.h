@@ -27,8 +27,7 @@ struct NodeDriver {
   std::function<bool()> has_lease = [] { return true; };
   // May lose the packet. Must not call back into the node, except for its inputs.
   std::function<void(NodeId to, std::string_view packet)> transmit = [](NodeId, std::string_view) {};
-  // `peer` has a view that we lack.
-  Links::Behind catch_up = [](ViewNumber, NodeId) {};
+  LinkHooks links;
   std::function<void(bool)> set_draining = [](bool) {};
 };
 

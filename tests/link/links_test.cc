@@ -21,7 +21,8 @@ struct Station {
   Station(Incarnation self, const LinkOptions& options)
       : roster(self),
         post(roster, timers),
-        links(roster, timers, post, options, [this](ViewNumber view, NodeId) { asked_for = view; }) {
+        links(roster, timers, post, options,
+              {[this](ViewNumber view, NodeId) { asked_for = view; }, [this](NodeId) { return reaches; }}) {
     post.on<Note>([this](Incarnation from, Note note) { heard[from.node].push_back(std::move(note.text)); });
   }
   void install(const View& view) {
@@ -35,6 +36,7 @@ struct Station {
   Links links;
   std::map<NodeId, Texts> heard;
   ViewNumber asked_for = 0;
+  bool reaches = false;
   bool stalled = false;  // Packets queue for it, as they do in a socket.
 };
 
@@ -149,6 +151,17 @@ TEST_F(LinksTest, ABrokenLinkIsBypassedWithinASecondAndUsedAgainOnceMended) {
   send(n1, n2, "fourth");
   run(5ms);
   EXPECT_EQ(at(n2).heard[n1].size(), 4U);
+}
+
+TEST_F(LinksTest, ATransportThatSeesNothingWrongDelaysRelayingButCannotPreventIt) {
+  start();
+  at(n1).reaches = true;
+  cut = {{n1, n2}};
+  send(n1, n2, "hello");
+  run(5s);
+  EXPECT_EQ(at(n3).links.counters().relayed + at(n4).links.counters().relayed, 0U);
+  run(10s);
+  EXPECT_EQ(at(n2).heard[n1], Texts{"hello"});
 }
 
 TEST_F(LinksTest, AcknowledgementsFindTheirWayRoundAOneWayLinkAndABadRelay) {

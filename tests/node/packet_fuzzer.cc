@@ -33,8 +33,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   while (input.remaining_bytes() > 0) {
     const int packet = input.ConsumeIntegralInRange(0, 127);
     damages.insert({packet,
-                    {input.ConsumeIntegral<std::uint16_t>(), input.ConsumeIntegral<std::uint8_t>(),
-                     input.ConsumeRandomLengthString()}});
+                    {input.ConsumeIntegral<std::uint16_t>(), input.ConsumeIntegralInRange(0U, 3U),
+                     input.ConsumeBytesAsString(input.ConsumeIntegralInRange(0U, 5U))}});
   }
 
   vproc::Trio trio;
