@@ -129,8 +129,8 @@ TEST(Failures, AWriterThatMovesDuringADrainFindsTheNewHome) {
 
 // Whatever dies, what was copied from each writer is a prefix of what it wrote. If the reader saw a true end
 // of file, it had every line that a surviving writer wrote without an error.
-TEST(Failures, RandomFaultsLeaveNoGapAndNoFalseEnd) {
-  for_seeds(100, [](const ClusterOptions& options) {
+void expect_no_gap_and_no_false_end(const std::function<void(Faults&, Random&)>& plan) {
+  for_seeds(100, [&](const ClusterOptions& options) {
     ShellCluster farm(options);
     Cluster& cluster = farm.cluster();
     Faults faults(cluster);
@@ -139,7 +139,7 @@ TEST(Failures, RandomFaultsLeaveNoGapAndNoFalseEnd) {
       { for w in a b c d; do { slowly $w; echo "wrote $w" >&3; } & done; } | { copy; echo end; })");
     farm.shuffle(10ms);
     farm.shuffle_homes(20ms);
-    faults.spread(3, 500ms);
+    plan(faults, cluster.random());
     cluster.run_for(12s);
     faults.stop();
     ASSERT_TRUE(cluster.await_ready());
@@ -154,6 +154,19 @@ TEST(Failures, RandomFaultsLeaveNoGapAndNoFalseEnd) {
       if (saw_end && wrote_all) {
         EXPECT_EQ(lines[who], numbered(who, 10)) << farm.devices.errors;
       }
+    }
+  });
+}
+
+TEST(Failures, RandomFaultsLeaveNoGapAndNoFalseEnd) {
+  expect_no_gap_and_no_false_end([](Faults& faults, Random&) { faults.spread(3, 500ms); });
+}
+
+TEST(Failures, FaultsAimedAtHandOversLeaveNoGapAndNoFalseEnd) {
+  expect_no_gap_and_no_false_end([](Faults& faults, Random& random) {
+    for (int fault = 0; fault < 2; ++fault) {
+      faults.aim(random.one_of({"AdoptStream", "StreamAdopted", "StreamRehomed", "HoldStream", "StreamHeld"}),
+                 random.between(1, 8));
     }
   });
 }

@@ -37,6 +37,18 @@ TEST(Moves, ManyWritersFillOnePipeAndNoLineIsLostTornOrReordered) {
   });
 }
 
+TEST(Moves, WritersOnManyNodesDoNotAllResendEachTimeThereIsRoom) {
+  ShellCluster farm({.nodes = 50});
+  std::size_t writes = 0;
+  farm.cluster().observe([&](const Sent& sent) { writes += sent.name == "StreamRequest" ? 1 : 0; });
+  farm.start(tools + R"(widen 2048; { n=0; while [ $((n += 1)) -le 100 ]; do numbered $n 5 & done; wait; } |
+    { n=0; while read x; do n=$((n + 1)); sleep 0.001; done; echo $n; })");
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "500\n");
+  EXPECT_GT(writes, 400);
+  EXPECT_LT(writes, 4 * 500);
+}
+
 TEST(Moves, ManyReadersOfOnePipeGetEachLineOnce) {
   for_seeds(10, [](const ClusterOptions& options) {
     ShellCluster farm(options);

@@ -1,0 +1,135 @@
+// Races too narrow for random schedules to find, played message by message.
+#include <gtest/gtest.h>
+
+#include <map>
+#include <set>
+
+#include "sim/shells/memory_devices.h"
+#include "streams/holder/descriptions.h"
+#include "streams/home/handover.h"
+
+namespace vproc::streams {
+namespace {
+
+struct Part {
+  explicit Part(NodeId node) : roster({node, 1}) {}
+  Timers timers;
+  Roster roster;
+  Post post{roster, timers};
+  Barrier barrier{roster, post};
+  Homes homes{roster, timers, post, barrier};
+  Handover handover{roster, post, homes, no_files()};
+  Holdings holdings{roster, post, barrier, homes};
+  Descriptions descriptions{homes, holdings};
+};
+
+class Races : public testing::Test {
+ protected:
+  using Wire = std::pair<int, int>;
+
+  Races() { install({1, {member(1), member(2), member(3), member(4)}}); }
+  static Member member(int number) { return {static_cast<NodeId>(number), 1}; }
+  Part& node(int number) { return nodes.try_emplace(number, static_cast<NodeId>(number)).first->second; }
+
+  void install(const View& view) {
+    for (const Member& each : view.members) node(number_of(each.node)).roster.install(view);
+    deliver();
+  }
+
+  // Delivers everything, except on the wires that are `held`.
+  void deliver() {
+    for (int round = 0; round < 10; ++round) {
+      for (auto& [from, part] : nodes) {
+        part.post.deliver_local();
+        part.post.flush([&, from = from](NodeId to, const std::string& batch) {
+          wires[{from, number_of(to)}] += batch;
+        });
+      }
+      for (auto& [wire, batches] : wires) {
+        if (!held.contains(wire))
+          node(wire.second).post.deliver(node(wire.first).roster.self(), std::exchange(batches, {}));
+      }
+    }
+  }
+
+  Stream copy_to(int number, const Stream& stream) {
+    std::string bytes;
+    Writer image(bytes);
+    Descriptions::save(image, stream);
+    Reader in(bytes);
+    return node(number).descriptions.restore(in);
+  }
+
+  std::shared_ptr<Call> ask(int number, const Stream& stream, Operation operation) {
+    auto call = std::make_shared<Call>();
+    call->task = {std::move(operation), Task::Stage::in_flight};
+    call->stream = stream;
+    call->wake = [] {};
+    node(number).holdings.ask(call, static_cast<Holding&>(*stream).waiters);
+    deliver();
+    return call;
+  }
+
+  std::map<int, Part> nodes;
+  std::map<Wire, std::string> wires;
+  std::set<Wire> held;
+};
+
+TEST_F(Races, ADeadNodeCountsAsAWriterUntilTheOneItSentAwayIsKnown) {
+  auto [in, out] = node(2).descriptions.make_pipe();
+  const Stream on_three = copy_to(3, out);
+  deliver();
+  out.reset();
+
+  held = {{4, 2}};
+  Stream on_four = copy_to(4, on_three);
+  install({2, {member(1), member(2), member(4)}});
+  EXPECT_EQ(ask(2, in, Read{9})->task.stage, Task::Stage::blocked);
+
+  held.clear();
+  ask(4, on_four, Write{"data"});
+  on_four.reset();
+  EXPECT_EQ(ask(2, in, Read{9})->result.data, "data");
+  EXPECT_EQ(ask(2, in, Read{9})->task.stage, Task::Stage::done);
+}
+
+TEST_F(Races, AReaderToldToWaitByAFormerHomeAsksTheNewOne) {
+  auto [in, out] = node(1).descriptions.make_pipe();
+  Stream on_two = copy_to(2, in);
+  const Stream on_three = copy_to(3, in), writer = copy_to(4, out);
+  deliver();
+  in.reset(), out.reset();
+
+  held = {{1, 3}};
+  const auto read = ask(3, on_three, Read{9});
+  node(1).handover.evacuate([] { return no_node; });
+  deliver();
+  on_two.reset();
+  node(2).handover.evacuate([] { return no_node; });  // Its news overtakes node 1's reply.
+  deliver();
+  held.clear();
+  deliver();
+  EXPECT_EQ(read->task.stage, Task::Stage::ready);
+}
+
+TEST(ClientRaces, AWordToTryAgainThatWasLostWithTheConnectionIsRepeated) {
+  sim::MemoryDevices devices;
+  devices.is_input_closed = false;
+  std::string sent;
+  ClientStreams client(devices, [&](const std::string& frame) { sent += frame; });
+  const Incarnation node{NodeId{1}, 1};
+  const std::string request =
+      encode(FrameToClient{node, encode(ClientRequest{.ticket = 1, .operation = Read{9}})});
+  const std::string wait_then_retry =
+      encode(FrameFromClient{node, Reply{1, {.error = EAGAIN}}}) + encode(FrameFromClient{node});
+
+  client.receive(request);
+  devices.input = "data";
+  client.on_ready();
+  EXPECT_EQ(std::exchange(sent, {}), wait_then_retry);
+  client.receive(request);
+  EXPECT_EQ(sent, wait_then_retry);
+}
+
+}  // namespace
+}  // namespace vproc::streams
