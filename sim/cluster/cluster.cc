@@ -53,10 +53,12 @@ bool Cluster::await_ready(Duration limit) {
 
 bool Cluster::is_ready() const {
   const auto running = std::ranges::count_if(machines_, [](const auto& one) { return !one->has_crashed(); });
-  return !store_->is_stalled() && !network_.has_latecomers() && std::ssize(view_.members) == running &&
-         std::ranges::all_of(machines_,
-                             [](const auto& one) { return one->has_crashed() || one->is_ready(); });
+  return std::ssize(view_.members) == running && std::ranges::all_of(machines_, [](const auto& one) {
+           return one->has_crashed() || one->is_ready();
+         });
 }
+
+bool Cluster::has_aftermath() const { return store_->is_stalled() || network_.has_latecomers(); }
 
 void Cluster::skip(Duration span) {
   trace("every clock jumps {} s", std::chrono::duration_cast<std::chrono::seconds>(span).count());

@@ -61,9 +61,10 @@ class Cluster {
   void run_for(Duration span);
   bool run_until(const std::function<bool()>& done, Duration limit);  // False if the limit came first.
   bool await_ready(Duration limit = 60s);
-  // Every node that has not crashed is in the latest view, has it settled, and can start jobs, and no fault
-  // is still holding anything up.
+  // Every node that has not crashed is in the latest view, has it settled, and can start jobs.
   bool is_ready() const;
+  // A stalled store or a slow wire still holds something back.
+  bool has_aftermath() const;
   // Moves every clock on at once, as if all nodes had been paused that long.
   void skip(Duration span);
 

@@ -41,7 +41,7 @@ void Rest::settle() {
 }
 
 Rest::Obstacle Rest::anything_under_way() {
-  if (!cluster_.is_ready()) return "the cluster is not whole";
+  if (!cluster_.is_ready() || cluster_.has_aftermath()) return "the cluster is not whole";
   if (const auto call = clients_.unanswered()) return *call + " has no answer";
   for (const Process& process : world_.processes()) {
     if (const Obstacle found = under_way(process)) return name_of(process.pid) + *found;

@@ -58,6 +58,7 @@ class Stage {
       });
     }
     if (sabotaged_) run_for(cluster_.random().one_of<Duration>({10ms, 6s}));
+    trigger_.clear();
     faults_.stop();
     settle();
     cast_.check_all_done();
