@@ -38,7 +38,6 @@ def parse_options():
     parser.add_argument("--moves", type=int, default=3000, help="a minute")
     parser.add_argument("--trials", type=int, default=300)
     parser.add_argument("--place", help="passed to vp run, such as 'random'")
-    parser.add_argument("--run-length", type=int, help="passed to vp balance")
     parser.add_argument("--fault", choices=("kill", "pause", "partition"), default="kill", help="for --mode fault")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     options = parser.parse_args()
@@ -54,8 +53,6 @@ def main():
     with contextlib.ExitStack() as cleanup:
         figures = cleanup.enter_context(daemons.started(options)) if options.nodes else {}
         system = Linux() if options.linux else Cluster(options.vp, ["--place", options.place] if options.place else [])
-        if options.run_length is not None:
-            system.do("balance", "--run-length", options.run_length)
         farm = cleanup.enter_context(contextlib.closing(Farm(system, options)))
         figures |= MODES[options.mode](farm, options)
     print(json.dumps({"mode": options.mode, "nodes": len(system.nodes), "workers": options.workers,

@@ -15,7 +15,7 @@ std::string describe_fork(const act::Fork& fork) {
   if (fork.options.group == ForkOptions::Group::lead) text += " a group leader";
   if (fork.options.group == ForkOptions::Group::join)
     text += " into group " + name_of(Pid{fork.options.join});
-  return fork.options.place ? fmt::format("{} on n{}", text, number_of(fork.on)) : text;
+  return fork.options.place ? fmt::format("{} on n{}", text, number_of(fork.options.node)) : text;
 }
 
 std::string describe_wait(const act::Wait& wait) {

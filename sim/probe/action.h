@@ -16,7 +16,6 @@ struct Sleep {
 };
 struct Fork {
   ForkOptions options;
-  NodeId on = no_node;  // Where to place the child, if `options.place`.
 };
 struct Exec {
   bool new_host = false;

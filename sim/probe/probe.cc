@@ -148,7 +148,6 @@ Outcome Probe::fork(Process& process, const act::Fork& fork) {
   child->on_birth_ = [&](const Vproc& born) {
     model().kills.fork(process, model().lives.fork(process, born, fork.options));
   };
-  testbed_.next_place_ = fork.on;
   const auto forked = self_->fork(std::move(child), fork.options);
   if (!forked) return {.call = {forked.error()}};
   return {.child = (*forked)->pid()};

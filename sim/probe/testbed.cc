@@ -29,7 +29,6 @@ std::shared_ptr<void> Testbed::equip(Node& node) {
 
   const Incarnation here = node.roster().self();
   KernelHooks& hooks = node.kernel().hooks();
-  hooks.place = [this](const auto&...) { return next_place_; };
   hooks.signalled = [=, this](const Vproc& self, const SignalInfo& info) { signalled(self, info, here); };
   hooks.leader_exited = [this](const LeaderExit& exit) { leader_exited(exit); };
   hooks.moved = [=, this](const Vproc& self, NodeId) {

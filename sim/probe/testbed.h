@@ -54,7 +54,6 @@ class Testbed {
 
   Director& director_;
   Quirks quirks_;
-  NodeId next_place_ = no_node;
   absl::flat_hash_map<Pid, absl::InlinedVector<Probe*, 2>> copies_;  // More than one during a move.
   Model model_{cluster_};
   Cluster cluster_;  // Last, since its probes use all the above until they are destroyed.

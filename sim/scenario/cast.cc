@@ -139,7 +139,7 @@ act::Fork Cast::take_fork(Role& role, Words& words) {
   if (words.skip("leading")) fork.options.group = ForkOptions::Group::lead;
   if (words.skip("joining")) fork.options = {ForkOptions::Group::join, take_process(words).pid.number};
   fork.options.place = words.skip("on");
-  if (fork.options.place) fork.on = take_node(words, role.process->home.node);
+  if (fork.options.place) fork.options.node = take_node(words, role.process->home.node);
   return fork;
 }
 

@@ -92,7 +92,7 @@ Action Improviser::sleep(const Process&) { return act::Sleep{random().any_scale(
 
 Action Improviser::fork(const Process& process) {
   if (living().size() >= population_) return random().percent(30) ? exit(process) : sleep(process);
-  act::Fork fork{.options = {.place = random().percent(60)}, .on = any_node()};
+  act::Fork fork{.options = {.place = random().percent(60), .node = any_node()}};
   if (random().percent(25)) {
     fork.options.group = ForkOptions::Group::lead;
   } else if (!process.children.empty() && random().percent(20)) {

@@ -30,14 +30,10 @@ Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
       placer_(roster, seed),
       balancer_(roster, timers, post, *this),
       drain_(roster, timers, barrier, *this, placer_) {
-  kernel.hooks().place = [this](const Vproc& parent, const Birth& birth) {
-    return placer_.place(parent.pid(), parent.job().place, birth);
+  kernel.hooks().place = [this](const Vproc& child, const Birth& birth) {
+    return placer_.place(child.job().place, birth);
   };
-  roster.on_change([this](const ViewChange&) {
-    const Settings settings = Settings::in(roster_.view());
-    placer_.set_fixed_run(settings.run_length);
-    balancer_.configure(settings);
-  });
+  roster.on_change([this](const ViewChange&) { balancer_.configure(Settings::in(roster_.view())); });
   drain_.add_duty([this] {
     // A process that is still here at this stage has been named as stuck.
     const bool done = kernel_.is_dispensable() || kernel_.resident_count() > 0;

@@ -1,12 +1,12 @@
 #include "balance/placer.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace vproc::balance {
 namespace {
 
-constexpr std::uint32_t shortest_run = 4, longest_run = 32;
-constexpr std::uint32_t most_singles = 128;  // Children of a job that get a node each.
+constexpr std::uint32_t longest_run = 32;
 constexpr int crowded_nodes_passed = 4;
 
 // Primes above max_node share no factor with any number of nodes.
@@ -54,9 +54,9 @@ NodeId Placer::advance(Tour& tour) {
 
 NodeId Placer::next_peer() { return advance(own_tour_); }
 
-NodeId Placer::place(Pid parent, PlacePolicy policy, const Birth& birth) {
+NodeId Placer::place(PlacePolicy policy, const Birth& birth) {
   NodeId node = no_node;
-  if (policy == PlacePolicy::automatic) node = place_automatically(parent, birth);
+  if (policy == PlacePolicy::automatic) node = place_automatically(birth);
   if (policy == PlacePolicy::random) {
     Tour tour = new_tour();
     node = advance(tour);
@@ -70,36 +70,29 @@ Placer::Run& Placer::run_of(Pid parent) {
   return run;
 }
 
-NodeId Placer::place_automatically(Pid parent, const Birth& birth) {
-  Run& run = run_of(parent);
+NodeId Placer::place_automatically(const Birth& birth) {
+  Run& run = run_of(birth.parent);
   const bool still_good = accepts_work(run.node) && !crowded_.test(number_of(run.node));
   // An only child follows its predecessor, whose node has the code and an open link.
-  if (birth.siblings == 0 && still_good) return run.node;
-  // The parent's node takes its turn once every other has had a child.
-  if (birth.parent_rank == 0 && birth.siblings == open_peers_.size() && accepts_work(roster_.here())) {
-    return roster_.here();
-  }
+  if (birth.family == 1 && still_good) return run.node;
+  // The node of a job's leader takes its turn once every other has had a child.
+  const bool our_turn = run.placed++ == open_peers_.size() && birth.parent_share == whole_farm;
+  if (our_turn && birth.family > open_peers_.size() && accepts_work(roster_.here())) return roster_.here();
   // A leader is likely to have many children, whose reports should not all go to one node.
   if (birth.leads_group || run.left == 0 || !still_good) {
     run.node = advance(run.tour);
-    run.left = birth.leads_group ? 1 : run_length(run, birth);
-    run.earlier_runs = std::min<int>(run.earlier_runs + 1, max_node);
+    run.left = birth.leads_group ? 1 : run_length(birth);
   }
   --run.left;
   return run.node;
 }
 
-// No parent knows how large its job is. Its rank says how many relatives were forked before it, and it
-// supposes that they have children as it does. journal/placement.md has the figures behind the constants.
-std::uint32_t Placer::run_length(const Run& run, const Birth& birth) const {
-  const auto nodes = static_cast<std::uint32_t>(open_peers_.size()) + 1;
-  if (birth.siblings + 16 * birth.parent_rank < std::min(nodes, most_singles)) return 1;
-  if (fixed_run_ != 0) return fixed_run_;
-  const double covered = std::min(1.0, (4.0 * birth.parent_rank + run.earlier_runs) / nodes);
-  const auto length =
-      shortest_run + static_cast<std::uint32_t>((longest_run - shortest_run) * covered * covered * covered);
-  // A small job must not be left with one node that holds much of it.
-  return std::min(length, 5 + birth.siblings / 32);
+std::uint32_t Placer::run_length(const Birth& birth) const {
+  const double nodes = static_cast<double>(open_peers_.size() + 1) * birth.parent_share / whole_farm;
+  const auto to_cover = static_cast<std::uint32_t>(std::lround(birth.family / std::max(nodes, 1.0)));
+  // No parent knows how large its job is, and a small one must not be left with one node that holds much of
+  // it.
+  return std::clamp(to_cover, 1U, std::min(longest_run, 7 + birth.family / 64));
 }
 
 }  // namespace vproc::balance

@@ -1,8 +1,8 @@
 // Where a background child starts. Asked once for every fork, so each answer takes constant time.
 //
 // Children go in runs to one node, since a run costs one batch out and one batch of exit reports back.
-// A young job has runs of one, so that a few busy workers get a node each. Runs lengthen as the job
-// comes to cover the farm, when spreading it further gains nothing.
+// Runs are as short as it takes for a family to cover its parent's share of the farm, so a few busy
+// workers get a node each, and a large job uses few pairs of nodes.
 #pragma once
 
 #include <array>
@@ -18,14 +18,12 @@ class Placer {
  public:
   Placer(Roster& roster, std::uint64_t seed);
 
-  NodeId place(Pid parent, PlacePolicy policy, const Birth& birth);
+  NodeId place(PlacePolicy policy, const Birth& birth);
   // Another node that can take work, a different one each time, or no_node.
   NodeId next_peer();
 
   // Nodes that carry well over their share. They are passed over while others are at hand.
   void set_crowded(const NodeSet& crowded) { crowded_ = crowded; }
-  // After a job's first few children, makes every run this long. 0 lets the length follow the job.
-  void set_fixed_run(std::uint16_t length) { fixed_run_ = length; }
   bool accepts_work(NodeId node) const;
 
  private:
@@ -39,21 +37,20 @@ class Placer {
     Tour tour;
     NodeId node = no_node;
     std::uint16_t left = 0;
-    std::uint16_t earlier_runs = 0;
+    std::uint32_t placed = 0;
   };
 
   Tour new_tour();
   NodeId advance(Tour& tour);
   Run& run_of(Pid parent);
-  std::uint32_t run_length(const Run& run, const Birth& birth) const;
-  NodeId place_automatically(Pid parent, const Birth& birth);
+  std::uint32_t run_length(const Birth& birth) const;
+  NodeId place_automatically(const Birth& birth);
   void list_open_nodes();
 
   const Roster& roster_;
   std::minstd_rand random_;
   std::vector<NodeId> open_peers_;  // Other members that are not draining.
   NodeSet crowded_;
-  std::uint16_t fixed_run_ = 0;
   Tour own_tour_;
   // A cache by parent: one that is pushed out only starts a new run.
   std::array<Run, 128> runs_{};

@@ -14,7 +14,6 @@ struct Settings {
 
   bool enabled = true;
   std::uint32_t moves_per_minute = 6000;  // The most that the balancer makes, in the whole cluster.
-  std::uint16_t run_length = 0;           // See Placer::set_fixed_run.
   bool operator==(const Settings&) const = default;
 };
 

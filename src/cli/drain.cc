@@ -69,14 +69,13 @@ const Command undrain_command("undrain", "Let a drained node take work again",
                               [](CLI::App& app) { return set_up_drain(app, false); });
 
 int adjust(const AdjustBalance& request, bool json) {
-  const bool changes = request.enabled || request.moves_per_minute || request.run_length;
+  const bool changes = request.enabled || request.moves_per_minute;
   const auto reply = follow(request, changes ? 20 : 0, [](const auto& so_far) { return so_far.in_force; });
   if (!reply) return report(reply.error());
   if (changes && !reply->in_force) return complain(try_again, "the change has not reached every node yet");
   const balance::Settings& settings = reply->settings;
-  Table table({"balancer", "rate", "run_length"}, json);
-  table.add({settings.enabled ? "on" : "off", std::int64_t{settings.moves_per_minute},
-             settings.run_length == 0 ? Cell{} : std::int64_t{settings.run_length}});
+  Table table({"balancer", "rate"}, json);
+  table.add({settings.enabled ? "on" : "off", std::int64_t{settings.moves_per_minute}});
   table.print();
   return success;
 }
@@ -92,9 +91,6 @@ const Command balance_command(
       app.add_option("STATE", options->state, "Turn it on or off")->check(CLI::IsMember({"on", "off"}));
       app.add_option("--rate", options->request.moves_per_minute, "The most moves it makes in a minute")
           ->check(CLI::Range(1, 1'000'000));
-      app.add_option("--run-length", options->request.run_length,
-                     "How many siblings start on one node, after a job's first few. 0 follows the job's size")
-          ->check(CLI::Range(0, 4096));
       add_json(app, options->json);
       app.footer(
           "The balancer moves processes from nodes well above the mean load to nodes below it.\n"

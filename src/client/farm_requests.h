@@ -27,7 +27,6 @@ struct AdjustBalance {
   };
   std::optional<bool> enabled;
   std::optional<std::uint32_t> moves_per_minute;
-  std::optional<std::uint16_t> run_length;
 };
 
 struct WatchEvents {  // Never answered.

@@ -45,8 +45,7 @@ void FarmService::drain(const Caller& caller, DrainNode request, const ClientCal
 void FarmService::adjust(const Caller& caller, AdjustBalance request, const ClientCall<AdjustBalance>& call) {
   const auto present = balance::Settings::in(node_.roster().view());
   const balance::Settings wanted{request.enabled.value_or(present.enabled),
-                                 request.moves_per_minute.value_or(present.moves_per_minute),
-                                 request.run_length.value_or(present.run_length)};
+                                 request.moves_per_minute.value_or(present.moves_per_minute)};
   if (wanted == present) return call.reply({present, node_.barrier().is_settled()});
   if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
   set_setting_(balance::Settings::key, encode(wanted));

@@ -65,6 +65,7 @@ void Node::work() {
     kernel_.run(slices);
     if (!post_.has_local() && !kernel_.has_work()) break;
   }
+  kernel_.place_children();
   for (const auto& hook : before_flush_) hook();
 }
 

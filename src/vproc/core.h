@@ -7,6 +7,7 @@
 #include "vproc/moves/arrivals.h"
 #include "vproc/moves/departures.h"
 #include "vproc/moves/moves.h"
+#include "vproc/moves/newborns.h"
 #include "vproc/process/calls.h"
 #include "vproc/process/residents.h"
 #include "vproc/process/scheduler.h"
@@ -50,6 +51,7 @@ struct Core {
   Calls calls{*this};
   Arrivals arrivals{*this};
   Departures departures{*this};
+  Newborns newborns{*this};
   Moves moves{*this};
   Children children{*this};
   Parents parents{*this};

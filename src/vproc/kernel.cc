@@ -31,10 +31,9 @@ KernelHooks& Kernel::hooks() { return core_->hooks; }
 
 void Kernel::add_host(HostKind kind, Host& host) { core_->hosts[kind] = &host; }
 
-void Kernel::run(std::size_t slices) {
-  core_->scheduler.run(slices);
-  core_->departures.send_newborns();
-}
+void Kernel::run(std::size_t slices) { core_->scheduler.run(slices); }
+
+void Kernel::place_children() { core_->newborns.send(); }
 
 bool Kernel::has_work() const { return core_->scheduler.runnable() != 0; }
 
@@ -122,6 +121,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"job_sizes", core.job_sizes.size()},
           {"marks", marks},
           {"moves", core.moves.size()},
+          {"newborns", core.newborns.size()},
           {"orphaned_groups", core.orphaned_groups.size()},
           {"parents", core.parents.size()},
           {"presences", core.presences.all().size()},

@@ -34,8 +34,8 @@ struct LeaderExit {
 
 // What the core tells and asks the layers above it. All are optional.
 struct KernelHooks {
-  // Where a placeable child of `parent` should start.
-  std::function<NodeId(const Vproc& parent, const Birth&)> place;
+  // Where a placeable child should start.
+  std::function<NodeId(const Vproc& child, const Birth&)> place;
   // Runs on the node where the leader ended. A leader that is lost with its node causes no call.
   std::function<void(const LeaderExit&)> leader_exited;
   // A leader of a session, and not of a job, has ended here.
@@ -60,8 +60,10 @@ class Kernel {
   KernelHooks& hooks();
   void add_host(HostKind kind, Host& host);
 
-  // Gives up to `slices` runnable processes a slice each, and sends off the children they placed.
+  // Gives up to `slices` runnable processes a slice each.
   void run(std::size_t slices);
+  // Once a turn, after the last `run`: sends off the children that were forked to start elsewhere.
+  void place_children();
   bool has_work() const;
 
   // A new incarnation gives out no PID until it has its records back.

@@ -70,13 +70,18 @@ struct ForkOptions {
   Group group = Group::inherit;
   std::uint32_t join = 0;  // For Group::join: the group of one of the caller's unreaped children.
   bool place = false;      // May start on another node. The child must then be ready to save at once.
+  NodeId node = no_node;   // With `place`: on this one, rather than where KernelHooks::place says.
 };
 
-// What placement may know of a new child.
+inline constexpr std::uint16_t whole_farm = 0xffff;
+
+// What placement may know of a new child. A job's leader has the whole farm as its share, and a parent's
+// share is divided among the children that it places.
 struct Birth {
+  Pid parent;
   bool leads_group = false;
-  std::uint32_t siblings = 0;     // The parent's unreaped children.
-  std::uint32_t parent_rank = 0;  // A process's rank is its parent's, plus the siblings it was born with.
+  std::uint32_t family = 1;  // The parent's unreaped children, this one included.
+  std::uint16_t parent_share = whole_farm;
 };
 
 struct WaitFor {

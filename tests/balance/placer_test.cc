@@ -18,7 +18,7 @@ struct Site {
   // The nodes of the first `count` children of one parent, none of which has been reaped.
   std::set<NodeId> place_children(std::uint32_t count, PlacePolicy policy = PlacePolicy::automatic) {
     std::set<NodeId> nodes;
-    for (std::uint32_t k = 0; k < count; ++k) nodes.insert(placer.place(Pid{9, 1}, policy, {.siblings = k}));
+    for (std::uint32_t k = 0; k < count; ++k) nodes.insert(placer.place(policy, {Pid{9, 1}, false, count}));
     return nodes;
   }
   Roster roster;
@@ -34,7 +34,7 @@ TEST(Placer, GivesAFewWorkersANodeEach) {
 TEST(Placer, SendsOneChildAtATimeToTheSameOtherNode) {
   Site site(NodeId{1}, view_of(100));
   std::set<NodeId> nodes;
-  for (int i = 0; i < 500; ++i) nodes.insert(site.placer.place(Pid{9, 1}, PlacePolicy::automatic, {}));
+  for (int i = 0; i < 500; ++i) nodes.insert(site.placer.place(PlacePolicy::automatic, {Pid{9, 1}}));
   ASSERT_EQ(nodes.size(), 1U);
   EXPECT_NE(*nodes.begin(), NodeId{1});
 }
@@ -83,26 +83,25 @@ class Shots {
     for (const Member& member : view.members) sites_.push_back(std::make_unique<Site>(member.node, view));
   }
 
-  void set_fixed_run(std::uint16_t length) {
-    for (const auto& site : sites_) site->placer.set_fixed_run(length);
-  }
-
   Layout launch(int workers, int groups) {
     Layout layout;
-    const auto fork = [&](Pid parent, NodeId from, const Birth& birth) {
-      const NodeId to = sites_[number_of(from) - 1]->placer.place(parent, PlacePolicy::automatic, birth);
+    const auto fork = [&](NodeId from, const Birth& birth) {
+      const NodeId to = sites_[number_of(from) - 1]->placer.place(PlacePolicy::automatic, birth);
       ++layout.counts[to], ++layout.processes, layout.away += to != from;
       layout.links.emplace(from, to);
       return to;
     };
     const Pid root{++serial_, 1};
     const auto entry = NodeId(1 + random_() % sites_.size());
+    // A parent forks about this many children in a turn, and placement knows of no later ones.
+    const auto known = [](std::uint32_t k, std::uint32_t all) { return std::min(all, (k / 500 + 1) * 500); };
     std::uint32_t rank = 0;
     for (const std::uint32_t size : sizes(workers, groups)) {
-      const NodeId home = fork(root, entry, {.leads_group = true, .siblings = rank});
+      const std::uint32_t leaders = known(rank++, groups);
+      const NodeId home = fork(entry, {root, true, leaders});
       const Pid leader{++serial_, 1};
-      for (std::uint32_t k = 0; k < size; ++k) fork(leader, home, {.siblings = k, .parent_rank = rank});
-      ++rank;
+      const auto share = static_cast<std::uint16_t>(whole_farm / leaders);
+      for (std::uint32_t k = 0; k < size; ++k) fork(home, {leader, false, known(k, size), share});
     }
     return layout;
   }
@@ -144,9 +143,7 @@ TEST(Placer, SpreadsAShotOfAnyShapeOverAFarmOfAnySize) {
 
 TEST(Placer, KeepsALargeShotOnFewLinks) {
   Shots shots(1000);
-  for (int trial = 0; trial < 20; ++trial) EXPECT_LT(shots.launch(20000, 300).links.size(), 4400U);
-  shots.set_fixed_run(32);
-  for (int trial = 0; trial < 20; ++trial) EXPECT_LT(shots.launch(20000, 300).links.size(), 1400U);
+for (int trial = 0; trial < 20; ++trial) EXPECT_LT(shots.launch(20000, 300).links.size(), 2800U);
 }
 
 }  // namespace

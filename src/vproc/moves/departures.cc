@@ -2,7 +2,6 @@
 
 #include "base/invariant.h"
 #include "vproc/core.h"
-#include "vproc/routing/relays.h"
 
 namespace vproc {
 
@@ -18,7 +17,7 @@ bool is_or_may_fork_in(const Resident& process, Scope scope) {
 
 }  // namespace
 
-Departures::Departures(Core& core) : core_(core), retry_(core.timers, [this] { send_newborns(); }) {
+Departures::Departures(Core& core) : core_(core) {
   core.post.on<move::Landed>([this](Incarnation from, const move::Landed& news) {
     const auto found = departures_.find(news.ticket);
     if (found != departures_.end() && found->second.to == from) end(news.ticket);
@@ -34,75 +33,6 @@ Departures::Departures(Core& core) : core_(core), retry_(core.timers, [this] { s
       end(ticket);
     }
   });
-}
-
-void Departures::commit(Resident& process, Incarnation to, move::Attempt attempt,
-                        std::function<void()> landed) {
-  core_.courier.remember(process.pv.pid, to.node);
-  send(to, {.attempt = attempt}, {&process}, std::move(landed));
-}
-
-void Departures::place(Resident& child, NodeId to) {
-  if (to == core_.roster.here() || !core_.roster.is_up(to)) return;
-  child.residency = Residency::newborn;
-  core_.scheduler.forget(child);
-  newborns_.push_back({child.pv.pid, to});
-}
-
-// Its parent's table must record both ends, and can do so without a message only while it is here.
-bool Departures::can_leave(const Resident& newborn, NodeId to) const {
-  const Member* member = core_.roster.find(to);
-  if (member == nullptr || member->draining || newborn.changing_group || newborn.asking_to_stop) return false;
-  return !newborn.next_pproc && (newborn.pv.parent.pid == init_pid || core_.children.find(newborn.pv.pid));
-}
-
-void Departures::send_newborns() {
-  if (newborns_.empty()) return;
-  absl::btree_map<NodeId, std::vector<Resident*>> batches;
-  NodeSet awaited;
-  for (const Newborn& newborn : std::exchange(newborns_, {})) {
-    Resident* child = core_.residents.find(newborn.pid);
-    if (child == nullptr || child->residency != Residency::newborn) continue;
-    // Waves must find this node before it sends members on, or they could outrun one hop after another.
-    const NodeSet unconfirmed = core_.presences.unconfirmed_origins(child->presence);
-    const bool hopeless = unconfirmed.any() && std::ranges::any_of(nodes_in(unconfirmed), [&](NodeId origin) {
-                            return core_.roster.is_suspect(core_.tracker.tracker_of(origin));
-                          });
-    if (hopeless || !can_leave(*child, newborn.to)) {
-      RARE("child starts beside its parent after all");
-      child->residency = Residency::settled;
-      child->wake();
-    } else if (unconfirmed.any()) {
-      awaited |= unconfirmed;
-      newborns_.push_back(newborn);
-    } else {
-      batches[newborn.to].push_back(child);
-    }
-  }
-  for (const auto& [to, batch] : batches) send_newborns(to, batch);
-  if (awaited.none()) return;
-  retry_.set_within(100ms);
-  if (const NodeSet fresh = awaited & ~confirming_; fresh.any()) {
-    confirming_ |= fresh;
-    core_.claims.confirm(fresh, [this, fresh] {
-      confirming_ &= ~fresh;
-      retry_.set(0ms);
-    });
-  }
-}
-
-void Departures::send_newborns(NodeId to, const std::vector<Resident*>& batch) {
-  const Incarnation destination{to, core_.roster.find(to)->since};
-  std::string images;
-  Writer out(images);
-  for (Resident* child : batch) {
-    child->pproc->save(out, to);
-    if (const auto entry = core_.children.find(child->pv.pid)) {
-      entry->child->where.moving_to = destination;
-      entry->child->version = ++child->pv.report_version;  // Outdates any report made before it first ran.
-    }
-  }
-  send(destination, {.images = images}, batch, nullptr);
 }
 
 void Departures::send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,

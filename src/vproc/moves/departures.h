@@ -1,4 +1,4 @@
-// The source's side of a move from the commit on, and the placement of newborn children.
+// The source's side of a move from the commit on.
 //
 // Invariant: a process that has been committed never runs here again, and its frozen copy keeps its claims
 // and descriptors until the destination says that its own are confirmed.
@@ -16,15 +16,12 @@ class Departures {
   explicit Departures(Core& core);
 
   // `landed` also runs if the destination dies first: the process had moved, and shares its fate.
-  void commit(Resident& process, Incarnation to, move::Attempt attempt, std::function<void()> landed);
-
-  // The child leaves with the next `send_newborns`, in one message with the others for that node.
-  void place(Resident& child, NodeId to);
-  void send_newborns();
+  void send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,
+            std::function<void()> landed);
 
   std::uint64_t last_ticket() const { return last_ticket_; }
   bool in_flight(Scope scope, bool with_zombies, std::uint64_t up_to_ticket) const;
-  std::size_t size() const { return departures_.size() + newborns_.size(); }
+  std::size_t size() const { return departures_.size(); }
   void destroy_pprocs() { departures_.clear(); }
 
  private:
@@ -33,24 +30,13 @@ class Departures {
     std::vector<std::unique_ptr<Resident>> copies;
     std::function<void()> landed;
   };
-  struct Newborn {
-    Pid pid;
-    NodeId to;
-  };
 
-  bool can_leave(const Resident& newborn, NodeId to) const;
-  void send_newborns(NodeId to, const std::vector<Resident*>& batch);
-  void send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,
-            std::function<void()> landed);
   move::Parcel pack(const Resident& process, move::Commit& commit) const;
   void end(std::uint64_t ticket);
 
   Core& core_;
   absl::btree_map<std::uint64_t, Departure> departures_;
   std::uint64_t last_ticket_ = 0;
-  std::vector<Newborn> newborns_;
-  NodeSet confirming_;
-  Timer retry_;
 };
 
 }  // namespace vproc

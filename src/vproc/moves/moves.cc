@@ -12,12 +12,6 @@ request::Answer about_node(Error error, NodeId node, std::string_view what) {
   return {error, fmt::format("node {} {}", number_of(node), what)};
 }
 
-// These keep state on this node that does not travel, and are soon over.
-bool is_pinned(const Resident& process) {
-  return process.changing_group || process.asking_to_stop || process.next_pproc != nullptr ||
-         process.core.children.has_doubts(process);
-}
-
 }  // namespace
 
 Moves::Moves(Core& core) : core_(core), watch_(core.timers, [this] { give_up_on_silent_nodes(); }) {
@@ -70,7 +64,7 @@ Resident* Moves::moving(Pid pid, move::Attempt attempt) const {
 void Moves::consent(Pid pid, move::Attempt attempt) {
   Resident* process = moving(pid, attempt);
   if (process == nullptr || --moves_.at(pid).consents_left != 0) return;
-  if (is_pinned(*process)) return postpone(*process);
+  if (process->is_pinned()) return postpone(*process);
   moves_.at(pid).stage = Move::Stage::freezing;
   process->residency = Residency::frozen;
   advance(*process);
@@ -97,13 +91,14 @@ void Moves::on(const move::Verdict& verdict) {
   if (verdict.refusal) return abandon(*process, {Error::refused, *verdict.refusal});
   const Move::Stage stage = moves_.at(process->pv.pid).stage;
   if (stage == Move::Stage::asking) return consent(process->pv.pid, verdict.attempt);
-  if (stage == Move::Stage::preparing) is_pinned(*process) ? postpone(*process) : commit(*process);
+  if (stage == Move::Stage::preparing) process->is_pinned() ? postpone(*process) : commit(*process);
 }
 
 void Moves::commit(Resident& process) {
   const Move move = moves_.extract(process.pv.pid).mapped();
-  core_.departures.commit(process, move.to, move.attempt,
-                          [this, back = move.back] { core_.courier.answer(back, {}); });
+  core_.courier.remember(process.pv.pid, move.to.node);
+  core_.departures.send(move.to, {.attempt = move.attempt}, {&process},
+                        [this, back = move.back] { core_.courier.answer(back, {}); });
 }
 
 std::optional<ReturnAddress> Moves::undo(Resident& process) {

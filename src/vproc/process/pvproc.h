@@ -59,8 +59,8 @@ struct Pvproc {
   SignalMask caught = 0, ignored = 0, in_background = 0, blocked = 0;
   bool no_stop_signals = false, no_zombies = false;
 
-  std::uint16_t rank = 0;       // See Birth.
-  bool left_own_group = false;  // A group with its PID may exist without it.
+  std::uint16_t share = whole_farm;  // See Birth.
+  bool left_own_group = false;       // A group with its PID may exist without it.
 
   std::uint8_t stopped_by = 0;  // The signal, or 0 while it runs.
   std::uint32_t changes = 0;    // How often it has stopped or continued.

@@ -73,8 +73,6 @@ Result<Vproc*> Children::fork(Resident& parent, std::unique_ptr<Pproc> pproc, co
   if (!pgid) return fail(pgid.error());
 
   const Pvproc& from = parent.pv;
-  const Birth birth{options.group == ForkOptions::Group::lead,
-                    static_cast<std::uint32_t>(parent.child_table().entries().size()), from.rank};
   const Pvproc pv{.pid = *pid,
                   .pgid = *pgid,
                   .sid = from.sid,
@@ -86,10 +84,10 @@ Result<Vproc*> Children::fork(Resident& parent, std::unique_ptr<Pproc> pproc, co
                   .blocked = from.blocked,
                   .no_stop_signals = from.no_stop_signals,
                   .no_zombies = from.no_zombies,
-                  .rank = static_cast<std::uint16_t>(std::min(birth.parent_rank + birth.siblings, 0xffffU))};
+                  .share = from.share};
   enter(parent, {pv.pid, pv.pgid, pv.sid, {core_.roster.self()}});
   Resident& child = core_.residents.start(pv, parent.shared_job, std::move(pproc));
-  if (options.place && core_.hooks.place) core_.departures.place(child, core_.hooks.place(parent, birth));
+  if (options.place) core_.newborns.add(child, parent, options);
   return &child;
 }
 

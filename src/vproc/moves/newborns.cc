@@ -1,0 +1,89 @@
+#include "vproc/moves/newborns.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+#include "vproc/routing/relays.h"
+
+namespace vproc {
+
+Newborns::Newborns(Core& core) : core_(core), retry_(core.timers, [this] { send(); }) {}
+
+void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& options) {
+  const bool may_choose = core_.hooks.place && parent.job().place != PlacePolicy::here;
+  if (options.node == no_node && !may_choose) return;
+  child.residency = Residency::newborn;
+  core_.scheduler.forget(child);
+  const Birth birth{parent.pv.pid, options.group == ForkOptions::Group::lead,
+                    static_cast<std::uint32_t>(parent.children->entries().size()), parent.pv.share};
+  waiting_.push_back({child.pv.pid, birth, options.node});
+}
+
+void Newborns::send() {
+  if (waiting_.empty()) return;
+  absl::btree_map<NodeId, std::vector<Resident*>> batches;
+  NodeSet awaited;
+  for (Newborn& newborn : std::exchange(waiting_, {})) {
+    Resident* child = core_.residents.find(newborn.pid);
+    if (child == nullptr || child->residency != Residency::newborn) continue;
+    // Waves must find this node before it sends members on, or they could outrun one hop after another.
+    const NodeSet unconfirmed = core_.presences.unconfirmed_origins(child->presence);
+    if (unconfirmed.any() && !is_hopeless(unconfirmed)) {
+      awaited |= unconfirmed;
+      waiting_.push_back(newborn);
+    } else if (const NodeId to = choose_node(*child, newborn); unconfirmed.none() && can_leave(*child, to)) {
+      batches[to].push_back(child);
+    } else {
+      if (to != core_.roster.here()) RARE("child starts beside its parent after all");
+      child->residency = Residency::settled;
+      child->wake();
+    }
+  }
+  for (const auto& [to, batch] : batches) send(to, batch);
+  if (awaited.any()) await_confirmation(awaited);
+}
+
+NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
+  Birth& birth = newborn.birth;
+  if (const Resident* parent = core_.residents.find(birth.parent); parent != nullptr && parent->children) {
+    birth.family = std::max(birth.family, static_cast<std::uint32_t>(parent->children->entries().size()));
+  }
+  child.pv.share = static_cast<std::uint16_t>(birth.parent_share / birth.family);
+  return newborn.to != no_node ? newborn.to : core_.hooks.place(child, birth);
+}
+
+// Its parent's table must record both ends, and can do so without a message only while it is here.
+bool Newborns::can_leave(const Resident& child, NodeId to) const {
+  const Member* member = core_.roster.find(to);
+  if (to == core_.roster.here() || member == nullptr || member->draining || child.is_pinned()) return false;
+  return child.pv.parent.pid == init_pid || core_.children.find(child.pv.pid);
+}
+
+bool Newborns::is_hopeless(const NodeSet& origins) const {
+  return std::ranges::any_of(nodes_in(origins), [&](NodeId origin) {
+    return core_.roster.is_suspect(core_.tracker.tracker_of(origin));
+  });
+}
+
+void Newborns::send(NodeId to, const std::vector<Resident*>& batch) {
+  const Incarnation destination{to, core_.roster.find(to)->since};
+  std::string images;
+  Writer out(images);
+  for (Resident* child : batch) {
+    child->pproc->save(out, to);
+    if (const auto entry = core_.children.find(child->pv.pid)) {
+      entry->child->where.moving_to = destination;
+      entry->child->version = ++child->pv.report_version;  // Outdates any report made before it first ran.
+    }
+  }
+  core_.departures.send(destination, {.images = images}, batch, nullptr);
+}
+
+void Newborns::await_confirmation(const NodeSet& origins) {
+  retry_.set_within(100ms);  // By when a silent tracker may have become a suspect.
+  const NodeSet fresh = origins & ~confirming_;
+  if (fresh.none()) return;
+  confirming_ |= fresh;
+  core_.claims.confirm(fresh, [this, fresh] { confirming_ &= ~fresh; });
+}
+
+}  // namespace vproc

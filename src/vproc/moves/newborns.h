@@ -1,0 +1,38 @@
+// Sends new children off to start elsewhere, in one message a node.
+//
+// They wait for the end of the turn, by when their parent has usually forked all that it is going to. So
+// placement knows how large the family is, and the images of a batch share what the children share.
+#pragma once
+
+#include "vproc/process/resident.h"
+
+namespace vproc {
+
+class Newborns {
+ public:
+  explicit Newborns(Core& core);
+
+  void add(Resident& child, const Resident& parent, const ForkOptions& options);
+  void send();
+  std::size_t size() const { return waiting_.size(); }
+
+ private:
+  struct Newborn {
+    Pid pid;
+    Birth birth;
+    NodeId to;  // no_node until chosen.
+  };
+
+  NodeId choose_node(Resident& child, Newborn& newborn);
+  bool can_leave(const Resident& child, NodeId to) const;
+  bool is_hopeless(const NodeSet& origins) const;
+  void send(NodeId to, const std::vector<Resident*>& batch);
+  void await_confirmation(const NodeSet& origins);
+
+  Core& core_;
+  std::vector<Newborn> waiting_;
+  NodeSet confirming_;
+  Timer retry_;
+};
+
+}  // namespace vproc
