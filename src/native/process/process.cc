@@ -189,7 +189,6 @@ void Process::retire(Thread& thread) {
 std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   auto child = std::make_unique<Process>(services_, nullptr);
   child->traits = traits;
-  child->accounts.rank = accounts.rank + accounts.unreaped_children;
   Lineage& born = child->lineage;
   born.is_forked = true;
   born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;
@@ -199,7 +198,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
 
   const auto& place = services_->node.kernel().hooks().place;
   if (place && (accounts.unreaped_children > 0 || self_->job().place == PlacePolicy::random)) {
-    born.place = place(*self_, {.siblings = accounts.unreaped_children, .parent_rank = accounts.rank});
+    born.place = place(*self_, {.parent = self_->pid(), .family = accounts.unreaped_children + 1});
   }
   return child;
 }

@@ -32,7 +32,6 @@ struct Traits {
 struct Accounts {
   Usage before_moves, children;
   std::uint32_t unreaped_children = 0;
-  std::uint32_t rank = 0;  // As in Birth.
 };
 void add(Usage& total, const Usage& more);
 
