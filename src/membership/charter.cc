@@ -1,5 +1,7 @@
 #include "membership/charter.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace vproc::membership {
@@ -25,6 +27,19 @@ bool Charter::is_well_formed() const {
   };
   return std::ranges::all_of(nodes, is_filed) &&
          std::ranges::all_of(coordinators, [&](NodeId node) { return find_alive(node) != nullptr; });
+}
+
+std::string Charter::describe() const {
+  std::size_t members = 0;
+  std::vector<int> dropped;
+  for (const auto& [node, enrolment] : nodes) {
+    members += enrolment.alive ? 1 : 0;
+    if (!enrolment.alive && enrolment.changed == number) dropped.push_back(number_of(node));
+  }
+  std::vector<int> seats(coordinators.size());
+  std::ranges::transform(coordinators, seats.begin(), number_of);
+  return fmt::format("view {}: {} members, coordinators [{}], dropped [{}]", number, members,
+                     fmt::join(seats, " "), fmt::join(dropped, " "));
 }
 
 Charter Charter::changes_since(ViewNumber base) const {

@@ -30,6 +30,7 @@ struct Charter {
   bool is_coordinator(NodeId node) const;
   View view() const;
   bool is_well_formed() const;
+  std::string describe() const;  // For the log.
 
   // A charter that holds only the nodes changed since view `base`. It needs no history, as none is dropped.
   Charter changes_since(ViewNumber base) const;

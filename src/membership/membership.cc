@@ -120,6 +120,7 @@ void Membership::Agent::follow_charter() {
     return found != charter.settings.end() && found->second == wish.second;
   };
   if (std::erase_if(wishes.settings, is_granted) != 0) lease->beat();
+  if (context.hooks.log) context.hooks.log(charter.describe());
   if (context.hooks.view_changed) context.hooks.view_changed(charter.view());
 }
 
