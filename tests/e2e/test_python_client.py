@@ -1,0 +1,81 @@
+"""The Python client, on a real cluster."""
+import importlib.util
+import shutil
+import signal
+import subprocess
+import sys
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import VP, ClusterTest, eventually
+
+PACKAGE = Path(__file__).resolve().parents[2] / "python"
+sys.path.insert(0, str(PACKAGE))
+import vproc
+
+
+class Client(ClusterTest):
+    nodes = 5
+
+    def setUp(self):
+        self.farm = vproc.Cluster(self.cluster.folder, node=1, vp=VP)
+
+    def test_run_gives_the_output_and_any_status(self):
+        done = self.farm.run('read -r word; echo "$word" & wait; echo oops >&2; exit 75', input="hello\n")
+        self.assertEqual((done.returncode, done.stdout, done.stderr), (75, "hello\n", "oops\n"))
+        script = self.write("count.sh", 'echo "$# $1"')
+        self.assertEqual(self.farm.run([script, "--two words", 3]).stdout, "2 --two words\n")
+
+    def test_a_job_is_listed_moved_signalled_and_waited_for(self):
+        job = self.farm.start("trap 'exit 75' INT; (trap - INT; exec sleep 1000) & wait")
+        eventually(lambda: any(row.command == "sleep 1000" for row in self.farm.processes(job=job)), "the child")
+        self.farm.migrate(job, 3)
+        self.assertEqual([row.node for row in self.farm.processes(pid=job)], [3])
+        self.assertIn((job, "running"), [(row.job, row.state) for row in self.farm.jobs()])
+        self.assertRaises(vproc.TryAgain, self.farm.wait, job, timeout=0.2)
+        self.farm.kill(group=job, signal=signal.SIGINT)
+        ended = self.farm.wait(job)
+        self.assertEqual((ended.status, ended.reason), (75, "exited"))
+        self.assertRaises(vproc.NoSuchProcess, self.farm.kill, job)
+
+    def test_final_errors_are_not_retryable(self):
+        for error, call in ((vproc.NoSuchProcess, lambda: self.farm.wait(1999999)),
+                            (vproc.Refused, lambda: self.farm.drain(99)),
+                            (vproc.UsageError, lambda: self.farm.kill(5, signal="NOPE")),
+                            (vproc.UsageError, lambda: self.farm.kill(5, job=5))):
+            with self.assertRaises(error) as caught:
+                call()
+            self.assertFalse(caught.exception.retryable)
+
+    def test_a_kill_that_is_retried_under_its_request_id_arrives_once(self):
+        job = self.job("migrate 5; trap 'echo signalled' USR1; echo ready; until read -r _; do :; done", node=1)
+        job.expect("ready\n")
+        self.cluster.admin("pause", 5)
+        try:
+            with self.assertRaises(vproc.TryAgain) as caught:
+                self.farm.kill(job.job, signal="USR1", timeout=0.2)
+        finally:
+            self.cluster.admin("resume", 5)
+        self.farm.kill(job.job, signal="USR1", request_id=caught.exception.request_id)
+        job.send("\n")
+        self.assertEqual(job.finish(), (0, "signalled\n"))
+
+    def test_a_drain_shows_in_the_nodes_and_the_events(self):
+        events = self.farm.events()
+        with ThreadPoolExecutor() as pool:
+            first = pool.submit(next, (event for event in events if event["event"] == "node_draining"))
+            while not first.done():
+                self.farm.drain(4)
+                self.assertEqual(self.farm.nodes()[3].state, "draining")
+                self.farm.undrain(4)
+        events.close()
+        self.assertEqual(first.result()["node"], 4)
+
+    @unittest.skipUnless(all(map(importlib.util.find_spec, ("pip", "setuptools", "wheel"))), "needs pip")
+    def test_pip_installs_it(self):
+        source, target = shutil.copytree(PACKAGE, self.cluster.files / "source"), self.cluster.files / "installed"
+        subprocess.run([sys.executable, "-m", "pip", "install", "-q", "--no-index", "--no-build-isolation",
+                        "--target", target, source], check=True)
+        program = f"import vproc; print(len(vproc.Cluster(vp={VP!r}).nodes()))"
+        self.assertEqual(subprocess.check_output([sys.executable, "-c", program], cwd=target, env=self.cluster.environment()), b"5\n")

@@ -1,0 +1,143 @@
+"""vp events, top, metrics and web. `make test-tools` installs what the skipped tests need."""
+import json
+import re
+import shutil
+import subprocess
+import unittest
+import urllib.error
+import urllib.request
+
+from harness import VP, ClusterTest, eventually
+
+THREE_SLEEPERS = "sleep 1000 & sleep 1000 & sleep 1000 & echo ready; wait"
+
+
+def fetch(url, method="GET"):
+    """The status and the body."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    try:
+        with opener.open(urllib.request.Request(url, method=method), timeout=60) as response:
+            return response.status, response.read().decode()
+    except urllib.error.HTTPError as error:
+        return error.code, error.read().decode()
+
+
+class WatchTest(ClusterTest):
+    def setUp(self):
+        self.shot = self.job(THREE_SLEEPERS, node=1)
+        self.shot.expect("ready")
+
+
+class Events(WatchTest):
+    nodes = 5
+
+    def test_moves_deaths_and_node_changes_are_told_with_their_causes(self):
+        events, job = self.start("events", "--json", node=2), self.shot.job
+        child = next(row["pid"] for row in self.cluster.ask("ps", "--job", job) if row["pid"] != job)
+
+        def expect(kind, node, patience=60):
+            return json.loads(events.expect(rf'^{{.*"event":"{kind}","node":{node},.*}}$', patience)[0])
+
+        def is_watching():
+            self.cluster.must("migrate", child, 3)
+            self.cluster.must("migrate", child, 4)
+            try:
+                return expect("moved", 4, 0.5)
+            except AssertionError:
+                return None
+        self.assertLessEqual({"pid": child, "job": job, "from": 3}.items(), eventually(is_watching, "a move").items())
+        self.cluster.admin("kill", 4)
+        expect("node_suspect", 4)
+        expect("node_down", 4)
+        self.assertEqual(expect("lost", 4)["reason"], "killed by node failure")
+        self.cluster.admin("restart", 4)
+        expect("node_up", 4)
+        self.cluster.must("migrate", job, 4)
+        self.cluster.must("kill", "--job", job)
+        self.assertEqual(expect("leader_ended", 4)["reason"], "killed by signal TERM")
+
+
+class Top(WatchTest):
+    def test_it_shows_jobs_and_nodes_and_quits(self):
+        top = self.terminal(VP, "top")
+        top.expect("4 up")
+        top.expect(rf"{self.shot.job}\D.*\b4\b.*running")
+        top.type("n")
+        top.expect("MACHINE")
+        top.type("q")
+        self.assertEqual(top.status(), 0)
+
+    def test_it_needs_a_terminal(self):
+        self.assertRan(self.cluster.vp("top"), 2, stderr="needs a terminal")
+
+
+class Metrics(WatchTest):
+    def test_one_address_serves_every_node(self):
+        status, text = fetch(self.start("metrics", "--port", 0).line())
+        self.assertEqual(status, 200)
+        self.assertIn('vproc_nodes{state="up"} 4\n', text)
+        self.assertIn(f'vproc_job_processes{{job_id="{self.shot.job}"}} 4\n', text)
+        self.assertEqual(re.findall(r'^vproc_node_pieces_sent_total{node="(\d)"} [1-9]', text, re.M), list("1234"))
+
+    @unittest.skipUnless(shutil.which("promtool"), "needs promtool")
+    def test_promtool_accepts_them(self):
+        self.assertRan(subprocess.run(["promtool", "check", "metrics"], input=self.cluster.must("metrics"),
+                                      capture_output=True, text=True), 0)
+
+
+class Web(WatchTest):
+    def setUp(self):
+        super().setUp()
+        self.address = self.start("web").line()
+
+    def test_nothing_is_shown_or_done_without_the_token(self):
+        site, token = self.address.split("/?token=")
+        self.assertRegex(site, r"^http://127\.0\.0\.1:\d+$")
+        kill = f"{site}/signal?job={self.shot.job}&signal=KILL"
+        for url, method in ((f"{site}/?", "GET"), (f"{site}/farm?", "GET"), (kill, "POST")):
+            for wrong in ("", token[:-1], "0" * len(token)):
+                self.assertEqual(fetch(f"{url}&token={wrong}", method)[0], 401)
+        self.assertEqual(fetch(f"{kill}&token={token}")[0], 404)
+        self.assertEqual(json.loads(fetch(f"{site}/farm?token={token}")[1])["jobs"][0]["processes"], 4)
+        self.assertEqual(fetch(f"{kill}&token={token}", "POST")[0], 200)
+        self.assertEqual(self.shot.status(), 137)
+
+    @unittest.skipUnless(shutil.which("chromedriver"), "needs Chromium")
+    def test_the_page_stops_continues_drains_and_kills(self):
+        from selenium import webdriver
+        options = webdriver.ChromeOptions()
+        for argument in ("--headless", "--no-sandbox", "--disable-background-networking", "--no-proxy-server"):
+            options.add_argument(argument)
+        browser = webdriver.Chrome(options=options)
+        self.addCleanup(browser.quit)
+        hostile = self.job("echo '<img src=x onerror=\"document.title=1\">'; sleep 1000")
+        browser.get(self.address)
+        browser.execute_script("confirm = () => true")
+
+        def click(path):  # In one step, since the page is redrawn every second.
+            script = """const found = document.evaluate(arguments[0], document, null, 9).singleNodeValue;
+                        return found && (found.click(), true);"""
+            eventually(lambda: browser.execute_script(script, path), path)
+
+        def await_text(text):
+            eventually(lambda: text in browser.execute_script("return document.body.innerText"), text)
+
+        row = f"//tr[@class='job'][contains(td[1], '{self.shot.job}')]"
+        click(f"{row}//button[1]")
+        await_text("4 sleeping")
+        click(f"{row}//button[.='Stop']")
+        await_text("4 stopped")
+        self.assertEqual(self.cluster.states(self.shot.job), {"stopped"})
+        click(f"{row}//button[.='Continue']")
+        await_text("4 sleeping")
+        click("//*[@id='map']/button[1]")
+        click("//button[.='Drain']")
+        await_text("Safe to stop")
+        await_text("moved from node 1")
+        click("//button[.='Undrain']")
+        self.cluster.await_all_up()
+        click(f"{row}//button[.='Kill']")
+        self.assertEqual(self.shot.status(), 137)
+        await_text("killed by signal KILL")
+        await_text(str(hostile.job))
+        self.assertEqual(browser.title, "vproc")
