@@ -1,0 +1,26 @@
+# The balancer and the drain
+
+**Problem.** Even out a lopsided farm at 3,000 moves a minute or more, with no central scheduler, without herding or
+thrashing, and at no cost when the farm is even. 1,000 idle daemons have two cores between them.
+
+**No timer of its own.** A node judges its load when it sends a heartbeat, and is awake anyway. It takes a turn only if it
+has something to shed. `tests/balance/balancer_test.cc` checks that an even farm sends no message at all.
+
+**Ask before moving.** Loads are up to a second old, so many heavy nodes can see the same light one. The receiver
+alone knows what it has promised, so it grants the room, for one round trip. Moving blind was not built.
+
+**Sharing one rate.** On paper I tried two ways that need no help from the coordinators:
+- *The rate over all N nodes.* One heavy node in 1,000 would get 6 moves a minute.
+- *In proportion to a node's excess over the farm's whole load.* This is safe, but a node with 1,100 processes among 1,000 nodes with 800 would get 2 a minute.
+
+So a heartbeat has one more bit, "shedding", and the coordinators count the bits. A node raises it 2 s before its first move, so that
+the count is right from the start. In the test, 200 nodes shedding at once under a limit of 600 make between 400 and 600 moves in a minute.
+
+**Hungry, not runnable.** A launch makes thousands of processes runnable for a millisecond, and none is worth moving. Only a
+process that is seen running at two heartbeats in a row counts.
+
+**A drain keeps no state in the client.** The flag in the view drives it, and `vp drain` only asks how far it is. So the client,
+or the node that it talks to, may die without effect.
+
+**What went wrong.** The drain rebuilt its queue every 50 ms from the residents, those already leaving among them. By its turn such a
+process had landed elsewhere, and was moved a second time. The first drain test caught it.

@@ -1,0 +1,34 @@
+# Placement: how long a run?
+
+**Problem.** Ctrl-C costs about one message and its acknowledgement for each pair of a parent's node and a child's
+node. So siblings should share nodes. But a shot must also be spread. `verify_spread` in `bench/shot.py` wants it on at
+least half the farm (or one node for every 8 processes, if that is fewer), with no node above 10 times the mean.
+A parent chooses alone, at each fork, and does not know how large its job will be.
+
+**First guess: runs of 32.** That suits the main job, and nothing smaller. A shot of 4,000 workers needs 500 of 1,000
+nodes. Parents choose independently, so that takes about 700 runs: a mean length under 6. And a leader with 30
+workers cannot tell a shot of 20,000 from one of 1,000, in which a single run of 30 is already over the limit.
+
+**What a parent can know.** The number of its own children, and its *rank*: how many relatives were forked before it, which
+costs two bytes in the pvproc. Runs start at 1, go to 4, and grow towards 32 with the share of the farm that the job has
+probably covered. A cap that grows with the parent's own children protects small shots.
+
+The cap was chosen by running the real `Placer` over 6 farm sizes, 9 shot sizes and 13 group counts, 20 trials each
+(`tests/balance/placer_test.cc` has the same sweep). Pairs are the median of 20 launches of the main job.
+
+| Longest run, after k children | Shapes that failed at least once | Node pairs in the main job |
+|---|---|---|
+| 10 + k/16 | 11 | 3,057 |
+| 8 + k/48 | 2 | 3,294 |
+| 6 + k/24 | 2 | 3,435 |
+| **5 + k/32** | **0** | **3,724** |
+| 4 + k/32 | 0 | 4,050 |
+| always 32, after a job's first few | not swept: it fails by the sums above | 1,286 |
+
+I expected the rank to win back most of the difference. It does not, since the cap binds first in all but the largest groups.
+Spreading every shape of job costs about three times the pairs. `vp balance --run-length 32` is there for a farm whose
+jobs are all large, and to measure what the pairs cost in time.
+
+**Not "the lighter of two samples".** A node hears of only four others at each heartbeat, and a launch is over long before the
+next. So each parent walks its own tour of the farm, a stride that is coprime with its size, which needs no memory and never
+repeats a node early. Load enters as a 128-byte set of crowded nodes, which tours pass over.
