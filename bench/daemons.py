@@ -27,13 +27,8 @@ def started(options):
 
 class Daemons:
     def __init__(self, cluster):
-        require("VP_CLUSTER" in os.environ, "this mode needs --nodes, or VP_CLUSTER to name a local cluster")
-        folder, self.procs = os.path.realpath(os.environ["VP_CLUSTER"]) + "/", []
-        for proc in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(OSError):
-                if (proc / "comm").read_text() == "vpd\n" and folder in (proc / "cmdline").read_text():
-                    self.procs.append(proc)
-        require(len(self.procs) == len(cluster.nodes), f"found {len(self.procs)} daemons in {folder}")
+        self.procs = [Path(f"/proc/{row['pid']}") for row in cluster.ask("cluster", "status") if row["node"]]
+        require(len(self.procs) == len(cluster.nodes), "this mode needs every node on this machine")
 
     def private_kib(self):
         return sum(int(line.split()[1]) for proc in self.procs

@@ -1,4 +1,4 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Turns results.json into the tables and plots of docs/performance.md, between its two markers."""
 import argparse
 import json

@@ -24,3 +24,8 @@ or the node that it talks to, may die without effect.
 
 **What went wrong.** The drain rebuilt its queue every 50 ms from the residents, those already leaving among them. By its turn such a
 process had landed elsewhere, and was moved a second time. The first drain test caught it.
+
+On real daemons the test of a lopsided farm (362 processes on one of 6 nodes) failed in one of three runs: it never got down to 70 a node. I did not catch
+that run's state, but the others showed a likely cause. The model in the unit tests has all nodes beat together; real ones do not. A source reports its load just before its moves, and their
+destinations just after, so the mean counts a beat's moves twice: receivers filled to 65 where the mean was 60, and the source could think
+itself done. Now a receiver offers half its room at a time, and a source stops only after 2 s with no surplus.

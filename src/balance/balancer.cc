@@ -51,7 +51,9 @@ Load Balancer::measure(const LoadHints& hints) {
   if (heavy_beats_ == patience_beats && Load{.processes = now.processes}.is_well_above(hints_.mean)) {
     thinning_ = true;
   }
-  if (surplus(Weight::processes) == 0) thinning_ = false;
+  // Moves inflate the mean for a while, since their source reports before them and their destination after.
+  calm_beats_ = surplus(Weight::processes) == 0 ? std::min(calm_beats_ + 1, patience_beats) : 0;
+  if (calm_beats_ == patience_beats) thinning_ = false;
   return load();
 }
 
@@ -64,7 +66,7 @@ Load Balancer::load() const {
 
 bool Balancer::wants_review() const {
   return settings_.enabled && resting_beats_ == 0 && !hints_.light.empty() &&
-         (thinning_ || heavy_beats_ == patience_beats);
+         (surplus(Weight::processes) > 0 || heavy_beats_ == patience_beats);
 }
 
 std::uint32_t Balancer::surplus(Weight weight) const {
@@ -124,10 +126,11 @@ std::uint32_t Balancer::room_for(const AskRoom& ask) {
   const auto room = [](std::uint32_t own, std::uint32_t fair, std::uint32_t theirs) {
     return std::min(excess(fair, own), excess(theirs, own) / 2);
   };
-  const std::uint32_t count =
-      std::min(ask.count, ask.weight == Weight::busy
-                              ? room(expected.busy, hints_.mean.busy + one_core - 1, ask.load.busy) / one_core
-                              : room(expected.processes, hints_.mean.processes + 1, ask.load.processes));
+  const std::uint32_t cores = room(expected.busy, hints_.mean.busy + one_core - 1, ask.load.busy) / one_core;
+  // Half of it at a time, in case the mean is inflated.
+  const std::uint32_t places =
+      (room(expected.processes, hints_.mean.processes + 1, ask.load.processes) + 1) / 2;
+  const std::uint32_t count = std::min(ask.count, ask.weight == Weight::busy ? cores : places);
   // An arrival counts as hungry only after two heartbeats.
   const Duration life = ask.weight == Weight::busy ? 3 * beat : beat / 2;
   if (count > 0) promises_.push_back({timers_.now() + life, ask.weight, count});

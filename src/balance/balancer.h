@@ -54,6 +54,7 @@ class Balancer {
   LoadHints hints_;
   std::vector<Resident> running_, hungry_;  // Running at the last heartbeat, and at the last two.
   int heavy_beats_ = 0;                     // In a row, well above the mean.
+  int calm_beats_ = 0;                      // In a row, with no surplus.
   int resting_beats_ = 0;                   // Left, after finding nothing that can move.
   bool thinning_ = false;                   // Shedding by number, until close to the mean.
 

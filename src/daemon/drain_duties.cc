@@ -30,7 +30,12 @@ struct StreamDuty {
 void add_drain_duties(Node& node, Streams& streams, const Ledger& ledger, const JobService& jobs) {
   balance::Drain& drain = node.balance().drain();
   drain.add_duty(StreamDuty{node, streams});
-  drain.add_duty([&] { return DrainProgress{jobs.is_idle() ? "" : "its clients to go to other nodes"}; });
+  drain.add_duty([&]() -> DrainProgress {
+    if (jobs.is_idle()) return {};
+    if (node.balance().placer().next_peer() == no_node)
+      return {.stuck = {"its clients: no other node can take them"}};
+    return {.waiting_for = "its clients to go to other nodes"};
+  });
   drain.add_duty([&] { return DrainProgress{ledger.is_flushed() ? "" : "job records to be stored"}; });
 }
 

@@ -1,4 +1,5 @@
 """vp events, top, metrics and web. `make test-tools` installs what the skipped tests need."""
+import importlib.util
 import json
 import re
 import shutil
@@ -102,7 +103,7 @@ class Web(WatchTest):
         self.assertEqual(fetch(f"{kill}&token={token}", "POST")[0], 200)
         self.assertEqual(self.shot.status(), 137)
 
-    @unittest.skipUnless(shutil.which("chromedriver"), "needs Chromium")
+    @unittest.skipUnless(shutil.which("chromedriver") and importlib.util.find_spec("selenium"), "needs Chromium and Selenium")
     def test_the_page_stops_continues_drains_and_kills(self):
         from selenium import webdriver
         options = webdriver.ChromeOptions()
