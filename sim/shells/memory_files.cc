@@ -94,6 +94,7 @@ void MemoryFiles::open(const Job&, std::string path, int flags, std::uint32_t,
 }
 
 OrErrno<FileStatus> MemoryFiles::status_of(const std::string& path) const {
+  if (path.ends_with('/') && disk_.find(path)) return tl::unexpected(ENOTDIR);
   if (const auto inode = disk_.find(path))
     return FileStatus{.mode = S_IFREG | 0644, .size = inode->bytes.size(), .inode = inode->number};
   if (disk_.list(path)) return FileStatus{.mode = S_IFDIR | 0755};

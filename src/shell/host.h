@@ -20,7 +20,7 @@ struct ShellOptions {
   std::uint32_t max_depth = 20'000;  // Of calls, loops and redirections, one inside another.
   std::size_t max_process_bytes = std::size_t{256} << 20;
   std::size_t max_job_bytes = std::size_t{2} << 30;  // On this node.
-  // For tests: after every step, each process is replaced by a copy restored from its image.
+  // For tests: before every step, each process is replaced by a copy restored from its image.
   bool restore_every_step = false;
 };
 

@@ -12,13 +12,8 @@ constexpr std::uint32_t image_version = 1;
 
 enum class ImageKind : std::uint8_t { shell, sleep };
 
-// The fuzzer could never get past a checksum, and a hostile peer could.
-std::uint32_t checksum([[maybe_unused]] std::string_view bytes) {
-#ifdef FUZZING_BUILD_MODE_UNSAFE_FOR_PRODUCTION
-  return 0;
-#else
+std::uint32_t checksum(std::string_view bytes) {
   return static_cast<std::uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
-#endif
 }
 
 template <class T>

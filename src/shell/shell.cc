@@ -19,16 +19,13 @@ Shell::~Shell() {
 }
 
 void Shell::run() {
-  if (run_slice() && services_.options.restore_every_step && !has_call_in_flight()) restore_in_place();
-}
-
-bool Shell::run_slice() {
+  if (services_.options.restore_every_step && !has_call_in_flight()) restore_in_place();
   Process process(state_, *self_, services_);
   if (services_.options.restore_every_step) process.fuel = 1;
   const std::int64_t fuel = process.fuel;
   if (state_.foreground != nullptr || state_.jobs != nullptr) reap(process);
   Flow flow = interpret(process);
-  if (process.has_ended) return false;
+  if (process.has_ended) return;
 
   // No unit of fuel allocates much, so measuring this seldom keeps both the cost and the overshoot small.
   unaudited_fuel_ += static_cast<std::uint32_t>(std::min<std::int64_t>(fuel - process.fuel, 1 << 30));
@@ -44,7 +41,6 @@ bool Shell::run_slice() {
   }
   is_waiting_ = flow == Flow::blocked && process.scratch().effects.empty();
   if (flow == Flow::again) self_->wake();
-  return true;
 }
 
 void Shell::audit(Process& process) {

@@ -30,7 +30,6 @@ class Shell final : public Pproc {
     std::size_t bytes = 0;
   };
 
-  bool run_slice();  // False once the process has ended.
   void audit(Process& process);
   bool has_call_in_flight() const;
   void restore_in_place();

@@ -1,0 +1,23 @@
+add_library(shell_workbench STATIC workbench.cc)
+target_link_libraries(shell_workbench PUBLIC vproc_sim_shells)
+vproc_test(shell USES shell_workbench)
+
+vproc_program(simulated-vsh SOURCES simulated_vsh.cc USES vproc_sim_shells)
+set(compare ${CMAKE_CURRENT_SOURCE_DIR}/compare.py)
+add_test(NAME shell_scripts COMMAND ${compare} $<TARGET_FILE:vsh>)
+add_test(NAME shell_scripts_restored COMMAND ${compare} --restore $<TARGET_FILE:vsh>)
+add_test(NAME shell_scripts_moved COMMAND ${compare} --managed-only $<TARGET_FILE:simulated-vsh> 1)
+
+# `make fuzz-shell` builds these with libFuzzer and the sanitizers. Any other build mutates blindly.
+set(seeds ${CMAKE_CURRENT_BINARY_DIR}/seeds)
+add_test(NAME shell_fuzz_seeds COMMAND ${compare} --export ${seeds})
+set_tests_properties(shell_fuzz_seeds PROPERTIES FIXTURES_SETUP shell_seeds)
+foreach(input script image)
+  if(VPROC_SANITIZE MATCHES fuzzer)
+    vproc_program(fuzz-${input}s SOURCES ${input}_fuzzer.cc USES shell_workbench -fsanitize=fuzzer)
+  else()
+    vproc_program(fuzz-${input}s SOURCES ${input}_fuzzer.cc blind_fuzzer.cc USES shell_workbench)
+  endif()
+  add_test(NAME shell_fuzz_${input}s COMMAND fuzz-${input}s -runs=20000 ${seeds})
+  set_tests_properties(shell_fuzz_${input}s PROPERTIES FIXTURES_REQUIRED shell_seeds)
+endforeach()

@@ -1,0 +1,15 @@
+// What the shell's fuzzers share.
+#pragma once
+
+#include "shell/host.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size);
+
+namespace vproc {
+
+// Small enough that a fuzzer reaches each of them quickly.
+inline constexpr ShellOptions tight_limits{
+    .max_depth = 100, .max_process_bytes = 1 << 18, .max_job_bytes = 1 << 20};
+inline constexpr std::uint32_t few_processes = 12;
+
+}  // namespace vproc
