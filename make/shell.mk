@@ -5,8 +5,8 @@ FUZZ_SECONDS ?= 1800
 .PHONY: fuzz-shell bench-shell
 
 fuzz-shell:
-	@tools/install-packages tools/packages/build.txt tools/packages/test.txt
-	CC=clang CXX=clang++ cmake -S . -B $(FUZZ_BUILD) -G Ninja -DVPROC_SANITIZE=fuzzer-no-link,address,undefined
+	@tools/install-packages tools/packages/build.txt tools/packages/fuzz.txt
+	CC=clang-16 CXX=clang++-16 cmake -S . -B $(FUZZ_BUILD) -G Ninja -DVPROC_SANITIZE=fuzzer-no-link,address,undefined
 	cmake --build $(FUZZ_BUILD) -j $(JOBS) --target fuzz-scripts fuzz-images
 	tests/shell/compare.py --export $(FUZZ_BUILD)/scripts
 	mkdir -p $(FUZZ_BUILD)/images

@@ -10,7 +10,8 @@ namespace vproc::shell {
 namespace {
 
 // Applies a clause of chmod's notation, such as go-w, to the permissions that a mask allows.
-std::optional<std::uint32_t> apply_clause(std::string_view clause, std::uint32_t allowed) {
+std::optional<std::uint32_t> apply_clause(std::string_view clause, std::uint32_t allowed,
+                                          std::uint32_t at_first) {
   constexpr std::string_view classes = "ugoa", permissions = "rwxXst";
   constexpr std::array<std::uint32_t, 6> class_bits{0700, 070, 07, 0777},
       permission_bits{0444, 0222, 0111, 0111};
@@ -28,7 +29,7 @@ std::optional<std::uint32_t> apply_clause(std::string_view clause, std::uint32_t
     for (const char letter : letters) {
       const std::size_t copied = classes.substr(0, 3).find(letter), permission = permissions.find(letter);
       if (copied == permission) return std::nullopt;
-      bits |= copied < 3 ? (allowed >> (6 - 3 * copied) & 7) * 0111 : permission_bits[permission];
+      bits |= copied < 3 ? (at_first >> (6 - 3 * copied) & 7) * 0111 : permission_bits[permission];
     }
     if (op != '+' && op != '-' && op != '=') return std::nullopt;
     if (op == '=') allowed &= ~who;
@@ -43,8 +44,9 @@ std::uint32_t parse_mask(std::string_view text, std::uint32_t mask) {
     if (error != std::errc{} || end != text.end()) raise_error("Illegal number: {}", text);
     return mask & 0777;
   }
+  const std::uint32_t at_first = ~mask & 0777;
   for (const std::string_view clause : split(text, ',')) {
-    const std::optional<std::uint32_t> allowed = apply_clause(clause, ~mask & 0777);
+    const std::optional<std::uint32_t> allowed = apply_clause(clause, ~mask & 0777, at_first);
     if (!allowed) raise_error("Illegal mode: {}", text);
     mask = ~*allowed & 0777;
   }

@@ -152,6 +152,8 @@ Outcome getopts(Invocation& call) {
   }
   if (value) {
     process.assign(names::optarg, std::move(*value));
+  } else if (result == letter && result != '?') {
+    process.assign(names::optarg, {});
   } else if (letter != 0) {
     process.unset(names::optarg);
   }

@@ -32,14 +32,15 @@ enum class Op : std::uint8_t {
   fail_unset,  // Pops the message.
   fail_malformed,
 
-  // Simple commands. Each of these pops a word, except the last three.
+  // Simple commands. Each of these pops a word, except the last four.
   assign,
   assign_scoped,
   append,    // a="$a<word>"
   redirect,  // Descriptor `a`, as `flags & kind_mask` says. Jumps if that fails.
   open_scope,
   close_scope,
-  call,  // Takes all the words.
+  keep_scope,  // Closes it, and undoes nothing.
+  call,        // Takes all the words.
 
   // Control.
   check,  // Between commands: runs traps, and obeys `set -e`.

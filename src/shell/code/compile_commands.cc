@@ -57,7 +57,7 @@ Code Compiler::compile(const ast::Command& command) {
   compiler.line_ = command.line;
   const auto* sequence = std::get_if<ast::Sequence>(&command.is);
   if (sequence == nullptr || !sequence->commands.empty()) {
-    compiler.code_.mentions = compiler.routine(command, 0);
+    compiler.code_.mentions = compiler.routine([&] { compiler.command(command, 0); });
   } else {
     compiler.emit(Op::end);  // A blank line leaves $? alone.
   }
@@ -68,9 +68,9 @@ Compiler::Label Compiler::emit(Op op, Flags flags, std::uint32_t a, Label b) {
   return add(code_.instructions, {op, flags, a, b, line_});
 }
 
-Mentions Compiler::routine(const ast::Command& body, Flags flags) {
+Mentions Compiler::routine(const std::function<void()>& compile_body) {
   Mentions outer = std::exchange(mentions_, {});
-  command(body, flags);
+  compile_body();
   emit(Op::end);
   mentions_.remove_duplicates();
   outer.add(mentions_);
@@ -162,13 +162,25 @@ void Compiler::fork(ForkSite::Kind kind, const ast::Command& body, Flags flags) 
   const Label start = emit(Op::fork, flags);
   for (const ast::Command* stage : stages) {
     site.stages.push_back(here());
-    // A stage is a subshell already.
-    const auto* parenthesized =
-        stage->redirections.empty() ? std::get_if<ast::Subshell>(&stage->is) : nullptr;
-    site.mentions.add(routine(parenthesized != nullptr ? *parenthesized->body : *stage, last));
+    site.mentions.add(routine([&] { forked_stage(*stage); }));
   }
   code_.instructions[start].a = add(code_.forks, std::move(site));
   land(start);
+}
+
+// A stage is a subshell already, so parentheses around all of it need no second fork.
+void Compiler::forked_stage(const ast::Command& stage) {
+  const ast::Command& whole = innermost(stage);
+  const auto* parenthesized = std::get_if<ast::Subshell>(&whole.is);
+  if (parenthesized == nullptr) return command(whole, last);
+  std::vector<Label> failures;
+  if (!whole.redirections.empty()) {
+    failures = open_scope(whole.redirections, 0);
+    emit(Op::keep_scope);
+  }
+  forked_stage(*parenthesized->body);
+
+  for (const Label failure : failures) land(failure);
 }
 
 void Compiler::compound(const ast::Command& node, Flags flags) {
@@ -205,7 +217,7 @@ void Compiler::compound(const ast::Command& node, Flags flags) {
           },
           [&](const ast::Function& function) {
             const Label define = emit(Op::define);
-            FunctionSite site{Text(function.name), here(), routine(*function.body, 0)};
+            FunctionSite site{Text(function.name), here(), routine([&] { command(*function.body, 0); })};
             code_.instructions[define].a = add(code_.functions, std::move(site));
             land(define);
           }},

@@ -1,6 +1,7 @@
 // Turns a syntax tree into Code. Commands are in compile_commands.cc, and words in compile_words.cc.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "shell/code/code.h"
@@ -29,13 +30,14 @@ class Compiler {
     return static_cast<std::uint32_t>(table.size() - 1);
   }
   // Compiles code that starts afresh and runs to an `end`, and returns what it mentions.
-  Mentions routine(const ast::Command& body, Flags flags);
+  Mentions routine(const std::function<void()>& compile_body);
 
   void command(const ast::Command& command, Flags flags);
   std::vector<Label> open_scope(const std::vector<ast::Redirection>& redirections, Flags flags);
   void simple(const ast::Simple& simple, const std::vector<ast::Redirection>& redirections, Flags flags);
   void assignment(const ast::Assignment& assignment, Op op);
   void fork(ForkSite::Kind kind, const ast::Command& body, Flags flags);
+  void forked_stage(const ast::Command& stage);
   void compound(const ast::Command& command, Flags flags);
   void and_or(const ast::AndOr& chain, Flags flags);
   void if_clause(const ast::If& clause, Flags flags);

@@ -107,6 +107,7 @@ Flow execute(Process& process, const Code& code, const Instruction& i) {
     case Op::redirect: return jump_if(!try_redirect(process, i), process, i);
     case Op::open_scope: push_frame(process, Scope{i.has(Instruction::scoped)}); break;
     case Op::close_scope: top_frame<Scope>(state), pop_frame(process); break;
+    case Op::keep_scope: top_frame<Scope>(state), state.frames.pop_back(); break;
     case Op::call: return call_command(process, i);
 
     case Op::check: return check(process, i);

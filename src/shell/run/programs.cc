@@ -51,6 +51,21 @@ std::unique_ptr<Pproc> executor(Process& process, Words words) {
   return std::make_unique<Shell>(process.services, std::move(child));
 }
 
+// The start of our command line, if the file is a script for us: it names vsh, or execve would say ENOEXEC.
+std::optional<std::vector<std::string>> options_for_vsh(std::string_view first_line) {
+  if (first_line.starts_with("\177ELF")) return std::nullopt;
+  std::vector<std::string> words{"vsh"};
+  if (first_line.starts_with("#!")) {
+    std::vector<std::string_view> given = split(first_line.substr(2), ' ');
+    std::erase(given, "");
+    if (!given.empty() && given.front().ends_with("/env")) given.erase(given.begin());
+    if (given.empty() || (given.front() != "vsh" && !given.front().ends_with("/vsh"))) return std::nullopt;
+    words.insert(words.end(), given.begin() + 1, given.end());
+  }
+  words.emplace_back("--");
+  return words;
+}
+
 std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_view search_path) {
   const std::string_view name = words.front();
   if (name == "sleep") {
@@ -65,12 +80,15 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   if (!path) cannot_run(name, path.error());
   const Answer& header = process.ask([&] { return Io::load(process.absolute(*path), header_size); });
   Program program = program_of(process, *path, words);
+  // A real vsh would be a cluster of its own, and could not trace its programs while we trace it.
+  if (path->ends_with("/vsh")) return new_shell(process, std::move(program));
   const std::string_view first_line = std::string_view(header.data).substr(0, header.data.find('\n'));
-  if (header.error == 0 && !first_line.starts_with("#!") && !first_line.starts_with("\177ELF")) {
-    // Where execve would say ENOEXEC, the file is a script for this shell.
+  const std::optional<std::vector<std::string>> options =
+      header.error == 0 ? options_for_vsh(first_line) : std::nullopt;
+  if (options) {
     if (first_line.find('\0') != std::string_view::npos) cannot_run(name, ENOEXEC);
     program.arguments.front() = *path;
-    program.arguments.insert(program.arguments.begin(), {"vsh", "--"});
+    program.arguments.insert(program.arguments.begin(), options->begin(), options->end());
     return new_shell(process, std::move(program));
   }
   if (process.services.launcher == nullptr) cannot_run(name, ENOSYS);

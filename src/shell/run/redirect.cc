@@ -41,6 +41,9 @@ Stream stream_for(Process& process, Kind kind, std::string_view target) {
 
 void redirect(Process& process, int descriptor, Kind kind) {
   require_intact(!process.scratch().words.empty());
+  if (kind == Kind::duplicate && parse_count(process.scratch().words.back()) == descriptor) {
+    return void(process.pop_word());
+  }
   Stream stream = stream_for(process, kind, process.scratch().words.back());
   process.pop_word();
   Descriptors& descriptors = process.state.descriptors;

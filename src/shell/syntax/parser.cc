@@ -174,11 +174,13 @@ ast::If Parser::if_clause() {
 }
 
 ast::For Parser::for_clause() {
+  expand_aliases(false);
   const std::string* name = token_.kind == Token::Kind::word ? ast::bare_text(token_.word) : nullptr;
   if (name == nullptr || !is_name(*name)) in_.fail("Bad for loop variable");
   ast::For result{*name};
   advance();
   skip_newlines();
+  expand_aliases(false);
   if (accept("in")) {
     while (token_.kind == Token::Kind::word) result.words.push_back(take_word());
     if (!at(";") && token_.kind != Token::Kind::newline) unexpected();
