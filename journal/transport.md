@@ -24,6 +24,17 @@ to the client. A signed token sent inside TLS would have needed a server certifi
 
 *What failed:* every handshake, at first. We had set `SSL_VERIFY_PEER` on both ends, to rule out certificates; it works once only the client sets it.
 
+### Handshakes under overload
+
+The main job at full size passed at once on Unix sockets, and failed on `--transport tls` while the load average was about 240. No node
+died, but a client gave up on its node, which had not answered a ping for 1.5 s. We did not profile it; reading the code gave two causes.
+A node that starts a shot did all its handshakes, up to 1,000, before its next turn. And every peer that seemed silent was probed through
+a relay, which opened yet more connections: the daemons held 291,000 descriptors afterwards.
+
+Now handshakes share 5 ms of each round of the loop, and relays wait while the kernel says that TCP is getting through. The next run
+passed, with 125,000 descriptors afterwards (9 trials; Ctrl-C 101 ms and launch 666 ms at the median). The load average was then 120 to 150,
+so the two runs are not a fair comparison. Over TLS the median node kept 8.3 MiB of private memory after the job, and the largest 62 MiB.
+
 ## Our own epoll set inside Asio: a wrong guess, kept for another reason
 
 We wrote `Poller` believing that Asio spends two or three system calls on each small message. Then we measured the CPU to take in

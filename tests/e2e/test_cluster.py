@@ -65,9 +65,15 @@ class Lifecycle(FolderTest):
         self.assertEqual(len(processes_in(cluster.folder)), 5 + 3)
         self.assertIn("already running", cluster.vp("cluster", "up").stderr)
 
+        program = cluster.start("run", "--place", "here", "cat", node=2)
+        self.addCleanup(program.close)
+        program.send("running\n")
+        program.expect("running")
         cluster.admin("pause", "2", "etcd1")
         cluster.admin("down")
         self.assertEqual(processes_in(cluster.folder), [])
+        program.close()
+        eventually(lambda: processes_in(self.scratch) == [], "the real program to end with its daemon")
         self.assertFalse(cluster.folder.exists())
         self.assertIn("vp cluster up", cluster.vp("nodes").stderr)
 
@@ -81,6 +87,15 @@ class Lifecycle(FolderTest):
         self.assertIn("out of cheese", done.stderr)
         self.assertEqual(processes_in(self.scratch), [])
         self.assertEqual(sorted(os.listdir(self.scratch)), ["vp", "vpd"])
+
+    def test_a_folder_of_the_users_own_is_never_taken_for_a_cluster(self):
+        diary = self.scratch / "private/diary"
+        diary.parent.mkdir()
+        diary.touch()
+        cluster = self.folder(".")
+        self.assertIn("in the way", cluster.vp("cluster", "up").stderr)
+        cluster.admin("down")
+        self.assertEqual(os.listdir(diary.parent), ["diary"])
 
     def test_clusters_in_two_folders_do_not_meet(self):
         one, other = self.up(1), self.up(2, "deep" * 40)

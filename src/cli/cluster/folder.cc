@@ -95,6 +95,10 @@ Outcome<std::vector<Server>> parse_servers(const std::vector<std::string>& words
   return servers;
 }
 
+bool Folder::holds_cluster(const fs::path& path) {
+  return ::access((path / "private/locks").c_str(), F_OK) == 0 || errno == EACCES;
+}
+
 Outcome<Folder> Folder::create(const fs::path& path) {
   const mode_t mask = ::umask(022);
   std::error_code error;
@@ -102,7 +106,15 @@ Outcome<Folder> Folder::create(const fs::path& path) {
   ::umask(mask);
   if (error) return failure(fmt::format("{}: {}", path.native(), error.message()));
   if (auto ours = check_ours(path, 002); !ours) return failure(ours.error());
+  if (holds_cluster(path)) return open(path);
+  for (const char* name : {"private", "nodes"}) {  // `down` will remove both.
+    if (exists(path / name, error) && !is_empty(path / name, error))
+      return failure(
+          fmt::format("{} is in the way; set VP_CLUSTER to another folder", (path / name).native()));
+  }
   ::mkdir((path / "private").c_str(), 0700);
+  if (!Fd(::open((path / "private/locks").c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)))
+    return system_failure(path.native());
   return open(path);
 }
 
@@ -110,12 +122,12 @@ Outcome<Folder> Folder::open(const fs::path& path) {
   std::error_code ignored;
   if (auto ours = check_ours(path, 002); !ours && exists(path, ignored)) return failure(ours.error());
   const fs::path secrets = path / "private";
-  if (!exists(secrets, ignored))
+  if (!holds_cluster(path))
     return failure(fmt::format("there is no cluster in {}; start one with `vp cluster up`", path.native()));
   if (auto ours = check_ours(secrets, 002); !ours) return failure(ours.error());
   ::chmod(secrets.c_str(), 0700);  // A copy from another machine may have lost its mode.
   ::mkdir((secrets / "logs").c_str(), 0700);
-  Fd locks(::open((secrets / "locks").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
+  Fd locks(::open((secrets / "locks").c_str(), O_RDWR | O_CLOEXEC));
   if (!locks) return system_failure(secrets.native());
   return Folder(absolute(path, ignored), std::move(locks));
 }

@@ -40,6 +40,8 @@ Outcome<std::vector<Server>> parse_servers(const std::vector<std::string>& words
 
 class Folder {
  public:
+  // Also true of one that is closed to us.
+  static bool holds_cluster(const std::filesystem::path& path);
   // Both refuse a folder that another user could have prepared.
   static Outcome<Folder> create(const std::filesystem::path& path);
   static Outcome<Folder> open(const std::filesystem::path& path);

@@ -147,7 +147,7 @@ int cluster_up(const UpOptions& options) {
 
 int cluster_down(bool keep) {
   const auto path = net::own_cluster_folder();
-  if (std::error_code ignored; !exists(path / "private", ignored)) return success;
+  if (!Folder::holds_cluster(path)) return success;
   const auto stopped = Folder::open(path).and_then([&](const Folder& folder) {
     folder.claim();
     return stop_all(folder, keep);
