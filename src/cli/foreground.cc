@@ -34,12 +34,7 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
                        .interrupted = [this] { on_interrupt(); },
                        .stopping = [this] { devices_.restore_terminal(); },
                        .continued = [this] { devices_.resume_terminal(); },
-                       .exasperated =
-                           [this] {
-                             drop_output_ = true;
-                             status_ =
-                                 complain(try_again, fmt::format("job {} has not ended yet", job_->number));
-                           }}) {
+                       .exasperated = [this] { give_up(); }}) {
   cluster_.on_reconnect([this] { relay_.on_reconnect(); });
 }
 
@@ -150,6 +145,11 @@ void Foreground::on_interrupt() {
       warn("waiting for " + printable(rows->front().waiting_for));
     });
   });
+}
+
+void Foreground::give_up() {
+  drop_output_ = true;
+  status_ = complain(try_again, "the cluster is not answering, so the job may not have ended: see 'vp jobs'");
 }
 
 // As with any shell, `exit` gives the terminal back at once, and leaves background commands running.

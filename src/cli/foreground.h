@@ -37,6 +37,7 @@ class Foreground {
   bool shell_is_reading() const;
   std::optional<Pgid> offer_to_foreground(int signal);
   void on_interrupt();
+  void give_up();
   void leave_if_shell_has_ended();
   void after(Duration delay, std::function<void()> action);
   bool is_done() const;

@@ -10,6 +10,7 @@
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/foreground.h"
+#include "cli/table.h"
 
 namespace vproc::cli {
 namespace {
@@ -93,6 +94,9 @@ int launch(Options& options, Words arguments, Keys keys) {
   launch.directory = working_directory();
   launch.umask = umask(0);
   umask(launch.umask);
+  if (client::request_frame(1, options.request).size() > client::longest_request / 2) {
+    return complain(final_no, "the script and environment are too long to send: put the script in a file");
+  }
   if (options.detach) return start_detached(std::move(options.request));
   return Foreground::start(std::move(options.request), keys);
 }
@@ -106,7 +110,8 @@ int run(Options& options, Words words) {
   if (words.empty() && !options.text) {
     return complain(usage_error, "name a script or program, or give -c TEXT. See 'vp run --help'.");
   }
-  options.request.command = options.text.value_or(fmt::to_string(fmt::join(words, " ")));
+  options.request.command =
+      shortened(options.text.value_or(fmt::to_string(fmt::join(words, " "))), JobRecord::max_command);
   auto invocation = options.text ? Invocation{{"-c", "--", *options.text}} : invocation_of(words.front());
   if (!invocation) return not_found;
   words.insert(words.begin(), invocation->before.begin(), invocation->before.end());

@@ -45,10 +45,13 @@ SignalRelay::SignalRelay(client::Client& cluster, Hooks hooks)
       signals_(cluster.loop(), hold_signals()),
       deaf_to_terminal_(is_ignored(SIGINT)),
       suspend_deadline_(cluster.loop()),
-      last_queued_{client::random_name(), 0} {}
+      last_queued_{client::random_name(), 0} {
+  await_signals();
+}
 
 void SignalRelay::aim(const client::Attached& job) {
-  if (!std::exchange(job_, job)) await_signals();
+  job_ = job;
+  for (const int signal : std::exchange(early_, {})) take(signal, false);
 }
 
 void SignalRelay::await_signals() {
@@ -64,11 +67,17 @@ void SignalRelay::await_signals() {
 
 void SignalRelay::take(int signal, bool from_terminal) {
   if (signal == SIGINT && from_terminal && deaf_to_terminal_) return;
+  if (!job_) return hold(signal);
   if (signal == SIGTERM || signal == SIGHUP) return interrupt(signal);
   if (const auto group = hooks_.foreground(signal)) return send_in_turn(Scope::of(*group), signal);
   if (signal == SIGINT) return interrupt(signal);
   if (signal == SIGTSTP) return suspend();
   send_in_turn(Scope::of(job_->job), signal);
+}
+
+void SignalRelay::hold(int signal) {
+  const bool repeated = !early_.insert(signal).second;
+  if (repeated && (signal == SIGINT || signal == SIGTERM)) hooks_.exasperated();
 }
 
 void SignalRelay::interrupt(int signal) {

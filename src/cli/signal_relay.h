@@ -4,6 +4,7 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
+#include <set>
 
 #include "client/client.h"
 #include "client/job_requests.h"
@@ -18,7 +19,7 @@ class SignalRelay {
     std::function<std::optional<Pgid>(int signal)> foreground;
     std::function<void()> interrupted;          // At each INT, TERM or HUP for the whole job.
     std::function<void()> stopping, continued;  // Around vp's own stop.
-    std::function<void()> exasperated;          // Ctrl-C yet again, long after a SIGKILL that did not help.
+    std::function<void()> exasperated;  // Ctrl-C yet again, when the cluster has not acted on the last.
   };
 
   // From here on the signals are held, until `aim` names the job.
@@ -31,6 +32,7 @@ class SignalRelay {
  private:
   void await_signals();
   void take(int signal, bool from_terminal);
+  void hold(int signal);
   void interrupt(int signal);
   void suspend();
   void stop_self();
@@ -42,6 +44,7 @@ class SignalRelay {
   boost::asio::posix::stream_descriptor signals_;
   bool deaf_to_terminal_ = false;  // vp was started with `&`, so the terminal's Ctrl-C is not meant for it.
   std::optional<client::Attached> job_;
+  std::set<int> early_;  // What came before the job was named.
 
   enum class Stage : std::uint8_t { running, interrupting, in_grace, killing } stage_ = Stage::running;
   Instant killed_at_{};

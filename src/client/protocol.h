@@ -16,6 +16,8 @@ namespace vproc::client {
 // Rises when an existing message changes. A new request needs no new version.
 inline constexpr std::uint32_t protocol_version = 1;
 
+inline constexpr std::size_t longest_request = 8 << 20;  // Bytes. Answers may be longer.
+
 // Chosen by the client, and unique among its unanswered calls.
 using CallId = std::uint64_t;
 inline constexpr CallId no_call = 0;  // A notice: the daemon answers only if it ends the connection.

@@ -14,6 +14,7 @@ using boost::asio::posix::stream_descriptor;
 constexpr Duration tick_period = 250ms;
 constexpr Duration ping_after = 2 * tick_period;
 constexpr Duration dial_timeout = 750ms;  // Dialing blocks, so this bounds how long a signal may wait.
+constexpr Duration longest_silence = 30s;
 constexpr std::size_t max_former = 16;
 constexpr CallId ping_call = ~CallId{0};
 
@@ -103,24 +104,32 @@ void Uplink::tick() {
   silent_for_ += tick_period;
   if (silent_for_ == ping_after) send(request_frame(ping_call, Ping{}));
   await_tick(tick_period);
-  if (!line_ || silent_for_ >= ping_after + options_.silence) move_on();
+  if (line_ && silent_for_ < ping_after + options_.silence) return;
+  const bool was_silent = line_ != nullptr;
+
+  // It may be our own request that keeps each node busy, and it must get its answer in the end.
+  if (move_on() && was_silent && !options_.outwait_stalls) {
+    options_.silence = std::min(2 * options_.silence, longest_silence);
+  }
 }
 
-void Uplink::move_on() {
+bool Uplink::move_on() {
   net::DialOptions wanted{.avoid = {node_}, .timeout = dial_timeout};
   for (const net::Dialed& left : former_) wanted.avoid.push_back(left.node);
   const Instant began = net::now();
   auto dialed = dialer_.connect(wanted);
   if (dialed) {
     adopt(std::move(*dialed));
-    return listener_.on_reconnect();
+    listener_.on_reconnect();
+    return true;
   }
-  if (line_ && options_.outwait_stalls) return;
+  if (line_ && options_.outwait_stalls) return false;
   searching_for_ += tick_period + std::min(net::now() - began, dial_timeout);
-  if (dialed.error().retryable && searching_for_ < options_.persistence) return;
+  if (dialed.error().retryable && searching_for_ < options_.persistence) return false;
   searching_for_ = {};
   listener_.on_give_up({Error::outcome_unknown, fmt::format("lost node {}, and found no other: {}",
                                                             number_of(node_), dialed.error().reason)});
+  return false;
 }
 
 }  // namespace vproc::client

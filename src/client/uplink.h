@@ -25,7 +25,7 @@ class Uplink {
   NodeId node() const { return node_; }
   boost::asio::io_context& loop() { return loop_; }
   void send(std::string_view frame);  // Dropped while there is no line.
-  void move_on();
+  bool move_on();                     // False if no node answered.
 
  private:
   struct Line;

@@ -132,7 +132,7 @@ void Session::close() {
   for (auto& [id, call] : std::exchange(calls_, {})) {
     if (call.on_abandoned) call.on_abandoned();
   }
-  sessions_.sessions_.erase(shared_from_this());
+  sessions_.forget(*this);
 }
 
 }  // namespace vproc

@@ -10,7 +10,19 @@ Sessions::Sessions(Node& node, const SessionLimits& limits) : node_(node), limit
 }
 
 std::weak_ptr<Session> Sessions::open(Caller caller, std::unique_ptr<ClientLine> line) {
-  return *sessions_.insert(std::make_shared<Session>(*this, std::move(caller), std::move(line))).first;
+  const auto session = std::make_shared<Session>(*this, std::move(caller), std::move(line));
+  sessions_.insert(session);
+  if (++open_by_user_[session->caller().uid] > limits_.per_user) {
+    session->dismiss({Error::unavailable, "you have too many connections to this node"});
+    session->wake();
+  }
+  return session;
+}
+
+void Sessions::forget(Session& session) {
+  const Uid user = session.caller().uid;
+  if (sessions_.erase(session.shared_from_this()) != 0 && --open_by_user_[user] == 0)
+    open_by_user_.erase(user);
 }
 
 void Sessions::flush() {

@@ -20,6 +20,8 @@ struct SessionLimits {
   std::size_t backlog = 8 << 20;
   // With this much unread in all, the client that is furthest behind is cut off.
   std::size_t total_backlog = 512 << 20;
+  // So that one user cannot take all of a node's descriptors.
+  std::size_t per_user = 2000;
 };
 
 // Must be destroyed with its Node, with no turn in between.
@@ -53,6 +55,7 @@ class Sessions {
     std::function<bool(Session&, client::CallId, std::string_view body)> serve;  // False if damaged.
   };
 
+  void forget(Session& session);
   void flush();
   void shed_backlog();
 
@@ -60,6 +63,7 @@ class Sessions {
   SessionLimits limits_;
   std::map<std::string_view, Route> routes_;
   std::set<std::shared_ptr<Session>> sessions_;
+  std::map<Uid, std::size_t> open_by_user_;
   std::vector<std::weak_ptr<Session>> to_flush_;
 };
 

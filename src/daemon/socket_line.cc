@@ -3,13 +3,11 @@
 namespace vproc {
 namespace {
 
-constexpr std::size_t longest_request = 64 << 20;
-
 class SocketLine final : public ClientLine, private net::Connection::Owner {
  public:
   explicit SocketLine(std::shared_ptr<net::Connection> connection) : connection_(std::move(connection)) {
     connection_->serve(*this);
-    connection_->channel().limit_frames(longest_request);
+    connection_->channel().limit_frames(client::longest_request);
   }
   ~SocketLine() override { connection_->close(); }
 

@@ -75,6 +75,18 @@ TEST_F(SessionTest, UnansweredCallsAreLimited) {
   EXPECT_FALSE(client.await<Failure>(last - 1, Kind::failure, 1s));
 }
 
+TEST_F(SessionTest, OneUserCannotTakeEveryConnection) {
+  std::deque<FrameClient> greedy;
+  while (greedy.size() <= SessionLimits().per_user) greedy.emplace_back(cluster, NodeId{1}, Uid{7});
+  EXPECT_TRUE(greedy.back().await<Failure>(no_call, Kind::failure));
+  FrameClient other(cluster, NodeId{1});
+  EXPECT_TRUE(is_served(other));
+
+  greedy.front().vanish();
+  cluster.run_for(1s);
+  EXPECT_TRUE(is_served(greedy.emplace_back(cluster, NodeId{1}, Uid{7})));
+}
+
 TEST_F(SessionTest, AClientThatStopsReadingIsHeldBackAndLosesNothing) {
   constexpr std::size_t requests = 400'000;
   const std::string unknown = encode(RequestFrame{.call = 1, .name = "?"});

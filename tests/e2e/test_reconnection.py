@@ -3,7 +3,7 @@ import signal
 import time
 
 from faults import HOME, PROMISED, VICTIM, FaultTest, child_on, go_to
-from harness import eventually
+from harness import RETRYABLE, eventually
 
 
 class Clients(FaultTest):
@@ -76,4 +76,19 @@ class Clients(FaultTest):
         self.pause("1-5")
         time.sleep(PROMISED)
         self.cluster.admin("resume", "1-5")
+        self.check_carries_on(client)
+
+    def test_ctrl_c_frees_the_user_in_the_end_though_no_node_answers(self):
+        client = self.echo_job()
+        self.pause("1-5")
+        eventually(lambda: client.signal(signal.SIGINT) or client.process.poll(), "vp to give up")
+        self.assertEqual(client.status(), RETRYABLE)
+
+    def test_a_draining_node_sends_its_clients_and_new_jobs_away(self):
+        client = self.echo_job()
+        self.addCleanup(self.cluster.vp, "undrain", VICTIM)
+        self.cluster.must("drain", VICTIM)
+        self.assertNotEqual(self.cluster.job(client.job)["client"], VICTIM)
+        self.assertNotEqual(self.cluster.must("run", "-c", "whereami", node=VICTIM), f"{VICTIM}\n")
+        self.crash(VICTIM)
         self.check_carries_on(client)

@@ -37,6 +37,9 @@ class Run(ClusterTest):
     def test_a_script_may_come_from_a_pipe(self):
         self.assertRan(self.cluster.vp("run", "/dev/stdin", "a", input="echo got $1"), 0, "got a\n")
 
+    def test_a_piped_script_that_is_too_long_to_send_is_refused(self):
+        self.assertRan(self.cluster.vp("run", "/dev/stdin", input=":\n" * (5 << 20)), 1, "", "in a file")
+
     def test_a_real_program_is_found_on_the_path(self):
         self.assertRan(self.cluster.vp("run", "tr", "a-z", "A-Z", input="quiet\n"), 0, "QUIET\n")
 
