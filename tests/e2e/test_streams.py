@@ -1,0 +1,65 @@
+"""Pipes and files between real daemons, while their users and their homes move."""
+import hashlib
+import itertools
+import os
+import unittest
+
+from harness import ClusterTest
+
+
+class Streams(ClusterTest):
+    def keep_moving(self, job, client):
+        """Moves every process of the job round the nodes until it ends, and counts the moves."""
+        moved, nodes = 0, itertools.cycle(range(1, self.nodes + 1))
+        while client.process.poll() is None:
+            moves = "".join(f"{row['pid']} {next(nodes)}\n" for row in self.cluster.ask("ps", "--job", job))
+            moved += self.cluster.vp("migrate", "-", input=moves).stdout.count(" ok")
+        return moved
+
+    def test_real_programs_pass_every_byte_down_a_pipeline_while_they_move(self):
+        data = os.urandom(8 << 20)
+        (self.cluster.files / "data").write_bytes(data)
+        client = self.start("run", "-c", """echo $$
+            for n in 1 2 3 4; do cat; sleep 0.2; cat data; done <data | cat | sha1sum""")
+        self.assertGreater(self.keep_moving(client.line(), client), 0)
+        self.assertEqual(client.finish(), (0, hashlib.sha1(data * 5).hexdigest() + "  -\n"))
+
+    def test_shells_and_real_programs_on_many_nodes_share_one_file_offset(self):
+        client = self.start("run", "--place", "random", "-c", """echo $$
+            { for w in a b c d; do
+                for n in $(seq 40); do echo $w $n; sleep 0.01; done &
+                seq -f "real$w %g" 40 &
+              done; wait; } >log""")
+        self.assertGreater(self.keep_moving(client.line(), client), 0)
+        self.assertEqual(client.status(), 0)
+        lines = [line.split() for line in (self.cluster.files / "log").read_text().splitlines()]
+        for writer in (kind + name for kind in ("", "real") for name in "abcd"):
+            self.assertEqual([int(n) for who, n in lines if who == writer], list(range(1, 41)))
+
+    def test_a_fifo_joins_processes_on_different_nodes(self):
+        script = "mkfifo p; { migrate 2; read x <p; echo got $x; } & migrate 3; echo word >p; wait"
+        self.assertEqual(self.cluster.must("run", "-c", script), "got word\n")
+
+    def test_a_script_and_its_programs_take_turns_at_stdin(self):
+        script = "read a; migrate 2; dd bs=1 count=4 status=none; migrate 3; read c; echo $a $c; cat"
+        output = self.cluster.must("run", "-c", script, input="one\ntwo\nthree\nfour\n")
+        self.assertEqual(output, "two\none three\nfour\n")
+
+
+class Drain(ClusterTest):
+    nodes = 5
+
+    def test_a_pipe_and_a_file_outlive_the_drained_node_that_made_them(self):
+        client = self.start("run", "-c", """migrate 5; exec 3>kept 4>&1; echo one >&3
+            { echo before; echo set >&4; read go; echo after; } | { read a; read b; echo $a $b; }
+            echo two >&3""", node=1)
+        client.expect("set\n")
+        self.cluster.must("drain", 5, node=1)
+        self.cluster.admin("kill", 5)
+        client.send("go\n")
+        self.assertEqual(client.finish(), (0, "before after\n"))
+        self.assertEqual((self.cluster.files / "kept").read_text(), "one\ntwo\n")
+
+
+if __name__ == "__main__":
+    unittest.main()
