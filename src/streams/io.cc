@@ -87,8 +87,8 @@ Io Io::without_waiting() && {
   return std::move(*this);
 }
 
-Io Io::as_relay() && {
-  call_->task.is_relay = true;
+Io Io::without_sigpipe() && {
+  call_->task.raises_sigpipe = false;
   return std::move(*this);
 }
 

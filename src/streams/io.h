@@ -72,8 +72,7 @@ class Io {
 
   // Gives EAGAIN instead of waiting for data or room.
   Io without_waiting() &&;
-  // Raises no SIGPIPE.
-  Io as_relay() &&;
+  Io without_sigpipe() &&;
 
   explicit operator bool() const { return call_ != nullptr; }
   // While true, Pproc::freeze and Pproc::finish must say "not yet". The process is woken when it changes.

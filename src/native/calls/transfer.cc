@@ -72,7 +72,7 @@ Io as_opened(const Syscall& call, const Stream& stream, Io io) {
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
   if ((procfs::field(info, "flags:", 8) & O_NONBLOCK) != 0) io = std::move(io).without_waiting();
   // SIGPIPE is for the thread that wrote, so we raise it ourselves.
-  return stream->is_terminal() ? std::move(io) : std::move(io).as_relay();
+  return stream->is_terminal() ? std::move(io) : std::move(io).without_sigpipe();
 }
 
 long failure(int error) { return error == EINTR ? restart_if_asked : -error; }

@@ -39,7 +39,7 @@ class Watches {
   void ask(bool may_wait) {
     for (Watch& watch : watches_) {
       if (watch.ready) continue;
-      watch.io = Io::await(watch.proxy->stream(), watch.direction).as_relay();
+      watch.io = Io::await(watch.proxy->stream(), watch.direction).without_sigpipe();
       if (!may_wait) watch.io = std::move(watch.io).without_waiting();
     }
   }

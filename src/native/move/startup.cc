@@ -101,7 +101,7 @@ std::optional<Status> Startup::report_failure() {
   if (!complaint_) {
     complaint_ = Io::write(standard_error(*blueprint_),
                            fmt::format("vsh: {}: {}\n", blueprint_->setting.path, failure_.message))
-                     .as_relay();
+                     .without_sigpipe();
   }
   if (!process_.services().streams.poll(complaint_, process_.self())) return std::nullopt;
   return Status::exited(failure_.error == ENOENT ? 127 : 126);

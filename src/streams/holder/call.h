@@ -32,7 +32,7 @@ struct Task {
   Stage stage = Stage::ready;
   bool opening = false;  // An open that has its stream, and is checking it.
   bool may_wait = true;
-  bool is_relay = false;
+  bool raises_sigpipe = true;
   bool interrupted = false;
 };
 

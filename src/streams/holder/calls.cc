@@ -211,7 +211,8 @@ void Calls::conclude(Call& call, Vproc& self) {
     if (result.error == 0) result.stream = call.stream;
     if (result.error == ENOTTY) result.error = ENXIO;
   }
-  if (result.error == EPIPE && !call.task.is_relay) self.raise({SIGPIPE, self.pid().number, self.job().uid});
+  if (result.error == EPIPE && call.task.raises_sigpipe)
+    self.raise({SIGPIPE, self.pid().number, self.job().uid});
   result.terminal.session = self.job().id.number;
   if (result.terminal.foreground == 0) result.terminal.foreground = self.pgid().number;
 }
