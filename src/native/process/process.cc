@@ -25,7 +25,7 @@ std::string command_line(const std::vector<std::string>& arguments) {
 }
 
 Process::Process(std::shared_ptr<Services> services, std::unique_ptr<Blueprint> blueprint)
-    : services_(std::move(services)), signals_(*this) {
+    : services_(std::move(services)), wake_timer_(services_->node.timers(), [this] { self_->wake(); }), signals_(*this) {
   if (blueprint) startup_ = std::make_unique<Startup>(*this, std::move(blueprint));
 }
 
@@ -120,7 +120,8 @@ bool Process::finish() {
 Pproc::Freeze Process::freeze(NodeId to) {
   if (startup_ && !startup_->has_begun()) return {};
   if (startup_ && !startup_->is_done()) return {not_yet};
-  if (end_ || (startup_ && !startup_->failure().empty())) return {Freeze::State::refused, "it is ending"};
+  if (startup_ && !startup_->failure().empty()) return {Freeze::State::refused, startup_->failure()};
+  if (end_) return {not_yet};
   if (startup_) take_over_from_startup();
   if (lineage.shares_state)
     return {Freeze::State::refused, "it shares memory or descriptors with another process"};
@@ -129,18 +130,27 @@ Pproc::Freeze Process::freeze(NodeId to) {
     advance();
     // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
     if (departure_ || lineage.borrows_memory) return {not_yet};
-    if (procfs::status(real_pid()).state == 'Z')
-      return {Freeze::State::refused, "its first thread has ended"};
     freezing_ = true;
     hold_threads();
   }
   if (!departure_) {
     advance();
-    if (!std::ranges::all_of(threads_, &Thread::is_parked) || (awaited_reply_ && !placing_)) return {not_yet};
+    if (!std::ranges::all_of(threads_, &Thread::is_parked) || (awaited_reply_ && !placing_)) return await_parking();
     departure_ = std::make_unique<Departure>(*this, to, placing_);
   }
   if (departure_->is_working()) return {not_yet};
   return departure_->refusal().empty() ? Freeze{} : Freeze{Freeze::State::refused, departure_->refusal()};
+}
+
+// A leader that has ended before the other threads never parks, and nothing reports its end.
+Pproc::Freeze Process::await_parking() {
+  const auto others = std::span(threads_).subspan(1);
+  if (others.empty() || !std::ranges::all_of(others, &Thread::is_parked)) return {not_yet};
+  if (procfs::status(real_pid()).state == 'Z' && procfs::status(others[0]->tracee.tid()).state == 't') {
+    return {Freeze::State::refused, "its first thread has ended"};
+  }
+  wake_within(10ms);
+  return {not_yet};
 }
 
 void Process::save(Writer& image, NodeId /*to*/) {

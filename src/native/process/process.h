@@ -70,6 +70,7 @@ class Process final : public Pproc {
   Services& services() const { return *services_; }
   Vproc& self() const { return *self_; }
   SignalGate& signals() { return signals_; }
+  void wake_within(Duration delay) { wake_timer_.set_within(delay); }
 
   // The first thread is the leader.
   const std::vector<std::unique_ptr<Thread>>& threads() const { return threads_; }
@@ -96,11 +97,13 @@ class Process final : public Pproc {
   void advance();
   bool take_over_from_startup();
   void hold_threads();
+  Freeze await_parking();
   void retire(Thread& thread);
   void kill_real() const;
 
   std::shared_ptr<Services> services_;
   Vproc* self_ = nullptr;
+  Timer wake_timer_;
   SignalGate signals_;
   std::vector<std::unique_ptr<Thread>> threads_;
   std::unique_ptr<Startup> startup_;

@@ -41,9 +41,6 @@ siginfo_t pack_signal(const SignalInfo& info, int code) {
   return packed;
 }
 
-SignalGate::SignalGate(Process& process)
-    : process_(process), look_again_(process.services().node.timers(), [this] { process_.self().wake(); }) {}
-
 void SignalGate::take_over() {
   Vproc& self = process_.self();
   for (int signal = 1; signal <= max_signal; ++signal) {
@@ -64,7 +61,7 @@ void SignalGate::deliver() {
     if (!must_wait(status)) next = self.take_signal_in(~status.pending_for_process | bit_of(SIGCHLD));
     if (!next) {
       const Duration waited = process_.services().node.timers().now() - since_;
-      return look_again_.set_within(std::clamp<Duration>(waited / 2, 1ms, 100ms));
+      return process_.wake_within(std::clamp<Duration>(waited / 2, 1ms, 100ms));
     }
     send(*next, status);
   }

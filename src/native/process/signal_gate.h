@@ -24,7 +24,7 @@ std::pair<int, int> describe_child(Status status);
 
 class SignalGate {
  public:
-  explicit SignalGate(Process& process);
+  explicit SignalGate(Process& process) : process_(process) {}
 
   // Makes the core leave every signal to us.
   void take_over();
@@ -61,7 +61,6 @@ class SignalGate {
   Process& process_;
   State state_;
   Instant since_;  // The last change of state_.
-  Timer look_again_;
 };
 
 }  // namespace vproc::native

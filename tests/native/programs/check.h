@@ -1,0 +1,26 @@
+#pragma once
+
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+#define CHECK(condition)                                                                              \
+  do {                                                                                                \
+    if (!(condition)) {                                                                               \
+      fprintf(stderr, "%s:%d: %s (errno: %s)\n", __FILE__, __LINE__, #condition, strerror(errno)); \
+      _exit(1);                                                                                       \
+    }                                                                                                 \
+  } while (0)
+
+#define FAILS(call, error) CHECK((call) == -1 && errno == (error))
+
+// Tells the test which process to move.
+static inline void announce(pid_t pid) { dprintf(STDOUT_FILENO, "%d\n", pid); }
+
+// The test closes stdin when it has done its moving.
+static inline void await_end_of_input(void) {
+  char byte;
+  for (ssize_t got; (got = read(STDIN_FILENO, &byte, 1)) != 0;) CHECK(got > 0 || errno == EINTR);
+}

@@ -1,0 +1,131 @@
+// fork, exec, wait, kill, groups and sessions. With an argument, it is the program that the others execute.
+#include <pthread.h>
+#include <sched.h>
+#include <signal.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+#include <time.h>
+
+#include "check.h"
+
+static char* self;
+
+static int status_of(pid_t child, int options) {
+  int status;
+  CHECK(waitpid(child, &status, options) == child);
+  return status;
+}
+
+static pid_t start(char* role) {
+  pid_t child;
+  CHECK(posix_spawn(&child, self, NULL, NULL, (char*[]){self, role, NULL}, environ) == 0);
+  return child;
+}
+
+static void ids_agree(void) {
+  const pid_t parent = getpid();
+  int ends[2];
+  CHECK(pipe(ends) == 0 && gettid() == parent);
+  const pid_t child = fork();
+  if (child == 0) {
+    const pid_t seen[] = {getpid(), getppid()};
+    _exit(write(ends[1], seen, sizeof seen) == sizeof seen ? 7 : 1);
+  }
+  pid_t seen[2];
+  CHECK(read(ends[0], seen, sizeof seen) == sizeof seen && seen[0] == child && seen[1] == parent);
+  CHECK(status_of(child, 0) == W_EXITCODE(7, 0));
+  FAILS(kill(child, 0), ESRCH);
+  FAILS(wait(NULL), ECHILD);
+}
+
+static void vfork_waits_for_its_child(void) {
+  volatile int shared = 0;
+  const pid_t child = vfork();
+  if (child == 0) shared = 1, _exit(3);
+  CHECK(shared == 1 && status_of(child, 0) == W_EXITCODE(3, 0));
+  pid_t none;
+  CHECK(posix_spawn(&none, "/no/such/program", NULL, NULL, (char*[]){self, NULL}, environ) == ENOENT);
+}
+
+static void stops_are_reported(void) {
+  const pid_t child = start("pause");
+  CHECK(waitpid(child, NULL, WNOHANG) == 0);
+  CHECK(kill(child, SIGSTOP) == 0 && status_of(child, WUNTRACED) == W_STOPCODE(SIGSTOP));
+  CHECK(kill(child, SIGCONT) == 0 && WIFCONTINUED(status_of(child, WCONTINUED)));
+  CHECK(kill(child, SIGTERM) == 0);
+  siginfo_t info;
+  CHECK(waitid(P_PID, child, &info, WEXITED | WNOWAIT) == 0);
+  CHECK(info.si_pid == child && info.si_code == CLD_KILLED && info.si_status == SIGTERM);
+  CHECK(status_of(child, 0) == SIGTERM);
+}
+
+static void groups_are_signalled_together(void) {
+  pid_t children[3];
+  for (int i = 0; i < 3; ++i) {
+    if ((children[i] = fork()) == 0) {
+      for (;;) pause();
+    }
+    CHECK(setpgid(children[i], children[0]) == 0 && getpgid(children[i]) == children[0]);
+  }
+  CHECK(getsid(children[1]) == getsid(0) && killpg(children[0], SIGTSTP) == 0);
+  for (int i = 0; i < 3; ++i) CHECK(status_of(children[i], WUNTRACED) == W_STOPCODE(SIGTSTP));
+  CHECK(killpg(children[0], SIGKILL) == 0);
+  for (int i = 0, status; i < 3; ++i) CHECK(waitpid(-children[0], &status, 0) > 0 && status == SIGKILL);
+  CHECK(status_of(start("session"), 0) == 0);
+}
+
+static void sigchld_names_the_child(void) {
+  sigset_t sigchld;
+  sigemptyset(&sigchld), sigaddset(&sigchld, SIGCHLD);
+  CHECK(sigprocmask(SIG_BLOCK, &sigchld, NULL) == 0);
+  const pid_t child = start("spin");
+  siginfo_t info;
+  CHECK(sigwaitinfo(&sigchld, &info) == SIGCHLD);
+  CHECK(info.si_pid == child && info.si_code == CLD_EXITED && info.si_status == 5);
+
+  struct rusage used, all;
+  CHECK(wait4(child, NULL, 0, &used) == child && getrusage(RUSAGE_CHILDREN, &all) == 0);
+  const long spun = (used.ru_utime.tv_sec + used.ru_stime.tv_sec) * 1000000 + used.ru_utime.tv_usec + used.ru_stime.tv_usec;
+  CHECK(spun >= 49000 && timercmp(&all.ru_utime, &used.ru_utime, >=));
+
+  signal(SIGCHLD, SIG_IGN);
+  start("spin");
+  FAILS(wait(NULL), ECHILD);
+  signal(SIGCHLD, SIG_DFL);
+}
+
+static void* execute(void* unused) {
+  cpu_set_t cpus;
+  CHECK(gettid() != getpid() && pthread_getaffinity_np(pthread_self(), sizeof cpus, &cpus) == 0);
+  execl(self, self, "spin", NULL);
+  return unused;
+}
+
+static void any_thread_may_execute(void) {
+  const pid_t child = fork();
+  pthread_t thread;
+  if (child == 0) pthread_create(&thread, NULL, execute, NULL), pause();
+  CHECK(status_of(child, 0) == W_EXITCODE(5, 0));
+}
+
+static int play(const char* role) {
+  if (strcmp(role, "pause") == 0) return pause();
+  if (strcmp(role, "session") == 0) return !(setsid() == getpid() && getpgrp() == getpid() && setsid() == -1);
+  for (const clock_t began = clock(); clock() - began < CLOCKS_PER_SEC / 20;) {
+  }
+  return 5;
+}
+
+int main(int count, char** arguments) {
+  if (count > 1) return play(arguments[1]);
+  self = arguments[0];
+  ids_agree();
+  vfork_waits_for_its_child();
+  stops_are_reported();
+  groups_are_signalled_together();
+  sigchld_names_the_child();
+  any_thread_may_execute();
+  puts("ok");
+}

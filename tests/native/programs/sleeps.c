@@ -1,0 +1,32 @@
+// Is moved without a pause while it sleeps in each way. A sleep that began again at each move would never end.
+#include <poll.h>
+#include <sys/select.h>
+#include <time.h>
+
+#include "check.h"
+
+static double now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_MONOTONIC, &time);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+
+static int sleep_until(double end) {
+  const struct timespec time = {(time_t)end, (long)((end - (time_t)end) * 1e9) + 1};
+  return clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL);
+}
+
+#define SLEEPS(call)                           \
+  do {                                         \
+    const double began = now();                \
+    CHECK((call) == 0 && now() - began >= 0.5); \
+  } while (0)
+
+int main(void) {
+  announce(getpid());
+  SLEEPS(usleep(500000));
+  SLEEPS(poll(NULL, 0, 500));
+  SLEEPS(select(0, NULL, NULL, NULL, &(struct timeval){0, 500000}));
+  SLEEPS(sleep_until(began + 0.5));
+  puts("ok");
+}

@@ -1,0 +1,80 @@
+"""A node's programs do nothing once it may have been declared dead."""
+import os
+import time
+
+from program_test import PYTHON, ProgramTest, eventually
+
+# Every thread of two processes keeps writing to a file, through calls that the daemon never sees.
+WRITER = """
+import mmap, os, threading, time
+def count(counters, index):
+    while True:
+        counters[index] = (counters[index] + 1) % 256
+        time.sleep(0.003)
+counters = mmap.mmap(os.open("counters", os.O_RDWR), 0)
+first = 3 if os.fork() else 0
+for index in range(first, first + 3):
+    threading.Thread(target=count, args=(counters, index)).start()
+print("real", os.readlink("/proc/self"), flush=True)
+"""
+
+
+def is_alive(real_pid):
+    try:
+        with open(f"/proc/{real_pid}/stat") as stat:
+            return stat.read().rpartition(")")[2].split()[0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class Fencing(ProgramTest):
+    nodes = 5
+
+    def start_writers(self, node):
+        self.cluster.await_all_up()
+        self.counters = self.write("counters", "\0" * 6)
+        self.write("writer.py", WRITER)
+        client = self.job(f"(migrate {node}; exec {PYTHON} writer.py) & wait $!; echo $WAIT_REASON", "--place", "here", node=1)
+        real_pids = [int(client.expect(r"real (\d+)\n")[1]) for _ in range(2)]
+        eventually(lambda: all(self.counters.read_bytes()), "every thread to write")
+        return client, real_pids
+
+    def test_programs_die_with_their_daemon(self):
+        client, real_pids = self.start_writers(4)
+        self.cluster.admin("kill", 4)
+        self.addCleanup(self.cluster.admin, "restart", 4)
+        client.expect("killed by node failure")
+        self.assertFalse(any(map(is_alive, real_pids)))
+
+    def test_every_thread_freezes_before_the_verdict_though_the_daemon_is_stopped(self):
+        client, real_pids = self.start_writers(5)
+        self.cluster.admin("pause", 5)
+        try:
+            client.expect("killed by node failure")
+            at_verdict = self.counters.read_bytes()
+            time.sleep(0.5)
+            self.assertEqual(self.counters.read_bytes(), at_verdict)
+        finally:
+            self.cluster.admin("resume", 5)
+        eventually(lambda: not any(map(is_alive, real_pids)), "the node to learn of its death")
+        self.assertEqual(self.counters.read_bytes(), at_verdict)
+
+    def test_a_stall_of_the_whole_cluster_only_pauses_programs(self):
+        _, real_pids = self.start_writers(5)
+        everyone = range(1, self.nodes + 1)
+
+        def is_writing():
+            before = self.counters.read_bytes()
+            time.sleep(0.2)
+            return [a != b for a, b in zip(before, self.counters.read_bytes())]
+
+        self.cluster.admin("pause", *everyone)
+        try:
+            eventually(lambda: not any(is_writing()), "the lease to lapse")
+        finally:
+            self.cluster.admin("resume", *everyone)
+        eventually(lambda: all(is_writing()), "every thread to go on")
+        self.assertTrue(all(map(is_alive, real_pids)))
+
+    def test_programs_run_below_the_daemons_priority(self):
+        self.assertGreaterEqual(int(self.cluster.must("run", "nice")), max(10, os.nice(0)))

@@ -1,0 +1,122 @@
+"""Real programs are members of the cluster: IDs, descriptors, placement and job control."""
+import os
+import signal
+import subprocess
+import unittest
+
+from program_test import BUILD, IS_ROOT, NOBODY, PYTHON, VP, ProgramTest, eventually
+
+
+class Hosting(ProgramTest):
+    def bash(self, script, place="random", **how):
+        return self.cluster.vp("run", "--place", place, "bash", "-c", script, **how)
+
+    def test_the_process_calls_mean_what_they_do_on_linux(self):
+        family = self.program("family")
+        self.assertRan(subprocess.run([family], capture_output=True, text=True), 0, "ok\n")
+        self.assertRan(subprocess.run([BUILD / "bin/vsh", "-c", family], capture_output=True, text=True), 0, "ok\n")
+        for place in ("here", "random"):
+            self.assertRan(self.cluster.vp("run", "--place", place, family), 0, "ok\n")
+
+    def test_a_program_cannot_act_on_a_process_of_the_host(self):
+        victim = subprocess.Popen(["sleep", "600"])
+        self.addCleanup(lambda: (victim.kill(), victim.wait()))
+        script = f"""
+import os, resource, signal
+pid = {victim.pid}
+for call in (lambda: os.kill(pid, 9), lambda: os.killpg({os.getpgrp()}, 0), lambda: os.getpgid(pid),
+             lambda: os.setpriority(os.PRIO_PROCESS, pid, 19), lambda: os.sched_setaffinity(pid, [0]),
+             lambda: resource.prlimit(pid, resource.RLIMIT_CORE, (0, 0)), lambda: os.pidfd_open(pid)):
+    try:
+        print("succeeded", call())
+    except OSError:
+        pass
+"""
+        self.assertRan(self.cluster.vp("run", PYTHON, "-c", script), 0, "")
+        self.assertIsNone(victim.poll())
+
+    def test_nothing_is_read_ahead(self):
+        done = self.bash("/bin/true; sh -c 'read a; echo 1$a'; head -c 2; read c; echo 3$c; cat", input="a\nb\nc\nd\n")
+        self.assertRan(done, 0, "1a\nb\n3c\nd\n")
+
+    def test_pipelines_across_nodes_lose_nothing(self):
+        script = "seq 300000 | tee /dev/null | rev | rev | cksum; yes | head -n 1; echo ${PIPESTATUS[*]}"
+        self.assertRan(self.bash(script), 0, subprocess.check_output(["bash", "-c", script], text=True))
+
+    def test_children_on_other_nodes_share_a_files_offset(self):
+        self.assertRan(self.bash("for i in $(seq 40); do /bin/echo $i; done >shared; cat shared"), 0,
+                       "".join(f"{i}\n" for i in range(1, 41)))
+
+    def test_poll_tells_when_a_pipe_on_another_node_is_full_or_empty(self):
+        client = self.launch(PYTHON, "-uc", """
+import os, subprocess, sys
+cat = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+print(os.getpid())
+sys.stdin.read()
+data = os.urandom(600_000)
+print("ok" if cat.communicate(data)[0] == data else "different")""")
+        self.move(client.pid)
+        self.assertEndsWell(client)
+
+    def test_xargs_and_make_spread_over_the_cluster(self):
+        self.write("Makefile", "all: a b c d e f\na b c d e f:\n\t@sleep 600\n")
+        for command in ("seq 600 605 | xargs -P 6 -n 1 sleep", "make -j 6"):
+            client = self.job(command)
+            def sleepers():
+                rows = self.cluster.ask("ps", "--job", client.job)
+                return [row["node"] for row in rows if row["command"].startswith("sleep")]
+            eventually(lambda: len(nodes := sleepers()) == 6 and len(set(nodes)) > 1, "the sleepers to spread")
+            client.signal(signal.SIGINT)
+            self.assertEqual(client.status(), 130)
+
+    def test_a_daemonized_program_stays_in_its_job(self):
+        client = self.job(f"{PYTHON} -c 'import os, time\nif os.fork() or os.setsid() or os.fork(): exit()\n"
+                          "print(os.getpid(), flush=True); time.sleep(600)'")
+        pid = int(client.line())
+        eventually(lambda: self.cluster.process(pid)["ppid"] == 1, "init to adopt it")
+        self.assertEqual(self.cluster.process(pid)["job"], client.job)
+        self.cluster.must("kill", "--job", client.job)
+        client.finish()
+        self.assertIsNone(self.cluster.process(pid))
+
+    def test_ctrl_c_ends_the_background_commands_of_a_real_shell_at_once(self):
+        client = self.launch("--grace", "600", "bash", "-c", "sh -c 'echo $$; exec sleep 600' & wait")
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.status(), 130)
+
+    def test_a_program_that_cannot_be_executed_says_why(self):
+        self.write("orphan", "#!/no/such/interpreter\n", 0o755)
+        self.assertRan(self.cluster.vp("run", "-c", "./orphan"), 127, "", "orphan: No such file")
+
+    def test_where_ptrace_is_forbidden_the_error_says_so(self):
+        # It is forbidden to the programs that we host.
+        self.assertRan(self.cluster.vp("run", BUILD / "bin/vsh", "-c", "/bin/true"), 126, "", "need ptrace")
+
+    @unittest.skipUnless(IS_ROOT, "needs another user")
+    def test_programs_run_as_the_jobs_user(self):
+        done = self.bash("id -u | tee /dev/stderr; cat /etc/shadow", user=NOBODY)
+        self.assertRan(done, 1, f"{NOBODY}\n", f"{NOBODY}\n.*Permission denied")
+
+    def test_interactive_bash_has_job_control_over_children_on_other_nodes(self):
+        terminal = self.terminal(VP, "run", "--place", "random", "bash", "--norc", PS1="ready> ")
+
+        def enter(keys, reply="ready> "):
+            terminal.type(keys)
+            return terminal.expect(reply)
+
+        terminal.expect("ready> ")
+        shell = int(enter("echo pid=$$\n", r"pid=(\d+)[\s\S]*ready> ")[1])
+        cat = int(enter("sh -c 'echo pid=$$; exec cat -n'\n", r"pid=(\d+)")[1])
+        if self.cluster.process(cat)["node"] == self.cluster.process(shell)["node"]:
+            self.move(cat)
+        enter("one\n", r"1\s+one")
+        enter("\x1a", r"Stopped[\s\S]*ready> ")
+        self.assertEqual(self.cluster.process(cat)["state"], "stopped")
+        self.move(shell)
+        enter("bg; wait %1; echo status=$?\n", rf"status={128 + signal.SIGTTIN}[\s\S]*ready> ")
+        enter("fg\n", r"cat -n'\n")
+        enter("two\n", r"2\s+two")
+        enter("\x03")
+        enter("echo status=$?; stty size </dev/tty\n", r"status=130\n\d+ \d+\n")
+        terminal.type("exit 3\n")
+        self.assertEqual(terminal.status(), 3)

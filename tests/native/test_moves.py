@@ -1,0 +1,128 @@
+"""A real program that is moved does what it would have done anyway."""
+import itertools
+import subprocess
+import unittest
+
+from program_test import IS_ROOT, NOBODY, PATIENCE, PYTHON, ProgramTest, eventually
+
+MOVES = 100
+
+# Each prints its PID, and then works on each line of its input.
+SHELL = """echo $$; sum=0; trap 'echo leaving $sum' EXIT
+while read -r n; do
+    i=0; while [ $i -lt 300 ]; do sum=$(( (sum * 31 + n + i) % 1000003 )) i=$((i + 1)); done
+    echo "$n $(echo $sum | tr 0-9 a-j)"; (exit $n); echo $?
+done"""
+PYTHON_SCRIPT = """
+import hashlib, os, subprocess, sys, threading
+print(os.getpid(), flush=True)
+digest = hashlib.sha256()
+for line in sys.stdin:
+    worker = threading.Thread(target=lambda: digest.update(line.encode() * 200_000))
+    worker.start()
+    echo = subprocess.check_output(["echo", line.strip()])
+    worker.join()
+    print(echo, digest.hexdigest())
+"""
+
+
+class Moves(ProgramTest):
+    def assertSameAfterMoves(self, *command, **how):
+        lines = [f"{n}\n" for n in range(MOVES)]
+        client = self.launch(*command, **how)
+        for line, node in zip(lines, self.other_nodes(client.pid)):
+            client.send(line)
+            self.cluster.must("migrate", client.pid, node)
+        client.process.stdin.close()
+        on_linux = subprocess.check_output(command, input="".join(lines), text=True)
+        self.assertEqual(client.finish(), (0, on_linux.partition("\n")[2]))
+
+    def test_dash(self):
+        self.assertSameAfterMoves("dash", "-c", SHELL)
+
+    def test_bash(self):
+        self.assertSameAfterMoves("bash", "-c", SHELL)
+
+    def test_python(self):
+        self.assertSameAfterMoves(PYTHON, "-c", PYTHON_SCRIPT)
+
+    @unittest.skipUnless(IS_ROOT, "the others already run without root")
+    def test_python_as_another_user(self):
+        self.assertSameAfterMoves(PYTHON, "-c", PYTHON_SCRIPT, user=NOBODY)
+
+    def test_every_kind_of_state_travels(self):
+        client = self.launch(self.program("state"))
+        self.move(client.pid, 10)
+        self.assertEndsWell(client)
+
+    def test_a_stopped_program_stays_stopped(self):
+        client = self.launch(self.program("state"))
+        self.cluster.must("kill", "-s", "STOP", client.pid)
+        self.move(client.pid, 2)
+        self.assertEqual(self.cluster.process(client.pid)["state"], "stopped")
+        self.cluster.must("kill", "-s", "CONT", client.pid)
+        self.assertEndsWell(client)
+
+    def test_a_write_is_not_cut_short(self):
+        client = self.launch(self.program("long_write"))
+        self.move(client.pid, 7)
+        self.assertEndsWell(client)
+
+    def test_sleeps_end_neither_early_nor_never(self):
+        client = self.launch(self.program("sleeps"))
+        nodes = itertools.cycle(range(1, self.nodes + 1))
+        eventually(lambda: "gone" in self.cluster.vp(
+            "migrate", "-", input="".join(f"{client.pid} {next(nodes)}\n" for _ in range(6))).stdout, "it to end")
+        self.assertEndsWell(client)
+
+    def test_signals_reach_the_handler_once_each_and_in_order_while_both_ends_move(self):
+        client = self.launch(self.program("signal_order"))
+        sender = int(client.line())
+        for _, here, there in zip(range(MOVES), self.other_nodes(client.pid), self.other_nodes(sender)):
+            moves = self.cluster.must("migrate", "-", input=f"{client.pid} {here}\n{sender} {there % self.nodes + 1}\n")
+            self.assertEqual(moves.count(" ok"), 2, moves)
+        self.assertEndsWell(client, r"\Aok \d+\n\Z")
+
+    def test_forks_kills_and_exits_race_with_moves(self):
+        client = self.launch(self.program("fork_storm"))
+        for _ in range(MOVES):
+            rows = self.cluster.ask("ps", "--job", client.pid)
+            moves = self.cluster.vp("migrate", "-", input="".join(f"{r['pid']} {r['node'] % self.nodes + 1}\n" for r in rows))
+            self.assertNotRegex(moves.stdout, "refused|retry", moves.stderr)
+        self.assertEndsWell(client)
+
+    def test_a_large_heap(self):
+        client = self.launch(PYTHON, "-uc", """
+import hashlib, os, sys
+heap = bytearray(os.urandom(1 << 20)) * 200
+before = hashlib.md5(heap).digest()
+print(os.getpid())
+sys.stdin.read()
+print("ok" if hashlib.md5(heap).digest() == before else "changed")""")
+        self.move(client.pid, 2)
+        self.assertEndsWell(client)
+
+    def test_what_cannot_move_is_refused_with_the_reason_and_runs_on(self):
+        for reason, holding in {
+            "a socket": "socket.socketpair()",
+            "shared memory": "mmap.mmap(-1, 4096)",
+            "a lock on .*/locked": "open('locked', 'w'); fcntl.flock(held, fcntl.LOCK_EX)",
+            "the device /dev/ptmx": "os.openpty()",
+            "eventpoll": "select.epoll()",
+        }.items():
+            with self.subTest(reason):
+                client = self.launch(PYTHON, "-uc", "import fcntl, mmap, os, select, socket, sys\n"
+                                     f"held = {holding}\nprint(os.getpid()); sys.stdin.read(); print('ok')")
+                node = next(self.other_nodes(client.pid))
+                self.assertRan(self.cluster.vp("migrate", client.pid, node), 1, stderr=reason)
+                self.assertEndsWell(client)
+
+    def test_drain_names_a_program_that_cannot_move(self):
+        client = self.launch(PYTHON, "-uc", "import os, socket, sys\nheld = socket.socket()\n"
+                             "print(os.getpid()); sys.stdin.read(); print('ok')")
+        node = self.cluster.process(client.pid)["node"]
+        self.addCleanup(self.cluster.must, "undrain", node)
+        done = self.cluster.vp("drain", node, timeout=PATIENCE)
+        self.assertNotEqual(done.returncode, 0)
+        self.assertRegex(done.stdout + done.stderr, rf"{client.pid}.*socket")
+        self.assertEndsWell(client)
