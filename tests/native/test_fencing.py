@@ -15,7 +15,7 @@ counters = mmap.mmap(os.open("counters", os.O_RDWR), 0)
 first = 3 if os.fork() else 0
 for index in range(first, first + 3):
     threading.Thread(target=count, args=(counters, index)).start()
-print("real", os.readlink("/proc/self"), flush=True)
+os.write(1, f"real {os.readlink('/proc/self')}\\n".encode())
 """
 
 

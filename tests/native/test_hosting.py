@@ -40,7 +40,7 @@ for call in (lambda: os.kill(pid, 9), lambda: os.killpg({os.getpgrp()}, 0), lamb
         self.assertRan(done, 0, "1a\nb\n3c\nd\n")
 
     def test_pipelines_across_nodes_lose_nothing(self):
-        script = "seq 300000 | tee /dev/null | rev | rev | cksum; yes | head -n 1; echo ${PIPESTATUS[*]}"
+        script = "seq 300000 | tee /dev/null | tr 0-9 a-j | sort | cksum; yes | head -n 1; echo ${PIPESTATUS[*]}"
         self.assertRan(self.bash(script), 0, subprocess.check_output(["bash", "-c", script], text=True))
 
     def test_children_on_other_nodes_share_a_files_offset(self):

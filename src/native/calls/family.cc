@@ -79,6 +79,9 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   while ((found = call.self.wait(what)) && !*found && (options & WNOHANG) == 0 && !call.was_interrupted()) {
     call.doze();
     co_await call.changed();
+    // The handler of a signal that also killed the children should find them unreaped, as make's expects.
+    const int sent = call.process.signals().state().sent;
+    if (sent != 0 && sent != SIGCHLD) break;
   }
   co_await call.rouse();
   if (!found) co_return call.fail(errno_for(found.error()));

@@ -68,8 +68,9 @@ Task with_pid(Syscall& call, int index) {
   const int pid = call.int_arg(index);
   if (pid <= 0) co_return;  // Names no other process.
   const pid_t real = real_id(call, pid);
+  if (real == 0) co_return co_await fail_out_of_reach(call, pid);
   call.rewritten.set_arg(index, real);
-  co_await (real != 0 ? call.run() : fail_out_of_reach(call, pid));
+  co_await call.run();
 }
 
 // The real group and the real user reach beyond the job. So the caller alone answers for its own.

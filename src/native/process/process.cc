@@ -25,7 +25,9 @@ std::string command_line(const std::vector<std::string>& arguments) {
 }
 
 Process::Process(std::shared_ptr<Services> services, std::unique_ptr<Blueprint> blueprint)
-    : services_(std::move(services)), wake_timer_(services_->node.timers(), [this] { self_->wake(); }), signals_(*this) {
+    : services_(std::move(services)),
+      wake_timer_(services_->node.timers(), [this] { self_->wake(); }),
+      signals_(*this) {
   if (blueprint) startup_ = std::make_unique<Startup>(*this, std::move(blueprint));
 }
 
@@ -135,7 +137,8 @@ Pproc::Freeze Process::freeze(NodeId to) {
   }
   if (!departure_) {
     advance();
-    if (!std::ranges::all_of(threads_, &Thread::is_parked) || (awaited_reply_ && !placing_)) return await_parking();
+    if (!std::ranges::all_of(threads_, &Thread::is_parked) || (awaited_reply_ && !placing_))
+      return await_parking();
     departure_ = std::make_unique<Departure>(*this, to, placing_);
   }
   if (departure_->is_working()) return {not_yet};

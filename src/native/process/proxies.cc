@@ -43,7 +43,9 @@ Proxy::Proxy(boost::asio::io_context& loop, Stream stream, Uid owner, Direction 
 
 RealFd Proxy::open(int flags) {
   const int ours = our_end_.native_handle();
-  if (is_pty_) return RealFd(ioctl(ours, TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC | flags));
+  // Without O_CLOEXEC, which this call would leave in the description's flags, where fdinfo shows it for
+  // good.
+  if (is_pty_) return RealFd(ioctl(ours, TIOCGPTPEER, O_RDWR | O_NOCTTY | flags));
   return RealFd::reopen(ours, (direction_ == Direction::in ? O_RDONLY : O_WRONLY) | flags);
 }
 

@@ -6,12 +6,12 @@
 #include <string.h>
 #include <unistd.h>
 
-#define CHECK(condition)                                                                              \
-  do {                                                                                                \
-    if (!(condition)) {                                                                               \
+#define CHECK(condition)                                                                           \
+  do {                                                                                             \
+    if (!(condition)) {                                                                            \
       fprintf(stderr, "%s:%d: %s (errno: %s)\n", __FILE__, __LINE__, #condition, strerror(errno)); \
-      _exit(1);                                                                                       \
-    }                                                                                                 \
+      _exit(1);                                                                                    \
+    }                                                                                              \
   } while (0)
 
 #define FAILS(call, error) CHECK((call) == -1 && errno == (error))

@@ -87,7 +87,8 @@ static void sigchld_names_the_child(void) {
 
   struct rusage used, all;
   CHECK(wait4(child, NULL, 0, &used) == child && getrusage(RUSAGE_CHILDREN, &all) == 0);
-  const long spun = (used.ru_utime.tv_sec + used.ru_stime.tv_sec) * 1000000 + used.ru_utime.tv_usec + used.ru_stime.tv_usec;
+  const long spun =
+      (used.ru_utime.tv_sec + used.ru_stime.tv_sec) * 1000000 + used.ru_utime.tv_usec + used.ru_stime.tv_usec;
   CHECK(spun >= 49000 && timercmp(&all.ru_utime, &used.ru_utime, >=));
 
   signal(SIGCHLD, SIG_IGN);

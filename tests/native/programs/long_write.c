@@ -1,4 +1,5 @@
-// Makes one write, much larger than a pipe, and is moved in the middle of it. The reader waits for stdin to end.
+// Makes one write, much larger than a pipe, and is moved in the middle of it. The reader waits for stdin to
+// end.
 #include <sys/wait.h>
 
 #include "check.h"

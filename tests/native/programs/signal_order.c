@@ -1,5 +1,5 @@
-// A child sends its parent bursts of mixed signals until stdin ends. The handler must see each once, in order,
-// and from that child. Plain Linux merges and reorders them, so this one passes only on the cluster.
+// A child sends its parent bursts of mixed signals until stdin ends. The handler must see each once, in
+// order, and from that child. Plain Linux merges and reorders them, so this one passes only on the cluster.
 #include <poll.h>
 #include <signal.h>
 #include <sys/wait.h>
@@ -30,7 +30,8 @@ static int send_bursts(pid_t parent) {
   long n = 0;
   for (char receipt; poll(&input, 1, 0) == 0;) {
     for (const long end = n + burst; n < end; ++n) {
-      CHECK((n % 3 == 0 ? sigqueue(parent, nth_signal(n), (union sigval){.sival_int = n}) : kill(parent, nth_signal(n))) == 0);
+      CHECK((n % 3 == 0 ? sigqueue(parent, nth_signal(n), (union sigval){.sival_int = n})
+                        : kill(parent, nth_signal(n))) == 0);
     }
     CHECK(read(receipts[0], &receipt, 1) == 1);
   }

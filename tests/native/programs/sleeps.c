@@ -1,4 +1,5 @@
-// Is moved without a pause while it sleeps in each way. A sleep that began again at each move would never end.
+// Is moved without a pause while it sleeps in each way. A sleep that began again at each move would never
+// end.
 #include <poll.h>
 #include <sys/select.h>
 #include <time.h>
@@ -16,9 +17,9 @@ static int sleep_until(double end) {
   return clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &time, NULL);
 }
 
-#define SLEEPS(call)                           \
-  do {                                         \
-    const double began = now();                \
+#define SLEEPS(call)                            \
+  do {                                          \
+    const double began = now();                 \
     CHECK((call) == 0 && now() - began >= 0.5); \
   } while (0)
 
