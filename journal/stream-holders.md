@@ -29,7 +29,7 @@ expired after 20 s by the clock, which a stall of the whole cluster would have u
 
 ## Do the tests notice?
 
-The tests are shell scripts in the simulator, under random moves of processes and homes, reconnections and faults. They passed at the first
+The tests are shell scripts in the simulator, under random moves of processes and homes, reconnections and faults. They found no bug at the first
 run, which proved little, so we planted bugs one at a time:
 
 | Planted | Caught by the scripts? |

@@ -22,6 +22,7 @@ class ByteQueue {
     if (head_ < size()) return;  // Moving the rest only now keeps the cost constant for each byte.
     bytes_.erase(0, head_);
     head_ = 0;
+    if (bytes_.empty()) bytes_.shrink_to_fit();  // An idle pipe should cost nothing.
   }
 
   std::string take(std::size_t limit, Until until) {

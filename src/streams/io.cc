@@ -99,6 +99,11 @@ bool Io::awaits_core() const {
          (call_->task.stage == Task::Stage::inquiring || call_->task.stage == Task::Stage::signalling);
 }
 
+std::size_t Io::footprint() const {
+  const Write* write = call_ != nullptr ? call_->operation<Write>() : nullptr;
+  return write != nullptr ? write->data.size() : 0;
+}
+
 void Io::interrupt() {
   if (call_ != nullptr) call_->task.interrupted = true;
 }

@@ -79,6 +79,7 @@ class Io {
   bool in_flight() const;
   // While true, a Vproc call that it made for a terminal is outstanding.
   bool awaits_core() const;
+  std::size_t footprint() const;  // The bytes that it is to write.
   // For a signal. The call ends with EINTR rather than wait, but keeps what it has got or done: go on
   // polling until it ends.
   void interrupt();

@@ -31,8 +31,9 @@ class Streams {
     Stream read_end, write_end;
   };
   Pipe make_pipe();
-  Stream make_text(std::string text);  // Reads as `text`, of any length: a here-document.
-  Stream null(int flags);              // /dev/null. Here and below, `flags` is O_RDONLY, O_WRONLY or O_RDWR.
+  // Reads as `text`: a here-document. Null if it is long, and this node's pipes hold too much already.
+  Stream make_text(std::string text);
+  Stream null(int flags);  // /dev/null. Here and below, `flags` is O_RDONLY, O_WRONLY or O_RDWR.
   // A file that is already open on this node, which becomes its home.
   Stream adopt(const Job& job, std::shared_ptr<File> file, int flags);
   // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.

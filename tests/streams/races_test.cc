@@ -1,6 +1,7 @@
 // Races too narrow for random schedules to find, played message by message.
 #include <gtest/gtest.h>
 
+#include <climits>
 #include <map>
 #include <set>
 
@@ -17,7 +18,7 @@ struct Part {
   Roster roster;
   Post post{roster, timers};
   Barrier barrier{roster, post};
-  Homes homes{roster, timers, post, barrier};
+  Homes homes{roster, timers, post, barrier, 1 << 20};
   Handover handover{roster, post, homes, no_files()};
   Holdings holdings{roster, post, barrier, homes};
   Descriptions descriptions{homes, holdings};
@@ -110,6 +111,18 @@ TEST_F(Races, AReaderToldToWaitByAFormerHomeAsksTheNewOne) {
   held.clear();
   deliver();
   EXPECT_EQ(read->task.stage, Task::Stage::ready);
+}
+
+TEST_F(Races, ANodeWhosePipesHoldTooMuchShrinksThemAndRefusesLongTexts) {
+  Descriptions& streams = node(1).descriptions;
+  const std::string big(1 << 20, 'x');
+  Stream hog = streams.make_text(big);
+  EXPECT_EQ(streams.make_text(big), nullptr);
+  EXPECT_NE(streams.make_text("short"), nullptr);
+  const auto [in, out] = streams.make_pipe();
+  EXPECT_EQ(ask(1, out, Write{big})->result.count, PIPE_BUF);
+  hog.reset();
+  EXPECT_EQ(ask(1, out, Write{big})->result.count, chunk_size);
 }
 
 TEST(ClientRaces, AWordToTryAgainThatWasLostWithTheConnectionIsRepeated) {

@@ -22,7 +22,11 @@ int open_flags(Process& process, Kind kind, std::string_view path) {
 }
 
 Stream stream_for(Process& process, Kind kind, std::string_view target) {
-  if (kind == Kind::here_document) return process.services.streams.make_text(std::string(target));
+  if (kind == Kind::here_document) {
+    Stream text = process.services.streams.make_text(std::string(target));
+    if (text == nullptr) raise_error("Out of space: this node has no room for a long here-document");
+    return text;
+  }
   if (kind == Kind::duplicate) {
     if (target == "-") return nullptr;
     const std::optional<int> source = parse_count(target);

@@ -14,6 +14,7 @@ std::size_t of(const Variable& variable) { return of(variable.name) + of(variabl
 std::size_t of(const Globbing::Field& field) { return of(field.text) + of(field.pattern); }
 std::size_t of(const Globbing::Branch& branch) { return of(branch.path) + of(branch.pattern); }
 std::size_t of(const Trap& trap) { return of(trap.action); }
+std::size_t of(const Effect& effect) { return effect.io.footprint(); }
 std::size_t of(const Code& code) {
   return 2 * code.identity.size() + bytes_per_instruction * code.instructions.size();
 }
@@ -48,7 +49,8 @@ std::size_t of(const Functions& functions) {
 std::size_t of(const std::unique_ptr<Scratch>& scratch) {
   if (scratch == nullptr) return 0;
   return of(scratch->words) + of(scratch->open.text) + of(scratch->open.pattern) + of(scratch->input) +
-         of(scratch->globbing.fields) + of(scratch->globbing.branches) + of(scratch->globbing.matches);
+         of(scratch->effects) + of(scratch->globbing.fields) + of(scratch->globbing.branches) +
+         of(scratch->globbing.matches);
 }
 
 std::size_t of(const Frame& frame) {

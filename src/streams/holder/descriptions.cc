@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <climits>
+
 namespace vproc::streams {
 namespace {
 
@@ -30,6 +32,7 @@ std::pair<Stream, Stream> Descriptions::make_pipe() {
 }
 
 Stream Descriptions::make_text(std::string_view text) {
+  if (text.size() > PIPE_BUF && homes_.is_short_of_memory()) return nullptr;
   return pipe_end(homes_.add_pipe(text, false), Direction::in);
 }
 

@@ -38,9 +38,6 @@ struct OpenFile {
 };
 
 struct Home {
-  // A write that finds room is taken whole, so a pipe may hold up to a chunk more than this.
-  static constexpr std::size_t pipe_capacity = 64 << 10;
-
   StreamId id;
   std::uint32_t moves = 0;
   // Invariant: every node with a process that holds an end is listed, or the node that the process came

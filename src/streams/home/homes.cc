@@ -25,10 +25,11 @@ Direction opposite(Direction side) { return side == Direction::in ? Direction::o
 
 }  // namespace
 
-Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
+Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::size_t memory_budget)
     : roster_(roster),
       post_(post),
       barrier_(barrier),
+      memory_budget_(memory_budget),
       turn_timer_(timers,
                   [this] {
                     for (const StreamId& id : std::exchange(turns_taken_, {})) {
@@ -58,9 +59,15 @@ Home& Homes::add() {
   return *homes_.emplace(home->id, home).first->second;
 }
 
+void Homes::remove(const Home& home) {
+  buffered_ -= home.bytes.size();
+  homes_.erase(StreamId(home.id));
+}
+
 StreamId Homes::add_pipe(std::string_view contents, bool has_writer) {
   Home& pipe = add();
   pipe.bytes.push(contents);
+  buffered_ += contents.size();
   if (has_writer) pipe.holders.out.insert(roster_.self());
   return pipe.id;
 }
@@ -83,16 +90,20 @@ void Homes::serve(Incarnation from, Request request) {
 
   const Direction side = side_of(request.operation);
   if (home->watchers[side].woken == from) home->watchers[side].woken.reset();
+  const std::size_t before = home->bytes.size();
   Answer answer = perform_on_pipe(*home, request.operation);
+  buffered_ += home->bytes.size() - before;
   if (answer.is_wait()) add_watcher(*home, side, from);
   reply(from, request.ticket, std::move(answer));
   wake_for_pipe(*home);
 }
 
-Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) {
+// A write that finds room may add this much again, so that none is split before PIPE_BUF.
+std::size_t Homes::pipe_capacity() const { return is_short_of_memory() ? PIPE_BUF : chunk_size; }
+
+Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
   const Direction side = side_of(operation);
-  const bool is_usable =
-      side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() < Home::pipe_capacity;
+  const bool is_usable = side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() < pipe_capacity();
   const bool is_over = pipe.is_closed(opposite(side));
   const Answer wait{.error = EAGAIN};
   return std::visit(
@@ -101,8 +112,10 @@ Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) {
                  },
                  [&](const Write& op) {
                    if (is_over) return Answer{.error = EPIPE};
-                   if (is_usable) pipe.bytes.push(op.data);
-                   return is_usable ? Answer{.count = op.data.size()} : wait;
+                   if (!is_usable) return wait;
+                   const auto taken = std::string_view(op.data).substr(0, pipe_capacity());
+                   pipe.bytes.push(taken);
+                   return Answer{.count = taken.size()};
                  },
                  [&](const Await&) {
                    const bool only_the_end = is_over && (side == Direction::out || !is_usable);
@@ -174,7 +187,7 @@ void Homes::wake_for_pipe(Home& pipe, bool everyone) {
     if (watchers.queue.empty()) continue;
     const bool is_over = pipe.is_closed(opposite(side));
     const bool is_ready =
-        side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() + PIPE_BUF <= Home::pipe_capacity;
+        side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() + PIPE_BUF <= pipe_capacity();
     if (!is_over && !is_ready) continue;
     if (is_over || everyone || watchers.queue.size() <= few_watchers) {
       wake_all(pipe, side);
@@ -208,7 +221,7 @@ void Homes::release(Incarnation from, const End& end) {
 
 void Homes::after_release(Home& home) {
   if (home.is_closed(Direction::in) && home.is_closed(Direction::out)) {
-    homes_.erase(home.id);
+    remove(home);
   } else if (!home.open) {
     wake_for_pipe(home);
   }
@@ -237,6 +250,7 @@ bool Homes::redirect(Incarnation to, Ticket ticket, const StreamId& id) {
 void Homes::arrive(std::shared_ptr<Home> home) {
   forwards_.erase(home->id);
   homes_[home->id] = home;
+  buffered_ += home->bytes.size();
   drop_dead_holders(*home);
 }
 
@@ -245,7 +259,7 @@ void Homes::depart(Home& home, const Address& address) {
   seconds_since_departure_ = 0;
   forward_timer_.set(1s);
   announce(home, address);
-  homes_.erase(home.id);
+  remove(home);
   for (const auto& handle : std::exchange(home.deferred, {})) handle();
 }
 

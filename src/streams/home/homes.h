@@ -10,10 +10,15 @@ namespace vproc::streams {
 
 class Homes {
  public:
-  Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier);
+  Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
+        std::size_t memory_budget = std::size_t{1} << 30);
 
   // Replies to this node's own requests come this way, often before `serve` returns.
   void on_local_reply(std::function<void(Reply)> handler) { local_reply_ = std::move(handler); }
+
+  // Whether our pipes hold so much that each may now have only PIPE_BUF bytes, as in Linux. No script can
+  // then fill the daemon's memory, and every pipe still works.
+  bool is_short_of_memory() const { return buffered_ >= memory_budget_; }
 
   // Each starts with this node as its only holder.
   StreamId add_pipe(std::string_view contents, bool has_writer);
@@ -40,7 +45,9 @@ class Homes {
   Home& add();
   void reply(Incarnation to, Ticket ticket, Answer answer);
   bool redirect(Incarnation to, Ticket ticket, const StreamId& id);
-  static Answer perform_on_pipe(Home& pipe, const Operation& operation);
+  void remove(const Home& home);
+  std::size_t pipe_capacity() const;
+  Answer perform_on_pipe(Home& pipe, const Operation& operation) const;
   void perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request);
   void answer_from_file(Home& home, Direction side, Incarnation to, Ticket ticket, Answer answer);
   static void add_watcher(Home& home, Direction side, Incarnation node);
@@ -55,6 +62,8 @@ class Homes {
   std::function<void(Reply)> local_reply_;
   Table homes_;
   std::uint64_t next_serial_ = 1;
+  std::size_t buffered_ = 0;  // In all our pipes.
+  std::size_t memory_budget_;
 
   absl::btree_set<StreamId> turns_taken_;  // Pipes whose watchers are being woken one at a time.
   Timer turn_timer_;
