@@ -31,6 +31,7 @@ TEST(ShellImage, AnyFlippedBitOrMissingEndIsRefused) {
 TEST(ShellImage, AChildLeavesBehindWhatItCannotRead) {
   const std::string grow = "pids=$(printf %100000s); worker() { trap 'exit $k' INT; sleep 999; }; k=1; ";
   EXPECT_LT(size_of_youngest(grow + "worker & wait"), 1000);
+  EXPECT_LT(size_of_youngest(grow + "run() { \"$@\" & }; run worker; wait"), 1000);
   EXPECT_GT(size_of_youngest(grow + "{ worker; echo $pids; } & wait"), 100'000);
   EXPECT_GT(size_of_youngest(grow + "eval worker & wait"), 100'000);
 }

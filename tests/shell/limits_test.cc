@@ -64,6 +64,14 @@ TEST(ShellLimits, DeepNestingDoesNotOverflowTheDaemonsStack) {
   expect_failure("test " + repeated("! ", 100'000) + "a", "nested too deeply");
 }
 
+TEST(ShellLimits, SharedTextCannotBeMultipliedInOneStep) {
+  const std::string big = "x=$(printf %500000s); ";
+  expect_failure(big + "eval " + repeated("\"$x\" ", 10'000), "Out of space");
+  expect_failure(big + "while [ $((i += 1)) -lt 10000 ]; do eval v$i=\\$x; export v$i; done; vsh -c :",
+                 "Out of space");
+  expect_failure(repeated(":;", 1'000'000), "the command is too long");
+}
+
 TEST(ShellLimits, AliasesCannotExplode) {
   std::string script = "alias a0=:";
   for (int level = 1; level < 40; ++level) script += fmt::format(" a{0}='a{1}; a{1}'", level, level - 1);

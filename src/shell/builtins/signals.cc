@@ -21,6 +21,7 @@ Outcome trap(Invocation& call) {
     for (const Trap& each : call.process.state.traps) {
       call.out += fmt::format("trap -- {} {}\n", quote(each.action),
                               each.signal == 0 ? "EXIT" : signal_name(each.signal));
+      call.process.check_size(call.out.size());
     }
     return 0;
   }
@@ -101,6 +102,19 @@ Target target_of(const Process& process, std::string_view operand) {
   return is_group ? Target::of(Pgid{number}) : Target::of(Pid{number});
 }
 
+// The news that a stopped job has been continued or killed may come later than our next `wait` for it.
+void send_signal(Process& process, Target target, int signal) {
+  JobTable* jobs = process.state.jobs.get();
+  const bool restarts = jobs != nullptr && (signal == SIGCONT || signal == SIGKILL);
+  if (const ShellJob* job = restarts ? jobs->find(jobs->number_of(target.id.number)) : nullptr) {
+    for (const ShellJob::Member& member : job->members) {
+      const bool is_hit = target.id.number == (target.kind == Target::Kind::group ? job->group : member.pid);
+      if (is_hit) jobs->record(member.pid, Status::continued());
+    }
+  }
+  process.self.kill(target, signal);
+}
+
 Outcome kill(Invocation& call) {
   Process& process = call.process;
   if (!call.operands.empty() && call.operands.front() == "-l") {
@@ -115,7 +129,7 @@ Outcome kill(Invocation& call) {
   const std::string_view operand = call.operands[progress.done];
   if (operand.starts_with('%')) return resolve_job(call, progress.done), Outcome::Kind::again;
 
-  const auto result = call_core(process, [&] { process.self.kill(target_of(process, operand), signal); });
+  const auto result = call_core(process, [&] { send_signal(process, target_of(process, operand), signal); });
   if (!result) return Outcome::Kind::blocked;
   if (result->error) {
     call.warn(fmt::format("{}: {}", operand, describe(*result->error)));
@@ -148,19 +162,18 @@ Outcome continue_job(Invocation& call) {
   const auto number = static_cast<JobTable::Number>(progress.status);
   require_intact(process.jobs().find(number) != nullptr);
   const Pgid group{process.jobs().find(number)->group};
-  if (!call_core(process, [&] { process.self.kill(Target::of(group), SIGCONT); }))
+  if (!call_core(process, [&] { send_signal(process, Target::of(group), SIGCONT); }))
     return Outcome::Kind::blocked;
 
   ShellJob job = process.jobs().take(number);
-  job.mark_continued();
-  job.changed = false;
+
   if (foreground) {
     process.state.foreground = std::make_unique<Foreground>(Foreground{std::move(job), number});
     return 0;
   }
   process.state.last_background = job.members.back().pid;
   process.jobs().add(std::move(job), number);
-  progress = {.done = progress.done + 1, .traced = progress.traced};
+  progress = {.done = progress.done + 1, .begun = true};
   return Outcome::Kind::again;
 }
 

@@ -47,6 +47,7 @@ Outcome local(Invocation& call) {
       if (function != nullptr && !function->callers_options) function->callers_options = state.options.bits;
       continue;
     }
+    if (function != nullptr) call.process.burn_within_reason(function->hidden.size());
     Declaration declaration(operand);
     const auto is_this = [&](const Variable& hidden) { return hidden.name == declaration.name.text.view(); };
     if (function != nullptr && std::ranges::none_of(function->hidden, is_this)) {

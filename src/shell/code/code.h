@@ -94,6 +94,8 @@ struct ForkSite {
   std::vector<std::uint32_t> stages;
   Text command;
   Mentions mentions;
+  // For the likes of `"$@" &`: what names the command. `mentions` then holds only if that is no builtin.
+  std::optional<Parameter> command_name;
 };
 
 struct FunctionSite {

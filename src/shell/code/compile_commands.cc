@@ -26,6 +26,15 @@ ForkSite::Lists what_is_listed(const ast::Command& stage) {
   return name == "jobs" ? ForkSite::Lists::jobs : ForkSite::Lists::nothing;
 }
 
+std::optional<Parameter> naming_parameter(const ast::Command& command) {
+  const auto* simple = std::get_if<ast::Simple>(&command.is);
+  if (simple == nullptr || simple->words.empty() || simple->words.front().size() != 1) return std::nullopt;
+  const auto* parameter = std::get_if<ast::Parameter>(&simple->words.front().front().is);
+  if (parameter == nullptr || parameter->form != ast::Parameter::Form::plain || parameter->name == "*")
+    return std::nullopt;
+  return Parameter::named(parameter->name == "@" ? "1" : parameter->name);
+}
+
 bool is_plain(const ast::Part& part, std::string_view name) {
   const auto* parameter = std::get_if<ast::Parameter>(&part.is);
   return parameter != nullptr && parameter->form == ast::Parameter::Form::plain && parameter->name == name;
@@ -110,7 +119,7 @@ std::vector<Compiler::Label> Compiler::open_scope(const std::vector<ast::Redirec
 
 void Compiler::simple(const ast::Simple& simple, const std::vector<ast::Redirection>& redirections,
                       Flags flags) {
-  mentions_.note_command(simple.words);
+  if (&simple != named_at_fork_) mentions_.note_command(simple.words);
   const std::size_t name = skip_command_builtin(simple.words);
   const bool declares =
       name < simple.words.size() && is_declaration(constant_value(simple.words[name]).value_or(""));
@@ -159,6 +168,11 @@ void Compiler::fork(ForkSite::Kind kind, const ast::Command& body, Flags flags) 
     for (const ast::CommandPtr& stage : pipeline->stages) stages.push_back(stage.get());
   }
   site.first_stage_lists = what_is_listed(*stages.front());
+  site.command_name = naming_parameter(body);
+  if (site.command_name) {
+    named_at_fork_ = &std::get<ast::Simple>(body.is);
+    mentions_.anything = true;  // For a fork around this one, it is too early to look.
+  }
   const Label start = emit(Op::fork, flags);
   for (const ast::Command* stage : stages) {
     site.stages.push_back(here());

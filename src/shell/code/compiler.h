@@ -57,6 +57,7 @@ class Compiler {
   Mentions mentions_;  // Of the routine that we are in.
   std::uint32_t line_ = 0;
   bool in_prompt_ = false;
+  const ast::Simple* named_at_fork_ = nullptr;  // See ForkSite::command_name.
 };
 
 }  // namespace vproc::shell

@@ -14,6 +14,7 @@ namespace {
 
 using Op = Formula::Op;
 constexpr int max_nesting = 500;
+constexpr std::size_t max_text = 1 << 20;
 constexpr int or_level = 1, and_level = 2;
 
 struct Binary {
@@ -199,6 +200,7 @@ std::int64_t combine(Op op, std::int64_t a, std::int64_t b) {
 }  // namespace
 
 Formula Formula::compile(std::string_view text, std::vector<Parameter> holes) {
+  if (text.size() > max_text) raise_error("arithmetic expression is too long");
   Formula formula{.holes = std::move(holes)};
   FormulaParser(text, formula).whole();
   return formula;

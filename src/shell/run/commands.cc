@@ -145,9 +145,13 @@ Flow call_command(Process& process, const Instruction& instruction) {
     process.state.status = scratch.substitution_status;
     return Flow::next;
   }
-  if (process.has(Option::xtrace) && !std::exchange(scratch.progress.traced, true)) {
-    trace(process, join(scratch.words));
-    return Flow::again;
+  if (!std::exchange(scratch.progress.begun, true)) {
+    // Words may share their text, but a command is free to copy each.
+    std::size_t bytes = 0;
+    for (const Text& word : scratch.words) bytes += word.size();
+    process.check_size(bytes);
+    process.burn(bytes);
+    if (process.has(Option::xtrace)) return trace(process, join(scratch.words)), Flow::again;
   }
   const Flow flow = dispatch(process, instruction);
   if (flow == Flow::next) clear_command(process);

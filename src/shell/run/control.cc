@@ -146,7 +146,6 @@ void abandon_command(Process& process, int status, bool to_prompt) {
 Flow resume_frame(Process& process) {
   State& state = process.state;
   if (state.frames.empty()) {
-    if (process.has_signal()) return start_trap(process), Flow::again;
     if (start_exit_trap(process)) return Flow::again;
     process.self.exit(Status::exited(state.status));
     process.has_ended = true;

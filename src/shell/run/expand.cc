@@ -36,7 +36,7 @@ void add_whole(Process& process, std::string_view text, bool quoted) {
   OpenWords& open = process.scratch().open;
   const WordMode mode = mode_of(open);
   process.check_size(open.text.size() + text.size());
-  process.burn(text.size());
+  process.burn_within_reason(text.size());
   if (mode == WordMode::pattern && quoted) return append_escaped(open.text, text);
   open.text += text;
   if (mode != WordMode::fields || (text.empty() && !quoted)) return;
@@ -53,7 +53,6 @@ void add_split(Process& process, std::string_view text) {
   std::bitset<256> separators;
   for (const char c : process.value_of(names::ifs, default_ifs))
     separators[static_cast<std::uint8_t>(c)] = true;
-  process.burn(text.size());
   std::size_t start = 0;
   for (std::size_t at = 0; at < text.size(); ++at) {
     if (!separators[static_cast<std::uint8_t>(text[at])]) continue;
@@ -193,7 +192,7 @@ void add_parameter(Process& process, const Parameter& parameter, bool quoted) {
 void add_trimmed(Process& process, const Parameter& parameter, const Instruction& instruction) {
   const Text pattern = process.pop_word();
   const auto trimmed = [&](std::string_view text) {
-    process.burn(text.size());
+    process.burn_within_reason(pattern.size() + text.size() * (parameter.is_list() ? pattern.size() : 1));
     const End end = instruction.has(Instruction::suffix) ? End::back : End::front;
     return trim(text, pattern, end, instruction.has(Instruction::longest));
   };

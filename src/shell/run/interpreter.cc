@@ -173,6 +173,9 @@ Flow interpret(Process& process) {
       if (!process.scratch().answers.empty()) process.forget_answers();
     } catch (const Suspended&) {
       return Flow::blocked;
+    } catch (const Interrupted&) {
+      process.forget_answers();
+      start_trap(process);
     } catch (const ShellError& error) {
       fail_command(process, error);
     }

@@ -4,7 +4,10 @@
 
 #include <cstring>
 
+#include "shell/builtins/builtin.h"
+#include "shell/pattern.h"
 #include "shell/run/control.h"
+#include "shell/run/expand.h"
 #include "shell/run/traps.h"
 #include "shell/shell.h"
 
@@ -60,7 +63,17 @@ const Needs& needs_of(Process& process, const ForkSite& site) {
   if (!state.settings->aliases.empty() || process.value_of(names::ps4).find('$') != std::string_view::npos) {
     return everything;
   }
-  return state.functions->needs_of(state.at.code, site, process.services.library);
+  const Function* also_called = nullptr;
+  if (site.command_name) {
+    // Whether or not the value is split, only its first word can be a function's or a builtin's name.
+    const Text value = look_up(process, *site.command_name).value_or(Text());
+    const std::string_view name = value.view().substr(0, value.view().find_first_of(default_ifs));
+    if (name.empty() || has_wildcard(name) || find_builtin(name) != nullptr ||
+        process.value_of(names::ifs, default_ifs) != default_ifs)
+      return everything;
+    also_called = state.functions->find(name);
+  }
+  return state.functions->needs_of(state.at.code, site, also_called, process.services.library);
 }
 
 void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& job) {

@@ -8,6 +8,7 @@ namespace vproc::shell {
 namespace {
 
 constexpr std::size_t max_spare_bytes = 1 << 16;
+constexpr std::size_t max_answers = 4096;
 
 }  // namespace
 
@@ -37,6 +38,13 @@ Text Process::pop_word() {
   Text word = std::move(scratch().words.back());
   scratch().words.pop_back();
   return word;
+}
+
+void Process::burn_within_reason(std::size_t bytes) {
+  burn(bytes);
+  if (-fuel > static_cast<std::int64_t>(services.options.max_process_bytes / bytes_per_fuel)) {
+    raise_error("Out of space: the command is too large");
+  }
 }
 
 void Process::check_size(std::size_t bytes) const {
@@ -88,6 +96,7 @@ void Process::complain(std::string_view message) { write(2, complaint(message));
 
 void Process::remember(std::optional<IoResult> result) {
   if (!result) throw Suspended{};
+  if (scratch().answers.size() == max_answers) raise_error("the command looks at too many files");
   burn(1024 + result->data.size() + result->names.size() * bytes_per_fuel);
   scratch().answers.push_back({result->error, std::move(result->data), std::move(result->stream),
                                result->status, std::move(result->names)});
@@ -110,8 +119,14 @@ bool Process::can_access(std::string_view path, int mode) {
 }
 
 const Answer& Process::open(std::string_view path, int flags) {
-  return ask(
-      [&] { return Io::open(absolute(path), flags, 0666 & ~state.settings->umask, state.descriptors); });
+  if (scratch().io && has_signal()) scratch().io.interrupt();
+  const Answer& opened = ask([&] {
+    Io io = Io::open(absolute(path), flags, 0666 & ~state.settings->umask, state.descriptors);
+    if (has_signal()) io.interrupt();
+    return io;
+  });
+  if (opened.error == EINTR) throw Interrupted{};
+  return opened;
 }
 
 std::string_view describe_errno(int error) {

@@ -17,6 +17,9 @@ enum class Flow : std::uint8_t {
 
 // Thrown by Process::ask. The instruction will start over, and get the earlier answers again at once.
 struct Suspended {};
+// Thrown by Process::open rather than keep a trap waiting for the other end of a FIFO. The instruction will
+// start over after the trap.
+struct Interrupted {};
 
 class Process {
  public:
@@ -32,6 +35,8 @@ class Process {
 
   // Work is paid for in fuel, and the slice ends when that runs out.
   void burn(std::size_t bytes) { fuel -= static_cast<std::int64_t>(bytes / bytes_per_fuel); }
+  // The same, in a loop that one instruction could otherwise run for minutes. Throws ShellError.
+  void burn_within_reason(std::size_t bytes);
   // Lets the core act on a signal that may just have stopped or killed us.
   void yield() { fuel = std::min<std::int64_t>(fuel, 0); }
   // For a string that one instruction could otherwise grow without bound.

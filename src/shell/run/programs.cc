@@ -32,7 +32,7 @@ Program program_of(Process& process, std::string path, Words words) {
   for (const Variable* variable : process.state.variables.sorted()) {
     if (!variable->exported || !variable->is_set) continue;
     program.environment.push_back(fmt::format("{}={}", variable->name.view(), variable->value.view()));
-    process.burn(program.environment.back().size());
+    process.burn_within_reason(program.environment.back().size());
   }
   return program;
 }
@@ -118,9 +118,10 @@ Flow run_setsid(Process& process, std::size_t first) {
 
   if (forks) {
     if (process.has_signal()) return start_trap(process), Flow::again;
-    scratch.words.erase(start + 1, command);
+    std::vector<Text> plain{*start};
+    plain.insert(plain.end(), command, scratch.words.end());
     process.state.options.set(Option::monitor, false);
-    fork_program(process, executor(process, Words(scratch.words).subspan(first)), "");
+    fork_program(process, executor(process, plain), "");
     if (!waits) process.state.foreground = nullptr;
     process.state.is_exiting = true;
     exit_shell(process, 0);
@@ -135,8 +136,7 @@ Flow run_setsid(Process& process, std::size_t first) {
                      is_retryable(*result->error) ? 75 : 1};
   }
   // What is left is run by `exec`, since it must not be taken for a function or a builtin.
-  scratch.words.erase(start, command);
-  scratch.words.erase(scratch.words.begin(), scratch.words.begin() + static_cast<std::ptrdiff_t>(first));
+  scratch.words.erase(scratch.words.begin(), command);
   scratch.words.insert(scratch.words.begin(), {Text("exec"), Text("--")});
   return Flow::again;
 }

@@ -42,17 +42,21 @@ void Functions::remove(std::string_view name) {
   analyses_.clear();
 }
 
-const Needs& Functions::needs_of(const CodePtr& code, const ForkSite& site, Library& library) const {
-  if (const auto known = analyses_.find(&site); known != analyses_.end()) return known->second.needs;
+const Needs& Functions::needs_of(const CodePtr& code, const ForkSite& site, const Function* also_called,
+                                 Library& library) const {
+  const std::pair key(&site, also_called != nullptr ? &also_called->site() : nullptr);
+  if (const auto known = analyses_.find(key); known != analyses_.end()) return known->second.needs;
   if (analyses_.size() == max_analyses) analyses_.clear();
-  return (analyses_[&site] = {code, analyse(site.mentions, library)}).needs;
+  std::vector<const Mentions*> roots{&site.mentions};
+  if (also_called != nullptr) roots.push_back(&also_called->site().mentions);
+  return (analyses_[key] = {code, analyse(std::move(roots), library)}).needs;
 }
 
-Needs Functions::analyse(const Mentions& start, Library& library) const {
+Needs Functions::analyse(std::vector<const Mentions*> unvisited, Library& library) const {
   Needs needs{.everything = false};
   for (const std::string_view name : read_by_the_shell) needs.hashes.push_back(hash_of(name));
   std::vector<CodePtr> trap_code;
-  std::vector<const Mentions*> unvisited{&start};
+
   absl::flat_hash_set<const Mentions*> seen;
   while (!unvisited.empty()) {
     const Mentions& mentions = *unvisited.back();

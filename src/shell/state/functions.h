@@ -26,17 +26,18 @@ class Functions {
   void remove(std::string_view name);
 
   // What the stages of `site`, which is part of `code`, could read when these are the functions.
-  const Needs& needs_of(const CodePtr& code, const ForkSite& site, Library& library) const;
+  const Needs& needs_of(const CodePtr& code, const ForkSite& site, const Function* also_called,
+                        Library& library) const;
 
  private:
   struct Analysis {
     CodePtr code;  // Keeps the site's address from being reused.
     Needs needs;
   };
-  Needs analyse(const Mentions& start, Library& library) const;
+  Needs analyse(std::vector<const Mentions*> unvisited, Library& library) const;
 
   Table table_;
-  mutable absl::flat_hash_map<const ForkSite*, Analysis> analyses_;
+  mutable absl::flat_hash_map<std::pair<const ForkSite*, const FunctionSite*>, Analysis> analyses_;
 };
 
 }  // namespace vproc::shell

@@ -31,10 +31,6 @@ bool ShellJob::record(std::uint32_t pid, Status status) {
   return true;
 }
 
-void ShellJob::mark_continued() {
-  for (const Member& member : members) record(member.pid, Status::continued());
-}
-
 JobTable::Number JobTable::add(ShellJob job, Number wanted) {
   const Number number = wanted != 0 && !jobs_.contains(wanted) ? wanted : highest_ + 1;
   job.recency = ++clock_;

@@ -24,7 +24,6 @@ struct ShellJob {
   State state() const;
   Status status() const;                          // Of the whole, once it is not running.
   bool record(std::uint32_t pid, Status status);  // False if that is no live member.
-  void mark_continued();
 
   absl::InlinedVector<Member, 2> members;  // Never empty.
   Text command;

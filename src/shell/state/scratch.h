@@ -59,7 +59,7 @@ struct Progress {
   int status = 0;
   bool calling = false;  // A Vproc call awaits its result.
   bool waited = false;
-  bool traced = false;
+  bool begun = false;
 };
 
 struct Scratch {

@@ -8,6 +8,7 @@ namespace vproc::shell {
 namespace {
 
 constexpr int max_nesting = 250;
+constexpr std::size_t max_bytes = std::size_t{128} << 20;
 
 std::optional<ast::Assignment> as_assignment(ast::Word& word) {
   std::string name(ast::assigned_name(word));
@@ -32,6 +33,10 @@ ast::Redirection::Kind kind_of_redirection(std::string_view symbol) {
 Parser::Nesting::Nesting(Parser& parser) : depth_(parser.context_.depth) {
   if (depth_ == max_nesting) parser.in_.fail("nested too deeply");
   ++depth_;
+}
+
+void Parser::charge(std::size_t bytes) {
+  if ((context_.bytes += bytes) > max_bytes) in_.fail("the command is too long");
 }
 
 ast::CommandPtr Parser::complete_command() {

@@ -14,12 +14,15 @@ bool is_reserved_word(std::string_view word);
 // Methods throw SyntaxError or Incomplete.
 class Parser {
  public:
+  static constexpr std::size_t bytes_per_node = 256;
+
   // What the parsers of one command share: backquotes and here-documents get parsers of their own.
   struct Context {
     const Aliases* aliases = nullptr;
     Aliases used;                         // With only these, the same text parses the same way again.
     std::deque<std::string> inner_texts;  // The tree points into these.
     int depth = 0;
+    std::size_t bytes = 0;  // About how much memory the tree and its code will take.
   };
 
   Parser(Scanner scanner, Context& context) : in_(std::move(scanner)), context_(context) {}
@@ -59,6 +62,7 @@ class Parser {
   };
 
   // parser.cc
+  void charge(std::size_t bytes);
   ast::CommandPtr list(bool top_level);
   ast::CommandPtr body(std::string_view closer);
   ast::CommandPtr and_or();

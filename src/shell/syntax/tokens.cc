@@ -23,6 +23,7 @@ bool is_reserved_word(std::string_view word) {
 }
 
 void Parser::advance(Within within) {
+  charge(bytes_per_node);
   previous_end_ = in_.offset();
   while (in_.take_if(' ') || in_.take_if('\t')) continue;
   if (in_.peek() == '#') {
@@ -126,6 +127,7 @@ void Parser::read_here_documents() {
   for (const HereDocument& document : std::exchange(here_documents_, {})) {
     const std::uint32_t line = in_.line();
     std::string text = awaiting(document.delimiter, [&] { return here_document_text(document); });
+    charge(text.size());
     if (document.expand) {
       const Nesting nesting(*this);
       *document.body = Parser({context_.inner_texts.emplace_back(std::move(text)), line, false}, context_)

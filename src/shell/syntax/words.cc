@@ -53,6 +53,7 @@ void Parser::scan_word(ast::Word& word, Within within, bool quoted) {
   const bool expands = within != Within::delimiter;
   for (int parentheses = 0; !ends_word(in_.peek(), within, parentheses);) {
     const int c = in_.take_raw();
+    const std::size_t parts = word.size();
     if (c == '\\') {
       scan_backslash(word, within, quoted);
     } else if (c == '\'' && !quoted) {
@@ -67,6 +68,7 @@ void Parser::scan_word(ast::Word& word, Within within, bool quoted) {
     } else if (c != '\0') {
       literal_at_end(word, quoted) += static_cast<char>(c);
     }
+    charge((word.size() - parts) * bytes_per_node + (within == Within::here_document ? 1 : 16));
   }
 }
 
@@ -187,6 +189,7 @@ ast::Substitution Parser::backquotes(bool in_double_quotes) {
     if (c == '\\' && is_one_of(in_.peek_raw(), in_double_quotes ? "$`\\\"" : "$`\\")) c = in_.take_raw();
     text += static_cast<char>(c);
   }
+  charge(text.size());
   Parser inner({text, line, false}, context_);
   inner.advance();
   ast::CommandPtr commands = inner.list(false);
