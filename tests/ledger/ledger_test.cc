@@ -1,7 +1,6 @@
 // The ledger on the real core and membership, in the simulator. RUNS=n and SEED=n steer the random test.
 #include <gtest/gtest.h>
 
-#include "jobs/ledger/protocol.h"
 #include "office.h"
 #include "sim/cluster/faults.h"
 
@@ -45,11 +44,10 @@ class LedgerTest : public testing::Test {
     return await<Result<JobRecord>>(node,
                                     [=](Office& office, auto done) { office.ledger.get(job, 2s, done); });
   }
-  Result<JobRecord> await_end(NodeId node, JobId job) {
-    return await<Result<JobRecord>>(node,
-                                    [=](Office& office, auto done) { office.ledger.await_end(job, done); });
+  Status wait(NodeId node, JobId job) {
+    const auto ask = [=](Office& office, auto done) { office.ledger.await_end(job, done); };
+    return await<Result<JobRecord>>(node, ask).value().status.value();
   }
-  Status wait(NodeId node, JobId job) { return await_end(node, job).value().status.value(); }
   std::vector<JobRecord> list(NodeId node) {
     const auto ask = [](Office& office, auto done) { office.ledger.list(2s, done); };
     return await<Result<std::vector<JobRecord>>>(node, ask).value();
@@ -124,18 +122,6 @@ TEST_F(LedgerTest, CoordinatorsThatWereReplacedUnawaresDoNotDenyANewJob) {
      [&](Office& office) { office.ledger.get(job, 100ms, [&](auto got) { answer = got; }); });
   cluster->run_for(200ms);
   EXPECT_EQ(answer, fail(Error::unavailable));
-}
-
-TEST_F(LedgerTest, JobsStartAndEndWithoutTheStoreWhileAllCoordinatorsLive) {
-  form();
-  const Duration stalled = cluster->now();
-  cluster->stall_store(30s);
-  const JobId job = start(others[0], {.code = 2});
-  EXPECT_EQ(wait(others[1], job), Status::exited(2));
-  EXPECT_LT(cluster->now() - stalled, 1s);
-  for (const NodeId node : {coordinators[0], coordinators[1], others[0], others[1]}) cluster->restart(node);
-  ASSERT_TRUE(cluster->await_ready());
-  EXPECT_EQ(wait(others[1], job), Status::exited(2));
 }
 
 TEST_F(LedgerTest, AJobWhoseLeaderIsLostEndsByNodeFailureOnceItsOtherProcessesHave) {
@@ -230,82 +216,25 @@ TEST_F(LedgerTest, AStatusThatWasToldStandsWhicheverNodeDiesAtThatMoment) {
   }
 }
 
-// What the ledger has said of each job. It must stand, with the one exception that docs/membership.md gives:
-// that every coordinator died before the store had it.
-class Testimony {
- public:
-  explicit Testimony(Cluster& cluster) : cluster_(cluster) {
-    cluster.observe([this](const Sent& sent) {
-      if (sent.name != ledger::Stored::name) return;
-      const auto stored = decode<ledger::Stored>(sent.bytes);
-      for (const JobRecord& record : stored->records) {
-        listings_[record.id].stored |= record.is_opened();
-        if (record.ended) stored_ends_.try_emplace(record.id, *record.status);
-      }
-    });
-  }
-
-  void listed(NodeId node, JobId job) { listings_[job].witnesses = coordinators_of(node); }
-  void answered(NodeId node, JobId job, const Result<JobRecord>& record) {
-    if (!record) {
-      EXPECT_TRUE(!listings_[job].stored && have_died(listings_[job].witnesses))
-          << job.number << " is unlisted";
-      return;
-    }
-    const Ending told{*record->status, coordinators_of(node)};
-    Ending& first = endings_.try_emplace(job, told).first->second;
-    if (first.status == told.status) return;
-    const auto stored = stored_ends_.find(job);
-    const bool was_stored = stored != stored_ends_.end() && stored->second == first.status;
-    EXPECT_TRUE(!was_stored && have_died(first.witnesses)) << job.number << " has two statuses";
-    first = told;
-  }
-
- private:
-  struct Listing {
-    std::vector<Incarnation> witnesses;
-    bool stored = false;
-  };
-  struct Ending {
-    Status status;
-    std::vector<Incarnation> witnesses;
-  };
-
-  std::vector<Incarnation> coordinators_of(NodeId node) const {
-    const Roster& roster = cluster_.node(node)->roster();
-    std::vector<Incarnation> coordinators;
-    for (const NodeId each : roster.view().coordinators)
-      coordinators.push_back({each, roster.find(each)->since});
-    return coordinators;
-  }
-  bool have_died(const std::vector<Incarnation>& witnesses) const {
-    return witnesses.size() > 1 &&
-           std::ranges::all_of(witnesses, std::bind_front(&Cluster::is_dead, &cluster_));
-  }
-
-  Cluster& cluster_;
-  std::map<JobId, Listing> listings_;
-  std::map<JobId, Ending> endings_;
-  std::map<JobId, Status> stored_ends_;
-};
-
 void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
   SCOPED_TRACE(fmt::format("SEED={}", seed));
   options.retention = 10min;
   skipped = 0s;
   build({.nodes = static_cast<int>(1 + seed % 7), .seed = seed, .trace = trace});
   Faults faults(*cluster);
-  Testimony testimony(*cluster);
   ASSERT_TRUE(cluster->await_ready());
   Random& random = cluster->random();
   std::set<JobId> listed;
+  std::map<JobId, Status> told;
   const auto follow = [&](JobId job) {
     listed.insert(job);
-    testimony.listed(leader_of(job).origin(), job);
     move(random.pick(cluster->nodes()), job, random.pick(cluster->nodes()), [](const MoveResult&) {});
     for (const NodeId node : cluster->nodes()) {
-      at(node, [&, node, job](Office& office) {
-        office.ledger.await_end(job, std::bind_front(&Testimony::answered, &testimony, node, job));
+      at(node, [&, job](Office& office) {
+        office.ledger.await_end(job, [&, job](const Result<JobRecord>& record) {
+          ASSERT_TRUE(record) << "job " << job.number << " was listed";
+          EXPECT_EQ(told.try_emplace(job, *record->status).first->second, record->status) << job.number;
+        });
       });
     }
   };
@@ -321,10 +250,11 @@ void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
   faults.stop();
   ASSERT_TRUE(cluster->await_ready());
   cluster->run_for(30s);
-  for (const JobId job : listed) testimony.answered(NodeId{1}, job, await_end(NodeId{1}, job));
-  const std::vector<JobRecord> before = list(NodeId{1});
   restart_everything();
-  EXPECT_EQ(list(NodeId{1}), before);
+  for (const JobId job : listed) {
+    const Status status = wait(NodeId{1}, job);
+    EXPECT_EQ(told.try_emplace(job, status).first->second, status) << job.number;
+  }
   cluster->skip(skipped = 11min);
   cluster->run_for(30s);
   expect_nothing_left();

@@ -24,8 +24,7 @@ Ledger::Ticket Inquirer::ask(Question question, std::optional<Duration> patience
 void Inquirer::ask_again() {
   for (auto& [ticket, inquiry] : open_) {
     inquiry.question.view = context_.view();
-    inquiry.witnesses = {};
-    inquiry.denied = {};
+    inquiry.answered = inquiry.denied = {};
     inquiry.records.clear();
     context_.tell_coordinators(inquiry.question);
   }
@@ -46,10 +45,9 @@ void Inquirer::on_reply(NodeId from, const Reply& reply) {
   }
   for (const JobRecord& record : reply.records)
     inquiry.records.try_emplace(record.id, record).first->second.merge(record);
-  inquiry.witnesses.add(from, reply.stored);
+  inquiry.answered.set(number_of(from));
   const bool is_list = inquiry.question.kind == Question::Kind::list;
-  if (!(is_list ? context_.is_everyone(inquiry.witnesses.holding) : inquiry.witnesses.suffice(context_)))
-    return;
+  if (!(is_list ? context_.is_everyone(inquiry.answered) : context_.is_majority(inquiry.answered))) return;
 
   std::vector<JobRecord> records;
   records.reserve(inquiry.records.size());

@@ -24,8 +24,7 @@ class Inquirer {
   struct Inquiry {
     Question question{};
     Done done;
-    Witnesses witnesses;
-    NodeSet denied;
+    NodeSet answered, denied;
     std::map<JobId, JobRecord> records;
     std::optional<Timer> patience;
   };

@@ -31,10 +31,9 @@ class Keeper {
   struct Asker {
     Question question;
     bool denied = false;
-    bool answered = false;
   };
 
-  // These say whether they have sent their last word.
+  bool may_vouch_for(const Shelf::Entry& entry) const;
   bool acknowledge(const Submitter& submitter);
   bool answer(NodeId node, Asker& asker);
 

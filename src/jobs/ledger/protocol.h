@@ -21,6 +21,7 @@ struct Context {
 
   ViewNumber view() const { return roster.view().number; }
   const std::vector<NodeId>& coordinators() const { return roster.view().coordinators; }
+  bool is_majority(const NodeSet& nodes) const { return nodes.count() > coordinators().size() / 2; }
   bool is_everyone(const NodeSet& nodes) const { return nodes.count() == coordinators().size(); }
 
   template <class M>
@@ -35,37 +36,19 @@ struct Context {
   }
 };
 
-// The coordinators that have vouched for a record in this view.
-struct Witnesses {
-  NodeSet holding;
-  NodeSet stored;  // Those of them that know it to be in the store.
-
-  void add(NodeId coordinator, bool in_store) {
-    holding.set(number_of(coordinator));
-    if (in_store) stored.set(number_of(coordinator));
-  }
-  // Whether the record can be acted on. Memory will do, so that no job waits for a disk, but only the memory
-  // of all: a majority may be cut off and replaced by the last one. A lone coordinator's memory never does.
-  bool suffice(const Context& context) const {
-    const std::size_t seats = context.coordinators().size();
-    return (seats > 1 && holding.count() == seats) || stored.count() > seats / 2;
-  }
-};
-
 struct Submit {
   static constexpr std::string_view name = "SubmitJobRecord";
   ViewNumber view;
   std::uint64_t submission;
   JobRecord record;
 };
-// Sent at once, and again when the store has the record.
+// This coordinator counts toward the majority that makes the record safe to act on.
 struct Held {
   static constexpr std::string_view name = "JobRecordHeld";
   ViewNumber view;
   std::uint64_t submission;
-  bool stored;
 };
-// The store has it, and this coordinator's reservation of the job's ID is in force.
+// And its reservation of the job's ID is in force.
 struct Filed {
   static constexpr std::string_view name = "JobRecordFiled";
   ViewNumber view;
@@ -94,7 +77,6 @@ struct Reply {
   // None means that the job is not listed here. The question then stays open, as its record may be on its
   // way.
   std::vector<JobRecord> records;
-  bool stored = false;  // If not, another reply follows when it is.
 };
 struct Withdraw {
   static constexpr std::string_view name = "WithdrawQuestion";

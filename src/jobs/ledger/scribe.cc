@@ -3,22 +3,21 @@
 namespace vproc::ledger {
 
 Scribe::Scribe(Context& context) : context_(context) {
-  context.on<Held>([this](NodeId from, Held held) { on_held(from, held); });
+  context.on<Held>([this](NodeId from, Held held) { on_held(from, held.submission); });
   context.on<Filed>([this](NodeId from, Filed filed) { on_filed(from, filed.submission); });
   context.on<Flush>([this](NodeId from, Flush flush) { context_.post.send(from, Flushed{flush.view}); });
 }
 
-void Scribe::submit(JobRecord record, std::function<void()> safe) {
+void Scribe::submit(JobRecord record, std::function<void()> held_by_majority) {
   context_.tell_coordinators(Submit{context_.view(), ++last_submission_, record});
   if (record.is_opened()) context_.kernel.reserve(record.id);
-  pending_[last_submission_] = {std::move(record), std::move(safe)};
+  pending_[last_submission_] = {std::move(record), std::move(held_by_majority)};
 }
 
 void Scribe::resubmit() {
   on_filed_ = nullptr;
   for (auto& [submission, pending] : pending_) {
-    pending.witnesses = {};
-    pending.filed = {};
+    pending.held = pending.filed = {};
     context_.tell_coordinators(Submit{context_.view(), submission, pending.record});
   }
 }
@@ -29,12 +28,13 @@ void Scribe::await_filing(std::function<void()> done) {
   check_filing();
 }
 
-void Scribe::on_held(NodeId from, const Held& held) {
-  const auto found = pending_.find(held.submission);
+void Scribe::on_held(NodeId from, std::uint64_t submission) {
+  const auto found = pending_.find(submission);
   if (found == pending_.end()) return;
   Pending& pending = found->second;
-  pending.witnesses.add(from, held.stored);
-  if (pending.on_safe && pending.witnesses.suffice(context_)) std::exchange(pending.on_safe, nullptr)();
+  pending.held.set(number_of(from));
+  if (pending.on_majority && context_.is_majority(pending.held))
+    std::exchange(pending.on_majority, nullptr)();
 }
 
 void Scribe::on_filed(NodeId from, std::uint64_t submission) {

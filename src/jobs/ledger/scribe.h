@@ -10,7 +10,7 @@ class Scribe {
   explicit Scribe(Context& context);
 
   // The job's ID stays reserved here until the coordinators have reserved it.
-  void submit(JobRecord record, std::function<void()> safe = nullptr);
+  void submit(JobRecord record, std::function<void()> held_by_majority = nullptr);
   void resubmit();
   // Calls `done` once all that was submitted before now is filed, unless the view changes first.
   void await_filing(std::function<void()> done);
@@ -19,11 +19,10 @@ class Scribe {
  private:
   struct Pending {
     JobRecord record;
-    std::function<void()> on_safe;
-    Witnesses witnesses;
-    NodeSet filed;
+    std::function<void()> on_majority;
+    NodeSet held, filed;
   };
-  void on_held(NodeId from, const Held& held);
+  void on_held(NodeId from, std::uint64_t submission);
   void on_filed(NodeId from, std::uint64_t submission);
   void check_filing();
 
