@@ -61,7 +61,7 @@ void Ledger::Parts::on_view_change() {
   // What the store may lack goes to all of this view's coordinators: its sender may have died, after
   // reaching only us, and someone may have been told of it.
   for (const auto& [job, entry] : shelf.entries()) {
-    if (!entry.stored) scribe.submit(entry.record);
+    if (!entry.is_stored()) scribe.submit(entry.record);
   }
   inquirer.ask_again();
 
@@ -155,8 +155,9 @@ void Ledger::on_abandoned(std::function<void(const JobRecord&)> listener) {
 }
 
 bool Ledger::is_flushed() const {
-  return parts_->scribe.size() == 0 &&
-         std::ranges::all_of(parts_->shelf.entries(), [](const auto& entry) { return entry.second.stored; });
+  return parts_->scribe.size() == 0 && std::ranges::all_of(parts_->shelf.entries(), [](const auto& entry) {
+           return entry.second.is_stored();
+         });
 }
 
 std::map<std::string, std::size_t> Ledger::census() const {

@@ -33,7 +33,7 @@ class Ledger {
   ~Ledger();
 
   // Lists a job and reserves its ID: call it in the same turn as Kernel::start_job. `session` is the client
-  // here, or empty for a detached job. Once `done` is called, the record survives the loss of any node.
+  // here, or empty for a detached job. Once `done` is called, the record is in the store.
   // Questions from this node need not wait for that.
   void open(JobId job, Uid uid, std::string command, Duration grace, std::optional<std::uint64_t> session,
             std::function<void()> done);

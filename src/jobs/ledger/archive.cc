@@ -35,7 +35,7 @@ void Archive::note_expiry(JobId job) {
 
 void Archive::note_stored(const JobRecord& record) {
   shelf_.merge_stored(record);
-  if (shelf_.entries().at(record.id).stored) changed_.erase(record.id);
+  if (shelf_.entries().at(record.id).is_stored()) changed_.erase(record.id);
 }
 
 // Another coordinator is writing, so leave it to go on.
@@ -60,12 +60,12 @@ void Archive::take(const Store::Entries& entries) {
     }
   }
   for (const auto& [job, entry] : shelf_.entries()) {
-    if (!entry.stored) note_change(job);
+    if (!entry.is_stored()) note_change(job);
   }
   if (loaded_) {  // The write that seemed to fail may have been made.
     Stored stored{context_.view(), {}};
     for (const auto& [job, entry] : shelf_.entries()) {
-      if (entry.stored) stored.records.push_back(entry.record);
+      if (entry.is_stored()) stored.records.push_back(entry.record);
     }
     context_.tell_coordinators(stored);
   }

@@ -12,7 +12,7 @@ void Keeper::recover(std::function<void()> done) {
 
 void Keeper::on(NodeId from, const Submit& submit) {
   shelf_.merge(submit.record);
-  if (!shelf_.entries().at(submit.record.id).stored) archive_.note_change(submit.record.id);
+  if (!shelf_.entries().at(submit.record.id).is_stored()) archive_.note_change(submit.record.id);
   submitters_.push_back({from, submit.submission, submit.record.id});
   respond();
 }
@@ -36,12 +36,9 @@ void Keeper::respond() {
   if (recovered_ && archive_.is_loaded()) context_.kernel.await_claims(std::exchange(recovered_, nullptr));
 }
 
-// Nobody acts on a record until the store has it.
-bool Keeper::may_vouch_for(const Shelf::Entry& entry) const { return entry.stored; }
-
 bool Keeper::acknowledge(const Submitter& submitter) {
   const auto found = shelf_.entries().find(submitter.job);
-  if (found != shelf_.entries().end() && !may_vouch_for(found->second)) return false;
+  if (found != shelf_.entries().end() && !found->second.is_stored()) return false;
   context_.post.send(submitter.node, Held{context_.view(), submitter.submission});
   context_.kernel.await_claims(lifetime_.guard([this, submitter] {
     context_.post.send(submitter.node, Filed{context_.view(), submitter.submission}, Urgency::lazy);
@@ -56,13 +53,14 @@ bool Keeper::answer(NodeId node, Asker& asker) {
   if (question.kind == Question::Kind::list) {
     if (!context_.barrier.is_settled()) return false;
     for (const auto& [job, entry] : shelf_.entries()) {
-      if (entry.record.is_opened()) reply.records.push_back(entry.record);
+      if (entry.stored.is_opened()) reply.records.push_back(entry.stored);
     }
   } else if (const Shelf::Entry* entry = shelf_.find(question.job)) {
+    const JobRecord& record = entry->stored;
     const bool has_moved =
-        question.kind == Question::Kind::client && entry->record.client.sequence > question.after_sequence;
-    if (!may_vouch_for(*entry) || (!entry->record.ended && !has_moved)) return false;
-    reply.records.push_back(entry->record);
+        question.kind == Question::Kind::client && record.client.sequence > question.after_sequence;
+    if (!record.is_opened() || (!record.ended && !has_moved)) return false;
+    reply.records.push_back(record);
   } else {
     if (context_.barrier.is_settled() && !std::exchange(asker.denied, true)) context_.post.send(node, reply);
     return false;

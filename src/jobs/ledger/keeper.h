@@ -33,7 +33,6 @@ class Keeper {
     bool denied = false;
   };
 
-  bool may_vouch_for(const Shelf::Entry& entry) const;
   bool acknowledge(const Submitter& submitter);
   bool answer(NodeId node, Asker& asker);
 

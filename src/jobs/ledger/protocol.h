@@ -42,7 +42,7 @@ struct Submit {
   std::uint64_t submission;
   JobRecord record;
 };
-// This coordinator counts toward the majority that makes the record safe to act on.
+// This coordinator knows that the store has the record. Once a majority does, every question will find it.
 struct Held {
   static constexpr std::string_view name = "JobRecordHeld";
   ViewNumber view;

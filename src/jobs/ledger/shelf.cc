@@ -6,19 +6,15 @@ Shelf::Shelf(Context& context, std::function<void(JobId)> expired)
     : context_(context), expired_(std::move(expired)), expiry_(context.timers, [this] { expire(); }) {}
 
 void Shelf::merge(const JobRecord& record) {
-  const auto [found, fresh] = entries_.try_emplace(record.id, Entry{{.id = record.id}});
+  const auto [found, fresh] = entries_.try_emplace(record.id, Entry{{.id = record.id}, {.id = record.id}});
   if (fresh) context_.kernel.reserve(record.id);
-  Entry& entry = found->second;
-  const JobRecord before = entry.record;
-  entry.record.merge(record);
-  if (entry.record != before) entry.stored = false;
-  if (entry.record.ended) expiry_.set_within(1s);
+  found->second.record.merge(record);
+  if (record.ended) expiry_.set_within(1s);
 }
 
 void Shelf::merge_stored(const JobRecord& record) {
   merge(record);
-  Entry& entry = entries_.at(record.id);
-  if (entry.record == record) entry.stored = true;
+  entries_.at(record.id).stored.merge(record);
 }
 
 void Shelf::clear() {

@@ -9,7 +9,8 @@ class Shelf {
  public:
   struct Entry {
     JobRecord record;
-    bool stored = false;  // The store is known to hold just this.
+    JobRecord stored;  // What the store is known to hold. Nobody is told more, since the rest could be lost.
+    bool is_stored() const { return record == stored; }
   };
 
   // `expired` is told of each record that is dropped.
