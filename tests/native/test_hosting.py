@@ -60,7 +60,7 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
 
     def test_xargs_and_make_spread_over_the_cluster(self):
         self.write("Makefile", "all: a b c d e f\na b c d e f:\n\t@sleep 600\n")
-        for command in ("seq 600 605 | xargs -P 6 -n 1 sleep", "make -j 6"):
+        for command in ("seq 600 605 | xargs -P 6 -n 1 sleep", "make -j 6 2>/dev/null"):
             client = self.job(command)
             def sleepers():
                 rows = self.cluster.ask("ps", "--job", client.job)
@@ -90,7 +90,7 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
 
     def test_where_ptrace_is_forbidden_the_error_says_so(self):
         # It is forbidden to the programs that we host.
-        self.assertRan(self.cluster.vp("run", BUILD / "bin/vsh", "-c", "/bin/true"), 126, "", "need ptrace")
+        self.assertRan(self.cluster.vp("run", "env", BUILD / "bin/vsh", "-c", "/bin/cat"), 126, "", "need ptrace")
 
     @unittest.skipUnless(IS_ROOT, "needs another user")
     def test_programs_run_as_the_jobs_user(self):

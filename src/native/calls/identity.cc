@@ -21,7 +21,7 @@ pid_t real_id(const Syscall& call, int id) {
 // For a process that our kernel cannot act on. Only the core can say that there is none.
 Task fail_out_of_reach(Syscall& call, int pid) {
   if (pid < 0) co_return call.fail(ESRCH);
-  co_await call.ask([&] { call.self.inspect(pid); });
+  if (pid != init_pid.number) co_await call.ask([&] { call.self.inspect(pid); });
   if (call.result() == 0) call.fail(EPERM);
 }
 
@@ -48,6 +48,7 @@ Task set_tid_address(Syscall& call) {
 Task group_or_session_of(Syscall& call) {
   const int pid = call.int_arg(0);
   if (pid < 0) co_return call.fail(ESRCH);
+  if (pid == init_pid.number) co_return call.answer(pid);
   Vproc::CallResult found{.pgid = call.self.pgid().number, .sid = call.self.sid().number};
   if (pid != 0 && call.process.find_thread(pid) == nullptr)
     co_await call.ask([&] { call.self.inspect(pid); }, &found);

@@ -30,12 +30,13 @@ Task kill(Syscall& call) {
     if (!(value = value_in(call, call.arg(2)))) co_return call.fail(EFAULT);
     if (pid <= 0) co_return call.fail(ESRCH);
   }
-  if (pid == -1) co_return call.fail(EPERM);  // Every process of the user's on the whole farm.
   Scope target = Scope::of(call.self.pgid());
   if (pid > 0)
     target = Scope::of(call.process.find_thread(pid) != nullptr ? call.self.pid()
                                                                 : Pid{static_cast<std::uint32_t>(pid)});
-  if (pid < 0) target = Scope::of(Pgid{static_cast<std::uint32_t>(-pid)});
+  if (pid < -1) target = Scope::of(Pgid{static_cast<std::uint32_t>(-pid)});
+  if (pid == -1)
+    target = Scope::of(call.self.job().id);  // Not every process of the user's on the whole farm.
   co_await call.ask([&] { call.self.kill(target, signal, value); });
 }
 

@@ -1,0 +1,129 @@
+#!/usr/bin/env python3
+"""Real programs on a local cluster, beside plain Linux in the same run."""
+import argparse
+import os
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+sys.path.append(str(HERE.parents[1] / "tests/e2e"))
+from harness import VP, Cluster  # noqa: E402
+
+# /bin/sleep, since vsh's own `sleep` is no real program. Leaders keep any one parent's share small.
+SHOT = """
+trap 'trap "" INT; wait; exit 130' INT
+lead() {
+    trap 'trap "" INT; wait; exit' INT
+    k=0; while [ $k -lt 100 ]; do (trap - INT; exec /bin/sleep 86400.$1) & k=$((k + 1)); done
+    wait
+}
+g=0; while [ $g -lt $(($2 / 100)) ]; do lead $1 & g=$((g + 1)); done
+wait
+"""
+
+
+def timings(command, cluster):
+    done = subprocess.run(command, env=cluster.environment(), stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                          text=True, check=True)
+    return {name: float(seconds) for name, seconds in map(str.split, done.stdout.splitlines())}
+
+
+def compare_probe(cluster, probe, mode, rounds):
+    """The two take turns, so that both meet the same background load."""
+    runs = [(timings([probe, mode], cluster), timings([VP, "run", "--place", "here", probe, mode], cluster))
+            for _ in range(rounds)]
+    for name in runs[0][0]:
+        plain, hosted = (statistics.median(run[side][name] for run in runs) for side in (0, 1))
+        print(f"{name:<16}{plain * 1e6:>14.2f}{hosted * 1e6:>14.2f}{hosted / plain:>9.2f}")
+
+
+def time_frozen(cluster, probe, moves):
+    client = cluster.start("run", "--place", "here", probe, "gaps", node=1)
+    pid = int(client.line())
+    for move in range(moves):
+        cluster.must("migrate", pid, (move + 1) % 2 + 1)
+    cluster.must("kill", pid)
+    gaps = sorted(float(line) * 1e3 for line in client.finish()[1].split())
+    client.close()
+    print(f"\nfrozen for a move, as the program sees it: median {statistics.median(gaps):.1f} ms, "
+          f"p99 {gaps[len(gaps) * 99 // 100]:.1f} ms, of {len(gaps)}")
+
+
+class Sleepers:
+    """Counts the machine's processes that have become one shot's `sleep`, looking at each only until it has."""
+
+    def __init__(self, mark):
+        self.command, self.found, self.older = f"/bin/sleep\00086400.{mark}\0".encode(), set(), set(os.listdir("/proc"))
+
+    def count(self):
+        for pid in set(os.listdir("/proc")) - self.found - self.older:
+            try:
+                if Path("/proc", pid, "cmdline").read_bytes() == self.command:
+                    self.found.add(pid)
+            except OSError:
+                pass
+        return len(self.found)
+
+
+def time_shot(shell, cluster, workers):
+    sleepers = Sleepers(os.getpid())
+    began = time.monotonic()
+    shot = subprocess.Popen([*shell, "-c", SHOT, "shot", str(os.getpid()), str(workers)], env=cluster.environment(),
+                            stdin=subprocess.DEVNULL, start_new_session=True,
+                            preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))
+    try:
+        while sleepers.count() < workers:
+            if shot.poll() is not None or time.monotonic() > began + 120:
+                sys.exit(f"{shell} started only {sleepers.count()} of {workers}")
+            time.sleep(0.02)
+        launched = time.monotonic()
+        time.sleep(2)
+    finally:
+        interrupted = time.monotonic()
+        os.killpg(shot.pid, signal.SIGINT)
+        shot.wait()
+    stopped = time.monotonic()
+    if any(Path("/proc", pid).exists() for pid in sleepers.found):
+        sys.exit(f"{shell} left workers behind")
+    return launched - began, stopped - interrupted
+
+
+def compare_shot(cluster, workers, rounds):
+    runs = [(time_shot(["bash"], cluster, workers), time_shot([VP, "run", "--grace", "60"], cluster, workers))
+            for _ in range(rounds)]
+    print(f"\n{workers} real sleeps, on {cluster.size} nodes{'bash s':>10}{'vp s':>9}{'ratio':>9}")
+    for index, name in enumerate(("launch", "stop")):
+        plain, hosted = (statistics.median(run[side][index] for run in runs) for side in (0, 1))
+        print(f"{name:<31}{plain:>10.3f}{hosted:>9.3f}{hosted / plain:>9.2f}")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--nodes", type=int, default=200)
+    parser.add_argument("--workers", type=int, default=10_000, help="in hundreds")
+    parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--only", nargs="+", choices=("spin", "calls", "move", "shot"), default=("spin", "calls", "move", "shot"))
+    options = parser.parse_args()
+    cluster = Cluster(options.nodes)
+    try:
+        cluster.must("balance", "off")
+        probe = cluster.files / "probe"
+        subprocess.run(["cc", "-O2", HERE / "probe.c", "-o", probe], check=True)
+        print(f"load {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores\n{'':<16}{'Linux us':>14}{'hosted us':>14}{'ratio':>9}")
+        for mode in ("spin", "calls"):
+            if mode in options.only:
+                compare_probe(cluster, probe, mode, options.rounds)
+        if "move" in options.only:
+            time_frozen(cluster, probe, 300)
+        if "shot" in options.only:
+            compare_shot(cluster, options.workers, options.rounds)
+    finally:
+        cluster.down()
+
+
+if __name__ == "__main__":
+    main()
