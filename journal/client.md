@@ -45,9 +45,12 @@ silent node doubles its patience, because its own request (a list of 800,000) ma
 | Call whose node is lost | The trap | What `vp` does |
 |---|---|---|
 | kill | The first attempt killed the target, and the second says "no such process" | Says that the outcome is unknown (75) |
-| migrate | `retry` promises that the process has not moved, but the first attempt may have moved it | Stays 8 s with a silent node, so that it is fenced; then asks until the answer is final |
-| run | A second job | Never repeats it |
+| migrate | `retry` promises that the process has not moved, but the first attempt may have moved it | Stays with a silent node until another says that it is down; then asks until the answer is final |
+| run | A second job | Stays likewise, and never repeats it |
 | ps | Rows twice | Drops what had come |
+
+At first a start, too, left its node after 2 s of silence. With 1,000 nodes on TLS at load 240 that made `vp run` fail with
+no fault at all: only the cluster can tell slow from dead, so now `vp` asks it.
 
 ## Line editing
 

@@ -18,8 +18,6 @@ namespace {
 using client::Migrate;
 using Outcome = client::Answer<client::Done>;
 
-// A silent node may yet make the moves that it was asked for, so we stay until it has had its verdict.
-constexpr client::ClientOptions patient{.silence = 8s};
 constexpr Duration retry_delay = 250ms;
 constexpr int max_retries = 60;
 constexpr std::size_t max_line = 256;
@@ -47,13 +45,14 @@ class Mover {
   // "Retry" promises that the process is at its source. If the node that we first asked was lost we cannot
   // know that, so we ask on until there is a final answer.
   void send(const Migrate& move, std::size_t reconnections_before, int retries) {
-    cluster_.start(move, [=, this](const Outcome& outcome) {
+    const auto on_answer = [=, this](const Outcome& outcome) {
       const bool in_doubt =
           !outcome && outcome.error().error == Error::unavailable && reconnections_ != reconnections_before;
       if (!in_doubt || retries == max_retries) return finish(move, outcome);
       const auto pause = std::make_shared<boost::asio::steady_timer>(cluster_.loop(), retry_delay);
       pause->async_wait([=, this, keep = pause](auto) { send(move, reconnections_before, retries + 1); });
-    });
+    };
+    cluster_.start(move, on_answer, client::IfLost::repeat_after_verdict);
   }
 
   void finish(const Migrate& move, const Outcome& outcome) {
@@ -141,7 +140,7 @@ int migrate(const std::vector<std::string>& words) {
   const bool from_input = words == std::vector<std::string>{"-"};
   const auto move = words.size() == 2 ? parse_move(words[0] + ' ' + words[1]) : std::nullopt;
   if (!from_input && !move) return complain(usage_error, "give 'PID NODE', or '-'. See 'vp migrate --help'.");
-  const auto cluster = client::Client::connect(patient);
+  const auto cluster = client::Client::connect();
   if (!cluster) return report(cluster.error());
   return move ? move_one(**cluster, *move) : move_many(**cluster);
 }

@@ -2,6 +2,8 @@
 
 #include <sys/random.h>
 
+#include <algorithm>
+
 #include "base/invariant.h"
 #include "client/uplink.h"
 
@@ -16,6 +18,7 @@ std::uint64_t random_name() {
 Client::Client(const ClientOptions& options)
     : uplink_(std::make_unique<Uplink>(
           options, Uplink::Listener{.on_frame = [this](std::string_view frame) { handle(frame); },
+                                    .needs_verdict = [this] { return needs_verdict(); },
                                     .on_reconnect = [this] { reconnected(); },
                                     .on_give_up = [this](const Failure& why) { fail_all(why); }})) {}
 
@@ -47,7 +50,14 @@ void Client::handle(std::string_view frame) {
 
   const auto call = pending_.find(answer->call);
   if (call == pending_.end()) return;
+  call->second.has_begun = true;
   if (!call->second.on_item || !call->second.on_item(answer->body)) finish(answer->call, damaged());
+}
+
+bool Client::needs_verdict() const {
+  return std::ranges::any_of(pending_, [](const auto& entry) {
+    return entry.second.if_lost != IfLost::repeat && !entry.second.has_begun;
+  });
 }
 
 void Client::reconnected() {
@@ -58,7 +68,7 @@ void Client::reconnected() {
   const CallId last_before = last_call_;
   if (on_reconnect_) on_reconnect_();
   for (const auto& [id, call] : pending_) {
-    if (call.if_lost == IfLost::repeat && id <= last_before) send(call.frame);
+    if (call.if_lost != IfLost::fail && id <= last_before) send(call.frame);
   }
   for (const CallId id : lost)
     finish(id, failure(Error::outcome_unknown, "the node was lost before it answered"));

@@ -29,10 +29,12 @@ struct ClientOptions {
 
 class Uplink;
 
-// What becomes of a call whose node is lost.
+// What becomes of a call whose node is lost. For the last two, a node that is merely silent may yet do the
+// work, so until the call has had an item we leave it only once another node says that it is down.
 enum class IfLost : std::uint8_t {
   repeat,  // It is sent again, so its items start again: see Client::on_reconnect.
-  fail,    // It fails with `outcome_unknown`, once another node has been looked for.
+  repeat_after_verdict,
+  fail,  // With `outcome_unknown`.
 };
 
 class Client {
@@ -92,6 +94,7 @@ class Client {
     std::function<bool(std::string_view)> on_item;  // False if the item is damaged.
     std::function<void(Answer<std::string_view>)> on_answer;
     std::string frame;
+    bool has_begun = false;  // It has had an item.
   };
 
   explicit Client(const ClientOptions& options);
@@ -117,6 +120,7 @@ class Client {
 
   void send(std::string_view frame);
   void handle(std::string_view frame);
+  bool needs_verdict() const;
   void reconnected();
   void finish(CallId id, Answer<std::string_view> answer);
   void fail_all(const Failure& why);

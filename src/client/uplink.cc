@@ -1,10 +1,13 @@
 #include "client/uplink.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <cstdlib>
+
+#include "client/node_requests.h"
 
 namespace vproc::client {
 namespace {
@@ -106,11 +109,28 @@ void Uplink::tick() {
   await_tick(tick_period);
   if (line_ && silent_for_ < ping_after + options_.silence) return;
   const bool was_silent = line_ != nullptr;
+  if (was_silent && listener_.needs_verdict() && (silent_for_ % 1s != 0s || !is_said_to_be_down())) return;
 
   // It may be our own request that keeps each node busy, and it must get its answer in the end.
   if (move_on() && was_silent && !options_.outwait_stalls) {
     options_.silence = std::min(2 * options_.silence, longest_silence);
   }
+}
+
+bool Uplink::is_said_to_be_down() {
+  const auto witness = dialer_.connect({.avoid = {node_}, .timeout = dial_timeout});
+  if (!witness || witness->node == node_) return false;
+  net::Channel& channel = *witness->channel;
+  channel.send(request_frame(ping_call, ListNodes{}));
+  std::optional<ListNodes::Reply> nodes;
+  const auto take = [&](std::string_view frame) {
+    nodes = decode<ListNodes::Reply>(decode<AnswerFrame>(frame).value_or(AnswerFrame{}).body);
+  };
+  for (pollfd input{channel.fd(), POLLIN}; !nodes;) {
+    if (poll(&input, 1, dial_timeout / 1ms) <= 0 || !channel.receive(take)) return false;
+  }
+  const auto row = std::ranges::find(*nodes, node_, &NodeRow::node);
+  return row == nodes->end() || row->state == NodeState::down;
 }
 
 bool Uplink::move_on() {

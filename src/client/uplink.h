@@ -14,6 +14,7 @@ class Uplink {
  public:
   struct Listener {
     std::function<void(std::string_view)> on_frame;
+    std::function<bool()> needs_verdict;  // Silence alone is no reason to leave just now.
     std::function<void()> on_reconnect;
     std::function<void(const Failure&)> on_give_up;  // The search goes on, for the sake of later calls.
   };
@@ -35,6 +36,7 @@ class Uplink {
   void flush();
   void await_tick(Duration delay);
   void tick();
+  bool is_said_to_be_down();
 
   ClientOptions options_;
   Listener listener_;

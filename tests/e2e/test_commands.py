@@ -27,8 +27,10 @@ class Listings(ClusterTest):
         self.assertRegex(self.cluster.must("ps", "--pid", child), rf"PID +PPID.*COMMAND\n *{child} .* sleep 1000\n")
 
     def test_ps_shows_zombies(self):
-        client = self.job("true & echo $!; exec sleep 1000")
+        client = self.job("sleep 2000 & echo $!; exec sleep 1000")
         child = client.line()
+        eventually(lambda: self.cluster.process(client.job)["command"] == "sleep 1000", "a parent that never waits")
+        self.cluster.must("kill", child)
         eventually(lambda: self.cluster.process(child)["state"] == "zombie", "a zombie")
 
     def test_no_match_is_an_empty_list(self):

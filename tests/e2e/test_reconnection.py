@@ -92,3 +92,13 @@ class Clients(FaultTest):
         self.assertNotEqual(self.cluster.must("run", "-c", "whereami", node=VICTIM), f"{VICTIM}\n")
         self.crash(VICTIM)
         self.check_carries_on(client)
+
+    def test_a_move_waits_for_the_verdict_on_a_silent_node_and_is_then_made_elsewhere(self):
+        job = self.launch("echo up; read line").job
+        mover = self.start("migrate", "-", node=VICTIM)
+        mover.send(f"{job} 1\n")
+        self.assertEqual(mover.line(), f"{job} 1 ok")
+        self.pause(VICTIM)
+        mover.send(f"{job} 2\n")
+        self.assertEqual(mover.line(), f"{job} 2 ok")
+        self.assertEqual(self.cluster.ask("nodes", node=HOME)[VICTIM - 1]["state"], "down")
