@@ -40,6 +40,7 @@ const Variable* VariableTable::find(std::string_view name, std::uint32_t hash) c
 }
 
 Variable& VariableTable::add(Variable variable) {
+  if (entries_.empty()) entries_.reserve(4);  // One allocation does for most children.
   entries_.push_back(std::move(variable));
   const auto count = static_cast<std::uint32_t>(entries_.size());
   if (slots_ != nullptr && 2 * std::size_t{count} <= slots_->size()) {

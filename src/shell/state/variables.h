@@ -31,7 +31,6 @@ class VariableTable {
   }
   Variable& add(Variable variable);  // Which must not be there yet.
   void put(Variable variable);
-  void reserve(std::size_t count) { entries_.reserve(count); }
   std::span<const Variable> entries() const { return entries_; }
 
   void write(Writer& out) const { out(entries_); }
