@@ -1,0 +1,293 @@
+// A group signal (src/vproc/waves) reaches each member exactly once, and before any of its effects.
+//
+// One member starts on node 2, moves, and may fork a second. Node 0 is the group's origin, with node 1 as its
+// surrogate, and SENDER sends the signal. Nodes join and leave the node set, and any one may crash at any step.
+// The barrier is taken at its word: a view is settled once every node has it and has had its claim confirmed.
+//
+// check: moves -DMOVES=3 -DFORKS=0 -DCRASHES=0
+// check: fork -DMOVES=2 -DFORKS=1 -DCRASHES=0
+// check: crash -DMOVES=2 -DFORKS=0 -DCRASHES=1
+// check: fork_and_crash -DMOVES=1 -DFORKS=1 -DCRASHES=1
+// refute: marks_stay_behind -DMARKS_STAY_BEHIND
+// refute: arrivals_missed -DARRIVALS_MISSED
+// refute: answer_before_landing -DANSWER_BEFORE_LANDING
+// refute: landed_before_confirmed -DLANDED_BEFORE_CONFIRMED
+// refute: moves_on_unconfirmed -DMOVES_ON_UNCONFIRMED
+// refute: tracker_keeps_quiet -DTRACKER_KEEPS_QUIET
+// refute: effect_unprefaced -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DEFFECT_UNPREFACED
+// refute: not_adopted -DMOVES=1 -DFORKS=1 -DCRASHES=1 -DNOT_ADOPTED
+// refute: unsettled_answer -DMOVES=1 -DFORKS=0 -DCRASHES=1 -DUNSETTLED_ANSWER
+
+#ifndef MOVES
+#define MOVES 2
+#define FORKS 0
+#define CRASHES 0
+#endif
+#ifndef SENDER
+#define SENDER 1
+#endif
+#define MORTAL(n) true
+#define MEMBERS (1 + FORKS)
+
+mtype = { Wave, Retire, Adopt, AskNodes, NodeSet, Visit, Visited, Claim, Confirmed, Drop, Commit, Landed, Effect };
+#include "post.pml"
+
+byte on[MEMBERS] = NONE;  // NONE before its birth, and between nodes.
+bool had[MEMBERS];
+byte moves, forks;
+bool begun, succeeded, effect_sent;
+
+// Each node's Presence, Departures and Waves.
+bool present[N], confirmed[N], marked[N], active[N], retired[N];
+byte told[N], teller[N];       // Bits.
+byte departures[N * N];        // By source and destination: how many have not landed,
+byte owed[N * N];              // and how many the destination has yet to acknowledge.
+bool visited_by[N * N];        // By node and asker: a Visit that waits for departures.
+// Each node's Sweep, and the tracker's state.
+bool sweeping[N];
+byte pending[N], holders, askers;
+
+#define TRACKER (SEES_UP(0) -> 0 : 1)
+#define IS_DONE(n) (CRASHED(n) || (view[n] == crashes && (!present[n] || confirmed[n])))
+#define SETTLED (view[me] == crashes && (crashes == 0 || settled))
+bool settled;
+#define IN_FLIGHT (departures[me * N] + departures[me * N + 1] + departures[me * N + 2] > 0)
+#define HOSTS (on[0] == me || on[MEMBERS - 1] == me)
+
+inline send(to, kind, a, b) {
+  if
+  :: active[me] && to != me && ((told[me] | teller[me]) & BIT(to)) == 0 ->
+    told[me] = told[me] | BIT(to);
+    post(to, Wave, 0, 0)
+  :: else -> skip
+  fi;
+  post(to, kind, a, b)
+}
+
+inline deliver(member) { assert(!had[member]); had[member] = true }
+
+inline activate() {
+  if
+  :: !active[me] && !retired[me] ->
+    active[me] = true;
+    for (i : 0 .. MEMBERS - 1) {
+      if
+      :: on[i] == me && !marked[me] -> deliver(i)
+      :: else -> skip
+      fi
+    }
+    marked[me] = present[me]
+  :: else -> skip
+  fi
+}
+
+inline retire() {
+  for (i : 0 .. N - 1) {
+    if
+    :: (told[me] & BIT(i)) != 0 -> post(i, Retire, 0, 0)
+    :: else -> skip
+    fi
+  }
+  active[me] = false; retired[me] = true; told[me] = 0; teller[me] = 0
+}
+
+inline sweep() { sweeping[me] = true; pending[me] = 0; send(TRACKER, AskNodes, 0, 0) }
+
+inline finish() {
+  sweeping[me] = false;
+  succeeded = true;
+  retire();
+  post(TRACKER, Retire, 0, 0)
+}
+
+inline acknowledge_landings() {
+  for (i : 0 .. N - 1) {
+    do
+    :: owed[i * N + me] > 0 -> owed[i * N + me]--; send(i, Landed, 0, 0)
+    :: else -> break
+    od
+  }
+}
+
+inline claim() { present[me] = true; confirmed[me] = false; send(TRACKER, Claim, 0, 0) }
+
+inline on_view() {
+  for (i : 0 .. N - 1) { visited_by[me * N + i] = false }
+  if
+  :: me == TRACKER -> askers = 0; holders = (me == 0 -> holders : 0)
+  :: else -> skip
+  fi;
+  if
+  :: present[me] && CRASHED(0) -> claim()
+  :: else -> skip
+  fi;
+#ifndef NOT_ADOPTED
+  if
+  :: active[me] -> send(TRACKER, Adopt, 0, 0)
+  :: else -> skip
+  fi;
+#endif
+  if
+  :: sweeping[me] -> sweep()
+  :: else -> skip
+  fi
+}
+
+inline arrive(member, had_it) {
+  on[member] = me;
+  if
+  :: !present[me] -> marked[me] = active[me]; claim()
+  :: else -> skip
+  fi;
+#ifndef ARRIVALS_MISSED
+  if
+  :: active[me] && !had_it -> deliver(member)
+  :: else -> skip
+  fi;
+#endif
+  marked[me] = marked[me] || had_it;
+  owed[from * N + me]++;
+  if
+#ifdef LANDED_BEFORE_CONFIRMED
+  :: true -> acknowledge_landings()
+#endif
+  :: confirmed[me] -> acknowledge_landings()
+  :: else -> skip
+  fi
+}
+
+inline on_message() {
+  if
+  :: kind == Wave -> teller[me] = (active[me] || retired[me] -> teller[me] : BIT(from)); activate()
+  :: kind == Retire -> retire()
+  :: kind == Adopt && retired[me] -> post(from, Retire, 0, 0)
+  :: kind == Adopt && !retired[me] ->
+    activate();
+    told[me] = told[me] | (BIT(from) & ~BIT(me));
+    if
+    :: !sweeping[me] -> sweep()
+    :: else -> skip
+    fi
+  :: kind == AskNodes && sent_in == view[me] -> askers = askers | BIT(from)
+  :: kind == NodeSet && sent_in == view[me] ->
+    activate();
+    pending[me] = x;
+    for (i : 0 .. N - 1) {
+      if
+      :: (x & BIT(i)) != 0 -> send(i, Visit, 0, 0)
+      :: else -> skip
+      fi
+    }
+    if
+    :: x == 0 -> finish()
+    :: else -> skip
+    fi
+  :: kind == Visit && sent_in == view[me] -> visited_by[me * N + from] = true
+  :: kind == Visited && sent_in == view[me] ->
+    pending[me] = pending[me] & ~BIT(from);
+    if
+    :: pending[me] == 0 -> finish()
+    :: else -> skip
+    fi
+  :: kind == Claim -> holders = holders | BIT(from); send(from, Confirmed, 0, 0)
+  :: kind == Confirmed && from == TRACKER -> confirmed[me] = true; acknowledge_landings()
+  :: kind == Drop -> holders = holders & ~BIT(from)
+  :: kind == Commit -> arrive(x, y)
+  :: kind == Landed && departures[me * N + from] > 0 -> departures[me * N + from]--
+  :: kind == Effect -> assert((on[0] != me || had[0]) && (on[MEMBERS - 1] != me || had[MEMBERS - 1]))
+  :: else -> skip
+  fi
+}
+
+inline answer_asker(asker) {
+  askers = askers & ~BIT(asker);
+#ifndef TRACKER_KEEPS_QUIET
+  activate();
+#endif
+  x = holders & ~(CRASHED(0) * BIT(0) | CRASHED(1) * BIT(1) | CRASHED(2) * BIT(2));
+  send(asker, NodeSet, x, 0)
+}
+
+inline answer_visit(asker) { visited_by[me * N + asker] = false; send(asker, Visited, 0, 0) }
+
+inline move(member, to) {
+  moves++;
+  on[member] = NONE;
+  departures[me * N + to]++;
+#ifdef MARKS_STAY_BEHIND
+  send(to, Commit, member, false)
+#else
+  send(to, Commit, member, marked[me])
+#endif
+}
+
+inline leave() { present[me] = false; confirmed[me] = false; marked[me] = false; send(TRACKER, Drop, 0, 0) }
+
+inline cause_effect(to) {
+  effect_sent = true;
+#ifdef EFFECT_UNPREFACED
+  post(to, Effect, 0, 0)
+#else
+  send(to, Effect, 0, 0)
+#endif
+}
+
+#ifdef UNSETTLED_ANSWER
+#define MAY_ANSWER(n) (me == TRACKER && (askers & BIT(n)) != 0)
+#else
+#define MAY_ANSWER(n) (me == TRACKER && (askers & BIT(n)) != 0 && SETTLED)
+#endif
+#ifdef ANSWER_BEFORE_LANDING
+#define MAY_ECHO(n) visited_by[me * N + (n)]
+#else
+#define MAY_ECHO(n) (visited_by[me * N + (n)] && !IN_FLIGHT)
+#endif
+#ifdef MOVES_ON_UNCONFIRMED
+#define MAY_MOVE(m, n) (on[m] == me && moves < MOVES && (n) != me && SEES_UP(n))
+#else
+#define MAY_MOVE(m, n) (on[m] == me && moves < MOVES && (n) != me && SEES_UP(n) && confirmed[me])
+#endif
+#define MAY_GIVE_UP(n) (departures[me * N + (n)] > 0 && !SEES_UP(n) && SETTLED)
+#define MAY_AFFECT(n) (FORKS > 0 && CRASHES == 0 && !effect_sent && on[0] == me && had[0] && on[MEMBERS - 1] == (n) && (n) != me)
+#define FOR_EACH_PEER(n) \
+  STEP(MAY_ANSWER(n), answer_asker(n)) \
+  STEP(MAY_ECHO(n), answer_visit(n)) \
+  STEP(MAY_MOVE(0, n), move(0, n)) \
+  STEP(FORKS > 0 && MAY_MOVE(MEMBERS - 1, n), move(MEMBERS - 1, n)) \
+  STEP(MAY_GIVE_UP(n), departures[me * N + n] = 0) \
+  STEP(MAY_AFFECT(n), cause_effect(n))
+
+proctype Node(byte me) {
+  SCRATCH;
+end:
+  do
+  NODE_STEPS
+  MAY_CRASH
+  FOR_EACH_PEER(0)
+  FOR_EACH_PEER(1)
+  FOR_EACH_PEER(2)
+  STEP(me == SENDER && !begun, begun = true; sweep())
+  STEP(sweeping[me] && !active[me] && !retired[me], activate())  // A flood: the tracker is slow to answer.
+  STEP(on[0] == me && forks < FORKS, forks++; on[MEMBERS - 1] = me; had[MEMBERS - 1] = had[0])
+  STEP(present[me] && confirmed[me] && !HOSTS && !IN_FLIGHT && !active[me], leave())
+  STEP(me == TRACKER && crashes > 0 && !settled && IS_DONE(0) && IS_DONE(1) && IS_DONE(2), settled = true)
+  od
+}
+
+#define LIVES(m) (on[m] != NONE && !CRASHED(on[m]))
+#define LACKS(m) (LIVES(m) && !had[m])
+#define WAITS(n) (!CRASHED(n) && (visited_by[n * N] || visited_by[n * N + 1] || visited_by[n * N + 2]))
+#define AT_REST (QUIET && (crashes == 0 || settled) && askers == 0 && !WAITS(0) && !WAITS(1) && !WAITS(2))
+#define BUSY(n) (!CRASHED(n) && (active[n] || sweeping[n]))
+
+init {
+  atomic {
+    on[0] = 2; present[2] = true; confirmed[2] = true; holders = BIT(2);
+    run Node(0); run Node(1); run Node(2)
+  }
+end:
+  if
+  :: atomic { succeeded && (LACKS(0) || LACKS(MEMBERS - 1)) -> assert(false) }  // Missed.
+  :: atomic { AT_REST && (BUSY(0) || BUSY(1) || BUSY(2)) -> assert(false) }     // Never finished or retired.
+  fi
+}
