@@ -67,9 +67,9 @@ void OrphanedGroups::ask(Pgid group, std::function<void(bool)> done) {
 
 // The tracker hears of a new anchor at leisure, so only the members can say that there is none.
 void OrphanedGroups::ask_members(Pgid group, std::function<void(bool)> done) {
-  core_.sweeps.probe_group(group, [done = std::move(done)](Pgid, const Findings& findings) {
-    if (findings.anchored) RARE("group has an anchor that its tracker has not heard of");
-    done(!findings.anchored);
+  core_.sweeps.seek_anchor(group, [done = std::move(done)](bool anchored) {
+    if (anchored) RARE("group has an anchor that its tracker has not heard of");
+    done(!anchored);
   });
 }
 

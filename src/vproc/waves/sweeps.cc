@@ -77,6 +77,11 @@ void Sweeps::probe_group(Pgid group, std::function<void(Pgid, const Findings&)> 
         [done = std::move(done)](Sweep& sweep) { done(group_led_by(sweep.wave.scope.id), sweep.findings); });
 }
 
+void Sweeps::seek_anchor(Pgid group, std::function<void(bool)> done) {
+  start({{}, Scope::of(group), Wave::Purpose::anchor},
+        [done = std::move(done)](Sweep& sweep) { done(sweep.findings.anchored); });
+}
+
 void Sweeps::adopt(const Wave& wave) {
   if (wave.purpose != Wave::Purpose::signal) return;
   if (std::ranges::any_of(sweeps_, [&](const auto& sweep) { return sweep.second.wave.id == wave.id; }))
@@ -189,7 +194,10 @@ Echoes::Progress Sweeps::gather(Key key, std::function<void(Sweep&)> on_complete
 // One round proves that every member was reached, but not that there were none: a member can slip from a
 // node that has yet to answer to one that has. Absence, and a full list, take a flush and then a collection.
 void Sweeps::end_round(Key key, Sweep& sweep) {
-  const bool known = sweep.wave.purpose != Wave::Purpose::list && sweep.findings.outcome.is_known();
+  const Wave::Purpose purpose = sweep.wave.purpose;
+  const bool known = purpose == Wave::Purpose::anchor
+                         ? sweep.findings.anchored
+                         : purpose != Wave::Purpose::list && sweep.findings.outcome.is_known();
   if (known || sweep.round == Round::collect) return finish(key);
   sweep.round = sweep.round == Round::deliver ? Round::flush : Round::collect;
   ask_nodes(key, sweep);

@@ -9,7 +9,7 @@ namespace vproc {
 
 struct Wave {
   // All but `signal` only look, so they are forgotten at a view change and started afresh.
-  enum class Purpose : std::uint8_t { signal, probe, join, list };
+  enum class Purpose : std::uint8_t { signal, probe, join, anchor, list };
 
   RequestId id;
   Scope scope;
@@ -32,8 +32,8 @@ struct Outcome {
 struct Findings {
   Outcome outcome;
   std::optional<Sid> session;  // join: the group's session,
-  Marks marks;                 // the signals that are over for it,
-  bool anchored = false;       // and whether some member keeps it from being orphaned.
+  Marks marks;                 // and the signals that are over for it.
+  bool anchored = false;       // anchor: some member keeps the group from being orphaned.
   std::vector<ProcessRow> rows;
 
   void merge(Findings&& other) {

@@ -72,7 +72,7 @@ void Waves::apply(Active& active) {
   if (presence == nullptr) return;
   // Now, since the claim of a member that has been sent away goes when it lands.
   active.findings.anchored =
-      wave.purpose == Wave::Purpose::join && core_.claims.holds({wave.scope.id, Role::anchor});
+      wave.purpose == Wave::Purpose::anchor && core_.claims.holds({wave.scope.id, Role::anchor});
   if (presence->zombies != 0) note_member(active, *presence->job);
   const bool had = presence->marks.covers(wave.id);
   if (wave.purpose == Wave::Purpose::signal) presence->marks.add(wave.id);
