@@ -10,6 +10,7 @@
 // refute: not_resent -DNOT_RESENT
 // refute: table_not_checked -DTABLE_NOT_CHECKED
 // refute: status_is_not_presence -DSTATUS_IS_NOT_PRESENCE
+// refute: stale_report -DSTALE_REPORT
 // refute: zombie_overwritten -DZOMBIE_OVERWRITTEN
 
 #ifndef CRASHES
@@ -18,6 +19,7 @@
 #define CRASHES 1
 #endif
 #define MORTAL(n) true
+#define DEPTH 8
 #define VERSIONS (2 * CHILD_MOVES + 2)
 
 mtype = { CommitChild, CommitParent, Report, Answer, NotHere, AskFate, Fate };
@@ -104,7 +106,9 @@ inline on_view() {
   fi
 }
 
-#ifdef ZOMBIE_OVERWRITTEN
+#if defined(STALE_REPORT)
+#define IS_FRESH(v) (entry == alive)
+#elif defined(ZOMBIE_OVERWRITTEN)
 #define IS_FRESH(v) ((v) >= known)
 #else
 #define IS_FRESH(v) (entry == alive && (v) > known)

@@ -9,7 +9,6 @@
 // refute: parent_not_told -DPARENT_NOT_TOLD
 // refute: fate_not_asked -DFATE_NOT_ASKED
 // refute: stale_fate -DSTALE_FATE
-// refute: stale_report -DSTALE_REPORT
 // refute: image_kept -DIMAGE_KEPT
 
 #ifndef MOVES
@@ -18,6 +17,7 @@
 #define CRASHES 2
 #define MORTAL(n) ((n) != 0)
 #define PARENT 0
+#define DEPTH (4 * MOVES)
 
 mtype = { Propose, Image, Verdict, Abort, Commit, Landed, Report, Answer, AskFate, Fate };
 #include "post.pml"
@@ -127,11 +127,6 @@ inline on_view() {
   fi
 }
 
-#ifdef STALE_REPORT
-#define IS_FRESH(v) true
-#else
-#define IS_FRESH(v) ((v) > known)
-#endif
 #ifdef STALE_FATE
 #define IS_CURRENT(v) true
 #else
@@ -160,7 +155,7 @@ inline on_message() {
   :: kind == Landed -> departed[me] = departed[me] & ~BIT(from)
   :: kind == Report ->
     if
-    :: IS_FRESH(x) -> known = x; at = from; moving_to = y; check_alive()
+    :: x > known -> known = x; at = from; moving_to = y; check_alive()
     :: else -> skip
     fi;
     if

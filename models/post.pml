@@ -2,13 +2,13 @@
 //
 // Messages between two live nodes arrive once and in order. Each node learns of a crash in its own time, but
 // no later than a message from a node that knows of it, and then hears nothing more from the dead node.
-// A model defines CRASHES and MORTAL(node), and the inlines `on_view` and `on_message`, before it uses NODE_STEPS.
+// A model defines CRASHES, MORTAL(node) and the DEPTH of a wire, and the inlines `on_view` and `on_message`, before it uses NODE_STEPS.
 
 #define N 3
 #define NONE 7
 #define BIT(n) (1 << (n))
 
-chan wire[N * N] = [8] of { mtype, byte, byte, byte };  // The kind, the sender's view, and two values.
+chan wire[N * N] = [DEPTH] of { mtype, byte, byte, byte };  // The kind, the sender's view, and two values.
 byte crashes;          // Also the number of the latest view.
 byte fell_in[N];       // The view that declares the node dead, or 0.
 byte view[N];

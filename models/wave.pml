@@ -1,10 +1,11 @@
 // A group signal (src/vproc/waves) reaches each member exactly once, and before any of its effects.
 //
-// One member starts on node 2, moves, and may fork a second. Node 0 is the group's origin, with node 1 as its
+// One member starts on HOME, moves, and may fork a second. Node 0 is the group's origin, with node 1 as its
 // surrogate, and SENDER sends the signal. Nodes join and leave the node set, and any one may crash at any step.
 // The barrier is taken at its word: a view is settled once every node has it and has had its claim confirmed.
 //
 // check: moves -DMOVES=3 -DFORKS=0 -DCRASHES=0
+// check: from_the_origin -DSENDER=0 -DHOME=0 -DMOVES=2 -DFORKS=0 -DCRASHES=1
 // check: fork -DMOVES=2 -DFORKS=1 -DCRASHES=0
 // check: crash -DMOVES=2 -DFORKS=0 -DCRASHES=1
 // check: fork_and_crash -DMOVES=1 -DFORKS=1 -DCRASHES=1
@@ -12,7 +13,7 @@
 // refute: arrivals_missed -DARRIVALS_MISSED
 // refute: answer_before_landing -DANSWER_BEFORE_LANDING
 // refute: landed_before_confirmed -DLANDED_BEFORE_CONFIRMED
-// refute: moves_on_unconfirmed -DMOVES_ON_UNCONFIRMED
+// refute: moves_on_unconfirmed -DSENDER=0 -DHOME=0 -DMOVES_ON_UNCONFIRMED
 // refute: tracker_keeps_quiet -DTRACKER_KEEPS_QUIET
 // refute: effect_unprefaced -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DEFFECT_UNPREFACED
 // refute: not_adopted -DMOVES=1 -DFORKS=1 -DCRASHES=1 -DNOT_ADOPTED
@@ -25,8 +26,10 @@
 #endif
 #ifndef SENDER
 #define SENDER 1
+#define HOME 2
 #endif
 #define MORTAL(n) true
+#define DEPTH 8
 #define MEMBERS (1 + FORKS)
 
 mtype = { Wave, Retire, Adopt, AskNodes, NodeSet, Visit, Visited, Claim, Confirmed, Drop, Commit, Landed, Effect };
@@ -38,7 +41,7 @@ byte moves, forks;
 bool begun, succeeded, effect_sent;
 
 // Each node's Presence, Departures and Waves.
-bool present[N], confirmed[N], marked[N], active[N], retired[N];
+bool present[N], confirmed[N], marked[N], is_active[N], retired[N];
 byte told[N], teller[N];       // Bits.
 byte departures[N * N];        // By source and destination: how many have not landed,
 byte owed[N * N];              // and how many the destination has yet to acknowledge.
@@ -56,7 +59,7 @@ bool settled;
 
 inline send(to, kind, a, b) {
   if
-  :: active[me] && to != me && ((told[me] | teller[me]) & BIT(to)) == 0 ->
+  :: is_active[me] && to != me && ((told[me] | teller[me]) & BIT(to)) == 0 ->
     told[me] = told[me] | BIT(to);
     post(to, Wave, 0, 0)
   :: else -> skip
@@ -68,8 +71,8 @@ inline deliver(member) { assert(!had[member]); had[member] = true }
 
 inline activate() {
   if
-  :: !active[me] && !retired[me] ->
-    active[me] = true;
+  :: !is_active[me] && !retired[me] ->
+    is_active[me] = true;
     for (i : 0 .. MEMBERS - 1) {
       if
       :: on[i] == me && !marked[me] -> deliver(i)
@@ -88,7 +91,7 @@ inline retire() {
     :: else -> skip
     fi
   }
-  active[me] = false; retired[me] = true; told[me] = 0; teller[me] = 0
+  is_active[me] = false; retired[me] = true; told[me] = 0; teller[me] = 0
 }
 
 inline sweep() { sweeping[me] = true; pending[me] = 0; send(TRACKER, AskNodes, 0, 0) }
@@ -123,7 +126,7 @@ inline on_view() {
   fi;
 #ifndef NOT_ADOPTED
   if
-  :: active[me] -> send(TRACKER, Adopt, 0, 0)
+  :: is_active[me] -> send(TRACKER, Adopt, 0, 0)
   :: else -> skip
   fi;
 #endif
@@ -136,12 +139,12 @@ inline on_view() {
 inline arrive(member, had_it) {
   on[member] = me;
   if
-  :: !present[me] -> marked[me] = active[me]; claim()
+  :: !present[me] -> marked[me] = is_active[me]; claim()
   :: else -> skip
   fi;
 #ifndef ARRIVALS_MISSED
   if
-  :: active[me] && !had_it -> deliver(member)
+  :: is_active[me] && !had_it -> deliver(member)
   :: else -> skip
   fi;
 #endif
@@ -158,7 +161,7 @@ inline arrive(member, had_it) {
 
 inline on_message() {
   if
-  :: kind == Wave -> teller[me] = (active[me] || retired[me] -> teller[me] : BIT(from)); activate()
+  :: kind == Wave -> teller[me] = (is_active[me] || retired[me] -> teller[me] : BIT(from)); activate()
   :: kind == Retire -> retire()
   :: kind == Adopt && retired[me] -> post(from, Retire, 0, 0)
   :: kind == Adopt && !retired[me] ->
@@ -267,9 +270,9 @@ end:
   FOR_EACH_PEER(1)
   FOR_EACH_PEER(2)
   STEP(me == SENDER && !begun, begun = true; sweep())
-  STEP(sweeping[me] && !active[me] && !retired[me], activate())  // A flood: the tracker is slow to answer.
+  STEP(sweeping[me] && !is_active[me] && !retired[me], activate())  // A flood: the tracker is slow to answer.
   STEP(on[0] == me && forks < FORKS, forks++; on[MEMBERS - 1] = me; had[MEMBERS - 1] = had[0])
-  STEP(present[me] && confirmed[me] && !HOSTS && !IN_FLIGHT && !active[me], leave())
+  STEP(present[me] && confirmed[me] && !HOSTS && !IN_FLIGHT && !is_active[me], leave())
   STEP(me == TRACKER && crashes > 0 && !settled && IS_DONE(0) && IS_DONE(1) && IS_DONE(2), settled = true)
   od
 }
@@ -278,11 +281,11 @@ end:
 #define LACKS(m) (LIVES(m) && !had[m])
 #define WAITS(n) (!CRASHED(n) && (visited_by[n * N] || visited_by[n * N + 1] || visited_by[n * N + 2]))
 #define AT_REST (QUIET && (crashes == 0 || settled) && askers == 0 && !WAITS(0) && !WAITS(1) && !WAITS(2))
-#define BUSY(n) (!CRASHED(n) && (active[n] || sweeping[n]))
+#define BUSY(n) (!CRASHED(n) && (is_active[n] || sweeping[n]))
 
 init {
   atomic {
-    on[0] = 2; present[2] = true; confirmed[2] = true; holders = BIT(2);
+    on[0] = HOME; present[HOME] = true; confirmed[HOME] = true; holders = BIT(HOME);
     run Node(0); run Node(1); run Node(2)
   }
 end:
