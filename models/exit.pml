@@ -10,7 +10,7 @@
 // refute: not_resent -DNOT_RESENT
 // refute: table_not_checked -DTABLE_NOT_CHECKED
 // refute: status_is_not_presence -DSTATUS_IS_NOT_PRESENCE
-// refute: stale_report -DSTALE_REPORT
+// refute: stale_report -DSTALE_REPORT -DCHILD_MOVES=2 -DPARENT_MOVES=1 -DCRASHES=1
 // refute: zombie_overwritten -DZOMBIE_OVERWRITTEN
 
 #ifndef CRASHES

@@ -62,7 +62,7 @@ void Machine::admit(Incarnation self) {
   NodeOptions options = cluster_.options().node;
   options.kernel.seed = cluster_.random().next();
   NodeDriver driver;
-  driver.has_lease = [this] { return membership_->holds_lease(); };
+  driver.has_lease = [this] { return !lapsed_ && membership_->holds_lease(); };
   driver.set_draining = [this](bool draining) { membership_->set_draining(draining); };
   driver.transmit = [this](NodeId to, std::string_view packet) {
     outbox_.push_back({to, false, std::string(packet)});
@@ -102,7 +102,7 @@ void Machine::crash() {
   store_.reset();
   inputs_.clear();
   outbox_.clear();
-  paused_ = false;
+  paused_ = lapsed_ = false;
 }
 
 void Machine::restart() {
@@ -116,12 +116,15 @@ void Machine::restart() {
 }
 
 void Machine::pause() {
-  if (!has_crashed() && !std::exchange(paused_, true)) cluster_.trace("FAULT n{} pauses", number_of(id_));
+  if (has_crashed() || std::exchange(paused_, true)) return;
+  cluster_.trace("FAULT n{} pauses", number_of(id_));
+  lapsed_ = in_turn_ && cluster_.random().percent(50);
 }
 
 void Machine::resume() {
   if (!std::exchange(paused_, false)) return;
   cluster_.trace("n{} resumes", number_of(id_));
+  lapsed_ = false;
   transmit();  // It was past its check of the lease when it stopped.
   wake_soon();
 }

@@ -55,6 +55,7 @@ class Machine {
   std::uint64_t boots_ = 0;
   ViewNumber last_ended_ = 0;
   bool paused_ = false, in_turn_ = false;
+  bool lapsed_ = false;               // Paused before its turn last checked the lease, and not after.
   std::function<void()> after_turn_;  // A crash that was called for during the turn.
   Duration wake_at_ = Duration::max();
   std::vector<std::function<void()>> inputs_;

@@ -15,6 +15,7 @@ Inbox Inbox::forked() const {
 
 void Inbox::arrive(const SignalInfo& info) {
   const int signal = info.signal;
+  ++arrivals_;
   if (signal == SIGKILL) {
     fatal_ |= bit_of(signal);
   } else if (signal == SIGCONT) {
@@ -58,6 +59,7 @@ bool Inbox::take(const SignalInfo& info) {
   const auto first = std::ranges::find_if(pending_, [&](const auto& next) { return can_take(next.signal); });
   if (first == pending_.end() || first->signal != info.signal || first->value != info.value) return false;
   pending_.erase(first);
+  --before_fatal_;
   return true;
 }
 
@@ -80,9 +82,13 @@ bool Inbox::is_ignored(int signal) const {
 bool Inbox::can_take(int signal) const { return (caught_ & ~blocked_ & bit_of(signal)) != 0; }
 
 void Inbox::take_default_actions() {
+  int takeable = 0;
   std::erase_if(pending_, [&](const SignalInfo& info) {
+    takeable += can_take(info.signal) ? 1 : 0;
     if (((blocked_ | caught_) & bit_of(info.signal)) != 0) return false;
-    if (!is_ignored(info.signal)) fatal_ |= bit_of(info.signal);
+    if (is_ignored(info.signal)) return true;
+    if (fatal_ == 0) before_fatal_ = takeable;
+    fatal_ |= bit_of(info.signal);
     return true;
   });
 }

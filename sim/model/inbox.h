@@ -30,6 +30,9 @@ class Inbox {
   // A terminal stop signal does nothing in an orphaned group, so it stops only `maybe`.
   enum class Stopped : std::uint8_t { no, maybe, yes };
   Stopped stopped() const { return stopped_; }
+  // A caught signal that came before the fatal one has not been taken.
+  bool has_signal_before_fatal() const { return before_fatal_ > 0; }
+  std::size_t arrivals() const { return arrivals_; }
   int stop_signals() const { return stop_signals_; }
 
  private:
@@ -40,7 +43,8 @@ class Inbox {
   std::vector<SignalInfo> pending_;
   SignalMask blocked_ = 0, caught_ = 0, ignored_ = 0, background_ = 0, fatal_ = 0;
   Stopped stopped_ = Stopped::no;
-  int stop_signals_ = 0;
+  int stop_signals_ = 0, before_fatal_ = 0;
+  std::size_t arrivals_ = 0;
 };
 
 }  // namespace vproc::sim

@@ -40,12 +40,24 @@ bool Kills::is_due(const KillCall& call, const Process& process) const {
          !contains(process.excused, call);
 }
 
+bool Kills::may_be_full(const Process& process) const {
+  return process.inbox.arrivals() >= world_.cluster().options().node.kernel.signal_queue;
+}
+
 void Kills::end(KillCall& call, const Result<>& answer) {
   call.end = world_.tick();
   call.failed = !answer;
   if (answer) return succeed(call);
 
   const Scope& target = call.request.target;
+  if (answer.error() == Error::queue_full) {
+    call.failed = false;  // Those that have room get it all the same.
+    PROMISE(world_,
+            std::ranges::any_of(world_.possible_members(target, call.start),
+                                [&](auto* member) { return may_be_full(*member); }),
+            "Signals: {} found a queue full that is not", name_of(call));
+    return;
+  }
   if (answer.error() == Error::no_such_process) {
     world_.expect_empty(target, call.start, "No wrong answers: kill found no such process");
   } else {
@@ -146,8 +158,9 @@ void Kills::hear(Process& observer, const KillCalls& news) {
   if (observer.is_dying()) return;
   for (KillCall* call : KillCalls(news)) {
     if (call->end != never) continue;
-    PROMISE(world_, !is_due(*call, observer), "Signals: {} saw an effect of {} before the signal itself",
-            sim::name_of(observer.pid), name_of(*call));
+    PROMISE(world_, !is_due(*call, observer) || may_be_full(observer),
+            "Signals: {} saw an effect of {} before the signal itself", sim::name_of(observer.pid),
+            name_of(*call));
     remember(observer.heard, *call);
   }
 }
@@ -180,8 +193,8 @@ void Kills::check_abandoned() {
       return call.receivers.contains(process) && !world_.is_at_risk(*process);
     });
     for (const Process* process : candidates) {
-      PROMISE(world_, !begun || !is_due(call, *process), "Signals: {} lost its sender, and missed {}",
-              name_of(call), sim::name_of(process->pid));
+      PROMISE(world_, !begun || !is_due(call, *process) || may_be_full(*process),
+              "Signals: {} lost its sender, and missed {}", name_of(call), sim::name_of(process->pid));
     }
   }
 }

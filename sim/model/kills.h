@@ -45,6 +45,7 @@ class Kills {
   void arrive_from_core(Process& process, const SignalInfo& info);
   void hear(Process& observer, const KillCalls& news);
   void succeed(KillCall& call);
+  bool may_be_full(const Process& process) const;
   bool is_due(const KillCall& call, const Process& process) const;
 
   World& world_;

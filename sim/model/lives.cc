@@ -14,6 +14,7 @@ void inherit(Affiliation& child, const Affiliation& parent, Pid id, Stamp born) 
 Process& Lives::start_job(const Vproc& leader, Incarnation at) {
   const Stamp now = world_.tick();
   Process process{.pid = leader.pid(), .job = job_led_by(leader.pid()), .uid = leader.job().uid, .born = now};
+  process.max_processes = leader.job().max_processes;
   process.in_job_since = now;
   process.group.start(process.pid, now);
   process.session.start(process.pid, now);
@@ -24,6 +25,9 @@ Process& Lives::start_job(const Vproc& leader, Incarnation at) {
 Process& Lives::fork(Process& parent, const Vproc& child, const ForkOptions& options) {
   const Stamp now = world_.tick();
   Process process{.pid = child.pid(), .parent = &parent, .job = parent.job, .uid = parent.uid, .born = now};
+  PROMISE(world_, !parent.inbox.has_signal(), "Signals: {} forked with a signal to take",
+          name_of(parent.pid));
+  process.max_processes = parent.max_processes;
   process.in_job_since = parent.in_job_since;
   const Pid group = leader_of(child.pgid());
   if (options.group == ForkOptions::Group::inherit) {
@@ -41,6 +45,21 @@ Process& Lives::fork(Process& parent, const Vproc& child, const ForkOptions& opt
   process.inbox = parent.inbox.forked();
   process.discards_zombies = parent.discards_zombies;
   return *parent.children.emplace_back(&add(std::move(process)));
+}
+
+void Lives::fail_to_fork(const Process& parent, const ForkOptions& options, Error error) {
+  const auto has_cause = [&] {
+    switch (error) {
+      case Error::interrupted:
+        return parent.inbox.has_signal() || parent.inbox.stopped() != Inbox::Stopped::no;
+      case Error::not_permitted: return options.group == ForkOptions::Group::join;
+      case Error::limit_reached:
+        return world_.cluster().options().node.kernel.serials < KernelOptions().serials ||
+               world_.possible_members(Scope::of(parent.job), 0).size() >= parent.max_processes;
+      default: return is_retryable(error) && !world_.is_calm();
+    }
+  };
+  PROMISE(world_, has_cause(), "{} could not fork: {}", name_of(parent.pid), describe(error));
 }
 
 Process& Lives::add(Process process) {
@@ -99,7 +118,8 @@ void Lives::run(Process& process, std::uint64_t steps_in_image) {
   };
   may_not(steps_in_image != process.steps, "from an old image: it is in two places");
   may_not(process.bound.has_value(), "at its source while its image was on the way");
-  may_not(process.is_dying(), "after its exit or a fatal signal");
+  may_not(process.exit || process.inbox.is_killed() || (process.is_dying() && !process.has_handlers),
+          "after its exit or a fatal signal");
   may_not(process.inbox.stopped() == Inbox::Stopped::yes, "while stopped");
   PROMISE(world_, process.denial == nullptr, "{}, but {} ran afterwards", process.denial,
           name_of(process.pid));
@@ -118,7 +138,13 @@ void Lives::exit(Process& process, Status status) {
   if (!process.is_dying()) process.exit = status;
 }
 
-void Lives::finish(Process& process) { process.finished = std::min(process.finished, world_.tick()); }
+void Lives::finish(Process& process) {
+  const bool may_be_overtaken = !process.has_handlers || process.has_dawdled || process.exit ||
+                                process.inbox.is_killed() || !world_.is_calm();
+  PROMISE(world_, may_be_overtaken || !process.inbox.has_signal_before_fatal(),
+          "Signals: a fatal signal overtook one that {} had caught", name_of(process.pid));
+  process.finished = std::min(process.finished, world_.tick());
+}
 
 void Lives::report(Process& process, Status status) {
   const auto truthful = [&] {

@@ -13,6 +13,8 @@ class Lives {
   Process& start_job(const Vproc& leader, Incarnation at);
   Process& fork(Process& parent, const Vproc& child, const ForkOptions& options);
 
+  void fail_to_fork(const Process& parent, const ForkOptions& options, Error error);
+
   // Its host was called on `at`: the process is there, and must have kept all its attributes.
   void see(Process& process, const Vproc& self, Incarnation at);
   void run(Process& process, std::uint64_t steps_in_image);

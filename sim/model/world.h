@@ -29,7 +29,8 @@ struct Process {
   JobId job;
   Uid uid{};
   Stamp born = 0;
-  Stamp in_job_since = 0;  // A fork counts as a member for as long as its parent has been one.
+  std::uint32_t max_processes = 0;  // In its job.
+  Stamp in_job_since = 0;           // A fork counts as a member for as long as its parent has been one.
   Affiliation group, session;
   std::uint64_t steps = 0;  // How often it has run. Its image must agree.
 
@@ -46,9 +47,11 @@ struct Process {
   int stops_reported = 0;
   bool discards_zombies = false;  // Now, or at some time.
   bool has_execed = false;
-  KillCalls owed;     // These have succeeded, so it must have had them before it does anything more.
-  KillCalls heard;    // Unfinished group signals that it has had, or seen an effect of.
-  KillCalls excused;  // Its parent had these before the fork.
+  bool has_handlers = false;  // Its host has said that a fatal signal should wait for them.
+  bool has_dawdled = false;   // In a handler, for so long that a fatal signal need not.
+  KillCalls owed;             // These have succeeded, so it must have had them before it does anything more.
+  KillCalls heard;            // Unfinished group signals that it has had, or seen an effect of.
+  KillCalls excused;          // Its parent had these before the fork.
 
   std::optional<Status> exit;      // What it gave to exit, if that came before any fatal signal.
   Stamp finished = never;          // When its host had finished, or it was known to be lost.

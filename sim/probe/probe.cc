@@ -9,7 +9,8 @@ Probe::Probe(Testbed& testbed, Node& node, Image image)
       node_(node),
       image_(image),
       alarm_(node.timers(), [this] { self_->wake(); }),
-      hesitation_(node.timers(), [this] { self_->wake(); }) {}
+      hesitation_(node.timers(), [this] { self_->wake(); }),
+      handler_(node.timers(), [this] { self_->wake(); }) {}
 
 Probe::~Probe() {
   if (self_ == nullptr) return;
@@ -49,8 +50,7 @@ void Probe::run() {
   PROMISE(model().world, !stopped_, "{} ran between stop and resume", name_of(pid_));
   model().lives.run(me, image_.steps++);
   model().kills.check_nothing_owed(me);
-  take_signals(me);
-  if (me.is_dying()) return;
+  if (!take_signals(me) || me.is_dying()) return;
 
   const bool tracing = testbed_.cluster().options().trace;
   const bool fresh = !image_.action;
@@ -70,13 +70,32 @@ void Probe::run() {
   self_->wake();
 }
 
-void Probe::take_signals(Process& process) {
+bool Probe::take_signals(Process& process) {
+  Random& random = testbed_.cluster().random();
+  if (handler_.is_set()) return false;
+  // A host may be about to fork when a signal comes.
+  if (self_->has_signal() && !process.is_dying() && random.percent(testbed_.quirks_.hesitate_percent)) {
+    self_->wake();
+    return true;
+  }
   while (const auto info = self_->take_signal()) {
     model().kills.take(process, *info);
     testbed_.director_.caught(process, *info);
+    if (!random.percent(testbed_.quirks_.slow_handler_percent)) continue;
+    handler_.set(random.any_scale(400ms, 8));
+    process.has_dawdled |= handler_.remaining() > 100ms;
+    return false;
   }
-  PROMISE(model().world, process.is_dying() || !process.inbox.has_signal(),
+  const bool held_up = process.is_dying() || process.inbox.stopped() != Inbox::Stopped::no;
+  PROMISE(model().world, held_up || !process.inbox.has_signal(),
           "Signals: {} cannot take a signal that reached it", name_of(pid_));
+  return true;
+}
+
+bool Probe::is_handling_signals() const {
+  if (testbed_.quirks_.slow_handler_percent == 0) return false;
+  process().has_handlers = true;
+  return handler_.is_set() || self_->has_signal();
 }
 
 void Probe::start(Process& process, const Action& action) {
@@ -149,8 +168,9 @@ Outcome Probe::fork(Process& process, const act::Fork& fork) {
     model().kills.fork(process, model().lives.fork(process, born, fork.options));
   };
   const auto forked = self_->fork(std::move(child), fork.options);
-  if (!forked) return {.call = {forked.error()}};
-  return {.child = (*forked)->pid()};
+  if (forked) return {.child = (*forked)->pid()};
+  model().lives.fail_to_fork(process, fork.options, forked.error());
+  return {.call = {forked.error()}};
 }
 
 Outcome Probe::exec(Process& process, const act::Exec& exec) {

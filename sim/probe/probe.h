@@ -21,6 +21,7 @@ class Probe final : public Pproc {
   std::string command() const override { return "probe"; }
   void bind(Vproc& self) override;
   void run() override;
+  bool is_handling_signals() const override;
   void stop() override;
   void resume() override;
   bool finish() override;
@@ -31,6 +32,7 @@ class Probe final : public Pproc {
 
   Incarnation incarnation() const { return node_.roster().self(); }
   const std::optional<Action>& action() const { return image_.action; }
+  bool is_in_handler() const { return handler_.is_set(); }
   void wake_if_idle();
 
  private:
@@ -40,7 +42,7 @@ class Probe final : public Pproc {
   void trace(std::string_view what, std::string_view detail = "") const;
   bool hesitates();
   Freeze consider_move();
-  void take_signals(Process& process);
+  bool take_signals(Process& process);  // False while a handler is running.
 
   // `start` begins a call that other nodes may answer. `advance` gives the outcome, once there is one.
   void start(Process& process, const Action& action);
@@ -57,7 +59,7 @@ class Probe final : public Pproc {
   Pid pid_;
   std::function<void(const Vproc&)> on_birth_;
   bool stopped_ = false, has_hesitated_ = false;
-  Timer alarm_, hesitation_;
+  Timer alarm_, hesitation_, handler_;
 };
 
 }  // namespace vproc::sim

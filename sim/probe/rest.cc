@@ -69,9 +69,9 @@ Rest::Obstacle Rest::under_way(const Process& process) {
   if (process.is_stopped()) return std::nullopt;
   if (process.inbox.has_signal()) return " has not been run to take a signal";
 
-  const Action* action = testbed_.action_of(process);
-  if (action == nullptr) return process.steps == 0 ? Obstacle(" has never run") : std::nullopt;
-  const auto* wait = std::get_if<act::Wait>(action);
+  const std::optional<Action> action = testbed_.action_of(process);
+  if (!action) return process.steps == 0 ? Obstacle(" has never run") : std::nullopt;
+  const auto* wait = std::get_if<act::Wait>(&*action);
   if (wait != nullptr && !testbed_.model().lives.has_news(process, wait->what)) return std::nullopt;
   return " is stuck in: " + describe(*action);
 }

@@ -72,8 +72,8 @@ void Testbed::leader_exited(const LeaderExit& exit) {
 }
 
 Result<Process*> Testbed::start_job(Node& node, Uid uid) {
-  const auto leader =
-      node.kernel().start_job({.uid = uid}, std::make_unique<Probe>(*this, node, Probe::Image{}));
+  const auto leader = node.kernel().start_job({.uid = uid, .max_processes = quirks_.max_processes},
+                                              std::make_unique<Probe>(*this, node, Probe::Image{}));
   if (!leader) return fail(leader.error());
   cluster_.trace("job {} starts", name_of((*leader)->pid()));
   Process& process = model_.lives.start_job(**leader, node.roster().self());
@@ -98,13 +98,15 @@ void Testbed::wake(const Process& process) {
   }
 }
 
-const Action* Testbed::action_of(const Process& process) const {
+std::optional<Action> Testbed::action_of(const Process& process) const {
   const auto copies = copies_.find(process.pid);
-  if (copies == copies_.end()) return nullptr;
+  if (copies == copies_.end()) return std::nullopt;
   for (const Probe* copy : copies->second) {
-    if (copy->incarnation() == process.home && copy->action()) return &*copy->action();
+    if (copy->incarnation() != process.home) continue;
+    if (copy->is_in_handler()) return act::Sleep{};
+    if (copy->action()) return copy->action();
   }
-  return nullptr;
+  return std::nullopt;
 }
 
 }  // namespace vproc::sim

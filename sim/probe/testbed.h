@@ -25,6 +25,9 @@ struct Quirks {
   // How often probes make use of a host's rights, at each step of a move or an exit.
   int hesitate_percent = 0;  // Says "not yet".
   int refuse_percent = 0;
+  // If not 0, fatal signals wait for the probes' handlers, and this share of those take a while.
+  int slow_handler_percent = 0;
+  std::uint32_t max_processes = Job().max_processes;
   bool with_ledger = true;  // Without it, nothing but its processes keeps a job's ID in use.
 };
 
@@ -43,7 +46,7 @@ class Testbed {
   // Has the process ask its director again, if it is idle.
   void wake(const Process& process);
   // What the process is in the middle of, if anything.
-  const Action* action_of(const Process& process) const;
+  std::optional<Action> action_of(const Process& process) const;
 
  private:
   friend class Probe;

@@ -19,8 +19,9 @@ std::string word_for(std::optional<Error> error) {
     case Error::no_such_process: return "gone";
     case Error::no_children: return "childless";
     case Error::not_permitted: return "forbidden";
-    case Error::interrupted: return "interrupted";
-    case Error::limit_reached: return "full";
+
+    case Error::limit_reached:
+    case Error::queue_full: return "full";
     default: return is_retryable(*error) ? "retry" : "refused";
   }
 }
@@ -188,6 +189,7 @@ void Cast::done(const Process& process, const Action&, const Outcome& outcome) {
   auto& [who, role] = *by_pid_.at(process.pid);
   if (outcome.child) name(role.child, testbed_->world().at(*outcome.child));
   if (std::exchange(role.dawdling, false) || role.lines.empty()) return;
+  if (outcome.call.error == Error::interrupted) return;
   if (role.lines.front().starts_with("wait all") && outcome.waited) return;
   check(who, role.lines.front(), describe(outcome));
   role.lines.pop_front();

@@ -28,8 +28,9 @@ Setting read_setting(const Scenario& scenario, std::uint64_t seed, bool trace) {
       if (words.skip("pids")) setting.cluster.node.kernel.serials = words.number();
       if (words.skip("fanout")) setting.cluster.node.kernel.fanout = words.number();
       if (words.skip("queue")) setting.cluster.node.kernel.signal_queue = words.number();
+      if (words.skip("limit")) setting.quirks.max_processes = words.number();
       if (words.skip("refusals")) setting.quirks.refuse_percent = words.number();
-      if (!words.empty()) words.reject("nodes, pids, fanout, queue or refusals, in that order");
+      if (!words.empty()) words.reject("nodes, pids, fanout, queue, limit or refusals, in that order");
     }
   }
   return setting;

@@ -31,6 +31,7 @@ ClusterOptions draw_options(Random& random, Climate climate) {
   options.node.links.piece_size = random.one_of({48, 60'000, 60'000});
   options.node.kernel.fanout = random.one_of({2, 2, 32});
   if (random.percent(35)) options.node.kernel.serials = random.between(3, 10);
+  if (random.percent(10)) options.node.kernel.signal_queue = random.between(1, 4);
   return options;
 }
 
@@ -163,7 +164,10 @@ Violation run_random_trial(std::uint64_t seed, bool trace) {
                climates.at(static_cast<std::size_t>(climate)), options.nodes, options.node.kernel.serials,
                options.node.kernel.fanout, options.weather.loss_percent);
   }
-  const Quirks quirks{random.one_of({0, 0, 30}), random.one_of({0, 0, 15}), random.percent(50)};
+  const Quirks quirks{.hesitate_percent = random.one_of({0, 0, 30}),
+                      .refuse_percent = random.one_of({0, 0, 15}),
+                      .slow_handler_percent = random.one_of({0, 0, 30}),
+                      .with_ledger = random.percent(50)};
   return RandomTrial(options, climate, quirks).run();
 }
 
