@@ -19,6 +19,10 @@ bool would_ignore(const Pvproc& pv, int signal) {
          ((pv.caught & bit) == 0 && default_action(signal) == DefaultAction::ignore);
 }
 
+int as_delivered(const Resident& target, int signal, bool interrupt) {
+  return interrupt && target.disposition(signal) == Disposition::ignored_in_background ? SIGTERM : signal;
+}
+
 }  // namespace
 
 Signals::Signals(Core& core)
@@ -48,25 +52,25 @@ std::optional<Error> Signals::receive(Resident& target, const request::Signal& s
     RARE("repeated signal is dropped");
     return std::nullopt;
   }
-  if (!deliver(target, signal.info, signal.interrupt)) return Error::queue_full;
+  if (!has_room(target, signal.info.signal, signal.interrupt)) return Error::queue_full;
+  deliver(target, signal.info, signal.interrupt);
   target.extras().marks.add(signal.id);
   core_.waves.age_marks_later();
   return std::nullopt;
 }
 
-bool Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
-  if (interrupt && target.disposition(info.signal) == Disposition::ignored_in_background)
-    info.signal = SIGTERM;
-  const SignalMask bit = bit_of(info.signal);
-  // The cluster's own SIGCHLD has no sender to refuse, and is bounded by the number of children.
-  const bool exempt = (bit & (uncatchable | bit_of(SIGCONT))) != 0 || info.child.has_value();
-  if (!exempt && target.signals && target.signals->all().size() >= core_.options.signal_queue &&
-      !would_ignore(target.pv, info.signal)) {
-    RARE("signal queue is full");
-    return false;
-  }
+bool Signals::has_room(const Resident& target, int signal, bool interrupt) const {
+  if (!target.signals || target.signals->all().size() < core_.options.signal_queue) return true;
+  signal = as_delivered(target, signal, interrupt);
+  if ((bit_of(signal) & (uncatchable | bit_of(SIGCONT))) != 0 || would_ignore(target.pv, signal)) return true;
+  RARE("signal queue is full");
+  return false;
+}
+
+void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
+  info.signal = static_cast<std::uint8_t>(as_delivered(target, info.signal, interrupt));
   if (core_.hooks.signalled) core_.hooks.signalled(target, info);
-  if (target.dying) return true;
+  if (target.dying) return;
 
   if (target.signals && default_action(info.signal) == DefaultAction::stop)
     target.signals->discard(bit_of(SIGCONT));
@@ -79,7 +83,6 @@ bool Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
     // Ctrl-C does not wait for a move: the process takes it here, and whoever asked for the move tries again.
     if (enqueue(target, info) && interrupt) core_.moves.postpone(target);
   }
-  return true;
 }
 
 // False if nothing is left for the process itself to take.
@@ -103,7 +106,7 @@ bool Signals::enqueue(Resident& target, const SignalInfo& info) {
 
 void Signals::raise(Resident& target, const SignalInfo& info) {
   if (!is_signal(info.signal) || target.residency >= Residency::arriving) return;
-  deliver(target, info);
+  if (has_room(target, info.signal)) deliver(target, info);
   take_default_actions(target);
 }
 

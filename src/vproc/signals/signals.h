@@ -17,8 +17,9 @@ class Signals {
 
   // A signal addressed to this process alone. A repeat succeeds and does nothing.
   std::optional<Error> receive(Resident& target, const request::Signal& signal);
-  // False if its queue is full.
-  bool deliver(Resident& target, SignalInfo info, bool interrupt = false);
+  // Whether its queue can take the signal. Ask only if the sender can be told that it cannot.
+  bool has_room(const Resident& target, int signal, bool interrupt = false) const;
+  void deliver(Resident& target, SignalInfo info, bool interrupt = false);
   void raise(Resident& target, const SignalInfo& info);
 
   void set_disposition(Resident& process, int signal, Disposition disposition);

@@ -76,7 +76,10 @@ void Waves::apply(Active& active) {
   if (presence->zombies != 0) note_member(active, *presence->job);
   const bool had = presence->marks.covers(wave.id);
   if (wave.purpose == Wave::Purpose::signal) presence->marks.add(wave.id);
-  for (Resident* member : presence->residents) reach(active, *member, had);
+  // A full queue may refuse only where the sender will hear of it: on a node that is in the node set and has
+  // yet to answer. A member that the wave meets anywhere else takes one signal too many.
+  const bool will_be_visited = core_.claims.is_confirmed(wave.scope.id.origin(), presence->ticket);
+  for (Resident* member : presence->residents) reach(active, *member, had, will_be_visited);
 }
 
 void Waves::list(Active& active, const Resident& process) {
@@ -98,10 +101,14 @@ bool Waves::note_member(Active& active, const Job& job) {
   return permitted;
 }
 
-void Waves::reach(Active& active, Resident& member, bool had) {
+void Waves::reach(Active& active, Resident& member, bool had, bool may_refuse) {
   const Wave& wave = active.wave;
   if (!note_member(active, member.job()) || had || wave.purpose != Wave::Purpose::signal) return;
-  if (!core_.signals.deliver(member, wave.info, wave.interrupt)) active.findings.outcome.full = true;
+  if (may_refuse && !core_.signals.has_room(member, wave.info.signal, wave.interrupt)) {
+    active.findings.outcome.full = true;
+  } else {
+    core_.signals.deliver(member, wave.info, wave.interrupt);
+  }
 }
 
 void Waves::on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had) {
@@ -111,7 +118,7 @@ void Waves::on_arrival(Resident& process, const std::function<const Marks&(Scope
     } else if (process.is_in(active.wave.scope)) {
       const bool covered = had(active.wave.scope).covers(active.wave.id);
       if (!covered) RARE("wave reaches a member on arrival");
-      reach(active, process, covered);
+      reach(active, process, covered, false);
     }
   }
 }

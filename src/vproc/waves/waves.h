@@ -60,7 +60,7 @@ class Waves {
 
   void apply(Active& active);
   void list(Active& active, const Resident& process);
-  void reach(Active& active, Resident& member, bool had);
+  void reach(Active& active, Resident& member, bool had, bool may_refuse);
   static bool note_member(Active& active, const Job& job);
   void tell(NodeId peer);
   void forget(RequestId id);
