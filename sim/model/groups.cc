@@ -37,8 +37,8 @@ void Groups::end_setpgid(Process& caller, Stamp call, std::optional<Error> error
     if (leader != nullptr) target.group.accept(call, leader->pid, world_.tick());
     return;
   }
-  // A child that was lost with its node may have changed before it was.
-  if (!world_.is_at_risk(target)) target.group.reject(call);
+  // A child that has died may have changed first, if the answer was lost with a node.
+  if (!world_.is_at_risk(target) && (world_.is_calm() || !target.is_dying())) target.group.reject(call);
   PROMISE(world_, !surely_allowed(caller, change, call), "{} was kept out of group {}: {}",
           name_of(target.pid), name_of(Pid{change.group}), describe(*error));
 }

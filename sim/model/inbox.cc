@@ -6,6 +6,7 @@ namespace vproc::sim {
 
 Inbox Inbox::forked() const {
   Inbox child;
+  child.arrivals_ = arrivals_;  // A group signal that found its parent's queue full passes the child by too.
   child.blocked_ = blocked_;
   child.caught_ = caught_;
   child.ignored_ = ignored_;

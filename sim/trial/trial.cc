@@ -160,9 +160,9 @@ Violation run_random_trial(std::uint64_t seed, bool trace) {
   options.trace = trace;
   if (trace) {
     constexpr std::array climates{"calm", "stalls", "crashes", "chaos"};
-    fmt::print("seed {}: {}, {} nodes, {} PIDs each, fanout {}, {}% loss\n", seed,
+    fmt::print("seed {}: {}, {} nodes, {} PIDs each, queues of {}, fanout {}, {}% loss\n", seed,
                climates.at(static_cast<std::size_t>(climate)), options.nodes, options.node.kernel.serials,
-               options.node.kernel.fanout, options.weather.loss_percent);
+               options.node.kernel.signal_queue, options.node.kernel.fanout, options.weather.loss_percent);
   }
   const Quirks quirks{.hesitate_percent = random.one_of({0, 0, 30}),
                       .refuse_percent = random.one_of({0, 0, 15}),
