@@ -26,7 +26,7 @@ lead() {
 		workers="$workers $!"
 	done
 	echo up
-	sleep 86400
+	while :; do sleep 1000; done # Not `wait`, which would throw the statuses away.
 }
 
 echo $$

@@ -16,6 +16,7 @@ import time
 from pathlib import Path
 
 SHOT = Path(__file__).with_name("demo-shot.sh")
+WORKER = "sleep 86400"
 WORKERS_A_NODE, WORKERS_A_GROUP = 20, 80
 now = time.monotonic
 
@@ -70,6 +71,7 @@ class Demo:
         began = now()
         self.vp("cluster", "up", "--nodes", self.nodes)
         show(f"up in {now() - began:.1f} s")
+        self.vp("balance", "off", quiet=True)  # The demo must know who is on the node that it kills.
 
     def launch(self):
         heading(f"Launch a shot: a shell script that forks {self.workers:,} workers in {self.groups} process groups")
@@ -99,7 +101,6 @@ class Demo:
 
     def kill_a_node(self):
         """It is first cleared of parents, so that every lost worker has one to collect it."""
-        self.vp("balance", "off", quiet=True)
         rows = self.processes()
         home = next(row["origin"] for row in rows if row["pid"] == self.job)
         victim = collections.Counter(row["node"] for row in rows if row["node"] != home).most_common(1)[0][0]
@@ -107,7 +108,7 @@ class Demo:
         for row in rows:
             if row["node"] == victim and row["pid"] in parents:
                 self.vp("migrate", row["pid"], home, quiet=True)
-        doomed = [row["pid"] for row in self.processes() if row["node"] == victim]
+        doomed = [row["pid"] for row in self.processes() if (row["node"], row["command"]) == (victim, WORKER)]
         heading(f"Kill node {victim}, which runs {len(doomed)} of the workers. Nobody is told")
         began = now()
         self.vp("cluster", "kill", victim)
