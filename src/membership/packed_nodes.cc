@@ -3,8 +3,7 @@
 namespace vproc {
 
 PackedNodes::PackedNodes(const NodeSet& nodes) {
-  for (std::size_t bit = 0; bit < nodes.size(); ++bit) {
-    if (!nodes.test(bit)) continue;
+  for (std::size_t bit = nodes._Find_first(); bit < nodes.size(); bit = nodes._Find_next(bit)) {
     bits_.resize(bit / 8 + 1);
     bits_.back() = static_cast<char>(bits_.back() | 1 << bit % 8);
   }
