@@ -84,6 +84,14 @@ Result<Process*> Testbed::start_job(Node& node, Uid uid) {
   return &process;
 }
 
+void Testbed::set_draining(NodeId node, bool draining) {
+  if (draining) {
+    cluster_.trace("n{} is told to drain", number_of(node));
+    model_.moves.drain(node);
+  }
+  cluster_.on(node, [=, this](Node&) { cluster_.membership(node).set_draining(draining); });
+}
+
 void Testbed::wake(const Process& process) {
   const auto copies = copies_.find(process.pid);
   if (copies == copies_.end()) return;

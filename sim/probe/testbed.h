@@ -43,6 +43,7 @@ class Testbed {
 
   // Call it in the turn of `node`.
   Result<Process*> start_job(Node& node, Uid uid);
+  void set_draining(NodeId node, bool draining);
   // Has the process ask its director again, if it is idle.
   void wake(const Process& process);
   // What the process is in the middle of, if anything.

@@ -97,6 +97,7 @@ class Stage {
 
   void strike(const std::string& fault, Words& words) {
     if (fault == "heal") return cluster_.network().heal();
+    if (fault == "stall") return cluster_.stall_store(words.number() * 1ms);
     if (fault == "after") {
       trigger_ = words.next();
       triggered_ = words.rest();
@@ -108,6 +109,7 @@ class Stage {
     if (fault == "pause") return cluster_.pause(node);
     if (fault == "resume") return cluster_.resume(node);
     if (fault == "isolate") return cluster_.isolate(node);
+    if (fault == "drain" || fault == "undrain") return testbed_.set_draining(node, fault == "drain");
     const NodeId other = cast_.take_node(words);
     if (fault == "cut") return cluster_.network().cut(node, other);
     if (fault == "slow") return cluster_.network().slow(node, other, words.number() * 1ms);

@@ -54,7 +54,7 @@ class RandomTrial {
 
     faults_.stop();
     improviser_.fall_silent();
-    for (const NodeId node : cluster_.nodes()) set_draining(node, false);
+    for (const NodeId node : cluster_.nodes()) testbed_.set_draining(node, false);
     Rest rest(testbed_, clients_);
     rest.settle();
     if (climate_ == Climate::calm || climate_ == Climate::stalls) {
@@ -87,13 +87,7 @@ class RandomTrial {
 
   void drain_a_node(Duration span) {
     const auto node = static_cast<NodeId>(random_.between(1, cluster_.options().nodes));
-    testbed_.model().moves.drain(node);
-    cluster_.after(random_.between(0s, span), [=, this] { set_draining(node, true); });
-  }
-
-  void set_draining(NodeId node, bool draining) {
-    if (draining) cluster_.trace("n{} is told to drain", number_of(node));
-    cluster_.on(node, [=, this](Node&) { cluster_.membership(node).set_draining(draining); });
+    cluster_.after(random_.between(0s, span), [=, this] { testbed_.set_draining(node, true); });
   }
 
   void stall(Duration span) {
