@@ -41,10 +41,17 @@ bool Coordinator::on(const Heartbeat& heartbeat, const Peer& from) {
   const Enrolment* enrolment = context_.charter.find_alive(from.node);
   if (enrolment == nullptr || enrolment->member.since != heartbeat.since) return false;
   const bool granted = watch_.hear(from.node, heartbeat);
+  if (!heartbeat.wants_answer || !watch_.take_turn_to_answer(from.node, is_behind())) return true;
   const Duration lease = granted ? std::min(context_.timing().lease, mandate_.remaining()) : 0s;
   context_.send(from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.is_steady(),
                                       watch_.packed_suspects(), watch_.sample_hints()});
   return true;
+}
+
+// Short of CPU, as shown by ticks that come late.
+bool Coordinator::is_behind() const {
+  const MembershipTiming& timing = context_.timing();
+  return context_.now() - last_tick_ > timing.heartbeat / 2 || context_.now() < late_tick_ + timing.lease;
 }
 
 void Coordinator::on(const Votes& votes, ViewNumber view, NodeId from) {
@@ -57,6 +64,7 @@ void Coordinator::on(const Votes& votes, ViewNumber view, NodeId from) {
 void Coordinator::tick() {
   const Duration period = context_.timing().heartbeat / ticks_per_heartbeat;
   ticker_.set(period);
+  if (context_.now() - last_tick_ > context_.timing().heartbeat / 2) late_tick_ = context_.now();
   // A late tick means that we were stalled, and what others sent meanwhile may be lost or still unread.
   const Duration ran = std::min(context_.now() - std::exchange(last_tick_, context_.now()), 2 * period);
   watch_.advance(ran);

@@ -28,6 +28,7 @@ class Coordinator {
     Instant heard;
   };
 
+  bool is_behind() const;
   void tick();
   void propose();
   std::optional<Charter> next_charter();
@@ -49,6 +50,7 @@ class Coordinator {
   std::map<NodeId, Applicant> applicants_;
   ViewNumber term_ = 0;
   Instant term_seen_, view_seen_, store_checked_, last_tick_;
+  Instant late_tick_ = Instant::min();
   std::optional<Instant> wanted_since_;  // A new view, without a break.
   Duration alone_{};                     // Without a majority of the coordinators, but with the store.
   Timer ticker_;

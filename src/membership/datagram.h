@@ -25,6 +25,7 @@ struct Heartbeat {
   ViewNumber since = 0;
   Duration sent{};  // On the sender's clock. Others only echo it, and compare it with earlier ones.
   Load load;
+  bool wants_answer = true;
   bool deaf = false;  // This coordinator's answers are not arriving.
   bool draining = false;
   bool leaving = false;

@@ -14,16 +14,22 @@ void Lease::beat() {
                       .draining = wishes_.draining,
                       .leaving = wishes_.leaving};
   if (!wishes_.settings.empty()) heartbeat.setting = *wishes_.settings.begin();
+
+  // Answering is most of a coordinator's work, so while all is well they take turns.
+  const MembershipTiming& timing = context_.timing();
+  const auto next_in_turn = std::ranges::min_element(grantors_, {}, [](const auto& entry) {
+    return std::pair(entry.second.unanswered != 0, entry.second.until);
+  });
+  const Instant overdue = context_.now() + timing.lease - timing.heartbeat * 5 / 2;
+  const bool needs_all = context_.charter.is_coordinator(context_.here());  // For its mandate.
   for (auto& [coordinator, grantor] : grantors_) {
+    heartbeat.wants_answer =
+        needs_all || coordinator == next_in_turn->first || grantor.unanswered != 0 || grantor.until < overdue;
     heartbeat.deaf = grantor.is_deaf_to();
-    if (!heartbeat.deaf) ++grantor.unanswered;
+    if (heartbeat.wants_answer && !heartbeat.deaf) ++grantor.unanswered;
     context_.send(coordinator, heartbeat);
   }
-  // Beat faster while waiting for a lease, unless the coordinators are too busy even to refuse.
-  const bool answered =
-      std::ranges::any_of(grantors_, [](const auto& g) { return g.second.unanswered == 1; });
-  const Duration interval = context_.timing().heartbeat / (context_.now() >= end_ && answered ? 4 : 1);
-  next_beat_.set(context_.jittered(interval * 9 / 10, interval / 5));
+  next_beat_.set(context_.jittered(timing.heartbeat * 9 / 10, timing.heartbeat / 5));
 }
 
 void Lease::on_new_charter() {
@@ -39,12 +45,18 @@ void Lease::on(Acknowledgement ack, NodeId from) {
   if (ack.since != since_ || found == grantors_.end() || sent > context_.now()) return;
   Grantor& grantor = found->second;
   grantor.unanswered = 0;
-  grantor.suspects = ack.suspects.unpack();
   hints_ = std::move(ack.hints);
-  merge_suspects();
-  if (ack.term != term_ || ack.lease <= 0s) return;
-  grantor.until = std::max(grantor.until, sent + std::min(ack.lease, context_.timing().lease));
-  extend();
+  const NodeSet suspects = ack.suspects.unpack().reset(number_of(context_.here()));
+  if (std::exchange(suspects_, suspects) != suspects && context_.hooks.suspects_changed) {
+    context_.hooks.suspects_changed(suspects_);
+  }
+  if (ack.term == term_ && ack.lease > 0s) {
+    grantor.until = std::max(grantor.until, sent + std::min(ack.lease, context_.timing().lease));
+    extend();
+  } else if (context_.now() >= end_ && context_.now() - sent < context_.timing().heartbeat / 10) {
+    // Ask again soon, but only of a coordinator that has time to refuse promptly.
+    next_beat_.set_within(context_.timing().heartbeat / 4);
+  }
 }
 
 void Lease::extend() {
@@ -56,18 +68,6 @@ void Lease::extend() {
   if (end <= end_) return;
   end_ = end;
   if (context_.hooks.lease_extended && !wishes_.leaving) context_.hooks.lease_extended();
-}
-
-// A suspect is a node that none of the coordinators in touch with us can hear.
-void Lease::merge_suspects() {
-  NodeSet suspects = NodeSet().set().reset(number_of(context_.here()));
-  for (const auto& [coordinator, grantor] : grantors_) {
-    if (grantor.unanswered <= 1 && grantor.until != Instant::min()) suspects &= grantor.suspects;
-  }
-  if (suspects.test(number_of(no_node))) return;  // None has spoken.
-  if (std::exchange(suspects_, suspects) != suspects && context_.hooks.suspects_changed) {
-    context_.hooks.suspects_changed(suspects_);
-  }
 }
 
 }  // namespace vproc::membership

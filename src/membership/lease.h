@@ -29,12 +29,10 @@ class Lease {
   struct Grantor {
     Instant until = Instant::min();
     int unanswered = 0;
-    NodeSet suspects;
     bool is_deaf_to() const { return unanswered >= 4; }
   };
 
   void extend();
-  void merge_suspects();
 
   Context& context_;
   const ViewNumber since_;

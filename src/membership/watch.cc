@@ -58,6 +58,14 @@ bool Watch::hear(NodeId node, const Heartbeat& heartbeat) {
   return true;
 }
 
+bool Watch::take_turn_to_answer(NodeId node, bool behind) {
+  Instant& answered_at = members_.at(node).answered_at;
+  const bool too_soon = context_.now() < answered_at + context_.timing().lease / 3;
+  if (behind && too_soon && !context_.charter.is_coordinator(node)) return false;
+  answered_at = context_.now();
+  return true;
+}
+
 void Watch::hear_joiner(NodeId node) { break_silence(node, members_.at(node)); }
 
 void Watch::break_silence(NodeId node, Watched& watched) {

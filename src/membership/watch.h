@@ -10,7 +10,8 @@ class Watch {
   struct Watched {
     ViewNumber since = 0;
     std::optional<Heartbeat> latest;
-    Instant granted_at;       // Or when the watch began, since an earlier one may have granted.
+    Instant granted_at;  // Or when the watch began, since an earlier one may have granted.
+    Instant answered_at = Instant::min();
     Duration silence{};       // Counts only while this node runs,
     Duration held_against{};  // and this only while it also hears a majority of the coordinators.
   };
@@ -24,6 +25,9 @@ class Watch {
 
   // Notes a live incarnation's heartbeat, and says whether it may be granted a lease.
   bool hear(NodeId node, const Heartbeat& heartbeat);
+  // A coordinator that is behind answers each node no more often than its lease needs. Otherwise late answers
+  // would have every node asking all the time, and it would never catch up.
+  bool take_turn_to_answer(NodeId node, bool behind);
   void hear_joiner(NodeId node);
   LoadHints sample_hints();
 

@@ -36,7 +36,7 @@ void Datagrams::send(const std::string& address, std::string_view payload) {
 
 void Datagrams::receive() {
   constexpr std::size_t batch = 16;
-  constexpr std::size_t most = 8192;  // So that a flood cannot stop the node.
+  constexpr std::size_t most = 256;  // So that a backlog cannot hold up our own heartbeats.
   std::array<std::array<char, longest_payload + 64>, batch> buffers;
   std::array<iovec, batch> vectors;
   std::array<mmsghdr, batch> messages;

@@ -33,7 +33,7 @@ TEST_F(MembershipTest, AThousandNodesJoinInFewViewsAndAllHearOfAVerdictAtOnce) {
   EXPECT_LE(fleet->view().number, 6U);
   const std::size_t before = fleet->datagrams();
   fleet->run_for(1s);
-  EXPECT_LT(fleet->datagrams() - before, 13'000U);
+  EXPECT_LT(fleet->datagrams() - before, 8'500U);
 
   const NodeId victim = fleet->any_bystander();
   fleet->crash(victim);
