@@ -1,5 +1,7 @@
 """A node's programs do nothing once it may have been declared dead."""
 import os
+import signal
+import subprocess
 import time
 
 from program_test import PYTHON, ProgramTest, eventually
@@ -27,6 +29,11 @@ def is_alive(real_pid):
         return False
 
 
+def sentinel_of(real_pid):
+    found = subprocess.run(["pgrep", "-g", str(os.getpgid(real_pid)), "vpd-fence"], capture_output=True).stdout.split()
+    return int(found[-1]) if found else None
+
+
 class Fencing(ProgramTest):
     nodes = 5
 
@@ -48,6 +55,9 @@ class Fencing(ProgramTest):
 
     def test_every_thread_freezes_before_the_verdict_though_the_daemon_is_stopped(self):
         client, real_pids = self.start_writers(5)
+        killed = sentinel_of(real_pids[0])
+        os.kill(killed, signal.SIGKILL)
+        eventually(lambda: sentinel_of(real_pids[0]) not in (None, killed), "the sentinel to be replaced")
         self.cluster.admin("pause", 5)
         try:
             client.expect("killed by node failure")

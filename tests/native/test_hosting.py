@@ -58,6 +58,18 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
         self.move(client.pid)
         self.assertEndsWell(client)
 
+    def test_a_poll_that_was_stopped_still_sees_input(self):
+        client = self.launch(PYTHON, "-uc", "import os, select\nwaiter = select.poll(); waiter.register(0)\n"
+                             "print(os.getpid()); waiter.poll(); print('ok')")
+        eventually(lambda: self.cluster.states(client.pid) == {"sleeping"}, "it to poll")
+        for name in ("STOP", "CONT"):
+            self.cluster.must("kill", "-s", name, client.pid)
+        self.assertEndsWell(client)
+
+    def test_one_long_write_to_a_slow_reader_is_whole(self):
+        done = self.cluster.vp("run", "-c", f"{PYTHON} -c 'import os; os.write(1, bytes(3 << 20))' | (sleep 0.2; wc -c)")
+        self.assertRan(done, 0, f"{3 << 20}\n")
+
     def test_xargs_and_make_spread_over_the_cluster(self):
         self.write("Makefile", "all: a b c d e f\na b c d e f:\n\t@sleep 600\n")
         for command in ("seq 600 605 | xargs -P 6 -n 1 sleep", "make -j 6 2>/dev/null"):

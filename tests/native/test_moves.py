@@ -91,6 +91,14 @@ class Moves(ProgramTest):
             self.assertNotRegex(moves.stdout, "refused|retry", moves.stderr)
         self.assertEndsWell(client)
 
+    def test_execs_race_with_moves(self):
+        self.write("again", 'if read -r _ <stop; then echo ok; else exec dash again; fi')
+        self.write("stop", "")
+        client = self.launch("dash", "-c", "echo $$; exec dash again")
+        self.move(client.pid, MOVES)
+        self.write("stop", "now\n")
+        self.assertEndsWell(client)
+
     def test_a_large_heap(self):
         client = self.launch(PYTHON, "-uc", """
 import hashlib, os, sys

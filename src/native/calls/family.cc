@@ -83,7 +83,6 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
     const int sent = call.process.signals().state().sent;
     if (sent != 0 && sent != SIGCHLD) break;
   }
-  co_await call.rouse();
   if (!found) co_return call.fail(errno_for(found.error()));
   child = *found;
   call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);

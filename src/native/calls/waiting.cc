@@ -26,21 +26,29 @@ std::optional<Duration> time_left(Syscall& call, Duration length) {
 class Watches {
  public:
   explicit Watches(Syscall& call) : call_(call) {}
+  Watches(const Watches&) = delete;
+  ~Watches() {
+    for (const Watch& watch : watches_) watch.proxy->pollers.erase(watch.proxy->pollers.find(&call_.self));
+  }
 
   void add(int fd, std::uint64_t events) {
     const auto proxy = call_.process.services().proxies.behind(call_.tracee.tid(), fd);
-    if (proxy == nullptr) return;
-    if ((events & POLLIN) != 0) watches_.push_back({proxy, Direction::in});
-    if ((events & POLLOUT) != 0) watches_.push_back({proxy, Direction::out});
+    for (const Direction direction : {Direction::in, Direction::out}) {
+      if (proxy == nullptr || (events & (direction == Direction::in ? POLLIN : POLLOUT)) == 0) continue;
+      proxy->pollers.insert(&call_.self);
+      watches_.push_back({proxy, direction});
+    }
   }
   bool empty() const { return watches_.empty(); }
 
-  // Asks of each that is not known to be ready.
-  void ask(bool may_wait) {
+  void ask_all() {
+    for (Watch& watch : watches_)
+      watch.io = Io::await(watch.proxy->stream(), watch.direction).without_waiting();
+  }
+  void await_unready() {
     for (Watch& watch : watches_) {
-      if (watch.ready) continue;
-      watch.io = Io::await(watch.proxy->stream(), watch.direction).without_sigpipe();
-      if (!may_wait) watch.io = std::move(watch.io).without_waiting();
+      if (!watch.io && !watch.proxy->shows_ready(watch.direction))
+        watch.io = Io::await(watch.proxy->stream(), watch.direction);
     }
   }
   // Shows the answers that have come on the proxies. True when there are no more to come.
@@ -50,9 +58,7 @@ class Watches {
       if (!watch.io) continue;
       const auto answer = call_.process.services().streams.poll(watch.io, call_.self);
       done &= answer.has_value();
-      if (!answer) continue;
-      watch.ready = answer->error != EAGAIN;
-      watch.proxy->show_ready(watch.direction, watch.ready);
+      if (answer) watch.proxy->show_ready(watch.direction, answer->error != EAGAIN);
     }
     return done;
   }
@@ -62,7 +68,6 @@ class Watches {
     std::shared_ptr<Proxy> proxy;
     Direction direction;
     Io io;
-    bool ready = false;
   };
   Syscall& call_;
   std::vector<Watch> watches_;
@@ -123,10 +128,16 @@ Task poll(Syscall& call) {
   Watches watches(call);
   if (call.process.traits.traps != TrapLevel::processes) watch_all(call, watches);
   if (watches.empty() && !left) co_return;
-  watches.ask(false);
+  watches.ask_all();
   while (!watches.take_answers()) co_await call.changed();
-  watches.ask(true);
-  for (call.start(); call.is_running(); co_await call.changed()) watches.take_answers();
+  for (call.start(); call.is_running(); co_await call.changed()) {
+    watches.await_unready();
+    watches.take_answers();
+  }
+  // restart_syscall is not trapped, so nobody would be watching.
+  if (call.result() != restart_where_left || watches.empty()) co_return;
+  call.answer(restart_unless_handled);
+  call.thread.progress.resumes_before = call.entry.rip;
 }
 
 }  // namespace vproc::native::calls

@@ -26,8 +26,11 @@ struct Held {
   bool is_deleted() const { return name.ends_with(" (deleted)"); }
 };
 
-bool is_same_description(pid_t one, int one_fd, pid_t other, int other_fd) {
-  return syscall(SYS_kcmp, one, other, KCMP_FILE, one_fd, other_fd) == 0;
+constexpr int most_looks = 8;
+
+// 0 if they are the same, and negative if one is closed.
+long compare_descriptions(pid_t one, int one_fd, pid_t other, int other_fd) {
+  return syscall(SYS_kcmp, one, other, KCMP_FILE, one_fd, other_fd);
 }
 
 bool is_stateless_device(std::string_view name) {
@@ -59,10 +62,16 @@ class Capture {
     if (info.find("\nlock:") != info.npos) throw Refusal(fmt::format("it holds a lock on {}", held.name));
     if ((flags & O_ASYNC) != 0) throw Refusal(fmt::format("it gets SIGIO from descriptor {}", fd));
     if ((flags & O_CLOEXEC) != 0) image_.close_on_exec.push_back(fd);
-    const auto original = std::ranges::find_if(held_, [&](const Held& other) {
-      return other.inode == held.inode && is_same_description(pid_, fd, pid_, other.fd());
-    });
+    const auto original = std::ranges::find_if(
+        held_, [&](const Held& other) { return other.inode == held.inode && is_duplicate(fd, other.fd()); });
     original == held_.end() ? held_.push_back(held) : original->numbers.push_back(fd);
+  }
+
+  bool is_duplicate(int fd, int original) const {
+    const long order = compare_descriptions(pid_, fd, pid_, original);
+    if (order < 0)
+      throw Refusal(fmt::format("its descriptors cannot be compared: kcmp: {}", std::strerror(errno)));
+    return order == 0;
   }
 
   bool may_be_private(const Held& held) const {
@@ -70,29 +79,42 @@ class Capture {
     return has_state && !held.is_shared && services_.proxies.find(held.inode) == nullptr;
   }
 
-  // A pipe is shared by any end of it, and a file only by the very description.
-  void compare(pid_t other, int fd) {
-    const auto inode = procfs::inode_behind(other, fd);
+  // A pipe is shared by any end of it, and a file only by the very description. One that the other closes
+  // while we compare may have been shared.
+  void compare(pid_t other, int fd, const std::optional<procfs::Inode>& inode) {
     for (Held& held : held_) {
       if (inode != held.inode) continue;
-      held.is_shared |= inode->type == S_IFIFO || is_same_description(pid_, held.fd(), other, fd);
+      held.is_shared |= inode->type == S_IFIFO || compare_descriptions(pid_, held.fd(), other, fd) <= 0;
     }
+  }
+
+  // The other is running, and may renumber a descriptor under our eyes. So we look until nothing changes, and
+  // failing that suppose the worst.
+  void compare_with(pid_t other) {
+    std::map<int, std::optional<procfs::Inode>> before, now;
+    for (int look = 0; look < most_looks; ++look, before = std::exchange(now, {})) {
+      for (const int fd : procfs::numbers_in(other, "fd"))
+        compare(other, fd, now[fd] = procfs::inode_behind(other, fd));
+      if (is_settled() || (look > 0 && now == before)) return;
+    }
+    for (Held& held : held_) held.is_shared = true;
+  }
+
+  bool is_settled() const {
+    return std::ranges::none_of(held_, std::bind_front(&Capture::may_be_private, this));
   }
 
   // Only the job can share them. A process that is forking holds all that its unseen child does.
   void find_sharers() {
-    const auto is_settled = [this] {
-      return std::ranges::none_of(held_, std::bind_front(&Capture::may_be_private, this));
-    };
     for (const Process* other : services_.processes) {
       if (is_settled()) return;
       if (other == &process_ || !other->is_running() || other->self().job().id != process_.self().job().id)
         continue;
-      const pid_t tid = other->threads().back()->tracee.tid();
-      for (const int fd : procfs::numbers_in(tid, "fd")) compare(tid, fd);
+      compare_with(other->threads().back()->tracee.tid());
     }
     if (is_settled()) return;
-    for (const int fd : services_.shared_descriptors) compare(getpid(), fd);
+    for (const int fd : services_.shared_descriptors)
+      compare(getpid(), fd, procfs::inode_behind(getpid(), fd));
   }
 
   Source source_of(const Held& held) {

@@ -25,13 +25,28 @@ void check_mapping(const procfs::Mapping& mapping) {
 }
 
 // proc(5) numbers the fields of "stat" from 1. The second, the name, may hold anything.
-prctl_mm_map read_layout(pid_t pid) {
+std::vector<std::uint64_t> read_stat(pid_t pid) {
   const std::string stat = procfs::read(pid, "stat");
   std::vector<std::uint64_t> fields(3);
   for (const auto word : procfs::split(std::string_view(stat).substr(stat.rfind(')') + 1), ' ')) {
     fields.push_back(procfs::field(word, ""));
   }
   fields.resize(52);
+  return fields;
+}
+
+// From outside, the sum is exact and its split is to the tick.
+Usage time_used_by(pid_t pid) {
+  clockid_t clock = 0;
+  if (clock_getcpuclockid(pid, &clock) != 0) return {};
+  const std::uint64_t total = read_clock(clock) / 1us;
+  const std::uint64_t user =
+      std::min<std::uint64_t>(total, read_stat(pid)[14] * 1'000'000 / sysconf(_SC_CLK_TCK));
+  return {user, total - user};
+}
+
+prctl_mm_map read_layout(pid_t pid) {
+  const std::vector<std::uint64_t> fields = read_stat(pid);
   return {.start_code = fields[26],
           .end_code = fields[27],
           .start_data = fields[45],
@@ -42,6 +57,16 @@ prctl_mm_map read_layout(pid_t pid) {
           .arg_end = fields[49],
           .env_start = fields[50],
           .env_end = fields[51]};
+}
+
+// A network file system shows other machines what has been written only after a close, of any copy.
+void add_flushes(CallTable& table, const DescriptorImage& descriptors, int spare) {
+  for (const DescriptorImage::Open& open : descriptors.opens) {
+    const auto* file = std::get_if<FileAtPath>(&open.source);
+    if (file == nullptr || (file->flags & O_ACCMODE) == O_RDONLY) continue;
+    table.add(file->path, SYS_dup2, open.numbers.front(), spare);
+    table.add(file->path, SYS_close, spare);
+  }
 }
 
 Clocks read_clocks(pid_t pid) {
@@ -74,10 +99,12 @@ Task Departure::capture(bool has_just_executed) {
     blueprint_.descriptors = capture_descriptors(process_, blueprint_.streams);
     blueprint_.traits = process_.traits;
     blueprint_.accounts = process_.accounts;
-    if (!has_just_executed) {
+    if (has_just_executed) {
+      if (!pending_signals(leader_, true).empty() || !pending_signals(leader_, false).empty())
+        throw Refusal("it has signals pending");
+      add(blueprint_.accounts.before_moves, time_used_by(leader_.tid()));
+    } else {
       co_await capture_state(blueprint_.snapshot.emplace());
-    } else if (!pending_signals(leader_, true).empty() || !pending_signals(leader_, false).empty()) {
-      throw Refusal("it has signals pending");
     }
   } catch (const Refusal& refusal) {
     refusal_ = refusal.what();
@@ -127,6 +154,7 @@ void Departure::capture_setting(bool with_arguments) {
 
 Task Departure::capture_state(Snapshot& snapshot) {
   const auto& threads = process_.threads();
+  co_await Injector::park(leader_);  // It may still be inside execve.
   snapshot.mappings = procfs::mappings(leader_.tid());
   std::ranges::for_each(snapshot.mappings, check_mapping);
   Injector injector(leader_, snapshot.mappings);
@@ -180,6 +208,7 @@ Task Departure::ask_threads(Injector& injector, Snapshot& snapshot) {
 // For what only the process itself can find out. It also looks at the files, since that may block.
 Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   CallTable table = injector.new_table();
+  add_flushes(table, blueprint_.descriptors, procfs::lowest_free_descriptor(leader_.tid()));
   const std::map<std::string, Address> files = add_file_checks(table, snapshot.mappings);
   const Address actions = table.put(snapshot.actions), used = table.put(rusage{});
   for (int signal = 1; signal <= max_signal; ++signal) {

@@ -116,7 +116,7 @@ class Restoration {
     table.add("munmap", SYS_munmap, 0, scratch_);
     table.add("munmap", SYS_munmap, end, end_of_user_space - end);
 
-    const int fd = lowest_free_descriptor();
+    const int fd = procfs::lowest_free_descriptor(leader_.tid());
     for (const Mapping& mapping : snapshot_.mappings) {
       const int flags = MAP_FIXED | MAP_NORESERVE | (mapping.shared ? MAP_SHARED : MAP_PRIVATE);
       if (mapping.is_kernels()) {
@@ -132,12 +132,6 @@ class Restoration {
                   flags | MAP_ANONYMOUS | (mapping.grows_down ? MAP_GROWSDOWN : 0), -1, 0);
       }
     }
-  }
-
-  int lowest_free_descriptor() const {
-    int fd = 0;
-    for (const int used : procfs::numbers_in(leader_.tid(), "fd")) fd += used == fd ? 1 : 0;
-    return fd;
   }
 
   Task clone_thread(std::uint32_t id) {

@@ -53,6 +53,11 @@ Task Startup::bring_up() {
     }
     spawned_.reset();
     leader.mark_parked();
+    if (!leader.tracee.load<Address>(leader.tracee.registers().rsp)) {
+      throw Refusal(
+          "the daemon may not read its memory: it must be a readable program, and a daemon that serves other "
+          "users needs CAP_SYS_PTRACE");
+    }
     if (blueprint_->snapshot) co_await restore(process_, *blueprint_);
   } catch (const std::runtime_error& error) {
     failure_.message = error.what();

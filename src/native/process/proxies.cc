@@ -57,13 +57,13 @@ std::string Proxy::path() {
 
 // The pipe holds one page. Filled, it is readable and not writable.
 void Proxy::show_ready(Direction direction, bool ready) {
-  const bool incoming = direction == Direction::in;
-  const bool fill = ready == incoming;
-  if (direction != direction_ || fill == std::exchange(filled_, fill)) return;
-  const RealFd theirs = fill == incoming ? RealFd() : open(O_NONBLOCK);
-  const int end = theirs ? theirs.get() : our_end_.native_handle();
+  if (direction != direction_ || ready == shows_ready(direction)) return;
+  filled_ = !filled_;
+  const RealFd theirs = ready ? RealFd() : open(O_NONBLOCK);
+  const int end = ready ? our_end_.native_handle() : theirs.get();
   char byte = 0;
-  std::ignore = fill ? write(end, &byte, 1) : read(end, &byte, 1);
+  std::ignore = filled_ ? write(end, &byte, 1) : read(end, &byte, 1);
+  if (!ready) std::ranges::for_each(pollers, &Vproc::wake);
 }
 
 RealFd Proxies::open(const Job& job, const Stream& stream, Direction direction, int flags) {

@@ -9,11 +9,13 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "native/trace/procfs.h"
 #include "native/trace/real_fd.h"
 #include "streams/descriptors.h"
 #include "streams/file_system.h"
+#include "vproc/vproc.h"
 
 namespace vproc::native {
 
@@ -27,6 +29,11 @@ class Proxy {
   std::string path();  // Of a pseudo-terminal; otherwise empty.
   // What poll is to say of it.
   void show_ready(Direction direction, bool ready);
+  bool shows_ready(Direction direction) const {
+    return direction != direction_ || filled_ == (direction == Direction::in);
+  }
+  // Woken when it stops showing ready, which they may not have seen yet.
+  std::multiset<Vproc*> pollers;
 
  private:
   friend class Proxies;

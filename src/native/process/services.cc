@@ -19,12 +19,21 @@ Services::Services(boost::asio::io_context& loop, Node& node, Streams& streams, 
       pages(node.post()) {}
 
 Tracer& Services::tracer() {
-  if (options.fenced && !fence_) fence_.emplace(lease_deadline_);
-  if (!tracer_) {
-    tracer_.emplace(loop, fence_ ? fence_->sentinel() : getpgrp(),
-                    [this] { submit([this] { tracer_->dispatch(); }); });
+  if (!tracer_) tracer_.emplace(loop, getpgrp(), [this] { submit([this] { tracer_->dispatch(); }); });
+  if (options.fenced && !fence_) {
+    fence_.emplace(lease_deadline_);
+    watch_sentinel();
   }
   return *tracer_;
+}
+
+// If one that was killed cannot be replaced, the exception ends the daemon, and so its unfenced programs.
+void Services::watch_sentinel() {
+  tracer_->set_group(fence_->group());
+  sentinel_.emplace(*tracer_, fence_->sentinel(), [this](const Stop&) {
+    fence_->post_sentinel();
+    watch_sentinel();
+  });
 }
 
 void Services::renew_lease(Duration deadline) {

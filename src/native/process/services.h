@@ -40,9 +40,12 @@ struct Services {
   std::set<int> shared_descriptors;
 
  private:
+  void watch_sentinel();
+
   Duration lease_deadline_{};
   std::optional<Fence> fence_;
   std::optional<Tracer> tracer_;
+  std::optional<Tracee> sentinel_;  // Not traced: only its end is reported.
   Lifetime lifetime_;
 };
 

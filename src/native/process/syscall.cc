@@ -41,13 +41,9 @@ Task Syscall::run() {
 
 void Syscall::doze() {
   if (state_ != State::trapped) return;
+  has_dozed_ = true;
   rewritten.set_call(SYS_pause);
   start();
-}
-
-Task Syscall::rouse() {
-  if (is_running()) tracee.interrupt();
-  while (is_running()) co_await changed();
 }
 
 Task Syscall::ask(std::function<void()> start_call, Vproc::CallResult* reply) {
@@ -66,20 +62,23 @@ Task Syscall::perform(Io io, bool on_terminal, IoResult& result) {
     if (auto ended =
             on_terminal ? process.poll_terminal(thread) : process.services().streams.poll(thread.io, self)) {
       result = std::move(*ended);
-      break;
+      co_return;
     }
     if (!thread.io.in_flight()) doze();
   }
-  co_await rouse();
 }
 
 void Syscall::on_stop(Stop::Kind kind) {
   state_ = kind == Stop::Kind::cloned ? State::cloned : State::returned;
-  if (state_ == State::returned) result_ = tracee.registers().result();
+  if (state_ == State::returned && !has_dozed_) result_ = tracee.registers().result();
 }
 
-void Syscall::conclude() {
-  if (!result_ || keeps_registers_) return;
+bool Syscall::conclude() {
+  if (is_running()) {
+    if (!std::exchange(was_roused_, true)) tracee.interrupt();
+    return false;
+  }
+  if (!result_ || keeps_registers_) return true;
   const bool restarts = *result_ <= restart_if_asked && *result_ >= restart_where_left;
   Registers registers = entry;
   registers.set_result(*result_);
@@ -93,6 +92,7 @@ void Syscall::conclude() {
     tracee.interrupt();  // Only in its signal path does the kernel understand these results.
   }
   tracee.set_registers(registers);
+  return true;
 }
 
 }  // namespace vproc::native

@@ -62,10 +62,10 @@ class Syscall {
   // For rt_sigreturn, which replaces them all.
   void keep_registers() { keeps_registers_ = true; }
 
-  // A call that must wait sleeps in pause, so the kernel wakes it for a signal and can restart it.
+  // A call that must wait sleeps in pause, so the kernel wakes it for a signal and can restart it. It is
+  // roused when its handler ends.
   void doze();
   bool was_interrupted() const { return state_ == State::returned; }
-  Task rouse();
 
   // Makes a Vproc call, when no other is outstanding. Answers 0 or its error.
   Task ask(std::function<void()> start_call, Vproc::CallResult* reply = nullptr);
@@ -78,12 +78,13 @@ class Syscall {
   enum class State : std::uint8_t { trapped, running, cloned, returned };
 
   void on_stop(Stop::Kind kind);
-  // Sets the registers that the program is to go on with.
-  void conclude();
+  // Sets the registers that the program is to go on with. False until the thread has stopped.
+  bool conclude();
 
   State state_ = State::trapped;
   std::optional<long> result_;
   bool keeps_registers_ = false;
+  bool has_dozed_ = false, was_roused_ = false;
   Rendezvous changed_;
 };
 

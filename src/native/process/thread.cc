@@ -29,8 +29,7 @@ Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
 void Thread::advance() {
   if (unhandled_) handle(*std::exchange(unhandled_, std::nullopt));
   if (handler_ && !handler_->is_done()) call_->changed_.notify();
-  if (handler_ && handler_->is_done()) {
-    call_->conclude();
+  if (handler_ && handler_->is_done() && call_->conclude()) {
     forget_call();
     process_.signals().deliver();  // A signal that the call caused arrives before the call returns.
     resume();

@@ -18,7 +18,7 @@ void freeze_tracees(pid_t daemon, pid_t tracer_thread) {
   const std::string children = procfs::read(daemon, fmt::format("task/{}/children", tracer_thread));
   for (const std::string_view word : procfs::split(children, ' ')) {
     const auto child = static_cast<pid_t>(procfs::field(word, ""));
-    if (child == getpid() || getpgid(child) != getpid()) continue;
+    if (child == getpid() || getpgid(child) != getpgrp()) continue;
     for (const pid_t thread : procfs::numbers_in(child, "task")) tgkill(child, thread, SIGSTOP);
   }
 }
@@ -40,17 +40,21 @@ void freeze_tracees(pid_t daemon, pid_t tracer_thread) {
 }  // namespace
 
 Fence::Fence(Duration deadline) : timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC)) {
+  post_sentinel();
+  renew(deadline);
+}
+
+void Fence::post_sentinel() {
   const pid_t daemon = getpid();
   const pid_t tracer_thread = gettid();
   if (!timer_ || (sentinel_ = fork()) < 0) throw std::system_error(errno, std::generic_category());
   if (sentinel_ == 0) stand_guard(timer_.get(), daemon, tracer_thread);
-  setpgid(sentinel_, sentinel_);
-  renew(deadline);
+  if (group_ == 0 || setpgid(sentinel_, group_) != 0) setpgid(sentinel_, group_ = sentinel_);
 }
 
 Fence::~Fence() {
-  kill(-sentinel_, SIGKILL);
-  while (waitpid(-sentinel_, nullptr, __WALL) > 0 || errno == EINTR) {
+  kill(-group_, SIGKILL);
+  while (waitpid(-group_, nullptr, __WALL) > 0 || errno == EINTR) {
   }
 }
 

@@ -19,12 +19,15 @@ class Fence {
   ~Fence();  // Kills and reaps the whole group.
 
   void renew(Duration deadline) const;
-  // The sentinel leads a real process group, for the tracees to join.
+  // The real process group that tracees must join.
+  pid_t group() const { return group_; }
   pid_t sentinel() const { return sentinel_; }
+  // Also when one has been killed and reaped. The group changes only if it is empty.
+  void post_sentinel();
 
  private:
   RealFd timer_;
-  pid_t sentinel_ = -1;
+  pid_t sentinel_ = 0, group_ = 0;
 };
 
 }  // namespace vproc::native

@@ -5,6 +5,7 @@
 #include <signal.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 #include <time.h>
 
@@ -33,7 +34,9 @@ class Rules {
   void trap(std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
     add(SCMP_ACT_TRACE(0), calls, only_if);
   }
-  void deny(int error, std::initializer_list<int> calls) { add(SCMP_ACT_ERRNO(error), calls, {}); }
+  void deny(int error, std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
+    add(SCMP_ACT_ERRNO(error), calls, only_if);
+  }
 
   std::vector<sock_filter> compile() const {
     const RealFd file(memfd_create("filter", MFD_CLOEXEC));
@@ -106,6 +109,8 @@ void trap_processes(Rules& rules) {
   // Libraries fall back on older calls when these are missing.
   rules.deny(ENOSYS, {SYS_clone3, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_kcmp, SYS_io_uring_setup});
   rules.deny(EPERM, {SYS_ptrace});
+  // Only root could still see the process's memory and descriptors.
+  if (geteuid() != 0) rules.deny(EPERM, {SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
 }
 
 void trap_streams(Rules& rules) {

@@ -70,6 +70,12 @@ std::vector<int> numbers_in(pid_t tid, std::string_view name) {
   return numbers;
 }
 
+int lowest_free_descriptor(pid_t tid) {
+  int fd = 0;
+  for (const int used : numbers_in(tid, "fd")) fd += used == fd ? 1 : 0;
+  return fd;
+}
+
 std::vector<std::string> strings_in(pid_t tid, std::string_view name) {
   std::vector<std::string> strings = absl::StrSplit(read(tid, name), '\0');
   strings.pop_back();  // Each ends in a zero.

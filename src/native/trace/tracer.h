@@ -21,6 +21,7 @@ class Tracer {
   ~Tracer();
 
   pid_t group() const { return group_; }
+  void set_group(pid_t group) { group_ = group; }
   // Reports the stops that are ready. Each tracee gets at most one, so none can starve the rest.
   void dispatch();
 
