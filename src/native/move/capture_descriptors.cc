@@ -114,7 +114,7 @@ class Capture {
     }
     if (is_settled()) return;
     for (const int fd : services_.shared_descriptors)
-      compare(getpid(), fd, procfs::inode_behind(getpid(), fd));
+      compare(getpid(), fd, procfs::inode_behind(procfs::self, fd));
   }
 
   Source source_of(const Held& held) {

@@ -70,7 +70,7 @@ void add_flushes(CallTable& table, const DescriptorImage& descriptors, int spare
 }
 
 Clocks read_clocks(pid_t pid) {
-  return {read_clock(CLOCK_REALTIME), read_clock(CLOCK_MONOTONIC), procfs::clock_offset(getpid()),
+  return {read_clock(CLOCK_REALTIME), read_clock(CLOCK_MONOTONIC), procfs::clock_offset(procfs::self),
           procfs::clock_offset(pid)};
 }
 
@@ -119,12 +119,12 @@ void Departure::check_movable() const {
   if (status.find(fmt::format("\nUid:\t{0}\t{0}\t{0}\t{0}\n", uid)) == status.npos)
     throw Refusal("it has changed its user");
   static const std::uint64_t inherited_filters =
-      procfs::field(procfs::read(getpid(), "status"), "Seccomp_filters:");
+      procfs::field(procfs::read(procfs::self, "status"), "Seccomp_filters:");
   if (procfs::field(status, "Seccomp_filters:") > inherited_filters + 1)
     throw Refusal("it has a seccomp filter of its own");
   if (procfs::read_link(pid, "root") != "/") throw Refusal("it has changed its root directory");
   for (const char* space : {"ns/mnt", "ns/net", "ns/user"}) {
-    if (procfs::read_link(pid, space) != procfs::read_link(getpid(), space))
+    if (procfs::read_link(pid, space) != procfs::read_link(procfs::self, space))
       throw Refusal("it is in a namespace of its own");
   }
   if (!procfs::read(pid, "timers").empty()) throw Refusal("it has a POSIX timer");

@@ -20,7 +20,7 @@ constexpr int thread_flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND |
 Duration clock_shift(const Snapshot& snapshot) {
   const Clocks& then = snapshot.clocks;
   if (snapshot.platform.boot == Platform::here().boot)
-    return procfs::clock_offset(getpid()) - then.daemons_offset;
+    return procfs::clock_offset(procfs::self) - then.daemons_offset;
   return read_clock(CLOCK_MONOTONIC) - std::max(read_clock(CLOCK_REALTIME) - then.real, 0ns) - then.daemons;
 }
 

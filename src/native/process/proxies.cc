@@ -71,7 +71,7 @@ RealFd Proxies::open(const Job& job, const Stream& stream, Direction direction, 
   if (const auto known = by_stream_.find(key); known != by_stream_.end()) return known->second->open(flags);
   const auto proxy = std::make_shared<Proxy>(loop_, stream, job.uid, direction);
   RealFd theirs = proxy->open(flags);
-  const auto inode = procfs::inode_behind(getpid(), theirs.get());
+  const auto inode = procfs::inode_behind(procfs::self, theirs.get());
   if (!inode) return RealFd();
   by_stream_[key] = by_inode_[*inode] = proxy;
   await_last_close(key, *inode, proxy);

@@ -44,7 +44,9 @@ Mapping parse_mapping(std::string_view line) {
 
 }  // namespace
 
-std::string path(pid_t tid, std::string_view name) { return fmt::format("/proc/{}/{}", tid, name); }
+std::string path(pid_t tid, std::string_view name) {
+  return tid == self ? fmt::format("/proc/self/{}", name) : fmt::format("/proc/{}/{}", tid, name);
+}
 
 std::string read(pid_t tid, std::string_view name) {
   const RealFd file = RealFd::open(path(tid, name), O_RDONLY);
@@ -130,7 +132,7 @@ Duration clock_offset(pid_t tid, std::string_view clock) {
 
 std::optional<Inode> inode_behind(pid_t tid, int fd) {
   struct statx found {};
-  const std::string link = fmt::format("/proc/{}/fd/{}", tid, fd);
+  const std::string link = path(tid, fmt::format("fd/{}", fd));
   if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &found) != 0)
     return std::nullopt;
   return Inode{makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino,

@@ -13,6 +13,8 @@
 
 namespace vproc::native::procfs {
 
+inline constexpr pid_t self = 0;  // Not getpid(), which is no real PID if we are hosted ourselves.
+
 std::string path(pid_t tid, std::string_view name);
 std::string read(pid_t tid, std::string_view name);
 std::string read_link(pid_t tid, std::string_view name);

@@ -92,7 +92,7 @@ class Child {
   void shift_clocks() const {
     std::string offsets;
     for (const std::string_view clock : {"monotonic", "boottime"}) {
-      const Duration offset = procfs::clock_offset(getpid(), clock) + request_.clock_lead;
+      const Duration offset = procfs::clock_offset(procfs::self, clock) + request_.clock_lead;
       const auto whole = std::chrono::floor<std::chrono::seconds>(offset);
       offsets += fmt::format("{} {} {}\n", clock, whole.count(), (offset - whole).count());
     }
