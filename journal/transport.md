@@ -62,5 +62,13 @@ one handler takes all that is ready, so the node takes one turn and writes once 
 *What failed:* the first start reported "etcd1 has stopped" while it was running, and then left it running. The child took its lock on
 a fresh descriptor, but `exec` closed the parent's descriptor for the same file, and closing any one drops all of a process's locks on it.
 
+*Also:* we first started all nodes together, and whichever three joined first became the coordinators. With 1,000 nodes those were 19, 69
+and 70, so `partition 10-109` cut off all three, and the other 900 nodes rightly froze until the heal. Now three nodes spread over the range
+start first, so the same command meets the same coordinators in every run.
+
 With 1,000 nodes, before the shell and the native host were linked in: up in 4.5 s, down in 0.24 s; idle on 0.61 cores in all (0.08 for each
 of the three coordinators) plus 0.04 for etcd; 1.8 MiB of private memory for the median node and 2.6 MiB for the largest.
+
+Faults on 1,000 nodes, one run at load average 70 to 80, with a job of 3,000 processes succeeding after each: up in 8.2 s; a node killed
+together with an etcd member was down after 3.8 s; 100 nodes cut off were down after 4.2 s, and all back 0.8 s after the heal; restarting
+every daemon and etcd member took 7.1 s.

@@ -61,6 +61,7 @@ class Lifecycle(FolderTest):
         cluster = self.up(5)
         self.assertEqual([(row["node"], row["state"]) for row in cluster.ask("nodes")],
                          [(node, "up") for node in range(1, 6)])
+        self.assertEqual([row["node"] for row in cluster.ask("nodes") if row["role"] == "coordinator"], [1, 3, 5])
         self.assertEqual(cluster.must("run", "-c", "migrate 4; whereami", node=2), "4\n")
         self.assertEqual(len(processes_in(cluster.folder)), 5 + 3)
         self.assertIn("already running", cluster.vp("cluster", "up").stderr)

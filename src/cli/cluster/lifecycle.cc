@@ -83,6 +83,16 @@ Outcome<> await_ready(const Folder& folder, const std::vector<Server>& servers, 
   return {};
 }
 
+// The first three nodes to join become the coordinators. Starting these first makes that the same in every
+// run, and keeps them far apart, so that cutting off a short range of nodes leaves a majority.
+std::vector<Server> founders(std::vector<Server> servers, std::size_t node_count) {
+  const std::array chosen{node_count / 6 + 1, node_count / 2 + 1, node_count * 5 / 6 + 1};
+  std::erase_if(servers, [&](Server server) {
+    return server.is_node() && std::ranges::count(chosen, server.number) == 0;
+  });
+  return servers;
+}
+
 Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interruption& interruption) {
   std::error_code ignored;
   const auto earlier = nodes_among(folder.planned());
@@ -100,16 +110,21 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
 
   const auto servers = folder.planned();
   const std::size_t node_count = nodes_among(servers).size();
-  for (const Server server : servers) {
-    std::vector<std::string> arguments;
-    // The coordinators on record may all be among the nodes that the cluster no longer has.
-    if (node_count < earlier.size() && server == Server{Server::Kind::node, 1})
-      arguments = {"--replace-coordinators"};
-    if (auto started = folder.start(server, arguments); !started) return started;
-    if (interruption.happened()) return failure("interrupted");
-  }
-  const auto patience = std::chrono::duration_cast<Duration>(options.patience * 1s);
-  return await_ready(folder, servers, node_count, patience, interruption);
+  const auto start = [&](const std::vector<Server>& wave) -> Outcome<> {
+    for (const Server server : wave) {
+      if (folder.pid_of(server)) continue;
+      // The coordinators on record may all be among the nodes that the cluster no longer has.
+      const bool usurps = node_count < earlier.size() && server == Server{Server::Kind::node, 1};
+      std::vector<std::string> arguments(usurps ? 1 : 0, "--replace-coordinators");
+      if (auto started = folder.start(server, arguments); !started) return started;
+      if (interruption.happened()) return failure("interrupted");
+    }
+    const auto patience = std::chrono::duration_cast<Duration>(options.patience * 1s);
+    return await_ready(folder, wave, nodes_among(wave).size(), patience, interruption);
+  };
+  return start(earlier.empty() ? founders(servers, node_count) : servers).and_then([&] {
+    return start(servers);
+  });
 }
 
 Outcome<> stop_all(const Folder& folder, bool keep) {
