@@ -40,6 +40,7 @@ struct Sweeps::Nodes {
   Pid id;
   std::vector<NodeId> nodes;
   Outcome outcome;  // So far, as the tracker knows it.
+  Marks over;       // For a joiner: a group that has been empty has no member to remember its signals.
 };
 
 Sweeps::Sweeps(Core& core) : core_(core) {
@@ -155,6 +156,7 @@ void Sweeps::on(Incarnation from, const AskNodes& question) {
     core_.waves.activate(wave);
   }
   answer.outcome = core_.waves.findings(wave.id, false).outcome;
+  if (wave.purpose == Wave::Purpose::join) answer.over = core_.waves.retired_signals();
   core_.post.send(from, answer);
 }
 
@@ -165,6 +167,7 @@ void Sweeps::on(const Nodes& answer) {
   sweep.question = 0;
   sweep.slow.cancel();
   sweep.wave.scope.id = answer.id;
+  sweep.findings.marks.merge(answer.over);
   if (sweep.wave.purpose != Wave::Purpose::join) sweep.findings.outcome.merge(answer.outcome);
   // A member may have gone to a node that the flush did not visit, and exited before that node heard of us.
   if (sweep.round == Round::collect && (set_of(answer.nodes) & ~sweep.targets).any() &&

@@ -199,7 +199,8 @@ void Waves::retire(RequestId id, Outcome outcome, NodeId teller) {
     forget(id);
   }
   Retired& mark = retired_[id.caller];
-  if (mark.sequence < id.sequence) mark = {id.sequence, outcome, lifetime};
+  if (mark.sequence < id.sequence)
+    mark = {id.sequence, outcome, lifetime, mark.signalled || lifetime == Marks::lifetime};
   age_marks_later();
 }
 
@@ -213,6 +214,14 @@ std::optional<Outcome> Waves::retired(RequestId id) const {
   const auto mark = retired_.find(id.caller);
   if (mark == retired_.end() || mark->second.sequence < id.sequence) return std::nullopt;
   return mark->second.sequence == id.sequence ? mark->second.outcome : Outcome{.reached = true};
+}
+
+Marks Waves::retired_signals() const {
+  Marks marks;
+  for (const auto& [caller, mark] : retired_) {
+    if (mark.signalled) marks.add({caller, mark.sequence});
+  }
+  return marks;
 }
 
 void Waves::forget(RequestId id) {

@@ -24,6 +24,7 @@ class Waves {
   void retire(RequestId id, Outcome outcome, NodeId teller = no_node);
   void tell_retired(NodeId node, RequestId id, Outcome outcome);
   std::optional<Outcome> retired(RequestId id) const;
+  Marks retired_signals() const;
   // Rows are large, so they are given only once asked for.
   Findings findings(RequestId id, bool with_rows) const;
 
@@ -56,6 +57,7 @@ class Waves {
     std::uint64_t sequence = 0;
     Outcome outcome;
     std::uint8_t ticks_left = 0;
+    bool signalled = false;
   };
 
   void apply(Active& active);
