@@ -59,7 +59,7 @@ class Resident final : public Vproc, public Runnable {
   ChildTable& child_table();
   Kin as_parent() const { return {pv.pid, pv.pgid, pv.sid, pv.kin_version}; }
   // These keep state on this node that does not travel, and are soon over.
-  bool is_pinned() const { return changing_group || asking_to_stop || next_pproc != nullptr; }
+  bool is_pinned() const;
   bool is_in(Scope scope) const;
   SignalMask unblocked_pending() const { return pending() & ~pv.blocked; }
 

@@ -111,6 +111,12 @@ void Waves::reach(Active& active, Resident& member, bool had, bool may_refuse) {
   }
 }
 
+bool Waves::may_have_refused(const Resident& process) const {
+  return std::ranges::any_of(active_, [&](const auto& entry) {
+    return entry.second.findings.outcome.full && process.is_in(entry.second.wave.scope);
+  });
+}
+
 void Waves::on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had) {
   for (auto& [order, active] : active_) {
     if (active.wave.purpose == Wave::Purpose::list) {

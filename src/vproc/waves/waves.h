@@ -34,6 +34,8 @@ class Waves {
   bool needs(const Presence& presence) const;
   // The node of a job that is ending leaves regardless, and the tracker keeps the proof that it had members.
   void on_leaving(const Presence& presence);
+  // If so it must not leave: it could outlive this node, which alone can tell the sender of the refusal.
+  bool may_have_refused(const Resident& process) const;
   // `had` gives the marks that its group, session or job had at its source.
   void on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had);
   void on_zombie(const Resident& parent, const Child& child);
