@@ -79,7 +79,7 @@ class Cluster {
   // Whether it has crashed, or been declared dead, even if it does not know yet.
   bool is_dead(Incarnation incarnation) const;
   const View& view() const { return view_; }  // The latest that any node has learnt.
-  // These last until the node crashes. Call them only in its turn.
+  // These last at least as long as the present incarnation. Call them only in its turn.
   Membership& membership(NodeId id) const;
   Store& store(NodeId id) const;
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "node/turn_store.h"
 #include "sim/cluster/memory_store.h"
 
 namespace vproc::sim {
@@ -72,6 +73,7 @@ void Machine::admit(Incarnation self) {
   if (cluster_.options().trace || !cluster_.observers_.empty()) {
     node_->post().observe([this](auto... message) { observe(message...); });
   }
+  turn_store_ = std::make_unique<TurnStore>(*store_, *node_);
   if (cluster_.equip_) equipment_ = cluster_.equip_(*node_);
 }
 
@@ -85,6 +87,7 @@ void Machine::expel() {
   last_ended_ = node_->roster().self().since;
   node_->kernel().destroy_pprocs();
   equipment_.reset();
+  turn_store_.reset();
   node_.reset();
 }
 

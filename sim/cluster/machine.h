@@ -25,7 +25,7 @@ class Machine {
   Node* node() const { return node_.get(); }
   void* equipment() const { return equipment_.get(); }
   Membership& membership() const { return *membership_; }
-  Store& store() const { return *store_; }
+  Store& store() const { return *turn_store_; }
 
  private:
   struct Outgoing {
@@ -65,6 +65,7 @@ class Machine {
   std::unique_ptr<Store> store_;
   std::unique_ptr<Membership> membership_;
   std::unique_ptr<Node> node_;
+  std::unique_ptr<Store> turn_store_;
   std::shared_ptr<void> equipment_;
 };
 

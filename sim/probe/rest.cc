@@ -100,7 +100,8 @@ void Rest::check_nothing_left() {
   // Filters age by a tick a minute of a running node, so one long jump would count for a single tick.
   for (int minute = 0; minute < 30 && anything_left(); ++minute) {
     cluster_.skip(61s);
-    cluster_.run_for(housekeeping);
+    cluster_.run_for(1ms);
+    run_until_clear([&] { return cluster_.is_ready() ? Obstacle() : "the leases have not returned"; });
   }
   run_until_clear([&] { return anything_left(); });
 }

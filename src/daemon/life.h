@@ -3,13 +3,13 @@
 
 #include "daemon/client_services.h"
 #include "daemon/farm_service.h"
-#include "daemon/turn_store.h"
 #include "files/real_files.h"
 #include "jobs/ledger.h"
 #include "membership/membership.h"
 #include "membership/node_directory.h"
 #include "native/native_host.h"
 #include "node/node.h"
+#include "node/turn_store.h"
 #include "shell/host.h"
 #include "streams/streams.h"
 
