@@ -26,6 +26,7 @@ Task setpgid(Syscall& call);
 Task setsid(Syscall& call);
 Task with_pid(Syscall& call, int index);
 Task with_kind_and_pid(Syscall& call, int process_kind);
+Task with_capability_header(Syscall& call);
 Task with_cpu_clock(Syscall& call);
 Task owner_of_file(Syscall& call);
 

@@ -1,6 +1,7 @@
 // Calls that give or take an ID. A program never sees a real PID, and so can never name a process of the
 // host.
 #include <fcntl.h>
+#include <linux/capability.h>
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
@@ -85,6 +86,18 @@ Task with_kind_and_pid(Syscall& call, int process_kind) {
   call.rewritten.set_arg(0, process_kind);
   call.rewritten.set_arg(1, 0);
   co_await call.run();
+}
+
+Task with_capability_header(Syscall& call) {
+  auto header = call.tracee.load<__user_cap_header_struct>(call.arg(0));
+  if (!header || header->pid <= 0) co_return;
+  const int pid = header->pid;
+  if ((header->pid = real_id(call, pid)) == 0) co_return co_await fail_out_of_reach(call, pid);
+  call.rewritten.set_arg(0, call.stash(*header));
+  co_await call.run();
+  // The kernel answers a version that it does not know with its own.
+  const auto version = call.tracee.load<std::uint32_t>(call.rewritten.arg(0));
+  if (version && version != header->version) call.tracee.store(call.arg(0), *version);
 }
 
 // A PID does not fit in a clock's ID, so only what fits of it can be compared.

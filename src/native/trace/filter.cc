@@ -96,6 +96,7 @@ void trap_processes(Rules& rules) {
               SYS_sched_getattr, SYS_prlimit64, SYS_get_robust_list, SYS_migrate_pages, SYS_move_pages,
               SYS_process_vm_readv, SYS_process_vm_writev},
              {is_set(0)});
+  rules.trap({SYS_capget, SYS_capset});
   rules.trap({SYS_perf_event_open}, {is_set(1)});
   rules.trap({SYS_clock_gettime, SYS_clock_getres}, {is_negative(0)});  // The CPU clock of a PID.
   rules.trap({SYS_clock_nanosleep}, {int_is(1, 0)});                    // Not until a given time.
