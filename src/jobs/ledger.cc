@@ -27,6 +27,7 @@ struct Ledger::Parts {
 
   Context context;
   Scribe scribe{context};
+  Flush flush{context, scribe};
   Inquirer inquirer{context};
   Shelf shelf{context, [this](JobId job) { keeper->note_expiry(job); }};
   std::optional<Keeper> keeper;
@@ -39,9 +40,6 @@ Ledger::Parts::Parts(Context given) : context(std::move(given)) {
   route_to_keeper<Stored>();
   route_to_keeper<Question>();
   route_to_keeper<Withdraw>();
-  context.on<Flushed>([this](NodeId from, Flushed flushed) {
-    if (coroner) coroner->on(from, flushed);
-  });
   context.roster.on_change([this](const ViewChange&) { on_view_change(); });
   context.barrier.add_participant([this](const Barrier::Done& done) { recover(done); });
   context.barrier.on_settled([this] {
@@ -75,7 +73,7 @@ void Ledger::Parts::on_view_change() {
   keeper.emplace(context, shelf, seat - coordinators.begin());
   if (seat != coordinators.begin()) return coroner.reset();
   if (!coroner) {
-    coroner.emplace(context, shelf, scribe, [this](const JobRecord& record) {
+    coroner.emplace(context, shelf, scribe, flush, [this](const JobRecord& record) {
       if (abandoned) abandoned(record);
     });
   }

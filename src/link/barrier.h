@@ -25,6 +25,9 @@ class Barrier {
   bool is_settled() const { return settled_ != 0 && settled_ == roster_.view().number; }
   // The nodes that this one is still waiting for.
   std::vector<NodeId> awaited() const;
+  // This node's neighbours in the view's tree, whose root is the first member and has no parent.
+  std::vector<NodeId> children() const;
+  NodeId parent() const;
 
  private:
   struct Begin;
@@ -33,8 +36,6 @@ class Barrier {
   void begin();
   void advance();
   void settle();
-  std::vector<NodeId> children() const;
-  NodeId parent() const;
 
   Roster& roster_;
   Post& post_;

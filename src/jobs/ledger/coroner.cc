@@ -10,11 +10,12 @@ constexpr Duration inquest_delay = 100ms;
 
 }  // namespace
 
-Coroner::Coroner(Context& context, const Shelf& shelf, Scribe& scribe,
+Coroner::Coroner(Context& context, const Shelf& shelf, Scribe& scribe, Flush& flush,
                  std::function<void(const JobRecord&)> abandoned)
     : context_(context),
       shelf_(shelf),
       scribe_(scribe),
+      flush_(flush),
       abandoned_(std::move(abandoned)),
       inquest_timer_(context.timers, [this] { open_inquest(); }) {}
 
@@ -66,13 +67,10 @@ void Coroner::open_inquest() {
   std::erase_if(empty_, [this](JobId job) { return find_unfinished(job) == nullptr; });
   if (empty_.empty()) return;
   inquest_ = std::exchange(empty_, {});
-  flushed_.reset();
-  for (const Member& member : context_.roster.view().members)
-    context_.post.send(member.node, Flush{context_.view()});
+  flush_.start(lifetime_.guard([this] { close_inquest(); }));
 }
 
-void Coroner::on(NodeId from, const Flushed&) {
-  if (flushed_.set(number_of(from)).count() < context_.roster.view().members.size()) return;
+void Coroner::close_inquest() {
   for (const JobId job : std::exchange(inquest_, {})) {
     const JobRecord* record = find_unfinished(job);
     if (record == nullptr) continue;

@@ -4,20 +4,19 @@
 #include <set>
 
 #include "base/lifetime.h"
-#include "jobs/ledger/scribe.h"
+#include "jobs/ledger/flush.h"
 #include "jobs/ledger/shelf.h"
 
 namespace vproc::ledger {
 
 class Coroner {
  public:
-  Coroner(Context& context, const Shelf& shelf, Scribe& scribe,
+  Coroner(Context& context, const Shelf& shelf, Scribe& scribe, Flush& flush,
           std::function<void(const JobRecord&)> abandoned);
 
   void on_view_change();
   // A death always brings a view, so the jobs unfinished at its settling are all that it can have hurt.
   void on_settled();
-  void on(NodeId from, const Flushed&);
 
   std::size_t size() const {
     return watched_.size() + empty_.size() + inquest_.size() + lost_clients_.size();
@@ -33,15 +32,16 @@ class Coroner {
   void watch(const JobRecord& record);
   void await_client(const JobRecord& record);
   void open_inquest();
+  void close_inquest();
 
   Context& context_;
   const Shelf& shelf_;
   Scribe& scribe_;
+  Flush& flush_;
   std::function<void(const JobRecord&)> abandoned_;
   std::set<JobId> watched_;  // Until no process is left,
   std::set<JobId> empty_;    // then here,
   std::set<JobId> inquest_;  // and here while the nodes flush.
-  NodeSet flushed_;
   std::map<JobId, LostClient> lost_clients_;
   Timer inquest_timer_;
   Lifetime lifetime_;

@@ -84,14 +84,4 @@ struct Withdraw {
   Ledger::Ticket ticket;
 };
 
-// The answer follows every Submit that its sender has made.
-struct Flush {
-  static constexpr std::string_view name = "FlushStatuses";
-  ViewNumber view;
-};
-struct Flushed {
-  static constexpr std::string_view name = "StatusesFlushed";
-  ViewNumber view;
-};
-
 }  // namespace vproc::ledger

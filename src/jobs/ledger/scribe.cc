@@ -5,7 +5,6 @@ namespace vproc::ledger {
 Scribe::Scribe(Context& context) : context_(context) {
   context.on<Held>([this](NodeId from, Held held) { on_held(from, held.submission); });
   context.on<Filed>([this](NodeId from, Filed filed) { on_filed(from, filed.submission); });
-  context.on<Flush>([this](NodeId from, Flush flush) { context_.post.send(from, Flushed{flush.view}); });
 }
 
 void Scribe::submit(JobRecord record, std::function<void()> held_by_majority) {

@@ -13,6 +13,7 @@ class Scribe {
   void submit(JobRecord record, std::function<void()> held_by_majority = nullptr);
   void resubmit();
   // Calls `done` once all that was submitted before now is filed, unless the view changes first.
+  // One at a time: the barrier asks before a view settles, and flushes ask after.
   void await_filing(std::function<void()> done);
   std::size_t size() const { return pending_.size(); }
 
