@@ -41,8 +41,9 @@ bool Coordinator::on(const Heartbeat& heartbeat, const Peer& from) {
   const Enrolment* enrolment = context_.charter.find_alive(from.node);
   if (enrolment == nullptr || enrolment->member.since != heartbeat.since) return false;
   const bool granted = watch_.hear(from.node, heartbeat);
-  if (!heartbeat.wants_answer || !watch_.take_turn_to_answer(from.node, is_behind())) return true;
+  if (!heartbeat.wants_answer) return true;
   const Duration lease = granted ? std::min(context_.timing().lease, mandate_.remaining()) : 0s;
+  if (lease > 0s && !watch_.take_turn_to_answer(from.node, is_behind())) return true;
   context_.send(from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.is_steady(),
                                       watch_.packed_suspects(), watch_.sample_hints()});
   return true;

@@ -25,7 +25,7 @@ class Watch {
 
   // Notes a live incarnation's heartbeat, and says whether it may be granted a lease.
   bool hear(NodeId node, const Heartbeat& heartbeat);
-  // A coordinator that is behind answers each node no more often than its lease needs. Otherwise late answers
+  // A coordinator that is behind renews each lease no more often than it must. Otherwise late answers
   // would have every node asking all the time, and it would never catch up.
   bool take_turn_to_answer(NodeId node, bool behind);
   void hear_joiner(NodeId node);

@@ -104,6 +104,14 @@ TEST_F(MembershipTest, AStallOfEveryNodeKillsNobody) {
   EXPECT_EQ(fleet->expulsions(), 0);
 }
 
+TEST_F(MembershipTest, LeasesReturnPromptlyAfterAStall) {
+  form({});
+  for (const NodeId node : fleet->nodes()) fleet->pause(node);
+  fleet->run_for(60s);
+  for (const NodeId node : fleet->nodes()) fleet->resume(node);
+  EXPECT_TRUE(becomes_whole(300ms));
+}
+
 TEST_F(MembershipTest, WhileAllCoordinatorsLiveAnOutageOfTheStoreDoesNotEvenFreezeANode) {
   form({});
   const NodeId victim = fleet->any_bystander();
