@@ -49,4 +49,6 @@ The first miss was the rule that we cared most about, and we had written a rando
 guessed: in an ordinary move the `Hold` leaves when the image arrives, seconds before any verdict. All three are now played message by message
 in `tests/streams/races_test.cc`, which catches them.
 
-One campaign of 4,000 random fault schedules and 600 seeds of each of eleven other tests found nothing. `STREAMS_SEEDS=n` repeats it.
+One campaign of 4,000 random fault schedules and 600 seeds of each of eleven other tests found nothing. A second, of 8,000 random and 8,000
+aimed schedules (`make streams-campaign`), found one crash, in the simulator itself: a fault aimed at a `Release` struck the node that
+was sending it while being torn down.

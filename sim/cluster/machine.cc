@@ -85,6 +85,7 @@ void Machine::observe(NodeId to, std::string_view name, std::string_view bytes) 
 void Machine::expel() {
   if (node_ == nullptr) return;
   last_ended_ = node_->roster().self().since;
+  node_->post().observe(nullptr);  // Closing streams sends messages, and a fault aimed at one would re-enter.
   node_->kernel().destroy_pprocs();
   equipment_.reset();
   turn_store_.reset();
