@@ -1,6 +1,6 @@
 #include "net/socket.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <sys/un.h>
