@@ -109,7 +109,7 @@ EtcdOptions read_etcd(Section etcd) {
 
 Config read_config(Section top) {
   top.expect({"node", "address", "credentials", "etcd"},
-             {"machine", "transport", "folder", "faults", "log_level", "stop_timeout"});
+             {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -120,6 +120,7 @@ Config read_config(Section top) {
   config.folder = top.path("folder", config.folder);
   config.faults = top.path("faults");
   config.log_level = spdlog::level::from_str(top.choice("log_level", {"info", "debug", "warning", "error"}));
+  config.logs_json = top.choice("log_format", {"text", "json"}) == "json";
   config.stop_timeout = 1s * top.integer("stop_timeout", 0, 86'400).value_or(config.stop_timeout / 1s);
   if (const auto etcd = top.section("etcd")) config.etcd = read_etcd(*etcd);
   return config;

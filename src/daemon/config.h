@@ -21,6 +21,7 @@ struct Config {
   std::filesystem::path folder = net::system_folder;
   std::filesystem::path faults;  // Empty except in a local cluster.
   spdlog::level::level_enum log_level = spdlog::level::info;
+  bool logs_json = false;
   Duration stop_timeout = 30s;  // For processes to move away after SIGTERM.
   EtcdOptions etcd;
 };

@@ -1,6 +1,5 @@
 // vpd: one node of a cluster.
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
+#include <fmt/core.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -8,6 +7,7 @@
 #include <csignal>
 
 #include "daemon/daemon.h"
+#include "daemon/log.h"
 
 namespace {
 
@@ -49,9 +49,7 @@ int main(int argc, char** argv) {
   if (!config) return give_up(usage_error, config.error());
 
   prepare_process();
-  spdlog::set_default_logger(spdlog::stderr_logger_st("vpd"));
-  spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
-  spdlog::set_level(config->log_level);
+  vproc::open_log(*config);
   const auto daemon = vproc::Daemon::open(std::move(*config), replace_coordinators);
   if (!daemon) return give_up(1, daemon.error());
   (*daemon)->run();

@@ -2,6 +2,7 @@
 import collections
 import os
 import signal
+import sys
 import unittest
 
 from harness import Cluster, ClusterTest, eventually
@@ -74,6 +75,20 @@ class Drain(FarmTest):
         self.cluster.must("migrate", job.job, 3)
         self.assertIn(3, self.nodes_of(self.sleepers(20, node=1)))
 
+    def test_a_real_program_moves_but_one_with_a_socket_is_named(self):
+        program = "import socket, sys; {}; print('ready', flush=True); print(sys.stdin.readline(), end='')"
+        free, bound = (self.job(f'exec {sys.executable} -c "{program.format(hold)}"', "--place", "here", node=2)
+                       for hold in ("pass", "s = socket.create_server(('127.0.0.1', 0))"))
+        for job in (free, bound):
+            job.expect("ready\n")
+        self.assertRan(self.cluster.vp("drain", 2), 1, stderr=f"keeps process {bound.job}: .*socket")
+        self.assertNotIn(2, self.nodes_of(free))
+        bound.send("one\n")
+        self.assertEqual(bound.finish(), (0, "one\n"))
+        self.drain_and_crash(2)
+        free.send("two\n")
+        self.assertEqual(free.finish(), (0, "two\n"))
+
     def test_an_unknown_node_is_a_final_no(self):
         self.assertRan(self.cluster.vp("drain", 99), 1, stderr="not up")
         self.assertRan(self.cluster.vp("drain", "x"), 2)
@@ -125,9 +140,9 @@ class Settings(unittest.TestCase):
     def test_they_hold_on_every_node_and_outlast_them_all(self):
         cluster = Cluster(3)
         self.addCleanup(cluster.down)
-        self.assertEqual(cluster.ask("balance"), [{"balancer": "on", "rate": 6000, "run_length": None}])
+        self.assertEqual(cluster.ask("balance"), [{"balancer": "on", "rate": 6000}])
         cluster.must("balance", "off", "--rate", 100, node=1)
-        wanted = [{"balancer": "off", "rate": 100, "run_length": None}]
+        wanted = [{"balancer": "off", "rate": 100}]
         self.assertEqual(cluster.ask("balance", node=3), wanted)
         cluster.admin("down", "--keep")
         cluster.admin("up")

@@ -103,6 +103,13 @@ class Web(WatchTest):
         self.assertEqual(fetch(f"{kill}&token={token}", "POST")[0], 200)
         self.assertEqual(self.shot.status(), 137)
 
+    def test_the_processes_lost_with_a_node_take_one_line_for_each_job(self):
+        job = self.job("for i in 1 2 3; do { migrate 4; echo there; exec sleep 1000; } & done; wait; echo ended", node=1)
+        job.expect("(there\n){3}")
+        self.cluster.admin("restart", 4)
+        wanted = f"3 processes of job {job.job} were killed by the failure of node 4"
+        eventually(lambda: wanted in fetch(self.address.replace("/?", "/farm?"))[1], wanted)
+
     @unittest.skipUnless(shutil.which("chromedriver") and importlib.util.find_spec("selenium"), "needs Chromium and Selenium")
     def test_the_page_stops_continues_drains_and_kills(self):
         from selenium import webdriver

@@ -83,15 +83,32 @@ class Dashboard {
 
   void follow_events() {
     if (std::exchange(following_, true)) return;
-    const auto keep = [this](const client::WatchEvents::Item& item) {
-      auto& kept = item.event.kind == observe::Event::Kind::moved ? moves_ : changes_;
-      kept.push_front(cli::json_of(item.event));
-      if (kept.size() > events_kept) kept.pop_back();
-    };
+    const auto keep = [this](const client::WatchEvents::Item& item) { note(item.event); };
     client_.start(client::WatchEvents{}, keep, [this](const auto&) { following_ = false; });
   }
 
  private:
+  void note(const observe::Event& event) {
+    if (event.kind == observe::Event::Kind::lost && fold_loss(event)) return;
+    auto& kept = event.kind == observe::Event::Kind::moved ? moves_ : changes_;
+    kept.push_front(cli::json_of(event));
+    if (kept.size() > events_kept) kept.pop_back();
+  }
+
+  // A node takes hundreds of processes with it, which get one line for each job.
+  bool fold_loss(const observe::Event& loss) {
+    for (Json& line : changes_) {
+      if (line["node"] != number_of(loss.node)) continue;
+      if (line["event"] != "lost") break;
+      if (line["job"] != loss.job) continue;
+      line["count"] = line.value("count", 1) + 1;
+      line["text"] = fmt::format("{} processes of job {} were killed by the failure of node {}",
+                                 line["count"].get<int>(), loss.job, number_of(loss.node));
+      return true;
+    }
+    return false;
+  }
+
   void show_farm(const http::Respond& respond) {
     follow_events();
     look_at_farm(client_, [this, respond](const client::Answer<Farm>& answer) {
