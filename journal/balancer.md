@@ -29,3 +29,9 @@ On real daemons the test of a lopsided farm (362 processes on one of 6 nodes) fa
 that run's state, but the others showed a likely cause. The model in the unit tests has all nodes beat together; real ones do not. A source reports its load just before its moves, and their
 destinations just after, so the mean counts a beat's moves twice: receivers filled to 65 where the mean was 60, and the source could think
 itself done. Now a receiver offers half its room at a time, and a source stops only after 2 s with no surplus.
+
+Draining and restarting 8 of 10 nodes in turn, 40 times, under a shot of 3,000 workers, a stream of small shots and a forking loop, found a bug outside
+the drain. A node that has just rejoined gives out no PID until its view has settled, but others place work on it at once. A child that
+forked there in that moment was told "try again", which ends a shell script. The simulator had missed it, since its probes accept a
+retryable error from fork. Now the fork waits. After the fix the same run lost nothing in 159 shots, and a drain took 296 ms at the
+median and 515 ms at worst (one run, on a busy shared machine). `Rejoining` in `tests/e2e/test_drain.py` failed before the fix.

@@ -27,6 +27,7 @@ class Vproc {
   // The child inherits dispositions and the mask; `child` is bound before this returns, and runs later.
   // `interrupted` while a signal is pending that the caller could take now, so that no fork escapes a
   // group signal. A host that is inside a handler, or defers it, passes `signals_deferred`.
+  // `unavailable` on a node that has only just joined: try again, at the latest when next run.
   virtual Result<Vproc*> fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
                               bool signals_deferred = false) = 0;
   // Resets caught signals. A `replacement` takes this pproc's place as soon as its method has returned.

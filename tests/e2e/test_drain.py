@@ -100,6 +100,24 @@ class Drain(FarmTest):
         self.assertEqual(self.cluster.ask("balance", user=60001)[0]["balancer"], "on")
 
 
+class Rejoining(ClusterTest):
+    nodes = 6
+
+    def test_a_fork_on_a_node_that_is_still_taking_back_its_pids_waits(self):
+        fresh, silent, home = [row["node"] for row in self.cluster.ask("nodes") if row["role"] == "worker"]
+        real = f"exec {sys.executable} -c 'import os; print(\"ready\", flush=True); input(); os.fork() and os.wait(); print(\"forked\")'"
+        jobs = [self.job(script, node=home) for script in ("echo ready; read -r _; (echo forked); echo forked", real)]
+        for job in jobs:
+            job.expect("ready\n")
+        self.cluster.admin("pause", silent)  # No view can settle until its verdict.
+        self.cluster.admin("restart", "--no-wait", fresh)
+        for job in jobs:
+            eventually(lambda: self.cluster.vp("migrate", job.job, fresh, node=home).returncode == 0, "the move")
+            job.send("\n")
+        for job in jobs:
+            self.assertEqual(job.finish(), (0, "forked\nforked\n"))
+
+
 class LastNode(FarmTest):
     nodes = 1
 

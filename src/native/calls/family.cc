@@ -31,7 +31,8 @@ long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth)
   const Result<Vproc*> forked = call.self.fork(std::move(child), {}, deferred);
   if (!forked) {
     ::kill(tid, SIGKILL);
-    return forked.error() == Error::interrupted ? restart_always : -EAGAIN;
+    return forked.error() == Error::interrupted || forked.error() == Error::unavailable ? restart_always
+                                                                                        : -EAGAIN;
   }
   const std::uint32_t pid = (*forked)->pid().number;
   process.add_thread(pid, tid).birth = birth;

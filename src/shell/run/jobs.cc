@@ -42,6 +42,7 @@ Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job
     process.self.wake();  // The core has a default action to take first.
     throw Suspended{};
   }
+  if (!forked && forked.error() == Error::unavailable) throw Suspended{};
   if (!forked) raise_error("Cannot fork: {}", describe(forked.error()));
   Vproc& member = **forked;
   reset_dispositions(process, member);

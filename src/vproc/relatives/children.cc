@@ -31,6 +31,11 @@ Children::Children(Core& core) : core_(core) {
     doubts_.clear();
     for (Resident* parent : core_.residents.in_order()) check_all_alive(*parent);
   });
+  core.barrier.on_settled([this] {
+    for (const Pid pid : std::exchange(awaiting_pids_, {})) {
+      if (Resident* parent = core_.residents.find(pid)) parent->wake();
+    }
+  });
 }
 
 Result<Vproc*> Children::start_job(Job job, std::unique_ptr<Pproc> leader) {
@@ -68,6 +73,7 @@ Result<Vproc*> Children::fork(Resident& parent, std::unique_ptr<Pproc> pproc, co
     return fail(Error::limit_reached);
   }
   const Result<Pid> pid = core_.tracker.allocate();
+  if (!core_.tracker.can_allocate()) awaiting_pids_.insert(parent.pv.pid);
   if (!pid) return fail(pid.error());
   const Result<Pgid> pgid = group_for(parent, *pid, options);
   if (!pgid) return fail(pgid.error());

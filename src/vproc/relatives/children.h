@@ -1,6 +1,7 @@
 // The parent's side of the family: fork, the children's reports, wait, and children lost with a node.
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include "vproc/process/resident.h"
@@ -59,6 +60,8 @@ class Children {
   absl::flat_hash_map<std::uint32_t, Resident*> parent_of_;
   absl::btree_map<std::uint64_t, Pid> doubts_;  // The parent, for each AskFate that has no answer yet.
   std::uint64_t last_ticket_ = 0;
+  absl::btree_set<Pid>
+      awaiting_pids_;  // Came here, and tried to fork, before this node had its records back.
 };
 
 }  // namespace vproc
