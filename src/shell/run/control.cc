@@ -131,7 +131,9 @@ void abandon_command(Process& process, int status, bool to_prompt) {
     const auto* input = std::get_if<Input>(&state.frames[guard - 1]);
     if (input != nullptr && input->guarded) break;
   }
-  const bool prompts = process.is_interactive() && !state.frames.empty();
+  // Beneath the EXIT trap there is no prompt to go back to.
+  const bool prompts = process.is_interactive() && !state.frames.empty() &&
+                       std::holds_alternative<Input>(state.frames.front());
   if (guard == 0 && !prompts) return exit_shell(process, status);
   while (state.frames.size() > (guard > 0 ? guard - 1 : 1)) pop_frame(process);
   if (guard == 0) {

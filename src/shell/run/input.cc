@@ -118,6 +118,7 @@ void forget_typed_text(Input& input) {
   input.line += std::ranges::count(unread(input), '\n');
   input.text = {};
   input.offset = 0;
+  input.stream = nullptr;
   input.has_run = true;
   input.at_end = input.kind != Input::Kind::standard_input;
 }
