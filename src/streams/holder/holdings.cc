@@ -8,7 +8,8 @@ Holding::Holding(Holdings& holdings, const Reference& to)
     : Description(to.is_file ? Kind::file : Kind::pipe, to.readable, to.writable, false),
       owner(&holdings),
       reference(to) {
-  owner->holdings_[reference.end] = this;
+  // A damaged image may have named this end before it was made.
+  if (Holding* impostor = std::exchange(owner->holdings_[reference.end], this)) impostor->owner = nullptr;
 }
 
 Holding::~Holding() {
