@@ -44,7 +44,7 @@ void Inquirer::on_reply(NodeId from, const Reply& reply) {
     return;
   }
   for (const JobRecord& record : reply.records)
-    inquiry.records.try_emplace(record.id, record).first->second.merge(record);
+    inquiry.records.try_emplace(record.id, JobRecord{.id = record.id}).first->second.merge(record);
   inquiry.answered.set(number_of(from));
   const bool is_list = inquiry.question.kind == Question::Kind::list;
   if (!(is_list ? context_.is_everyone(inquiry.answered) : context_.is_majority(inquiry.answered))) return;
