@@ -32,3 +32,6 @@ A large batch would crawl at one window for each 250 ms, so the receiver also ac
 
 **Not solved.** A link is one ordered stream, so a large process image delays control messages to that same peer by its
 transfer time. Order is what the layers above rely on; see [reliable-post.md](reliable-post.md).
+
+**Fuzzing.** Random bytes stop at a packet's header, so `make fuzz-packets` damages the real packets of a job that forks, pipes, moves and
+signals. That is slow: about 27,000 runs so far, under ASan and UBSan, with no crash. It shows little about a peer that lies with care.
