@@ -56,6 +56,10 @@ Daemon::Daemon(Config config, Resources resources)
       gate_(poller_, std::move(resources.listeners), config_.node, credentials_, gate_hooks()),
       stop_timer_(timers_, [this] { continue_stopping(); }) {
   timers_.set_now(net::now());
+  if (config_.always_tls) return;
+  auto mailboxes = net::Mailboxes::open(loop_, config_.node, credentials_);
+  if (mailboxes) mailboxes_ = std::move(*mailboxes);
+  if (!mailboxes) spdlog::warn("using sockets within this machine: {}", mailboxes.error());
 }
 
 Daemon::~Daemon() = default;
@@ -89,11 +93,7 @@ net::PeerHooks Daemon::peer_hooks() {
         if (member == nullptr) return std::nullopt;
         return net::PeerRoute{member->address, !config_.always_tls && member->machine == config_.machine};
       },
-      .packet =
-          [this](std::string_view packet) {
-            if (life_) return life_->node().receive(packet);
-            if (early_packets_.bytes() < most_early_bytes) early_packets_.push(no_node, packet);
-          },
+      .packet = std::bind_front(&Daemon::receive, this),
       .lost =
           [this](NodeId node) {
             if (life_) life_->node().connection_lost(node);
@@ -137,6 +137,22 @@ void Daemon::run() {
   spdlog::info("stopped");
 }
 
+void Daemon::transmit(NodeId to, std::string_view packet) {
+  const auto neighbour = with_mailbox(to);
+  if (!neighbour || !mailboxes_->send(*neighbour, packet)) peers_.send(to, packet);
+}
+
+std::optional<Incarnation> Daemon::with_mailbox(NodeId node) const {
+  const Member* member = mailboxes_ && life_ ? life_->node().roster().find(node) : nullptr;
+  if (member == nullptr || !mailboxes_->reaches({node, member->since})) return std::nullopt;
+  return Incarnation{node, member->since};
+}
+
+void Daemon::receive(std::string_view packet) {
+  if (life_) return life_->node().receive(packet);
+  if (early_packets_.bytes() < most_early_bytes) early_packets_.push(no_node, packet);
+}
+
 // A turn is bounded, and the daemon's timers and sockets are served between any two. So heartbeats wait for
 // one turn at most, however much work is queued.
 void Daemon::step() {
@@ -144,6 +160,7 @@ void Daemon::step() {
   if (is_due(timers_.next_deadline())) datagrams_.receive();  // We may have been the silent one.
   timers_.set_now(net::now());
   timers_.fire_due();
+  if (mailboxes_) mailboxes_->receive([this](std::string_view packet) { receive(packet); });
   if (life_ && is_due(life_->node().next_deadline())) life_->node().turn(net::now());
 }
 
@@ -164,7 +181,8 @@ void Daemon::wait() {
       if (!cancelled) alarm_at_.reset();
     });
   }
-  loop_.run_one();
+  !mailboxes_ || mailboxes_->doze() ? loop_.run_one() : loop_.poll_one();
+  if (mailboxes_) mailboxes_->wake();
 }
 
 bool Daemon::has_lease() const { return net::now() < membership_->lease_end(); }
@@ -174,16 +192,19 @@ void Daemon::begin_life(Incarnation self) {
                     .transmit =
                         [this](NodeId to, std::string_view packet) {
                           weather_.carry(to, packet,
-                                         [this, to](std::string_view bytes) { peers_.send(to, bytes); });
+                                         [this, to](std::string_view bytes) { transmit(to, bytes); });
                         }};
   driver.set_draining = [this](bool draining) {
     timers_.set_now(net::now());
     membership_->set_draining(draining || phase_ != Phase::serving);
   };
-  driver.links.reaches = [this](NodeId node) { return !weather_.is_broken(node) && peers_.reaches(node); };
+  driver.links.reaches = [this](NodeId node) {
+    return !weather_.is_broken(node) && (with_mailbox(node) || peers_.reaches(node));
+  };
   driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
   life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed());
   life_->extend_lease(membership_->lease_end());
+  if (mailboxes_) mailboxes_->serve(self.since);
   std::exchange(early_packets_, {}).drain([this](NodeId, std::string_view packet) {
     life_->node().receive(packet);
     return true;

@@ -12,6 +12,7 @@
 #include "membership/membership.h"
 #include "net/datagrams.h"
 #include "net/gate.h"
+#include "net/mailboxes.h"
 #include "net/peers.h"
 
 namespace vproc {
@@ -35,6 +36,9 @@ class Daemon {
   net::GateHooks gate_hooks();
   MembershipHooks membership_hooks();
 
+  void transmit(NodeId to, std::string_view packet);
+  std::optional<Incarnation> with_mailbox(NodeId node) const;
+  void receive(std::string_view packet);
   void step();
   void wait();
   bool has_lease() const;
@@ -60,6 +64,7 @@ class Daemon {
   Weather weather_;
   net::Datagrams datagrams_;
   net::Peers peers_;
+  std::unique_ptr<net::Mailboxes> mailboxes_;  // Null if every packet goes by socket.
   net::Gate gate_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Membership> membership_;

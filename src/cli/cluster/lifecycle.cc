@@ -1,6 +1,8 @@
 #include "cli/cluster/lifecycle.h"
 
 #include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <csignal>
@@ -11,6 +13,7 @@
 #include "cli/report.h"
 #include "cli/table.h"
 #include "net/dialer.h"
+#include "net/mailboxes.h"
 
 namespace vproc::cli {
 namespace {
@@ -30,6 +33,27 @@ class Interruption {
   bool happened() const {
     const timespec no_time{};
     return ::sigtimedwait(&signals_, nullptr, &no_time) > 0;
+  }
+
+  // Runs `work` in a child that leads a new session, for the nodes that it starts. Gives the child's status.
+  int in_new_session(const std::function<int()>& work) const {
+    sigset_t awaited = signals_;
+    ::sigaddset(&awaited, SIGCHLD);
+    ::signal(SIGCHLD, SIG_DFL);
+    ::sigprocmask(SIG_BLOCK, &awaited, nullptr);
+    const pid_t child = ::fork();
+    if (child < 0) return complain(final_no, net::system_failure("fork").value());
+    if (child == 0) {
+      ::setsid();
+      ::prctl(PR_SET_PDEATHSIG, SIGTERM);
+      std::exit(work());
+    }
+    int status = 0;
+    while (::waitpid(child, &status, WNOHANG) == 0) {
+      const int signal = ::sigwaitinfo(&awaited, nullptr);
+      if (signal > 0 && signal != SIGCHLD) ::kill(child, signal);
+    }
+    return WIFEXITED(status) ? WEXITSTATUS(status) : final_no;
   }
 
  private:
@@ -131,15 +155,13 @@ Outcome<> stop_all(const Folder& folder, bool keep) {
   if (auto killed = folder.kill(folder.planned()); !killed) return killed;
   std::error_code ignored;
   std::filesystem::remove_all(folder.path() / "nodes", ignored);
+  net::Credentials::load(folder.secret("credentials")).map(net::Mailboxes::remove);
   if (!keep) folder.remove();
   return {};
 }
 
-}  // namespace
-
-int cluster_up(const UpOptions& options) {
+int bring_up(const UpOptions& options, const Interruption& interruption) {
   const Instant began = net::now();
-  const Interruption interruption;
   const auto folder = Folder::create(net::own_cluster_folder());
   if (!folder) return complain(final_no, folder.error());
   folder->claim();
@@ -160,6 +182,26 @@ int cluster_up(const UpOptions& options) {
   return success;
 }
 
+int start_again(const Folder& folder, const std::vector<Server>& servers, const RestartOptions& options,
+                const Interruption& interruption) {
+  if (const auto killed = folder.kill(servers); !killed) return complain(final_no, killed.error());
+  for (const Server server : servers) {
+    // A daemon keeps nothing on its disk, so every start of one is as if wiped.
+    const auto prepared = options.wipe && !server.is_node() ? wipe_etcd_member(folder, server) : Outcome<>();
+    const auto started = prepared.and_then([&] { return folder.start(server); });
+    if (!started) return complain(final_no, started.error());
+  }
+  const auto ready = options.no_wait ? Outcome<>() : await_ready(folder, servers, 0, 30s, interruption);
+  return ready ? success : complain(try_again, ready.error());
+}
+
+}  // namespace
+
+int cluster_up(const UpOptions& options) {
+  const Interruption interruption;
+  return interruption.in_new_session([&] { return bring_up(options, interruption); });
+}
+
 int cluster_down(bool keep) {
   const auto path = net::own_cluster_folder();
   if (!Folder::holds_cluster(path)) return success;
@@ -172,15 +214,7 @@ int cluster_down(bool keep) {
 
 int cluster_restart(const Folder& folder, const std::vector<Server>& servers, const RestartOptions& options) {
   const Interruption interruption;
-  if (const auto killed = folder.kill(servers); !killed) return complain(final_no, killed.error());
-  for (const Server server : servers) {
-    // A daemon keeps nothing on its disk, so every start of one is as if wiped.
-    const auto prepared = options.wipe && !server.is_node() ? wipe_etcd_member(folder, server) : Outcome<>();
-    const auto started = prepared.and_then([&] { return folder.start(server); });
-    if (!started) return complain(final_no, started.error());
-  }
-  const auto ready = options.no_wait ? Outcome<>() : await_ready(folder, servers, 0, 30s, interruption);
-  return ready ? success : complain(try_again, ready.error());
+  return interruption.in_new_session([&] { return start_again(folder, servers, options, interruption); });
 }
 
 int cluster_signal(const Folder& folder, const std::vector<Server>& servers, int signal) {

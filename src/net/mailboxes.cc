@@ -1,0 +1,187 @@
+#include "net/mailboxes.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <atomic>
+#include <bit>
+#include <cstring>
+#include <span>
+
+#include "net/greeting.h"
+
+namespace vproc::net {
+namespace {
+
+// A mailbox is a few shelves of 64 cells. A packet takes a run of cells on one shelf, its length first.
+constexpr std::size_t shelves = 32, cells_per_shelf = 64, cell_size = 256;
+using Shelf = std::array<char, cells_per_shelf * cell_size>;
+using Length = std::uint16_t;
+
+constexpr std::size_t cells_for(std::size_t bytes) {
+  return (sizeof(Length) + bytes + cell_size - 1) / cell_size;
+}
+constexpr std::uint64_t run_of(std::size_t cells) { return ~std::uint64_t{0} >> (cells_per_shelf - cells); }
+
+// The first cell of the run, or empty if the shelf has none so long.
+std::optional<int> take_run(std::atomic<std::uint64_t>& taken, std::size_t cells) {
+  for (std::uint64_t seen = taken.load(std::memory_order_relaxed);;) {
+    std::uint64_t starts = ~seen;
+    for (std::size_t i = 1; i < cells && starts != 0; ++i) starts &= ~seen >> i;
+    if (starts == 0) return std::nullopt;
+    const int first = std::countr_zero(starts);
+    if (taken.compare_exchange_weak(seen, seen | run_of(cells) << first, std::memory_order_acquire))
+      return first;
+  }
+}
+
+// Nobody can guess it before it exists, and so make it first.
+std::string name_for(const Credentials& credentials) {
+  const Key key = credentials.key(fmt::format("mailboxes {}", wire_version));
+  return fmt::format("/vproc-{}-{:02x}", ::geteuid(), fmt::join(std::span(key).first(8), ""));
+}
+
+}  // namespace
+
+struct alignas(64) Mailboxes::Header {
+  struct Cells {
+    std::atomic<std::uint64_t> taken;
+    std::atomic<std::uint64_t> ready;  // The first cell of each packet that is whole.
+  };
+  std::atomic<ViewNumber> since;
+  std::atomic<bool> asleep;
+  std::atomic<std::uint32_t> shelves_with_mail;
+  std::array<Cells, shelves> cells;
+};
+
+// Every node's first shelf comes first, and is usually enough. So a writer's page tables stay small.
+struct Mailboxes::Arena {
+  std::array<Header, max_node + 1> headers;
+  alignas(4096) std::array<std::array<Shelf, max_node + 1>, shelves> rows;
+};
+
+Outcome<std::unique_ptr<Mailboxes>> Mailboxes::open(boost::asio::io_context& loop, NodeId self,
+                                                    const Credentials& credentials) {
+  const std::string name = name_for(credentials);
+  const Fd file(::shm_open(name.c_str(), O_RDWR | O_CREAT, 0600));
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) return system_failure("shared memory " + name);
+  if (status.st_uid != ::geteuid() || (status.st_mode & 077) != 0) {
+    return failure(fmt::format("shared memory {} is open to another user", name));
+  }
+  // Pages are reserved now, since touching one that the system cannot supply would kill the writer.
+  bool reserved = ::ftruncate(file.get(), sizeof(Arena)) == 0 &&
+                  ::fallocate(file.get(), 0, 0, sizeof(Arena::headers)) == 0;
+  for (std::size_t shelf = 0; shelf < shelves && reserved; ++shelf) {
+    const std::size_t offset =
+        offsetof(Arena, rows) + (shelf * (max_node + 1) + number_of(self)) * sizeof(Shelf);
+    reserved = ::fallocate(file.get(), 0, static_cast<off_t>(offset), sizeof(Shelf)) == 0;
+  }
+  void* memory = reserved ? ::mmap(nullptr, sizeof(Arena), PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0)
+                          : MAP_FAILED;
+  if (memory == MAP_FAILED) return system_failure("shared memory " + name);
+  // A user's program is forked from the daemon, and a core dump would fill the holes.
+  ::madvise(memory, sizeof(Arena), MADV_DONTFORK);
+  ::madvise(memory, sizeof(Arena), MADV_DONTDUMP);
+  ::madvise(memory, sizeof(Arena), MADV_RANDOM);
+
+  std::unique_ptr<Mailboxes> mailboxes(new Mailboxes(loop, self, name, static_cast<Arena*>(memory)));
+  const auto address = mailboxes->bell_of(self);
+  const int bell = ::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+  if (bell >= 0) mailboxes->bell_.assign(Bell(), bell);
+  if (bell < 0 || ::bind(bell, address.data(), address.size()) != 0)
+    return system_failure("the mailbox's bell");
+  mailboxes->listen();
+  return mailboxes;
+}
+
+void Mailboxes::remove(const Credentials& credentials) { ::shm_unlink(name_for(credentials).c_str()); }
+
+Mailboxes::Mailboxes(boost::asio::io_context& loop, NodeId self, std::string name, Arena* arena)
+    : self_(self), name_(std::move(name)), arena_(arena), bell_(loop) {}
+
+Mailboxes::~Mailboxes() { ::munmap(arena_, sizeof(Arena)); }
+
+Mailboxes::Bell::endpoint Mailboxes::bell_of(NodeId node) const {
+  return fmt::format("{}{}/{}", '\0', name_, number_of(node));
+}
+
+// Nothing is reset for a new incarnation: a paused writer may still be filling the cells that it took.
+void Mailboxes::serve(ViewNumber since) {
+  Header& header = arena_->headers[number_of(self_)];
+  header.since = since;
+  header.shelves_with_mail = ~0U;  // An earlier daemon may have died while reading.
+}
+
+bool Mailboxes::reaches(Incarnation node) const {
+  return arena_->headers[number_of(node.node)].since == node.since;
+}
+
+bool Mailboxes::send(Incarnation to, std::string_view packet) {
+  Header& header = arena_->headers[number_of(to.node)];
+  const std::size_t cells = cells_for(packet.size());
+  if (cells > cells_per_shelf || !reaches(to)) return false;
+  for (std::size_t shelf = 0; shelf < shelves; ++shelf) {
+    const std::optional<int> first = take_run(header.cells[shelf].taken, cells);
+    if (!first) continue;
+    char* place = &arena_->rows[shelf][number_of(to.node)][*first * cell_size];
+    const auto length = static_cast<Length>(packet.size());
+    std::memcpy(place, &length, sizeof length);
+    std::memcpy(place + sizeof length, packet.data(), length);
+    header.cells[shelf].ready |= std::uint64_t{1} << *first;
+    header.shelves_with_mail |= 1U << shelf;
+    // We write and then look, and the reader says it sleeps and then looks, so one of us sees the other.
+    if (header.asleep && header.asleep.exchange(false)) ring(to.node);
+    return true;
+  }
+  return false;
+}
+
+void Mailboxes::receive(const std::function<void(std::string_view)>& on_packet) {
+  Header& header = arena_->headers[number_of(self_)];
+  if (header.shelves_with_mail == 0) return;
+  for (std::uint32_t left = header.shelves_with_mail.exchange(0); left != 0; left &= left - 1) {
+    const int shelf = std::countr_zero(left);
+    std::uint64_t read = 0;
+    for (std::uint64_t ready = header.cells[shelf].ready.exchange(0); ready != 0; ready &= ready - 1) {
+      const int first = std::countr_zero(ready);
+      const char* place = &arena_->rows[shelf][number_of(self_)][first * cell_size];
+      Length length = 0;
+      std::memcpy(&length, place, sizeof length);
+      if (first + cells_for(length) > cells_per_shelf) continue;
+      on_packet({place + sizeof length, length});
+      read |= run_of(cells_for(length)) << first;
+    }
+    header.cells[shelf].taken &= ~read;
+  }
+}
+
+bool Mailboxes::doze() {
+  Header& header = arena_->headers[number_of(self_)];
+  header.asleep = true;
+  return header.shelves_with_mail == 0;
+}
+
+void Mailboxes::wake() { arena_->headers[number_of(self_)].asleep.store(false, std::memory_order_relaxed); }
+
+void Mailboxes::listen() {
+  static char ignored = 0;
+  bell_.async_receive(boost::asio::buffer(&ignored, 1), [this](boost::system::error_code error, std::size_t) {
+    if (!error) listen();
+  });
+}
+
+// A ring counts against its socket until it is heard, so a socket that has rung many busy nodes is replaced.
+void Mailboxes::ring(NodeId node) {
+  const auto address = bell_of(node);
+  const auto try_ring = [&] {
+    return ::sendto(ringer_.get(), "", 1, 0, address.data(), address.size()) == 1;
+  };
+  if (ringer_ && (try_ring() || errno != EAGAIN)) return;
+  ringer_ = Fd(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  try_ring();
+}
+
+}  // namespace vproc::net

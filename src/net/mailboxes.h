@@ -1,0 +1,53 @@
+// Packets between the nodes of one machine, through shared memory. There is no connection to make, and a
+// node that is awake is reached with no system call, so a node that 1,000 others write to at once keeps up.
+//
+// Nobody ever waits for anybody: a writer that is killed or paused halfway only keeps a few cells from use.
+// A packet that does not fit is refused, and goes by socket. Links restores the order.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/local/datagram_protocol.hpp>
+#include <functional>
+#include <memory>
+
+#include "net/credentials.h"
+
+namespace vproc::net {
+
+class Mailboxes {
+ public:
+  static Outcome<std::unique_ptr<Mailboxes>> open(boost::asio::io_context& loop, NodeId self,
+                                                  const Credentials& credentials);
+  // For when no node of the cluster is left on this machine.
+  static void remove(const Credentials& credentials);
+  ~Mailboxes();
+
+  // Only this incarnation's packets are left in our mailbox from now on.
+  void serve(ViewNumber since);
+  bool reaches(Incarnation node) const;
+  // False if the node has no mailbox here, or no room in it.
+  bool send(Incarnation to, std::string_view packet);
+  void receive(const std::function<void(std::string_view packet)>& on_packet);
+
+  // Asks writers to wake the event loop. False if there is mail already, and the caller must not block.
+  bool doze();
+  void wake();
+
+ private:
+  struct Header;
+  struct Arena;
+  using Bell = boost::asio::local::datagram_protocol;
+
+  Mailboxes(boost::asio::io_context& loop, NodeId self, std::string name, Arena* arena);
+  Bell::endpoint bell_of(NodeId node) const;
+  void listen();
+  void ring(NodeId node);
+
+  NodeId self_;
+  std::string name_;
+  Arena* arena_;
+  Bell::socket bell_;
+  Fd ringer_;
+};
+
+}  // namespace vproc::net
