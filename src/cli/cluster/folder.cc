@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -47,7 +48,11 @@ std::vector<std::string> command_of(Server server) {
 
 // In the child. Returns only on failure.
 void become(Server server, const Folder& folder, const Fd& locks, std::vector<std::string> command) {
-  ::setsid();
+  // Linux shares the processors among sessions first, so etcd and the clients never queue behind 1,000 nodes.
+  server.is_node() ? ::setpgid(0, 0) : ::setsid();
+  // A node that writes to many others should finish before any of them takes its processor.
+  const sched_param no_priority{};
+  if (server.is_node()) ::sched_setscheduler(0, SCHED_BATCH, &no_priority);
   sigset_t none;
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);

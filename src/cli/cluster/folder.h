@@ -55,7 +55,8 @@ class Folder {
   // Keeps another `up` or `down` waiting, for as long as this Folder lasts.
   void claim() const;
   std::optional<pid_t> pid_of(Server server) const;
-  // In the background, in a session of its own. It holds its lock by the time this returns.
+  // In the background. A node joins the caller's session, which should have no terminal. It holds its lock by
+  // the time this returns.
   Outcome<> start(Server server, const std::vector<std::string>& extra_arguments = {}) const;
   // With SIGKILL. Returns once they have all ended.
   Outcome<> kill(const std::vector<Server>& servers) const;
