@@ -41,8 +41,10 @@ Echoes::Echo& Echoes::open(Visit visit, const NodeSet& targets, Progress progres
 
 Echoes::Token Echoes::start(const Wave& wave, Round round, const NodeSet& targets, Duration reroute_after,
                             Progress progress) {
-  Echo& echo =
-      open({0, wave.id, wave.scope, round, core_.roster.view().number}, targets, std::move(progress));
+  // After Ctrl-C the user is waiting for the exits, which these answers should not hold up.
+  const Urgency urgency = wave.interrupt ? Urgency::lazy : Urgency::prompt;
+  Echo& echo = open({0, wave.id, wave.scope, round, core_.roster.view().number, urgency}, targets,
+                    std::move(progress));
   Visit visit = echo.visit;
   bool relayed = false;
   for (Branch& branch : branches_for(core_.roster, targets, core_.options.fanout)) {
@@ -83,7 +85,8 @@ bool Echoes::try_answer(const Waiting& waiting) {
   if (visit.round != Round::deliver && core_.children.has_doubts()) return false;
   const bool with_rows = visit.round == Round::collect;
   core_.post.send(asker,
-                  Visited{visit.token, {core_.roster.here()}, core_.waves.findings(visit.wave, with_rows)});
+                  Visited{visit.token, {core_.roster.here()}, core_.waves.findings(visit.wave, with_rows)},
+                  visit.urgency);
   return true;
 }
 

@@ -46,6 +46,7 @@ class Echoes {
     Scope scope;
     Round round;
     ViewNumber view;
+    Urgency urgency;               // Of the answer.
     std::vector<NodeId> relay_to;  // None: the receiver answers for itself.
   };
   struct Visited;
