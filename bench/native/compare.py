@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Real programs on a local cluster, beside plain Linux in the same run."""
 import argparse
+import contextlib
 import os
+import shutil
 import signal
 import statistics
 import subprocess
@@ -13,12 +15,12 @@ HERE = Path(__file__).resolve().parent
 sys.path.append(str(HERE.parents[1] / "tests/e2e"))
 from harness import VP, Cluster  # noqa: E402
 
-# /bin/sleep, since vsh's own `sleep` is no real program. Leaders keep any one parent's share small.
+# usage: shot PROGRAM WORKERS. Leaders keep any one parent's share small.
 SHOT = """
 trap 'trap "" INT; wait; exit 130' INT
 lead() {
     trap 'trap "" INT; wait; exit' INT
-    k=0; while [ $k -lt 100 ]; do (trap - INT; exec /bin/sleep 86400.$1) & k=$((k + 1)); done
+    k=0; while [ $k -lt 100 ]; do (trap - INT; exec $1 86400) & k=$((k + 1)); done
     wait
 }
 g=0; while [ $g -lt $(($2 / 100)) ]; do lead $1 & g=$((g + 1)); done
@@ -54,30 +56,33 @@ def time_frozen(cluster, probe, moves):
 
 
 class Sleepers:
-    """Counts the machine's processes that have become one shot's `sleep`, looking at each only until it has."""
+    """Counts the machine's processes that have become `sleep` under a name of our own."""
 
-    def __init__(self, mark):
-        self.command, self.found, self.older = f"/bin/sleep\00086400.{mark}\0".encode(), set(), set(os.listdir("/proc"))
+    def __init__(self, folder):
+        self.program, self.found = folder / f"sleep-{os.getpid()}", set()
+        shutil.copy("/bin/sleep", self.program)
 
     def count(self):
-        for pid in set(os.listdir("/proc")) - self.found - self.older:
-            try:
-                if Path("/proc", pid, "cmdline").read_bytes() == self.command:
+        for pid in set(filter(str.isdigit, os.listdir("/proc"))) - self.found:
+            with contextlib.suppress(OSError), open(f"/proc/{pid}/comm", "rb", buffering=0) as name:
+                if name.read(32).decode(errors="replace") == self.program.name + "\n":
                     self.found.add(pid)
-            except OSError:
-                pass
         return len(self.found)
+
+    def any_left(self):
+        self.found.clear()
+        return self.count() > 0
 
 
 def time_shot(shell, cluster, workers):
-    sleepers = Sleepers(os.getpid())
+    sleepers = Sleepers(cluster.files)
     began = time.monotonic()
-    shot = subprocess.Popen([*shell, "-c", SHOT, "shot", str(os.getpid()), str(workers)], env=cluster.environment(),
+    shot = subprocess.Popen([*shell, "-c", SHOT, "shot", sleepers.program, str(workers)], env=cluster.environment(),
                             stdin=subprocess.DEVNULL, start_new_session=True,
                             preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL))
     try:
         while sleepers.count() < workers:
-            if shot.poll() is not None or time.monotonic() > began + 120:
+            if shot.poll() is not None or time.monotonic() > began + 60:
                 sys.exit(f"{shell} started only {sleepers.count()} of {workers}")
             time.sleep(0.02)
         launched = time.monotonic()
@@ -87,7 +92,7 @@ def time_shot(shell, cluster, workers):
         os.killpg(shot.pid, signal.SIGINT)
         shot.wait()
     stopped = time.monotonic()
-    if any(Path("/proc", pid).exists() for pid in sleepers.found):
+    if sleepers.any_left():
         sys.exit(f"{shell} left workers behind")
     return launched - began, stopped - interrupted
 
