@@ -37,7 +37,7 @@ Three smaller holes, found by asking what a one-way link does:
 ## What the checks showed
 
 Spin searches 203,285 states with restarts and 248,259 with a succession, and finds an error when any one of seven rules is removed.
-The real code passed 90,000 random schedules with 5% clock drift each way (before the changes of the last section). Nine bugs planted in it one at a time
+The real code passed 90,000 random schedules with 5% clock drift each way, and 20,000 more after the changes for CPU below. Nine bugs planted in it one at a time
 were all caught by `tests/membership`; three of them only by the random schedules.
 
 The whole-system simulator found what those tests could not, because they look only at membership: a commit that lands after its caller's
