@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs every benchmark behind docs/performance.md, and keeps the latest figures of each in results.json.
 
-At full size it takes about an hour, and wants 32 cores, 64 GiB and a machine that is doing nothing else.
+At full size it wants 32 cores, 64 GiB and a machine that is doing nothing else.
 The peers need root.
 """
 import argparse
