@@ -108,7 +108,8 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     std::unique_ptr<Resident> copy = copy_for(from, commit, parcel, images);
     if (copy == nullptr) continue;  // No correct peer sends such a thing.
     Resident& process = core_.residents.admit(std::move(copy), parcel.parent_node);
-    unpack(process, parcel, commit, origins);
+    unpack(process, parcel, commit);
+    origins |= origins_to_confirm(process, from.node);
     if (!placement || process.pv.changes != 0) core_.parents.report(process);
     if (!placement) {
       core_.parents.announce(process);
@@ -132,9 +133,24 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
   core_.claims.confirm(origins, confirmed);
 }
 
-void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit, NodeSet& origins) {
-  const auto note = [&](auto... ids) { (origins.set(number_of(ids.origin())), ...); };
-  note(process.pv.pid, process.pv.pgid, process.pv.sid, process.pv.job);
+// Our claim on a PID that the source itself tracks needs no confirmation: it gets there ahead of Landed.
+// A place in a node set always does, since the confirmation is what brings us the active waves.
+NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) const {
+  NodeSet origins = core_.presences.unconfirmed_origins(process.presence);
+  if (process.claims_anchor || process.claims_stopped) origins.set(number_of(process.pv.pgid.origin()));
+  const auto note = [&](Pid pid) {
+    if (pid.origin() != source) origins.set(number_of(pid.origin()));
+  };
+  note(process.pv.pid);
+  if (!process.children) return origins;
+  for (const auto& [number, entry] : process.children->entries()) {
+    note(entry.child.pid);
+    origins |= core_.presences.unconfirmed_origins(std::array{entry.group, entry.session});
+  }
+  return origins;
+}
+
+void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit) {
   if (parcel.more) {
     process.extras() = std::move(*parcel.more);
     core_.waves.age_marks_later();
@@ -149,7 +165,6 @@ void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commi
     return marks == commit.marks.end() ? none : marks->second;
   });
   if (!parcel.children.empty()) process.child_table().usage = std::move(parcel.children_usage);
-  for (const Child& child : parcel.children) note(child.pid, child.pgid, child.sid);
   core_.children.adopt(process, parcel.children);
   core_.calls.restart_if_lost(process);
 }

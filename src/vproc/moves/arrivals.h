@@ -31,7 +31,8 @@ class Arrivals {
   void on(Incarnation from, move::Commit&& commit);
   std::unique_ptr<Resident> copy_for(Incarnation from, const move::Commit& commit, const move::Parcel& parcel,
                                      Reader& images);
-  void unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit, NodeSet& origins);
+  void unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit);
+  NodeSet origins_to_confirm(const Resident& process, NodeId source) const;
 
   Core& core_;
   absl::btree_map<Key, Arriving> arriving_;
