@@ -38,6 +38,9 @@ Task kill(Syscall& call) {
   if (pid == -1)
     target = Scope::of(call.self.job().id);  // Not every process of the user's on the whole farm.
   co_await call.ask([&] { call.self.kill(target, signal, value); });
+  const bool is_own = target.kind == Scope::Kind::group ? target.id.number == call.self.pgid().number
+                                                        : target.id == call.self.pid();
+  if (is_own) call.process.signals().deliver_at_once(call.thread, signal);
 }
 
 // Threads have no name outside their process, so another's signal can go only to its first.

@@ -3,6 +3,8 @@
 #include <absl/strings/str_join.h>
 #include <sched.h>
 
+#include <span>
+
 #include "native/move/departure.h"
 #include "native/move/startup.h"
 

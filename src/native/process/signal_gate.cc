@@ -67,6 +67,16 @@ void SignalGate::deliver() {
   }
 }
 
+void SignalGate::deliver_at_once(const Thread& sender, int signal) {
+  Vproc& self = process_.self();
+  if (signal == 0 || (self.pending() & bit_of(signal)) == 0 ||
+      (sender.tracee.blocked() & bit_of(signal)) != 0)
+    return;
+  const procfs::ThreadStatus status = read_status();
+  if (const auto info = self.take_signal_in(bit_of(signal) & ~status.pending_for_process))
+    send(*info, status);
+}
+
 // `blocked` is what no thread could take now.
 procfs::ThreadStatus SignalGate::read_status() const {
   procfs::ThreadStatus status;
@@ -137,9 +147,10 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
 
   const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
   if ((status.caught & bit_of(signal)) != 0) {
-    state_.handling = signal;
-    ++state_.depth;
-    since_ = process_.services().node.timers().now();
+    if (state_.depth++ == 0) {  // Or a ticking timer would keep us waiting for a handler that has long left.
+      state_.handling = signal;
+      since_ = process_.services().node.timers().now();
+    }
     return Fate::handled;
   }
   if ((stop_signals & ~status.ignored & bit_of(signal)) == 0) return Fate::left_to_kernel;

@@ -29,6 +29,8 @@ class SignalGate {
   // Makes the core leave every signal to us.
   void take_over();
   void deliver();
+  // POSIX: what a process sends itself arrives before kill returns, even inside a handler.
+  void deliver_at_once(const Thread& sender, int signal);
   // Sends one thread a signal of its process's own. Gives an errno, or 0.
   int send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value = {});
 

@@ -1,6 +1,7 @@
 // fork, exec, wait, kill, groups and sessions. With an argument, it is the program that the others execute.
 #include <pthread.h>
 #include <sched.h>
+#include <setjmp.h>
 #include <signal.h>
 #include <spawn.h>
 #include <sys/resource.h>
@@ -97,6 +98,39 @@ static void sigchld_names_the_child(void) {
   signal(SIGCHLD, SIG_DFL);
 }
 
+static void die_of_it(int number) {
+  signal(number, SIG_DFL);
+  kill(getpid(), number);
+  _exit(1);
+}
+
+static void a_handler_may_kill_its_process(void) {
+  const pid_t child = fork();
+  if (child == 0)
+    sigaction(SIGTERM, &(struct sigaction){.sa_handler = die_of_it, .sa_flags = SA_NODEFER}, NULL),
+        raise(SIGTERM);
+  CHECK(status_of(child, 0) == SIGTERM);
+}
+
+static sigjmp_buf escape;
+static void leave(int number) { siglongjmp(escape, number); }
+static void tick(int number) { (void)number; }
+
+static void signals_still_come_after_a_handler_that_never_returned(void) {
+  int ready[2];
+  CHECK(pipe(ready) == 0);
+  const pid_t child = fork();
+  if (child == 0) {
+    signal(SIGUSR1, leave), signal(SIGALRM, tick);
+    if (sigsetjmp(escape, 1) == 0) raise(SIGUSR1);
+    setitimer(ITIMER_REAL, &(struct itimerval){{0, 5000}, {0, 5000}}, NULL);
+    for (close(ready[1]);;) pause();
+  }
+  char none;
+  CHECK(close(ready[1]) == 0 && read(ready[0], &none, 1) == 0);
+  CHECK(kill(child, SIGTERM) == 0 && status_of(child, 0) == SIGTERM);
+}
+
 static void* execute(void* unused) {
   cpu_set_t cpus;
   CHECK(gettid() != getpid() && pthread_getaffinity_np(pthread_self(), sizeof cpus, &cpus) == 0);
@@ -127,6 +161,8 @@ int main(int count, char** arguments) {
   stops_are_reported();
   groups_are_signalled_together();
   sigchld_names_the_child();
+  a_handler_may_kill_its_process();
+  signals_still_come_after_a_handler_that_never_returned();
   any_thread_may_execute();
   puts("ok");
 }
