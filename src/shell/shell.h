@@ -38,7 +38,8 @@ class Shell final : public Pproc {
   Vproc* self_ = nullptr;
   State state_;
   std::unique_ptr<Account> account_;
-  std::uint32_t unaudited_fuel_ = 0;
+  // A new shell is measured after its first slice, since it may hold what its parent has let go of.
+  std::uint32_t unaudited_fuel_ = 1 << 20;
 
   bool is_waiting_ = false;  // For something that may take any time.
 };

@@ -56,6 +56,12 @@ TEST(ShellLimits, AJobsShellsShareOneAllowance) {
                  "a job's shells may use");
 }
 
+TEST(ShellLimits, SleepingChildrenPayForTheCopiesTheyKeep) {
+  expect_failure(
+      "x=$(printf %500000s); while [ $((i += 1)) -le 90 ]; do x=a$x; { sleep 9; : $x; } & done; wait",
+      "a job's shells may use");
+}
+
 TEST(ShellLimits, DeepNestingDoesNotOverflowTheDaemonsStack) {
   for (const char* opener : {"( ", "{ ", "$(", "${x-", "if ", "\"$((", "f() "}) {
     expect_failure(repeated(opener, 100'000), "nested too deeply");

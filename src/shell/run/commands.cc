@@ -77,9 +77,8 @@ void clear_command(Process& process) {
 Flow dispatch(Process& process, const Instruction instruction) {
   const std::vector<Text>& words = process.scratch().words;
   const Builtin* builtin = find_builtin(words.front());
-  if (const Function* function = builtin != nullptr && builtin->is_special
-                                     ? nullptr
-                                     : process.state.functions->find(words.front())) {
+  const bool may_be_function = builtin == nullptr || !builtin->is_special;
+  if (const Function* function = may_be_function ? process.state.functions->find(words.front()) : nullptr) {
     call_function(process, *function, instruction.has(Instruction::tested));
     clear_command(process);
     return Flow::again;

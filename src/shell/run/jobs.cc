@@ -42,7 +42,8 @@ Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job
     process.self.wake();  // The core has a default action to take first.
     throw Suspended{};
   }
-  if (!forked && forked.error() == Error::unavailable) throw Suspended{};
+  // Starting over would start the earlier stages twice.
+  if (!forked && forked.error() == Error::unavailable && job.members.empty()) throw Suspended{};
   if (!forked) raise_error("Cannot fork: {}", describe(forked.error()));
   Vproc& member = **forked;
   reset_dispositions(process, member);

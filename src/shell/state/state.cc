@@ -31,7 +31,7 @@ std::size_t of(const std::vector<T>& items) {
 
 template <class T>
 std::size_t of(const std::shared_ptr<T>& shared) {
-  return shared != nullptr ? of(*shared) / shared.use_count() : 0;
+  return share_of(shared, [](const T& whole) { return of(whole); });
 }
 
 std::size_t of(const Settings& settings) {

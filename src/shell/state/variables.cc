@@ -163,7 +163,7 @@ std::size_t Variables::footprint() const {
       bytes += 2 * variable.name.footprint() + variable.value.footprint();
     return bytes;
   };
-  return of_table(own_) + (frozen_ != nullptr ? of_table(*frozen_) / frozen_.use_count() : 0);
+  return of_table(own_) + share_of(frozen_, of_table);
 }
 
 void Variables::write(Writer& out) const {

@@ -11,6 +11,13 @@
 
 namespace vproc::shell {
 
+// One holder's share of an object's memory. Among many holders it is not worth the time to measure.
+template <class T, class Measure>
+std::size_t share_of(const std::shared_ptr<T>& shared, Measure measure) {
+  constexpr long many = 16;
+  return shared != nullptr && shared.use_count() < many ? measure(*shared) / shared.use_count() : 0;
+}
+
 struct Variable {
   bool has_attributes() const { return exported || read_only; }
 
