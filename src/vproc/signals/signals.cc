@@ -194,7 +194,10 @@ void Signals::stop(Resident& process, int signal) {
 }
 
 void Signals::resume(Resident& process) {
-  if (process.signals) process.signals->discard(terminal_stops);
+  if (process.signals) {
+    process.signals->discard(terminal_stops);
+    process.signals->fatal_waits_until.reset();  // Its handlers could not run while it was stopped.
+  }
   if (std::exchange(process.asking_to_stop, false)) process.wake();  // The tracker may be slow to answer.
   if (std::exchange(process.pv.stopped_by, 0) == 0) return;
   ++process.pv.changes;
