@@ -44,7 +44,7 @@ bool Clients::attempt(NodeId via, const char* what, Call call) {
 void Clients::start_job(NodeId via, Uid uid, std::function<void(Process&)> started) {
   attempt(via, "the start of a job", [=, this](Node& node, const auto& answered) {
     answered();
-    if (!node.kernel().is_ready()) return;
+
     const auto leader = testbed_.start_job(node, uid);
     if (leader && started) started(**leader);
   });

@@ -35,6 +35,7 @@ void Probe::wake_if_idle() {
 
 Process& Probe::appear() {
   Process& me = process();
+  me.has_handlers = testbed_.quirks_.slow_handler_percent != 0;
   model().lives.see(me, *self_, incarnation());
   return me;
 }
@@ -93,9 +94,7 @@ bool Probe::take_signals(Process& process) {
 }
 
 bool Probe::is_handling_signals() const {
-  if (testbed_.quirks_.slow_handler_percent == 0) return false;
-  process().has_handlers = true;
-  return handler_.is_set() || self_->has_signal();
+  return testbed_.quirks_.slow_handler_percent != 0 && (handler_.is_set() || self_->has_signal());
 }
 
 void Probe::start(Process& process, const Action& action) {
