@@ -1,4 +1,4 @@
-"""A local cluster's daemons, as the operating system sees them."""
+"""This machine's daemons, as the operating system sees them."""
 import contextlib
 import os
 import subprocess
@@ -28,7 +28,6 @@ def started(options):
 class Daemons:
     def __init__(self, cluster):
         self.procs = [Path(f"/proc/{row['pid']}") for row in cluster.ask("cluster", "status") if row["node"]]
-        require(len(self.procs) == len(cluster.nodes), "this mode needs every node on this machine")
 
     def private_kib(self):
         return sum(int(line.split()[1]) for proc in self.procs

@@ -44,9 +44,10 @@ class Script:
 class Farm:
     def __init__(self, system, options):
         self.system, self.options, self.rng, self.jobs = system, options, random.Random(options.seed), []
+        self.entries = system.nodes
 
     def any_node(self):
-        return self.rng.choice(self.system.nodes or [None])
+        return self.rng.choice(self.entries or [None])
 
     def shot(self, workers, groups):
         self.jobs.append(Shot(self.system, self.rng, workers, groups, self.any_node()))

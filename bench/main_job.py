@@ -39,6 +39,8 @@ def parse_options():
     parser.add_argument("--trials", type=int, default=300)
     parser.add_argument("--place", help="passed to vp run, such as 'random'")
     parser.add_argument("--fault", choices=("kill", "pause", "partition"), default="kill", help="for --mode fault")
+    parser.add_argument("--fail-machine", nargs=3, metavar=("NAME", "FAIL", "REPAIR"),
+                        help="for --mode fault: a machine, and commands that return once it has failed and is mended")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     options = parser.parse_args()
     if options.linux and (options.mode != "main" or options.nodes):

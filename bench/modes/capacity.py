@@ -27,6 +27,7 @@ def churn(farm, options):
 def memory(farm, options):
     """What the daemons use when idle and with the farm full, and how long ps takes on one shot."""
     cluster, daemons, listings = farm.system, Daemons(farm.system), []
+    require(len(daemons.procs) == len(cluster.nodes), "this mode needs every node on this machine")
     time.sleep(3)
     idle_cores, idle = daemons.cores_used(5), daemons.private_kib()
     with farm.busy() as others:

@@ -1,5 +1,6 @@
-"""Ctrl-C at the moment that a node fails."""
+"""Ctrl-C at the moment that a node, or a whole machine, fails."""
 import collections
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,8 +17,8 @@ def in_birth_order(rows):
     return rows[wrap[0]:] + rows[:wrap[0]] if wrap else rows
 
 
-def losses(shot, node):
-    """The workers and the groups' leaders that live on the node, and the groups that have none there."""
+def losses(shot, victims):
+    """The workers and the groups' leaders that live on those nodes, and the groups that have none there."""
     children = collections.defaultdict(list)
     for row in shot.rows:
         if row["state"] != "zombie":
@@ -30,9 +31,9 @@ def losses(shot, node):
         numbers = [k for k in shot.workers_of(group) if shot.kind(k) % 20 != 2]
         rows = in_birth_order(children[leader["pid"]])[:-1]
         require(len(rows) == len(numbers), f"ps lists {len(rows)} of group {group}'s {len(numbers)} workers")
-        lost = {k for k, row in zip(numbers, rows) if row["node"] == node}
+        lost = {k for k, row in zip(numbers, rows) if row["node"] in victims}
         workers |= lost
-        if leader["node"] == node:
+        if leader["node"] in victims:
             groups.add(group)
         elif not lost:
             untouched.add(group)
@@ -45,48 +46,87 @@ def await_reports(shot, groups, pressed):
     return now() - pressed
 
 
-def count_stragglers(cluster, shot, victim, pressed):
+def count_stragglers(cluster, shot, victims, pressed):
     """Workers on reachable nodes that still run at the deadline. Parents rightly wait for the verdict."""
     time.sleep(max(0, pressed + DEADLINE - now()))
     rows = cluster.ask("ps", "--job", shot.job, "--partial", node=shot.entry)
-    return sum(row["pid"] != row["pgid"] and row["state"] != "zombie" and row["node"] != victim for row in rows)
+    return sum(row["pid"] != row["pgid"] and row["state"] != "zombie" and row["node"] not in victims for row in rows)
 
 
-def bring_back(cluster, node, how):
-    cluster.do("cluster", *{"kill": ("restart", node), "pause": ("resume", node), "partition": ("heal",)}[how])
+def await_return(cluster, victims):
     deadline = now() + 60
     while sum(row["state"] == "up" for row in cluster.ask("nodes")) < len(cluster.nodes):
-        require(now() < deadline, f"node {node} did not come back")
+        require(now() < deadline, f"nodes {sorted(victims)} did not come back")
         time.sleep(0.2)
     time.sleep(1)
 
 
-def fault(farm, options):
-    """Kill, pause or cut off one of the shot's nodes (--fault), and press Ctrl-C at once.
+class NodeFault:
+    """Strikes one of the shot's nodes, in a cluster on this machine."""
 
-    Exactly the processes on that node must be reported lost. Nothing moves, so that they are known.
+    def __init__(self, farm, how):
+        self.farm, self.name, self.victims = farm, how, set()
+
+    def aim(self, shot, others):
+        spared = {job.entry for job in [shot, *others]}
+        self.victims = {self.farm.rng.choice(sorted({row["node"] for row in shot.rows} - spared))}
+
+    def strike(self):
+        self.farm.system.do("cluster", self.name, *self.victims)
+
+    def repair(self):
+        words = {"kill": ("restart", *self.victims), "pause": ("resume", *self.victims), "partition": ("heal",)}
+        self.farm.system.do("cluster", *words[self.name])
+
+
+class MachineFault:
+    """Strikes every node of one machine, by the caller's commands. No job enters the farm there."""
+    name = "machine"
+
+    def __init__(self, farm, machine, fail, repair):
+        self.commands = fail, repair
+        self.victims = {row["node"] for row in farm.system.ask("nodes") if row["machine"] == machine}
+        require(self.victims, f"no node is on the machine '{machine}'")
+        farm.entries = [node for node in farm.entries if node not in self.victims]
+
+    def aim(self, shot, _):
+        require(any(row["node"] in self.victims for row in shot.rows), "the shot has nothing on that machine")
+
+    def strike(self):
+        subprocess.run(self.commands[0], shell=True, check=True)
+
+    def repair(self):
+        subprocess.run(self.commands[1], shell=True, check=True)
+
+
+def fault(farm, options):
+    """Fail one of the shot's nodes (--fault) or a machine (--fail-machine), and press Ctrl-C at once.
+
+    Exactly the processes that were there must be reported lost. Nothing moves, so that they are known.
     """
     cluster, prompts, reachable, stragglers, lost = farm.system, [], [], 0, 0
+    blow = MachineFault(farm, *options.fail_machine) if options.fail_machine else NodeFault(farm, options.fault)
     with farm.balancer_off():
         others = farm.other_shots()  # They lose processes too, so only their endings are checked.
         for _ in range(options.trials):
             shot, _ = farm.running_shot(options.workers, options.groups)
             time.sleep(0.5)
             shot.look()
-            spared = {job.entry for job in [shot, *others]}
-            victim = farm.rng.choice(sorted({row["node"] for row in shot.rows} - spared))
-            workers, groups, untouched = losses(shot, victim)
-            cluster.do("cluster", options.fault, victim)
+            blow.aim(shot, others)
+            victims = blow.victims
+            workers, groups, untouched = losses(shot, victims)
+            blow.strike()
             pressed = shot.press()
             with ThreadPoolExecutor() as watchers:
-                late = watchers.submit(count_stragglers, cluster, shot, victim, pressed)
+                late = watchers.submit(count_stragglers, cluster, shot, victims, pressed)
                 reachable.append(await_reports(shot, untouched, pressed))
                 prompts.append(shot.finish(pressed))
             stragglers, lost = stragglers + late.result(), lost + len(workers) + len(groups)
             shot.verify_gone()
             shot.verify(workers, groups)
-            bring_back(cluster, victim, options.fault)
+            blow.repair()
+            await_return(cluster, victims)
         for shot in others:
             shot.stop()
-    return {"others": options.others, "fault": options.fault, "reported_lost": lost,
+    return {"others": options.others, "fault": blow.name, "reported_lost": lost,
             "running_after_500_ms": stragglers, "untouched_groups_ms": spread(reachable), "stop_ms": spread(prompts)}
