@@ -1,6 +1,9 @@
 BUILD ?= build
 JOBS ?= $(shell nproc)
+CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
+LIST_SOURCES = find src sim tests bench -name '*.cc' -o -name '*.[ch]'
 
+.NOTPARALLEL:
 .PHONY: all configure test lint format clean
 
 all: configure
@@ -10,13 +13,20 @@ configure:
 	@tools/install-packages tools/packages/build.txt
 	@test -f $(BUILD)/build.ninja || cmake -S . -B $(BUILD) -G Ninja
 
-test: configure
-	@tools/install-packages tools/packages/test.txt
+# The fuzzers come first, so that their compiler is not at work beside tests that keep time.
+test: lint test-fuzzers
+	@tools/install-packages tools/packages/test.txt tools/packages/package.txt
 	cmake --build $(BUILD) -j $(JOBS)
-	ctest --test-dir $(BUILD) -j $(JOBS) --output-on-failure
+	$(CTEST) --test-dir $(BUILD)
+
+lint: configure
+	@tools/install-packages tools/packages/lint.txt
+	clang-format --dry-run --Werror $$($(LIST_SOURCES))
+	tools/check-layers
+	find src -name '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy-16 --quiet -p $(BUILD)
 
 format:
-	git ls-files '*.cc' '*.h' '*.c' | xargs clang-format -i
+	clang-format -i $$($(LIST_SOURCES))
 
 clean:
 	rm -rf $(BUILD)

@@ -24,3 +24,27 @@ function(vproc_test name)
   target_link_libraries(${name}_test PRIVATE ${arg_USES} GTest::gtest_main)
   add_test(NAME ${name} COMMAND ${name}_test)
 endfunction()
+
+# vproc_script_tests(PREFIX): each test_NAME.py in this folder, as the test PREFIX_NAME. They start real clusters
+# and hold them to the promised 10 s, so each books enough cores that other tests cannot starve its daemons.
+function(vproc_script_tests prefix)
+  file(GLOB scripts CONFIGURE_DEPENDS test_*.py)
+  foreach(script IN LISTS scripts)
+    cmake_path(GET script STEM module)
+    string(REPLACE "test_" "${prefix}_" name ${module})
+    add_test(NAME ${name} COMMAND ${PYTHON} -B -m unittest -v ${module} WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+    set_tests_properties(${name} PROPERTIES ENVIRONMENT VP=$<TARGET_FILE:vp> PROCESSORS 4 TIMEOUT 900)
+  endforeach()
+endfunction()
+
+# vproc_fuzzer(NAME SOURCES files... USES targets... OPTIONS flags...): build/fuzz/bin/fuzz-NAME, and a short run
+# of it as a test. Only the tree that make/fuzz.mk configures has libFuzzer.
+add_custom_target(fuzzers)
+function(vproc_fuzzer name)
+  cmake_parse_arguments(arg "" "" "SOURCES;USES;OPTIONS" ${ARGN})
+  if(VPROC_SANITIZE MATCHES fuzzer)
+    vproc_program(fuzz-${name} SOURCES ${arg_SOURCES} USES ${arg_USES} -fsanitize=fuzzer)
+    add_dependencies(fuzzers fuzz-${name})
+    add_test(NAME fuzz.${name} COMMAND fuzz-${name} -seed=1 -runs=3000 ${arg_OPTIONS})
+  endif()
+endfunction()

@@ -5,8 +5,9 @@ endforeach()
 vproc_program(vpsim SOURCES main.cc USES vproc_sim_scenario)
 
 add_test(NAME sim.random COMMAND vpsim random --runs 10000)
+set_tests_properties(sim.random PROPERTIES RUN_SERIAL ON)  # It takes every core.
 foreach(file exits groups moves signals)
-  add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 100)
+  add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 100 --workers 1)
 endforeach()
 foreach(file costs large)  # An odd seed adds no fault.
   add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 1 --from 1)

@@ -143,7 +143,7 @@ TEST(Placer, SpreadsAShotOfAnyShapeOverAFarmOfAnySize) {
 
 TEST(Placer, KeepsALargeShotOnFewLinks) {
   Shots shots(1000);
-for (int trial = 0; trial < 20; ++trial) EXPECT_LT(shots.launch(20000, 300).links.size(), 2800U);
+  for (int trial = 0; trial < 20; ++trial) EXPECT_LT(shots.launch(20000, 300).links.size(), 2800U);
 }
 
 }  // namespace

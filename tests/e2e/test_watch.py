@@ -1,4 +1,4 @@
-"""vp events, top, metrics and web. `make test-tools` installs what the skipped tests need."""
+"""vp events, top, metrics and web."""
 import importlib.util
 import json
 import re

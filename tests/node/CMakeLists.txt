@@ -1,5 +1,2 @@
 vproc_test(node USES vproc_node vproc_shell)
-
-if(VPROC_SANITIZE MATCHES fuzzer)
-  vproc_program(fuzz-packets SOURCES packet_fuzzer.cc USES vproc_node vproc_shell -fsanitize=fuzzer)
-endif()
+vproc_fuzzer(packets SOURCES packet_fuzzer.cc USES vproc_node vproc_shell OPTIONS -max_len=24 -len_control=0)

@@ -3,8 +3,6 @@
 
 #include "shell/host.h"
 
-extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size);
-
 namespace vproc {
 
 // Small enough that a fuzzer reaches each of them quickly.
