@@ -1,5 +1,6 @@
 #include "files/descriptor.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/stat.h>
@@ -45,7 +46,7 @@ ssize_t Descriptor::transfer(Direction direction, char* bytes, std::size_t size)
     if (count >= 0 || errno != EOPNOTSUPP) return count;
     has_nowait_ = false;
   }
-  if (!is_storage()) {
+  if (!is_storage() && (fcntl(fd_, F_GETFL) & O_NONBLOCK) == 0) {
     pollfd wanted{fd_, static_cast<short>(in ? POLLIN : POLLOUT), 0};
     if (poll(&wanted, 1, 0) <= 0) return errno = EAGAIN, -1;
     if (!in) size = std::min<std::size_t>(size, PIPE_BUF);  // All the room that POLLOUT promises.

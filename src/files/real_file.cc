@@ -35,7 +35,8 @@ RealFile::RealFile(std::shared_ptr<Workers> workers, Job job, std::shared_ptr<De
 // One call at a time, so that several threads cannot reorder them.
 template <class T, class Work>
 void RealFile::in_turn(Work work, FileCallback<T> done) {
-  if (workers_->is_direct()) return done(work(*descriptor_));
+  // A pipe never keeps us waiting, so it is not worth a thread.
+  if (workers_->is_direct() || S_ISFIFO(type())) return done(work(*descriptor_));
   waiting_.emplace_back([this, work = std::move(work), done = std::move(done)]() mutable {
     workers_->run<T>(
         job_, [work = std::move(work), descriptor = descriptor_] { return work(*descriptor); },

@@ -12,10 +12,10 @@ import mmap, os, threading, time
 def count(counters, index):
     while True:
         counters[index] = (counters[index] + 1) % 256
-        time.sleep(0.003)
+        time.sleep(0.02)
 counters = mmap.mmap(os.open("counters", os.O_RDWR), 0)
-first = 3 if os.fork() else 0
-for index in range(first, first + 3):
+first = 40 if os.fork() else 0
+for index in range(first, first + 40):
     threading.Thread(target=count, args=(counters, index)).start()
 os.write(1, f"real {os.readlink('/proc/self')}\\n".encode())
 """
@@ -39,7 +39,7 @@ class Fencing(ProgramTest):
 
     def start_writers(self, node):
         self.cluster.await_all_up()
-        self.counters = self.write("counters", "\0" * 6)
+        self.counters = self.write("counters", "\0" * 80)
         self.write("writer.py", WRITER)
         client = self.job(f"(migrate {node}; exec {PYTHON} writer.py) & wait $!; echo $WAIT_REASON", "--place", "here", node=1)
         real_pids = [int(client.expect(r"real (\d+)\n")[1]) for _ in range(2)]

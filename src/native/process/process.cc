@@ -1,7 +1,9 @@
 #include "native/process/process.h"
 
 #include <absl/strings/str_join.h>
+#include <poll.h>
 #include <sched.h>
+#include <sys/stat.h>
 
 #include <span>
 
@@ -13,6 +15,15 @@ namespace {
 
 constexpr std::size_t longest_command = 1024;
 constexpr Pproc::Freeze::State not_yet = Pproc::Freeze::State::not_yet;
+
+// As in vsh, a later stage stays beside the one that feeds it. make hands its children a pipe that has ended.
+bool is_in_pipeline(const Process& process) {
+  const auto input = procfs::inode_behind(process.real_pid(), STDIN_FILENO);
+  if (!input || input->type != S_IFIFO || process.services().proxies.find(*input) != nullptr) return false;
+  const RealFd pipe = RealFd::open(procfs::path(process.real_pid(), "fd/0"), O_RDONLY | O_NONBLOCK);
+  pollfd state{.fd = pipe.get(), .events = POLLIN};
+  return poll(&state, 1, 0) == 0 || state.revents != POLLHUP;
+}
 
 }  // namespace
 
@@ -233,6 +244,7 @@ void Process::on_executed() {
     self_->set_disposition(SIGINT, Disposition::ignored_in_background);
   }
   if (before.place == no_node || before.place == self_->node() || is_held() || !can_ask()) return;
+  if (self_->job().place == PlacePolicy::automatic && is_in_pipeline(*this)) return;
   placing_ = true;
   ask([&] { self_->migrate(0, before.place); });
 }
