@@ -3,7 +3,8 @@
 namespace vproc::sim {
 
 void Network::carry(NodeId from, NodeId to, std::function<void()> arrive) {
-  const Wire path = wire(from, to);
+  Wire path = wire(from, to);
+  path.extra += skew(from, to);
   if (path.cut || random_.percent(weather_.loss_percent)) return;
   if (path.extra > Duration::zero())
     last_slow_arrival_ = std::max(last_slow_arrival_, agenda_.now() + path.extra);
@@ -16,6 +17,13 @@ void Network::carry(NodeId from, NodeId to, std::function<void()> arrive) {
 Network::Wire Network::wire(NodeId from, NodeId to) const {
   const auto found = wires_.find({from, to});
   return found == wires_.end() ? Wire{} : found->second;
+}
+
+Duration Network::skew(NodeId from, NodeId to) {
+  if (weather_.skew == Duration::zero()) return {};
+  const auto [entry, fresh] = skews_.try_emplace({from, to});
+  if (fresh && random_.percent(30)) entry->second = random_.any_scale(weather_.skew, 4);
+  return entry->second;
 }
 
 Duration Network::delay() {

@@ -18,6 +18,9 @@ struct Weather {
   int repeat_percent = 0;
   int straggle_percent = 0;  // Held up to `straggle` longer, so that others pass.
   Duration straggle = 200ms;
+  // Each wire is always slower by an amount of its own, up to this. So news can go round a slow wire in many
+  // hops.
+  Duration skew{};
 };
 
 class Network {
@@ -43,12 +46,14 @@ class Network {
     Duration extra{};
   };
   Wire wire(NodeId from, NodeId to) const;
+  Duration skew(NodeId from, NodeId to);
   Duration delay();
 
   Agenda& agenda_;
   Random& random_;
   Weather weather_;
   Duration last_slow_arrival_{};
+  absl::flat_hash_map<std::pair<NodeId, NodeId>, Duration> skews_;
   absl::flat_hash_map<std::pair<NodeId, NodeId>, Wire> wires_;  // Only those that are not sound.
 };
 

@@ -25,6 +25,7 @@ ClusterOptions draw_options(Random& random, Climate climate) {
   options.weather.jitter = random.one_of<Duration>({20us, 300us, 3ms});
   options.weather.straggle_percent = random.one_of({0, 0, 5, 25});
   options.weather.straggle = random.one_of<Duration>({5ms, 50ms});
+  options.weather.skew = random.one_of<Duration>({0ms, 0ms, 10ms, 100ms});
   options.weather.repeat_percent = random.one_of({0, 0, 5});
   if (climate == Climate::chaos) options.weather.loss_percent = random.one_of({0, 0, 0, 1, 5});
   options.node.slices_per_turn = random.one_of({1, 4, 256});
