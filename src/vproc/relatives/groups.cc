@@ -24,16 +24,16 @@ void Groups::setpgid(Resident& process, std::uint32_t pgid, Calls::Finisher done
 
   process.changing_group = true;
   Change change{pv.pid, std::move(done)};
-  const Step enter_now = [this](Resident& same, Change& ready) { enter(same, ready); };
+
   if (Presence* local = core_.presences.find_populated(Scope::of(Pgid{pgid}))) {
     if (local->session != pv.sid) return end(change, Error::not_permitted);
     change.group = &Presences::retain(*local);
-    return once_confirmed(change, enter_now);
+    return once_confirmed(change, [this](Resident& same, Change& ready) { enter(same, ready); });
   }
   if (pgid != pv.pid.number) return join_distant(change, pgid);
 
   change.group = &core_.presences.acquire(Scope::of(group_led_by(pv.pid)), process.shared_job, pv.sid);
-  pv.left_own_group ? catch_up_and_enter(change, false) : once_confirmed(change, enter_now);
+  catch_up_and_enter(change, false);
 }
 
 void Groups::join_distant(Change change, std::uint32_t pgid) {
@@ -47,8 +47,9 @@ void Groups::join_distant(Change change, std::uint32_t pgid) {
   });
 }
 
-// Asks the members which signals are over, so that a late copy of one cannot hit the newcomer. Finding a
-// member after our claim is confirmed also proves that the group's ID was never free in between.
+// Asks the members and the tracker which signals are over, so that a late copy of one cannot hit the
+// newcomer. Finding a member after our claim is confirmed also proves that the group's ID was never free in
+// between.
 void Groups::catch_up_and_enter(Change change, bool must_exist) {
   once_confirmed(std::move(change), [this, must_exist](Resident&, Change& confirmed) {
     const Pgid group = group_led_by(confirmed.group->scope.id);
@@ -56,6 +57,7 @@ void Groups::catch_up_and_enter(Change change, bool must_exist) {
       proceed(confirmed, [&](Resident& process, Change& ready) {
         if (must_exist && findings.session != process.pv.sid) return end(ready, Error::not_permitted);
         ready.group->marks.merge(findings.marks);
+        if (ready.session != nullptr) ready.session->marks.merge(findings.marks);
         core_.waves.age_marks_later();
         enter(process, ready);
       });
@@ -75,7 +77,7 @@ void Groups::setsid(Resident& process, Calls::Finisher done) {
     founding.group =
         &core_.presences.acquire(Scope::of(group_led_by(founding.pid)), leader.shared_job, session);
     founding.session = &core_.presences.acquire(Scope::of(session), leader.shared_job);
-    once_confirmed(founding, [this](Resident& same, Change& ready) { enter(same, ready); });
+    catch_up_and_enter(founding, false);
   };
   if (!pv.left_own_group) return found(process, change);
   // POSIX: it fails if any process is still in the group that this one once led.

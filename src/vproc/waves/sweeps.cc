@@ -150,10 +150,15 @@ void Sweeps::on(Incarnation from, const AskNodes& question) {
   Nodes answer{question.key, question.question, wave.scope.id};
   if (wave.scope.kind == Scope::Kind::cluster) {
     answer.nodes = nodes_in(all_members(core_.roster));
+  } else if (core_.waves.retired(wave.id)) {
+    RARE("tracker turns away a wave that is over");  // Another attempt at the call has had its answer.
   } else if (const auto id = core_.tracker.resolve(wave.scope.id, role_of(wave.scope.kind))) {
     answer.id = wave.scope.id = *id;
     answer.nodes = core_.tracker.holders(*id, role_of(wave.scope.kind));
     core_.waves.activate(wave);
+  } else if (wave.purpose == Wave::Purpose::signal) {
+    // Now, so that whoever founds the group next hears that this signal is over.
+    core_.waves.retire(wave.id, core_.waves.findings(wave.id, false).outcome);
   }
   answer.outcome = core_.waves.findings(wave.id, false).outcome;
   if (wave.purpose == Wave::Purpose::join) answer.over = core_.waves.retired_signals();
