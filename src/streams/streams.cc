@@ -74,6 +74,10 @@ int Streams::kernel_descriptor(const Stream& stream) const {
   return stream == nullptr ? -1 : parts_->descriptions.kernel_descriptor(*stream);
 }
 
+Stream Streams::find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted) {
+  return parts_->descriptions.find_file(job, flags, wanted);
+}
+
 std::uint32_t Streams::type_of(const Stream& stream) const {
   return stream == nullptr ? 0 : Descriptions::type_of(*stream);
 }
@@ -152,7 +156,15 @@ void Streams::leader_exited(const LeaderExit& exit) {
   parts_->clients.ask(call, exit.job, Channel::terminal, std::nullopt);
 }
 
-void Streams::evacuate(const std::function<NodeId()>& choose) { parts_->handover.evacuate(choose); }
+// A real program that is still here may be using the kernel's own offset in a file of its job's.
+void Streams::evacuate(const std::function<NodeId()>& choose) {
+  absl::btree_set<JobId> pinned;
+  for (Vproc* resident : parts_->kernel.residents()) {
+    if (parts_->kernel.pproc_of(*resident).kind() == HostKind::native) pinned.insert(resident->job().id);
+  }
+  parts_->handover.evacuate(choose, pinned);
+}
+
 std::vector<std::string> Streams::homes_here() const { return parts_->handover.homes_here(); }
 
 std::map<std::string, std::size_t> Streams::census() const {

@@ -41,6 +41,9 @@ class Streams {
 
   // For real programs. The kernel's descriptor of a file whose home is this node, or -1. It stays ours.
   int kernel_descriptor(const Stream& stream) const;
+  // The job's open file, with its home here, whose kernel descriptor is `wanted`; or null. One description
+  // must have one home, or a drain would part its offsets.
+  Stream find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted);
   // The S_IFMT bits: a pipe or a client's stream is S_IFIFO, a terminal S_IFCHR.
   std::uint32_t type_of(const Stream& stream) const;
 

@@ -27,6 +27,8 @@ for line in sys.stdin:
 
 
 class Moves(ProgramTest):
+    nodes = 4  # So that any one can be drained.
+
     def assertSameAfterMoves(self, *command, **how):
         lines = [f"{n}\n" for n in range(MOVES)]
         client = self.launch(*command, **how)
@@ -124,6 +126,26 @@ print("ok" if hashlib.md5(heap).digest() == before else "changed")""")
                 node = next(self.other_nodes(client.pid))
                 self.assertRan(self.cluster.vp("migrate", client.pid, node), 1, stderr=reason)
                 self.assertEndsWell(client)
+
+    def test_a_drain_keeps_a_shared_offset_shared(self):
+        client = self.launch(PYTHON, "-uc", """
+import os, sys
+log = os.open("log", os.O_WRONLY | os.O_CREAT)
+print(os.getpid())
+child = os.fork()
+if not child:
+    print("forked")
+sys.stdin.read()
+if child:
+    os.wait()
+os.write(log, b"parent " if child else b"child ")
+if child:
+    print(open("log").read())""")
+        client.expect("forked\n")
+        node = self.cluster.process(client.pid)["node"]
+        self.addCleanup(self.cluster.must, "undrain", node)
+        self.cluster.must("drain", node)
+        self.assertEndsWell(client, "child parent")
 
     def test_drain_names_a_program_that_cannot_move(self):
         client = self.launch(PYTHON, "-uc", "import os, socket, sys\nheld = socket.socket()\n"

@@ -21,6 +21,7 @@ struct Held {
   int flags = 0;
   std::int64_t offset = 0;
   bool is_shared = false;
+  Stream stream;  // Whose home is here, and shares it.
 
   int fd() const { return numbers.front(); }
   bool is_deleted() const { return name.ends_with(" (deleted)"); }
@@ -104,17 +105,25 @@ class Capture {
     return std::ranges::none_of(held_, std::bind_front(&Capture::may_be_private, this));
   }
 
+  Stream stream_that_shares(const Held& held) const {
+    return services_.streams.find_file(process_.self().job().id, held.flags, [&](int ours) {
+      return held.inode.type == S_IFREG ? compare_descriptions(pid_, held.fd(), getpid(), ours) == 0
+                                        : procfs::inode_behind(procfs::self, ours) == held.inode;
+    });
+  }
+
   // Only the job can share them. A process that is forking holds all that its unseen child does.
   void find_sharers() {
     for (const Process* other : services_.processes) {
-      if (is_settled()) return;
+      if (is_settled()) break;
       if (other == &process_ || !other->is_running() || other->self().job().id != process_.self().job().id)
         continue;
       compare_with(other->threads().back()->tracee.tid());
     }
-    if (is_settled()) return;
-    for (const int fd : services_.shared_descriptors)
-      compare(getpid(), fd, procfs::inode_behind(procfs::self, fd));
+    for (Held& held : held_) {
+      if (held.inode.type == S_IFREG || may_be_private(held)) held.stream = stream_that_shares(held);
+      held.is_shared |= held.stream != nullptr;
+    }
   }
 
   Source source_of(const Held& held) {
@@ -151,6 +160,7 @@ class Capture {
                         ? fmt::format("it holds {}", held.name)
                         : fmt::format("it shares its offset in {} with another process", held.name));
     }
+    if (held.stream != nullptr) return stream_end(held.stream, held);
     const RealFd process(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
     return adopt(RealFd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), held.fd(), 0))), held);
   }
@@ -162,7 +172,6 @@ class Capture {
 
   Source adopt(RealFd fd, const Held& held) {
     if (!fd) throw Refusal(fmt::format("cannot take over {}: {}", held.name, std::strerror(errno)));
-    services_.shared_descriptors.insert(fd.get());
     const Job& job = process_.self().job();
     return stream_end(
         services_.streams.adopt(job, services_.files.adopt(job, fd.release()), held.flags & O_ACCMODE), held);

@@ -44,7 +44,6 @@ RealFd make_pipe(const DescriptorImage::PrivatePipe& pipe, Uid owner) {
 RealFd lend(Services& services, const Stream& stream, int flags) {
   const int real = services.streams.kernel_descriptor(stream);
   if (real < 0) return RealFd();
-  services.shared_descriptors.insert(real);
   const bool is_ours_alone =
       services.streams.type_of(stream) == S_IFIFO && (fcntl(real, F_GETFL) & O_NONBLOCK) != 0;
   RealFd own = is_ours_alone ? RealFd::reopen(real, access_mode(*stream) | O_NONBLOCK) : RealFd();

@@ -35,9 +35,6 @@ struct Services {
   Proxies proxies;
   PageExchange pages;
   std::set<const Process*> processes;
-  // Our own descriptors whose descriptions programs may share. A stale number is harmless: it is only
-  // compared.
-  std::set<int> shared_descriptors;
 
  private:
   void watch_sentinel();

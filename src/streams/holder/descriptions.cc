@@ -13,6 +13,14 @@ using Saved = std::variant<std::monostate, Plain::Fields, Reference>;
 bool allows_reading(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 bool allows_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
+Reference file_reference(const StreamId& id, std::uint32_t type, int flags) {
+  return {.end = {id},
+          .type = type,
+          .is_file = true,
+          .readable = allows_reading(flags),
+          .writable = allows_writing(flags)};
+}
+
 const Reference& reference_of(const Description& stream) {
   return static_cast<const Holding&>(stream).reference;
 }
@@ -38,11 +46,15 @@ Stream Descriptions::make_text(std::string_view text) {
 
 Stream Descriptions::adopt(OpenFile file, int flags) {
   const std::uint32_t type = file.file->type();
-  return holdings_.add({.end = {homes_.add_file(std::move(file))},
-                        .type = type,
-                        .is_file = true,
-                        .readable = allows_reading(flags),
-                        .writable = allows_writing(flags)});
+  return holdings_.add(file_reference(homes_.add_file(std::move(file)), type, flags));
+}
+
+Stream Descriptions::find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted) {
+  for (const auto& [id, home] : homes_.all()) {
+    if (!home->open || home->open->job.id != job || !wanted(home->open->file->kernel_descriptor())) continue;
+    return holdings_.share_here(file_reference(id, home->open->file->type(), flags), home->moves);
+  }
+  return nullptr;
 }
 
 Stream Descriptions::null(int flags) {

@@ -30,6 +30,7 @@ class Descriptions {
   std::pair<Stream, Stream> make_pipe();
   Stream make_text(std::string_view text);
   Stream adopt(OpenFile file, int flags);
+  Stream find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted);
   Stream null(int flags);
   Stream client(Channel channel, bool is_terminal);
 

@@ -60,6 +60,11 @@ Stream Holdings::share(const Reference& reference) {
   return holding;
 }
 
+Stream Holdings::share_here(Reference reference, std::uint32_t moves) {
+  reference.address = {roster_.self(), moves};
+  return share(reference);
+}
+
 void Holdings::send_hold(Ticket ticket, const Holding& holding) {
   const Incarnation home = holding.reference.address.home;
   const Hold message{ticket, holding.reference.end};

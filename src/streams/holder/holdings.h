@@ -40,6 +40,7 @@ class Holdings {
   Stream add(Reference reference);
   // For an end that a process has brought with it.
   Stream share(const Reference& reference);
+  Stream share_here(Reference reference, std::uint32_t moves);  // Its home is this node.
   // Calls `done` once the homes know of every holding that this node has now.
   void confirm(std::function<void()> done);
 

@@ -31,9 +31,10 @@ Handover::Handover(Roster& roster, Post& post, Homes& homes, FileSystem& files)
   });
 }
 
-void Handover::evacuate(const std::function<NodeId()>& choose) {
+void Handover::evacuate(const std::function<NodeId()>& choose, const absl::btree_set<JobId>& keep_files_of) {
   for (const auto& [id, home] : Homes::Table(homes_.all())) {
     if (home->moving_to || home->is_held_by(roster_.self())) continue;
+    if (home->open && keep_files_of.contains(home->open->job.id)) continue;
     if (const Member* to = destination(*home, choose)) offer(home, {to->node, to->since});
   }
 }

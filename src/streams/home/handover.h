@@ -13,7 +13,7 @@ class Handover {
  public:
   Handover(Roster& roster, Post& post, Homes& homes, FileSystem& files);
 
-  void evacuate(const std::function<NodeId()>& choose);
+  void evacuate(const std::function<NodeId()>& choose, const absl::btree_set<JobId>& keep_files_of = {});
   std::vector<std::string> homes_here() const;
 
  private:
