@@ -1,0 +1,44 @@
+"""What a cluster holds when no job is running. Taken before and after a campaign, the two should agree."""
+import json
+import os
+import re
+from pathlib import Path
+
+from client import vp
+
+
+def _ask(*words):
+    done = vp(*words, "--json")
+    return json.loads(done.stdout) if done.returncode == 0 else None
+
+
+def _daemon(pid):
+    folder = Path(f"/proc/{pid}")
+    links = [os.readlink(entry) for entry in (folder / "fd").iterdir()]
+    sockets = sum(link.startswith("socket:") for link in links)
+    children = [child for task in (folder / "task").iterdir() for child in (task / "children").read_text().split()]
+    names = [Path(f"/proc/{child}/comm").read_text().strip() for child in children]
+    return {"pid": pid, "sockets": sockets, "files": len(links) - sockets,
+            "programs": [name for name in names if name != "vpd-fence"],
+            "kib": int(re.search(r"RssAnon:\s*(\d+)", (folder / "status").read_text())[1])}
+
+
+def take():
+    """None if the cluster cannot tell just now. Daemons are measured only if they are on this machine."""
+    nodes, processes, jobs, metrics = _ask("nodes"), _ask("ps"), _ask("jobs"), vp("metrics").stdout
+    if None in (nodes, processes, jobs) or "vproc_nodes_unanswered 0" not in metrics:
+        return None
+    try:
+        daemons = {row["node"]: _daemon(row["pid"]) for row in _ask("cluster", "status") or [] if row["node"] and row["pid"]}
+    except FileNotFoundError:  # A descriptor was closed, or a program ended, as it was being counted.
+        return None
+    return {"not_up": [row["node"] for row in nodes if row["state"] != "up"],
+            "processes": [row for row in processes if row["pid"] != 1][:20],
+            "running_jobs": [row for row in jobs if row["state"] == "running"][:20], "listed_jobs": len(jobs),
+            "reserved_ids": sum(map(int, re.findall(r"^vproc_node_tracked_ids\S* (\d+)", metrics, re.MULTILINE))),
+            "daemons": daemons}
+
+
+def is_quiet(census):
+    return not (census["not_up"] or census["processes"] or census["running_jobs"]
+                or census["reserved_ids"] > census["listed_jobs"])

@@ -1,0 +1,29 @@
+"""The record of a campaign: one JSON object a line, each with its `event` and its time `t`."""
+import gzip
+import json
+import threading
+import time
+
+_ORIGIN = time.time() - time.monotonic()
+
+
+def now():
+    """Unix time, so that records of several machines merge, but unmoved by a later jump of the clock."""
+    return _ORIGIN + time.monotonic()
+
+
+class History:
+    def __init__(self, path):
+        self._file, self._lock = open(path, "a", buffering=1), threading.Lock()
+
+    def add(self, event, **fields):
+        with self._lock:
+            self._file.write(json.dumps({"event": event, "t": round(now(), 4), **fields}) + "\n")
+
+
+def load(*paths):
+    events = []
+    for path in paths:
+        with (gzip.open if str(path).endswith(".gz") else open)(path, "rt") as file:
+            events += map(json.loads, file)
+    return sorted(events, key=lambda event: event["t"])

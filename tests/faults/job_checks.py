@@ -1,0 +1,149 @@
+"""The promises about jobs, nodes and the cluster as a whole. See checks.py."""
+import collections
+import signal
+
+from checks import LOST, RETRYABLE, check, unless
+from record import NODE_FAILURE
+
+PROMISED = 10  # Seconds from a crash to its report.
+CRASHES = ("crash", "restart", "power loss")
+INTERRUPTED, TERMINATED, HUNG_UP = (128 + number for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP))
+STATUSES = {"crowd": 42, "family": 42, "hoppers": 42, "sender": 0, "pipeline": 0, "detached": 0, "shot": INTERRUPTED,
+            "storm": 128 + signal.SIGUSR1, "canaries": TERMINATED, "killed client": -signal.SIGKILL}
+
+
+@check
+def jobs_end_with_their_status(record):
+    """`vp run` and `vp wait` give the first process's status, and no process outlives the prompt."""
+    for job in (job for job in record.jobs.values() if job.end):
+        kind, status = job.start.kind, job.end.status
+        never_began = status == RETRYABLE and not job.texts and record.faults_between(job.start.t, job.end.t)
+        broken = record.could_lose(job) and (status == LOST or kind == "pipeline" and status != RETRYABLE)
+        yield unless(status == STATUSES[kind] or never_began or broken, f"{job} ended with {job.end}")
+        for call in job.asked("wait"):
+            if call.status != RETRYABLE:
+                wanted = job.start.wanted if kind == "detached" else HUNG_UP if status < 0 else status
+                unseen_loss = (kind == "detached" or status < 0) and record.could_die(job.start.t, call.t)
+                yield unless(call.result and (call.status == wanted or call.status == LOST and unseen_loss),
+                             f"{job} ended with {status}, but {call}")
+        for call in job.asked("ps"):
+            if hasattr(call, "afterwards"):
+                yield unless(not call.result, f"{job} left {call.result}")
+
+
+def shot_statuses(job):
+    """For each parent of a shot, what each of its children should end with."""
+    def status(k):
+        kind = (k * 7919 + job.start.seed) % 10007
+        return {0: kind % 100 + 1, 1: kind % 100 + 1, 2: kind % 100}.get(kind % 20, INTERRUPTED)
+
+    wanted, first = {"shot": [group % 100 for group in range(len(job.start.sizes))]}, 0
+    for group, size in enumerate(job.start.sizes):
+        wanted[str(group)] = [status(k) for k in range(first, first + size)]
+        first += size
+    return wanted
+
+
+@check
+def shots_collect_every_status(record):
+    """Each parent of a shot reports once, with each child's own status or a node failure."""
+    for job in (job for job in record.of_kind("shot") if job.end and job.press):
+        wanted, could_lose = shot_statuses(job), record.could_lose(job)
+        launched = job.press.counts.get("up") == sum(job.start.sizes) and job.press.counts.get("ready") == len(wanted)
+        told, reports = collections.defaultdict(dict), collections.defaultdict(list)
+        for word, parent, *rest in job.texts:
+            if word == "status":
+                told[parent][int(rest[0])] = (int(rest[1]), " ".join(rest[2:]))
+            elif word == "collected":
+                reports[parent].append(int(rest[0]))
+        yield unless(job.end.counts.get("up", 0) <= sum(job.start.sizes), f"{job}: too many workers started")
+        for parent, statuses in wanted.items():
+            if not reports[parent]:  # It died with its node, or its own `sleep` did, or it had not set its trap.
+                explained = not launched or could_lose and (
+                    parent == "shot" or not reports["shot"] or told["shot"].get(int(parent), (0,))[0] == LOST)
+                yield unless(explained, f"{job}: no report from {parent}")
+                continue
+            count, wrong = reports[parent][0], []
+            for index, own in enumerate(statuses[:count]):
+                status, reason = told[parent].get(index, (INTERRUPTED, ""))
+                lost = status == LOST and could_lose and reason in (NODE_FAILURE, "exited")
+                early = not launched and (status == TERMINATED or parent == "shot" and status == INTERRUPTED)
+                if not (status == own or lost or early):
+                    wrong.append((index, status, reason, own))
+            yield unless(len(reports[parent]) == 1 and not wrong and (count == len(statuses) or not launched),
+                         f"{job}: {parent} collected {reports[parent]} of {len(statuses)}, wrongly {wrong[:3]}")
+
+
+Canary = collections.namedtuple("Canary", "pid node perched reported")
+
+
+def canaries(record):
+    for job in record.of_kind("canaries"):
+        deaths = {child: line.t for line, child, _, _, reason in job.reaped() if reason == NODE_FAILURE}
+        for line in job.by_word["perched"]:
+            yield job, Canary(line.pid, int(line.rest[0]), line.t, deaths.get(line.pid))
+
+
+def crash_reports(record):
+    """For each crash of a node that held a canary: the fault, the seconds to the report, and whether the 10 s applied."""
+    crashes = collections.defaultdict(list)
+    for fault in record.faults:
+        for node in fault.nodes if fault.kind in CRASHES else []:
+            crashes[node].append(fault)
+    for job, canary in canaries(record):
+        end = canary.reported or (job.press.t if job.press else record.end)
+        fault = next((fault for fault in crashes[canary.node] if canary.perched < fault.start < end), None)
+        if fault and (canary.reported or end > fault.start + PROMISED):
+            applies = not record.lacked_majority(fault.start, min(end, fault.start + PROMISED))
+            yield fault, canary, end - fault.start, applies
+
+
+@check
+def crashes_are_reported_in_time(record):
+    """Within 10 s while a majority of the coordinators and of etcd lives, and in the end in any case."""
+    for fault, canary, seconds, applies in crash_reports(record):
+        yield unless(canary.reported and (seconds <= PROMISED or not applies), f"{seconds:.1f} s for {canary} after {fault}")
+
+
+@check
+def no_healthy_node_dies(record):
+    """A node is declared dead only after a fault of its own: not for a short pause, a stall, or others' faults."""
+    for _, canary in canaries(record):
+        if canary.reported:
+            yield unless(record.could_die(canary.perched, canary.reported, canary.node), f"{canary} died of nothing")
+    yield from (f"{death.name} died by itself before {death.t}" for death in record.events["daemon died"])
+
+
+@check
+def everything_finishes(record):
+    """Once the faults stop, each call is answered and each job ends: so no fork escaped its group's signal."""
+    yield from (f"still waiting for {hang.what}" for hang in record.events["hang"])
+    yield from (unless(job.end, f"{job} never ended") for job in record.jobs.values())
+
+
+@check
+def nothing_is_left(record):
+    """At the end all nodes are up, and hold no process, job, real program or ID but those of the listed jobs."""
+    for census in record.events["census"]:
+        programs = {node: daemon["programs"] for node, daemon in census.daemons.items() if daemon["programs"]}
+        for what in (census.not_up, census.processes, census.running_jobs, programs):
+            yield unless(not what, f"{census.name}: {what}")
+        yield unless(census.reserved_ids <= census.listed_jobs,
+                     f"{census.name}: {census.reserved_ids} IDs are reserved, for {census.listed_jobs} jobs")
+
+
+def long_lived_daemons(record):
+    """Each daemon that lived through a soak: its node, and its measures before and after."""
+    censuses = {census.name: census.daemons for census in record.events["census"]}
+    return [(node, censuses["before"][node], after) for node, after in censuses.get("after soak", {}).items()
+            if censuses["before"][node]["pid"] == after["pid"]]
+
+
+@check
+def nothing_leaks(record):
+    """After a soak a daemon has no more files than before, two sockets a peer at most, and its memory is within
+    a quarter and 2 MiB (a coordinator's 1,000 job records) of where it was."""
+    for node, before, after in long_lived_daemons(record):
+        peers = len(record.events["census"][-1].daemons)
+        yield unless(after["files"] <= before["files"] and after["sockets"] <= 2 * peers + 8
+                     and after["kib"] <= 1.25 * before["kib"] + 2048, f"node {node} went from {before} to {after}")

@@ -1,0 +1,266 @@
+"""Faults, singly and overlapping. It signals the daemons that `vp cluster status` names, and cuts with `vp cluster`."""
+import contextlib
+import glob
+import json
+import os
+import resource
+import signal
+import subprocess
+import threading
+import time
+from pathlib import Path
+
+from client import must, vp
+from history import now
+
+# The moments that workloads offer. The other aims need no workload.
+MOMENTS = ("origin", "origin and surrogate", "group leader", "move source", "move destination", "relay",
+           "client's node", "mid-launch", "mid-Ctrl-C")
+ON_ONE_MACHINE = ("crash", "crash", "restart", "short pause", "long pause")
+NODE_FAULTS = (*ON_ONE_MACHINE, "partition", "one-way partition", "broken link", "delay", "loss")
+FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
+ETCD = ("etcd1", "etcd2", "etcd3")
+
+
+def listed(nodes):
+    return ",".join(map(str, nodes))
+
+
+def daemons():
+    """Each node's and etcd member's PID, or None."""
+    return {row["node"] or row["name"]: row["pid"] for row in json.loads(must("cluster", "status", "--json"))}
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    except OSError:
+        return False
+
+
+class Nemesis:
+    def __init__(self, history, rng, spared, folder):
+        self.history, self.rng, self.spared, self.folder = history, rng, set(spared), folder
+        self.pids = daemons()
+        self.nodes = [name for name in self.pids if name not in ETCD]
+        self.coordinators, self.count = [], 0
+        self._lock, self._network_lock = threading.Lock(), threading.Lock()
+        self._busy, self._paused, self._cuts, self._armed, self._threads = set(), set(), [], {}, []
+        self._with_false_clock = set()
+
+    # Choosing
+
+    def campaign(self, faults, seconds, wide=True):
+        """Bursts of overlapping faults, and between them a lull with a single one. `wide` adds those of the whole cluster."""
+        deck, start, first = [], now(), self.count
+        rounds = max(1, round(seconds / 30))
+        wide_faults = [self._tenth, self._lose_quorum, self._stall, self._two_coordinators, self._coordinator_and_etcd]
+        self.rng.shuffle(wide_faults)
+        for turn in range(rounds):
+            begin, length = start + seconds * turn / rounds, seconds / rounds
+            wanted = first + -(-faults * (turn + 1) // rounds)
+            gap = 0.5 * length / max(1, wanted - self.count)
+            if wide:
+                threading.Timer(self.rng.uniform(0, 0.4 * length), wide_faults[turn % len(wide_faults)]).start()
+            while self.count < wanted:
+                deck = deck or self._shuffled_deck(wide)
+                deck.pop()()
+                time.sleep(gap * self.rng.uniform(0.2, 1.6))
+            self._armed.clear()
+            time.sleep(max(0, begin + length - now()))
+        self.settle()
+
+    def _shuffled_deck(self, wide):
+        rng = self.rng
+        if not wide:
+            return [lambda: self.strike(rng.choice(ON_ONE_MACHINE), "any", [rng.choice(self.nodes)])]
+        deck = [lambda aim=aim: self._armed.update({aim: rng.choice(NODE_FAULTS)}) for aim in MOMENTS]
+        deck += [lambda kind=kind: self.strike(kind, "any", [rng.choice(self.nodes)])
+                 for kind in (*NODE_FAULTS, "full disk")]
+        deck += [lambda: self.strike(rng.choice(NODE_FAULTS), "coordinator", self._some(self.coordinators, 1)),
+                 lambda: self.strike("clock jump", "any", self._some(self._with_false_clock, 1)),
+                 lambda: self.strike(rng.choice(("crash", "long pause", "wipe", "full disk")), "etcd leader",
+                                     self._etcd_leader())]
+        rng.shuffle(deck)
+        return deck
+
+    def _some(self, names, count):
+        names = sorted(set(names) - self.spared - self._busy)
+        return self.rng.sample(names, min(count, len(names)))
+
+    def _etcd_leader(self):
+        if not self._busy.isdisjoint(ETCD):
+            return []
+        done = subprocess.run(["etcdctl", "--endpoints", listed(f"unix://{name}:2379" for name in ETCD), "endpoint",
+                               "status", "-w", "json"], cwd=self.folder / "private", capture_output=True, text=True)
+        return [name for row in json.loads(done.stdout or "[]") or [] for name in ETCD
+                if name in row["Endpoint"] and row["Status"]["header"]["member_id"] == row["Status"].get("leader")]
+
+    def offer(self, aim, node):
+        """A workload says that `node` is, just now, what `aim` names."""
+        if node in self.pids and node not in self.spared and (kind := self._armed.pop(aim, None)):
+            if aim == "origin and surrogate":  # The surrogate is struck as it takes over.
+                self.strike("crash", "origin", [node])
+                heir = self.nodes[(self.nodes.index(node) + 1) % len(self.nodes)]
+                self._in_background(lambda: (time.sleep(4.2), self.strike(kind, "surrogate", [heir])))
+            else:
+                self.strike(kind, aim, [node])
+
+    def _tenth(self):
+        self.strike(self.rng.choice(("crash", "partition", "long pause")), "a tenth",
+                    self._some(self.nodes, max(2, len(self.nodes) // 10)))
+
+    def _lose_quorum(self):
+        self.strike(self.rng.choice(("crash", "long pause")), "etcd's quorum", self._some(ETCD, 2))
+
+    def _two_coordinators(self):
+        self.strike(self.rng.choice(("crash", "partition")), "two coordinators", self._some(self.coordinators, 2))
+
+    def _coordinator_and_etcd(self):
+        self.strike("crash", "coordinator and etcd leader",
+                    self._some(self.coordinators, 1) + self._some(self.nodes, 1) + self._etcd_leader())
+
+    def _stall(self):
+        self._begin("stall", "everything", list(self.pids), self._stalled(), self.rng.uniform(5, 12))
+
+    # Striking
+
+    def strike(self, kind, aim, names):
+        """Begins the fault before it returns, and ends it later. Nothing is under two faults at once, but for a stall."""
+        with self._lock:
+            names = sorted(set(names) - self.spared - self._busy, key=str)
+            self._busy.update(names)
+        if not names:
+            return
+        rng, where = self.rng, listed(names)
+        fault, seconds = {
+            "crash": lambda: (self._crashed(names), rng.uniform(5, 11)),
+            "restart": lambda: (self._crashed(names), rng.uniform(0, 2)),
+            "wipe": lambda: (self._crashed(names, "--wipe"), rng.uniform(0, 3)),
+            "short pause": lambda: (self._frozen(names), rng.uniform(0.2, 2)),
+            "long pause": lambda: (self._frozen(names), rng.uniform(3, 9)),
+            "partition": lambda: (self._cut("partition", where), rng.uniform(1, 9)),
+            "one-way partition": lambda: (self._cut("partition", where, "--one-way"), rng.uniform(1, 9)),
+            "broken link": lambda: (self._cut("partition", where, "--from", self._half(names)), rng.uniform(2, 9)),
+            "delay": lambda: (self._cut("degrade", where, "--delay", rng.choice((20, 100, 400))), rng.uniform(2, 9)),
+            "loss": lambda: (self._cut("degrade", where, "--loss", rng.choice((5, 20, 40))), rng.uniform(2, 9)),
+            "full disk": lambda: (self._unable_to_write(names), rng.uniform(3, 9)),
+            "clock jump": lambda: (self._clock_moved(names), rng.uniform(2, 9)),
+        }[kind]()
+        self._begin(kind, aim, names, fault, seconds)
+
+    def _half(self, names):
+        """The far side of a partial partition. It spares the coordinators, whose loss would make it a full one."""
+        others = sorted(set(self.nodes) - {*names, *self.coordinators} - self.spared)
+        return listed(self.rng.sample(others, (len(others) + 1) // 2))
+
+    def _begin(self, kind, aim, names, fault, seconds):
+        start, stack = now(), contextlib.ExitStack()
+        self.count += 1
+        stack.enter_context(fault)
+
+        def end():
+            time.sleep(seconds)
+            stack.close()
+            self.history.add("fault", kind=kind, aim=aim, start=start, nodes=[n for n in names if n not in ETCD],
+                             etcd=[name for name in names if name in ETCD])
+            if kind != "stall":
+                self._busy.difference_update(names)
+        self._in_background(end)
+
+    def _in_background(self, work):
+        thread = threading.Thread(target=work, daemon=True)
+        thread.start()
+        self._threads.append(thread)
+
+    def settle(self):
+        while self._threads:
+            self._threads.pop().join()
+        self.note_deaths(self.pids)
+
+    def note_deaths(self, names):
+        for name in names:
+            if not is_running(self.pids[name]):
+                self.history.add("daemon died", name=name)
+
+    def _signal(self, names, number):
+        for name in names:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(self.pids[name], number)
+
+    def _restart(self, names, *options):
+        plain = [name for name in names if name not in self._with_false_clock]
+        batches = [(plain, None)] + [([name], self._false_clock(name)) for name in names if name not in plain]
+        for batch, environment in batches:
+            while batch and vp("cluster", "restart", "--no-wait", *options, *batch, env=environment).returncode != 0:
+                time.sleep(1)  # An etcd member can be replaced only while the other two run.
+        found = daemons()
+        self.pids.update({name: found[name] or self.pids[name] for name in names})
+
+    @contextlib.contextmanager
+    def _crashed(self, names, *options):
+        self.note_deaths(names)
+        self._signal(names, signal.SIGKILL)
+        yield
+        self._restart(names, *options)
+
+    @contextlib.contextmanager
+    def _frozen(self, names):
+        self._paused.update(names)
+        self._signal(names, signal.SIGSTOP)
+        yield
+        self._paused.difference_update(names)
+        self._signal(names, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def _stalled(self):
+        self._signal(self.pids, signal.SIGSTOP)
+        yield
+        self._signal([name for name in self.pids if name not in self._paused], signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def _cut(self, *words):
+        with self._network_lock:
+            must("cluster", *words)
+            self._cuts.append(words)
+        yield
+        with self._network_lock:  # Healing undoes every cut, so the others are made again.
+            self._cuts.remove(words)
+            must("cluster", "heal")
+            for other in self._cuts:
+                must("cluster", *other)
+
+    @contextlib.contextmanager
+    def _unable_to_write(self, names):
+        """Every write to a file fails, which needs no privilege. etcd's answer to that is to exit."""
+        def limit(size):
+            for name in names:
+                with contextlib.suppress(ProcessLookupError):
+                    resource.prlimit(self.pids[name], resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+        limit(0)
+        yield
+        limit(resource.RLIM_INFINITY)
+        self._restart([name for name in names if name in ETCD])
+
+    def _clock_file(self, node):
+        return self.folder.parent / f"clock-{node}"
+
+    def _false_clock(self, node):
+        return {**os.environ, "LD_PRELOAD": FAKETIME, "FAKETIME_TIMESTAMP_FILE": str(self._clock_file(node)),
+                "FAKETIME_CACHE_DURATION": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1", "NO_FAKE_STAT": "1"}
+
+    def give_false_clocks(self, nodes):
+        """Starts these nodes again under libfaketime, so that their wall clocks can jump and the machine's need not."""
+        assert FAKETIME, "clock jumps need the package libfaketime"
+        for node in nodes:
+            self._clock_file(node).write_text("+0\n")
+            self._with_false_clock.add(node)
+        self._restart(nodes)
+
+    @contextlib.contextmanager
+    def _clock_moved(self, names):
+        for node in names:
+            self._clock_file(node).write_text(self.rng.choice(("+30", "-30", "+2h", "-2h")) + "\n")
+        yield
+        for node in names:
+            self._clock_file(node).write_text("+0\n")
