@@ -65,11 +65,16 @@ void FarmService::watch(const ClientCall<WatchEvents>& call) {
 
 observe::Measures FarmService::measure() const {
   const LinkCounters& links = node_.links().counters();
+  const auto tables = node_.kernel().census();
+  std::size_t entries = 0;
+  for (const auto& [name, size] : tables) entries += size;
   return {{"arrivals_total", events_.arrivals()},
           {"balancer_moves_total", node_.balance().balancer().moves_made()},
           {"children_lost_total", events_.losses()},
           {"pieces_sent_total", links.pieces_sent},
           {"pieces_resent_total", links.pieces_resent},
+          {"tracked_ids", tables.at("records")},
+          {"table_entries", entries},
           {"clients", sessions_.count()}};
 }
 

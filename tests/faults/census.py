@@ -23,6 +23,12 @@ def _daemon(pid):
             "kib": int(re.search(r"RssAnon:\s*(\d+)", (folder / "status").read_text())[1])}
 
 
+def _total(metrics, name):
+    values = re.findall(rf"^vproc_node_{name}\S* (\d+)", metrics, re.MULTILINE)
+    assert values, f"vp metrics has no {name}"
+    return sum(map(int, values))
+
+
 def take():
     """None if the cluster cannot tell just now. Daemons are measured only if they are on this machine."""
     nodes, processes, jobs, metrics = _ask("nodes"), _ask("ps"), _ask("jobs"), vp("metrics").stdout
@@ -35,10 +41,10 @@ def take():
     return {"not_up": [row["node"] for row in nodes if row["state"] != "up"],
             "processes": [row for row in processes if row["pid"] != 1][:20],
             "running_jobs": [row for row in jobs if row["state"] == "running"][:20], "listed_jobs": len(jobs),
-            "reserved_ids": sum(map(int, re.findall(r"^vproc_node_tracked_ids\S* (\d+)", metrics, re.MULTILINE))),
+            "reserved_ids": _total(metrics, "tracked_ids"), "table_entries": _total(metrics, "table_entries"),
             "daemons": daemons}
 
 
 def is_quiet(census):
     return not (census["not_up"] or census["processes"] or census["running_jobs"]
-                or census["reserved_ids"] > census["listed_jobs"])
+                or census["reserved_ids"] != census["listed_jobs"])

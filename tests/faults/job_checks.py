@@ -128,7 +128,7 @@ def nothing_is_left(record):
         programs = {node: daemon["programs"] for node, daemon in census.daemons.items() if daemon["programs"]}
         for what in (census.not_up, census.processes, census.running_jobs, programs):
             yield unless(not what, f"{census.name}: {what}")
-        yield unless(census.reserved_ids <= census.listed_jobs,
+        yield unless(census.reserved_ids == census.listed_jobs,
                      f"{census.name}: {census.reserved_ids} IDs are reserved, for {census.listed_jobs} jobs")
 
 

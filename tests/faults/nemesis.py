@@ -31,6 +31,16 @@ def daemons():
     return {row["node"] or row["name"]: row["pid"] for row in json.loads(must("cluster", "status", "--json"))}
 
 
+def surrogate_of(origin, nodes):
+    """No command names a surrogate, so this repeats the core's choice. If they came to differ, only the aim would suffer."""
+    def score(node):
+        x = origin << 16 | node
+        x = (x ^ x >> 31) * 0x9e3779b97f4a7c15 % 2 ** 64
+        x = (x ^ x >> 29) * 0xbf58476d1ce4e5b9 % 2 ** 64
+        return x ^ x >> 32
+    return max(nodes, key=score)
+
+
 def is_running(pid):
     try:
         return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
@@ -101,7 +111,7 @@ class Nemesis:
         if node in self.pids and node not in self.spared and (kind := self._armed.pop(aim, None)):
             if aim == "origin and surrogate":  # The surrogate is struck as it takes over.
                 self.strike("crash", "origin", [node])
-                heir = self.nodes[(self.nodes.index(node) + 1) % len(self.nodes)]
+                heir = surrogate_of(node, set(self.nodes) - self._busy)
                 self._in_background(lambda: (time.sleep(4.2), self.strike(kind, "surrogate", [heir])))
             else:
                 self.strike(kind, aim, [node])

@@ -43,6 +43,9 @@ def judge(folders):
     for name, points in times.items():
         seconds = sorted(seconds for _, seconds in points)
         print(f"{name:>20}: {len(seconds):6} times, median {seconds[len(seconds) // 2]:.3f} s, worst {seconds[-1]:.3f} s")
+    for census in record.events["census"]:
+        print(f"{census.name}: {census.listed_jobs} listed jobs, {census.reserved_ids} reserved IDs, "
+              f"{census.table_entries} entries in the core's tables")
     for node, before, after in job_checks.long_lived_daemons(record):
         print(f"node {node}: " + ", ".join(f"{what} {before[what]} to {after[what]}" for what in ("kib", "files", "sockets")))
     broken = 0

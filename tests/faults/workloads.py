@@ -13,7 +13,7 @@ SHOT = Path(__file__).resolve().parents[2] / "bench/shot.sh"
 CLIENT_SIGNALS, PROCESS_SIGNALS = ("USR1", "USR2", "ALRM"), ("URG", "VTALRM", "PROF")
 # No check depends on how fast a loaded machine runs traps, so the grace is out of the way.
 NO_GRACE = ("--grace", 3600)
-RELAY_BLOCK = 32
+RELAY_BLOCK = 32  # A group signal passes through the first node of each such block.
 
 
 def uneven(rng, total, parts, skew=1.0):
@@ -57,8 +57,7 @@ class Episodes:
 
     def _offer_relay(self, rows):
         if rows:
-            block = self.rng.choice(rows)["node"] // RELAY_BLOCK
-            self.offer("relay", min(row["node"] for row in rows if row["node"] // RELAY_BLOCK == block))
+            self.offer("relay", max(1, self.rng.choice(rows)["node"] // RELAY_BLOCK * RELAY_BLOCK))
 
     def _interrupt(self, run, rows):
         run.press()

@@ -16,6 +16,9 @@ constexpr std::pair<std::string_view, std::string_view> node_measures[] = {
     {"children_lost_total", "Children of the node's processes that were killed by node failure."},
     {"pieces_sent_total", "Pieces of messages sent to other nodes."},
     {"pieces_resent_total", "Pieces that had to be sent again."},
+    {"tracked_ids", "IDs that the node keeps from reuse, for a process, group, session or listed job."},
+    {"table_entries",
+     "Entries in all the tables of the node's core. With no job running, only listed jobs have any."},
     {"clients", "Clients connected to the node."},
 };
 

@@ -1,0 +1,15 @@
+.PHONY: faults faults-farm faults-soak faults-silent-origin faults-programs
+
+# For example: make faults FAULTS='--seed 7 --transport tls'. See docs/promises.md.
+faults: SIZE = default
+faults-farm: SIZE = farm
+faults-soak: SIZE = soak
+faults faults-farm faults-soak: faults-programs
+	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/campaign.py run $(SIZE) --folder $(BUILD)/$@ $(FAULTS)
+
+faults-silent-origin: all
+	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/silent_origin.py $(FAULTS)
+
+faults-programs: all
+	@tools/install-packages tools/packages/test.txt
+	cmake --build $(BUILD) --target witness
