@@ -103,17 +103,15 @@ void Foreground::on_failure(const client::Failure& failure) {
   if (failure.error == Error::outcome_unknown && start_ && job_) {
     return send_attach();
   }
-  if (failure.error == Error::no_such_process && attached_once_) return hang_up_unlisted();
+  if (failure.error == Error::no_such_process && attached_once_) {
+    status_ = complain(
+        try_again, "the job's node was lost, and the job is not listed: it never began, or ended long ago");
+    return;
+  }
   status_ = report(failure, job_ ? fmt::format("job {}", job_->number) : "cannot start the job");
   if (failure.error != Error::outcome_unknown) return;
   warn(job_ ? fmt::format("'vp wait {}' will give its status", job_->number)
             : "it may have begun, and if so is being hung up: see 'vp jobs'");
-}
-
-// The node died before it had listed the job. So did the first process, but its children may be elsewhere.
-void Foreground::hang_up_unlisted() {
-  cluster_.start(client::SendSignal{{client::random_name(), 1}, Scope::of(*job_), SIGKILL},
-                 [this](const auto&) { on_answer(Status::node_failure()); });
 }
 
 void Foreground::change_node(std::function<void()> then) {

@@ -32,7 +32,6 @@ class Foreground {
   void on_event(const client::JobEvent& event);
   void on_answer(const client::Answer<Status>& answer);
   void on_failure(const client::Failure& failure);
-  void hang_up_unlisted();
   void change_node(std::function<void()> then);
   bool shell_is_reading() const;
   std::optional<Pgid> offer_to_foreground(int signal);

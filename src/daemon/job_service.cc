@@ -66,13 +66,20 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (!leader) return call.fail(leader.error());
 
   const JobId job = (*leader)->job().id;
+  // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
+  // only record of a job that has shown its ID and has children elsewhere.
+  node_.kernel().hold_back(job);
+  const auto begin = [this, job] { node_.kernel().let_go(job); };
   if (request.detached) {
-    return ledger_.open(
-        job, caller.uid, std::move(request.command), request.grace, std::nullopt,
-        [call, attached = Attached{job, request.grace}] { call.send(attached), call.reply(); });
+    return ledger_.open(job, caller.uid, std::move(request.command), request.grace, std::nullopt,
+                        [begin, call, attached = Attached{job, request.grace}] {
+                          begin();
+                          call.send(attached);
+                          call.reply();
+                        });
   }
   ledger_.open(job, caller.uid, std::move(request.command), request.grace,
-               static_cast<std::uint64_t>(request.client), [] {});
+               static_cast<std::uint64_t>(request.client), begin);
   seats_.seat_first(session, request.client, job, request.grace, call.as<AttachJob>());
 }
 

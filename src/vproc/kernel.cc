@@ -43,6 +43,15 @@ Result<Vproc*> Kernel::start_job(Job job, std::unique_ptr<Pproc> leader) {
   return core_->children.start_job(std::move(job), std::move(leader));
 }
 
+void Kernel::hold_back(JobId job) { core_->residents.find(leader_of(job))->held_back = true; }
+
+void Kernel::let_go(JobId job) {
+  Resident* leader = core_->residents.find(leader_of(job));
+  if (leader == nullptr) return;
+  leader->held_back = false;
+  leader->wake();
+}
+
 void Kernel::reserve(JobId job) { core_->claims.hold({leader_of(job), Role::listed}); }
 
 void Kernel::unreserve(JobId job) { core_->claims.release({leader_of(job), Role::listed}); }

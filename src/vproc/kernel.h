@@ -71,6 +71,9 @@ class Kernel {
   // Starts a job, in a new session and group. `job.id` is filled in. The leader first runs in a later
   // `run`, so the caller can still reserve the ID.
   Result<Vproc*> start_job(Job job, std::unique_ptr<Pproc> leader);
+  // Keeps the leader of a job that has only just been started from running. Signals still reach it.
+  void hold_back(JobId job);
+  void let_go(JobId job);
   // Keeps a job's ID from being reused, while this node lives. Calls are counted.
   void reserve(JobId job);
   void unreserve(JobId job);

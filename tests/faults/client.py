@@ -151,7 +151,7 @@ class Run:
         return self.insist("ps", "--job", self.job, "--json", digest=digest, **facts)[1] or []
 
     def press(self, number=signal.SIGINT):
-        self.note("press", signal=number.name, counts=self.counts)
+        self.note("press", signal=number.name, counts=self.counts, last_heard=self.last_heard)
         self.process.send_signal(number)
 
     def finish(self):

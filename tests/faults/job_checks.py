@@ -32,23 +32,24 @@ def jobs_end_with_their_status(record):
 
 
 def shot_statuses(job):
-    """For each parent of a shot, what each of its children should end with."""
-    def status(k):
-        kind = (k * 7919 + job.start.seed) % 10007
-        return {0: kind % 100 + 1, 1: kind % 100 + 1, 2: kind % 100}.get(kind % 20, INTERRUPTED)
-
-    wanted, first = {"shot": [group % 100 for group in range(len(job.start.sizes))]}, 0
+    """For each parent of a shot, what each of its children should end with, and which ones exit by themselves."""
+    wanted, leavers, first = {"shot": [group % 100 for group in range(len(job.start.sizes))]}, {"shot": ()}, 0
     for group, size in enumerate(job.start.sizes):
-        wanted[str(group)] = [status(k) for k in range(first, first + size)]
+        kinds = [(k * 7919 + job.start.seed) % 10007 for k in range(first, first + size)]
+        wanted[str(group)] = [{0: kind % 100 + 1, 1: kind % 100 + 1, 2: kind % 100}.get(kind % 20, INTERRUPTED)
+                              for kind in kinds]
+        leavers[str(group)] = {index for index, kind in enumerate(kinds) if kind % 20 == 2}
         first += size
-    return wanted
+    return wanted, leavers
 
 
 @check
 def shots_collect_every_status(record):
     """Each parent of a shot reports once, with each child's own status or a node failure."""
     for job in (job for job in record.of_kind("shot") if job.end and job.press):
-        wanted, could_lose = shot_statuses(job), record.could_lose(job)
+        (wanted, leavers), could_lose = shot_statuses(job), record.could_lose(job)
+        # Some workers say "up" and then exit. The main job gives them half a second, in which no fault delays them.
+        hurried = job.press.t < job.press.last_heard + 0.5 or record.faults_between(job.start.t, job.press.t, 2)
         launched = job.press.counts.get("up") == sum(job.start.sizes) and job.press.counts.get("ready") == len(wanted)
         told, reports = collections.defaultdict(dict), collections.defaultdict(list)
         for word, parent, *rest in job.texts:
@@ -68,7 +69,8 @@ def shots_collect_every_status(record):
                 status, reason = told[parent].get(index, (INTERRUPTED, ""))
                 lost = status == LOST and could_lose and reason in (NODE_FAILURE, "exited")
                 early = not launched and (status == TERMINATED or parent == "shot" and status == INTERRUPTED)
-                if not (status == own or lost or early):
+                caught_leaving = hurried and status == TERMINATED and index in leavers[parent]
+                if not (status == own or lost or early or caught_leaving):
                     wrong.append((index, status, reason, own))
             yield unless(len(reports[parent]) == 1 and not wrong and (count == len(statuses) or not launched),
                          f"{job}: {parent} collected {reports[parent]} of {len(statuses)}, wrongly {wrong[:3]}")

@@ -20,8 +20,8 @@ ChildTable& Resident::child_table() {
 bool Resident::is_in(Scope scope) const { return scope.includes(pv.pid, pv.pgid, pv.sid, pv.job); }
 
 bool Resident::is_pinned() const {
-  return changing_group || asking_to_stop || next_pproc != nullptr || core.children.has_doubts(*this) ||
-         core.waves.may_have_refused(*this);
+  return changing_group || asking_to_stop || held_back || next_pproc != nullptr ||
+         core.children.has_doubts(*this) || core.waves.may_have_refused(*this);
 }
 
 NodeId Resident::node() const { return core.roster.here(); }

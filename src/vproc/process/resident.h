@@ -82,6 +82,7 @@ class Resident final : public Vproc, public Runnable {
   bool claims_stopped = false;
   bool changing_group = false;  // It does not move meanwhile.
   bool asking_to_stop = false;  // It does not run until we know whether its group is orphaned.
+  bool held_back = false;       // A job's leader, which neither runs nor moves until Kernel::let_go.
 
   // Last, so that they are destroyed while the rest can still answer them.
   std::unique_ptr<Pproc> pproc, next_pproc;

@@ -55,7 +55,7 @@ void Scheduler::step(Resident& resident) {
   core_.signals.take_default_actions(resident);
   if (resident.dying) return core_.exits.finish(resident);
   if (resident.residency == Residency::frozen) return core_.moves.advance(resident);
-  if (resident.residency != Residency::settled) return;
+  if (resident.residency != Residency::settled || resident.held_back) return;
 
   const bool held = resident.must_yield();
   if (std::exchange(resident.pproc_stopped, held) != held) {
