@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "sim/model/world.h"
 

@@ -1,6 +1,6 @@
 #include "sim/probe/probe.h"
 
-#include "base/invariant.h"
+#include "base/callbacks.h"
 
 namespace vproc::sim {
 

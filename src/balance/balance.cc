@@ -87,7 +87,7 @@ void Balance::order_drain(NodeId node, bool draining, Progress done) {
 DrainProgress Balance::obey(const DrainOrder& order) {
   set_draining_(order.draining);
   if (order.draining) return drain_.progress();
-  if (!roster_.find(roster_.here())->draining) return {};
+  if (!roster_.is_draining(roster_.here())) return {};
   return {.waiting_for = "the coordinators to open it to work"};
 }
 

@@ -116,7 +116,7 @@ bool Balancer::ask_for_room(Weight weight) {
 
 // Never so much that this node ends up heavier than the asker, or the move would be made again in reverse.
 std::uint32_t Balancer::room_for(const AskRoom& ask) {
-  if (!settings_.enabled || roster_.find(roster_.here())->draining) return 0;
+  if (!settings_.enabled || roster_.is_draining(roster_.here())) return 0;
   std::erase_if(promises_, [&](const Promise& promise) { return promise.until <= timers_.now(); });
   Load expected = load();
   for (const Promise& promise : promises_) {

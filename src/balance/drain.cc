@@ -35,7 +35,7 @@ Drain::Drain(Roster& roster, Timers& timers, Barrier& barrier, Residents& reside
   });
 }
 
-bool Drain::is_draining() const { return roster_.find(roster_.here())->draining; }
+bool Drain::is_draining() const { return roster_.is_draining(roster_.here()); }
 
 void Drain::step() { next_step_.set(progress().waiting_for.empty() ? idle_pace : busy_pace); }
 
@@ -94,7 +94,7 @@ DrainProgress Drain::move_processes() {
 void Drain::start_moves() {
   if (std::exchange(starting_moves_, true)) return;  // A move may be answered inside its call.
   while (!queue_.empty() && moving_.size() < moves_at_once) {
-    if (left_for_destination_ == 0 || !placer_.accepts_work(destination_)) {
+    if (left_for_destination_ == 0 || !roster_.accepts_work(destination_)) {
       destination_ = placer_.next_peer();
       left_for_destination_ = moves_per_destination;
     }
@@ -127,7 +127,7 @@ DrainProgress Drain::hand_over_coordination() const {
   const View& view = roster_.view();
   const auto coordinates = [&](NodeId node) { return std::ranges::count(view.coordinators, node) != 0; };
   if (!coordinates(roster_.here())) return {};
-  const auto is_open = [&](NodeId node) { return placer_.accepts_work(node); };
+  const auto is_open = [&](NodeId node) { return roster_.accepts_work(node); };
   const auto could_replace = [&](const Member& member) {
     return is_open(member.node) && !coordinates(member.node);
   };

@@ -29,11 +29,6 @@ void Placer::list_open_nodes() {
   }
 }
 
-bool Placer::accepts_work(NodeId node) const {
-  const Member* member = roster_.find(node);
-  return member != nullptr && !member->draining && !roster_.is_suspect(node);
-}
-
 Placer::Tour Placer::new_tour() {
   return {.position = static_cast<std::uint32_t>(random_()), .stride = strides[random_() % strides.size()]};
 }
@@ -72,12 +67,13 @@ Placer::Run& Placer::run_of(Pid parent) {
 
 NodeId Placer::place_automatically(const Birth& birth) {
   Run& run = run_of(birth.parent);
-  const bool still_good = accepts_work(run.node) && !crowded_.test(number_of(run.node));
+  const bool still_good = roster_.accepts_work(run.node) && !crowded_.test(number_of(run.node));
   // An only child follows its predecessor, whose node has the code and an open link.
   if (birth.family == 1 && still_good) return run.node;
   // The node of a job's leader takes its turn once every other has had a child.
   const bool our_turn = run.placed++ == open_peers_.size() && birth.parent_share == whole_farm;
-  if (our_turn && birth.family > open_peers_.size() && accepts_work(roster_.here())) return roster_.here();
+  if (our_turn && birth.family > open_peers_.size() && roster_.accepts_work(roster_.here()))
+    return roster_.here();
   // A leader is likely to have many children, whose reports should not all go to one node.
   if (birth.leads_group || run.left == 0 || !still_good) {
     run.node = advance(run.tour);

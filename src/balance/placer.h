@@ -24,7 +24,6 @@ class Placer {
 
   // Nodes that carry well over their share. They are passed over while others are at hand.
   void set_crowded(const NodeSet& crowded) { crowded_ = crowded; }
-  bool accepts_work(NodeId node) const;
 
  private:
   // A tour of the open nodes in a shuffled order, which visits each once before it repeats any.

@@ -23,13 +23,6 @@ struct RareBranch {
 template <class Site>
 inline RareBranch rare_branch{Site::name()};
 
-template <class... Handlers>
-struct Overloaded : Handlers... {
-  using Handlers::operator()...;
-};
-template <class... Handlers>
-Overloaded(Handlers...) -> Overloaded<Handlers...>;
-
 }  // namespace vproc
 
 // Never for input: what a script, client or peer sends must not be able to trip one.

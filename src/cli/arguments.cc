@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 #include <pwd.h>
 
-#include <charconv>
 #include <map>
 
+#include "base/numbers.h"
 #include "client/job_requests.h"
 
 namespace vproc::cli {
@@ -13,9 +13,8 @@ namespace vproc::cli {
 using Seconds = std::chrono::duration<double>;
 
 std::optional<Pid> parse_id(std::string_view text) {
-  std::int32_t number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  if (error != std::errc() || end != text.end() || number <= 0) return std::nullopt;
+  const std::int32_t number = parse_integer<std::int32_t>(text).value_or(0);
+  if (number <= 0) return std::nullopt;
   return Pid{static_cast<std::uint32_t>(number)};
 }
 

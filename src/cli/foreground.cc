@@ -5,6 +5,7 @@
 #include <cstring>
 #include <thread>
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "cli/report.h"
 #include "cli/table.h"

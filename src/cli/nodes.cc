@@ -13,8 +13,8 @@ int list_nodes(bool json) {
   if (!nodes) return report(nodes.error());
   Table table({"node", "state", "machine", "processes", "load", "role"}, json);
   for (const NodeRow& row : *nodes) {
-    table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes,
-               row.load.busy / double{Load::one_core}, row.coordinator ? "coordinator" : "worker"});
+    table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes, row.load.cores(),
+               row.coordinator ? "coordinator" : "worker"});
   }
   table.print();
   return success;

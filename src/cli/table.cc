@@ -7,6 +7,7 @@
 #include <cstdio>
 #include <nlohmann/json.hpp>
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 
 namespace vproc::cli {

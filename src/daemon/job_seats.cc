@@ -39,11 +39,6 @@ struct JobSeats::Vacancy {
   std::unique_ptr<Timer> timer;
 };
 
-bool is_draining(const Roster& roster) {
-  const Member* self = roster.find(roster.here());
-  return self != nullptr && self->draining;
-}
-
 JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts)
     : node_(sessions.node()), ledger_(ledger), streams_(streams), interrupts_(interrupts) {
   sessions.on<client::StreamFrame>(
@@ -150,7 +145,7 @@ void JobSeats::locate_client(JobId job, std::function<void(ClientPlace)> done) {
 }
 
 void JobSeats::send_away_if_draining() {
-  if (!is_draining(node_.roster())) return;
+  if (!node_.roster().is_draining(node_.roster().here())) return;
   for (const auto& [session, seat] : seats_) {
     if (!std::exchange(seat->sent_away, true)) seat->call.send(client::Draining{});
   }

@@ -54,6 +54,4 @@ class JobSeats {
   std::list<Vacancy> vacancies_;
 };
 
-bool is_draining(const Roster& roster);
-
 }  // namespace vproc

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/callbacks.h"
 #include "daemon/process_service.h"
 #include "jobs/diagnosis.h"
 
@@ -49,7 +50,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   }
   if (seats_.is_seated(session)) return call.fail(Error::invalid, std::string(one_job));
   const auto here = number_of(node_.roster().here());
-  if (is_draining(node_.roster()))
+  if (node_.roster().is_draining(node_.roster().here()))
     return call.fail(Error::unavailable, fmt::format("node {} is draining", here));
   if (!node_.kernel().is_ready())
     return call.fail(Error::unavailable, fmt::format("node {} is starting", here));
@@ -125,12 +126,12 @@ void JobService::list(Session&, ListJobs request, const ClientCall<ListJobs>& ca
 void JobService::explain(std::vector<JobRecord> jobs, const ClientCall<ListJobs>& call) {
   if (jobs.empty()) return call.reply();
   const auto rows = std::make_shared<std::vector<JobRow>>(jobs.size());
-  const auto unexplained = std::make_shared<std::size_t>(jobs.size());
+  const auto explained = after_all(jobs.size(), [rows, call] { call.reply(*rows); });
   for (std::size_t i = 0; i < jobs.size(); ++i) {
     JobRow& row = (*rows)[i] = {std::move(jobs[i])};
-    diagnose(node_.roster(), node_.kernel(), row.record, [rows, unexplained, call, &row](std::string reason) {
+    diagnose(node_.roster(), node_.kernel(), row.record, [explained, &row](std::string reason) {
       row.waiting_for = std::move(reason);
-      if (--*unexplained == 0) call.reply(*rows);
+      explained();
     });
   }
 }

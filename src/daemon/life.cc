@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "base/callbacks.h"
 #include "daemon/drain_duties.h"
 
 namespace vproc {
@@ -24,11 +25,8 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)) {
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.kernel().add_host(HostKind::shell, shell_);
-  auto& leader_exited = node_.kernel().hooks().leader_exited;
-  leader_exited = [this, earlier = std::move(leader_exited)](const LeaderExit& exit) {
-    streams_.leader_exited(exit);
-    earlier(exit);
-  };
+  add_listener(node_.kernel().hooks().leader_exited,
+               [this](const LeaderExit& exit) { streams_.leader_exited(exit); });
 }
 
 Life::~Life() { node_.kernel().destroy_pprocs(); }

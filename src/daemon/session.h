@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "client/protocol.h"
+#include "vproc/types.h"
 
 namespace vproc {
 
@@ -21,7 +22,7 @@ struct Caller {
   std::uint32_t gid = 0;
   std::vector<std::uint32_t> groups;
 
-  bool may_control(Uid owner) const { return uid == root_uid || uid == owner; }
+  bool may_control(Uid owner) const { return vproc::may_control(uid, owner); }
 };
 
 // The way back to the client. Destroying it closes the connection. No method may call into the session.

@@ -1,5 +1,6 @@
 #include "jobs/ledger.h"
 
+#include "base/callbacks.h"
 #include "jobs/ledger/coroner.h"
 #include "jobs/ledger/inquirer.h"
 #include "jobs/ledger/keeper.h"
@@ -47,11 +48,8 @@ Ledger::Parts::Parts(Context given) : context(std::move(given)) {
     if (keeper) keeper->respond();
     if (coroner) coroner->on_settled();
   });
-  auto& leader_exited = context.kernel.hooks().leader_exited;
-  leader_exited = [this, earlier = std::move(leader_exited)](const LeaderExit& exit) {
-    if (earlier) earlier(exit);
-    on_leader_exit(exit);
-  };
+  add_listener(context.kernel.hooks().leader_exited,
+               [this](const LeaderExit& exit) { on_leader_exit(exit); });
 }
 
 void Ledger::Parts::on_view_change() {

@@ -70,7 +70,7 @@ Links::~Links() = default;
 Links::Peer& Links::peer_at(NodeId node) {
   if (number_of(node) >= peers_.size()) peers_.resize(number_of(node) + 1);
   auto& peer = peers_[number_of(node)];
-  if (peer == nullptr) peer = std::make_unique<Peer>(*this, Incarnation{node, roster_.find(node)->since});
+  if (peer == nullptr) peer = std::make_unique<Peer>(*this, roster_.incarnation_of(node));
   return *peer;
 }
 

@@ -47,6 +47,8 @@ class Roster {
   const Member* find(NodeId node) const;
   bool is_up(NodeId node) const { return find(node) != nullptr; }
   bool is_alive(Incarnation incarnation) const;
+  Incarnation incarnation_of(NodeId node) const { return {node, find(node)->since}; }  // It must be up.
+  bool is_draining(NodeId node) const { return is_up(node) && find(node)->draining; }
 
   // Takes a later view that includes this incarnation, then calls the listeners in the order they came.
   void install(View view);
@@ -54,6 +56,7 @@ class Roster {
 
   // Advice for choosing nodes: no answer may depend on it.
   bool is_suspect(NodeId node) const { return is_valid(node) && suspects_.test(number_of(node)); }
+  bool accepts_work(NodeId node) const { return is_up(node) && !is_draining(node) && !is_suspect(node); }
   void set_suspects(const NodeSet& suspects) { suspects_ = suspects; }
 
  private:

@@ -1,5 +1,6 @@
 #include "membership/membership.h"
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "membership/coordinator.h"
 #include "membership/lease.h"

@@ -20,6 +20,7 @@ struct Load {
   std::uint32_t busy = 0;  // Processes that keep wanting a core, in units of 1 / one_core.
   bool shedding = false;   // The balancer is moving work away, or is about to.
 
+  double cores() const { return busy / double{one_core}; }
   // By more than placement in runs explains, or by enough that a move would speed something up.
   bool is_well_above(const Load& mean) const {
     return processes > mean.processes + mean.processes / 4 + 32 ||

@@ -6,7 +6,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
+
+#include "base/numbers.h"
 
 namespace vproc::net {
 namespace {
@@ -31,9 +32,8 @@ Directory Directory::for_client() {
 }
 
 std::optional<NodeId> parse_node(std::string_view text) {
-  std::uint16_t number = 0;
-  const char* end = std::from_chars(text.begin(), text.end(), number).ptr;
-  return end == text.end() && is_valid(NodeId{number}) ? std::optional(NodeId{number}) : std::nullopt;
+  const NodeId node{parse_integer<std::uint16_t>(text).value_or(0)};
+  return is_valid(node) ? std::optional(node) : std::nullopt;
 }
 
 std::vector<NodeId> Directory::nodes() const {

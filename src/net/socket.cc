@@ -6,8 +6,9 @@
 #include <sys/un.h>
 
 #include <array>
-#include <charconv>
 #include <cstring>
+
+#include "base/numbers.h"
 
 namespace vproc::net {
 namespace {
@@ -66,9 +67,8 @@ std::optional<ucred> peer_credentials(int fd) {
 Outcome<Address> Address::look_up(std::string_view text, int flags) {
   const std::size_t colon = text.rfind(':');
   const std::string port(colon == std::string_view::npos ? "" : text.substr(colon + 1));
-  std::uint16_t number = 0;
-  const char* end = std::from_chars(port.data(), port.data() + port.size(), number).ptr;
-  if (number == 0 || *end != '\0') return failure(fmt::format("'{}' is not HOST:PORT", text));
+  if (parse_integer<std::uint16_t>(port).value_or(0) == 0)
+    return failure(fmt::format("'{}' is not HOST:PORT", text));
   std::string host(text.substr(0, colon));
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
 

@@ -66,7 +66,6 @@ void Node::work() {
     if (!post_.has_local() && !kernel_.has_work()) break;
   }
   kernel_.place_children();
-  for (const auto& hook : before_flush_) hook();
 }
 
 void Node::flush() {

@@ -52,9 +52,8 @@ class Node {
   std::optional<Instant> next_deadline() const;
   bool has_lease() const { return driver_.has_lease(); }
 
-  // For layers that gather work during a turn: called late in each one, while they may still post.
-  void before_flush(std::function<void()> hook) { before_flush_.push_back(std::move(hook)); }
-  // For whatever else leaves the node, such as replies to clients: called last, if the lease still holds.
+  // For what leaves the node besides packets, such as replies to clients: called last, if the lease still
+  // holds.
   void on_flush(std::function<void()> hook) { on_flush_.push_back(std::move(hook)); }
 
   Timers& timers() { return timers_; }
@@ -75,7 +74,7 @@ class Node {
   // These outlast the layers, whose destructors may still submit.
   std::optional<View> next_view_;
   PacketQueue inbound_;
-  std::vector<std::function<void()>> tasks_, before_flush_, on_flush_;
+  std::vector<std::function<void()>> tasks_, on_flush_;
   bool flush_owed_ = false;  // The lease lapsed in the middle of a turn.
 
   Timers timers_;

@@ -1,17 +1,11 @@
 #include "observe/events.h"
 
+#include "base/callbacks.h"
+
 namespace vproc::observe {
 namespace {
 
 constexpr Duration suspicion_pace = 250ms;
-
-template <class... Arguments, class Listener>
-void add_to(std::function<void(Arguments...)>& hook, Listener listener) {
-  hook = [earlier = std::move(hook), listener](Arguments... arguments) {
-    if (earlier) earlier(arguments...);
-    listener(arguments...);
-  };
-}
 
 }  // namespace
 
@@ -27,15 +21,15 @@ struct Events::News {
 Events::Events(Roster& roster, Timers& timers, Post& post, Kernel& kernel)
     : roster_(roster), post_(post), suspicion_poll_(timers, [this] { compare_nodes(); }) {
   using enum Event::Kind;
-  add_to(kernel.hooks().moved, [this](const Vproc& process, NodeId from) {
+  add_listener(kernel.hooks().moved, [this](const Vproc& process, NodeId from) {
     ++arrivals_;
     publish({moved, roster_.here(), from, process.pid().number, process.job().id.number});
   });
-  add_to(kernel.hooks().lost, [this](Pid process, JobId job, NodeId node) {
+  add_listener(kernel.hooks().lost, [this](Pid process, JobId job, NodeId node) {
     ++losses_;
     publish({.kind = lost, .node = node, .pid = process.number, .job = job.number});
   });
-  add_to(kernel.hooks().leader_exited, [this](const LeaderExit& exit) {
+  add_listener(kernel.hooks().leader_exited, [this](const LeaderExit& exit) {
     publish({.kind = leader_ended,
              .node = roster_.here(),
              .pid = exit.job.number,

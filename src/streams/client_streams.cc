@@ -6,6 +6,7 @@
 
 #include <deque>
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "streams/byte_queue.h"
 #include "streams/protocol.h"

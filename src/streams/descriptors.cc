@@ -15,7 +15,7 @@ const Stream& Descriptors::get(int fd) const {
   return entry != all.end() && entry->fd == fd ? entry->stream : closed;
 }
 
-void Descriptors::set(int fd, Stream stream, bool close_on_exec) {
+void Descriptors::set(int fd, Stream stream) {
   if (stream == nullptr && get(fd) == nullptr) return;
   std::vector<Entry>& all = own_entries();
   auto entry = std::ranges::lower_bound(all, fd, {}, &Entry::fd);
@@ -24,19 +24,7 @@ void Descriptors::set(int fd, Stream stream, bool close_on_exec) {
     return;
   }
   if (entry == all.end() || entry->fd != fd) entry = all.emplace(entry);
-  *entry = {fd, close_on_exec, std::move(stream)};
-}
-
-void Descriptors::close_for_exec() {
-  if (std::ranges::none_of(entries(), &Entry::close_on_exec)) return;
-  std::erase_if(own_entries(), [](const Entry& entry) { return entry.close_on_exec; });
-}
-
-int Descriptors::lowest_free(int from) const {
-  for (const Entry& entry : entries()) {
-    if (entry.fd == from) ++from;
-  }
-  return from;
+  *entry = {fd, std::move(stream)};
 }
 
 std::vector<Descriptors::Entry>& Descriptors::own_entries() {

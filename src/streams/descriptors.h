@@ -38,16 +38,13 @@ class Descriptors {
  public:
   struct Entry {
     int fd = 0;
-    bool close_on_exec = false;
     Stream stream;
   };
 
-  const Stream& get(int fd) const;                              // Null if it is closed.
-  void set(int fd, Stream stream, bool close_on_exec = false);  // A null stream closes it.
+  const Stream& get(int fd) const;  // Null if it is closed.
+  void set(int fd, Stream stream);  // A null stream closes it.
   void close(int fd) { set(fd, nullptr); }
   void close_all() { entries_.reset(); }
-  void close_for_exec();
-  int lowest_free(int from = 0) const;
   std::span<const Entry> entries() const;  // In order of fd.
 
  private:

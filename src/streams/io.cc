@@ -1,7 +1,6 @@
 #include "streams/io.h"
 
-#include <charconv>
-
+#include "base/numbers.h"
 #include "streams/holder/call.h"
 
 namespace vproc {
@@ -18,10 +17,7 @@ std::optional<int> descriptor_named_by(std::string_view path) {
   if (path == "/dev/stdout") return 1;
   if (path == "/dev/stderr") return 2;
   for (const std::string_view folder : {"/dev/fd/", "/proc/self/fd/"}) {
-    if (!path.starts_with(folder)) continue;
-    int fd = -1;
-    const auto parsed = std::from_chars(path.begin() + folder.size(), path.end(), fd);
-    return parsed.ptr == path.end() ? fd : -1;
+    if (path.starts_with(folder)) return parse_integer<int>(path.substr(folder.size())).value_or(-1);
   }
   return std::nullopt;
 }

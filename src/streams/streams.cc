@@ -89,7 +89,7 @@ void Streams::save(Writer& image, const Descriptors& descriptors) const {
   image.shared(descriptors.entries_, [&](const auto& entries) {
     image.varint(entries.size());
     for (const Descriptors::Entry& entry : entries) {
-      image(entry.fd, entry.close_on_exec);
+      image(entry.fd);
       save(image, entry.stream);
     }
   });
@@ -102,7 +102,7 @@ Descriptors Streams::restore_descriptors(Reader& image) {
     auto entries = std::make_shared<Entries>(image.length());
     int previous = -1;
     for (Descriptors::Entry& entry : *entries) {
-      image(entry.fd, entry.close_on_exec);
+      image(entry.fd);
       entry.stream = restore_stream(image);
       if (entry.stream == nullptr || entry.fd <= std::exchange(previous, entry.fd)) image.reject();
     }

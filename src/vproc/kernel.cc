@@ -105,8 +105,6 @@ Pproc& Kernel::pproc_of(Vproc& resident) const { return *static_cast<Resident&>(
 
 std::size_t Kernel::resident_count() const { return core_->residents.size(); }
 
-std::size_t Kernel::runnable_count() const { return core_->scheduler.runnable(); }
-
 bool Kernel::is_dispensable() const {
   const Core& core = *core_;
   return core.residents.size() + core.arrivals.size() + core.departures.size() + core.courier.errands() +

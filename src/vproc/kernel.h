@@ -96,7 +96,6 @@ class Kernel {
   std::vector<Vproc*> running() const;
   Pproc& pproc_of(Vproc& resident) const;
   std::size_t resident_count() const;
-  std::size_t runnable_count() const;
   // True if stopping this node would lose no process, status or call.
   bool is_dispensable() const;
   // The size of every table, by name. All reach 0 some time after the last job has ended.

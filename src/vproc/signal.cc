@@ -5,7 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
-#include <charconv>
+
+#include "base/numbers.h"
 
 namespace vproc {
 namespace {
@@ -28,11 +29,8 @@ std::string signal_name(int signal) {
 }
 
 std::optional<int> parse_signal(std::string_view text) {
-  int number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  if (error == std::errc{} && end == text.end()) {
-    return number >= 0 && number <= max_signal ? std::optional(number) : std::nullopt;
-  }
+  if (const auto number = parse_integer<int>(text))
+    return *number >= 0 && *number <= max_signal ? number : std::nullopt;
   std::string name(text);
   std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::toupper(c); });
   if (name.starts_with("SIG")) name.erase(0, 3);

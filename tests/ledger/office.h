@@ -1,8 +1,8 @@
 // A Ledger on a simulated node, and the least of jobs for it to keep.
 #pragma once
 
-#include "base/lifetime.h"
 #include "jobs/ledger.h"
+#include "node/turn_store.h"
 #include "sim/cluster/cluster.h"
 
 namespace vproc::sim {
@@ -44,14 +44,13 @@ class Napper : public Pproc {
   Timer alarm_;
 };
 
-// One incarnation's Ledger and Nappers. It hands the store's answers to the node's next turn, as the daemon
-// does.
-class Office : public Host, public Store {
+// One incarnation's Ledger and Nappers.
+class Office : public Host {
  public:
   Office(Cluster& cluster, Node& node, LedgerOptions options)
       : node_(node),
-        store_(cluster.store(node.roster().here())),
-        ledger(node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), *this,
+        store_(cluster.store(node.roster().here()), node),
+        ledger(node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), store_,
                std::move(options)) {
     node.kernel().add_host(HostKind::probe, *this);
   }
@@ -70,22 +69,10 @@ class Office : public Host, public Store {
   std::unique_ptr<Pproc> restore(Reader& image, NodeId) override {
     return std::make_unique<Napper>(node_.timers(), image.take<Plan>());
   }
-  void read(std::string prefix, std::function<void(Result<Entries>)> done) override {
-    store_.read(std::move(prefix), in_turn(std::move(done)));
-  }
-  void commit(Transaction transaction, std::function<void(Result<bool>)> done) override {
-    store_.commit(std::move(transaction), in_turn(std::move(done)));
-  }
 
  private:
-  template <class Answer>
-  std::function<void(Answer)> in_turn(std::function<void(Answer)> done) {
-    return lifetime_.guard([this, done](Answer answer) { node_.submit([done, answer] { done(answer); }); });
-  }
-
   Node& node_;
-  Store& store_;
-  Lifetime lifetime_;
+  TurnStore store_;
 
  public:
   Ledger ledger;

@@ -123,12 +123,12 @@ TEST_F(Calls, AnEndOfFileThatAPollSawIsStillThereForTheRead) {
 }
 
 TEST_F(Calls, CopiesOfATableChangeAloneAndShareOneImage) {
-  standard.set(5, streams().make_text("text"), true);
+  standard.set(5, streams().make_text("text"));
   Descriptors copy = standard;
-  copy.close_for_exec();
+  copy.close(5);
   copy.close(1);
-  EXPECT_EQ(copy.lowest_free(), 1);
-  EXPECT_EQ(standard.lowest_free(), 3);
+  EXPECT_EQ(copy.get(1), nullptr);
+  EXPECT_NE(standard.get(1), nullptr);
   EXPECT_EQ(copy.get(5), nullptr);
 
   std::string bytes;

@@ -57,7 +57,7 @@ void expose_nodes(const Farm& farm, Exposition& out) {
   each_node("node_processes", "Processes on the node.",
             [](const NodeRow& row) { return row.load.processes; });
   each_node("node_load", "Processes on the node that keep wanting a core.",
-            [](const NodeRow& row) { return row.load.busy / double{Load::one_core}; });
+            [](const NodeRow& row) { return row.load.cores(); });
   for (const auto& [name, help] : node_measures) {
     out.family(fmt::format("node_{}", name), help);
     for (const auto& [node, measures] : farm.census.nodes) {

@@ -79,7 +79,7 @@ void draw_nodes(Screen& screen, std::vector<NodeRow> nodes, std::size_t skipped)
   for (std::size_t i = skipped; i < nodes.size() && screen.rows_left() > 0; ++i) {
     const NodeRow& node = nodes[i];
     screen.line(fmt::format("{:>5} {:<9} {:>9} {:>6.1f} {}", number_of(node.node), name_of(node.state),
-                            node.load.processes, node.load.busy / double{Load::one_core}, node.machine),
+                            node.load.processes, node.load.cores(), node.machine),
                 node.state == NodeState::up ? plain : symbol_for(node, 1).second);
   }
 }

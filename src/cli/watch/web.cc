@@ -1,5 +1,4 @@
 // vp web: serves page.html on loopback, and answers its questions with the user's own rights.
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 
@@ -7,6 +6,7 @@
 #include <random>
 #include <set>
 
+#include "base/numbers.h"
 #include "cli/command.h"
 #include "cli/process_tree.h"
 #include "cli/watch/event_text.h"
@@ -37,8 +37,7 @@ std::string word_in(const http::Request& request, const std::string& key) {
 }
 
 std::uint32_t number_in(const http::Request& request, const std::string& key) {
-  std::uint32_t number = 0;
-  return absl::SimpleAtoi(word_in(request, key), &number) ? number : 0;
+  return parse_integer<std::uint32_t>(word_in(request, key)).value_or(0);
 }
 
 struct Group {
@@ -123,7 +122,7 @@ class Dashboard {
                        {"state", name_of(row.state)},
                        {"machine", row.machine},
                        {"processes", row.load.processes},
-                       {"load", row.load.busy / double{Load::one_core}}});
+                       {"load", row.load.cores()}});
     }
     for (const Farm::Job& job : farm.jobs) {
       jobs.push_back({{"job", job.id},

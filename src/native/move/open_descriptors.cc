@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "native/move/descriptors.h"
 #include "native/process/services.h"

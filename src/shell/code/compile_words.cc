@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "base/invariant.h"
+#include "base/callbacks.h"
 #include "shell/code/compiler.h"
 #include "shell/error.h"
 #include "shell/pattern.h"

@@ -1,6 +1,6 @@
 #include "shell/run/control.h"
 
-#include "base/invariant.h"
+#include "base/callbacks.h"
 #include "shell/run/input.h"
 #include "shell/run/traps.h"
 

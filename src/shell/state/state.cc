@@ -1,6 +1,6 @@
 #include "shell/state/state.h"
 
-#include "base/invariant.h"
+#include "base/callbacks.h"
 
 namespace vproc::shell {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <sys/stat.h>
 
-#include "base/invariant.h"
+#include "base/callbacks.h"
 
 namespace vproc::streams {
 namespace {

@@ -41,10 +41,7 @@ void Handover::evacuate(const std::function<NodeId()>& choose, const absl::btree
 
 const Member* Handover::destination(const Home& home, const std::function<NodeId()>& choose) const {
   const auto suitable = [&](NodeId node) {
-    const Member* member = roster_.find(node);
-    const bool good =
-        member != nullptr && node != roster_.here() && !member->draining && !roster_.is_suspect(node);
-    return good ? member : nullptr;
+    return node != roster_.here() && roster_.accepts_work(node) ? roster_.find(node) : nullptr;
   };
   for (const Direction side : both_sides) {
     for (const Incarnation holder : home.holders[side]) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <climits>
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 
 namespace vproc::streams {

@@ -1,5 +1,6 @@
 #include "vproc/moves/arrivals.h"
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "vproc/core.h"
 
@@ -34,7 +35,7 @@ Arrivals::Arrivals(Core& core) : core_(core), timer_(core.timers, [this] { prepa
 
 std::optional<std::string> Arrivals::refusal() const {
   const NodeId here = core_.roster.here();
-  if (core_.roster.find(here)->draining) return fmt::format("node {} is draining", number_of(here));
+  if (core_.roster.is_draining(here)) return fmt::format("node {} is draining", number_of(here));
   if (core_.residents.size() >= core_.options.max_residents)
     return fmt::format("node {} is full", number_of(here));
   return std::nullopt;
@@ -125,10 +126,9 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     core_.waves.age_marks_later();
   }
 
-  const auto confirmations = std::make_shared<int>(core_.hooks.confirm_holdings ? 2 : 1);
-  const auto confirmed = [this, from, confirmations, ticket = commit.ticket] {
-    if (--*confirmations == 0) core_.post.send(from, move::Landed{ticket});
-  };
+  const auto confirmed =
+      after_all(core_.hooks.confirm_holdings ? 2 : 1,
+                [this, from, ticket = commit.ticket] { core_.post.send(from, move::Landed{ticket}); });
   if (core_.hooks.confirm_holdings) core_.hooks.confirm_holdings(confirmed);
   core_.claims.confirm(origins, confirmed);
 }

@@ -39,7 +39,7 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
   if (const auto answer = objection(process, request)) return core_.courier.answer(back, *answer);
 
   const move::Attempt attempt = ++last_attempt_;
-  moves_[pv.pid] = {back, {request.to, core_.roster.find(request.to)->since}, attempt};
+  moves_[pv.pid] = {back, core_.roster.incarnation_of(request.to), attempt};
   watch_.set_within(watch_interval);
   const auto consented = [this, pid = pv.pid, attempt] { consent(pid, attempt); };
   core_.post.send(request.to, move::Propose{pv.pid, attempt});

@@ -65,7 +65,7 @@ bool Newborns::is_hopeless(const NodeSet& origins) const {
 }
 
 void Newborns::send(NodeId to, const std::vector<Resident*>& batch) {
-  const Incarnation destination{to, core_.roster.find(to)->since};
+  const Incarnation destination = core_.roster.incarnation_of(to);
   std::string images;
   Writer out(images);
   for (Resident* child : batch) {

@@ -1,5 +1,6 @@
 #include "vproc/process/calls.h"
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "vproc/core.h"
 

@@ -1,5 +1,6 @@
 #include "vproc/relatives/children.h"
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "vproc/core.h"
 
@@ -212,14 +213,12 @@ void Children::release(const Entry& entry, bool reaped) {
 void Children::tell_kin(Resident& parent, std::function<void()> done) {
   ++parent.pv.kin_version;
   if (!parent.children) return done();
-  const auto untold = std::make_shared<std::size_t>(1);
-  const auto told = [untold, done = std::move(done)](auto&&...) {
-    if (--*untold == 0) done();
-  };
-  for (const auto& [number, entry] : parent.children->entries()) {
-    if (entry.child.is_zombie()) continue;
-    ++*untold;
-    core_.courier.send(entry.child.pid, request::Reparent{parent.as_parent()}, told);
+  const auto& entries = parent.children->entries();
+  const auto is_alive = [](const auto& entry) { return !entry.second.child.is_zombie(); };
+  const auto told = after_all(1 + std::ranges::count_if(entries, is_alive), std::move(done));
+  for (const auto& entry : entries) {
+    if (is_alive(entry))
+      core_.courier.send(entry.second.child.pid, request::Reparent{parent.as_parent()}, told);
   }
   told();
 }

@@ -1,5 +1,6 @@
 #include "vproc/relatives/groups.h"
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "vproc/core.h"
 
@@ -114,9 +115,7 @@ void Groups::enter(Resident& process, Change& change) {
     change.session = &core_.residents.transfer(process, Resident::in_session, *change.session);
   core_.orphaned_groups.update_claims(process);
   // Its children may have become their group's anchors, which must be so by the time the call returns.
-  const auto told = [this, change, untold = std::make_shared<int>(2)] {
-    if (--*untold == 0) end(change, std::nullopt);
-  };
+  const auto told = after_all(2, [this, change] { end(change, std::nullopt); });
   core_.children.tell_kin(process, told);
   core_.parents.report(process, told);
 }

@@ -1,5 +1,6 @@
 #include "vproc/routing/dispatch.h"
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "vproc/core.h"
 #include "vproc/waves/rows.h"

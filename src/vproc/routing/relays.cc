@@ -6,7 +6,7 @@ namespace {
 NodeId relay_for(const Roster& roster, std::size_t block, std::size_t fanout) {
   for (std::size_t number = block * fanout; number < (block + 1) * fanout && number <= max_node; ++number) {
     const auto node = static_cast<NodeId>(number);
-    if (roster.is_up(node) && !roster.is_suspect(node) && !roster.find(node)->draining) return node;
+    if (roster.accepts_work(node)) return node;
   }
   return no_node;
 }

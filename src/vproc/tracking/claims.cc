@@ -37,19 +37,20 @@ void Claims::hold(const Claim& claim) {
 }
 
 void Claims::release(const Claim& claim, Urgency urgency) {
-  const auto count = counts_.find(claim);
-  INVARIANT(count != counts_.end(), "claim on {} released twice", claim.id.number);
-  if (--count->second != 0) return;
-  counts_.erase(count);
-  tell(claim, ClaimChange::Op::drop, urgency);
+  if (count_down(claim)) tell(claim, ClaimChange::Op::drop, urgency);
 }
 
+// If it is not the last, a frozen copy still holds the claim, and drops it soon.
 void Claims::release_reaped(const Claim& claim) {
+  if (count_down(claim)) tell(claim, ClaimChange::Op::reap, Urgency::lazy);
+}
+
+bool Claims::count_down(const Claim& claim) {
   const auto count = counts_.find(claim);
   INVARIANT(count != counts_.end(), "claim on {} released twice", claim.id.number);
-  if (--count->second != 0) return;  // A frozen copy still holds it, and drops it soon.
+  if (--count->second != 0) return false;
   counts_.erase(count);
-  tell(claim, ClaimChange::Op::reap, Urgency::lazy);
+  return true;
 }
 
 void Claims::tell(const Claim& claim, ClaimChange::Op op, Urgency urgency) {

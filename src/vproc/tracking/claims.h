@@ -47,6 +47,7 @@ class Claims {
     std::vector<std::pair<Ticket, std::shared_ptr<Waiter>>> waiters;
   };
 
+  bool count_down(const Claim& claim);  // True at the last release.
   void tell(const Claim& claim, ClaimChange::Op op, Urgency urgency);
   void ask(NodeId origin, Account& account);
   void on_confirmed(NodeId origin, Ticket ticket);

@@ -177,7 +177,7 @@ Findings Waves::findings(RequestId id, bool with_rows) const {
 void Waves::tell(NodeId peer) {
   if (retiring_) return;  // That news is no effect of any signal, and must not spread waves further.
   if (told_up_to_.size() <= number_of(peer)) told_up_to_.resize(number_of(peer) + 1);
-  const Incarnation listener{peer, core_.roster.find(peer)->since};
+  const Incarnation listener = core_.roster.incarnation_of(peer);
   const auto [since, order] = std::exchange(told_up_to_[number_of(peer)], {listener.since, last_order_});
   const std::uint64_t told = since == listener.since ? order : 0;
   if (told == last_order_) return;
