@@ -1,5 +1,7 @@
 #include "streams/streams.h"
 
+#include <sys/stat.h>
+
 #include "base/invariant.h"
 #include "streams/holder/calls.h"
 #include "streams/home/gateway.h"
@@ -59,7 +61,8 @@ Stream Streams::make_text(std::string text) { return parts_->descriptions.make_t
 Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
-  return parts_->descriptions.adopt({std::move(file), job, "a descriptor"}, flags);
+  const char* name = file->type() == S_IFIFO ? "a real program's pipe" : "a descriptor";
+  return parts_->descriptions.adopt({std::move(file), job, name}, flags);
 }
 
 Descriptors Streams::client_descriptors(const ClientLayout& layout) {

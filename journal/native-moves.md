@@ -1,0 +1,61 @@
+# Moving a real program
+
+**The problem.** A prototype had moved dash, bash, python3 and povray, but in one synchronous step that waited for the tracee some twenty times and held the
+whole image in memory. Our daemon has one thread, which must send heartbeats, and its tracees are niced and may hang in a file server.
+
+## Never waiting for a tracee
+
+| Option | Trouble | |
+|---|---|---|
+| Block in `waitpid` | A starved or stuck program stalls the node, and gets it declared dead | Reasoned only |
+| A tracer thread | Only the thread that attached may use ptrace, so every trapped call would cross threads twice | Reasoned only |
+| A state machine | Some twenty states, for what is a straight line | Reasoned only |
+| **Coroutines** | Their frames cannot be saved | Built |
+
+No frame needs saving: a freeze drives each trapped call to its end or to a restart, and all that is left is a deadline or a count of bytes written. Whatever
+may block, such as opening and comparing files, is done by the tracee itself, and so as its user.
+
+## Memory
+
+Pushing pages ahead of the image would make the destination buffer them, and clean up after a source that gave up. Instead the first MiB goes in the image,
+and the destination pulls the rest, 1 MiB in flight, straight into the copy. The checks come first, so a refusal costs little.
+
+On a shared 32-core machine:
+
+| | Load | |
+|---|---|---|
+| A small program is frozen, as it sees it; 300 moves | 55 | median 6.4 ms, p99 39 ms |
+| python3 with 1 GiB; 3 moves | 200 | 6.6 to 6.8 s each |
+| `vp ps` during those, 938 times | 200 | median 22 ms, worst 82 ms |
+
+The program is frozen for the whole copy. Copying ahead while it runs would need soft-dirty bits, and is not built.
+
+## Placement
+
+A child is placed after its `execve` has succeeded where it was forked, and before its first instruction. The destination then does the exec again. That wastes
+one exec, but errors such as ENOENT stay exact, a vfork's parent is released as usual, and a destination that lacks the program simply refuses. Trapping the
+call beforehand would have had to imitate the kernel's checks.
+
+## Is this descriptor shared?
+
+A private file is reopened, and a private pipe goes along with its contents. A shared one must become a stream, and a mistake loses data. Linux does not
+say how many hold a description, so we look through the job's other processes. The first version looked once, and would have missed a sibling that was between
+`dup2` and `close`, which is just what a pipeline's stages are doing at that moment. It now looks until two looks agree.
+
+## Clocks
+
+Sleeps carry their deadline, and are made again with what is left. A program's own monotonic clock gets a time namespace. With one daemon's clock set 100,000 s
+ahead, Python's half-second sleep took 0.503 to 0.508 s across moves in both directions.
+
+## Other people's tests
+
+Under `vp run --place here`, beside plain Linux:
+
+| CPython 3.11 | Pass on Linux | Hosted | The rest |
+|---|---|---|---|
+RESULTS
+
+stress-ng's fork, kill, wait, zombie, session, daemon, sigchld, sigq, vfork and pthread stressors pass with `--verify`. At first, kill failed on
+`kill(-1, 0)`, which we had denied, and fork on `capget`, whose PID hides in a structure. CPython found that PID 1 was "no such process" to `sched_getscheduler`.
+
+All of this ran on one machine. The refusals for another CPU, kernel or file have not met a real case.

@@ -1,0 +1,47 @@
+# Signals to real programs, and freezing them
+
+## Who applies the mask and the dispositions
+
+**The problem.** The core queues a process's signals and takes default actions, so it wants to know the dispositions and the mask. But a real mask is per
+thread, and changes in `sigsuspend`, in `ppoll` and around every handler.
+
+| Option | Trouble | |
+|---|---|---|
+| Trap `sigaction` and `sigprocmask`, and mirror them in the core | bash makes these calls around every command, at 10 to 20 µs each when trapped. The mirror is still wrong inside `sigsuspend` and for threads | Reasoned only |
+| **Tell the core that everything is caught, and let the real kernel decide** | A fatal signal costs one more stop | Built |
+
+Only SIGINT and SIGCHLD have their `sigaction` trapped, for Ctrl-C's rule on background commands and for zombies. A default stop is caught at its delivery
+and handed to the core, which knows whether the group is orphaned.
+
+The kernel merges and reorders signals. A prototype had shown that of 3,000 sent at once 2,110 were handled, and that all were, in order, if each waited for
+the last one's `rt_sigreturn`. So the gate does that. The sender's PID rides in the queued `siginfo` itself, so a pending signal moves with no other state.
+
+Three things were wrong with the first gate:
+
+- make, interrupted, said "wait: No child processes". Its `wait` had reaped a child that the same Ctrl-C had killed, before its handler ran. A wait now
+  gives way to a signal that is on its way.
+- A handler that resets its signal and kills its own process ran on and exited with 1, since the gate was shut by that very handler. A process's signal to
+  itself now goes through at once.
+- A handler that leaves by `longjmp` is given up on after a second, but every later handler restarted that second, so a ticking timer would have shut the
+  gate for good.
+
+The last two were found by reading, and have cases in `tests/native/programs/family.c`.
+
+## The fence
+
+**The problem.** Programs must freeze when the lease lapses, even if the daemon is stopped and can do nothing.
+
+The prototype sent one SIGSTOP to a process group. That is not enough: under ptrace the signal stops only the thread that takes it, until the tracer
+passes it on, and the tracer is the one that is stopped. So a sentinel process, asleep on a timer that the daemon pushes back, sends it to every thread.
+
+To check that, the sentinel was changed to signal each process once. The test, with three threads a process, **still passed**, probably because the timer
+rings twice a second and caught one more thread each time. With forty threads it failed, and that is the test now.
+
+| Option | Trouble | |
+|---|---|---|
+| The daemon kills itself by a timer | A stall of the whole cluster would kill every program | Rejected on the contract |
+| The cgroup freezer | Needs a delegated cgroup, and someone awake to write to it | Reasoned only |
+| **A sentinel, from the first program on** | One more process on a node that has run programs | Built |
+
+Programs run at niceness 10, in the daemon's session, since niceness counts only within a session where autogroups are on. 400 spinning programs on four
+nodes for 20 s, on 32 cores that were already overloaded, got no node declared dead.
