@@ -44,10 +44,10 @@ class Child {
   Child(const SpawnRequest& request, int channel)
       : request_(request), setting_(request.setting), channel_(channel) {}
 
-  [[noreturn]] void become(const Job& job, bool leave_terminal) {
+  [[noreturn]] void become(const Job& job, bool is_daemons) {
     close_daemons_descriptors();
     if (char go = 0; recv(channel_, &go, 1, 0) != 1) _exit(127);  // The daemon died before it could attach.
-    if (leave_terminal) ioctl(RealFd::open("/dev/tty", O_RDONLY | O_NONBLOCK).get(), TIOCNOTTY);
+    if (is_daemons) leave_daemons_ways();
     if (request_.clock_lead != Duration::zero()) shift_clocks();
     setpriority(PRIO_PROCESS, 0, std::max(setting_.niceness, getpriority(PRIO_PROCESS, 0)));
     become_user(job);
@@ -86,6 +86,13 @@ class Child {
       from = fd + 1;
     }
     close_range(from, ~0U, 0);
+  }
+
+  // Its terminal and its scheduling policy are no business of the job's.
+  static void leave_daemons_ways() {
+    ioctl(RealFd::open("/dev/tty", O_RDONLY | O_NONBLOCK).get(), TIOCNOTTY);
+    const sched_param no_priority{};
+    sched_setscheduler(0, SCHED_OTHER, &no_priority);
   }
 
   // A time namespace, which execve enters. Its offsets count from the machine's clocks, not from ours.
