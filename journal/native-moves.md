@@ -53,7 +53,12 @@ Under `vp run --place here`, beside plain Linux:
 
 | CPython 3.11 | Pass on Linux | Hosted | The rest |
 |---|---|---|---|
-RESULTS
+| test_signal | 51 | 50 | Skips itself without pidfds |
+| test_subprocess | 296 | 294 | Two skip themselves without `/proc/PID` |
+| test_posix | 133 | 132 | Skips itself without pidfds |
+| test_wait4 | 2 | 2 | |
+
+`test_stress_modifying_handlers`, which needs to win a race at least once, failed in one of three whole runs, at a load of 600, and in none of eight runs alone.
 
 stress-ng's fork, kill, wait, zombie, session, daemon, sigchld, sigq, vfork and pthread stressors pass with `--verify`. At first, kill failed on
 `kill(-1, 0)`, which we had denied, and fork on `capget`, whose PID hides in a structure. CPython found that PID 1 was "no such process" to `sched_getscheduler`.
