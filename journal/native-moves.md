@@ -63,4 +63,5 @@ Under `vp run --place here`, beside plain Linux:
 stress-ng's fork, kill, wait, zombie, session, daemon, sigchld, sigq, vfork and pthread stressors pass with `--verify`. At first, kill failed on
 `kill(-1, 0)`, which we had denied, and fork on `capget`, whose PID hides in a structure. CPython found that PID 1 was "no such process" to `sched_getscheduler`.
 
-All of this ran on one machine. The refusals for another CPU, kernel or file have not met a real case.
+All of this ran on one machine. With one daemon in a mount namespace of its own, a changed binary, a missing one and a changed open file were each refused by
+name, and the programs ran on. The refusals for another CPU or kernel have not met a real case.
