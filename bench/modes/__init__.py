@@ -9,6 +9,7 @@ MODES = {
     "small-signals": signals.small_signals,
     "flood": signals.flood,
     "churn": capacity.churn,
+    "throughput": capacity.throughput,
     "memory": capacity.memory,
     "moves": moves.moves,
     "lopsided": moves.lopsided,

@@ -24,6 +24,26 @@ def churn(farm, options):
             "slowest_round_per_s": min(rates), "churn_per_s": round(statistics.median(rates))}
 
 
+def throughput(farm, options):
+    """The same churn without a pause, counted over --trials windows of 2 s, so that no parent sets the pace."""
+    children, rates = 200, []
+    wanted = [str(digest(k % 100 for k in range(children)))]
+    with farm.busy():
+        script = farm.script("churn.sh", options.groups, children, "again")
+        for _ in range(1 + options.trials):
+            began, finished = now(), 0
+            while now() - began < 2:
+                require(script.expect("collected") == wanted, "a parent collected a wrong status")
+                finished += children
+            rates.append(round(finished / (now() - began)))
+        script.interrupt()
+        require(all(line.split() == ["collected", *wanted] for line in script.process.stdout), "a wrong status")
+        script.ends_with(130)
+    del rates[0]  # In which the parents started.
+    return {"others": options.others, "parents": options.groups, "per_s_by_window": rates,
+            "churn_per_s": round(statistics.mean(rates))}
+
+
 def memory(farm, options):
     """What the daemons use when idle and with the farm full, and how long ps takes on one shot."""
     cluster, daemons, listings = farm.system, Daemons(farm.system), []

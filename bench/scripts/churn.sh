@@ -1,6 +1,6 @@
 #!/bin/sh
 # Each parent starts one child at a time and waits for it, then prints a hash of the statuses.
-# usage: churn.sh PARENTS CHILDREN
+# usage: churn.sh PARENTS CHILDREN [again]      With "again", each repeats that until Ctrl-C.
 parent() {
 	k=0 hash=0
 	while [ "$k" -lt "$1" ]; do
@@ -11,9 +11,14 @@ parent() {
 	echo "collected $hash"
 }
 
+repeat() {
+	trap - INT
+	while :; do parent "$1"; done
+}
+
 started=0
 while [ "$started" -lt "$1" ]; do
-	parent "$2" &
+	if [ "$3" = again ]; then repeat "$2" & else parent "$2" & fi
 	started=$((started + 1))
 done
 wait
