@@ -62,7 +62,7 @@ void damage(std::string& image, Choices& choices) {
 }  // namespace
 }  // namespace vproc
 
-int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace vproc;
   Choices choices({reinterpret_cast<const char*>(data), size});
   ShellOptions options = tight_limits;

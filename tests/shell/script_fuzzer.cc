@@ -28,7 +28,7 @@ void compile_all(std::string_view text, const shell::Aliases& aliases, bool more
 }  // namespace
 }  // namespace vproc
 
-int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace vproc;
   const std::string text(data, data + size);
   compile_all(text, {}, false);
