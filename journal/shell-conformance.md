@@ -3,7 +3,7 @@
 **The problem.** Users' scripts must run unchanged, and a shell written from the standard will be wrong in ways that its author cannot think of.
 So we leaned on oracles: dash first, since it is Debian's `sh`, and `bash --posix` where we depart from dash.
 
-**Our own scripts.** `tests/shell/cases` has 628. They are compared with the oracle at test time, so no expected output can go stale; about 20, on our
+**Our own scripts.** `tests/shell/cases` has 628. They are compared with the oracle at test time, so no expected output can go stale; 25, on our
 extensions, state their output instead. All run plainly, and again with every process restored at every step. The 592 that use no real program also run on a
 simulated cluster with one instruction a slice and a move about every 200 µs; we ran that with more than ten seeds.
 
@@ -30,6 +30,5 @@ we read the variable after the pattern, not before. We left that. All 890 `#!/bi
 
 **Fuzzing.** Random bytes would stop at an image's checksum. So the image fuzzer takes the real image of a process at some step of a script, damages it,
 gives it a good checksum, and then *runs* whatever is accepted. The script fuzzer checks that each command compiles the same from its travelling text, and runs it too.
-FUZZ
 
 libFuzzer's default schedule spent over 70% of the time on its own tables here, since a whole node gives tens of thousands of features. `-entropic=0` took the image fuzzer from 45 to 325 runs a second.
