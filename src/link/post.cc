@@ -33,12 +33,6 @@ void Post::mark_due(NodeId to, Outbox& box) {
   if (!std::exchange(box.due, true)) due_.push_back(to);
 }
 
-void Post::write_preface(NodeId to) {
-  if (std::exchange(in_preface_, true)) return;
-  preface_(to);
-  in_preface_ = false;
-}
-
 void Post::add_handler(std::uint16_t tag, std::string_view name, Handler handler) {
   const bool fresh = handlers_.emplace(tag, std::move(handler)).second;
   INVARIANT(fresh, "message {} has the tag of another: rename it", name);

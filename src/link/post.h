@@ -33,6 +33,14 @@ enum class Urgency : std::uint8_t {
   lazy,    // Housekeeping: leaves with the next prompt message to that peer, or after lazy_delay.
 };
 
+// Whose doings a message can reveal, so that a preface need say no more than matters.
+struct Bearing {
+  std::optional<JobId> only;  // Empty: anybody's.
+  static Bearing of(JobId job) { return {job}; }
+  static Bearing none() { return {JobId{}}; }
+  bool operator==(const Bearing&) const = default;
+};
+
 class Post {
  public:
   static constexpr Duration lazy_delay = 40ms;
@@ -43,17 +51,17 @@ class Post {
   // To the node's current incarnation, or to nobody if it is down. A node may send to itself; the
   // message is handled later, never inside this call.
   template <class M>
-  void send(NodeId to, const M& message, Urgency urgency = Urgency::prompt) {
+  void send(NodeId to, const M& message, Urgency urgency = Urgency::prompt, Bearing bearing = {}) {
     if (!roster_.is_up(to)) return;
-    if (preface_ && to != roster_.here()) write_preface(to);
+    if (preface_ && bearing != Bearing::none() && to != roster_.here()) preface_(to, bearing);
     Writer out(outbox(to, urgency));
     out(tag_of<M>(), message);
     if (observer_) observer_(to, M::name, encode(message));
   }
   // For replies, which must not reach the asker's successor.
   template <class M>
-  void send(Incarnation to, const M& message, Urgency urgency = Urgency::prompt) {
-    if (roster_.is_alive(to)) send(to.node, message, urgency);
+  void send(Incarnation to, const M& message, Urgency urgency = Urgency::prompt, Bearing bearing = {}) {
+    if (roster_.is_alive(to)) send(to.node, message, urgency, bearing);
   }
 
   // `handler(Incarnation from, M&& message)`. String views in the message last only for the call.
@@ -66,7 +74,8 @@ class Post {
   }
 
   // While set, `preface` is called before each message to a peer, and what it sends goes first.
-  void set_preface(std::function<void(NodeId to)> preface) { preface_ = std::move(preface); }
+  // Not for messages that bear on nobody, as its own must.
+  void set_preface(std::function<void(NodeId to, Bearing)> preface) { preface_ = std::move(preface); }
   // For traces and counts: sees every message as it is sent.
   void observe(std::function<void(NodeId to, std::string_view name, std::string_view bytes)> observer) {
     observer_ = std::move(observer);
@@ -90,7 +99,6 @@ class Post {
   using Handler = std::function<void(Incarnation, Reader&)>;
 
   std::string& outbox(NodeId to, Urgency urgency);
-  void write_preface(NodeId to);
   void add_handler(std::uint16_t tag, std::string_view name, Handler handler);
   void mark_due(NodeId to, Outbox& box);
 
@@ -100,8 +108,7 @@ class Post {
   std::vector<NodeId> due_, waiting_;
   std::string local_;
   Timer lazy_timer_;
-  std::function<void(NodeId)> preface_;
-  bool in_preface_ = false;
+  std::function<void(NodeId, Bearing)> preface_;
   std::function<void(NodeId, std::string_view, std::string_view)> observer_;
 };
 

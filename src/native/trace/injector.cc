@@ -11,6 +11,7 @@
 // an int3 would reset the program's handler for SIGTRAP.
 asm(R"(
   .pushsection .rodata
+  .globl vproc_call_loop, vproc_call_loop_end
 vproc_call_loop:
   mov (%rbx), %rax
   mov 8(%rbx), %rdi

@@ -77,7 +77,7 @@ void ClientRoutes::send(Route& route, Ticket ticket) {
   const Ticket age = ticket - route.requests.begin()->first;
   const std::string request =
       encode(ClientRequest{ticket, age, open.channel, open.user, call->next_request()});
-  post_.send(route.place->node, ToClient{route.job, request});
+  post_.send(route.place->node, ToClient{route.job, request}, Urgency::prompt, Bearing::of(route.job));
 }
 
 void ClientRoutes::answer(Route& route, Ticket ticket, Answer answer) {

@@ -34,7 +34,8 @@ class Gateway::Client final : public Attachment {
       auto item = in.take<FrameFromClient>();
       if (!in.ok()) return false;
       settle(item);
-      gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)});
+      gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)}, Urgency::prompt,
+                           Bearing::of(job_));
     }
     return true;
   }

@@ -6,7 +6,7 @@
 
 namespace vproc {
 
-Newborns::Newborns(Core& core) : core_(core), retry_(core.timers, [this] { send(); }) {}
+Newborns::Newborns(Core& core) : core_(core), retry_(core.timers, [this] { has_news_ = true; }) {}
 
 void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& options) {
   const bool may_choose = core_.hooks.place && parent.job().place != PlacePolicy::here;
@@ -16,10 +16,11 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
   const Birth birth{parent.pv.pid, options.group == ForkOptions::Group::lead,
                     static_cast<std::uint32_t>(parent.children->entries().size()), parent.pv.share};
   waiting_.push_back({child.pv.pid, birth, options.node});
+  has_news_ = true;
 }
 
 void Newborns::send() {
-  if (waiting_.empty()) return;
+  if (!std::exchange(has_news_, false)) return;
   absl::btree_map<NodeId, std::vector<Resident*>> batches;
   NodeSet awaited;
   for (Newborn& newborn : std::exchange(waiting_, {})) {
@@ -83,7 +84,10 @@ void Newborns::await_confirmation(const NodeSet& origins) {
   const NodeSet fresh = origins & ~confirming_;
   if (fresh.none()) return;
   confirming_ |= fresh;
-  core_.claims.confirm(fresh, [this, fresh] { confirming_ &= ~fresh; });
+  core_.claims.confirm(fresh, [this, fresh] {
+    confirming_ &= ~fresh;
+    has_news_ = true;
+  });
 }
 
 }  // namespace vproc

@@ -31,6 +31,7 @@ class Newborns {
 
   Core& core_;
   std::vector<Newborn> waiting_;
+  bool has_news_ = false;  // Since `send` last looked at them.
   NodeSet confirming_;
   Timer retry_;
 };

@@ -144,7 +144,7 @@ void Children::on_report(Resident& parent, const request::Report& report, Return
       exited ? request::Answer{} : request::Answer{std::nullopt, parent.as_parent()};
   const Urgency urgency =
       exited && !parent.presence[Resident::in_job]->closing ? Urgency::lazy : Urgency::prompt;
-  if (unconfirmed.none()) return core_.courier.answer(back, answer, urgency);
+  if (unconfirmed.none()) return core_.courier.answer(back, answer, urgency, Bearing::of(parent.pv.job));
   core_.claims.confirm(unconfirmed, [this, back, answer] { core_.courier.answer(back, answer); });
 }
 

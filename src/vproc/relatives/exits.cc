@@ -42,7 +42,7 @@ void Exits::finish(Resident& process) {
     core_.residents.let_go(*reporting_.extract(ticket).mapped());
     core_.echoes.on_landing();
   };
-  core_.courier.send(pv.parent.pid, report, acknowledged, parent_node);
+  core_.courier.send(pv.parent.pid, report, acknowledged, parent_node, Bearing::of(pv.job));
 }
 
 bool Exits::is_reporting(Pid pid) const {

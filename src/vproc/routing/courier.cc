@@ -75,10 +75,11 @@ Courier::Courier(Core& core)
   core.roster.on_change([this](const ViewChange& change) { on(change); });
 }
 
-void Courier::send(Pid target, request::Any request, Done done, NodeId hint) {
+void Courier::send(Pid target, request::Any request, Done done, NodeId hint, Bearing bearing) {
   const std::uint64_t token = ++next_token_;
   Errand& errand =
-      errands_.emplace_hint(errands_.end(), token, Errand{target, std::move(request), std::move(done)})
+      errands_
+          .emplace_hint(errands_.end(), token, Errand{target, std::move(request), std::move(done), bearing})
           ->second;
   if (!core_.roster.is_up(hint)) hint = hint_for(target);
   core_.roster.is_up(hint) ? dispatch(token, errand, hint) : locate(token, errand);
@@ -105,14 +106,17 @@ void Courier::dispatch(std::uint64_t token, Errand& errand, NodeId node) {
     RARE("request goes round a silent node");
   }
   errand.asked.push_back(node);
-  core_.post.send(node, Ask{token, errand.target, errand.request});
-  retry_in(errand, doubled(patience, errand.silences));
+  core_.post.send(node, Ask{token, errand.target, errand.request}, Urgency::prompt, errand.bearing);
+  // A child's node is told where the parent is, so silence there is far more often load than a stale hint.
+  const bool is_report = std::holds_alternative<request::Report>(errand.request);
+  retry_in(errand, doubled(is_report ? 3 * patience : patience, errand.silences));
 }
 
 void Courier::locate(std::uint64_t token, Errand& errand) {
   const NodeId tracker = core_.tracker.tracker_of(errand.target.origin());
   errand.locating = true;
-  core_.post.send(tracker, Locate{token, errand.target, core_.roster.view().number});
+  core_.post.send(tracker, Locate{token, errand.target, core_.roster.view().number}, Urgency::prompt,
+                  Bearing::none());
   const bool hopeless = core_.roster.is_suspect(tracker) && errand.silences == 0;
   retry_in(errand, hopeless ? 0ms : doubled(patience, errand.silences));
 }
@@ -163,8 +167,8 @@ void Courier::finish(std::uint64_t token, const request::Answer& answer, NodeId 
   errand.done(answer, from);
 }
 
-void Courier::answer(ReturnAddress to, const request::Answer& answer, Urgency urgency) {
-  core_.post.send(to.asker, Answered{to.token, answer}, urgency);
+void Courier::answer(ReturnAddress to, const request::Answer& answer, Urgency urgency, Bearing bearing) {
+  core_.post.send(to.asker, Answered{to.token, answer}, urgency, bearing);
 }
 
 void Courier::bounce(ReturnAddress to, NodeId hint) { core_.post.send(to.asker, NotHere{to.token, hint}); }

@@ -29,9 +29,10 @@ class Courier {
   explicit Courier(Core& core);
 
   // `done` never runs inside this call.
-  void send(Pid target, request::Any request, Done done, NodeId hint = no_node);
+  void send(Pid target, request::Any request, Done done, NodeId hint = no_node, Bearing bearing = {});
 
-  void answer(ReturnAddress to, const request::Answer& answer, Urgency urgency = Urgency::prompt);
+  void answer(ReturnAddress to, const request::Answer& answer, Urgency urgency = Urgency::prompt,
+              Bearing bearing = {});
   // "Not here", or with no hint also "not now". The asker tries again.
   void bounce(ReturnAddress to, NodeId hint = no_node);
 
@@ -50,6 +51,7 @@ class Courier {
     Pid target;
     request::Any request;
     Done done;
+    Bearing bearing;
     absl::InlinedVector<NodeId, 2> asked;  // Nodes that have a copy and have not replied.
     Instant retry_at;
     std::uint16_t bounces = 0;

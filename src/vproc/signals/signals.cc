@@ -69,6 +69,7 @@ bool Signals::has_room(const Resident& target, int signal, bool interrupt) const
 
 void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   info.signal = static_cast<std::uint8_t>(as_delivered(target, info.signal, interrupt));
+  if (info.sender != 0 && !info.child) core_.waves.on_signal_from_process();
   if (core_.hooks.signalled) core_.hooks.signalled(target, info);
   if (target.dying) return;
 

@@ -58,7 +58,7 @@ void Claims::tell(const Claim& claim, ClaimChange::Op op, Urgency urgency) {
   const ClaimChange change{claim, op, roster_.view().number};
   if (origin == roster_.here()) return tracker_.apply(origin, change);
   if (op == ClaimChange::Op::add) ++accounts_[origin].claimed;
-  post_.send(tracker_.tracker_of(origin), change, urgency);
+  post_.send(tracker_.tracker_of(origin), change, urgency, Bearing::none());
 }
 
 Claims::Ticket Claims::ticket(NodeId origin) const {
@@ -87,7 +87,8 @@ void Claims::confirm(NodeId origin, std::function<void()> done) {
 
 void Claims::ask(NodeId origin, Account& account) {
   account.asked = account.claimed;
-  post_.send(tracker_.tracker_of(origin), Confirm{origin, account.asked, roster_.view().number});
+  post_.send(tracker_.tracker_of(origin), Confirm{origin, account.asked, roster_.view().number},
+             Urgency::prompt, Bearing::none());
 }
 
 void Claims::on_confirmed(NodeId origin, Ticket ticket) {

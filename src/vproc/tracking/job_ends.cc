@@ -53,7 +53,8 @@ void JobEnds::on(Incarnation from, const Watch& request) {
   auto& watchers = watched_[request.job];
   watchers.all.push_back(from);
   if (!request.leader_gone || std::exchange(watchers.leader_gone, true)) return;
-  for (const NodeId node : nodes) core_.post.send(node, Closing{request.job});
+  for (const NodeId node : nodes)
+    core_.post.send(node, Closing{request.job}, Urgency::prompt, Bearing::none());
 }
 
 void JobEnds::on_joined(JobId job, NodeId node) {

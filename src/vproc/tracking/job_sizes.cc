@@ -45,7 +45,7 @@ void JobSizes::changed(Presence& job) {
   if (members >= job.reported_members && members < job.reported_members + 2 * step) return;
   job.reported_members = members < step ? 0 : members - step;
   const Share share{job.job->id, job.reported_members, job.job->max_processes, core_.roster.view().number};
-  core_.post.send(core_.tracker.tracker_of(share.job.origin()), share, Urgency::lazy);
+  core_.post.send(core_.tracker.tracker_of(share.job.origin()), share, Urgency::lazy, Bearing::none());
 }
 
 void JobSizes::on(NodeId from, const Share& share) {

@@ -5,6 +5,13 @@
 #include "vproc/routing/relays.h"
 
 namespace vproc {
+namespace {
+
+Bearing bearing_of(Scope scope) {
+  return scope.kind == Scope::Kind::job ? Bearing::of(job_led_by(scope.id)) : Bearing{};
+}
+
+}  // namespace
 
 struct Echoes::Visited {
   static constexpr std::string_view name = "Visited";
@@ -51,7 +58,7 @@ Echoes::Token Echoes::start(const Wave& wave, Round round, const NodeSet& target
     if (branch.nodes == std::vector{branch.via}) branch.nodes.clear();
     relayed |= !branch.nodes.empty();
     visit.relay_to = std::move(branch.nodes);
-    core_.post.send(branch.via, visit);
+    core_.post.send(branch.via, visit, Urgency::prompt, bearing_of(visit.scope));
   }
   if (relayed) {
     echo.reroute = std::make_unique<Timer>(core_.timers, [this, token = visit.token] {
@@ -64,16 +71,18 @@ Echoes::Token Echoes::start(const Wave& wave, Round round, const NodeSet& target
 }
 
 void Echoes::visit_directly(const Echo& echo) {
-  for (const NodeId node : nodes_in(echo.pending)) core_.post.send(node, echo.visit);
+  for (const NodeId node : nodes_in(echo.pending))
+    core_.post.send(node, echo.visit, Urgency::prompt, bearing_of(echo.visit.scope));
 }
 
 void Echoes::relay(Incarnation asker, const Visit& visit) {
   const auto reply = std::make_shared<Visited>(Visited{visit.token, visit.relay_to});
   visit_directly(
-      open(visit, set_of(visit.relay_to), [this, asker, reply](Findings&& findings, bool complete) {
-        reply->findings.merge(std::move(findings));
-        if (complete) core_.post.send(asker, *reply);
-      }));
+      open(visit, set_of(visit.relay_to),
+           [this, asker, reply, bearing = bearing_of(visit.scope)](Findings&& findings, bool complete) {
+             reply->findings.merge(std::move(findings));
+             if (complete) core_.post.send(asker, *reply, Urgency::prompt, bearing);
+           }));
 }
 
 bool Echoes::try_answer(const Waiting& waiting) {
@@ -86,7 +95,7 @@ bool Echoes::try_answer(const Waiting& waiting) {
   const bool with_rows = visit.round == Round::collect;
   core_.post.send(asker,
                   Visited{visit.token, {core_.roster.here()}, core_.waves.findings(visit.wave, with_rows)},
-                  visit.urgency);
+                  visit.urgency, bearing_of(visit.scope));
   return true;
 }
 

@@ -9,6 +9,12 @@ namespace vproc {
 struct Waves::Learn {
   static constexpr std::string_view name = "Wave";
   Wave wave;
+  bool crosses_jobs;
+};
+// Sent only to the first teller, so that retiring a wave costs a message a node, not a message a link.
+struct Waves::Subscribe {
+  static constexpr std::string_view name = "SubscribeToWave";
+  RequestId id;
 };
 struct Waves::Retire {
   static constexpr std::string_view name = "RetireWave";
@@ -27,7 +33,11 @@ struct Waves::Bequeath {
 };
 
 Waves::Waves(Core& core) : core_(core), ageing_(core.timers, [this] { age_marks(); }) {
-  core.post.on<Learn>([this](Incarnation from, const Learn& news) { activate(news.wave, from); });
+  core.post.on<Learn>([this](Incarnation from, const Learn& news) { on(from, news); });
+  core.post.on<Subscribe>([this](Incarnation from, const Subscribe& request) {
+    const auto outcome = retired(request.id);
+    outcome ? tell_retired(from.node, request.id, *outcome) : subscribe(request.id, from.node);
+  });
   core.post.on<Retire>(
       [this](Incarnation from, const Retire& news) { retire(news.id, news.outcome, from.node); });
   core.post.on<Adopt>([this](Incarnation from, const Adopt& request) {
@@ -38,13 +48,31 @@ Waves::Waves(Core& core) : core_(core), ageing_(core.timers, [this] { age_marks(
     core_.sweeps.adopt(request.wave);
   });
   core.post.on<Bequeath>([this](Incarnation, const Bequeath& news) {
-    const auto order = order_of_.find(news.id);
-    if (order != order_of_.end()) active_.at(order->second).findings.outcome.merge(news.outcome);
+    if (Active* active = find(news.id)) active->findings.outcome.merge(news.outcome);
   });
   core.roster.on_change([this](const ViewChange& change) { on(change); });
 }
 
-void Waves::activate(const Wave& wave, Incarnation teller) {
+Waves::Active* Waves::find(RequestId id) {
+  const auto order = order_of_.find(id);
+  return order == order_of_.end() ? nullptr : &active_.at(order->second);
+}
+
+void Waves::on(Incarnation from, const Learn& news) {
+  Active* active = find(news.wave.id);
+  if (active == nullptr) {
+    activate(news.wave);
+    if ((active = find(news.wave.id)) == nullptr) return;
+    core_.post.send(from, Subscribe{news.wave.id}, Urgency::lazy, Bearing::none());
+  }
+  if (news.crosses_jobs) let_cross_jobs(*active);
+  if (news.crosses_jobs == active->crosses_jobs) {
+    listener_at(from.node);
+    active->told.set(number_of(from.node));
+  }
+}
+
+void Waves::activate(const Wave& wave) {
   if (order_of_.contains(wave.id)) return;
   if (retired(wave.id)) {
     RARE("late copy of a retired wave");
@@ -52,10 +80,11 @@ void Waves::activate(const Wave& wave, Incarnation teller) {
   }
   const bool signals = wave.purpose == Wave::Purpose::signal;
   if (signals ? !is_signal(wave.info.signal) : wave.view != core_.roster.view().number) return;
-  if (active_.empty()) core_.post.set_preface([this](NodeId peer) { tell(peer); });
+  if (active_.empty()) core_.post.set_preface([this](NodeId peer, Bearing bearing) { tell(peer, bearing); });
+  if (signals && wave.info.sender != 0) on_signal_from_process();
   order_of_[wave.id] = ++last_order_;
   age_marks_later();
-  apply(active_.emplace_hint(active_.end(), last_order_, Active{wave, teller})->second);
+  apply(active_.emplace_hint(active_.end(), last_order_, Active{wave})->second);
 }
 
 void Waves::apply(Active& active) {
@@ -174,32 +203,66 @@ Findings Waves::findings(RequestId id, bool with_rows) const {
   return findings;
 }
 
-void Waves::tell(NodeId peer) {
-  if (retiring_) return;  // That news is no effect of any signal, and must not spread waves further.
-  if (told_up_to_.size() <= number_of(peer)) told_up_to_.resize(number_of(peer) + 1);
-  const Incarnation listener = core_.roster.incarnation_of(peer);
-  const auto [since, order] = std::exchange(told_up_to_[number_of(peer)], {listener.since, last_order_});
-  const std::uint64_t told = since == listener.since ? order : 0;
+// A new incarnation has been told nothing.
+Waves::Listener& Waves::listener_at(NodeId peer) {
+  if (listeners_.size() <= number_of(peer)) listeners_.resize(number_of(peer) + 1);
+  Listener& listener = listeners_[number_of(peer)];
+  if (const ViewNumber since = core_.roster.find(peer)->since; listener.since != since) {
+    listener = {since};
+    for (auto& [order, active] : active_) active.told.reset(number_of(peer));
+  }
+  return listener;
+}
+
+void Waves::tell(NodeId peer, Bearing bearing) {
+  Listener& listener = listener_at(peer);
+  const std::uint64_t told = !listener.bearing.only || listener.bearing == bearing ? listener.up_to : 0;
   if (told == last_order_) return;
+  listener.bearing = bearing;
+  listener.up_to = last_order_;
   for (auto next = active_.upper_bound(told); next != active_.end(); ++next) {
     Active& active = next->second;
-    if (active.teller == listener) continue;
-    core_.post.send(peer, Learn{active.wave}, Urgency::lazy);
-    active.told.push_back(peer);
+    const Scope scope = active.wave.scope;
+    const bool foreign = bearing.only && scope.kind == Scope::Kind::job && scope != Scope::of(*bearing.only);
+    if (active.told.test(number_of(peer)) || (foreign && !active.crosses_jobs)) continue;
+    active.told.set(number_of(peer));
+    core_.post.send(peer, Learn{active.wave, active.crosses_jobs}, Urgency::lazy, Bearing::none());
   }
 }
 
+void Waves::on_signal_from_process() {
+  for (auto next = active_.upper_bound(std::exchange(crossed_up_to_, last_order_)); next != active_.end();
+       ++next) {
+    let_cross_jobs(next->second);
+  }
+}
+
+void Waves::let_cross_jobs(Active& active) {
+  const Wave& wave = active.wave;
+  if (wave.scope.kind != Scope::Kind::job || wave.purpose != Wave::Purpose::signal) return;
+  if (std::exchange(active.crosses_jobs, true)) return;
+  RARE("a job's wave may have touched another job");
+  active.told.reset();
+  for (Listener& listener : listeners_) listener.up_to = 0;
+}
+
 void Waves::subscribe(RequestId id, NodeId node) {
-  const auto order = order_of_.find(id);
-  if (order != order_of_.end() && node != core_.roster.here()) active_.at(order->second).told.push_back(node);
+  Active* active = find(id);
+  if (active != nullptr && node != core_.roster.here()) active->subscribers.push_back(node);
 }
 
 void Waves::retire(RequestId id, Outcome outcome, NodeId teller) {
+  // The mark below will stand for the caller's earlier waves too, so none of them may stay active.
+  for (;;) {
+    const auto earliest = order_of_.lower_bound({id.caller, 0});
+    if (earliest == order_of_.end() || earliest->first >= id) break;
+    retire(earliest->first, {.reached = true});
+  }
   std::uint8_t lifetime = Marks::lifetime;
   if (const auto order = order_of_.find(id); order != order_of_.end()) {
     const Active& active = active_.at(order->second);
     if (active.wave.purpose != Wave::Purpose::signal) lifetime = 2;  // A late copy would only look.
-    for (const NodeId node : active.told) {
+    for (const NodeId node : active.subscribers) {
       if (node != teller) tell_retired(node, id, outcome);
     }
     forget(id);
@@ -211,9 +274,7 @@ void Waves::retire(RequestId id, Outcome outcome, NodeId teller) {
 }
 
 void Waves::tell_retired(NodeId node, RequestId id, Outcome outcome) {
-  retiring_ = true;
-  core_.post.send(node, Retire{id, outcome}, Urgency::lazy);
-  retiring_ = false;
+  core_.post.send(node, Retire{id, outcome}, Urgency::lazy, Bearing::none());
 }
 
 std::optional<Outcome> Waves::retired(RequestId id) const {

@@ -3,6 +3,8 @@
 // A node applies a wave as soon as it learns of it, and to every member that arrives without it until the
 // wave is retired. It tells a peer of its active waves before it tells that peer anything else. So no effect
 // of a signal (an exit, an end of file, another signal, a move) can overtake the signal itself.
+//
+// A job's own traffic leaves out other jobs' waves, until a signal between processes may have linked them.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -17,10 +19,10 @@ class Waves {
   explicit Waves(Core& core);
 
   // Does nothing if it is active already, or has been retired.
-  void activate(const Wave& wave, Incarnation teller = {});
+  void activate(const Wave& wave);
   // Makes sure that `node` hears of its retirement.
   void subscribe(RequestId id, NodeId node);
-  // Every member has had it. The news goes, at leisure, wherever we have spread the wave.
+  // Every member has had it. The news goes, at leisure, to the nodes that first learnt of the wave from us.
   void retire(RequestId id, Outcome outcome, NodeId teller = no_node);
   void tell_retired(NodeId node, RequestId id, Outcome outcome);
   std::optional<Outcome> retired(RequestId id) const;
@@ -40,20 +42,30 @@ class Waves {
   void on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had);
   void on_zombie(const Resident& parent, const Child& child);
 
+  // A process has signalled something here. It may be of any job, and may be acting on any wave.
+  void on_signal_from_process();
+
   void age_marks_later() { ageing_.set_within(Marks::tick); }
   std::size_t active() const { return active_.size(); }
   std::size_t marks() const { return retired_.size(); }
 
  private:
   struct Learn;
+  struct Subscribe;
   struct Retire;
   struct Adopt;
   struct Bequeath;
   struct Active {
     Wave wave;
-    Incarnation teller;
-    std::vector<NodeId> told;
+    bool crosses_jobs = false;  // Its effects may have reached another job.
+    NodeSet told;
+    std::vector<NodeId> subscribers;
     Findings findings;
+  };
+  struct Listener {
+    ViewNumber since = 0;     // Others may write to a new incarnation before we hear of the view.
+    Bearing bearing;          // It has been told all that bears on this...
+    std::uint64_t up_to = 0;  // ...up to this wave.
   };
   struct Retired {
     std::uint64_t sequence = 0;
@@ -66,7 +78,11 @@ class Waves {
   void list(Active& active, const Resident& process);
   void reach(Active& active, Resident& member, bool had, bool may_refuse);
   static bool note_member(Active& active, const Job& job);
-  void tell(NodeId peer);
+  Active* find(RequestId id);
+  void on(Incarnation from, const Learn& news);
+  Listener& listener_at(NodeId peer);
+  void tell(NodeId peer, Bearing bearing);
+  void let_cross_jobs(Active& active);
   void forget(RequestId id);
   void on(const ViewChange& change);
   void age_marks();
@@ -74,11 +90,8 @@ class Waves {
   Core& core_;
   absl::btree_map<std::uint64_t, Active> active_;  // In the order learnt, which is the order told.
   absl::btree_map<RequestId, std::uint64_t> order_of_;
-  std::uint64_t last_order_ = 0;
-  // By peer: its incarnation, and the last wave that it was told of. Others may write to a new incarnation
-  // before we hear of the view, so this cannot wait to be reset then.
-  std::vector<std::pair<ViewNumber, std::uint64_t>> told_up_to_;
-  bool retiring_ = false;
+  std::uint64_t last_order_ = 0, crossed_up_to_ = 0;
+  std::vector<Listener> listeners_;                  // By node.
   absl::btree_map<std::uint64_t, Retired> retired_;  // By caller.
   Timer ageing_;
 };
