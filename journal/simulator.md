@@ -1,0 +1,96 @@
+# The simulator, and what it found
+
+**The problem.** The promises are about races between moves, signals, exits and crashes. A real cluster shows such a race once in a long while, and
+then not again. We needed to run the shipping code through millions of interleavings, judge every answer, and replay any run.
+All times here are from a shared 32-core machine that was usually overloaded.
+
+## How answers are judged
+
+**A search for a serial order** that explains the history is the usual way. We did not build one. A group signal is by contract not one
+step, so much of the fine print has no serial form, and a search does not scale to 800,000 processes.
+
+**Chosen: an observer that sees every node, and judges each answer over the whole call.** The model knows what was *surely* so throughout
+a call, and what was *possibly* so at some moment. "No such process" is wrong if a target surely existed; success is wrong if none possibly did.
+It reads nothing of the core's state but the final census, and knows no message, so the protocols can change under it.
+
+The hard case is a process in flight to or from a dead node: nobody knows yet whether it lives. Excusing those would excuse the most
+interesting bugs. So the model *holds the answer against the process*, and fails the run if it ever runs again.
+
+**Our wrong guesses** were nearly all about what the model may take as sure. A group was taken as surely changed when its process saw the change,
+before the caller had its answer. A failed move was taken to undo an earlier, committed move to the same node. The cluster was taken to
+be at rest while a stalled commit, or a vote on a node whose lease was running out, was still on its way. And the simulator at first gave the store's
+answers to the ledger outside a turn, which the daemon never does: that showed as a process that got a signal after its node's verdict.
+
+## How runs are drawn
+
+- **Bursts.** Calls come in bursts of 10 to 80, at random times and just after a view change. Spread evenly, they would seldom overlap.
+- **Each run has its own mix** of calls, signals and faults, with many weights at zero.
+- **Faults are aimed** at a kind of message, each kind equally likely, so the rare ones get their share.
+- **Some runs are mild on purpose.** "No call fails without a fault", "a stall kills nobody" and the 10 s cannot be checked in chaos.
+- **Ten minutes cost nothing.** Duplicate filters age by a tick a minute, so the end of a run jumps every clock a minute at a time.
+
+A run costs about 6 ms of CPU. A profile put most of that in heartbeats and the queue of events, not in the core.
+
+## What it found
+
+The core had never run when the simulator first ran it. 60 of the first 30,000 schedules failed, most of them over orphaned groups and terminal stops.
+The rates are those at which each bug first showed.
+
+| Bug | About one run in | Fix |
+|---|---|---|
+| SIGCONT and Ctrl-C did not cancel a SIGTSTP that was waiting for a silent tracker | 1,000 | They do |
+| A group was called orphaned, because its tracker hears of anchors at leisure | 2,500 | The members are asked, in the rounds that prove absence |
+| A parent found a child lost as it landed, which hid an older zombie: **wait hung for ever** | 30,000 | The table is whole before any child is checked |
+| `ps` left out a child that exited on a node which joined the group during the listing | 30,000 | Such nodes are flushed too |
+| A child whose move had a dead end was on no node and not yet a zombie, so its group seemed empty | 30,000 | The wave waits for its fate, and its parent stays put |
+| A kill that ended a job said "no such process": the job's nodes had left with the proof | 12,000 | They leave it with the tracker |
+| exec discarded a blocked SIGCHLD | 5,000 | It does not |
+| A view's commit landed after its timeout and nobody knew, so **no job could be recorded again** | 5,000, once drains were added | Coordinators look every 2 s |
+| The first messages to a restarted node lacked the older active waves, so **an effect overtook its signal** | 100,000 | What a peer was told is kept by incarnation |
+| A child forked into a sibling's group, by a parent that had just moved, got a signal that was over | 300,000 | Waves wait for such parents, and reports carry marks |
+| A listed job's ID was reused while the coordinators changed | 300,000 | The old ones keep it reserved until the view settles |
+| A job's status or record was lost if every coordinator died before the store had it | 3,000 | The ledger waits for the store: see [job status](job-status.md) |
+| A full queue dropped a group signal while the sender heard of success | 3,000, once queues were made tiny | It refuses only where the sender will hear, and the process then stays put |
+| A fatal signal overtook the handlers of a process that had been stopped | 100,000 | Their time starts afresh at SIGCONT |
+| A late copy of a wave, or an abandoned attempt at a kill, hit a group founded since | 300,000 | A founder asks the tracker which signals are over |
+
+One fix was wrong at first. For a child in doubt we made up a row for `ps`; five runs in the next 100,000 showed that nobody can know its node.
+Waiting for the answer was also less code.
+
+The model was loosened twice. A group may still be called *not* orphaned just after its last anchor has gone, which only lets a terminal stop come first; at
+rest the answer must be exact. And one case is excused: an abandoned attempt at a kill by bare number can reach a successor, if the number is reused before the attempt moves on.
+It showed in about one run in 5,000, all with at most 10 PIDs a node; a real node has a million to get through first. Closing it would cost every `vp kill` a round trip.
+
+## Whether the checkers work
+
+RESULTS_PLANTS
+
+Plants also showed the simulator's blind spots. Clients never started a job on a node that was still recovering, so a PID given out too soon went
+unseen. Races that need news to go round one slow wire in several hops almost never came by chance, so some wires are now slower for a whole run, and
+those races have scenarios of their own. And the first table of catches was false in two rows, because the sound code failed on that seed too;
+the runner now checks the sound code first.
+
+## Results
+
+RESULTS_RUNS
+
+Messages between nodes, with all the housekeeping but without link acknowledgements (`make sim-costs`):
+
+| Operation | Messages |
+|---|---|
+| Fork here, exit and wait, 100 times, away from the job's origin | 0 |
+| Fork on a node that is new to the job | 8 |
+| Kill a child; kill a stranger | 2; 4 |
+| Migrate to a node that is new to the job | 24 |
+| Exit on another node; wait for it | 6; 0 |
+| Signal a group on 20 nodes, of 20 members; of 2,020 | 76; 76 |
+
+The Spin models have three nodes. They found nothing that the simulator had not, but they cover every order of their few steps. Each of 21 searches with one rule taken out finds an error.
+
+| Model | Searches | States |
+|---|---|---|
+| `migration` | 3 moves, 2 crashes | 176,323 |
+| `exit` | 3 moves between parent and child, with 1 crash; with 2 | 87,475; 942,625 |
+| `wave` | five, with up to 3 moves, a fork and a crash, though not all at once | 99,082 to 901,644 |
+
+The wave model takes the barrier at its word, and has one wave, no relays and no setpgid. Those are left to the simulator.
