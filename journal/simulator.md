@@ -63,7 +63,8 @@ It showed in about one run in 5,000, all with at most 10 PIDs a node; a real nod
 
 ## Whether the checkers work
 
-RESULTS_PLANTS
+`make plants` puts 42 bugs into the code, one at a time; nine are bugs from the table above. At `c143d0d` all 42 were caught. Random schedules alone caught 38:
+24 within 100 runs, and the slowest at run 16,033. The other four need a race so narrow that 10,000 runs missed it, and only their scenarios catch them.
 
 Plants also showed the simulator's blind spots. Clients never started a job on a node that was still recovering, so a PID given out too soon went
 unseen. Races that need news to go round one slow wire in several hops almost never came by chance, so some wires are now slower for a whole run, and
@@ -72,7 +73,13 @@ the runner now checks the sound code first.
 
 ## Results
 
-RESULTS_RUNS
+| Run | Commit | Result |
+|---|---|---|
+| 1,000,000 schedules, seeds from 6,000,000 | `cc2815e` | None failed. 81 minutes of CPU. Each of the 54 rare branches in the simulator's program was reached, the rarest 3,284 times |
+| 1,000 nodes and 808,040 processes: Ctrl-C on one shot of 40, with moves and a crash | `4a64469` | Passed, in 106 s of CPU and 2.3 GiB |
+| 5,000 schedules under the address and undefined-behaviour sanitizers | before the last fixes | None failed |
+
+Five earlier campaigns of a million were each cut short by the bugs that they found.
 
 Messages between nodes, with all the housekeeping but without link acknowledgements (`make sim-costs`):
 
@@ -83,7 +90,7 @@ Messages between nodes, with all the housekeeping but without link acknowledgeme
 | Kill a child; kill a stranger | 2; 4 |
 | Migrate to a node that is new to the job | 24 |
 | Exit on another node; wait for it | 6; 0 |
-| Signal a group on 20 nodes, of 20 members; of 2,020 | 76; 76 |
+| Signal a group on 20 nodes, of 20 members; of 2,020 | 95; 95 |
 
 The Spin models have three nodes. They found nothing that the simulator had not, but they cover every order of their few steps. Each of 21 searches with one rule taken out finds an error.
 
