@@ -127,13 +127,13 @@ class Run:
     def speakers(self, word):
         return [entry[0] for entry in list(self.said[word])]
 
-    def ask(self, op, *words, node=None, digest=None, abandon_after=None, **facts):
+    def ask(self, op, *words, node=None, digest=len, abandon_after=None, **facts):
         """One recorded call, through any node. Gives its status, and its rows if it is a listing."""
         start, node = now(), node or self.rng.choice(self.clients.nodes)
         status, output, complaint = self.clients.call([op, *words], node, abandon_after)
         rows = json.loads(output) if output.startswith("[") else None
         self.note("call", op=op, start=start, node=node, status=status, stderr=complaint[:300],
-                  result=digest(rows) if digest and rows is not None else rows, **facts)
+                  result=None if rows is None else digest(rows), **facts)
         return status, rows
 
     def insist(self, op, *words, **how):

@@ -1,5 +1,6 @@
 #include "native/trace/filter.h"
 
+#include <fcntl.h>
 #include <linux/sockios.h>
 #include <seccomp.h>
 #include <signal.h>
@@ -38,11 +39,14 @@ class Rules {
     add(SCMP_ACT_ERRNO(error), calls, only_if);
   }
 
+  // Through a pipe, since a limit on the size of files would bind even one in memory.
   std::vector<sock_filter> compile() const {
-    const RealFd file(memfd_create("filter", MFD_CLOEXEC));
-    if (failed_ || seccomp_export_bpf(rules_.get(), file.get()) != 0) return {};
+    std::array<int, 2> ends{};
+    if (failed_ || pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) != 0) return {};
+    const RealFd out(ends[0]), in(ends[1]);
+    if (seccomp_export_bpf(rules_.get(), in.get()) != 0) return {};
     std::vector<sock_filter> program(BPF_MAXINSNS);
-    const ssize_t size = pread(file.get(), program.data(), program.size() * sizeof(sock_filter), 0);
+    const ssize_t size = read(out.get(), program.data(), program.size() * sizeof(sock_filter));
     program.resize(std::max<ssize_t>(size, 0) / sizeof(sock_filter));
     return program;
   }
