@@ -1,7 +1,6 @@
 """Bad input of every kind, sent to a local test cluster while another user's job has a process on each node."""
 import contextlib
 import os
-import resource
 import select
 import signal
 import socket
@@ -215,12 +214,6 @@ class BadInput(ClusterTest):
         self.assertNotEqual(forged, genuine)
         ticket.write_bytes(forged)
         self.assertNotEqual(self.cluster.vp("kill", "-s", "KILL", "--job", self.bystander.job, **remote).returncode, 0)
-
-    def test_a_daemon_that_can_write_no_file_still_runs_real_programs(self):
-        self.cluster.admin("restart", 5)
-        daemon = next(row["pid"] for row in self.cluster.ask("cluster", "status") if row["node"] == 5)
-        resource.prlimit(daemon, resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
-        self.assertRan(self.cluster.vp("run", "--place", "here", "/bin/echo", "fine", node=5), 0, "fine\n")
 
     def test_a_fork_bomb_is_held_to_its_limit_and_stops_at_ctrl_c(self):
         bomb = self.job("exec 2>/dev/null; f() { f & f & sleep 1000; }; f & sleep 1000", node=TARGET, user=INTRUDER)

@@ -13,6 +13,14 @@ constexpr SignalMask stop_signals = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(S
 // A handler may leave by longjmp, or wait for another signal, and neither shows.
 constexpr Duration asleep_outside_handler = 20ms;
 constexpr Duration longest_handler = 1s;
+constexpr Duration longest_poll = 100ms;
+
+Duration processor_time(pid_t process) {
+  clockid_t clock = 0;
+  timespec used{};
+  if (clock_getcpuclockid(process, &clock) == 0) clock_gettime(clock, &used);
+  return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
 
 }  // namespace
 
@@ -61,7 +69,7 @@ void SignalGate::deliver() {
     if (!must_wait(status)) next = self.take_signal_in(~status.pending_for_process | bit_of(SIGCHLD));
     if (!next) {
       const Duration waited = process_.services().node.timers().now() - since_;
-      return process_.wake_within(std::clamp<Duration>(waited / 2, 1ms, 100ms));
+      return process_.wake_within(std::clamp<Duration>(waited / 2, 1ms, longest_poll));
     }
     send(*next, status);
   }
@@ -94,11 +102,29 @@ procfs::ThreadStatus SignalGate::read_status() const {
   return status;
 }
 
+// A signal that is sent before the last one's handler has begun nests inside it, and so overtakes it. Hence
+// we are patient only for as long as the program could have got on: not while it starved, or we were paused.
+Duration SignalGate::count_wait(const procfs::ThreadStatus& status) {
+  const Instant now = process_.services().node.timers().now();
+  const Duration step = std::min(now - std::exchange(looked_at_, now), 2 * longest_poll);
+  const Duration used = processor_time(process_.real_pid());
+  if (std::exchange(processor_used_, used) != used || status.state != 'R') waited_ += step;
+  return waited_;
+}
+
+void SignalGate::restart_wait() {
+  since_ = looked_at_ = process_.services().node.timers().now();
+  waited_ = {};
+}
+
 bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
-  const Duration age = process_.services().node.timers().now() - since_;
+  if (state_.sent == 0 && state_.depth == 0) return false;
+  const Duration age = count_wait(status);
   if (state_.sent != 0) {
     const bool pending = (status.pending_for_process & bit_of(state_.sent)) != 0;
     const bool blocked = (status.blocked & bit_of(state_.sent)) != 0;
+    // It stops being pending a moment before we hear of its delivery.
+    if (!blocked && pending) waited_ = {};
     if (!blocked && (pending || age < longest_handler)) return true;
     state_.sent = 0;
   }
@@ -121,7 +147,7 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
   if (syscall(SYS_rt_sigqueueinfo, process_.real_pid(), info.signal, &packed) != 0)
     kill(process_.real_pid(), info.signal);
   if (!blocked) state_.sent = info.signal;
-  since_ = process_.services().node.timers().now();
+  restart_wait();
 }
 
 int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value) {
@@ -149,7 +175,7 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   if ((status.caught & bit_of(signal)) != 0) {
     if (state_.depth++ == 0) {  // Or a ticking timer would keep us waiting for a handler that has long left.
       state_.handling = signal;
-      since_ = process_.services().node.timers().now();
+      restart_wait();
     }
     return Fate::handled;
   }
@@ -186,7 +212,7 @@ void SignalGate::carry_on(const State& state) {
   state_ = state;
   if (state_.sent > max_signal || state_.handling > max_signal || state_.handling == 0) state_.depth = 0;
   if (state_.sent > max_signal) state_.sent = 0;
-  since_ = process_.services().node.timers().now();
+  restart_wait();
 }
 
 }  // namespace vproc::native

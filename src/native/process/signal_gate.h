@@ -55,6 +55,8 @@ class SignalGate {
 
  private:
   procfs::ThreadStatus read_status() const;
+  Duration count_wait(const procfs::ThreadStatus& status);
+  void restart_wait();
   bool must_wait(const procfs::ThreadStatus& status);
   void send(const SignalInfo& info, const procfs::ThreadStatus& status);
   void unpack(siginfo_t& info) const;
@@ -62,7 +64,10 @@ class SignalGate {
 
   Process& process_;
   State state_;
-  Instant since_;  // The last change of state_.
+  Instant since_;      // The last change of state_.
+  Duration waited_{};  // As much of the time since then as counts.
+  Instant looked_at_;
+  Duration processor_used_{};
 };
 
 }  // namespace vproc::native
