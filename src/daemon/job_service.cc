@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/callbacks.h"
+#include "base/callbacks.h"
 #include "daemon/process_service.h"
 #include "jobs/diagnosis.h"
 
@@ -41,6 +42,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::interrupt);
   serve(sessions, &JobService::wait);
   serve(sessions, &JobService::list);
+  add_listener(node_.kernel().hooks().leader_exited,
+               [this](const LeaderExit& exit) { streams_.leader_exited(exit); });
 }
 
 void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {

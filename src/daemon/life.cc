@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include "base/callbacks.h"
 #include "daemon/drain_duties.h"
 
 namespace vproc {
@@ -25,8 +24,6 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)) {
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.kernel().add_host(HostKind::shell, shell_);
-  add_listener(node_.kernel().hooks().leader_exited,
-               [this](const LeaderExit& exit) { streams_.leader_exited(exit); });
 }
 
 Life::~Life() { node_.kernel().destroy_pprocs(); }

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "daemon/client_services.h"
+#include "node/turn_store.h"
 #include "sim/cluster/cluster.h"
 
 namespace vproc::test {
@@ -11,9 +12,9 @@ namespace vproc::test {
 struct Services {
   Services(sim::Cluster& cluster, Node& node)
       : kernel(node.kernel()),
+        store(cluster.store(node.roster().here()), node),
         streams(node.roster(), node.timers(), node.post(), node.barrier(), kernel, no_files()),
-        ledger(node.roster(), node.timers(), node.post(), node.barrier(), kernel,
-               cluster.store(node.roster().here()),
+        ledger(node.roster(), node.timers(), node.post(), node.barrier(), kernel, store,
                {.wall_clock = [&cluster] { return std::chrono::floor<WallTime>(cluster.now()); }}),
         directory(node.roster(), node.timers(), node.post(), [] { return std::vector<NodeRow>(); }),
         shell(node.timers(), streams, nullptr),
@@ -23,6 +24,7 @@ struct Services {
   ~Services() { kernel.destroy_pprocs(); }
 
   Kernel& kernel;
+  TurnStore store;
   Streams streams;
   Ledger ledger;
   NodeDirectory directory;
@@ -32,10 +34,9 @@ struct Services {
 
 class ServedCluster : public sim::Cluster {
  public:
-  explicit ServedCluster(int nodes)
-      : Cluster({.nodes = nodes}, [this](Node& node) { return std::make_shared<Services>(*this, node); }) {
-    await_ready();
-  }
+  explicit ServedCluster(const sim::ClusterOptions& options)
+      : Cluster(options, [this](Node& node) { return std::make_shared<Services>(*this, node); }) {}
+  explicit ServedCluster(int nodes) : ServedCluster(sim::ClusterOptions{.nodes = nodes}) { await_ready(); }
 };
 
 class FrameClient {
