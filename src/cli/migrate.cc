@@ -18,6 +18,8 @@ namespace {
 using client::Migrate;
 using Outcome = client::Answer<client::Done>;
 
+// A stall says nothing of a move that is under way, so we wait for its end.
+constexpr client::ClientOptions patient{.outwait_stalls = true};
 constexpr Duration retry_delay = 250ms;
 constexpr int max_retries = 60;
 constexpr std::size_t max_line = 256;
@@ -43,12 +45,14 @@ class Mover {
 
  private:
   // "Retry" promises that the process is at its source. If the node that we first asked was lost we cannot
-  // know that, so we ask on until there is a final answer.
+  // know that, so we ask on until there is a final answer, or else say that we cannot tell.
   void send(const Migrate& move, std::size_t reconnections_before, int retries) {
     const auto on_answer = [=, this](const Outcome& outcome) {
       const bool in_doubt =
           !outcome && outcome.error().error == Error::unavailable && reconnections_ != reconnections_before;
-      if (!in_doubt || retries == max_retries) return finish(move, outcome);
+      if (!in_doubt) return finish(move, outcome);
+      if (retries == max_retries)
+        return finish(move, client::failure(Error::outcome_unknown, outcome.error().message));
       const auto pause = std::make_shared<boost::asio::steady_timer>(cluster_.loop(), retry_delay);
       pause->async_wait([=, this, keep = pause](auto) { send(move, reconnections_before, retries + 1); });
     };
@@ -79,16 +83,25 @@ std::optional<Migrate> parse_move(const std::string& line) {
   return Migrate{*process, static_cast<NodeId>(destination->number)};
 }
 
+bool is_unknown(const Outcome& outcome) { return !outcome && outcome.error().error == Error::outcome_unknown; }
+
+int report_move(const Migrate& move, const Outcome& outcome) {
+  if (!is_unknown(outcome)) return report(outcome.error(), std::to_string(move.pid.number));
+  return complain(cannot_tell, fmt::format("{0}: {1}. It may have moved: see 'vp ps --pid {0}'", move.pid.number,
+                                           outcome.error().message));
+}
+
 std::string_view word_for(const Outcome& outcome) {
   if (outcome) return "ok";
   if (outcome.error().error == Error::no_such_process) return "gone";
+  if (is_unknown(outcome)) return "unknown";
   return is_retryable(outcome.error().error) ? "retry" : "refused";
 }
 
 int move_one(client::Client& cluster, const Migrate& move) {
   int status = success;
   Mover mover(cluster, [&](const Migrate&, const Outcome& outcome) {
-    if (!outcome) status = report(outcome.error(), std::to_string(move.pid.number));
+    if (!outcome) status = report_move(move, outcome);
   });
   for (mover.add(move); mover.unfinished() > 0;) cluster.wait();
   return status;
@@ -109,10 +122,11 @@ OrErrno<std::string> next_line(StandardDevices& input, std::string& text) {
 
 int move_many(client::Client& cluster) {
   int status = success;
-  Mover mover(cluster, [](const Migrate& move, const Outcome& outcome) {
+  Mover mover(cluster, [&](const Migrate& move, const Outcome& outcome) {
     const std::string_view word = word_for(outcome);
     fmt::print("{} {} {}\n", move.pid.number, number_of(move.to), word);
-    if (word == "refused") report(outcome.error(), std::to_string(move.pid.number));
+    if (word == "refused") report_move(move, outcome);
+    if (is_unknown(outcome)) status = report_move(move, outcome);
   });
   bool readable = true, ended = false;
   StandardDevices input(cluster.loop(), [&] { readable = true; });
@@ -140,7 +154,7 @@ int migrate(const std::vector<std::string>& words) {
   const bool from_input = words == std::vector<std::string>{"-"};
   const auto move = words.size() == 2 ? parse_move(words[0] + ' ' + words[1]) : std::nullopt;
   if (!from_input && !move) return complain(usage_error, "give 'PID NODE', or '-'. See 'vp migrate --help'.");
-  const auto cluster = client::Client::connect();
+  const auto cluster = client::Client::connect(patient);
   if (!cluster) return report(cluster.error());
   return move ? move_one(**cluster, *move) : move_many(**cluster);
 }
@@ -150,7 +164,8 @@ const Command command("migrate", "Move a running process to another node", [](CL
   app.add_option("MOVE", *words, "PID NODE, or - to read such lines from stdin")->required();
   app.footer(
       "With -, moves run concurrently, and 'PID NODE ok|gone|refused|retry' is printed as each ends.\n"
-      "Moves of one process take turns. One that is refused, or may be retried, left the process in place.");
+      "Moves of one process take turns. One that is refused, or may be retried, left the process in place.\n"
+      "If the whole cluster is lost during a move, the word is 'unknown' and the status 69.");
   return [words] { return migrate(*words); };
 });
 

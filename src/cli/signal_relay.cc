@@ -109,6 +109,7 @@ void SignalRelay::on_reconnect() {
 // SIGSTOP, since a job's first group is orphaned from its start, and POSIX would discard a SIGTSTP.
 void SignalRelay::suspend() {
   if (std::exchange(suspending_, true)) return;
+  cluster_.notify(client::ClientStops{true});
   send_in_turn(Scope::of(job_->job), SIGSTOP, [this] { stop_self(); });
   suspend_deadline_.expires_after(suspend_patience);
   suspend_deadline_.async_wait([this](boost::system::error_code cancelled) {
@@ -132,6 +133,7 @@ void SignalRelay::stop_self() {
   if (const timespec at_once{}; sigtimedwait(&resume, nullptr, &at_once) < 0) std::raise(SIGSTOP);
 
   hooks_.continued();
+  cluster_.notify(client::ClientStops{false});
   send_in_turn(Scope::of(job_->job), SIGCONT);
 }
 

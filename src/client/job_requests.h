@@ -69,6 +69,14 @@ struct DetachJob {
   using Reply = JobRecord;
 };
 
+// A notice: the client is about to stop itself, or has been continued. A stopped client cannot reconnect, so
+// its job is not hung up when its node is lost.
+struct ClientStops {
+  static constexpr std::string_view name = "stops";
+  using Reply = Done;
+  bool stopped = true;
+};
+
 // Ctrl-C, or its like with another signal. It is answered once the signal is delivered; the node then goes
 // on to kill what outlasts the grace. Signal 0 only starts the grace again, after the loss of that node.
 struct InterruptJob {

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/lifetime.h"
-
 namespace vproc {
 namespace {
 
@@ -23,19 +21,16 @@ struct JobSeats::Seat {
   }
 
   Ledger& ledger;
-  ClientToken client;
-  JobId job;
+  JobRecord job;  // As we submitted it, so its client is ours.
   JobCall call;
   std::unique_ptr<Attachment> streams;
   std::vector<Ledger::Ticket> questions;
   bool sent_away = false;
-  Lifetime lifetime;
 };
 
 // A seat whose client has gone without a word.
 struct JobSeats::Vacancy {
-  ClientToken client;
-  JobId job;
+  JobRecord job;
   std::unique_ptr<Timer> timer;
 };
 
@@ -48,6 +43,9 @@ JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interru
         session.dismiss({Error::invalid, "the node got a damaged stream frame"});
       },
       Sessions::notices_only);
+  sessions.on<client::ClientStops>(
+      [this](Session& session, auto notice, const auto&) { note_stop(session, notice.stopped); },
+      Sessions::notices_only);
   sessions.on<client::DetachJob>([this](Session& session, auto, const auto& call) { detach(session, call); });
   streams_.hooks().locate_client = [this](JobId job, auto done) { locate_client(job, std::move(done)); };
   ledger_.on_abandoned([this](const JobRecord& job) { abandon(job); });
@@ -56,88 +54,89 @@ JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interru
 
 JobSeats::~JobSeats() = default;
 
-void JobSeats::seat_first(const Session& session, ClientToken client, JobId job, Duration grace,
-                          const JobCall& call) {
-  await_successor(session, seat(session, client, job, grace, call), 1);
+bool JobSeats::is_needed() const {
+  return !vacancies_.empty() ||
+         std::ranges::any_of(seats_, [](const auto& entry) { return !entry.second->job.client.is_stopped(); });
 }
 
-void JobSeats::seat_next(const Session& session, ClientToken client, const JobRecord& job,
-                         const JobCall& call) {
-  const auto last = std::ranges::find(seats_, job.id, [](const auto& entry) { return entry.second->job; });
-  if (last != seats_.end()) turn_out(*last->first, client);
-  Seat& taken = seat(session, client, job.id, job.grace, call);
-  ledger_.attach(job, number_of(client), taken.lifetime.guard([this, &session, &taken](auto recorded) {
-    await_successor(session, taken, recorded.sequence);
-  }));
-  send_away_if_draining();
-}
-
-JobSeats::Seat& JobSeats::seat(const Session& session, ClientToken client, JobId job, Duration grace,
-                               const JobCall& call) {
-  Seat& seat = *(seats_[&session] = std::unique_ptr<Seat>(new Seat{ledger_, client, job, call}));
-  call.send(client::Attached{job, grace});
+// Invariant: a seat that the ledger does not name is turned out. The job's processes ask the ledger where
+// their client is, so one that stayed would wait for ever while they wrote to a line that it has left.
+void JobSeats::seat(const Session& session, const JobRecord& job, const JobCall& call) {
+  Seat& taken = *(seats_[&session] = std::unique_ptr<Seat>(new Seat{ledger_, job, call}));
+  call.send(client::Attached{job.id, job.grace});
   call.on_abandoned([this, &session] { vacate(session); });
-  seat.streams = streams_.attach(job, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); });
-  seat.questions.push_back(ledger_.await_end(job, [this, &session, call](Result<JobRecord> ended) {
+  taken.streams = streams_.attach(job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); });
+  taken.questions.push_back(ledger_.await_end(job.id, [this, &session, call](Result<JobRecord> ended) {
     ended ? call.reply(*ended->status) : call.fail(ended.error());
     seats_.erase(&session);
   }));
-  return seat;
+  taken.questions.push_back(ledger_.await_client(job.id, job.client, [this, &session](Result<JobRecord> later) {
+    if (later && !later->ended) turn_out(session, ClientToken{later->client.session});
+  }));
 }
 
-void JobSeats::await_successor(const Session& session, Seat& seat, std::uint32_t sequence) {
-  seat.questions.push_back(ledger_.await_client(seat.job, sequence, [this, &session](Result<JobRecord> job) {
-    if (job && !job->ended) turn_out(session, ClientToken{job->client.session});
-  }));
+void JobSeats::take_over(const Session& session, ClientToken client, const JobRecord& job,
+                         const JobCall& call) {
+  const auto last = std::ranges::find(seats_, job.id, [](const auto& entry) { return entry.second->job.id; });
+  if (last != seats_.end()) turn_out(*last->first, client);
+  seat(session, ledger_.attach(job, number_of(client)), call);
+  send_away_if_draining();
+}
+
+void JobSeats::note_stop(const Session& session, bool stopped) {
+  const auto seat = seats_.find(&session);
+  if (seat == seats_.end() || seat->second->job.client.is_stopped() == stopped) return;
+  ++seat->second->job.client.toggles;
+  ledger_.amend(seat->second->job);
 }
 
 // A client's earlier request may have lain in a paused node, and overtaken its latest. It then tries again.
 void JobSeats::turn_out(const Session& session, ClientToken successor) {
   const auto seat = std::move(seats_.extract(&session).mapped());
-  if (successor == seat->client || successor == ClientToken{}) return seat->call.fail(Error::unavailable);
+  if (number_of(successor) == seat->job.client.session || successor == ClientToken{})
+    return seat->call.fail(Error::unavailable);
   seat->call.fail(Error::refused, "another client has attached to the job");
 }
 
 void JobSeats::detach(const Session& session, const ClientCall<client::DetachJob>& call) {
   const auto seat = seats_.find(&session);
   if (seat == seats_.end()) return call.fail(Error::invalid, "this connection has no job");
-  ledger_.get(seat->second->job, ledger_patience, [this, &session, call](Result<JobRecord> job) {
+  ledger_.get(seat->second->job.id, ledger_patience,
+[this, &session, call, ours = seat->second->job](Result<JobRecord> job) {
     if (!job) return call.fail(job.error());
     if (!call.is_open() || job->ended) return call.reply(*job);
     seats_.erase(&session);
-    ledger_.attach(*job, std::nullopt, [call, job](auto) { call.reply(*job); });
+    job->merge(ours);
+    ledger_.attach(*job, std::nullopt, [call, job] { call.reply(*job); });
   });
 }
 
 void JobSeats::vacate(const Session& session) {
   const auto seat = seats_.extract(&session);
   if (!seat) return;
-  const auto vacancy = vacancies_.insert(vacancies_.end(), {seat.mapped()->client, seat.mapped()->job});
+  const auto vacancy = vacancies_.insert(vacancies_.end(), {seat.mapped()->job});
   vacancy->timer = std::make_unique<Timer>(node_.timers(), [this, vacancy] { review(vacancy); });
   vacancy->timer->set(comeback_window);
 }
 
+// The store may not have our own attachment yet, so an earlier one is no sign that the client is elsewhere.
 void JobSeats::review(std::list<Vacancy>::iterator vacancy) {
-  ledger_.get(vacancy->job, ledger_patience, [this, vacancy](Result<JobRecord> job) {
+  ledger_.get(vacancy->job.id, ledger_patience, [this, vacancy](Result<JobRecord> job) {
     if (!job && is_retryable(job.error())) return review(vacancy);
+    const JobRecord& ours = vacancy->job;
     const bool retaken =
-        std::ranges::any_of(seats_, [&](const auto& entry) { return entry.second->job == vacancy->job; });
-    if (job && !job->ended && !retaken && job->client.node == node_.roster().self() &&
-        job->client.session == number_of(vacancy->client)) {
-      abandon(*job);
-    }
+        std::ranges::any_of(seats_, [&](const auto& entry) { return entry.second->job.id == ours.id; });
+    if (job && !job->ended && !retaken && !job->client.supersedes(ours.client)) abandon(ours);
     vacancies_.erase(vacancy);
   });
 }
 
-// Detaching lets the job's traps write, and so finish within the grace.
 void JobSeats::abandon(const JobRecord& job) {
-  if (!job.background) interrupts_.hang_up(job.id, job.grace);
-  ledger_.attach(job, std::nullopt, [](auto) {});
+  job.background ? void(ledger_.attach(job, std::nullopt)) : interrupts_.hang_up(job);
 }
 
 void JobSeats::locate_client(JobId job, std::function<void(ClientPlace)> done) {
-  ledger_.await_client(job, 0, [done = std::move(done)](Result<JobRecord> record) {
+  ledger_.await_client(job, {}, [done = std::move(done)](Result<JobRecord> record) {
     if (!record || record->ended) return done({ClientPlace::State::gone});
     if (record->client.is_detached()) return done({ClientPlace::State::detached});
     done({ClientPlace::State::attached, record->client.node.node});

@@ -17,27 +17,25 @@ class JobSeats {
  public:
   using JobCall = ClientCall<client::AttachJob>;
 
-  // Also serves StreamFrame and DetachJob, and takes StreamHooks::locate_client and Ledger::on_abandoned.
+  // Also serves StreamFrame, ClientStops and DetachJob, and takes StreamHooks::locate_client and Ledger::on_abandoned.
   JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts);
   ~JobSeats();
 
   bool is_seated(const Session& session) const { return seats_.contains(&session); }
-  std::size_t count() const { return seats_.size() + vacancies_.size(); }
+  // Whether a client, or a hang-up, depends on this node. A stopped client finds another when it goes on.
+  bool is_needed() const;
 
-  // For a job that was opened in this turn, with this client.
-  void seat_first(const Session& session, client::ClientToken client, JobId job, Duration grace,
-                  const JobCall& call);
+  // For a job that was opened, or attached, in this turn, with this session's client.
+  void seat(const Session& session, const JobRecord& job, const JobCall& call);
   // Takes an unfinished job over from its last client.
-  void seat_next(const Session& session, client::ClientToken client, const JobRecord& job,
+  void take_over(const Session& session, client::ClientToken client, const JobRecord& job,
                  const JobCall& call);
 
  private:
   struct Seat;
   struct Vacancy;
 
-  Seat& seat(const Session& session, client::ClientToken client, JobId job, Duration grace,
-             const JobCall& call);
-  void await_successor(const Session& session, Seat& seat, std::uint32_t sequence);
+  void note_stop(const Session& session, bool stopped);
   void turn_out(const Session& session, client::ClientToken successor);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
   void vacate(const Session& session);

@@ -35,7 +35,7 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
       ledger_(ledger),
       streams_(streams),
       shell_(shell),
-      interrupts_(node_.roster(), node_.timers(), node_.kernel()),
+      interrupts_(node_.roster(), node_.timers(), node_.kernel(), ledger),
       seats_(sessions, ledger, streams, interrupts_) {
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::attach);
@@ -75,16 +75,16 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   node_.kernel().hold_back(job);
   const auto begin = [this, job] { node_.kernel().let_go(job); };
   if (request.detached) {
-    return ledger_.open(job, caller.uid, std::move(request.command), request.grace, std::nullopt,
+    return (void)ledger_.open(job, caller.uid, std::move(request.command), request.grace, std::nullopt,
                         [begin, call, attached = Attached{job, request.grace}] {
                           begin();
                           call.send(attached);
                           call.reply();
                         });
   }
-  ledger_.open(job, caller.uid, std::move(request.command), request.grace,
-               static_cast<std::uint64_t>(request.client), begin);
-  seats_.seat_first(session, request.client, job, request.grace, call.as<AttachJob>());
+  const JobRecord record = ledger_.open(job, caller.uid, std::move(request.command), request.grace,
+                                        static_cast<std::uint64_t>(request.client), begin);
+  seats_.seat(session, record, call.as<AttachJob>());
 }
 
 void JobService::attach(Session& session, AttachJob request, const ClientCall<AttachJob>& call) {
@@ -94,7 +94,7 @@ void JobService::attach(Session& session, AttachJob request, const ClientCall<At
     if (!session.caller().may_control(job->uid)) return call.fail(Error::not_permitted);
     if (job->ended) return call.reply(*job->status);
     if (seats_.is_seated(session)) return call.fail(Error::invalid, std::string(one_job));
-    seats_.seat_next(session, request.client, *job, call);
+    seats_.take_over(session, request.client, *job, call);
   });
 }
 

@@ -11,7 +11,7 @@ class JobService {
   JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell);
 
   // False while stopping this node would leave a job without its client, or cut its grace short.
-  bool is_idle() const { return seats_.count() == 0 && interrupts_.graces_running() == 0; }
+  bool is_idle() const { return !seats_.is_needed() && interrupts_.graces_running() == 0; }
 
  private:
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);

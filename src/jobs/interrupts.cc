@@ -16,6 +16,7 @@ constexpr Duration slice = 500ms;
 constexpr Duration slow_roll = 300ms;
 // On an overloaded cluster every roll may be slow, and the job must still end.
 constexpr int max_refunds = 8;
+constexpr Duration ledger_patience = 10s;
 
 }  // namespace
 
@@ -28,10 +29,13 @@ struct Interrupts::Grace {
   Timer timer;
   Instant roll_began{};
   int refunds = 0;
+  bool is_recorded = false;
 };
 
-Interrupts::Interrupts(const Roster& roster, Timers& timers, Kernel& kernel)
-    : roster_(roster), timers_(timers), kernel_(kernel) {}
+Interrupts::Interrupts(const Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger)
+    : roster_(roster), timers_(timers), kernel_(kernel), ledger_(ledger) {
+  ledger.on_doomed([this](const JobRecord& job) { start_grace(job.id, *job.doom); });
+}
 
 Interrupts::~Interrupts() = default;
 
@@ -46,8 +50,12 @@ void Interrupts::interrupt(const Order& order, std::function<void(Result<>)> del
   });
 }
 
-void Interrupts::hang_up(JobId job, Duration grace) {
-  interrupt({request_named(std::string_view("hang up"), job), job, root_uid, SIGHUP, grace}, [](Result<>) {});
+// Invariant: if this node dies, the record says what is left to do. Until the signal is delivered it names a
+// lost client, so the job is hung up again; from then on it has a doom. Detaching lets the job's traps write.
+void Interrupts::hang_up(JobRecord job) {
+  job.doom = job.doom.value_or(job.grace);
+  interrupt({request_named(std::string_view("hang up"), job.id), job.id, root_uid, SIGHUP, job.grace},
+            [this, job](Result<>) { ledger_.attach(job, std::nullopt); });
 }
 
 void Interrupts::start_grace(JobId job, Duration length) {
@@ -55,6 +63,15 @@ void Interrupts::start_grace(JobId job, Duration length) {
   if (grace) return;
   grace = std::make_unique<Grace>(*this, job, length);
   grace->timer.set(std::min(length, slice));
+}
+
+void Interrupts::record_doom(JobId job, Duration grace) {
+  ledger_.get(job, ledger_patience, [=, this](Result<JobRecord> record) {
+    if (!record && is_retryable(record.error()) && graces_.contains(job)) return record_doom(job, grace);
+    if (!record || record->ended || record->doom) return;
+    record->doom = std::chrono::ceil<WallTime>(grace);
+    ledger_.amend(*record);
+  });
 }
 
 void Interrupts::take_roll(Grace& grace) {
@@ -65,6 +82,8 @@ void Interrupts::take_roll(Grace& grace) {
 void Interrupts::on_roll(Grace& grace, Result<> answer) {
   const JobId job = grace.job;
   if (!answer && answer.error() == Error::no_such_process) return void(graces_.erase(job));
+  // No sooner, so that the end of a job that stops at once does not queue behind this in the store.
+  if (!std::exchange(grace.is_recorded, true)) record_doom(job, grace.left);
 
   if (timers_.now() - grace.roll_began >= slow_roll && grace.refunds++ < max_refunds) {
     RARE("a silent node stops the grace");

@@ -5,7 +5,7 @@
 #include <map>
 #include <memory>
 
-#include "vproc/kernel.h"
+#include "jobs/ledger.h"
 
 namespace vproc {
 
@@ -19,14 +19,16 @@ class Interrupts {
     Duration grace;
   };
 
-  Interrupts(const Roster& roster, Timers& timers, Kernel& kernel);
+  // Takes Ledger::on_doomed.
+  Interrupts(const Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger);
   ~Interrupts();
 
   // `delivered` is called when every process has the signal. The grace starts only then, so it does not run
-  // while a silent node holds up the delivery. It goes on whatever becomes of the caller.
+  // while a silent node holds up the delivery. It goes on whatever becomes of the caller. Once it has
+  // outlasted its first slice it is on record, and goes on whatever becomes of this node.
   void interrupt(const Order& order, std::function<void(Result<>)> delivered);
-  // The same with SIGHUP. However many nodes do this for one job, each process gets it once.
-  void hang_up(JobId job, Duration grace);
+  // The same with SIGHUP, and then detaches the job. However many nodes do this for one job, each process gets it once.
+  void hang_up(JobRecord job);
 
   std::size_t graces_running() const { return graces_.size(); }
 
@@ -34,6 +36,7 @@ class Interrupts {
   struct Grace;
 
   void start_grace(JobId job, Duration length);
+  void record_doom(JobId job, Duration grace);
   void take_roll(Grace& grace);
   void on_roll(Grace& grace, Result<> answer);
   void signal(JobId job, int signal, std::function<void(Result<>)> done);
@@ -41,6 +44,7 @@ class Interrupts {
   const Roster& roster_;
   Timers& timers_;
   Kernel& kernel_;
+  Ledger& ledger_;
   std::map<JobId, std::unique_ptr<Grace>> graces_;
   std::uint64_t signals_sent_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <optional>
 #include <string>
+#include <tuple>
 
 #include "base/ids.h"
 #include "vproc/signal.h"
@@ -12,13 +13,19 @@ namespace vproc {
 
 using WallTime = std::chrono::milliseconds;  // Since 1970. For people to read, and for expiry.
 
-// Where a job's client is. A later attachment supersedes an earlier one.
+// Where a job's client is. A later attachment supersedes an earlier one. Two nodes may give theirs the same
+// sequence number, and the rest then decides.
 struct ClientSeat {
   std::uint32_t sequence = 0;  // From 1.
   Incarnation node;            // no_node if the job is detached.
   std::uint64_t session = 0;   // Tells apart that node's clients.
+  std::uint32_t toggles = 0;   // How often the client has said that it stops, or goes on again.
 
   bool is_detached() const { return node.node == no_node; }
+  bool is_stopped() const { return toggles % 2 == 1; }
+  bool supersedes(const ClientSeat& other) const {
+    return std::tie(sequence, node, session) > std::tie(other.sequence, other.node, other.session);
+  }
   auto operator<=>(const ClientSeat&) const = default;
 };
 
@@ -33,6 +40,7 @@ struct JobRecord {
   ClientSeat client;
   std::optional<Status> status;   // The first process's. Others may outlive it.
   std::optional<WallTime> ended;  // Once no process is left. Implies `status`.
+  std::optional<WallTime> doom;   // The length of a grace that has begun, and so must end in SIGKILL.
 
   static constexpr std::size_t max_command = 1024;
   // False while only news of the job has arrived, ahead of the record of its start.

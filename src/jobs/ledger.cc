@@ -22,9 +22,6 @@ struct Ledger::Parts {
   void recover(const Barrier::Done& done);
   void on_leader_exit(const LeaderExit& exit);
   Ticket ask_about_job(Question question, std::optional<Duration> patience, Answer done);
-  ClientSeat seat(std::uint32_t sequence, std::optional<std::uint64_t> session) const {
-    return {sequence, session ? context.roster.self() : Incarnation{}, session.value_or(0)};
-  }
 
   Context context;
   Scribe scribe{context};
@@ -33,7 +30,7 @@ struct Ledger::Parts {
   Shelf shelf{context, [this](JobId job) { keeper->note_expiry(job); }};
   std::optional<Keeper> keeper;
   std::optional<Coroner> coroner;
-  std::function<void(const JobRecord&)> abandoned;
+  Coroner::Listeners listeners;
 };
 
 Ledger::Parts::Parts(Context given) : context(std::move(given)) {
@@ -70,11 +67,7 @@ void Ledger::Parts::on_view_change() {
   }
   keeper.emplace(context, shelf, seat - coordinators.begin());
   if (seat != coordinators.begin()) return coroner.reset();
-  if (!coroner) {
-    coroner.emplace(context, shelf, scribe, flush, [this](const JobRecord& record) {
-      if (abandoned) abandoned(record);
-    });
-  }
+  if (!coroner) coroner.emplace(context, shelf, scribe, flush, listeners);
   coroner->on_view_change();
 }
 
@@ -105,27 +98,26 @@ Ledger::Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Ker
 
 Ledger::~Ledger() = default;
 
-void Ledger::open(JobId job, Uid uid, std::string command, Duration grace,
-                  std::optional<std::uint64_t> session, std::function<void()> done) {
+JobRecord Ledger::open(JobId job, Uid uid, std::string command, Duration grace,
+                       std::optional<std::uint64_t> session, std::function<void()> done) {
   command.resize(std::min(command.size(), JobRecord::max_command));
-  parts_->scribe.submit({.id = job,
-                         .uid = uid,
-                         .command = std::move(command),
-                         .started = parts_->context.options.wall_clock(),
-                         .grace = std::chrono::ceil<WallTime>(grace),
-                         .background = !session,
-                         .client = parts_->seat(1, session)},
-                        std::move(done));
+  return attach({.id = job,
+                 .uid = uid,
+                 .command = std::move(command),
+                 .started = parts_->context.options.wall_clock(),
+                 .grace = std::chrono::ceil<WallTime>(grace),
+                 .background = !session},
+                session, std::move(done));
 }
 
-void Ledger::attach(const JobRecord& known, std::optional<std::uint64_t> session,
-                    std::function<void(ClientSeat)> done) {
-  JobRecord record = known;
-  record.client = parts_->seat(known.client.sequence + 1, session);
-  parts_->scribe.submit(record, [done = std::move(done), client = record.client] {
-    if (done) done(client);
-  });
+JobRecord Ledger::attach(JobRecord known, std::optional<std::uint64_t> session, std::function<void()> done) {
+  known.client = {known.client.sequence + 1, session ? parts_->context.roster.self() : Incarnation{},
+                  session.value_or(0)};
+  parts_->scribe.submit(known, std::move(done));
+  return known;
 }
+
+void Ledger::amend(const JobRecord& record) { parts_->scribe.submit(record); }
 
 Ledger::Ticket Ledger::get(JobId job, Duration patience, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::client, .job = job}, patience, std::move(done));
@@ -139,15 +131,19 @@ Ledger::Ticket Ledger::await_end(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::end, .job = job}, std::nullopt, std::move(done));
 }
 
-Ledger::Ticket Ledger::await_client(JobId job, std::uint32_t sequence, Answer done) {
-  return parts_->ask_about_job({.kind = Question::Kind::client, .job = job, .after_sequence = sequence},
+Ledger::Ticket Ledger::await_client(JobId job, const ClientSeat& seat, Answer done) {
+  return parts_->ask_about_job({.kind = Question::Kind::client, .job = job, .after = seat},
                                std::nullopt, std::move(done));
 }
 
 void Ledger::cancel(Ticket ticket) { parts_->inquirer.cancel(ticket); }
 
 void Ledger::on_abandoned(std::function<void(const JobRecord&)> listener) {
-  parts_->abandoned = std::move(listener);
+  parts_->listeners.abandoned = std::move(listener);
+}
+
+void Ledger::on_doomed(std::function<void(const JobRecord&)> listener) {
+  parts_->listeners.doomed = std::move(listener);
 }
 
 bool Ledger::is_flushed() const {

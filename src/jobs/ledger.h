@@ -16,7 +16,8 @@ struct LedgerOptions {
   std::function<WallTime()> wall_clock;  // Required.
   Duration retention = 24h;              // Of finished jobs,
   std::size_t max_finished = 1000;       // and of no more than this many.
-  Duration reattach_window = 10s;        // For a client to come back, after its node's verdict.
+  Duration reattach_window = 10s;        // For a client to come back, after its node's verdict,
+  Duration stopped_window = 24h;         // and for one that had said that it was stopping.
 };
 
 // Calls are seen through coordinators' deaths. Callbacks never run inside the call, nor after the Ledger is
@@ -35,12 +36,13 @@ class Ledger {
   // Lists a job and reserves its ID: call it in the same turn as Kernel::start_job. `session` is the client
   // here, or empty for a detached job. Once `done` is called, the record is in the store.
   // Questions from this node need not wait for that.
-  void open(JobId job, Uid uid, std::string command, Duration grace, std::optional<std::uint64_t> session,
+  JobRecord open(JobId job, Uid uid, std::string command, Duration grace, std::optional<std::uint64_t> session,
             std::function<void()> done);
   // Says that the job's client is now `session` on this node, or with none that the job is detached.
-  // `known` is a recent record, from `get`. `done` is given the new attachment.
-  void attach(const JobRecord& known, std::optional<std::uint64_t> session,
-              std::function<void(ClientSeat)> done);
+  // `known` is a recent record, from `get`. Gives the new one; `done` is called once that is in the store.
+  JobRecord attach(JobRecord known, std::optional<std::uint64_t> session, std::function<void()> done = nullptr);
+  // Merges in a record that came from this class, and has since been added to.
+  void amend(const JobRecord& record);
 
   // These two give `unavailable` after `patience`. The list is in order of starting.
   Ticket get(JobId job, Duration patience, Answer done);
@@ -48,13 +50,16 @@ class Ledger {
   // Answers once no process of the job is left. The status is final: every later answer has the same.
   // Ask early, so that the answer is already on its way when the job ends.
   Ticket await_end(JobId job, Answer done);
-  // Answers once the job has an attachment later than `sequence`, or has ended. With 0, that is at once.
-  Ticket await_client(JobId job, std::uint32_t sequence, Answer done);
+  // Answers once the job has an attachment that supersedes `seat`, or has ended. With {}, that is at once.
+  Ticket await_client(JobId job, const ClientSeat& seat, Answer done);
   void cancel(Ticket ticket);
 
   // Called on one coordinator when a job's client was lost with its node and has not come back, and again
   // on another if that one dies before the job ends. The listener hangs the job up.
   void on_abandoned(std::function<void(const JobRecord&)> listener);
+  // Called on one coordinator after each change of view, for each unfinished job with a `doom`: the node that
+  // kept its grace may be gone.
+  void on_doomed(std::function<void(const JobRecord&)> listener);
 
   // False while this node holds news that the store lacks. A daemon that is stopping waits a moment for it.
   bool is_flushed() const;

@@ -37,7 +37,7 @@ void move_someone(sim::Cluster& cluster) {
 
 // Each needs the SIGKILL, or its client, or both, in order to end.
 const std::vector<std::string> scripts{
-    R"(trap '' INT HUP; exec 3<&0; { trap 'echo caught' INT; while :; do read x; done; } <&3 &
+    R"(trap '' INT HUP; exec 3<&0; { trap 'echo caught' INT; while :; do read x || sleep 0.1; done; } <&3 &
        echo up; wait $!; echo "$? $WAIT_REASON")",
     R"(trap '' INT HUP; for n in 1 2 3; do while :; do echo $n; sleep 0.3; done & done; echo up; wait)",
     R"(for n in 1 2 3; do { trap 'echo bye; exit' INT HUP; sleep 1000 & wait; } & done

@@ -186,15 +186,16 @@ TEST_F(LedgerTest, OnlyAJobWhoseClientIsLostAndDoesNotComeBackIsAbandoned) {
   const JobId found = start(others[0], {.leader_lives = 1h});
   const JobId detached = start(others[0], {.leader_lives = 1h}, std::nullopt);
   for (const JobId job : {lost, found, detached}) move(others[0], job, others[1]);
+  const ClientSeat first = get(others[1], found).value().client;
   std::optional<ClientSeat> seat;
   at(others[1], [&](Office& office) {
-    office.ledger.await_client(found, 1, [&](Result<JobRecord> record) { seat = record->client; });
+    office.ledger.await_client(found, first, [&](Result<JobRecord> record) { seat = record->client; });
   });
   cluster->crash(others[0]);
   cluster->run_for(8s);
   EXPECT_FALSE(seat);
   const JobRecord known = get(others[2], found).value();
-  const auto attach = [&](Office& office, auto done) { office.ledger.attach(known, 5, done); };
+  const auto attach = [&](Office& office, auto done) { done(office.ledger.attach(known, 5).client); };
   const auto attached = await<ClientSeat>(others[2], attach);
   cluster->run_for(30s);
   EXPECT_EQ(seat, attached);

@@ -11,12 +11,12 @@ constexpr Duration inquest_delay = 100ms;
 }  // namespace
 
 Coroner::Coroner(Context& context, const Shelf& shelf, Scribe& scribe, Flush& flush,
-                 std::function<void(const JobRecord&)> abandoned)
+                 const Listeners& listeners)
     : context_(context),
       shelf_(shelf),
       scribe_(scribe),
       flush_(flush),
-      abandoned_(std::move(abandoned)),
+      listeners_(listeners),
       inquest_timer_(context.timers, [this] { open_inquest(); }) {}
 
 const JobRecord* Coroner::find_unfinished(JobId job) const {
@@ -31,6 +31,7 @@ void Coroner::on_settled() {
     const JobRecord& record = entry.record;
     if (record.ended) continue;
     watch(record);
+    if (record.doom) listeners_.doomed(record);
     if (!record.client.is_detached() && !record.background && !context_.roster.is_alive(record.client.node)) {
       await_client(record);
     }
@@ -51,12 +52,13 @@ void Coroner::watch(const JobRecord& record) {
 
 void Coroner::await_client(const JobRecord& record) {
   LostClient& lost = lost_clients_[record.id];
-  if (std::exchange(lost.sequence, record.client.sequence) == record.client.sequence) return;
+  if (std::exchange(lost.seat, record.client) == record.client) return;
   lost.window.emplace(context_.timers, [this, job = record.id, client = record.client] {
     const JobRecord* latest = find_unfinished(job);
-    if (latest != nullptr && latest->client == client) abandoned_(*latest);
+    if (latest != nullptr && latest->client == client) listeners_.abandoned(*latest);
   });
-  lost.window->set(context_.options.reattach_window);
+  const LedgerOptions& options = context_.options;
+  lost.window->set(record.client.is_stopped() ? options.stopped_window : options.reattach_window);
 }
 
 // Invariant: a job is put down to node failure only when no status for it exists anywhere. The settled view

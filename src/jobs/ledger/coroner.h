@@ -1,4 +1,5 @@
-// On the first coordinator: finishes the records that a dead node was to finish, and notices lost clients.
+// On the first coordinator: finishes the records that a dead node was to finish, and notices lost clients
+// and lost graces.
 #pragma once
 
 #include <set>
@@ -11,8 +12,11 @@ namespace vproc::ledger {
 
 class Coroner {
  public:
-  Coroner(Context& context, const Shelf& shelf, Scribe& scribe, Flush& flush,
-          std::function<void(const JobRecord&)> abandoned);
+  struct Listeners {
+    std::function<void(const JobRecord&)> abandoned = [](const JobRecord&) {}, doomed = abandoned;
+  };
+
+  Coroner(Context& context, const Shelf& shelf, Scribe& scribe, Flush& flush, const Listeners& listeners);
 
   void on_view_change();
   // A death always brings a view, so the jobs unfinished at its settling are all that it can have hurt.
@@ -24,7 +28,7 @@ class Coroner {
 
  private:
   struct LostClient {
-    std::uint32_t sequence = 0;
+    ClientSeat seat;
     std::optional<Timer> window;
   };
 
@@ -38,7 +42,7 @@ class Coroner {
   const Shelf& shelf_;
   Scribe& scribe_;
   Flush& flush_;
-  std::function<void(const JobRecord&)> abandoned_;
+  const Listeners& listeners_;
   std::set<JobId> watched_;  // Until no process is left,
   std::set<JobId> empty_;    // then here,
   std::set<JobId> inquest_;  // and here while the nodes flush.

@@ -58,7 +58,7 @@ bool Keeper::answer(NodeId node, Asker& asker) {
   } else if (const Shelf::Entry* entry = shelf_.find(question.job)) {
     const JobRecord& record = entry->stored;
     const bool has_moved =
-        question.kind == Question::Kind::client && record.client.sequence > question.after_sequence;
+        question.kind == Question::Kind::client && record.client.supersedes(question.after);
     if (!record.is_opened() || (!record.ended && !has_moved)) return false;
     reply.records.push_back(record);
   } else {

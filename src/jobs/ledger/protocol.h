@@ -68,7 +68,7 @@ struct Question {
   Ledger::Ticket ticket;
   Kind kind;
   JobId job;
-  std::uint32_t after_sequence;
+  ClientSeat after;
 };
 struct Reply {
   static constexpr std::string_view name = "LedgerReply";
