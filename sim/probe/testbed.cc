@@ -38,11 +38,14 @@ std::shared_ptr<void> Testbed::equip(Node& node) {
     cluster_.trace("{} is reported lost", name_of(pid));
     model_.lives.report(world().at(pid), Status::node_failure());
   };
-  hooks.confirm_holdings = [=, this](std::function<void()> done) {
-    if (!cluster_.random().percent(quirks_.hesitate_percent)) return done();
-    cluster_.after(cluster_.random().any_scale(20ms), [=, this] {
-      if (!cluster_.is_dead(here)) cluster_.on(here.node, [done](Node&) { done(); });
-    });
+  hooks.watch_holdings = [=, this](const auto& action) -> KernelHooks::Confirm {
+    action();
+    if (!cluster_.random().percent(quirks_.hesitate_percent)) return nullptr;
+    return [=, this](std::function<void()> done) {
+      cluster_.after(cluster_.random().any_scale(20ms), [=, this] {
+        if (!cluster_.is_dead(here)) cluster_.on(here.node, [done](Node&) { done(); });
+      });
+    };
   };
   if (quirks_.with_ledger) {
     const auto wall_clock = [this] { return std::chrono::duration_cast<WallTime>(cluster_.wall_clock()); };

@@ -109,7 +109,8 @@ void ShellCluster::carry(const std::shared_ptr<Connection>& connection, Directio
                          std::string frame) {
   if (connection == nullptr) return;
   connection->frames[static_cast<int>(direction)].push_back(std::move(frame));
-  cluster_.after(cluster_.random().any_scale(1ms, 6), [this, direction, weak = std::weak_ptr(connection)] {
+  const Duration stop = direction == Direction::in ? std::max(client_wakes_ - cluster_.now(), 0ns) : 0ns;
+  cluster_.after(stop + cluster_.random().any_scale(1ms, 6), [this, direction, weak = std::weak_ptr(connection)] {
     if (weak.expired()) return;
     auto& frames = connection_->frames[static_cast<int>(direction)];
     const std::string oldest = std::move(frames.front());

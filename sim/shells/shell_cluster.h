@@ -38,6 +38,8 @@ class ShellCluster {
 
   // Breaks the client's connection, losing what is on the way, and makes a new one.
   void reconnect(NodeId node);
+  // The client reads nothing from its connection for this long.
+  void stop_client(Duration span) { client_wakes_ = cluster_.now() + span; }
   // The client goes away. `state` is what the nodes are then told.
   void disconnect(ClientPlace::State state);
 
@@ -65,6 +67,7 @@ class ShellCluster {
   ClientPlace place_;
   JobId job_;
   std::optional<Status> status_;
+  Duration client_wakes_{};
   bool is_over_ = false;
   std::size_t moves_ = 0;
   std::uint64_t kills_ = 0;

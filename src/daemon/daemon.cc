@@ -123,7 +123,7 @@ MembershipHooks Daemon::membership_hooks() {
   hooks.suspects_changed = [this](const NodeSet& suspects) {
     if (life_) life_->node().roster().set_suspects(suspects);
   };
-  hooks.load = [this] { return life_ ? life_->node().heartbeat(membership_->load_hints()) : Load{}; };
+  hooks.load = [this] { return heartbeat(); };
   hooks.log = [](std::string_view line) { spdlog::info("{}", line); };
   return hooks;
 }
@@ -186,6 +186,13 @@ void Daemon::wait() {
 }
 
 bool Daemon::has_lease() const { return net::now() < membership_->lease_end(); }
+
+Load Daemon::heartbeat() {
+  if (!life_) return {};
+  const Kernel& kernel = life_->node().kernel();
+  if (trimmer_.observe(kernel.resident_count(), kernel.has_work())) Trimmer::trim();
+  return life_->node().heartbeat(membership_->load_hints());
+}
 
 void Daemon::begin_life(Incarnation self) {
   NodeDriver driver{.has_lease = [this] { return has_lease(); },

@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "daemon/config.h"
+#include "daemon/trimmer.h"
 #include "daemon/weather.h"
 #include "link/packet.h"
 #include "membership/membership.h"
@@ -43,6 +44,7 @@ class Daemon {
   void wait();
   bool has_lease() const;
 
+  Load heartbeat();
   void begin_life(Incarnation self);
   void install(const View& view);
   void end_life();
@@ -72,6 +74,7 @@ class Daemon {
   std::unique_ptr<Life> life_;  // Null between incarnations.
   PacketQueue early_packets_;   // From peers that learn of our admission before we do.
   View view_;
+  Trimmer trimmer_;
   Instant next_warning_{};
 
   enum class Phase : std::uint8_t { serving, draining, leaving, stopped } phase_ = Phase::serving;

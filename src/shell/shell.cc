@@ -19,7 +19,7 @@ Shell::~Shell() {
 }
 
 void Shell::run() {
-  if (services_.options.restore_every_step && !has_call_in_flight()) restore_in_place();
+  if (services_.options.restore_every_step && !is_held_up()) restore_in_place();
   Process process(state_, *self_, services_);
   if (services_.options.restore_every_step) process.fuel = 1;
   const std::int64_t fuel = process.fuel;
@@ -31,7 +31,7 @@ void Shell::run() {
   unaudited_fuel_ += static_cast<std::uint32_t>(std::min<std::int64_t>(fuel - process.fuel, 1 << 30));
   const std::size_t known = account_ != nullptr ? account_->bytes : 0;
   if (unaudited_fuel_ * Process::bytes_per_fuel > std::max(known, 4 * unaccounted_bytes) &&
-      !has_call_in_flight()) {
+      !is_held_up()) {
     try {
       audit(process);
     } catch (const ShellError& error) {
@@ -73,14 +73,14 @@ bool Shell::is_handling_signals() const {
   return has_more || (!is_waiting_ && !is_killing);
 }
 
-bool Shell::has_call_in_flight() const {
+bool Shell::is_held_up() const {
   const Scratch* scratch = state_.scratch.get();
   return scratch != nullptr &&
-         (scratch->io.in_flight() || (!scratch->effects.empty() && scratch->effects.front().io.in_flight()));
+         (scratch->io.holds_up() || (!scratch->effects.empty() && scratch->effects.front().io.holds_up()));
 }
 
 bool Shell::finish() {
-  if (has_call_in_flight()) return false;
+  if (is_held_up()) return false;
   state_.scratch.reset();
   state_.frames.clear();
   state_.descriptors.close_all();
@@ -89,7 +89,7 @@ bool Shell::finish() {
 }
 
 Pproc::Freeze Shell::freeze(NodeId /*to*/) {
-  return {has_call_in_flight() ? Freeze::State::not_yet : Freeze::State::frozen};
+  return {is_held_up() ? Freeze::State::not_yet : Freeze::State::frozen};
 }
 
 void Shell::save(Writer& image, NodeId /*to*/) { save_image(image, state_, services_); }

@@ -31,7 +31,7 @@ class Shell final : public Pproc {
   };
 
   void audit(Process& process);
-  bool has_call_in_flight() const;
+  bool is_held_up() const;
   void restore_in_place();
 
   Services& services_;

@@ -68,9 +68,15 @@ class ClientStreams::Home {
     asker.answers.erase(asker.answers.begin(), asker.answers.lower_bound(asker.oldest));
     if (request.ticket < asker.oldest) return tell(from, Reply{request.ticket, {.error = EIO}});
 
-    const auto [entry, fresh] = asker.answers.try_emplace(request.ticket);
-    if (fresh) entry->second = perform(request);
-    const Answer& answer = entry->second;
+    if (const auto* keep = std::get_if<Keep>(&request.operation)) {
+      if (const Answer* answer = recall({from, keep->ticket})) kept_.try_emplace({from, keep->ticket}, Answer(*answer));
+      return tell(from, Reply{request.ticket});
+    }
+
+    const Answer* earlier = recall(request.repeats.value_or(RequestName{from, request.ticket}));
+    const bool fresh = earlier == nullptr;
+    Answer given = fresh ? perform(request) : *earlier;
+    const Answer& answer = (request.repeats ? kept_[*request.repeats] : asker.answers[request.ticket]) = std::move(given);
     tell(from, Reply{request.ticket, answer});
     if (!fresh) RARE("streams: the client answers a repeated request");
     if (!answer.is_wait()) return;
@@ -79,6 +85,14 @@ class ClientStreams::Home {
     } else {
       tell(from, std::nullopt);  // The word to try again may have been lost too.
     }
+  }
+
+  const Answer* recall(const RequestName& name) const {
+    if (const auto kept = kept_.find(name); kept != kept_.end()) return &kept->second;
+    const auto asker = askers_.find(name.node);
+    if (asker == askers_.end()) return nullptr;
+    const auto answer = asker->second.answers.find(name.ticket);
+    return answer == asker->second.answers.end() ? nullptr : &answer->second;
   }
 
   Answer perform(ClientRequest& request) {
@@ -192,6 +206,7 @@ class ClientStreams::Home {
     return {.count = std::exchange(foreground_, std::nullopt).value_or(Pgid{}).number};
   }
   static Answer control(const AwaitWriter&) { return {}; }
+  static Answer control(const Keep&) { return {}; }
 
   void wake_all() {
     was_empty_ = was_full_ = false;
@@ -212,6 +227,7 @@ class ClientStreams::Home {
   std::function<void(std::string)> send_;
   std::string frame_;
   absl::btree_map<Incarnation, Asker> askers_;
+  absl::btree_map<RequestName, Answer> kept_;  // For good: one for each process that moved while we were silent.
   absl::btree_set<Incarnation> waiting_;
   bool was_empty_ = false, was_full_ = false;  // Why they wait.
 

@@ -90,6 +90,8 @@ Io Io::without_sigpipe() && {
 
 bool Io::in_flight() const { return call_ != nullptr && call_->task.stage == Task::Stage::in_flight; }
 
+bool Io::holds_up() const { return in_flight() && !call_->stalled; }
+
 bool Io::awaits_core() const {
   return call_ != nullptr &&
          (call_->task.stage == Task::Stage::inquiring || call_->task.stage == Task::Stage::signalling);

@@ -75,8 +75,10 @@ class Io {
   Io without_sigpipe() &&;
 
   explicit operator bool() const { return call_ != nullptr; }
-  // While true, Pproc::freeze and Pproc::finish must say "not yet". The process is woken when it changes.
   bool in_flight() const;
+  // In flight, and not to a client that has fallen silent. While true, Pproc::freeze and Pproc::finish must
+  // say "not yet". The process is woken when it changes.
+  bool holds_up() const;
   // While true, a Vproc call that it made for a terminal is outstanding.
   bool awaits_core() const;
   std::size_t footprint() const;  // The bytes that it is to write.

@@ -15,6 +15,8 @@ namespace vproc::streams {
 // The most that one request carries, so that bulk data cannot hold up other messages for long.
 inline constexpr std::size_t chunk_size = 64 << 10;
 
+using Ticket = std::uint64_t;  // Numbers a node's requests, upward.
+
 struct Read {
   std::uint32_t limit = 0;
   Until until = Until::any;
@@ -42,8 +44,11 @@ struct SetWindow {
   WindowSize window;
 };
 struct HangUp {};
+struct Keep {  // For a client: another node may repeat this request of ours, at any time.
+  Ticket ticket = 0;
+};
 using Operation = std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
-                               SetWindow, HangUp>;
+                               SetWindow, HangUp, Keep>;
 
 // A home answers every request at once. With EAGAIN or `background` it has done nothing, and will tell the
 // asking node when to try again.
@@ -56,8 +61,6 @@ struct Answer {
 
   bool is_wait() const { return error == EAGAIN || background; }
 };
-
-using Ticket = std::uint64_t;  // Numbers a node's requests, upward.
 
 // ---- Pipes and files, whose home is a node.
 
@@ -106,6 +109,7 @@ struct Held {
 struct Release {
   static constexpr std::string_view name = "ReleaseStream";
   End end;
+  Ticket ticket = 0;  // Unless 0, it is answered with Held.
 };
 // From a former home, for a Request or a Hold that it has not acted on.
 struct Redirect {
@@ -128,12 +132,19 @@ struct TerminalUser {
   bool ignores_ttou = false;
 };
 
-struct ClientRequest {
+struct RequestName {
+  Incarnation node;
   Ticket ticket = 0;
+  auto operator<=>(const RequestName&) const = default;
+};
+
+struct ClientRequest {
+  Ticket ticket = 0;  // First, for the gateway to see.
   Ticket age = 0;  // No request before `ticket - age` will be repeated, so their answers can be forgotten.
   Channel channel = Channel::input;
   std::optional<TerminalUser> user;
   Operation operation;
+  std::optional<RequestName> repeats;  // Its process asked this from another node, and moved unanswered.
 };
 
 struct ToClient {
@@ -149,6 +160,12 @@ struct FromClient {
 struct ClientNotHere {
   static constexpr std::string_view name = "ClientNotHere";
   JobId job;
+};
+// The client has stopped answering. These requests are ahead of any that are yet to reach the gateway.
+struct ClientSilent {
+  static constexpr std::string_view name = "ClientSilent";
+  JobId job;
+  Ticket up_to = 0;
 };
 
 // A frame is a run of these, in its direction.

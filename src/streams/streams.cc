@@ -16,7 +16,7 @@ struct Streams::Parts {
       : kernel(core),
         homes(roster, timers, post, barrier),
         handover(roster, post, homes, files),
-        gateway(roster, post),
+        gateway(roster, timers, post),
         holdings(roster, post, barrier, homes),
         clients(roster, timers, post, hooks),
         descriptions(homes, holdings),
@@ -37,9 +37,7 @@ struct Streams::Parts {
 Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
                  FileSystem& files)
     : parts_(std::make_unique<Parts>(roster, timers, post, barrier, kernel, files)) {
-  kernel.hooks().confirm_holdings = [this](std::function<void()> done) {
-    parts_->holdings.confirm(std::move(done));
-  };
+  kernel.hooks().watch_holdings = std::bind_front(&Holdings::watch, &parts_->holdings);
 }
 
 Streams::~Streams() = default;
@@ -116,12 +114,13 @@ Descriptors Streams::restore_descriptors(Reader& image) {
 }
 
 void Streams::save(Writer& image, const Io& io) const {
-  INVARIANT(!io.in_flight(), "a process is saved with a call in flight");
+  INVARIANT(!io.holds_up(), "a process is saved with a call in flight");
   image(static_cast<bool>(io));
   if (!io) return;
   const Call& call = *io.call_;
   const IoResult& result = call.result;
-  image(call.task, result.error, result.count, result.data, result.status, result.names, result.terminal);
+  image(call.stalled ? parts_->clients.bequeath(call) : call.task);
+  image(result.error, result.count, result.data, result.status, result.names, result.terminal);
   save(image, call.stream);
   save(image, result.stream);
 }
@@ -147,7 +146,8 @@ void Streams::leader_exited(const LeaderExit& exit) {
   if (exit.job_ended) return;
   const auto call = parts_->hang_ups[exit.job] = std::make_shared<Call>();
   call->task = {.what = HangUp{}, .may_wait = false};
-  call->wake = [&parts = *parts_, exit] {
+  call->wake = [&parts = *parts_, exit, &task = call->task] {
+    if (task.stage != Task::Stage::done) return;
     const auto ended = parts.hang_ups.extract(exit.job);
     const Pgid foreground{ended ? static_cast<std::uint32_t>(ended.mapped()->result.count) : 0};
     if (foreground.number == 0) return;

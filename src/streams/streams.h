@@ -15,7 +15,7 @@
 
 namespace vproc {
 
-// Construct it after the Kernel, whose confirm_holdings hook it sets. Descriptions and calls that are
+// Construct it after the Kernel, whose watch_holdings hook it sets. Descriptions and calls that are
 // still held when it is destroyed may be destroyed later, but not used.
 class Streams {
  public:
@@ -48,7 +48,7 @@ class Streams {
   std::uint32_t type_of(const Stream& stream) const;
 
   // Images. Saving changes nothing, and the saved objects must be kept until the copy has landed. A call
-  // must not be in flight. Damage shows as `!image.ok()`.
+  // must not be holding its process up. Damage shows as `!image.ok()`.
   void save(Writer& image, const Stream& stream) const;
   void save(Writer& image, const Descriptors& descriptors) const;
   void save(Writer& image, const Io& io) const;

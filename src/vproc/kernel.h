@@ -43,9 +43,14 @@ struct KernelHooks {
   // A process has moved here, or was reported to its parent here as killed by node failure.
   std::function<void(const Vproc& process, NodeId from)> moved;
   std::function<void(Pid process, JobId job, NodeId node)> lost;
-  // Processes have arrived. Their source keeps its frozen copies, and so their descriptors, until the layer
-  // that owns descriptors calls `done`: once the streams' homes know of all that this node now holds.
-  std::function<void(std::function<void()> done)> confirm_holdings;
+  // For the layer that owns descriptors. Runs `action`, which restores or ends pprocs, and gives a way to
+  // await the streams' homes' word that they know what those hold and have closed; null if they know already.
+  // Until then a move's source keeps its frozen copies, and a parent does not hear of an exit.
+  using Confirm = std::function<void(std::function<void()> done)>;
+  std::function<Confirm(const std::function<void()>& action)> watch_holdings = [](const auto& action) {
+    action();
+    return Confirm();
+  };
   // A signal has reached a process here, whatever then becomes of it. For checkers.
   std::function<void(const Vproc& process, const SignalInfo&)> signalled;
 };

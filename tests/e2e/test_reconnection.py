@@ -1,9 +1,12 @@
 """Clients whose node crashes, pauses or is cut off."""
+import os
 import signal
 import time
 
 from faults import HOME, PROMISED, VICTIM, FaultTest, child_on, go_to
 from harness import RETRYABLE, eventually
+
+CANNOT_TELL = 69
 
 
 class Clients(FaultTest):
@@ -92,6 +95,27 @@ class Clients(FaultTest):
         self.assertNotEqual(self.cluster.must("run", "-c", "whereami", node=VICTIM), f"{VICTIM}\n")
         self.crash(VICTIM)
         self.check_carries_on(client)
+
+    def test_a_job_stopped_by_ctrl_z_outlives_its_clients_node(self):
+        client = self.echo_job()
+        client.signal(signal.SIGTSTP)
+        os.waitpid(client.process.pid, os.WUNTRACED)
+        self.cluster.must("run", "-c", ":", node=VICTIM)  # So the ledger has what that node sent before.
+        self.crash(VICTIM)
+        time.sleep(2 * PROMISED)  # The verdict, and the time that any other client would have to come back.
+        client.signal(signal.SIGCONT)
+        self.check_carries_on(client)
+
+    def test_a_move_whose_outcome_is_lost_with_the_cluster_is_not_called_retryable(self):
+        job = self.launch("echo up; read line").job
+        mover = self.start("migrate", "-", node=VICTIM)
+        mover.send(f"{job} 1\n")
+        self.assertEqual(mover.line(), f"{job} 1 ok")
+        self.cluster.admin("pause", "1-5")
+        mover.send(f"{job} 2\n")
+        mover.process.stdin.close()
+        self.crash("1-5")
+        self.assertEqual(mover.finish(), (CANNOT_TELL, f"{job} 2 unknown\n"))
 
     def test_a_move_waits_for_the_verdict_on_a_silent_node_and_is_then_made_elsewhere(self):
         job = self.launch("echo up; read line").job

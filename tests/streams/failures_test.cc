@@ -18,6 +18,19 @@ std::string after_crash(const std::string& script) {
   return farm.devices.output.substr(4);
 }
 
+TEST(Failures, AWriteAfterWaitingForTheLastReaderGetsSigpipeThoughItsCloseIsSlow) {
+  ShellCluster farm({.nodes = 3});
+  // The pipe's home is node 1. Its last reader ends on node 2, whose parent on node 3 then tells the writer.
+  farm.start(R"(exec 3>&1; { trap go=1 USR1; echo $VPID; until [ "$go" ]; do sleep 0.01; done
+      (echo y); echo $? >&3; } | { read writer; migrate 3; exec 4<&0 <&-
+      { migrate 2; echo moved; sleep 1; } <&4 & exec 4<&-; wait; kill -USR1 $writer; })");
+  ASSERT_TRUE(await_output(farm, "moved\n"));
+  farm.cluster().run_for(500ms);
+  farm.cluster().network().slow(NodeId{2}, NodeId{1}, 200ms);
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "moved\n141\n");
+}
+
 TEST(Failures, AReaderGetsAnErrorAndNoEndOfFileWhenTheHomeDies) {
   const std::string said = after_crash(
       "migrate 5; { migrate 2; sleep 30; } | { migrate $$ 1; migrate 3; echo set; read x 2>&1; }; :");

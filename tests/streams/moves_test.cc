@@ -6,24 +6,23 @@ namespace {
 
 using Lines = std::map<std::string, std::string>;
 
+// Every run must have had processes move while they used streams, or it would prove nothing.
 void run_shuffled(ShellCluster& farm, const std::string& script) {
   farm.start(tools + script);
-  farm.shuffle(200us);
+  farm.shuffle(50us);
   farm.shuffle_homes(3ms);
   expect_clean_end(farm);
   EXPECT_EQ(farm.devices.errors, "");
   EXPECT_EQ(farm.status(), Status::exited(0));
+  EXPECT_GT(farm.moves(), 0) << "the script ends too soon to be moved";
 }
 
 void expect_output(const std::string& script, const std::string& wanted) {
-  std::size_t runs = 0, moves = 0;
   for_seeds(10, [&](const ClusterOptions& options) {
     ShellCluster farm(options);
     run_shuffled(farm, script);
     EXPECT_EQ(farm.devices.output, wanted);
-    ++runs, moves += farm.moves();
   });
-  EXPECT_GT(moves, runs) << "the script ends too soon to be moved";
 }
 
 TEST(Moves, ManyWritersFillOnePipeAndNoLineIsLostTornOrReordered) {
@@ -115,6 +114,28 @@ TEST(Moves, SignalsInterruptReadsAndLoseNoData) {
     trap : USR1; me=$VPID; while kill -USR1 $me 2>/dev/null; do sleep 0.001; done &
     until [ "$x" = end ]; do if read x; then echo $x; fi; done; })",
                 numbered("n", 8) + "end\n");
+}
+
+TEST(Moves, AClientThatKeepsStoppingLosesAndRepeatsNothing) {
+  for_seeds(20, [](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    Cluster& cluster = farm.cluster();
+    farm.devices.input = numbered("in", 60);
+    farm.start(tools + "for w in a b c; do numbered $w 60 & done; copy; wait");
+    farm.shuffle(20ms);
+    for (int stops = 0; stops < 10; ++stops) {
+      farm.stop_client(2s);
+      cluster.run_for(cluster.random().between(1s, 2s));
+      if (cluster.random().percent(30)) farm.reconnect(cluster.random().pick(cluster.nodes()));
+      farm.stop_client(0s);
+      cluster.run_for(cluster.random().any_scale(1ms, 4));
+    }
+    expect_clean_end(farm);
+    EXPECT_EQ(by_writer(farm.devices.output), (Lines{{"a", numbered("a", 60)},
+                                                     {"b", numbered("b", 60)},
+                                                     {"c", numbered("c", 60)},
+                                                     {"in", numbered("in", 60)}}));
+  });
 }
 
 TEST(Moves, AClientThatKeepsReconnectingLosesAndRepeatsNothing) {

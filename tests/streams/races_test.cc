@@ -94,6 +94,23 @@ TEST_F(Races, ADeadNodeCountsAsAWriterUntilTheOneItSentAwayIsKnown) {
   EXPECT_EQ(ask(2, in, Read{9})->task.stage, Task::Stage::done);
 }
 
+TEST_F(Races, ASilentHomeHoldsUpOnlyTheArrivalsThatUseIt) {
+  const auto [silent, unused] = node(1).descriptions.make_pipe();
+  const auto [sound, spare] = node(2).descriptions.make_pipe();
+  held = {{3, 1}};
+  std::vector<Stream> copies;
+  std::string landed;
+  for (const auto& [name, stream] : {std::pair('a', silent), {'b', sound}, {'c', silent}}) {
+    const auto confirm = node(3).holdings.watch([&, &end = stream] { copies.push_back(copy_to(3, end)); });
+    confirm([&landed, arrival = name] { landed += arrival; });
+  }
+  deliver();
+  EXPECT_EQ(landed, "b");
+  held.clear();
+  deliver();
+  EXPECT_EQ(landed, "bac");
+}
+
 TEST_F(Races, AReaderToldToWaitByAFormerHomeAsksTheNewOne) {
   auto [in, out] = node(1).descriptions.make_pipe();
   Stream on_two = copy_to(2, in);

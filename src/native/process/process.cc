@@ -125,7 +125,7 @@ bool Process::finish() {
     kill_real();
     return false;
   }
-  std::erase_if(orphaned_calls_, [](const Io& io) { return !io.in_flight(); });
+  std::erase_if(orphaned_calls_, [](const Io& io) { return !io.holds_up(); });
   if (!orphaned_calls_.empty()) return false;
   if (end_) add(accounts.before_moves, end_->usage);
   self_->add_usage(accounts.before_moves);

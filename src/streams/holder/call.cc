@@ -23,6 +23,8 @@ Operation Call::next_request() const {
 }
 
 void Call::accept(Answer answer, Waiters& waiters) {
+  stalled.reset();
+  task.repeats.reset();
   if (answer.is_wait()) {
     waiters.add(*this);
     if (answer.background) return move_to(Stage::background);

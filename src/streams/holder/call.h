@@ -34,6 +34,7 @@ struct Task {
   bool may_wait = true;
   bool raises_sigpipe = true;
   bool interrupted = false;
+  std::optional<RequestName> repeats;  // A request that it left unanswered on another node.
 };
 
 using WaiterHook =
@@ -69,6 +70,12 @@ struct Call : WaiterHook {
   IoResult result;
   std::function<void()> wake;
   bool is_polled = false;     // Right now, so there is nobody to wake.
+  // In flight to a client that may never answer. Nothing that is asked later can overtake it.
+  struct Stalled {
+    JobId job;
+    Ticket ticket;
+  };
+  std::optional<Stalled> stalled;
   std::uint32_t retries = 0;  // Of the opening of a FIFO.
 };
 

@@ -41,6 +41,10 @@ ClientRoutes::ClientRoutes(Roster& roster, Timers& timers, Post& post, const Str
     const auto route = find(message.job);
     if (route != nullptr && route->place && route->place->node == from.node) lose(*route);
   });
+  post.on<ClientSilent>([this](Incarnation from, ClientSilent message) {
+    const auto route = find(message.job);
+    if (route != nullptr && route->place && route->place->node == from.node) stall(*route, message.up_to);
+  });
   roster.on_change([this](const ViewChange& change) {
     if (change.died.none()) return;
     for (const auto& [job, route] : decltype(routes_)(routes_)) {
@@ -58,32 +62,60 @@ void ClientRoutes::ask(const std::shared_ptr<Call>& call, JobId job, Channel cha
                        std::optional<TerminalUser> user) {
   auto route = find(job);
   if (route == nullptr) route = routes_[job] = std::make_shared<Route>(*this, job);
+  open(*route, {call, channel, user});
+}
+
+Task ClientRoutes::bequeath(const Call& call) {
+  RARE("streams: a process moves while its client is silent");
+  const auto [job, ticket] = *call.stalled;
+  Task task = call.task;
+  task.stage = Task::Stage::ready;
+  if (task.repeats) return task;
+  task.repeats = {roster_.self(), ticket};
+  if (const auto route = find(job); route->to_keep.insert(ticket).second) open(*route, {.keeps = ticket});
+  return task;
+}
+
+void ClientRoutes::open(Route& route, OpenRequest request) {
   const Ticket ticket = next_ticket_++;
-  route->requests.emplace(ticket, OpenRequest{call, channel, user});
-  if (!route->place) return;
-  const bool is_stale = route->place->state == State::attached
-                            ? !roster_.is_up(route->place->node)
-                            : timers_.now() - route->learned > absence_life;
-  is_stale ? lose(*route) : send(*route, ticket);
+  route.requests.emplace(ticket, std::move(request));
+  if (!route.place) return;
+  const bool is_stale = route.place->state == State::attached ? !roster_.is_up(route.place->node)
+                                                              : timers_.now() - route.learned > absence_life;
+  is_stale ? lose(route) : send(route, ticket);
 }
 
 void ClientRoutes::send(Route& route, Ticket ticket) {
   const OpenRequest& open = route.requests.at(ticket);
   const auto call = open.call.lock();
-  if (call == nullptr) return answer(route, ticket, {});
-  if (route.place->state != State::attached) {
-    return answer(route, ticket, answer_without_client(route.place->state, call->next_request()));
-  }
-  const Ticket age = ticket - route.requests.begin()->first;
+  if (call == nullptr && open.keeps == 0) return answer(route, ticket, {});
+  Operation operation = call != nullptr ? call->next_request() : Keep{open.keeps};
+  if (route.place->state != State::attached)
+    return answer(route, ticket, answer_without_client(route.place->state, operation));
+
+  Ticket oldest = route.requests.begin()->first;
+  if (!route.to_keep.empty()) oldest = std::min(oldest, *route.to_keep.begin());
+  if (call != nullptr) call->stalled.reset();
   const std::string request =
-      encode(ClientRequest{ticket, age, open.channel, open.user, call->next_request()});
+      encode(ClientRequest{ticket, ticket - oldest, open.channel, open.user, std::move(operation),
+                           call != nullptr ? call->task.repeats : std::nullopt});
   post_.send(route.place->node, ToClient{route.job, request}, Urgency::prompt, Bearing::of(route.job));
 }
 
 void ClientRoutes::answer(Route& route, Ticket ticket, Answer answer) {
   const auto request = route.requests.extract(ticket);
   if (!request) return;  // The answer to a repetition.
+  route.to_keep.erase(request.mapped().keeps);
   if (const auto call = request.mapped().call.lock()) call->accept(std::move(answer), route.waiters);
+}
+
+void ClientRoutes::stall(Route& route, Ticket up_to) {
+  for (const auto& [ticket, request] : route.requests) {
+    const auto call = request.call.lock();
+    if (ticket > up_to || call == nullptr || call->stalled) continue;
+    call->stalled = {route.job, ticket};
+    call->move_to(Call::Stage::in_flight);  // Its exit or its move may be waiting.
+  }
 }
 
 // Those that wait ask again, which finds the client; if none does, nobody need look for it.
@@ -114,7 +146,10 @@ void ClientRoutes::settle_at(Route& route, ClientPlace place) {
   route.place = place;
   route.learned = timers_.now();
   route.timer.set(route_life);
-  if (place.state == State::attached && !roster_.is_up(place.node)) return lose(route);
+  if (place.state == State::attached && !roster_.is_up(place.node)) {
+    stall(route, next_ticket_);
+    return lose(route);
+  }
   route.waiters.wake_all();
   for (const auto& [ticket, request] : decltype(route.requests)(route.requests)) {
     RARE("streams: a request is sent after looking for the client");

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "link/post.h"
 #include "streams/attachment.h"
@@ -17,6 +18,8 @@ class ClientRoutes {
   ClientRoutes(Roster& roster, Timers& timers, Post& post, const StreamHooks& hooks);
 
   void ask(const std::shared_ptr<Call>& call, JobId job, Channel channel, std::optional<TerminalUser> user);
+  // What a stalled call becomes on another node: a repetition, which the client answers without doing it again.
+  Task bequeath(const Call& call);
   std::size_t size() const { return routes_.size(); }
 
  private:
@@ -24,6 +27,7 @@ class ClientRoutes {
     std::weak_ptr<Call> call;
     Channel channel;
     std::optional<TerminalUser> user;
+    Ticket keeps = 0;  // Unless 0, it has no call, and is a Keep.
   };
   struct Route {
     Route(ClientRoutes& routes, JobId id);
@@ -34,12 +38,15 @@ class ClientRoutes {
     Duration pause{};  // Before the next question to the ledger.
     Timer timer;       // Asks that question, or forgets a route that is not in use.
     absl::btree_map<Ticket, OpenRequest> requests;
+    absl::btree_set<Ticket> to_keep;  // The client must not forget their answers before it has the Keep.
     Waiters waiters;
   };
 
   std::shared_ptr<Route> find(JobId job) const;
+  void open(Route& route, OpenRequest request);
   void send(Route& route, Ticket ticket);
   void answer(Route& route, Ticket ticket, Answer answer);
+  static void stall(Route& route, Ticket up_to);
   void lose(Route& route);
   void locate(Route& route);
   void settle_at(Route& route, ClientPlace place);

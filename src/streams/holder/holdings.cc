@@ -1,5 +1,8 @@
 #include "streams/holder/holdings.h"
 
+#include <sys/stat.h>
+
+#include "base/callbacks.h"
 #include "base/invariant.h"
 
 namespace vproc::streams {
@@ -15,7 +18,7 @@ Holding::Holding(Holdings& holdings, const Reference& to)
 Holding::~Holding() {
   if (owner == nullptr) return;
   owner->holdings_.erase(reference.end);
-  owner->send_release(reference.end, reference.address.home);
+  owner->close(reference);
 }
 
 Holdings::Holdings(Roster& roster, Post& post, Barrier& barrier, Homes& homes)
@@ -36,7 +39,11 @@ Holdings::Holdings(Roster& roster, Post& post, Barrier& barrier, Homes& homes)
     if (change.died.any()) on_homes_lost();
   });
   // What a dead node passed to us must be counted as ours before it stops being counted as theirs.
-  barrier.add_participant([this](Barrier::Done done) { confirm(std::move(done)); });
+  barrier.add_participant([this](Barrier::Done done) {
+    std::vector<Ticket> all;
+    for (const auto& [ticket, hold] : holds_) all.push_back(ticket);
+    confirm(all, std::move(done));
+  });
 }
 
 Holdings::~Holdings() {
@@ -54,9 +61,10 @@ Stream Holdings::add(Reference reference) {
 }
 
 Stream Holdings::share(const Reference& reference) {
-  if (Holding* known = find(reference.end)) return known->shared_from_this();
-  auto holding = std::make_shared<Holding>(*this, reference);
-  send_hold(next_ticket_++, *holding);
+  Holding* known = find(reference.end);
+  auto holding = known != nullptr ? known->shared_from_this() : std::make_shared<Holding>(*this, reference);
+  if (known == nullptr) send_hold(holding->hold = next_ticket_++, *holding);
+  if (watched_ && holds_.contains(holding->hold)) watched_->push_back(holding->hold);
   return holding;
 }
 
@@ -65,11 +73,22 @@ Stream Holdings::share_here(Reference reference, std::uint32_t moves) {
   return share(reference);
 }
 
+// Whoever has waited for a pipe's last reader, and then writes, must get SIGPIPE.
+void Holdings::close(const Reference& reference) {
+  const Incarnation home = reference.address.home;
+  const bool is_remote_reader = reference.type == S_IFIFO && reference.readable && home != roster_.self();
+  if (!watched_ || !is_remote_reader || !roster_.is_alive(home)) return send_release(reference.end, home);
+  const Ticket ticket = watched_->emplace_back(next_ticket_++);
+  holds_[ticket] = {reference.end, home};
+  post_.send(home, Release{reference.end, ticket});
+}
+
 void Holdings::send_hold(Ticket ticket, const Holding& holding) {
   const Incarnation home = holding.reference.address.home;
   const Hold message{ticket, holding.reference.end};
   if (!roster_.is_alive(home)) return drop_hold(ticket);
-  holds_[ticket] = {message.end, home};
+  OpenHold& open = holds_[ticket];
+  open.end = message.end, open.home = home;
   home == roster_.self() ? homes_.hold(home, message) : post_.send(home, message);
 }
 
@@ -77,19 +96,27 @@ void Holdings::send_release(const End& end, Incarnation home) {
   home == roster_.self() ? homes_.release(home, end) : post_.send(home, Release{end});
 }
 
-void Holdings::confirm(std::function<void()> done) {
-  if (holds_.empty()) return done();
-  confirmations_.emplace_back(next_ticket_, std::move(done));
+KernelHooks::Confirm Holdings::watch(const std::function<void()>& action) {
+  watched_.emplace();
+  action();
+  std::vector<Ticket> tickets = *std::exchange(watched_, std::nullopt);
+  if (tickets.empty()) return nullptr;
+  return std::bind_front(&Holdings::confirm, this, std::move(tickets));
+}
+
+void Holdings::confirm(const std::vector<Ticket>& tickets, std::function<void()> done) {
+  const auto answered = after_all(tickets.size() + 1, std::move(done));
+  for (const Ticket ticket : tickets) {
+    const auto hold = holds_.find(ticket);
+    hold == holds_.end() ? answered() : hold->second.on_answer.push_back(answered);
+  }
+  answered();
 }
 
 void Holdings::drop_hold(Ticket ticket) {
-  holds_.erase(ticket);
-  while (!confirmations_.empty() &&
-         (holds_.empty() || holds_.begin()->first >= confirmations_.front().first)) {
-    const auto done = std::move(confirmations_.front().second);
-    confirmations_.pop_front();
-    done();
-  }
+  const auto hold = holds_.extract(ticket);
+  if (!hold) return;
+  for (const auto& answered : hold.mapped().on_answer) answered();
 }
 
 void Holdings::ask(const std::shared_ptr<Call>& call, Waiters& waiters) {

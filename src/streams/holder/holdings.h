@@ -3,10 +3,9 @@
 
 #include <absl/container/btree_map.h>
 
-#include <deque>
-
 #include "streams/holder/call.h"
 #include "streams/home/homes.h"
+#include "vproc/kernel.h"
 
 namespace vproc::streams {
 
@@ -29,6 +28,7 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
   Holdings* owner;  // Null once that is destroyed.
   Reference reference;
   Waiters waiters;
+  Ticket hold = 0;
 };
 
 class Holdings {
@@ -41,14 +41,14 @@ class Holdings {
   // For an end that a process has brought with it.
   Stream share(const Reference& reference);
   Stream share_here(Reference reference, std::uint32_t moves);  // Its home is this node.
-  // Calls `done` once the homes know of every holding that this node has now.
-  void confirm(std::function<void()> done);
+  // KernelHooks::watch_holdings.
+  KernelHooks::Confirm watch(const std::function<void()>& action);
 
   // `call` is on a Holding. If it is told to wait, it joins `waiters`.
   void ask(const std::shared_ptr<Call>& call, Waiters& waiters);
 
   std::size_t size() const { return holdings_.size(); }
-  std::size_t unanswered() const { return requests_.size() + holds_.size() + confirmations_.size(); }
+  std::size_t unanswered() const { return requests_.size() + holds_.size(); }
 
  private:
   friend struct Holding;
@@ -58,12 +58,15 @@ class Holdings {
     Waiters* waiters;
     Incarnation home;
   };
-  struct OpenHold {
+  struct OpenHold {  // Or a release that an exit waits for.
     End end;
     Incarnation home;
+    std::vector<std::function<void()>> on_answer;
   };
 
   Holding* find(const End& end) const;
+  void confirm(const std::vector<Ticket>& tickets, std::function<void()> done);
+  void close(const Reference& reference);
   void send_hold(Ticket ticket, const Holding& holding);
   void send_release(const End& end, Incarnation home);
   void drop_hold(Ticket ticket);
@@ -79,7 +82,7 @@ class Holdings {
   Ticket next_ticket_ = 1;
   absl::btree_map<Ticket, OpenRequest> requests_;
   absl::btree_map<Ticket, OpenHold> holds_;
-  std::deque<std::pair<Ticket, std::function<void()>>> confirmations_;  // Each awaits the holds before it.
+  std::optional<std::vector<Ticket>> watched_;  // The holds that the action under way relies on.
 };
 
 }  // namespace vproc::streams

@@ -4,6 +4,8 @@
 
 namespace vproc::streams {
 
+constexpr Duration client_patience = 250ms;
+
 // Sent to ourselves, so that it is handled after all the requests that this turn has brought.
 struct Gateway::SendFrame {
   static constexpr std::string_view name = "SendClientFrame";
@@ -13,14 +15,17 @@ struct Gateway::SendFrame {
 class Gateway::Client final : public Attachment {
  public:
   Client(Gateway& gateway, JobId job, std::function<void(std::string)> send)
-      : gateway_(&gateway), job_(job), send_(std::move(send)) {}
+      : gateway_(&gateway), job_(job), send_(std::move(send)), silence_(gateway.timers_, [this] { report_silence(); }) {}
   ~Client() override { detach(); }
 
   void forward(Incarnation from, std::string_view request) {
     if (frame_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
     Writer out(frame_);
     out(FrameToClient{from, request});
-    ++owed_[from].replies;
+    Owed& owed = owed_[from];
+    ++owed.replies;
+    owed.last = Reader(request).take<Ticket>();
+    if (!silence_.is_set()) silence_.set(client_patience);
     if (frame_.size() >= 4 * chunk_size) send_frame();
   }
 
@@ -29,6 +34,7 @@ class Gateway::Client final : public Attachment {
   }
 
   bool receive(std::string_view frame) override {
+    was_heard_ = true;
     Reader in(frame);
     while (gateway_ != nullptr && !in.rest().empty()) {
       auto item = in.take<FrameFromClient>();
@@ -53,7 +59,18 @@ class Gateway::Client final : public Attachment {
   struct Owed {
     std::size_t replies = 0;
     bool wake_up = false;
+    Ticket last = 0;
   };
+
+  void report_silence() {
+    if (gateway_ == nullptr) return;
+    const bool was_heard = std::exchange(was_heard_, false);
+    for (const auto& [node, owed] : owed_) {
+      if (owed.replies == 0) continue;
+      if (was_heard) return silence_.set(client_patience);
+      gateway_->post_.send(node, ClientSilent{job_, owed.last});
+    }
+  }
 
   void settle(const FrameFromClient& item) {
     const auto entry = owed_.find(item.to);
@@ -69,9 +86,11 @@ class Gateway::Client final : public Attachment {
   std::function<void(std::string)> send_;
   std::string frame_;
   absl::btree_map<Incarnation, Owed> owed_;
+  Timer silence_;
+  bool was_heard_ = false;  // Since that last fired.
 };
 
-Gateway::Gateway(Roster& roster, Post& post) : roster_(roster), post_(post) {
+Gateway::Gateway(Roster& roster, Timers& timers, Post& post) : roster_(roster), timers_(timers), post_(post) {
   post.on<ToClient>([this](Incarnation from, ToClient message) {
     const auto client = clients_.find(message.job);
     if (client == clients_.end()) return post_.send(from, ClientNotHere{message.job});

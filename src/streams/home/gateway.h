@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/timers.h"
 #include "link/post.h"
 #include "streams/attachment.h"
 
@@ -11,7 +12,7 @@ namespace vproc::streams {
 
 class Gateway {
  public:
-  Gateway(Roster& roster, Post& post);
+  Gateway(Roster& roster, Timers& timers, Post& post);
   ~Gateway();
 
   std::unique_ptr<Attachment> attach(JobId job, std::function<void(std::string)> send);
@@ -22,6 +23,7 @@ class Gateway {
   struct SendFrame;
 
   Roster& roster_;
+  Timers& timers_;
   Post& post_;
   absl::btree_map<JobId, Client*> clients_;
 };

@@ -42,7 +42,10 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
       }) {
   post.on<Request>([this](Incarnation from, Request request) { serve(from, std::move(request)); });
   post.on<Hold>([this](Incarnation from, Hold message) { hold(from, message); });
-  post.on<Release>([this](Incarnation from, Release message) { release(from, message.end); });
+  post.on<Release>([this](Incarnation from, Release message) {
+    release(from, message.end);
+    if (message.ticket != 0) post_.send(from, Held{message.ticket});
+  });
   barrier.on_settled([this] {
     for (const auto& [id, home] : Table(homes_)) drop_dead_holders(*home);
   });

@@ -41,10 +41,11 @@ std::optional<std::string> Arrivals::refusal() const {
   return std::nullopt;
 }
 
-std::unique_ptr<Pproc> Arrivals::restore(HostKind kind, Reader& image, NodeId from) {
+std::unique_ptr<Pproc> Arrivals::restore(HostKind kind, Reader& image, NodeId from, KernelHooks::Confirm& holdings) {
   const auto host = core_.hosts.find(kind);
-  std::unique_ptr<Pproc> pproc =
-      host != core_.hosts.end() && image.ok() ? host->second->restore(image, from) : nullptr;
+  std::unique_ptr<Pproc> pproc;
+  const auto read = [&] { pproc = host->second->restore(image, from); };
+  if (host != core_.hosts.end() && image.ok()) holdings = core_.hooks.watch_holdings(std::ref(read));
   if (pproc == nullptr) image.reject();
   return image.ok() ? std::move(pproc) : nullptr;
 }
@@ -52,7 +53,8 @@ std::unique_ptr<Pproc> Arrivals::restore(HostKind kind, Reader& image, NodeId fr
 void Arrivals::on(Incarnation from, const move::Image& message) {
   move::Verdict refused{message.pv.pid, message.attempt, refusal()};
   Reader image(message.image);
-  std::unique_ptr<Pproc> pproc = restore(message.host, image, from.node);
+  KernelHooks::Confirm holdings;
+  std::unique_ptr<Pproc> pproc = restore(message.host, image, from.node, holdings);
   if (pproc == nullptr) refused.refusal = "the destination cannot read its image";
   if (refused.refusal) return core_.post.send(from, refused);
 
@@ -60,7 +62,7 @@ void Arrivals::on(Incarnation from, const move::Image& message) {
   copy->residency = Residency::arriving;
   copy->pproc = std::move(pproc);
   copy->pproc->bind(*copy);
-  arriving_[{from, message.attempt}] = {std::move(copy)};
+  arriving_[{from, message.attempt}] = {std::move(copy), std::move(holdings)};
   prepare_all();
 }
 
@@ -78,13 +80,14 @@ void Arrivals::prepare_all() {
 }
 
 std::unique_ptr<Resident> Arrivals::copy_for(Incarnation from, const move::Commit& commit,
-                                             const move::Parcel& parcel, Reader& images) {
+                                             const move::Parcel& parcel, Reader& images, KernelHooks::Confirm& holdings) {
   const auto job = commit.jobs.find(parcel.pv.job);
   if (job == commit.jobs.end() || job->second.id != job->first) return nullptr;
   if (core_.residents.find(Pid{parcel.pv.pid.number}) != nullptr) return nullptr;
   if (commit.attempt != 0) {
     auto prepared = arriving_.extract({from, commit.attempt});
     if (!prepared) return nullptr;
+    holdings = std::move(prepared.mapped().holdings);
     prepared.mapped().copy->pv = parcel.pv;
     return std::move(prepared.mapped().copy);
   }
@@ -92,7 +95,7 @@ std::unique_ptr<Resident> Arrivals::copy_for(Incarnation from, const move::Commi
   auto copy = std::make_unique<Resident>(
       core_, parcel.pv, known != nullptr ? known->job : std::make_shared<const Job>(job->second));
   copy->residency = Residency::arriving;
-  copy->pproc = restore(parcel.host, images, from.node);
+  copy->pproc = restore(parcel.host, images, from.node, holdings);
   if (copy->pproc == nullptr) {
     copy->pproc = std::make_unique<Unreadable>();
     copy->dying = Status::killed(SIGKILL);
@@ -105,8 +108,11 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
   const bool placement = commit.attempt == 0;
   Reader images(commit.images);
   NodeSet origins;
+  std::vector<KernelHooks::Confirm> unconfirmed;
   for (move::Parcel& parcel : commit.parcels) {
-    std::unique_ptr<Resident> copy = copy_for(from, commit, parcel, images);
+    KernelHooks::Confirm holdings;
+    std::unique_ptr<Resident> copy = copy_for(from, commit, parcel, images, holdings);
+    if (holdings) unconfirmed.push_back(std::move(holdings));
     if (copy == nullptr) continue;  // No correct peer sends such a thing.
     Resident& process = core_.residents.admit(std::move(copy), parcel.parent_node);
     unpack(process, parcel, commit);
@@ -126,10 +132,10 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     core_.waves.age_marks_later();
   }
 
-  const auto confirmed =
-      after_all(core_.hooks.confirm_holdings ? 2 : 1,
-                [this, from, ticket = commit.ticket] { core_.post.send(from, move::Landed{ticket}); });
-  if (core_.hooks.confirm_holdings) core_.hooks.confirm_holdings(confirmed);
+  const auto confirmed = after_all(unconfirmed.size() + 1, [this, from, ticket = commit.ticket] {
+    core_.post.send(from, move::Landed{ticket});
+  });
+  for (const auto& confirm : unconfirmed) confirm(confirmed);
   core_.claims.confirm(origins, confirmed);
 }
 

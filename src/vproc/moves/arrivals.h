@@ -3,6 +3,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "vproc/kernel.h"
 #include "vproc/moves/messages.h"
 #include "vproc/process/resident.h"
 
@@ -21,16 +22,17 @@ class Arrivals {
   using Key = std::pair<Incarnation, move::Attempt>;
   struct Arriving {
     std::unique_ptr<Resident> copy;
+    KernelHooks::Confirm holdings;
     bool ready = false;
   };
 
   std::optional<std::string> refusal() const;
-  std::unique_ptr<Pproc> restore(HostKind kind, Reader& image, NodeId from);
+  std::unique_ptr<Pproc> restore(HostKind kind, Reader& image, NodeId from, KernelHooks::Confirm& holdings);
   void on(Incarnation from, const move::Image& message);
   void prepare_all();
   void on(Incarnation from, move::Commit&& commit);
   std::unique_ptr<Resident> copy_for(Incarnation from, const move::Commit& commit, const move::Parcel& parcel,
-                                     Reader& images);
+                                     Reader& images, KernelHooks::Confirm& holdings);
   void unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit);
   NodeSet origins_to_confirm(const Resident& process, NodeId source) const;
 

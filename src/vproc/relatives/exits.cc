@@ -14,7 +14,9 @@ void Exits::begin(Resident& process, Status status) {
 }
 
 void Exits::finish(Resident& process) {
-  if (!process.pproc->finish()) return;
+  bool finished = false;
+  const auto closes = core_.hooks.watch_holdings([&] { finished = process.pproc->finish(); });
+  if (!finished) return;
   const Pvproc& pv = process.pv;
   core_.children.orphan_all(process);
   if (pv.pid == leader_of(pv.job)) {
@@ -37,11 +39,19 @@ void Exits::finish(Resident& process) {
   if (process.more) report.usage = process.more->usage;
   const std::uint64_t ticket = ++last_ticket_;
   reporting_.emplace_hint(reporting_.end(), ticket, std::move(ended));
+  if (!closes) return send(ticket, report, parent_node);
+  // If it has only just arrived, its source holds its descriptors too, until the landing that these bring.
+  const NodeSet origins = core_.presences.unconfirmed_origins(process.presence);
+  closes([=, this] { core_.claims.confirm(origins, [=, this] { send(ticket, report, parent_node); }); });
+}
+
+void Exits::send(std::uint64_t ticket, const request::Report& report, NodeId parent_node) {
   const auto acknowledged = [this, ticket](const request::Answer& answer, NodeId) {
     if (answer.error) RARE("exit finds no parent");
     core_.residents.let_go(*reporting_.extract(ticket).mapped());
     core_.echoes.on_landing();
   };
+  const Pvproc& pv = reporting_.at(ticket)->pv;
   core_.courier.send(pv.parent.pid, report, acknowledged, parent_node, Bearing::of(pv.job));
 }
 

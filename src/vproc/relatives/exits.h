@@ -8,6 +8,7 @@
 #include <absl/container/btree_map.h>
 
 #include "vproc/process/resident.h"
+#include "vproc/routing/requests.h"
 
 namespace vproc {
 
@@ -26,6 +27,8 @@ class Exits {
   std::size_t size() const { return reporting_.size(); }
 
  private:
+  void send(std::uint64_t ticket, const request::Report& report, NodeId parent_node);
+
   Core& core_;
   absl::btree_map<std::uint64_t, std::unique_ptr<Resident>> reporting_;
   std::uint64_t last_ticket_ = 0;

@@ -1,0 +1,150 @@
+// Jobs whose client changes node, vanishes or is stopped.
+#include <gtest/gtest.h>
+
+#include "roaming_client.h"
+
+namespace vproc::test {
+namespace {
+
+using namespace client;  // NOLINT(google-build-using-namespace)
+using Kind = AnswerFrame::Kind;
+
+constexpr NodeId home{4}, away{5}, third{6};
+
+class LostClient : public testing::Test {
+ protected:
+  // The job's only process is on `away`.
+  void start(const std::string& script, Duration grace = 2s) {
+    client.run("migrate 5; echo up; " + script, home, PlacePolicy::here, grace);
+    ASSERT_TRUE(client.await_output("up\n"));
+    cluster.run_for(100ms);
+  }
+  std::optional<Status> status_within(Duration limit) {
+    FrameClient other(cluster, away);
+    const auto record = other.await<JobRecord>(other.start(WaitJob{*client.job}), Kind::reply, limit);
+    return record ? record->status : std::nullopt;
+  }
+  template <class Request>
+  bool succeeds(const Request& request) {
+    FrameClient other(cluster, away);
+    return other.await<Done>(other.start(request), Kind::reply, 2s).has_value();
+  }
+  bool kill() { return succeeds(SendSignal{{9, 1}, Scope::of(*client.job), SIGKILL}); }
+  bool is_idle(NodeId node) { return cluster.layers<Services>(node).clients.jobs().is_idle(); }
+
+  ServedCluster cluster{6};
+  RoamingClient client{cluster};
+};
+
+TEST_F(LostClient, OneThatChangesNodeTwiceWhileTheStoreIsSlowStillGetsItsOutput) {
+  start("sleep 3; echo late");
+  cluster.stall_store(2s);
+  for (const NodeId node : {third, away}) {  // Both take the same sequence number, and the first wins.
+    client.move_on(node);
+    cluster.run_for(200ms);
+  }
+  EXPECT_EQ(client.await_end(30s), Status::exited(0));
+  EXPECT_EQ(client.devices.output, "up\nlate\n");
+}
+
+TEST_F(LostClient, OneThatVanishesBeforeItsNewSeatIsStoredIsMissed) {
+  start("sleep 1000");
+  cluster.crash(home);
+  cluster.run_for(100ms);
+  client.freeze();
+  cluster.run_for(8s);
+  cluster.stall_store(3s);
+  client.thaw();
+  client.move_on(third);
+  cluster.run_for(100ms);
+  client.vanish();
+  EXPECT_EQ(status_within(60s), Status::killed(SIGHUP));
+}
+
+TEST_F(LostClient, AHangUpIsFinishedThoughItsNodeDiesAndTheSignalComesOnce) {
+  start("trap 'n=$((n + 1)); [ $n = 1 ] || exit 2' HUP; while :; do sleep 0.1; done 2>/dev/null", 5s);
+  client.vanish();
+  cluster.run_for(2s);
+  cluster.crash(home);
+  EXPECT_EQ(status_within(60s), Status::killed(SIGKILL));
+}
+
+TEST_F(LostClient, AGraceIsFinishedThoughItsNodeDiesAndNobodyRenewsIt) {
+  start("trap '' INT; sleep 1000");
+  FrameClient bystander(cluster, third);
+  bystander.start(InterruptJob{{1, 1}, *client.job, SIGINT, 20s});
+  cluster.run_for(1s);
+  cluster.crash(third);
+  EXPECT_EQ(status_within(19s), std::nullopt);
+  EXPECT_EQ(status_within(20s), Status::killed(SIGKILL));
+}
+
+TEST_F(LostClient, OneThatSaidItWasStoppingKeepsItsJobAndHoldsUpNoDrain) {
+  start("echo more; sleep 100; echo end");
+  EXPECT_FALSE(is_idle(home));
+  client.say_stopped(true);
+  client.freeze();
+  cluster.run_for(1s);
+  EXPECT_TRUE(is_idle(home));
+  cluster.crash(home);
+  cluster.run_for(200s);
+  client.thaw();
+  EXPECT_EQ(client.await_end(30s), Status::exited(0));
+  EXPECT_EQ(client.devices.output, "up\nmore\nend\n");
+}
+
+TEST_F(LostClient, OneThatWentOnAgainIsMissedAsSoonAsAnyOther) {
+  start("sleep 1000");
+  client.say_stopped(true);
+  client.say_stopped(false);
+  cluster.run_for(1s);
+  client.freeze();
+  cluster.crash(home);
+  EXPECT_EQ(status_within(20s), Status::killed(SIGHUP));
+}
+
+TEST_F(LostClient, AProcessThatIsWritingToAStoppedOneCanBeKilled) {
+  start("while :; do echo y; sleep 0.01; done");
+  client.freeze();
+  cluster.run_for(100ms);
+  ASSERT_TRUE(kill());
+  EXPECT_EQ(status_within(2s), Status::killed(SIGKILL));
+}
+
+TEST_F(LostClient, AProcessCanBeKilledWhenItsStoppedClientsNodeIsDeadToo) {
+  start("sleep 10; echo y");
+  client.say_stopped(true);
+  client.freeze();
+  cluster.run_for(1s);
+  cluster.crash(home);
+  cluster.run_for(20s);
+  ASSERT_TRUE(kill());
+  EXPECT_EQ(status_within(2s), Status::killed(SIGKILL));
+}
+
+// The other writer makes the source ask again, which is what lets a client forget earlier answers.
+TEST_F(LostClient, AProcessThatIsWritingToAStoppedOneCanBeMovedAndWritesOnce) {
+  for (const bool client_moves : {false, true}) {
+    ServedCluster farm(6);
+    RoamingClient user(farm);
+    user.run("migrate 5; { sleep 2.5; echo a >&2; echo b >&2; } & echo up; sleep 1; echo 1; echo 2; wait", home,
+             PlacePolicy::here);
+    ASSERT_TRUE(user.await_output("up\n"));
+    farm.run_for(100ms);
+    user.freeze();
+    farm.run_for(1s);
+    for (const NodeId to : {third, NodeId{1}}) {
+      FrameClient mover(farm, away);
+      EXPECT_TRUE(mover.await<Done>(mover.start(Migrate{leader_of(*user.job), to}), Kind::reply, 2s));
+      farm.run_for(2s);
+    }
+    if (client_moves) farm.crash(home);
+    user.thaw();
+    EXPECT_EQ(user.await_end(30s), Status::exited(0));
+    EXPECT_EQ(user.devices.output, "up\n1\n2\n");
+    EXPECT_EQ(user.devices.errors, "a\nb\n");
+  }
+}
+
+}  // namespace
+}  // namespace vproc::test
