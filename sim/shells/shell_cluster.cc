@@ -110,17 +110,19 @@ void ShellCluster::carry(const std::shared_ptr<Connection>& connection, Directio
   if (connection == nullptr) return;
   connection->frames[static_cast<int>(direction)].push_back(std::move(frame));
   const Duration stop = direction == Direction::in ? std::max(client_wakes_ - cluster_.now(), 0ns) : 0ns;
-  cluster_.after(stop + cluster_.random().any_scale(1ms, 6), [this, direction, weak = std::weak_ptr(connection)] {
-    if (weak.expired()) return;
-    auto& frames = connection_->frames[static_cast<int>(direction)];
-    const std::string oldest = std::move(frames.front());
-    frames.pop_front();
-    if (direction == Direction::in) return void(client_.receive(oldest));
-    cluster_.on(connection_->node, [this, weak, oldest](Node& node) {
-      auto& layers = cluster_.layers<Layers>(node.roster().here());
-      if (!weak.expired() && layers.connection.lock() == weak.lock()) layers.attachment->receive(oldest);
-    });
-  });
+  cluster_.after(stop + cluster_.random().any_scale(1ms, 6),
+                 [this, direction, weak = std::weak_ptr(connection)] {
+                   if (weak.expired()) return;
+                   auto& frames = connection_->frames[static_cast<int>(direction)];
+                   const std::string oldest = std::move(frames.front());
+                   frames.pop_front();
+                   if (direction == Direction::in) return void(client_.receive(oldest));
+                   cluster_.on(connection_->node, [this, weak, oldest](Node& node) {
+                     auto& layers = cluster_.layers<Layers>(node.roster().here());
+                     if (!weak.expired() && layers.connection.lock() == weak.lock())
+                       layers.attachment->receive(oldest);
+                   });
+                 });
 }
 
 NodeId ShellCluster::any_node() { return cluster_.random().pick(cluster_.nodes()); }

@@ -83,12 +83,14 @@ std::optional<Migrate> parse_move(const std::string& line) {
   return Migrate{*process, static_cast<NodeId>(destination->number)};
 }
 
-bool is_unknown(const Outcome& outcome) { return !outcome && outcome.error().error == Error::outcome_unknown; }
+bool is_unknown(const Outcome& outcome) {
+  return !outcome && outcome.error().error == Error::outcome_unknown;
+}
 
 int report_move(const Migrate& move, const Outcome& outcome) {
   if (!is_unknown(outcome)) return report(outcome.error(), std::to_string(move.pid.number));
-  return complain(cannot_tell, fmt::format("{0}: {1}. It may have moved: see 'vp ps --pid {0}'", move.pid.number,
-                                           outcome.error().message));
+  return complain(cannot_tell, fmt::format("{0}: {1}. It may have moved: see 'vp ps --pid {0}'",
+                                           move.pid.number, outcome.error().message));
 }
 
 std::string_view word_for(const Outcome& outcome) {

@@ -10,7 +10,8 @@ namespace vproc::cli {
 inline constexpr int success = 0;
 inline constexpr int final_no = 1;
 inline constexpr int usage_error = 2;
-inline constexpr int cannot_tell = 69;  // EX_UNAVAILABLE, where `try_again` would promise that nothing happened.
+inline constexpr int cannot_tell =
+    69;  // EX_UNAVAILABLE, where `try_again` would promise that nothing happened.
 inline constexpr int try_again = 75;  // EX_TEMPFAIL
 
 // Each prints "vp: ..." on stderr. Those that return a status give the one to exit with.

@@ -55,8 +55,9 @@ JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interru
 JobSeats::~JobSeats() = default;
 
 bool JobSeats::is_needed() const {
-  return !vacancies_.empty() ||
-         std::ranges::any_of(seats_, [](const auto& entry) { return !entry.second->job.client.is_stopped(); });
+  return !vacancies_.empty() || std::ranges::any_of(seats_, [](const auto& entry) {
+    return !entry.second->job.client.is_stopped();
+  });
 }
 
 // Invariant: a seat that the ledger does not name is turned out. The job's processes ask the ledger where
@@ -65,14 +66,16 @@ void JobSeats::seat(const Session& session, const JobRecord& job, const JobCall&
   Seat& taken = *(seats_[&session] = std::unique_ptr<Seat>(new Seat{ledger_, job, call}));
   call.send(client::Attached{job.id, job.grace});
   call.on_abandoned([this, &session] { vacate(session); });
-  taken.streams = streams_.attach(job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); });
+  taken.streams =
+      streams_.attach(job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); });
   taken.questions.push_back(ledger_.await_end(job.id, [this, &session, call](Result<JobRecord> ended) {
     ended ? call.reply(*ended->status) : call.fail(ended.error());
     seats_.erase(&session);
   }));
-  taken.questions.push_back(ledger_.await_client(job.id, job.client, [this, &session](Result<JobRecord> later) {
-    if (later && !later->ended) turn_out(session, ClientToken{later->client.session});
-  }));
+  taken.questions.push_back(
+      ledger_.await_client(job.id, job.client, [this, &session](Result<JobRecord> later) {
+        if (later && !later->ended) turn_out(session, ClientToken{later->client.session});
+      }));
 }
 
 void JobSeats::take_over(const Session& session, ClientToken client, const JobRecord& job,
@@ -102,13 +105,13 @@ void JobSeats::detach(const Session& session, const ClientCall<client::DetachJob
   const auto seat = seats_.find(&session);
   if (seat == seats_.end()) return call.fail(Error::invalid, "this connection has no job");
   ledger_.get(seat->second->job.id, ledger_patience,
-[this, &session, call, ours = seat->second->job](Result<JobRecord> job) {
-    if (!job) return call.fail(job.error());
-    if (!call.is_open() || job->ended) return call.reply(*job);
-    seats_.erase(&session);
-    job->merge(ours);
-    ledger_.attach(*job, std::nullopt, [call, job] { call.reply(*job); });
-  });
+              [this, &session, call, ours = seat->second->job](Result<JobRecord> job) {
+                if (!job) return call.fail(job.error());
+                if (!call.is_open() || job->ended) return call.reply(*job);
+                seats_.erase(&session);
+                job->merge(ours);
+                ledger_.attach(*job, std::nullopt, [call, job] { call.reply(*job); });
+              });
 }
 
 void JobSeats::vacate(const Session& session) {

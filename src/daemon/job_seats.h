@@ -17,7 +17,8 @@ class JobSeats {
  public:
   using JobCall = ClientCall<client::AttachJob>;
 
-  // Also serves StreamFrame, ClientStops and DetachJob, and takes StreamHooks::locate_client and Ledger::on_abandoned.
+  // Also serves StreamFrame, ClientStops and DetachJob, and takes StreamHooks::locate_client and
+  // Ledger::on_abandoned.
   JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts);
   ~JobSeats();
 

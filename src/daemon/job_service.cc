@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "base/callbacks.h"
-#include "base/callbacks.h"
 #include "daemon/process_service.h"
 #include "jobs/diagnosis.h"
 
@@ -76,11 +75,11 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   const auto begin = [this, job] { node_.kernel().let_go(job); };
   if (request.detached) {
     return (void)ledger_.open(job, caller.uid, std::move(request.command), request.grace, std::nullopt,
-                        [begin, call, attached = Attached{job, request.grace}] {
-                          begin();
-                          call.send(attached);
-                          call.reply();
-                        });
+                              [begin, call, attached = Attached{job, request.grace}] {
+                                begin();
+                                call.send(attached);
+                                call.reply();
+                              });
   }
   const JobRecord record = ledger_.open(job, caller.uid, std::move(request.command), request.grace,
                                         static_cast<std::uint64_t>(request.client), begin);

@@ -27,7 +27,8 @@ class Interrupts {
   // while a silent node holds up the delivery. It goes on whatever becomes of the caller. Once it has
   // outlasted its first slice it is on record, and goes on whatever becomes of this node.
   void interrupt(const Order& order, std::function<void(Result<>)> delivered);
-  // The same with SIGHUP, and then detaches the job. However many nodes do this for one job, each process gets it once.
+  // The same with SIGHUP, and then detaches the job. However many nodes do this for one job, each process
+  // gets it once.
   void hang_up(JobRecord job);
 
   std::size_t graces_running() const { return graces_.size(); }

@@ -132,8 +132,8 @@ Ledger::Ticket Ledger::await_end(JobId job, Answer done) {
 }
 
 Ledger::Ticket Ledger::await_client(JobId job, const ClientSeat& seat, Answer done) {
-  return parts_->ask_about_job({.kind = Question::Kind::client, .job = job, .after = seat},
-                               std::nullopt, std::move(done));
+  return parts_->ask_about_job({.kind = Question::Kind::client, .job = job, .after = seat}, std::nullopt,
+                               std::move(done));
 }
 
 void Ledger::cancel(Ticket ticket) { parts_->inquirer.cancel(ticket); }

@@ -36,11 +36,12 @@ class Ledger {
   // Lists a job and reserves its ID: call it in the same turn as Kernel::start_job. `session` is the client
   // here, or empty for a detached job. Once `done` is called, the record is in the store.
   // Questions from this node need not wait for that.
-  JobRecord open(JobId job, Uid uid, std::string command, Duration grace, std::optional<std::uint64_t> session,
-            std::function<void()> done);
+  JobRecord open(JobId job, Uid uid, std::string command, Duration grace,
+                 std::optional<std::uint64_t> session, std::function<void()> done);
   // Says that the job's client is now `session` on this node, or with none that the job is detached.
   // `known` is a recent record, from `get`. Gives the new one; `done` is called once that is in the store.
-  JobRecord attach(JobRecord known, std::optional<std::uint64_t> session, std::function<void()> done = nullptr);
+  JobRecord attach(JobRecord known, std::optional<std::uint64_t> session,
+                   std::function<void()> done = nullptr);
   // Merges in a record that came from this class, and has since been added to.
   void amend(const JobRecord& record);
 

@@ -30,8 +30,7 @@ void Shell::run() {
   // No unit of fuel allocates much, so measuring this seldom keeps both the cost and the overshoot small.
   unaudited_fuel_ += static_cast<std::uint32_t>(std::min<std::int64_t>(fuel - process.fuel, 1 << 30));
   const std::size_t known = account_ != nullptr ? account_->bytes : 0;
-  if (unaudited_fuel_ * Process::bytes_per_fuel > std::max(known, 4 * unaccounted_bytes) &&
-      !is_held_up()) {
+  if (unaudited_fuel_ * Process::bytes_per_fuel > std::max(known, 4 * unaccounted_bytes) && !is_held_up()) {
     try {
       audit(process);
     } catch (const ShellError& error) {

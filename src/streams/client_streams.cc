@@ -69,14 +69,16 @@ class ClientStreams::Home {
     if (request.ticket < asker.oldest) return tell(from, Reply{request.ticket, {.error = EIO}});
 
     if (const auto* keep = std::get_if<Keep>(&request.operation)) {
-      if (const Answer* answer = recall({from, keep->ticket})) kept_.try_emplace({from, keep->ticket}, Answer(*answer));
+      if (const Answer* answer = recall({from, keep->ticket}))
+        kept_.try_emplace({from, keep->ticket}, Answer(*answer));
       return tell(from, Reply{request.ticket});
     }
 
     const Answer* earlier = recall(request.repeats.value_or(RequestName{from, request.ticket}));
     const bool fresh = earlier == nullptr;
     Answer given = fresh ? perform(request) : *earlier;
-    const Answer& answer = (request.repeats ? kept_[*request.repeats] : asker.answers[request.ticket]) = std::move(given);
+    const Answer& answer = (request.repeats ? kept_[*request.repeats] : asker.answers[request.ticket]) =
+        std::move(given);
     tell(from, Reply{request.ticket, answer});
     if (!fresh) RARE("streams: the client answers a repeated request");
     if (!answer.is_wait()) return;
@@ -227,7 +229,8 @@ class ClientStreams::Home {
   std::function<void(std::string)> send_;
   std::string frame_;
   absl::btree_map<Incarnation, Asker> askers_;
-  absl::btree_map<RequestName, Answer> kept_;  // For good: one for each process that moved while we were silent.
+  absl::btree_map<RequestName, Answer>
+      kept_;  // For good: one for each process that moved while we were silent.
   absl::btree_set<Incarnation> waiting_;
   bool was_empty_ = false, was_full_ = false;  // Why they wait.
 

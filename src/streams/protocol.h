@@ -140,7 +140,7 @@ struct RequestName {
 
 struct ClientRequest {
   Ticket ticket = 0;  // First, for the gateway to see.
-  Ticket age = 0;  // No request before `ticket - age` will be repeated, so their answers can be forgotten.
+  Ticket age = 0;     // No request before `ticket - age` will be repeated, so their answers can be forgotten.
   Channel channel = Channel::input;
   std::optional<TerminalUser> user;
   Operation operation;

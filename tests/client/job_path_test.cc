@@ -21,7 +21,8 @@ void for_seeds(std::uint64_t runs, Test test) {
 
 std::size_t count_processes(const sim::Cluster& cluster) {
   std::size_t count = 0;
-  for (const NodeId id : cluster.nodes()) count += cluster.node(id) ? cluster.node(id)->kernel().resident_count() : 0;
+  for (const NodeId id : cluster.nodes())
+    count += cluster.node(id) ? cluster.node(id)->kernel().resident_count() : 0;
   return count;
 }
 

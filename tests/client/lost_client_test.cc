@@ -1,6 +1,7 @@
 // Jobs whose client changes node, vanishes or is stopped.
 #include <gtest/gtest.h>
 
+#include "client/process_requests.h"
 #include "roaming_client.h"
 
 namespace vproc::test {
@@ -127,8 +128,8 @@ TEST_F(LostClient, AProcessThatIsWritingToAStoppedOneCanBeMovedAndWritesOnce) {
   for (const bool client_moves : {false, true}) {
     ServedCluster farm(6);
     RoamingClient user(farm);
-    user.run("migrate 5; { sleep 2.5; echo a >&2; echo b >&2; } & echo up; sleep 1; echo 1; echo 2; wait", home,
-             PlacePolicy::here);
+    user.run("migrate 5; { sleep 2.5; echo a >&2; echo b >&2; } & echo up; sleep 1; echo 1; echo 2; wait",
+             home, PlacePolicy::here);
     ASSERT_TRUE(user.await_output("up\n"));
     farm.run_for(100ms);
     user.freeze();

@@ -32,8 +32,9 @@ struct RoamingClient::Line final : ClientLine {
 };
 
 RoamingClient::RoamingClient(sim::Cluster& cluster)
-    : cluster_(cluster),
-      streams_(devices, [this](const std::string& bytes) { send(request_frame(no_call, StreamFrame{bytes})); }) {
+    : cluster_(cluster), streams_(devices, [this](const std::string& bytes) {
+        send(request_frame(no_call, StreamFrame{bytes}));
+      }) {
   devices.is_input_closed = false;
 }
 

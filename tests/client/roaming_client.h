@@ -21,7 +21,9 @@ class RoamingClient {
   // SIGSTOP and SIGCONT.
   void freeze() { frozen_ = true; }
   void thaw();
-  void say_stopped(bool stopped) { send(client::request_frame(client::no_call, client::ClientStops{stopped})); }
+  void say_stopped(bool stopped) {
+    send(client::request_frame(client::no_call, client::ClientStops{stopped}));
+  }
 
   bool await_output(std::string_view text, Duration limit = 60s);
   std::optional<Status> await_end(Duration limit);

@@ -21,7 +21,8 @@ TEST(Trimmer, TrimsOnceAfterABigJobButNotAtItsEndNorWhileBusy) {
 
 TEST(Trimmer, LeavesAloneANodeWhoseJobsComeAndGoBesideMany) {
   Trimmer trimmer;
-  for (int shots = 0; shots < 5; ++shots) EXPECT_EQ(trims_in(trimmer, 50, 1200) + trims_in(trimmer, 50, 800), 0);
+  for (int shots = 0; shots < 5; ++shots)
+    EXPECT_EQ(trims_in(trimmer, 50, 1200) + trims_in(trimmer, 50, 800), 0);
 }
 
 }  // namespace

@@ -6,8 +6,8 @@ HOME, VICTIM = 4, 5  # Either may be a coordinator.
 
 
 def go_to(node):
-    """Just after a node has returned, a move to it may fail retryably."""
-    return f"while migrate {node}; [ $? = {RETRYABLE} ]; do sleep 0.1; done"
+    """Just after a node has returned, a move to it may fail retryably. Any other failure ends the process."""
+    return f"until migrate {node}; do [ $? = {RETRYABLE} ] || exit 1; sleep 0.1; done"
 
 
 def child_on(node, body):

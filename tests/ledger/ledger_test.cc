@@ -10,12 +10,13 @@ namespace {
 class LedgerTest : public testing::Test {
  protected:
   void build(const ClusterOptions& cluster_options) {
-    options.wall_clock = [this] { return std::chrono::floor<WallTime>(cluster->now() + skipped); };
+    options.wall_clock = [this] { return std::chrono::floor<WallTime>(cluster->wall_clock()); };
     cluster.emplace(cluster_options, [this](Node& node) {
       auto office = std::make_shared<Office>(*cluster, node, options);
       office->ledger.on_abandoned([this](const JobRecord& record) { abandoned.push_back(record.id); });
       return office;
     });
+    cluster->observe([this](const Sent& sent) { messages.insert(sent.name); });
   }
   void form(const ClusterOptions& cluster_options = {.nodes = 6}) {
     build(cluster_options);
@@ -72,7 +73,7 @@ class LedgerTest : public testing::Test {
   void run_random_faults(std::uint64_t seed, bool trace);
 
   LedgerOptions options;
-  Duration skipped{};
+  std::set<std::string_view> messages;  // The kinds that have been sent.
   std::vector<JobId> abandoned;
   std::optional<Cluster> cluster;
   std::vector<NodeId> coordinators, others;
@@ -141,7 +142,9 @@ TEST_F(LedgerTest, AStatusThatIsSlowToReachTheCoordinatorsIsNotTakenForNodeFailu
   cluster->crash(others[2]);  // So that the first coordinator watches the job.
   cluster->run_for(9s);
   for (const NodeId node : coordinators) cluster->network().slow(others[1], node, 900ms);
+  messages.clear();
   EXPECT_EQ(wait(others[0], job), Status::exited(9));
+  EXPECT_TRUE(messages.contains("FlushStatuses")) << "the status came before any inquest";
   cluster->run_for(10s);
   restart_everything();
   EXPECT_EQ(wait(others[0], job), Status::exited(9));
@@ -220,15 +223,14 @@ TEST_F(LedgerTest, AStatusThatWasToldStandsWhicheverNodeDiesAtThatMoment) {
 void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
   SCOPED_TRACE(fmt::format("SEED={}", seed));
   options.retention = 10min;
-  skipped = 0s;
   build({.nodes = static_cast<int>(1 + seed % 7), .seed = seed, .trace = trace});
   Faults faults(*cluster);
   ASSERT_TRUE(cluster->await_ready());
   Random& random = cluster->random();
-  std::set<JobId> listed;
+  std::map<JobId, Status> listed;  // With the status that it has unless its leader is lost.
   std::map<JobId, Status> told;
-  const auto follow = [&](JobId job) {
-    listed.insert(job);
+  const auto follow = [&](int code, JobId job) {
+    listed[job] = Status::exited(code);
     move(random.pick(cluster->nodes()), job, random.pick(cluster->nodes()), [](const MoveResult&) {});
     for (const NodeId node : cluster->nodes()) {
       at(node, [&, job](Office& office) {
@@ -243,7 +245,8 @@ void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
     Plan plan{.leader_lives = random.any_scale(8s), .code = code};
     if (random.percent(30)) plan.child_lives = random.any_scale(8s);
     cluster->after(random.between(0s, 20s), [&, plan] {
-      at(random.pick(cluster->nodes()), [&, plan](Office& office) { office.start(plan, 1, follow); });
+      at(random.pick(cluster->nodes()),
+         [&, plan](Office& office) { office.start(plan, 1, std::bind_front(follow, plan.code)); });
     });
   }
   faults.spread(random.between(1, 6), 20s);
@@ -251,12 +254,15 @@ void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
   faults.stop();
   ASSERT_TRUE(cluster->await_ready());
   cluster->run_for(30s);
-  restart_everything();
-  for (const JobId job : listed) {
+  // First without a restart, which would end by force a job that the ledger had failed to end.
+  for (const auto& [job, own] : listed) {
     const Status status = wait(NodeId{1}, job);
+    EXPECT_TRUE(status == own || status == Status::node_failure()) << job.number;
     EXPECT_EQ(told.try_emplace(job, status).first->second, status) << job.number;
   }
-  cluster->skip(skipped = 11min);
+  restart_everything();
+  for (const auto& [job, status] : told) EXPECT_EQ(wait(NodeId{1}, job), status) << job.number;
+  cluster->skip(11min);
   cluster->run_for(30s);
   expect_nothing_left();
 }

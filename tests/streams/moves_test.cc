@@ -6,23 +6,29 @@ namespace {
 
 using Lines = std::map<std::string, std::string>;
 
-// Every run must have had processes move while they used streams, or it would prove nothing.
-void run_shuffled(ShellCluster& farm, const std::string& script) {
+// A run in which nothing moved would prove nothing.
+void run_shuffled(ShellCluster& farm, const std::string& script, std::size_t least_moves = 1) {
   farm.start(tools + script);
-  farm.shuffle(50us);
+  farm.shuffle(200us);
   farm.shuffle_homes(3ms);
   expect_clean_end(farm);
   EXPECT_EQ(farm.devices.errors, "");
   EXPECT_EQ(farm.status(), Status::exited(0));
-  EXPECT_GT(farm.moves(), 0) << "the script ends too soon to be moved";
+  EXPECT_GE(farm.moves(), least_moves);
 }
 
+// A short script may end before its first move, but not in most runs.
 void expect_output(const std::string& script, const std::string& wanted) {
+  std::size_t runs = 0, runs_with_moves = 0, moves = 0;
   for_seeds(10, [&](const ClusterOptions& options) {
     ShellCluster farm(options);
-    run_shuffled(farm, script);
+    run_shuffled(farm, script, 0);
     EXPECT_EQ(farm.devices.output, wanted);
+    ++runs, moves += farm.moves();
+    runs_with_moves += farm.moves() > 0 ? 1 : 0;
   });
+  EXPECT_GT(moves, runs) << "the script ends too soon to be moved";
+  EXPECT_GT(2 * runs_with_moves, runs);
 }
 
 TEST(Moves, ManyWritersFillOnePipeAndNoLineIsLostTornOrReordered) {

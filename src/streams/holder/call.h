@@ -69,7 +69,7 @@ struct Call : WaiterHook {
   Stream stream;
   IoResult result;
   std::function<void()> wake;
-  bool is_polled = false;     // Right now, so there is nobody to wake.
+  bool is_polled = false;  // Right now, so there is nobody to wake.
   // In flight to a client that may never answer. Nothing that is asked later can overtake it.
   struct Stalled {
     JobId job;

@@ -18,7 +18,8 @@ class ClientRoutes {
   ClientRoutes(Roster& roster, Timers& timers, Post& post, const StreamHooks& hooks);
 
   void ask(const std::shared_ptr<Call>& call, JobId job, Channel channel, std::optional<TerminalUser> user);
-  // What a stalled call becomes on another node: a repetition, which the client answers without doing it again.
+  // What a stalled call becomes on another node: a repetition, which the client answers without doing it
+  // again.
   Task bequeath(const Call& call);
   std::size_t size() const { return routes_.size(); }
 

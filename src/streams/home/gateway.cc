@@ -15,7 +15,10 @@ struct Gateway::SendFrame {
 class Gateway::Client final : public Attachment {
  public:
   Client(Gateway& gateway, JobId job, std::function<void(std::string)> send)
-      : gateway_(&gateway), job_(job), send_(std::move(send)), silence_(gateway.timers_, [this] { report_silence(); }) {}
+      : gateway_(&gateway),
+        job_(job),
+        send_(std::move(send)),
+        silence_(gateway.timers_, [this] { report_silence(); }) {}
   ~Client() override { detach(); }
 
   void forward(Incarnation from, std::string_view request) {

@@ -41,7 +41,8 @@ std::optional<std::string> Arrivals::refusal() const {
   return std::nullopt;
 }
 
-std::unique_ptr<Pproc> Arrivals::restore(HostKind kind, Reader& image, NodeId from, KernelHooks::Confirm& holdings) {
+std::unique_ptr<Pproc> Arrivals::restore(HostKind kind, Reader& image, NodeId from,
+                                         KernelHooks::Confirm& holdings) {
   const auto host = core_.hosts.find(kind);
   std::unique_ptr<Pproc> pproc;
   const auto read = [&] { pproc = host->second->restore(image, from); };
@@ -80,7 +81,8 @@ void Arrivals::prepare_all() {
 }
 
 std::unique_ptr<Resident> Arrivals::copy_for(Incarnation from, const move::Commit& commit,
-                                             const move::Parcel& parcel, Reader& images, KernelHooks::Confirm& holdings) {
+                                             const move::Parcel& parcel, Reader& images,
+                                             KernelHooks::Confirm& holdings) {
   const auto job = commit.jobs.find(parcel.pv.job);
   if (job == commit.jobs.end() || job->second.id != job->first) return nullptr;
   if (core_.residents.find(Pid{parcel.pv.pid.number}) != nullptr) return nullptr;
