@@ -37,6 +37,18 @@ merely paused, and that node will wake to find the connection closed.
 An `attach` can also lie in a paused node, and later overtake the client's newer one. So a client has one token for all
 its connections, and one that is turned out by its own token attaches again instead of giving up.
 
+**A hang, seen once in 37 runs at a load of 1,000.** A child's death was printed, and `vp run` had not ended a minute later. We guessed a starved
+etcd. So we gave the simulator a client that changes node as `vp` does, and required the job to end once faults stop
+(`tests/client/job_path_test.cc`). The tenth seed hung. A client that changes node twice before etcd has stored the first change gets the
+same sequence number at both, and the higher node wins the merge. The loser watched only for a higher *number*, so it kept the client,
+while the job wrote to the winner, down a line that the client no longer reads; and a process with a write in flight could not be killed.
+That fits what was seen, though we have no trace of that run to prove it. A seat now watches for any that supersedes it. Reading for the same
+mistake found two more ways to miss a client that had vanished. Since then 40,000 schedules have all ended.
+
+**Ctrl-Z.** A stopped `vp` cannot reconnect, so the death of its node used to hang its job up. It now says that it is stopping, the ledger
+records that, and the job waits a day instead of 10 s. A helper process that kept the connection would also cover SIGSTOP, and notice a SIGKILL
+meanwhile; we did not think that worth a second client.
+
 Silence is counted in ticks and not by the clock, or `fg` after Ctrl-Z would look like a dead node. A command that leaves a
 silent node doubles its patience, because its own request (a list of 800,000) may be what kept that node busy.
 
@@ -45,7 +57,7 @@ silent node doubles its patience, because its own request (a list of 800,000) ma
 | Call whose node is lost | The trap | What `vp` does |
 |---|---|---|
 | kill | The first attempt killed the target, and the second says "no such process" | Says that the outcome is unknown (75) |
-| migrate | `retry` promises that the process has not moved, but the first attempt may have moved it | Stays with a silent node until another says that it is down; then asks until the answer is final |
+| migrate | `retry` promises that the process has not moved, but the first attempt may have moved it | Stays with a silent node until another says that it is down; then asks until the answer is final. If no node is left it says `unknown` (69), where at first it said `retry` |
 | run | A second job | Stays likewise, and never repeats it |
 | ps | Rows twice | Drops what had come |
 

@@ -30,3 +30,15 @@ slices are ever given back. A pause of under 300 ms is not given back.
 **The second Ctrl-C** is a plain SIGKILL under a caller of its own. Order is kept per caller, so under the first one's it
 would wait for the silent node too. **If the grace's node dies,** the client repeats the interrupt under the same request
 ID, or with signal 0 if it had been confirmed; the grace then starts afresh.
+
+**If the client is gone too,** nobody repeated anything, and a job that ignored SIGHUP ran for ever. A grace now goes into the job's record, and
+the first coordinator starts it again after each change of view. A hang-up records it in the write that detaches the job, which follows the
+signal's delivery: until then the record names a lost client, and the job is hung up again under the same request ID. A Ctrl-C records it
+only at the first roll, or the end of every job that stops at once would queue behind that write in etcd.
+
+## A Ctrl-C of 2,079 ms that we could not explain
+
+One of 300 trials of the main job, on a heavily loaded machine, took that long with every status right. It looks like a `sleep 2` that was
+forked round the signal. `tests/client/job_path_test.cc` presses Ctrl-C within milliseconds of twelve such loops waking, amid forty moves:
+in 20,000 seeds no job took 400 ms. The grace cannot be the cause, as its SIGKILL would have changed the statuses. What is left is a stall
+of etcd, which the end of a job waits for, or of the client's node, which `vp` leaves after 2 s. We have no evidence for either.

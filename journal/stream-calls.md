@@ -57,6 +57,16 @@ number, with nothing to count, confirm or close. A worker's `echo up` and its ex
 The client keeps even the answer "wait", for a repeated request. Doing it again looks harmless, but the node may act on the first answer
 while the second attempt succeeds, and so write twice.
 
+## A client that is stopped
+
+"In flight for one round trip" is false when the home is a stopped `vp run`. A process that was writing to it could not be killed, even by
+SIGKILL, nor moved for a drain. Giving up on the request after a timeout would be wrong twice: a killed writer's line could come after its
+parent's next one, and a moved writer could not know whether to write again.
+
+So the *gateway* says that the client is silent, and up to which request. Those are then ahead of anything that can follow, and the process
+may end. A process that moves takes its request's name with it, and the client gives the answer that it gave, or will give, to the original.
+The source first asks the client to keep that answer, since its own later requests would let the client forget it.
+
 ## Dropped
 
 `unread`, to give back bytes that a bridge to a real program had read ahead. The host of real programs traps `read` and never reads ahead, so

@@ -14,8 +14,13 @@ node, and nodes die while passing them on. Saying it early is a wrong answer; ne
 If the giver dies, its place in the set stands for whatever it gave until the view has settled, and no node lets the view settle with
 a `Hold` unacknowledged. That reuses the core's barrier, so streams have no recovery protocol of their own.
 
-A known cost: a node confirms its holdings in order, so one silent home keeps the sources of *all* later arrivals there waiting until its
-verdict. The processes that arrived run meanwhile.
+At first a node confirmed its holdings in order, so one silent home kept the sources of *all* later arrivals there waiting until its
+verdict, and with them every signal to those jobs. Now the core shows the streams which images it is restoring, and an arrival waits only
+for the holds that it relies on.
+
+The same hook mended a race at the other end of a life. A last reader's `Release` went to the home and its exit to its parent, so a write
+just after `wait` could get to the home first and miss its SIGPIPE. An exit that closes the read end of a pipe on another node is now
+reported once the home has answered. Other exits wait for nothing: a late end of file only delays a reader, and the main job has no pipes.
 
 ## Moving a home
 
