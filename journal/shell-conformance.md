@@ -30,5 +30,12 @@ we read the variable after the pattern, not before. We left that. All 890 `#!/bi
 
 **Fuzzing.** Random bytes would stop at an image's checksum. So the image fuzzer takes the real image of a process at some step of a script, damages it,
 gives it a good checksum, and then *runs* whatever is accepted. The script fuzzer checks that each command compiles the same from its travelling text, and runs it too.
+Under ASan and UBSan, with two workers each:
+
+| Fuzzer | Time | Runs | Found |
+|---|---|---|---|
+| Scripts | 30 min, then 9 on later code | 0.75 and 0.18 million | Nothing |
+| Images, at first | 3 min, with three workers | 0.3 million | A use after free in the streams: an image named a pipe that the node only made later |
+| Images, after that fix | 20 min, then 9 on later code | 1.3 and 0.59 million | Nothing |
 
 libFuzzer's default schedule spent over 70% of the time on its own tables here, since a whole node gives tens of thousands of features. `-entropic=0` took the image fuzzer from 45 to 325 runs a second.
