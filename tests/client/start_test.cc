@@ -1,4 +1,4 @@
-// A job that has done anything is listed, whenever its first node is lost.
+// A job that has done anything is listed, and has one seat for its client.
 #include <gtest/gtest.h>
 
 #include "client/job_requests.h"
@@ -26,6 +26,21 @@ TEST(StartTest, AJobDoesNothingUntilItIsListed) {
   cluster.network().heal();
   EXPECT_TRUE(cluster.run_until([&] { return residents() == 3; }, 10s));
   EXPECT_EQ(client.await<Status>(call, Kind::reply).value_or(Status{}).shell_code(), 7);
+}
+
+// As when a client gives up on a slow node, which then acts on the request after all.
+TEST(StartTest, OfTwoSeatsThatAreTakenAtOnceOneIsGivenUp) {
+  ServedCluster cluster(5);
+  FrameClient starter(cluster, NodeId{1}), slow(cluster, NodeId{2}), next(cluster, NodeId{4});
+  const auto started = starter.await<JobEvent>(
+      starter.start(StartJob{.launch = {.arguments = {"vsh", "-c", "sleep 1000"}, .directory = "/"}}),
+      Kind::item);
+  cluster.run_for(1s);
+
+  const AttachJob attach{ClientToken{7}, std::get<Attached>(*started).job};
+  const CallId at_slow = slow.start(attach), at_next = next.start(attach);
+  EXPECT_NE(slow.await<Failure>(at_slow, Kind::failure, 5s).has_value(),
+            next.await<Failure>(at_next, Kind::failure, 5s).has_value());
 }
 
 }  // namespace

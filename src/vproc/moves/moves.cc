@@ -25,8 +25,6 @@ std::optional<request::Answer> Moves::objection(const Resident& process, const r
   const Member* member = core_.roster.find(request.to);
   if (member == nullptr) return about_node(Error::no_such_node, request.to, "is not up");
   if (member->draining) return about_node(Error::refused, request.to, "is draining");
-  if (core_.roster.is_suspect(request.to))
-    return about_node(Error::unavailable, request.to, "is not answering");
   return std::nullopt;
 }
 
@@ -37,6 +35,7 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
     return core_.courier.bounce(back);
   }
   if (const auto answer = objection(process, request)) return core_.courier.answer(back, *answer);
+  if (core_.roster.is_suspect(request.to)) return core_.courier.bounce(back);
 
   const move::Attempt attempt = ++last_attempt_;
   moves_[pv.pid] = {back, core_.roster.incarnation_of(request.to), attempt};
@@ -130,7 +129,8 @@ Incarnation Moves::destination_of(const Resident& process) const {
   return move == moves_.end() ? Incarnation{} : move->second.to;
 }
 
-// Load alone never fails a move, so only a node that has missed its heartbeats is given up on.
+// The process runs on, rather than wait frozen for a silent node. But load alone can make a node a suspect,
+// and must fail no call, so the move is tried again until that node speaks or has its verdict.
 void Moves::give_up_on_silent_nodes() {
   const Roster& roster = core_.roster;
   std::vector<std::pair<Resident*, NodeId>> stuck;
@@ -146,7 +146,11 @@ void Moves::give_up_on_silent_nodes() {
   }
   for (const auto& [process, node] : stuck) {
     RARE("move gives up on a silent node");
-    abandon(*process, about_node(Error::unavailable, node, "is not answering"));
+    if (roster.is_alive(destination_of(*process))) {
+      postpone(*process);
+    } else {
+      abandon(*process, about_node(Error::unavailable, node, "is not answering"));
+    }
   }
   if (!moves_.empty()) watch_.set(watch_interval);
 }
