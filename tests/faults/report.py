@@ -34,7 +34,7 @@ def tally(items):
 
 
 def judge(folders):
-    record = Record(history.load(*(path for folder in folders for path in folder.rglob("*.jsonl"))))
+    record = Record(history.load(*(path for folder in folders for path in folder.rglob("*.jsonl*"))))
     print(f"{len(record.faults)} faults in {record.end - record.start:.0f} s: {tally(f.kind for f in record.faults)}")
     print(f"aimed at: {tally(fault.aim for fault in record.faults)}")
     print(f"jobs: {tally(job.start.kind for job in record.jobs.values() if job.texts)}")

@@ -1,0 +1,63 @@
+# What the running system got wrong
+
+The simulator had passed a million schedules when the [campaigns](../docs/promises.md) were first run. They found nothing wrong with
+signals, exits or moves in the core. What they found lies around it: in the client's service, in real programs, and in what load does to timers.
+
+## A job that ran, and was never listed
+
+A job was started on a node that had been cut off 0.2 s before. It printed its ID. `vp run` reconnected and said "killed by node failure", and
+`vp wait` then said "no such job". The contract says that the job stays listed. (`short`, seed 4.)
+
+The first process ran at once, while its record was still on the way to the coordinators. The client had a special case for that: it killed
+whatever was left and made up a status. Letting the client supply the missing record would have let any user write records for any ID. Instead
+the first process is now held until the store has its record, and the special case is gone. That puts one write to etcd before each launch, and no job
+begins while etcd has no quorum; none could end then anyway. Test: `StartTest.AJobDoesNothingUntilItIsListed`.
+
+*Why the simulator missed it:* it holds the ledger to what the ledger has acknowledged. That a job's own output gives its ID away
+is known only with a client and streams, and its random schedules have neither.
+
+## Ctrl-C that never returned
+
+At 1,000 nodes, on saturated cores, four shots of 70 never ended. Their workers were gone, and some group leaders slept for ever. (`farm`, seed 12.)
+
+Slow nodes made the clients move on, while their requests to attach still lay in the nodes that they had left. Two nodes could then read the
+same record and both take seat number *n* + 1. Each waited for a seat with a *higher number* before giving way, so both stayed, and whatever was
+written to the abandoned one was never answered. A seat now gives way to any that beats it in the merge. The cause was found by reading, and
+`StartTest.OfTwoSeatsThatAreTakenAtOnceOneIsGivenUp` failed before the change.
+
+*Why the simulator missed it:* seats belong to the daemon's client service, which its random schedules leave out. The tests of reconnection
+let one attach finish before the next.
+
+## Signals that changed places in a real program
+
+A program was sent SIGURG and then SIGPROF, and handled them the other way round. (`short`, seed 5.)
+
+The next signal waits for the last one's handler, but for a second at most, since a handler may never return. The program had been in a write
+for 1.7 s, behind a broken link, so that second was spent before the first signal was even delivered. Just as the kernel took it, we sent the second,
+whose handler ran on top of one that had not begun. Now the second counts only from when the signal stops being pending, and only while the
+program could run. `test_real_programs.py` shows the old fault with 60 programs and a stopped client.
+
+*Why the simulator missed it:* it runs no real programs. Their own tests raced signals with moves, but never held one up for a second.
+
+## Moves that failed for load alone
+
+With no fault, while 40 shots ended at once on saturated cores, seven moves answered "retry". The contract says that load never fails a call.
+(`farm`, seed 12.)
+
+A move gave up when its destination or its parent's node was a suspect, on the theory that load alone makes no suspects. It does: 1.2 s without
+a core is enough. The process is still thawed at once, but the move is tried again until that node speaks or has its verdict.
+Scenario: `suspect-destination`.
+
+*Why the simulator missed it:* its nodes compute in no time, so there a late heartbeat always has a fault behind it, which excuses the answer.
+
+## No real programs on a node that could write no file
+
+The first real program on a daemon with a file size limit of 0 ended with status 126, and a message that blamed seccomp. The filter was compiled
+through a file in memory, which the limit binds too. It goes through a pipe now. A disk that was really full would not have shown this.
+Test: `test_real_programs.py`. The simulator has neither real programs nor limits.
+
+## Where the checker was wrong
+
+One worker in twenty says "up" and then exits. If Ctrl-C comes between the two it rightly dies of SIGTERM, and the first checker called that a wrong
+status. It happened at the end of a campaign, when Ctrl-C followed the last "up" within milliseconds. That status is now accepted from those workers
+alone, and only if they had less than the main job's half second, or a fault was in the way.
