@@ -76,7 +76,8 @@ the runner now checks the sound code first.
 | Run | Commit | Result |
 |---|---|---|
 | 1,000,000 schedules, seeds from 6,000,000 | `cc2815e` | None failed. 81 minutes of CPU. Each of the 54 rare branches in the simulator's program was reached, the rarest 3,284 times |
-| 1,000 nodes and 808,040 processes: Ctrl-C on one shot of 40, with moves and a crash | `4a64469` | Passed, in 106 s of CPU and 2.3 GiB |
+| 1,000,000 more, from 8,000,000, once waves were kept out of other jobs' traffic | `7b1ec29` | None failed. 86 minutes of CPU. All 55 rare branches were reached |
+| 1,000 nodes and 808,040 processes: Ctrl-C on one shot of 40, with moves and a crash | `7b1ec29` | Passed, in 83 s of CPU and 2.3 GB |
 | 5,000 schedules under the address and undefined-behaviour sanitizers | before the last fixes | None failed |
 
 Five earlier campaigns of a million were each cut short by the bugs that they found.
