@@ -43,7 +43,8 @@ etcd. So we gave the simulator a client that changes node as `vp` does, and requ
 same sequence number at both, and the higher node wins the merge. The loser watched only for a higher *number*, so it kept the client,
 while the job wrote to the winner, down a line that the client no longer reads; and a process with a write in flight could not be killed.
 That fits what was seen, though we have no trace of that run to prove it. A seat now watches for any that supersedes it. Reading for the same
-mistake found two more ways to miss a client that had vanished. Since then 40,000 schedules have all ended.
+mistake found two more ways to miss a client that had vanished. Since then 40,000 schedules have all ended. The hang needed both
+faults, so with either mended the random test passes: each has a test of its own in `tests/client/lost_client_test.cc`.
 
 **Ctrl-Z.** A stopped `vp` cannot reconnect, so the death of its node used to hang its job up. It now says that it is stopping, the ledger
 records that, and the job waits a day instead of 10 s. A helper process that kept the connection would also cover SIGSTOP, and notice a SIGKILL

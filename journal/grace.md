@@ -40,5 +40,6 @@ only at the first roll, or the end of every job that stops at once would queue b
 
 One of 300 trials of the main job, on a heavily loaded machine, took that long with every status right. It looks like a `sleep 2` that was
 forked round the signal. `tests/client/job_path_test.cc` presses Ctrl-C within milliseconds of twelve such loops waking, amid forty moves:
-in 20,000 seeds no job took 400 ms. The grace cannot be the cause, as its SIGKILL would have changed the statuses. What is left is a stall
+in 20,000 seeds no job took 400 ms, though the test fails once the checks for a signal before a fork are taken out.
+The grace cannot be the cause, as its SIGKILL would have changed the statuses. What is left is a stall
 of etcd, which the end of a job waits for, or of the client's node, which `vp` leaves after 2 s. We have no evidence for either.

@@ -123,7 +123,6 @@ TEST_F(LostClient, AProcessCanBeKilledWhenItsStoppedClientsNodeIsDeadToo) {
   EXPECT_EQ(status_within(2s), Status::killed(SIGKILL));
 }
 
-// The other writer makes the source ask again, which is what lets a client forget earlier answers.
 TEST_F(LostClient, AProcessThatIsWritingToAStoppedOneCanBeMovedAndWritesOnce) {
   for (const bool client_moves : {false, true}) {
     ServedCluster farm(6);
@@ -145,6 +144,20 @@ TEST_F(LostClient, AProcessThatIsWritingToAStoppedOneCanBeMovedAndWritesOnce) {
     EXPECT_EQ(user.devices.output, "up\n1\n2\n");
     EXPECT_EQ(user.devices.errors, "a\nb\n");
   }
+}
+
+// The other writer makes the source ask again, which is what lets a client forget earlier answers.
+TEST_F(LostClient, AWriteIsNotDoneAgainThoughItsRepetitionComesLate) {
+  start("{ sleep 1.5; echo a; sleep 0.1; echo b; } >&2 & sleep 1; echo once; wait");
+  client.freeze();
+  cluster.run_for(1600ms);
+  ASSERT_TRUE(succeeds(SendSignal{{9, 1}, Scope::of(leader_of(*client.job)), SIGSTOP}));
+  ASSERT_TRUE(succeeds(Migrate{leader_of(*client.job), third}));
+  client.thaw();
+  cluster.run_for(1s);
+  ASSERT_TRUE(succeeds(SendSignal{{9, 2}, Scope::of(leader_of(*client.job)), SIGCONT}));
+  EXPECT_EQ(client.await_end(30s), Status::exited(0));
+  EXPECT_EQ(client.devices.output, "up\nonce\n");
 }
 
 }  // namespace
