@@ -28,6 +28,9 @@ On a shared 32-core machine:
 | python3 with 1 GiB; 3 moves | 200 | 6.6 to 6.8 s each |
 | `vp ps` during those, 938 times | 200 | median 22 ms, worst 82 ms |
 
+A test program built with AddressSanitizer took some ten seconds a move, all in reading the page map of its shadow memory. Mappings with no page of their own are
+skipped, but a sparse one is read whole; `PAGEMAP_SCAN` would mend that on Linux 6.7 and later.
+
 The program is frozen for the whole copy. Copying ahead while it runs would need soft-dirty bits, and is not built.
 
 ## Placement

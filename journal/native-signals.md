@@ -27,6 +27,17 @@ Three things were wrong with the first gate:
 
 The last two were found by reading, and have cases in `tests/native/programs/family.c`.
 
+**The extra stop shows in a mass Ctrl-C.** 10,000 real `sleep`s over 200 local nodes, beside bash in the same run; medians of three, on a shared 32-core machine
+at a load of 200 to 450, where being niced counts against us:
+
+| | bash | Hosted | Ratio | In an earlier run |
+|---|---|---|---|---|
+| Launch | 1.57 s | 3.01 s | 1.92 | 0.97 |
+| Stop | 0.29 s | 0.68 s | 2.34 | 2.47 |
+
+The aim is 2, so the stop misses it; 1,000 over 20 nodes, at a load of 55, gave 1.59 and 0.86. Each sleeper must be scheduled twice, to report its signal and then to
+die. Killing it outright when /proc shows a fatal default would save one, but the program could block the signal between the look and the kill, so that is not done.
+
 ## The fence
 
 **The problem.** Programs must freeze when the lease lapses, even if the daemon is stopped and can do nothing.
