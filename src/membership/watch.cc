@@ -90,8 +90,13 @@ void Watch::survey_loads() {
   const Load mean{static_cast<std::uint32_t>(processes / count), static_cast<std::uint32_t>(busy / count)};
   NodeSet crowded;
   std::uint32_t shedding = 0;
+  // Heartbeats that straddle a launch make half the farm look crowded, so only the worst few are named.
+  std::ranges::stable_sort(light_, std::greater(), [](const PeerLoad& peer) {
+    return std::pair(peer.load.busy, peer.load.processes);
+  });
+  std::size_t room = count / 8 + 1;
   for (const auto& [node, load] : light_) {
-    crowded[number_of(node)] = load.is_well_above(mean);
+    if (room > 0 && load.is_well_above(mean)) crowded.set(number_of(node)), --room;
     shedding += load.shedding ? 1 : 0;
   }
   survey_ = {.mean = mean, .crowded = PackedNodes(crowded), .shedding = shedding};
