@@ -48,7 +48,6 @@ std::vector<std::string> command_of(Server server) {
 
 // In the child. Returns only on failure.
 void become(Server server, const Folder& folder, const Fd& locks, std::vector<std::string> command) {
-  // Linux shares the processors among sessions first, so etcd and the clients never queue behind 1,000 nodes.
   server.is_node() ? ::setpgid(0, 0) : ::setsid();
   // A node that writes to many others should finish before any of them takes its processor.
   const sched_param no_priority{};

@@ -1,7 +1,6 @@
 #include "cli/cluster/lifecycle.h"
 
 #include <fmt/core.h>
-#include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <algorithm>
@@ -35,30 +34,31 @@ class Interruption {
     return ::sigtimedwait(&signals_, nullptr, &no_time) > 0;
   }
 
-  // Runs `work` in a child that leads a new session, for the nodes that it starts. Gives the child's status.
-  int in_new_session(const std::function<int()>& work) const {
-    sigset_t awaited = signals_;
-    ::sigaddset(&awaited, SIGCHLD);
-    ::signal(SIGCHLD, SIG_DFL);
-    ::sigprocmask(SIG_BLOCK, &awaited, nullptr);
-    const pid_t child = ::fork();
-    if (child < 0) return complain(final_no, net::system_failure("fork").value());
-    if (child == 0) {
-      ::setsid();
-      ::prctl(PR_SET_PDEATHSIG, SIGTERM);
-      std::exit(work());
-    }
-    int status = 0;
-    while (::waitpid(child, &status, WNOHANG) == 0) {
-      const int signal = ::sigwaitinfo(&awaited, nullptr);
-      if (signal > 0 && signal != SIGCHLD) ::kill(child, signal);
-    }
-    return WIFEXITED(status) ? WEXITSTATUS(status) : final_no;
-  }
-
  private:
   sigset_t signals_{};
 };
+
+// Linux shares the processors among sessions first. With a session each, 1,000 nodes would drown etcd and the
+// clients; with one for them all, any few busy terminals would starve the nodes. So there are about 32.
+Outcome<> start_in_sessions(const std::vector<Server>& servers,
+                            const std::function<Outcome<>(Server)>& start) {
+  const std::size_t per_session = servers.size() / 32 + 1;
+  ::signal(SIGCHLD, SIG_DFL);
+  for (std::size_t first = 0; first < servers.size(); first += per_session) {
+    const pid_t leader = ::fork();
+    if (leader < 0) return net::system_failure("fork");
+    if (leader == 0) {
+      ::setsid();
+      for (std::size_t i = first; i < std::min(first + per_session, servers.size()); ++i) {
+        if (const auto started = start(servers[i]); !started) ::_exit(complain(final_no, started.error()));
+      }
+      ::_exit(success);
+    }
+    if (int status = 0; ::waitpid(leader, &status, 0) < 0 || status != 0)
+      return failure("not everything has started");
+  }
+  return {};
+}
 
 std::vector<Server> nodes_among(std::vector<Server> servers) {
   std::erase_if(servers, [](Server server) { return !server.is_node(); });
@@ -134,15 +134,15 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
 
   const auto servers = folder.planned();
   const std::size_t node_count = nodes_among(servers).size();
+  const auto start_one = [&](Server server) {
+    // The coordinators on record may all be among the nodes that the cluster no longer has.
+    const bool usurps = node_count < earlier.size() && server == Server{Server::Kind::node, 1};
+    const std::vector<std::string> arguments(usurps ? 1 : 0, "--replace-coordinators");
+    return folder.pid_of(server) ? Outcome<>() : folder.start(server, arguments);
+  };
   const auto start = [&](const std::vector<Server>& wave) -> Outcome<> {
-    for (const Server server : wave) {
-      if (folder.pid_of(server)) continue;
-      // The coordinators on record may all be among the nodes that the cluster no longer has.
-      const bool usurps = node_count < earlier.size() && server == Server{Server::Kind::node, 1};
-      std::vector<std::string> arguments(usurps ? 1 : 0, "--replace-coordinators");
-      if (auto started = folder.start(server, arguments); !started) return started;
-      if (interruption.happened()) return failure("interrupted");
-    }
+    if (auto started = start_in_sessions(wave, start_one); !started) return started;
+    if (interruption.happened()) return failure("interrupted");
     const auto patience = std::chrono::duration_cast<Duration>(options.patience * 1s);
     return await_ready(folder, wave, nodes_among(wave).size(), patience, interruption);
   };
@@ -160,7 +160,10 @@ Outcome<> stop_all(const Folder& folder, bool keep) {
   return {};
 }
 
-int bring_up(const UpOptions& options, const Interruption& interruption) {
+}  // namespace
+
+int cluster_up(const UpOptions& options) {
+  const Interruption interruption;
   const Instant began = net::now();
   const auto folder = Folder::create(net::own_cluster_folder());
   if (!folder) return complain(final_no, folder.error());
@@ -182,26 +185,6 @@ int bring_up(const UpOptions& options, const Interruption& interruption) {
   return success;
 }
 
-int start_again(const Folder& folder, const std::vector<Server>& servers, const RestartOptions& options,
-                const Interruption& interruption) {
-  if (const auto killed = folder.kill(servers); !killed) return complain(final_no, killed.error());
-  for (const Server server : servers) {
-    // A daemon keeps nothing on its disk, so every start of one is as if wiped.
-    const auto prepared = options.wipe && !server.is_node() ? wipe_etcd_member(folder, server) : Outcome<>();
-    const auto started = prepared.and_then([&] { return folder.start(server); });
-    if (!started) return complain(final_no, started.error());
-  }
-  const auto ready = options.no_wait ? Outcome<>() : await_ready(folder, servers, 0, 30s, interruption);
-  return ready ? success : complain(try_again, ready.error());
-}
-
-}  // namespace
-
-int cluster_up(const UpOptions& options) {
-  const Interruption interruption;
-  return interruption.in_new_session([&] { return bring_up(options, interruption); });
-}
-
 int cluster_down(bool keep) {
   const auto path = net::own_cluster_folder();
   if (!Folder::holds_cluster(path)) return success;
@@ -214,7 +197,15 @@ int cluster_down(bool keep) {
 
 int cluster_restart(const Folder& folder, const std::vector<Server>& servers, const RestartOptions& options) {
   const Interruption interruption;
-  return interruption.in_new_session([&] { return start_again(folder, servers, options, interruption); });
+  if (const auto killed = folder.kill(servers); !killed) return complain(final_no, killed.error());
+  const auto started = start_in_sessions(servers, [&](Server server) {
+    // A daemon keeps nothing on its disk, so every start of one is as if wiped.
+    const auto prepared = options.wipe && !server.is_node() ? wipe_etcd_member(folder, server) : Outcome<>();
+    return prepared.and_then([&] { return folder.start(server); });
+  });
+  if (!started) return complain(final_no, started.error());
+  const auto ready = options.no_wait ? Outcome<>() : await_ready(folder, servers, 0, 30s, interruption);
+  return ready ? success : complain(try_again, ready.error());
 }
 
 int cluster_signal(const Folder& folder, const std::vector<Server>& servers, int signal) {
