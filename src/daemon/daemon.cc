@@ -162,6 +162,7 @@ void Daemon::step() {
   timers_.fire_due();
   if (mailboxes_) mailboxes_->receive([this](std::string_view packet) { receive(packet); });
   if (life_ && is_due(life_->node().next_deadline())) life_->node().turn(net::now());
+  if (mailboxes_) mailboxes_->flush();
 }
 
 void Daemon::wait() {

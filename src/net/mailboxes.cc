@@ -53,7 +53,10 @@ struct alignas(64) Mailboxes::Header {
   std::atomic<ViewNumber> since;
   std::atomic<bool> asleep;
   std::atomic<std::uint32_t> shelves_with_mail;
+  std::atomic<std::uint32_t> to_rouse;  // Nodes of its own block that a busy writer has left for it to wake.
   std::array<Cells, shelves> cells;
+
+  bool has_news() const { return shelves_with_mail != 0 || to_rouse != 0; }
 };
 
 // Every node's first shelf comes first, and is usually enough. So a writer's page tables stay small.
@@ -100,7 +103,7 @@ Outcome<std::unique_ptr<Mailboxes>> Mailboxes::open(boost::asio::io_context& loo
 void Mailboxes::remove(const Credentials& credentials) { ::shm_unlink(name_for(credentials).c_str()); }
 
 Mailboxes::Mailboxes(boost::asio::io_context& loop, NodeId self, std::string name, Arena* arena)
-    : self_(self), name_(std::move(name)), arena_(arena), bell_(loop) {}
+    : self_(self), name_(std::move(name)), arena_(arena), bell_(loop), recheck_(loop) {}
 
 Mailboxes::~Mailboxes() { ::munmap(arena_, sizeof(Arena)); }
 
@@ -133,14 +136,46 @@ bool Mailboxes::send(Incarnation to, std::string_view packet) {
     header.cells[shelf].ready |= std::uint64_t{1} << *first;
     header.shelves_with_mail |= 1U << shelf;
     // We write and then look, and the reader says it sleeps and then looks, so one of us sees the other.
-    if (header.asleep && header.asleep.exchange(false)) ring(to.node);
+    if (header.asleep) sleepers_[number_of(to.node) / 32] |= 1U << number_of(to.node) % 32;
     return true;
   }
   return false;
 }
 
+// Waking a node costs far more than writing to it. So of many sleepers we wake one in each block of 32, and
+// it wakes the rest. In case it is paused or dead, we look again a moment later.
+void Mailboxes::flush() {
+  const Blocks sleepers = std::exchange(sleepers_, {});
+  int count = 0;
+  for (const std::uint32_t nodes : sleepers) count += std::popcount(nodes);
+  constexpr int most_alone = 40;
+  for (std::size_t block = 0; block < sleepers.size() && count != 0; ++block) {
+    const std::uint32_t others = count > most_alone ? sleepers[block] & (sleepers[block] - 1) : 0;
+    if (others != 0) arena_->headers[block * 32 + std::countr_zero(sleepers[block])].to_rouse |= others;
+    entrusted_[block] |= others;
+    rouse(block, sleepers[block] & ~others);
+  }
+  if (count <= most_alone || std::exchange(rechecking_, true)) return;
+  recheck_.expires_after(2ms);
+  recheck_.async_wait([this](boost::system::error_code cancelled) {
+    if (cancelled) return;
+    rechecking_ = false;
+    for (std::size_t block = 0; block < entrusted_.size(); ++block)
+      rouse(block, std::exchange(entrusted_[block], 0));
+  });
+}
+
+void Mailboxes::rouse(std::size_t block, std::uint32_t nodes) {
+  for (; nodes != 0; nodes &= nodes - 1) {
+    const std::size_t node = block * 32 + std::countr_zero(nodes);
+    Header& header = arena_->headers[node];
+    if (header.asleep && header.has_news() && header.asleep.exchange(false)) ring(static_cast<NodeId>(node));
+  }
+}
+
 void Mailboxes::receive(const std::function<void(std::string_view)>& on_packet) {
   Header& header = arena_->headers[number_of(self_)];
+  if (header.to_rouse != 0) rouse(number_of(self_) / 32, header.to_rouse.exchange(0));
   if (header.shelves_with_mail == 0) return;
   for (std::uint32_t left = header.shelves_with_mail.exchange(0); left != 0; left &= left - 1) {
     const int shelf = std::countr_zero(left);
@@ -161,7 +196,7 @@ void Mailboxes::receive(const std::function<void(std::string_view)>& on_packet) 
 bool Mailboxes::doze() {
   Header& header = arena_->headers[number_of(self_)];
   header.asleep = true;
-  return header.shelves_with_mail == 0;
+  return !header.has_news();
 }
 
 void Mailboxes::wake() { arena_->headers[number_of(self_)].asleep.store(false, std::memory_order_relaxed); }

@@ -7,6 +7,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/local/datagram_protocol.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <functional>
 #include <memory>
 
@@ -27,6 +28,8 @@ class Mailboxes {
   bool reaches(Incarnation node) const;
   // False if the node has no mailbox here, or no room in it.
   bool send(Incarnation to, std::string_view packet);
+  // Wakes those that `send` found asleep.
+  void flush();
   void receive(const std::function<void(std::string_view packet)>& on_packet);
 
   // Asks writers to wake the event loop. False if there is mail already, and the caller must not block.
@@ -36,11 +39,13 @@ class Mailboxes {
  private:
   struct Header;
   struct Arena;
+  using Blocks = std::array<std::uint32_t, (max_node + 1) / 32>;  // A set of nodes, 32 to a word.
   using Bell = boost::asio::local::datagram_protocol;
 
   Mailboxes(boost::asio::io_context& loop, NodeId self, std::string name, Arena* arena);
   Bell::endpoint bell_of(NodeId node) const;
   void listen();
+  void rouse(std::size_t block, std::uint32_t nodes);
   void ring(NodeId node);
 
   NodeId self_;
@@ -48,6 +53,9 @@ class Mailboxes {
   Arena* arena_;
   Bell::socket bell_;
   Fd ringer_;
+  Blocks sleepers_{}, entrusted_{};
+  boost::asio::steady_timer recheck_;
+  bool rechecking_ = false;
 };
 
 }  // namespace vproc::net

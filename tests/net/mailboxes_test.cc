@@ -60,6 +60,7 @@ TEST_F(MailboxesTest, ASleepingReaderGetsEveryPacketOfManyWriters) {
     const auto mine = open(own, 10 + writer);
     for (int i = 0; i < each; ++i) {
       while (!mine->send(reader, fmt::format("{} {:{}}", writer, i, 1 + i % 700))) ::sched_yield();
+      mine->flush();
     }
     ::_exit(0);
   }
@@ -72,6 +73,25 @@ TEST_F(MailboxesTest, ASleepingReaderGetsEveryPacketOfManyWriters) {
   }
   EXPECT_EQ(distinct.size(), count);
   for (const pid_t child : children) EXPECT_EQ(::waitpid(child, nullptr, 0), child);
+}
+
+TEST_F(MailboxesTest, ManySleepersAreAllWokenThoughThoseAskedToHelpNeverRun) {
+  struct Sleeper {
+    boost::asio::io_context loop;
+    std::unique_ptr<Mailboxes> mailbox;
+  };
+  std::vector<Sleeper> sleepers(70);
+  int node = 10;
+  for (Sleeper& sleeper : sleepers) {
+    sleeper.mailbox = open(sleeper.loop, ++node);
+    sleeper.mailbox->serve(1);
+    sleeper.mailbox->receive([](std::string_view) {});
+    ASSERT_TRUE(sleeper.mailbox->doze());
+    ASSERT_TRUE(outbox->send({static_cast<NodeId>(node), 1}, "wake up"));
+  }
+  outbox->flush();
+  context.run_one_for(60s);
+  for (Sleeper& sleeper : sleepers) EXPECT_EQ(sleeper.loop.poll_one(), 1U);
 }
 
 }  // namespace
