@@ -1,8 +1,8 @@
 # A grace that stops for a silent node
 
 **Problem.** After Ctrl-C, what is left of a job after 2 s gets SIGKILL. A crashed node's verdict takes about 4 s.
-So a parent that is waiting for a child on that node would be killed before it could collect the status, and the
-contract says that it must not be: the grace does not run while a node of the job is silent.
+So a parent that is waiting for a child on that node would be killed before it could collect the status. That
+must not happen, so the grace does not run while a node of the job is silent.
 
 The node that keeps the grace does not know which nodes the job is on, and suspicion comes too late to serve:
 it starts after 1.2 s of silence, and a node may die in the grace's last second.

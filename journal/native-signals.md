@@ -50,7 +50,7 @@ rings twice a second and caught one more thread each time. With forty threads it
 
 | Option | Trouble | |
 |---|---|---|
-| The daemon kills itself by a timer | A stall of the whole cluster would kill every program | Rejected on the contract |
+| The daemon kills itself by a timer | A stall of the whole cluster would kill every program | Rejected: a stall must kill nobody |
 | The cgroup freezer | Needs a delegated cgroup, and someone awake to write to it | Reasoned only |
 | **A sentinel, from the first program on** | One more process on a node that has run programs | Built |
 

@@ -77,7 +77,7 @@ class Writer {
     } else if constexpr (std::is_unsigned_v<T>) {
       varint(value);
     } else if constexpr (std::is_integral_v<T>) {
-      const std::int64_t wide = value;  // NOLINT(bugprone-signed-char-misuse)
+      const std::int64_t wide = value;
       varint(static_cast<std::uint64_t>(wide) << 1 ^ static_cast<std::uint64_t>(wide >> 63));
     } else if constexpr (std::is_same_v<T, std::string> || std::is_same_v<T, std::string_view>) {
       varint(value.size());

@@ -13,7 +13,7 @@ namespace vproc::cli {
 using Seconds = std::chrono::duration<double>;
 
 std::optional<Pid> parse_id(std::string_view text) {
-  const std::int32_t number = parse_integer<std::int32_t>(text).value_or(0);
+  const std::int32_t number = parse_number<std::int32_t>(text).value_or(0);
   if (number <= 0) return std::nullopt;
   return Pid{static_cast<std::uint32_t>(number)};
 }

@@ -171,9 +171,8 @@ const Command attach_command("attach", "Bring a job to the foreground here", [](
   const auto job = std::make_shared<std::optional<Pid>>();
   add_id(app, "JOB", *job, "The job's ID")->required();
   app.footer(
-      "From now on the job has these streams, and Ctrl-C and Ctrl-Z act as for 'vp run'. A client that had "
-      "it\n"
-      "is turned away. If the job was started with --detach, it outlives this client too.");
+      "From now on the job has these streams, and Ctrl-C and Ctrl-Z act as for 'vp run'. A client that\n"
+      "had it is turned away. If the job was started with --detach, it outlives this client too.");
   return [job] { return Foreground::attach(job_led_by(**job)); };
 });
 

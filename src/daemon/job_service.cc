@@ -9,7 +9,7 @@
 namespace vproc {
 namespace {
 
-using namespace client;  // NOLINT(google-build-using-namespace): this file is about nothing else.
+using namespace client;
 
 constexpr Duration ledger_patience = 10s;
 constexpr std::string_view one_job = "a connection carries one job at a time";

@@ -32,7 +32,7 @@ Directory Directory::for_client() {
 }
 
 std::optional<NodeId> parse_node(std::string_view text) {
-  const NodeId node{parse_integer<std::uint16_t>(text).value_or(0)};
+  const NodeId node{parse_number<std::uint16_t>(text).value_or(0)};
   return is_valid(node) ? std::optional(node) : std::nullopt;
 }
 

@@ -67,7 +67,7 @@ std::optional<ucred> peer_credentials(int fd) {
 Outcome<Address> Address::look_up(std::string_view text, int flags) {
   const std::size_t colon = text.rfind(':');
   const std::string port(colon == std::string_view::npos ? "" : text.substr(colon + 1));
-  if (parse_integer<std::uint16_t>(port).value_or(0) == 0)
+  if (parse_number<std::uint16_t>(port).value_or(0) == 0)
     return failure(fmt::format("'{}' is not HOST:PORT", text));
   std::string host(text.substr(0, colon));
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);

@@ -5,12 +5,17 @@
 
 #include <string>
 
+#include "base/result.h"
+
 namespace vproc::shell {
 
 struct ShellError {
   std::string message;  // Whoever catches it adds the file and line.
   int status = 2;
 };
+
+// The status of a command that the core has failed. 75 is EX_TEMPFAIL.
+constexpr int status_of(Error error) { return is_retryable(error) ? 75 : 1; }
 
 template <class... Arguments>
 [[noreturn]] void raise_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {

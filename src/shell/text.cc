@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
+
+#include "base/numbers.h"
 
 namespace vproc::shell {
 
@@ -80,11 +81,7 @@ bool is_name(std::string_view text) {
 }
 
 std::optional<int> parse_count(std::string_view text) {
-  int value = 0;
-  if (text.empty() || !is_digit(text.front())) return std::nullopt;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc{} || end != text.end()) return std::nullopt;
-  return value;
+  return !text.empty() && is_digit(text.front()) ? parse_number<int>(text) : std::nullopt;
 }
 
 std::vector<std::string_view> split(std::string_view text, char separator) {

@@ -33,7 +33,7 @@ class Text {
   std::size_t size() const { return is_long() ? field<std::uint32_t>(size_at) : tag(); }
   bool empty() const { return size() == 0; }
   std::string_view view() const { return {is_long() ? buffer()->bytes() : bytes_.data(), size()}; }
-  operator std::string_view() const { return view(); }  // NOLINT(google-explicit-constructor)
+  operator std::string_view() const { return view(); }
   friend bool operator==(const Text& text, std::string_view other) { return text.view() == other; }
 
   void append(std::string_view tail);

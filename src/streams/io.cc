@@ -17,7 +17,7 @@ std::optional<int> descriptor_named_by(std::string_view path) {
   if (path == "/dev/stdout") return 1;
   if (path == "/dev/stderr") return 2;
   for (const std::string_view folder : {"/dev/fd/", "/proc/self/fd/"}) {
-    if (path.starts_with(folder)) return parse_integer<int>(path.substr(folder.size())).value_or(-1);
+    if (path.starts_with(folder)) return parse_number<int>(path.substr(folder.size())).value_or(-1);
   }
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 #include "vproc/signal.h"
 
 #include <fmt/core.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 #include <array>
@@ -29,7 +30,7 @@ std::string signal_name(int signal) {
 }
 
 std::optional<int> parse_signal(std::string_view text) {
-  if (const auto number = parse_integer<int>(text))
+  if (const auto number = parse_number<int>(text))
     return *number >= 0 && *number <= max_signal ? number : std::nullopt;
   std::string name(text);
   std::ranges::transform(name, name.begin(), [](unsigned char c) { return std::toupper(c); });
@@ -51,6 +52,21 @@ DefaultAction default_action(int signal) {
     case SIGTTIN:
     case SIGTTOU: return DefaultAction::stop;
     default: return DefaultAction::terminate;
+  }
+}
+
+void Usage::add(const Usage& more) {
+  user_us += more.user_us;
+  system_us += more.system_us;
+  max_rss_kib = std::max(max_rss_kib, more.max_rss_kib);
+}
+
+int Status::wait_status() const {
+  switch (kind) {
+    case Kind::exited: return W_EXITCODE(code, 0);
+    case Kind::stopped: return W_STOPCODE(code);
+    case Kind::continued: return __W_CONTINUED;
+    default: return W_EXITCODE(0, code);
   }
 }
 

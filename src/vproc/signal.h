@@ -30,6 +30,8 @@ enum class Disposition : std::uint8_t {
   ignored_in_background,
 };
 
+constexpr bool is_ignoring(Disposition disposition) { return disposition >= Disposition::ignored; }
+
 enum class DefaultAction : std::uint8_t { terminate, ignore, stop };
 DefaultAction default_action(int signal);
 
@@ -47,6 +49,7 @@ struct Status {
 
   bool is_final() const { return kind != Kind::stopped && kind != Kind::continued; }
   int shell_code() const { return kind == Kind::exited ? code : 128 + code; }
+  int wait_status() const;     // As waitpid gives it.
   std::string reason() const;  // "exited", "killed by signal INT", "killed by node failure"
   bool operator==(const Status&) const = default;
 };
@@ -64,6 +67,7 @@ struct Usage {
   std::uint64_t user_us = 0;
   std::uint64_t system_us = 0;
   std::uint64_t max_rss_kib = 0;
+  void add(const Usage& more);
   bool operator==(const Usage&) const = default;
 };
 

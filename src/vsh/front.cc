@@ -27,10 +27,6 @@ sigset_t relayed_signals() {
   return set;
 }
 
-int wait_status_of(Status status) {
-  return status.kind == Status::Kind::exited ? W_EXITCODE(status.code, 0) : W_EXITCODE(0, status.code);
-}
-
 void take_default_action(int number) {
   sigset_t only;
   sigemptyset(&only);
@@ -112,9 +108,9 @@ void Front::stop() const { send(pid_, W_STOPCODE(SIGTSTP)); }
 
 void Front::release(Status status) const {
   prctl(PR_SET_PDEATHSIG, 0);
-  send(pid_, wait_status_of(status));
+  send(pid_, status.wait_status());
 }
 
-void Front::end_both(Status status) const { end_as(wait_status_of(status)); }
+void Front::end_both(Status status) const { end_as(status.wait_status()); }
 
 }  // namespace vproc::vsh

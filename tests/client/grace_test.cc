@@ -6,7 +6,7 @@
 namespace vproc::test {
 namespace {
 
-using namespace client;  // NOLINT(google-build-using-namespace)
+using namespace client;
 using Kind = AnswerFrame::Kind;
 
 constexpr NodeId home{4}, away{5};

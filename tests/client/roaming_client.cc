@@ -5,7 +5,7 @@
 namespace vproc::test {
 namespace {
 
-using namespace client;  // NOLINT(google-build-using-namespace)
+using namespace client;
 
 constexpr ClientToken token{7};
 constexpr Duration tick_period = 250ms, ping_after = 500ms, leave_after = 2s;

@@ -10,7 +10,7 @@
 namespace vproc::test {
 namespace {
 
-using namespace client;  // NOLINT(google-build-using-namespace)
+using namespace client;
 
 constexpr std::array names{Ping::name,         ListNodes::name, ListProcesses::name, SendSignal::name,
                            Migrate::name,      StartJob::name,  AttachJob::name,     DetachJob::name,

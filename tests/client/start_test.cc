@@ -7,7 +7,7 @@
 namespace vproc::test {
 namespace {
 
-using namespace client;  // NOLINT(google-build-using-namespace)
+using namespace client;
 using Kind = AnswerFrame::Kind;
 
 TEST(StartTest, AJobDoesNothingUntilItIsListed) {

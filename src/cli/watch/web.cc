@@ -37,7 +37,7 @@ std::string word_in(const http::Request& request, const std::string& key) {
 }
 
 std::uint32_t number_in(const http::Request& request, const std::string& key) {
-  return parse_integer<std::uint32_t>(word_in(request, key)).value_or(0);
+  return parse_number<std::uint32_t>(word_in(request, key)).value_or(0);
 }
 
 struct Group {

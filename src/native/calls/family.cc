@@ -50,15 +50,6 @@ long adopt_thread(Syscall& call, const Thread::Birth& birth) {
   return id;
 }
 
-int wait_status(Status status) {
-  switch (status.kind) {
-    case Status::Kind::exited: return W_EXITCODE(status.code, 0);
-    case Status::Kind::stopped: return W_STOPCODE(status.code);
-    case Status::Kind::continued: return __W_CONTINUED;
-    default: return status.code;
-  }
-}
-
 void add_time(timeval& time, std::uint64_t microseconds) {
   microseconds += time.tv_usec;
   time.tv_sec += static_cast<time_t>(microseconds / 1'000'000);
@@ -89,7 +80,7 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);
   if (!child || !child->status.is_final() || what.peek) co_return;
   Accounts& accounts = call.process.accounts;
-  add(accounts.children, child->usage);
+  accounts.children.add(child->usage);
   accounts.unreaped_children -=
       accounts.unreaped_children > 0 ? 1 : 0;  // It may be a shell's, from before exec.
 }
@@ -138,7 +129,7 @@ Task wait4(Syscall& call) {
   std::optional<Waited> child;
   co_await await_child(call, what, options, child);
   if (!child) co_return;
-  const bool stored = (call.arg(1) == 0 || call.tracee.store(call.arg(1), wait_status(child->status))) &&
+  const bool stored = (call.arg(1) == 0 || call.tracee.store(call.arg(1), child->status.wait_status())) &&
                       (call.arg(3) == 0 || call.tracee.store(call.arg(3), plus({}, child->usage)));
   call.answer(stored ? long{child->pid.number} : -EFAULT);
 }

@@ -12,7 +12,7 @@ struct KernelSigaction {
 };
 constexpr Address ignoring_handler = 1;  // SIG_IGN
 
-bool is_signal(int signal) { return signal >= 0 && signal <= max_signal; }
+bool is_signal_or_probe(int signal) { return signal == 0 || is_signal(signal); }
 
 std::optional<std::uint64_t> value_in(const Syscall& call, Address info) {
   const auto queued = call.tracee.load<siginfo_t>(info);
@@ -24,7 +24,7 @@ std::optional<std::uint64_t> value_in(const Syscall& call, Address info) {
 Task kill(Syscall& call) {
   const std::int64_t pid = call.int_arg(0);
   const int signal = call.int_arg(1);
-  if (!is_signal(signal)) co_return call.fail(EINVAL);
+  if (!is_signal_or_probe(signal)) co_return call.fail(EINVAL);
   std::optional<std::uint64_t> value;
   if (call.number() == SYS_rt_sigqueueinfo) {
     if (!(value = value_in(call, call.arg(2)))) co_return call.fail(EFAULT);
@@ -47,7 +47,7 @@ Task kill(Syscall& call) {
 Task kill_thread(Syscall& call) {
   const int first = call.number() == SYS_tkill ? 0 : 1;
   const int pid = call.int_arg(0), id = call.int_arg(first), signal = call.int_arg(first + 1);
-  if (pid <= 0 || id <= 0 || !is_signal(signal)) co_return call.fail(EINVAL);
+  if (pid <= 0 || id <= 0 || !is_signal_or_probe(signal)) co_return call.fail(EINVAL);
   std::optional<std::uint64_t> value;
   if (call.number() == SYS_rt_tgsigqueueinfo && !(value = value_in(call, call.arg(3))))
     co_return call.fail(EFAULT);

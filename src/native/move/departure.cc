@@ -102,7 +102,7 @@ Task Departure::capture(bool has_just_executed) {
     if (has_just_executed) {
       if (!pending_signals(leader_, true).empty() || !pending_signals(leader_, false).empty())
         throw Refusal("it has signals pending");
-      add(blueprint_.accounts.before_moves, time_used_by(leader_.tid()));
+      blueprint_.accounts.before_moves.add(time_used_by(leader_.tid()));
     } else {
       co_await capture_state(blueprint_.snapshot.emplace());
     }
@@ -229,7 +229,7 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   snapshot.timers = table.get<decltype(snapshot.timers)>(timers);
   snapshot.layout.value.brk = table.result(brk);
   snapshot.clocks = read_clocks(leader_.tid());
-  add(blueprint_.accounts.before_moves, usage_in(table.get<rusage>(used)));
+  blueprint_.accounts.before_moves.add(usage_in(table.get<rusage>(used)));
   snapshot.pending = pending_signals(leader_, true);
   for (std::size_t i = 0; i < snapshot.threads.size(); ++i) {
     snapshot.threads[i].pending = pending_signals(process_.threads()[i]->tracee, false);

@@ -11,9 +11,7 @@ constexpr int fenced_niceness = 10;
 SignalMask ignored_by(const Vproc& self) {
   SignalMask ignored = 0;
   for (int signal = 1; signal <= max_signal; ++signal) {
-    const Disposition disposition = self.disposition(signal);
-    if (disposition == Disposition::ignored || disposition == Disposition::ignored_in_background)
-      ignored |= bit_of(signal);
+    if (is_ignoring(self.disposition(signal))) ignored |= bit_of(signal);
   }
   return ignored;
 }

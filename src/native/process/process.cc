@@ -27,12 +27,6 @@ bool is_in_pipeline(const Process& process) {
 
 }  // namespace
 
-void add(Usage& total, const Usage& more) {
-  total.user_us += more.user_us;
-  total.system_us += more.system_us;
-  total.max_rss_kib = std::max(total.max_rss_kib, more.max_rss_kib);
-}
-
 std::string command_line(const std::vector<std::string>& arguments) {
   return absl::StrJoin(arguments, " ").substr(0, longest_command);
 }
@@ -90,7 +84,7 @@ void Process::advance() {
     placing_ = false;
   }
   signals_.deliver();
-  for (std::size_t i = 0; i < threads_.size(); ++i) threads_[i]->advance();  // NOLINT: a clone adds to them.
+  for (std::size_t i = 0; i < threads_.size(); ++i) threads_[i]->advance();  // A clone adds to them.
   signals_.deliver();
 }
 
@@ -127,7 +121,7 @@ bool Process::finish() {
   }
   std::erase_if(orphaned_calls_, [](const Io& io) { return !io.holds_up(); });
   if (!orphaned_calls_.empty()) return false;
-  if (end_) add(accounts.before_moves, end_->usage);
+  if (end_) accounts.before_moves.add(end_->usage);
   self_->add_usage(accounts.before_moves);
   return true;
 }

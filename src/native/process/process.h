@@ -33,7 +33,6 @@ struct Accounts {
   Usage before_moves, children;
   std::uint32_t unreaped_children = 0;
 };
-void add(Usage& total, const Usage& more);
 
 std::string command_line(const std::vector<std::string>& arguments);
 

@@ -225,8 +225,7 @@ tl::expected<Spawned, SpawnError> Spawned::start(const SpawnRequest& request, co
   } else if (ptrace(PTRACE_SEIZE, pid, nullptr, trace_options) != 0) {
     error = last_error(
         "real programs need ptrace, which is forbidden here (see kernel.yama.ptrace_scope and the "
-        "container's "
-        "seccomp profile; under a debugger or vproc itself, it is already in use)");
+        "container's seccomp profile; under a debugger or vproc itself, it is already in use)");
   }
   if (error) {
     kill(pid, SIGKILL);

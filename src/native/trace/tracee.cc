@@ -11,9 +11,7 @@ namespace {
 
 constexpr std::size_t most_extended_state = 16 << 10;
 
-iovec remote(Address at, std::size_t size) {
-  return {reinterpret_cast<void*>(at), size};  // NOLINT(performance-no-int-to-ptr)
-}
+iovec remote(Address at, std::size_t size) { return {reinterpret_cast<void*>(at), size}; }
 
 }  // namespace
 

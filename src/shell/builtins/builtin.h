@@ -15,8 +15,8 @@ struct Outcome {
     again,
     blocked,
   };
-  Outcome(int exit_status) : status(exit_status) {}  // NOLINT(google-explicit-constructor)
-  Outcome(Kind how) : kind(how) {}                   // NOLINT(google-explicit-constructor)
+  Outcome(int exit_status) : status(exit_status) {}
+  Outcome(Kind how) : kind(how) {}
   Flow flow() const {
     return kind == Kind::finished ? Flow::next : kind == Kind::blocked ? Flow::blocked : Flow::again;
   }
@@ -24,8 +24,6 @@ struct Outcome {
   Kind kind = Kind::finished;
   int status = 0;
 };
-
-inline constexpr int retryable_status = 75;
 
 // One call of a builtin. What it has put in `out` and `errors` is dropped if Process::ask suspends it.
 struct Invocation {

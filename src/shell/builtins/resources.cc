@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/numbers.h"
 #include "shell/builtins/builtin.h"
 
 namespace vproc::shell {
@@ -40,9 +41,9 @@ std::optional<std::uint32_t> apply_clause(std::string_view clause, std::uint32_t
 
 std::uint32_t parse_mask(std::string_view text, std::uint32_t mask) {
   if (!text.empty() && is_digit(text.front())) {
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), mask, 8);
-    if (error != std::errc{} || end != text.end()) raise_error("Illegal number: {}", text);
-    return mask & 0777;
+    const auto octal = parse_number<std::uint32_t>(text, 8);
+    if (!octal) raise_error("Illegal number: {}", text);
+    return *octal & 0777;
   }
   const std::uint32_t at_first = ~mask & 0777;
   for (const std::string_view clause : split(text, ',')) {
@@ -114,9 +115,8 @@ ResourceLimit limit_of(Process& process, const Resource& resource) {
 void set_limit(Process& process, const Resource& resource, std::string_view text, bool soft, bool hard) {
   std::uint64_t value = RLIM_INFINITY;
   if (text != "unlimited") {
-    const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-    if (error != std::errc{} || end != text.end() || __builtin_mul_overflow(value, resource.unit, &value))
-      raise_error("bad number");
+    const auto units = parse_number<std::uint64_t>(text);
+    if (!units || __builtin_mul_overflow(*units, resource.unit, &value)) raise_error("bad number");
   }
   ResourceLimit limit = limit_of(process, resource);
   if (hard && value > limit.hard && process.self.job().uid != root_uid)

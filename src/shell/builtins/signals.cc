@@ -47,8 +47,6 @@ std::optional<Vproc::CallResult> call_core(Process& process, Start start) {
   return result;
 }
 
-int status_of(Error error) { return is_retryable(error) ? retryable_status : 1; }
-
 Outcome list_signals(Invocation& call) {
   if (call.operands.empty()) {
     for (int signal = 1; signal <= max_signal; ++signal) call.out += signal_name(signal) + '\n';

@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <charconv>
 
+#include "base/numbers.h"
 #include "shell/builtins/builtin.h"
 #include "shell/run/expand.h"
 
@@ -19,10 +19,9 @@ std::int64_t integer(std::string_view operand) {
   while (!text.empty() && is_ifs_blank(text.front())) text.remove_prefix(1);
   while (!text.empty() && is_ifs_blank(text.back())) text.remove_suffix(1);
   if (text.size() > 1 && text[0] == '+' && is_digit(text[1])) text.remove_prefix(1);
-  std::int64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc{} || end != text.end()) raise_error("Illegal number: {}", operand);
-  return value;
+  const auto value = parse_number<std::int64_t>(text);
+  if (!value) raise_error("Illegal number: {}", operand);
+  return *value;
 }
 
 bool is_unary(std::string_view word) {

@@ -177,10 +177,7 @@ void reap(Process& process) {
     const Result<std::optional<Waited>> news = process.self.wait({.stopped = monitor, .continued = monitor});
     if (!news || !*news) return;
     const auto& [pid, status, usage] = **news;
-    if (usage.user_us != 0 || usage.system_us != 0) {
-      process.jobs().usage.user_us += usage.user_us;
-      process.jobs().usage.system_us += usage.system_us;
-    }
+    if (usage != Usage{}) process.jobs().usage.add(usage);
     if (state.foreground != nullptr && state.foreground->job.record(pid.number, status)) continue;
     if (state.jobs != nullptr) state.jobs->record(pid.number, status);
   }

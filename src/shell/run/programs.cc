@@ -132,8 +132,7 @@ Flow run_setsid(Process& process, std::size_t first) {
   if (!result) return Flow::blocked;
   scratch.progress.calling = false;
   if (result->error) {
-    throw ShellError{fmt::format("setsid: {}", describe(*result->error)),
-                     is_retryable(*result->error) ? 75 : 1};
+    throw ShellError{fmt::format("setsid: {}", describe(*result->error)), status_of(*result->error)};
   }
   // What is left is run by `exec`, since it must not be taken for a function or a builtin.
   scratch.words.erase(scratch.words.begin(), command);

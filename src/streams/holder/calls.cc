@@ -11,9 +11,7 @@ using Stage = Task::Stage;
 using Kind = PathOperation::Kind;
 
 bool ignores(const Vproc& self, int signal) {
-  const Disposition disposition = self.disposition(signal);
-  return disposition == Disposition::ignored || disposition == Disposition::ignored_in_background ||
-         (self.blocked() & bit_of(signal)) != 0;
+  return is_ignoring(self.disposition(signal)) || (self.blocked() & bit_of(signal)) != 0;
 }
 
 bool is_in_terminal_session(const Vproc& self) { return self.sid().number == self.job().id.number; }

@@ -47,12 +47,7 @@ void Resident::exec(std::unique_ptr<Pproc> replacement) {
 
 void Resident::exit(Status status) { core.exits.begin(*this, status); }
 
-void Resident::add_usage(const Usage& usage) {
-  Usage& total = extras().usage;
-  total.user_us += usage.user_us;
-  total.system_us += usage.system_us;
-  total.max_rss_kib = std::max(total.max_rss_kib, usage.max_rss_kib);
-}
+void Resident::add_usage(const Usage& usage) { extras().usage.add(usage); }
 
 Result<std::optional<Waited>> Resident::wait(const WaitFor& what) { return core.children.wait(*this, what); }
 

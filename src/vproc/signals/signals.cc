@@ -116,7 +116,7 @@ void Signals::set_disposition(Resident& process, int signal, Disposition disposi
   const SignalMask bit = bit_of(signal);
   const auto assign = [bit](SignalMask& mask, bool set) { mask = set ? mask | bit : mask & ~bit; };
   assign(process.pv.caught, disposition == Disposition::caught);
-  assign(process.pv.ignored, disposition >= Disposition::ignored);
+  assign(process.pv.ignored, is_ignoring(disposition));
   assign(process.pv.in_background, disposition == Disposition::ignored_in_background);
   if ((process.pending() & bit) == 0) return;
   if (would_ignore(process.pv, signal)) process.signals->discard(bit);
