@@ -42,6 +42,10 @@ class Moves(ProgramTest):
     def test_dash(self):
         self.assertSameAfterMoves("dash", "-c", SHELL)
 
+    def test_a_kernel_setting_that_is_being_read_goes_along(self):
+        self.assertSameAfterMoves("dash", "-c", "echo $$; exec 5</proc/sys/kernel/ostype\n"
+                                  "while read -r n; do :; done; cat <&5")
+
     def test_bash(self):
         self.assertSameAfterMoves("bash", "-c", SHELL)
 

@@ -39,6 +39,12 @@ bool is_stateless_device(std::string_view name) {
          name == "/dev/urandom";
 }
 
+// glibc looks at these for an instant, at times that no program can foresee. They describe no process.
+bool is_reading_kernel_setting(const Held& held) {
+  return (held.name.starts_with("/proc/sys/") || held.name.starts_with("/sys/devices/system/")) &&
+         (held.flags & O_ACCMODE) == O_RDONLY && !held.is_shared;
+}
+
 class Capture {
  public:
   Capture(const Process& process, std::vector<Stream>& streams)
@@ -132,6 +138,7 @@ class Capture {
       case S_IFIFO:
         return held.is_shared || held.name.starts_with('/') ? export_pipe(held) : private_pipe(held);
       case S_IFREG:
+        if (is_reading_kernel_setting(held)) return reopened(held);
         if (!held.name.starts_with('/') || held.name.starts_with("/proc/") || held.name.starts_with("/sys/"))
           break;
         return held.is_shared || held.is_deleted() ? export_file(held) : reopened(held);
