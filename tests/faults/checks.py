@@ -4,7 +4,7 @@ import collections
 from record import NODE_FAILURE
 from workloads import CLIENT_SIGNALS, PROCESS_SIGNALS
 
-RETRYABLE, LOST = 75, 137
+UNKNOWN, RETRYABLE, LOST = 69, 75, 137
 Row = collections.namedtuple("Row", "pid ppid pgid job node origin state")
 CHECKS = []
 
@@ -41,10 +41,10 @@ def moves_tell_the_truth(record):
         place, move = next((int(line.rest[0]) for line in job.by_word["sitting"]), None), None
         for call in job.calls:
             if call.op == "migrate":
-                move, place = call, call.destination if call.status == 0 else place
+                move, place = call, {0: call.destination, UNKNOWN: None}.get(call.status, place)
             elif move and call.op == "ps" and call.status == 0:
                 for row in (Row(*row) for row in call.result if row[0] == move.pid and row[6] != "zombie"):
-                    yield unless(row.node == place, f"{job}: {move.pid} is on {row.node} after {move}")
+                    yield unless(place in (row.node, None), f"{job}: {move.pid} is on {row.node} after {move}")
                     place = row.node
 
 
@@ -218,10 +218,10 @@ def the_living_are_found(record):
 
 @check
 def only_faults_fail_calls(record):
-    """A call fails retryably only near a fault, and every status is one that the contract names."""
+    """A call fails retryably only near a fault, and every status is one that the documents name."""
     for job in record.jobs.values():
         for call in job.calls:
-            if call.status == RETRYABLE:
+            if call.status == RETRYABLE or (call.op, call.status) == ("migrate", UNKNOWN):
                 yield unless(record.faults_between(call.start, call.t), f"{job}: with no fault, {call}")
             elif call.op != "wait":
                 yield unless(call.status in ((0,) if call.op == "ps" else (0, 1, None)), f"{job}: {call}")

@@ -202,7 +202,9 @@ class Nemesis:
         plain = [name for name in names if name not in self._with_false_clock]
         batches = [(plain, None)] + [([name], self._false_clock(name)) for name in names if name not in plain]
         for batch, environment in batches:
-            while batch and vp("cluster", "restart", "--no-wait", *options, *batch, env=environment).returncode != 0:
+            # libfaketime's semaphore goes with `vp`, which must therefore wait for such a daemon to start.
+            words = ("cluster", "restart", *options, *batch, *([] if environment else ["--no-wait"]))
+            while batch and vp(*words, env=environment).returncode != 0:
                 time.sleep(1)  # An etcd member can be replaced only while the other two run.
         found = daemons()
         self.pids.update({name: found[name] or self.pids[name] for name in names})

@@ -10,7 +10,7 @@ namespace {
 class LedgerTest : public testing::Test {
  protected:
   void build(const ClusterOptions& cluster_options) {
-    options.wall_clock = [this] { return std::chrono::floor<WallTime>(cluster->wall_clock()); };
+    options.wall_clock = [this] { return std::chrono::floor<WallTime>(cluster->wall_clock()) + clock_jump; };
     cluster.emplace(cluster_options, [this](Node& node) {
       auto office = std::make_shared<Office>(*cluster, node, options);
       office->ledger.on_abandoned([this](const JobRecord& record) { abandoned.push_back(record.id); });
@@ -73,6 +73,7 @@ class LedgerTest : public testing::Test {
   void run_random_faults(std::uint64_t seed, bool trace);
 
   LedgerOptions options;
+  WallTime clock_jump{};
   std::set<std::string_view> messages;  // The kinds that have been sent.
   std::vector<JobId> abandoned;
   std::optional<Cluster> cluster;
@@ -181,6 +182,17 @@ TEST_F(LedgerTest, FinishedJobsExpireByNumberAndByAgeAndRunningOnesNever) {
   restart_everything();
   ASSERT_EQ(list(others[2]).size(), 1U);
   EXPECT_EQ(list(others[2])[0].id, running);
+}
+
+TEST_F(LedgerTest, AJobThatEndsAfterAJumpOfTheClockIsStillTheLatest) {
+  options.max_finished = 2;
+  form();
+  for (const WallTime next : {0h, 0h, -2h, 48h, -2h}) {
+    clock_jump = next;
+    const JobId job = start(others[0], {});
+    cluster->run_for(3s);
+    EXPECT_TRUE(get(others[1], job));
+  }
 }
 
 TEST_F(LedgerTest, OnlyAJobWhoseClientIsLostAndDoesNotComeBackIsAbandoned) {

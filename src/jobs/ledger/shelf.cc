@@ -1,20 +1,34 @@
 #include "jobs/ledger/shelf.h"
 
+#include <algorithm>
+
 namespace vproc::ledger {
 
 Shelf::Shelf(Context& context, std::function<void(JobId)> expired)
     : context_(context), expired_(std::move(expired)), expiry_(context.timers, [this] { expire(); }) {}
 
-void Shelf::merge(const JobRecord& record) {
+Shelf::Entry& Shelf::enter(const JobRecord& record) {
   const auto [found, fresh] = entries_.try_emplace(record.id, Entry{{.id = record.id}, {.id = record.id}});
   if (fresh) context_.kernel.reserve(record.id);
   found->second.record.merge(record);
   if (record.ended) expiry_.set_within(1s);
+  return found->second;
 }
 
+void Shelf::merge(const JobRecord& record) {
+  Entry& entry = enter(record);
+  if (record.ended) entry.ended_at = context_.timers.now();
+}
+
+// Of an end that we did not witness, the wall clocks are all that we have.
 void Shelf::merge_stored(const JobRecord& record) {
-  merge(record);
-  entries_.at(record.id).stored.merge(record);
+  Entry& entry = enter(record);
+  entry.stored.merge(record);
+  if (!record.ended || entry.ended_at) return;
+  const LedgerOptions& options = context_.options;
+  const WallTime age = options.wall_clock() - *record.ended;
+  entry.ended_at =
+      context_.timers.now() - std::clamp(age, WallTime{}, std::chrono::ceil<WallTime>(options.retention));
 }
 
 void Shelf::clear() {
@@ -38,13 +52,13 @@ const Shelf::Entry* Shelf::find(JobId job) const {
 
 // Every coordinator applies the same rule by itself, so expiry needs no message.
 void Shelf::expire() {
-  std::vector<std::pair<WallTime, JobId>> finished;
+  std::vector<std::pair<Instant, JobId>> finished;
   for (const auto& [job, entry] : entries_) {
-    if (entry.record.ended) finished.emplace_back(*entry.record.ended, job);
+    if (entry.ended_at) finished.emplace_back(*entry.ended_at, job);
   }
   std::ranges::sort(finished, std::greater{});
   const LedgerOptions& options = context_.options;
-  const WallTime now = options.wall_clock();
+  const Instant now = context_.timers.now();
   for (; !finished.empty(); finished.pop_back()) {
     const auto [ended, job] = finished.back();
     const Duration left = options.retention - (now - ended);

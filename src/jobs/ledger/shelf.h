@@ -10,6 +10,8 @@ class Shelf {
   struct Entry {
     JobRecord record;
     JobRecord stored;  // What the store is known to hold. Nobody is told more, since the rest could be lost.
+    // By our own steady clock, so that no wrong or jumping wall clock makes a fresh record look old.
+    std::optional<Instant> ended_at;
     bool is_stored() const { return record == stored; }
   };
 
@@ -28,6 +30,7 @@ class Shelf {
   const Entry* find(JobId job) const;
 
  private:
+  Entry& enter(const JobRecord& record);
   void expire();
 
   Context& context_;
