@@ -9,7 +9,7 @@ A parent chooses alone, at each fork, and does not know how large its job will b
 nodes. Parents choose independently, so that takes about 700 runs: a mean length under 6. And a leader with 30
 workers cannot tell a shot of 20,000 from one of 1,000, in which a single run of 30 is already over the limit.
 
-**What a parent can know.** The number of its own children, and its *rank*: how many relatives were forked before it, which
+**Second design, by rank** (in the baseline, `3fd4f9a`; replaced by the third, below). A parent can know the number of its own children, and its *rank*: how many relatives were forked before it, which
 costs two bytes in the pvproc. Runs start at 1, go to 4, and grow towards 32 with the share of the farm that the job has
 probably covered. A cap that grows with the parent's own children protects small shots.
 
@@ -26,8 +26,27 @@ The cap was chosen by running the real `Placer` over 6 farm sizes, 9 shot sizes 
 | always 32, after a job's first few | not swept: it fails by the sums above | 1,286 |
 
 I expected the rank to win back most of the difference. It does not, since the cap binds first in all but the largest groups.
-Spreading every shape of job costs about three times the pairs. `vp balance --run-length 32` is there for a farm whose
-jobs are all large, and to measure what the pairs cost in time.
+Spreading every shape of job costs about three times the pairs.
+
+**Third design, kept: choose at the end of the turn.** By then a parent has usually forked its whole family, so nothing has to be guessed
+from the order of births. A job's leader has the whole farm as its *share*, a parent divides its share among its children, and a run is as
+long as it takes for the family to cover that share. The cap is still needed. The same sweep, 8 trials a shape, one launch for the pairs:
+
+| Longest run, for a family of n | Failed checks | Node pairs in the main job |
+|---|---|---|
+| 8 + n/40, at most 48 | 8 | 2,172 |
+| 6 + n/40, at most 32 | 3 | 2,444 |
+| 5 + n/32, at most 32 | 4 | 2,512 |
+| **7 + n/64, at most 32** | **0** | **2,508** |
+| 6 + n/64, at most 32 | 0 | 2,692 |
+
+**How tightly to place a group.** We meant to go further, by having the tracker tell each leader how large the job is, so that large jobs
+could drop the cap. To see what that could win, we ran with no cap and half the share, which spreads small shots badly. On an idle 32-core
+machine, medians of 15 trials: launch fell from 93-99 to 78 ms, and Ctrl-C stayed at 23 to 24 ms. Once packets went by
+[shared memory](one-machine.md), a Ctrl-C cost by the process and by the node woken, and hardly by the pair. So we did not build it.
+
+**A bug found by a benchmark.** A shot on 60 nodes used only 26. Our reading: heartbeats that straddle a launch make half the farm look
+crowded, and tours pass those nodes over. Now only the worst eighth can be called crowded.
 
 **Not "the lighter of two samples".** A node hears of only four others at each heartbeat, and a launch is over long before the
 next. So each parent walks its own tour of the farm, a stride that is coprime with its size, which needs no memory and never

@@ -28,6 +28,8 @@ copy of the wave must be stopped some other way, by news of retirement that trav
   node set. So a node sends nobody on until its own claim is confirmed. That costs a newly placed group leader one round trip before its
   workers leave.
 
+**Change 3 went too far,** and forty Ctrl-Cs at once showed it: see [many-waves.md](many-waves.md).
+
 **When the tracker is silent** for 120 ms, the sender floods all nodes, and the call itself waits for the verdict. When a relay is slow
 for 120 ms, the sender visits that relay's nodes itself.
 

@@ -1,0 +1,68 @@
+# A thousand nodes on one machine: where the time went
+
+The figures are medians from an otherwise idle 32-core virtual machine (AMD EPYC), with 1,000 nodes and 780,000 other processes, in ms.
+Each is one run of 15 or 24 trials, and equal builds differed by up to 2 ms for Ctrl-C and 10 ms for a launch. [baseline.md](baseline.md) has
+the sum of all this, measured alternately. We first tried to tune on a busy machine, and its timings were useless.
+
+**How we looked.** Every node logged each turn's start, end and packets to a mapped file, and we laid one trial's turns side by side.
+In a launch the job's first node was busy from start to end, nearly all of it in *sending*: it accepts 900 connections, and wakes every node
+twice. A Ctrl-C had two halves: about 11 ms with all cores busy, and then a serial tail of the largest group's leader (6 ms), the commit to
+etcd (4 ms) and the exit of `vp`. The profile of the first half is flat: 435 ms of processor time, three quarters of it in user space, and no
+function above 6%. Each daemon wakes with cold caches, does 20 processes' worth, and sleeps.
+
+## Sockets or shared memory
+
+| Between nodes of one machine | Launch | Ctrl-C | In mid-launch |
+|---|---|---|---|
+| Unix sockets, connected on demand (the baseline's way, `3fd4f9a`) | 164 | 25 | 47 |
+| **Mailboxes in shared memory** | 93, 99 | 24, 24 | 53, 54 |
+
+We expected Ctrl-C to halve. It did not: its links were already warm from the launch, and waking a process costs the same either way. What
+mailboxes remove is connecting, and writing to a node that is already awake. They cost 512 KiB a node, and do nothing for nodes on different
+machines. Sockets stay, for packets over 16 KiB and for a full mailbox.
+
+The usual ring with many writers was no good: a writer that is paused between reserving and filling its slot blocks the reader, and we promise
+that pausing a node harms no other. Writers take cells from a bitmap instead, and `Links` restores the order.
+
+## Who wakes the sleepers
+
+A wake-up costs the waker about 14 µs, so answering 700 nodes took the job's first node 10 ms.
+
+| | Launch | Ctrl-C | In mid-launch |
+|---|---|---|---|
+| The writer wakes them all | 95, 91 | 25.1, 25.1 | 60, 52 |
+| **It wakes one in 32, and they the rest** | 86, 83 | 25.5, 23.6 | 52, 51 |
+
+## The kernel's scheduler
+
+| The daemons run as | Launch | Ctrl-C | In mid-launch |
+|---|---|---|---|
+| A session each, ordinary policy | 134 | 26 | 73 |
+| A session each, `SCHED_BATCH` | 119 | 24 | 65 |
+| One session, ordinary policy | 117 | 25 | 63 |
+| One session, `SCHED_BATCH` | 93, 99 | 24, 24 | 53, 54 |
+
+Under the ordinary policy, a node that is writing to 300 others loses its processor to the first one that it wakes. And Linux shares processors
+among sessions before processes. One session was fastest, and we landed it; but on a busy machine the whole cluster then got the share of a single
+compiler, about 3 cores. So local clusters now use about 32 sessions.
+
+## What did not pay
+
+| Tried | Launch | Ctrl-C | Why it is not in |
+|---|---|---|---|
+| As it is | 86, 83 | 25.5, 23.6 | |
+| Link-time optimisation, no PIE, static libstdc++ | 86 | 23.7 | Within the noise, and every test would link slowly |
+| The same with mimalloc | 82 | 23.4 | 2.94 KiB a process instead of 2.34 |
+| The same with huge pages for the heap | 94 | 24.0 | No gain |
+
+jemalloc, in an earlier run, changed nothing. Answering a Ctrl-C's wave lazily, behind the exit reports, went from 25 to 24 ms, which is also
+within the noise; it stays because it takes 1,000 packets out of the busy half.
+
+We meant to put off freeing a dead process until its report was acknowledged, and stopped: a real program's descriptors close when it is freed,
+so its readers would have waited for their end of file.
+
+## What limits it now
+
+For one parent of 20,000, the parent: about 3 µs a child, to take the report, reap it and go round the script's loop, all on one core. For the
+main job, the sum of cold wake-ups, and then that same cost for the largest group. The etcd commit could go, at the price of a wrong answer
+in a rare failure, and [we kept it](job-status.md).
