@@ -1,0 +1,54 @@
+# The journal
+
+One file for each decision: the problem, what we tried, what we chose, and what went wrong.
+
+## The core
+
+- [What we kept from OpenSSI's layering, and what we changed](layering.md)
+- [Resend in one place, and recover at one barrier](reliable-post.md)
+- [Tracking by claims](tracking.md)
+- [Group signals: waves, with the marks kept by node](waves.md)
+- [Forty Ctrl-Cs at once](many-waves.md)
+- [Moves: the parent records the intent](moves.md)
+- [The end of a job needs no fan-in](job-end.md)
+
+## Membership and jobs
+
+- [Leases and verdicts](leases.md)
+- [When to tell a client that its job has ended](job-status.md)
+- [A grace that stops for a silent node](grace.md)
+- [The client: a short path, and a node that may vanish](client.md)
+
+## The shell
+
+- [A shell that can stop anywhere: start the instruction over](shell-steps.md)
+- [A child takes only the variables that it could read](shell-forks.md)
+- [How we know that it is `sh`](shell-conformance.md)
+- [Why vsh is two processes](vsh-front.md)
+
+## Streams
+
+- [Reads and writes that never wait at the home](stream-calls.md)
+- [Knowing when a pipe has no writer left](stream-holders.md)
+
+## Real programs
+
+- [Signals to real programs, and freezing them](native-signals.md)
+- [How a real program reaches a stream on another node](native-streams.md)
+- [Moving a real program](native-moves.md)
+
+## Speed
+
+- [A thousand nodes on one machine: where the time went](one-machine.md)
+- [On fifty machines](real-machines.md)
+- [Placement: how long a run?](placement.md)
+- [The balancer and the drain](balancer.md)
+- [Silence causes a probe, never a resend](links.md)
+- [Sockets, keys and the event loop](transport.md)
+- [Giving memory back](trimming.md)
+
+## Checking
+
+- [The simulator, and what it found](simulator.md)
+- [What the running system got wrong](faults-found.md)
+- [A reading of the tree, and a newcomer's first hour](review.md)
