@@ -23,6 +23,7 @@ lint: configure
 	@tools/install-packages tools/packages/lint.txt
 	clang-format --dry-run --Werror $$($(LIST_SOURCES))
 	tools/check-layers
+	@cmake --build $(BUILD) --target build.ninja  # So that the compilation database has any new file.
 	find src -name '*.cc' | xargs -P $(JOBS) -n 1 clang-tidy-16 --quiet -p $(BUILD)
 
 format:
