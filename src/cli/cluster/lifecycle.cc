@@ -181,7 +181,7 @@ int cluster_up(const UpOptions& options) {
   }
   const std::size_t count = nodes_among(folder->planned()).size();
   fmt::print("{} {} up in {} ({:.1f} s)\n", count, count == 1 ? "node is" : "nodes are",
-             folder->path().native(), (net::now() - began) / 1.0s);
+             folder->path().native(), (net::now() - began) / 100ms / 10.0);
   return success;
 }
 
