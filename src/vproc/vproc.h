@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -56,6 +57,8 @@ class Vproc {
   // Calls that may need other nodes. Start one at a time, then ask `take_result` at once and on each
   // run until it has the answer. The answer travels with the process if it moves before taking it.
   virtual void kill(Scope target, int signal, std::optional<std::uint64_t> value = {}) = 0;
+  // Signals different processes side by side, so that many cost one round trip.
+  virtual void kill_each(std::vector<std::uint32_t> pids, int signal) = 0;
   virtual void setpgid(std::uint32_t pid, std::uint32_t pgid) = 0;  // 0 as in Unix.
   virtual void setsid() = 0;
   virtual void migrate(std::uint32_t pid, NodeId to) = 0;  // 0 is the caller.
@@ -63,9 +66,10 @@ class Vproc {
   virtual void ask_if_orphaned() = 0;                      // About the caller's group.
   struct CallResult {
     std::optional<Error> error;
-    std::string reason;               // migrate
-    std::uint32_t pgid = 0, sid = 0;  // inspect
-    bool orphaned = false;            // ask_if_orphaned
+    std::string reason;                       // migrate
+    std::uint32_t pgid = 0, sid = 0;          // inspect
+    bool orphaned = false;                    // ask_if_orphaned
+    std::map<std::uint32_t, Error> failures;  // kill_each, by PID
   };
   virtual std::optional<CallResult> take_result() = 0;
 

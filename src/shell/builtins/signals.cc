@@ -1,4 +1,5 @@
 // `trap`, and the builtins that act on other processes, wherever those are.
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
 #include "shell/builtins/builtin.h"
@@ -101,7 +102,7 @@ Target target_of(const Process& process, std::string_view operand) {
 }
 
 // The news that a stopped job has been continued or killed may come later than our next `wait` for it.
-void send_signal(Process& process, Target target, int signal) {
+void expect_news(Process& process, Target target, int signal) {
   JobTable* jobs = process.state.jobs.get();
   const bool restarts = jobs != nullptr && (signal == SIGCONT || signal == SIGKILL);
   if (const ShellJob* job = restarts ? jobs->find(jobs->number_of(target.id.number)) : nullptr) {
@@ -110,7 +111,47 @@ void send_signal(Process& process, Target target, int signal) {
       if (is_hit) jobs->record(member.pid, Status::continued());
     }
   }
+}
+
+void send_signal(Process& process, Target target, int signal) {
+  expect_news(process, target, signal);
   process.self.kill(target, signal);
+}
+
+// As many of the first operands as are different PIDs, and not our own.
+std::vector<std::uint32_t> leading_pids(const Process& process, std::span<const Text> operands) {
+  constexpr std::size_t most = 4096;
+  std::vector<std::uint32_t> pids;
+  absl::flat_hash_set<std::uint32_t> seen{0, process.self.pid().number};
+  for (const Text& operand : operands.first(std::min(operands.size(), most))) {
+    const auto pid = static_cast<std::uint32_t>(parse_count(operand).value_or(0));
+    if (!seen.insert(pid).second) break;
+    pids.push_back(pid);
+  }
+  return pids;
+}
+
+void complain_of(Invocation& call, std::string_view operand, Error error) {
+  call.warn(fmt::format("{}: {}", operand, describe(error)));
+  int& status = call.process.scratch().progress.status;
+  status = std::max(status, status_of(error));
+}
+
+// `kill $pids` would otherwise wait for each process's node in turn.
+Outcome kill_each(Invocation& call, const std::vector<std::uint32_t>& pids, int signal) {
+  Process& process = call.process;
+  const auto result = call_core(process, [&] {
+    for (const std::uint32_t pid : pids) expect_news(process, Target::of(Pid{pid}), signal);
+    process.self.kill_each(pids, signal);
+  });
+  if (!result) return Outcome::Kind::blocked;
+  for (const std::uint32_t pid : pids) {
+    const Text& operand = call.operands[process.scratch().progress.done++];
+    const auto failure = result->failures.find(pid);
+    if (failure != result->failures.end()) complain_of(call, operand.view(), failure->second);
+  }
+  process.yield();
+  return Outcome::Kind::again;
 }
 
 Outcome kill(Invocation& call) {
@@ -126,13 +167,14 @@ Outcome kill(Invocation& call) {
   if (progress.done >= call.operands.size()) return progress.status;
   const std::string_view operand = call.operands[progress.done];
   if (operand.starts_with('%')) return resolve_job(call, progress.done), Outcome::Kind::again;
+  if (call.operands.size() - progress.done > 1) {
+    const auto pids = leading_pids(process, call.operands.subspan(progress.done));
+    if (pids.size() > 1) return kill_each(call, pids, signal);
+  }
 
   const auto result = call_core(process, [&] { send_signal(process, target_of(process, operand), signal); });
   if (!result) return Outcome::Kind::blocked;
-  if (result->error) {
-    call.warn(fmt::format("{}: {}", operand, describe(*result->error)));
-    progress.status = std::max(progress.status, status_of(*result->error));
-  }
+  if (result->error) complain_of(call, operand, *result->error);
   ++progress.done;
   process.yield();
   return Outcome::Kind::again;

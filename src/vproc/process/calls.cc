@@ -55,14 +55,15 @@ void Calls::run(Resident& caller) {
   const Call call = *caller.more->call;  // A result that comes at once clears the original.
   const Pvproc& pv = caller.pv;
   const Finisher done = finisher_for(pv.pid, pv.calls);
+  const RequestId id{std::uint64_t{pv.pid.number} << 32 | pv.pid.birth, pv.calls};
   std::visit(
       Overloaded{
           [&](const Call::Signal& kill) {
-            const RequestId id{std::uint64_t{pv.pid.number} << 32 | pv.pid.birth, pv.calls};
             core_.signals.kill(id, kill.request, [done](Result<> result) {
               done({result ? std::nullopt : std::optional(result.error())});
             });
           },
+          [&](const Call::SignalEach& kill) { signal_each(id, kill, done); },
           [&](const Call::SetGroup& change) {
             core_.courier.send(change.child, request::SetGroup{pv.sid, change.pgid},
                                [done](const request::Answer& answer, NodeId) { done({answer.error}); });
@@ -82,6 +83,19 @@ void Calls::run(Resident& caller) {
           },
       },
       call.what);
+}
+
+// One ID serves them all, since each process keeps its own marks.
+void Calls::signal_each(RequestId id, const Call::SignalEach& kill, const Finisher& done) {
+  const auto result = std::make_shared<Vproc::CallResult>();
+  const auto one_less = after_all(kill.pids.size() + 1, [result, done] { done(*result); });
+  for (const std::uint32_t pid : kill.pids) {
+    core_.signals.kill(id, {Scope::of(Pid{pid}), kill.info}, [result, one_less, pid](Result<> sent) {
+      if (!sent) result->failures[pid] = sent.error();
+      one_less();
+    });
+  }
+  one_less();
 }
 
 void Calls::migrate(Uid caller, Pid process, NodeId to, std::function<void(MoveResult)> done) {

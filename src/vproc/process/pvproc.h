@@ -30,6 +30,10 @@ struct Call {
   struct Signal {
     Kill request;
   };
+  struct SignalEach {
+    std::vector<std::uint32_t> pids;
+    SignalInfo info;
+  };
   struct SetGroup {
     Pid child;
     std::uint32_t pgid;
@@ -43,7 +47,7 @@ struct Call {
   };
   struct AskIfOrphaned {};
 
-  std::variant<Signal, SetGroup, Migrate, Inspect, AskIfOrphaned> what;
+  std::variant<Signal, SetGroup, Migrate, Inspect, AskIfOrphaned, SignalEach> what;
   Incarnation runs_at;  // If that dies, the caller's node starts the call again.
 };
 

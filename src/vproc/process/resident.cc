@@ -91,6 +91,12 @@ void Resident::kill(Scope target, int signal, std::optional<std::uint64_t> value
   core.calls.start(*this, {Call::Signal{{target, info}}});
 }
 
+void Resident::kill_each(std::vector<std::uint32_t> pids, int signal) {
+  if (signal != 0 && !is_signal(signal)) return Calls::finish(*this, {Error::invalid});
+  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, job().uid};
+  core.calls.start(*this, {Call::SignalEach{std::move(pids), info}});
+}
+
 void Resident::setpgid(std::uint32_t pid, std::uint32_t pgid) {
   if (pid == 0 || pid == pv.pid.number) {
     return core.groups.setpgid(*this, pgid, core.calls.finisher(*this));

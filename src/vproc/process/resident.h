@@ -48,6 +48,7 @@ class Resident final : public Vproc, public Runnable {
   std::optional<SignalInfo> take_signal_in(SignalMask wanted) override;
   void raise(const SignalInfo& info) override;
   void kill(Scope target, int signal, std::optional<std::uint64_t> value) override;
+  void kill_each(std::vector<std::uint32_t> pids, int signal) override;
   void setpgid(std::uint32_t pid, std::uint32_t pgid) override;
   void setsid() override;
   void migrate(std::uint32_t pid, NodeId to) override;
