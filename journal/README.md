@@ -40,6 +40,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 ## Speed
 
 - [A thousand nodes on one machine: where the time went](one-machine.md)
+- [Scripts that are not the main job](other-shapes.md)
 - [On fifty machines](real-machines.md)
 - [Placement: how long a run?](placement.md)
 - [The balancer and the drain](balancer.md)
