@@ -50,6 +50,16 @@ Scenario: `suspect-destination`.
 
 *Why the simulator missed it:* its nodes compute in no time, so there a late heartbeat always has a fault behind it, which excuses the answer.
 
+## A finished job that was gone at once
+
+`vp wait` said "no such job" of two jobs that had ended a moment before. (`soak`, seed 11.)
+
+The ledger keeps the latest 1,000 finished jobs, and judged "latest" by the wall clock of the node where each ended. One node's clock had just jumped,
+and a job that it stamps in the past is the oldest. A coordinator now ages the ends that it witnesses by its own steady clock. One that takes
+over still has only the stamps to go by. Test: `LedgerTest.AJobThatEndsAfterAJumpOfTheClockIsStillTheLatest`.
+
+*Why the simulator missed it:* its nodes share one wall clock, which never jumps.
+
 ## No real programs on a node that could write no file
 
 The first real program on a daemon with a file size limit of 0 ended with status 126, and a message that blamed seccomp. The filter was compiled
@@ -61,3 +71,7 @@ Test: `test_real_programs.py`. The simulator has neither real programs nor limit
 One worker in twenty says "up" and then exits. If Ctrl-C comes between the two it rightly dies of SIGTERM, and the first checker called that a wrong
 status. It happened at the end of a campaign, when Ctrl-C followed the last "up" within milliseconds. That status is now accepted from those workers
 alone, and only if they had less than the main job's half second, or a fault was in the way.
+
+A daemon under libfaketime once "died by itself". The library had failed at start-up, because its semaphore went with the `vp` that started the
+daemon. That `vp` now waits. And on real machines a report came after 12.9 s. The schedule had failed to restart the etcd member that a full disk had
+killed, so the next power loss took etcd's quorum, which the record did not say.

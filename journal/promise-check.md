@@ -1,0 +1,50 @@
+# Checking the promises from outside
+
+[docs/promises.md](../docs/promises.md) says what is checked, and [faults-found.md](faults-found.md) what was wrong. Local runs shared a machine of
+32 cores with builds, fuzzers and other clusters, at load averages from 50 to 1,000. So their times are upper bounds.
+
+## The design
+
+- **One record, judged afterwards.** Asserting as the clients go would need each to know which nodes had died. With a record, the same checks serve
+  one machine and many, and errors can be planted in it.
+- **Order instead of clocks.** A job's output passes through one place, and each write waits for it. So "nothing after its death was reported" is a
+  question about line numbers.
+- **Canaries for the 10 s.** Nobody outside knows where a moving process was at a crash. A child that stays on each node, with a parent that is
+  spared, gives each crash an exact time, and shows any verdict on a healthy node.
+- **Survivors for "exactly once".** A member that heard the closing Ctrl-C was alive throughout, and must have every signal. Others must have a prefix.
+
+## Results
+
+"Report" is the worst time from a crash to "killed by node failure" while a majority of the coordinators and of etcd lived. In brackets is the
+worst otherwise, when the 10 s is not promised. "+" means that commit with the fixes then in hand.
+
+| Run | Commit | Faults | Jobs | Report | Broken |
+|---|---|---|---|---|---|
+| 40 nodes over TLS, seed 6 | deffef8+ | 120 | 536 | 5.5 s (15.1 s) | None |
+| 1,000 nodes, 800,000 processes, 10 minutes, seed 12 | 067a9ae+ | 501 | 2,005 | 6.3 s (16.3 s) | None |
+| 24 machines of 5 nodes, first run | 5b215c0+ | 78 | 2,999 | 12.9 s | The 10 s, through a mistake in the schedule |
+| 24 machines of 5 nodes, schedule mended | 3f6d5ba | 78 | 2,500 | 4.5 s (4.6 s) | None |
+| 10 nodes, all on 2 cores | 65aff0a | 21 | 112 | 5.5 s (7.8 s) | None |
+| Soak of 30 minutes, 30 nodes, seed 11 | deffef8+ | 620 | 5,498 | 5.1 s (12.2 s) | Signal order and expiry, both since fixed; a fault of the checker; memory |
+
+The real machines lost power six times (once for good, with a coordinator on it), and had partitions, delay, loss, a full disk under etcd,
+clock jumps of two hours, and a pause of everything. Six of them also crashed and paused their own daemons.
+
+**A silent origin** of 50,000 processes (100 nodes, a3622e6, load 100, three trials): from starting `vp kill` to the parent's report took at worst
+0.31 s for a process and 0.33 s for a group of 1,000, at any moment from the pause to past the verdict. An earlier run had one group take 0.64 s.
+
+**After the soak,** open files were as before, and the only reserved IDs were those of listed jobs. Six of the ten daemons that were never struck had
+grown from about 2.5 MiB to about 3.2. The other four had grown to between 5.2 and 9.2 MiB, and **fail the check.** The three largest were the coordinators.
+In a second soak they reached 10 MiB within four minutes, so this looks like a high-water mark and not a leak: a coordinator reads all 1,000 job records again in
+each view, and nothing trims its heap afterwards. That is not yet proved.
+
+The core also remembers signals for ten minutes, so that repeats are harmless: 3 million entries at the end of the run on 1,000 nodes. On a small cluster
+that was left alone for eleven minutes, 1,339 entries fell to 168, which is four for each listed job.
+
+## Too few cores
+
+Linux shares processors among sessions, and a local cluster's daemons are one session. Beside a dozen other busy ones, 1,000 daemons got 3 to 5 cores,
+which is less than the main job's load needs. In that state reports took up to 60 s, `vp ps` gave up with status 75, the coordinators changed again and again
+(600 views), jobs had not ended two minutes after the last fault, and one healthy node was declared dead. No signal, status or listing was wrong. The run
+in the table had its session's share raised, and used 8 to 11 cores when sampled. So the 10 s needs daemons that get the processor, and saturation by
+the cluster's own work is not the same as starvation by others'.
