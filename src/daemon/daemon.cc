@@ -191,7 +191,7 @@ bool Daemon::has_lease() const { return net::now() < membership_->lease_end(); }
 Load Daemon::heartbeat() {
   if (!life_) return {};
   const Kernel& kernel = life_->node().kernel();
-  if (trimmer_.observe(kernel.resident_count(), kernel.has_work())) Trimmer::trim();
+  if (trimmer_.observe(kernel.resident_count(), Trimmer::pages_touched(), kernel.has_work())) Trimmer::trim();
   return life_->node().heartbeat(membership_->load_hints());
 }
 

@@ -1,6 +1,7 @@
 #include "daemon/trimmer.h"
 
 #include <malloc.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <utility>
@@ -8,20 +9,30 @@
 namespace vproc {
 namespace {
 
-constexpr std::size_t least_fall = 256;  // Processes: about half a MiB.
+constexpr std::size_t least_fall = 256;    // Processes: about half a MiB.
+constexpr std::size_t least_growth = 256;  // Pages: 1 MiB.
 constexpr int quiet_beats_needed = 10;
 
 }  // namespace
 
-bool Trimmer::observe(std::size_t residents, bool is_busy) {
+bool Trimmer::observe(std::size_t residents, std::size_t pages_touched, bool is_busy) {
   peak_ = std::max(peak_, residents);
   const std::size_t before = std::exchange(last_, residents);
   const bool is_steady = std::max(before, residents) - std::min(before, residents) < least_fall / 8;
   const bool has_shrunk = peak_ - residents >= std::max(least_fall, peak_ / 2);
-  quiet_beats_ = has_shrunk && is_steady && !is_busy ? quiet_beats_ + 1 : 0;
+  // A burst between two heartbeats, such as a launch or a coordinator's reload, shows only as new pages.
+  const bool has_grown = pages_touched - pages_at_trim_ >= least_growth;
+  quiet_beats_ = (has_shrunk || has_grown) && is_steady && !is_busy ? quiet_beats_ + 1 : 0;
   if (quiet_beats_ < quiet_beats_needed) return false;
   peak_ = residents;
+  pages_at_trim_ = pages_touched;
   return true;
+}
+
+std::size_t Trimmer::pages_touched() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_minflt;
 }
 
 void Trimmer::trim() { malloc_trim(0); }

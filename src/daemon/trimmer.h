@@ -9,12 +9,14 @@ namespace vproc {
 class Trimmer {
  public:
   // At each heartbeat. True if it is time to call `trim`.
-  bool observe(std::size_t residents, bool is_busy);
+  bool observe(std::size_t residents, std::size_t pages_touched, bool is_busy);
+  static std::size_t pages_touched();  // By this process, since it started.
   static void trim();
 
  private:
   std::size_t peak_ = 0;  // Since the last trim.
   std::size_t last_ = 0;
+  std::size_t pages_at_trim_ = 0;
   int quiet_beats_ = 0;
 };
 
