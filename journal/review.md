@@ -64,3 +64,23 @@ package and skipped no test. It found two faults, one of them in the system:
 
 Pinned to two cores, ctest took 11.5 minutes, and one test of 85 failed: a move to a node that had just restarted was told that the node
 was not answering. The likely cause is that suspicion of a dead node lasts until the next heartbeat. A move now waits for a suspect node.
+
+## A second reading of the tests that were changed
+
+A test of faults that is changed after it fails needs a reader who did not change it. These had one.
+
+| Change | Verdict |
+|---|---|
+| A shot's worker may die of SIGTERM between its "up" and its exit | Right in kind, since it is a plain `&` command, but **too loose.** Any fault in the job's life excused it: 273 of 313 shots in the run on 1,000 nodes. Now the fault must have begun by half a second after the last line, and ended at most 12 s before Ctrl-C. That leaves 120 |
+| `vp migrate` may give 69 near a fault | **Too loose,** as a fault is nearly always near, and `vp migrate -` could say any word at all. Now it must also have tried for the documented 12 s. No move in the three records that we read gave 69 |
+| The real machines' schedule restarts the etcd member that the full disk killed | Accepted: no fault and no limit was changed. The report came 0.9 s after the 12 s power loss of another member, which fits a lost quorum, though etcd's logs were not kept. But it shows that the 10 s needs etcd's majority too, which the promises now say. Real machines now see no crash while the quorum is lost; local campaigns do |
+| The guards in `streams/moves_test.cc` | Stricter. The old guard stands, at the old rate of moves. Most runs of a short script must now have a move, and every run of the others |
+| The set-up move of the e2e tests | Stricter. A final failure used to let the test go on, on the wrong node |
+| "Cannot tell", in e2e `node_failure` | Stricter than before, but the new retry was **too loose:** its status was ignored, and a lost signal passed. Now, if the child lives, the retry must succeed and the trap run exactly once |
+| The ledger's slow status | Stricter. It now proves that the inquest came first |
+| The ledger's random faults | Stricter. Jobs must end before the restart that would force them to, and with their own status. It still accepts a node failure for any job, whatever the faults were; only the scripted tests rule out a false one |
+
+Three errors were planted for the first two rows. The old checks missed all three, the new ones catch them, and the three records pass the new ones.
+
+Nothing had reached the sizes that the defaults must allow: the deepest call was 990, and queues and jobs were filled only under small limits.
+e2e `limits` now reaches 1,000 calls, 65,536 queued signals and 200,000 processes.

@@ -95,6 +95,10 @@ class Answers(FaultTest):
         # The node may or may not have its verdict now. Either way, the retry must not deliver a second time.
         self.cluster.admin("resume", VICTIM)
         self.cluster.admin("resume", "etcd1,etcd2,etcd3")
-        self.cluster.vp(*usr1, node=HOME)
+        retry = self.cluster.vp(*usr1, node=HOME)
+        lives = self.cluster.vp("migrate", child, HOME, node=HOME).returncode == 0  # Then no late verdict can take it.
+        self.assertIn(retry.returncode, (0,) if lives else (0, 1))
+        if lives:
+            self.assertEqual(client.line(), "hit")
         client.signal(signal.SIGINT)
-        self.assertIn(client.finish()[1], ("hit\n", ""))
+        self.assertIn(client.finish()[1], ("",) if lives else ("hit\n", ""))

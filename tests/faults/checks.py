@@ -5,6 +5,7 @@ from record import NODE_FAILURE
 from workloads import CLIENT_SIGNALS, PROCESS_SIGNALS
 
 UNKNOWN, RETRYABLE, LOST = 69, 75, 137
+PERSISTENCE = 12  # Seconds for which `vp migrate` looks for a node before it says that it cannot tell.
 Row = collections.namedtuple("Row", "pid ppid pgid job node origin state")
 CHECKS = []
 
@@ -221,13 +222,15 @@ def only_faults_fail_calls(record):
     """A call fails retryably only near a fault, and every status is one that the documents name."""
     for job in record.jobs.values():
         for call in job.calls:
-            if call.status == RETRYABLE or (call.op, call.status) == ("migrate", UNKNOWN):
+            gave_up = (call.op, call.status) == ("migrate", UNKNOWN) and call.t - call.start >= PERSISTENCE
+            if call.status == RETRYABLE or gave_up:
                 yield unless(record.faults_between(call.start, call.t), f"{job}: with no fault, {call}")
             elif call.op != "wait":
                 yield unless(call.status in ((0,) if call.op == "ps" else (0, 1, None)), f"{job}: {call}")
         for move in job.moves:
-            yield unless(move.answer in ("ok", "gone", "refused") or record.faults_between(move.start, move.t),
-                         f"{job}: with no fault, {move}")
+            failed = move.answer == "retry" or move.answer == "unknown" and move.t - move.start >= PERSISTENCE
+            yield unless(move.answer in ("ok", "gone", "refused") or failed and record.faults_between(move.start, move.t),
+                         f"{job}: with no cause, {move}")
         for line in job.by_word["sent"] + job.by_word["hop"]:
             yield unless(line.rest[0] == "0" or line.rest[0] in ("1", "75") and record.faults_between(job.start.t, line.t),
                          f"{job}: {line}")

@@ -3,7 +3,7 @@ import collections
 import signal
 
 from checks import LOST, RETRYABLE, check, unless
-from record import NODE_FAILURE
+from record import AFTERMATH, NODE_FAILURE
 
 PROMISED = 10  # Seconds from a crash to its report.
 CRASHES = ("crash", "restart", "power loss")
@@ -43,13 +43,19 @@ def shot_statuses(job):
     return wanted, leavers
 
 
+def was_hurried(record, job):
+    """Whether Ctrl-C could catch a worker between its "up" and its exit. The main job gives it half a second,
+    so only a fault that began by then, and whose effects lasted until Ctrl-C, can have held it."""
+    due = job.press.last_heard + 0.5
+    return job.press.t < due or any(job.press.t <= fault.t + AFTERMATH for fault in record.faults_between(job.start.t, due, 2))
+
+
 @check
 def shots_collect_every_status(record):
     """Each parent of a shot reports once, with each child's own status or a node failure."""
     for job in (job for job in record.of_kind("shot") if job.end and job.press):
         (wanted, leavers), could_lose = shot_statuses(job), record.could_lose(job)
-        # Some workers say "up" and then exit. The main job gives them half a second, in which no fault delays them.
-        hurried = job.press.t < job.press.last_heard + 0.5 or record.faults_between(job.start.t, job.press.t, 2)
+        hurried = was_hurried(record, job)
         launched = job.press.counts.get("up") == sum(job.start.sizes) and job.press.counts.get("ready") == len(wanted)
         told, reports = collections.defaultdict(dict), collections.defaultdict(list)
         for word, parent, *rest in job.texts:

@@ -84,6 +84,20 @@ class Tampering:
         after.update(name="after soak", daemons={node: {**daemon, what: daemon[what] + more}
                                                  for node, daemon in before["daemons"].items()})
 
+    def catch_leaver_long_after(self):
+        """A worker that exits by itself is said to have died of Ctrl-C a minute later, with faults all the while."""
+        job = next(job for job in self.record.of_kind("shot") if job.press and job.end.status == 130
+                   and job.press.counts.get("up") == sum(job.start.sizes) and job.press.counts["ready"] > len(job.start.sizes))
+        self.all("press", run=job.start.run)[0].update(last_heard=job.press.t - 60)
+        self.all("run", run=job.start.run)[0].update(t=job.press.t - 61)
+        self.events.append({**self.all("fault")[0], "start": job.press.t - 30, "t": job.press.t})
+        parent, index = next((parent, min(indices)) for parent, indices in job_checks.shot_statuses(job)[1].items() if indices)
+        self.rewrite(rf"(status {parent} {index}) .*", r"\1 143 killed by signal TERM", job)
+
+    def give_up_at_once(self, event, fields, **answer):
+        fault = self.all("fault")[0]
+        self.all(event, **fields)[0].update(start=fault["start"], t=fault["start"] + 1, **answer)
+
     def crowd_call(self, op):
         return self.all("call", run=self.crowd.start.run, op=op)[-1]
 
@@ -136,6 +150,8 @@ PLANTS = {
     },
     "only_faults_fail_calls": {
         "retryable with no fault": lambda h: (h.forget_faults(), h.crowd_call("kill").update(status=75)),
+        "a move gives up at once": lambda h: h.give_up_at_once("call", {"op": "migrate"}, status=69),
+        "one of many gives up at once": lambda h: h.give_up_at_once("move", {}, answer="unknown"),
         "vp crashes": lambda h: h.crowd_call("ps").update(status=-11),
     },
     "pipes_lose_nothing": {
@@ -149,6 +165,7 @@ PLANTS = {
     },
     "shots_collect_every_status": {
         "another status": lambda h: h.rewrite(r"(status \d+ \d+) \d+ exited", r"\1 111 exited"),
+        "a worker is caught long after its exit": Tampering.catch_leaver_long_after,
         "two reports": lambda h: h.rewrite(r"collected .*", r"\g<0>\n\g<0>"),
     },
     "crashes_are_reported_in_time": {

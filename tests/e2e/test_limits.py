@@ -1,0 +1,35 @@
+"""The sizes that the default limits must allow, each reached on a real cluster."""
+import signal
+
+from harness import ClusterTest
+
+
+class Limits(ClusterTest):
+    def test_calls_may_be_1000_deep(self):
+        done = self.cluster.vp("run", "-c", "f() { if [ $1 -lt 1000 ]; then f $(($1 + 1)); else echo $1; fi; }; f 1")
+        self.assertRan(done, 0, "1000\n")
+
+    def test_a_job_may_have_200000_processes(self):
+        client = self.job("""
+            sleepers() { i=0; while [ $((i += 1)) -le $1 ]; do sleep 1000 & done; echo ready; wait; }
+            for n in 19998 19999 19999 19999 19999 19999 19999 19999 19999 19999; do sleepers $n & done
+            wait""", "--grace", "60")
+        self.assertEqual([client.line() for _ in range(10)], ["ready"] * 10)
+        self.assertEqual(len(self.cluster.ask("ps", "--job", client.job)), 200000)
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.finish(), (130, ""))
+
+    def test_a_queue_holds_65536_signals_and_then_refuses_and_none_is_lost(self):
+        client = self.job("""
+            trap 'echo $((got += 1))' USR1; trap 'echo end; exit 0' USR2
+            {
+                kill -s STOP $$
+                sent=0; while kill -s USR1 $$ 2>/dev/null; do sent=$((sent + 1)); done
+                echo $sent; kill -s CONT $$
+            } &
+            while :; do read line; done""", "--place", "here")
+        sent = int(client.line())
+        self.assertGreaterEqual(sent, 65536)
+        client.expect(f"^{sent}\n", patience=300)
+        self.cluster.must("kill", "-s", "USR2", client.job)
+        self.assertEqual(client.finish(), (0, "end\n"))
