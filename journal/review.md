@@ -65,6 +65,10 @@ package and skipped no test. It found two faults, one of them in the system:
 Pinned to two cores, ctest took 11.5 minutes, and one test of 85 failed: a move to a node that had just restarted was told that the node
 was not answering. The likely cause is that suspicion of a dead node lasts until the next heartbeat. A move now waits for a suspect node.
 
+A later full run, on a quieter machine, hung a client that was meant to outlive its machine. On a farm, `vp cluster up` waited only for as many
+coordinators as its own machine had nodes, so it could return while the founder was still the only one, and the test then killed the founder.
+That happened in 20 of 60 tries, 15 at a time. `up` now counts the seats by the whole cluster, and it happened in none of 60.
+
 ## A second reading of the tests that were changed
 
 A test of faults that is changed after it fails needs a reader who did not change it. These had one.

@@ -248,7 +248,8 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, net::Id
   if (!has_lease()) return refuse("is out of touch with the cluster");
   if (life_->sessions().count() >= most_clients) return refuse("has too many clients");
 
-  net::Welcome welcome{config_.node, {view_.members.size(), view_.coordinators.size()}};
+  const std::size_t serving = std::ranges::count(view_.members, false, &Member::draining);
+  net::Welcome welcome{config_.node, {serving, view_.coordinators.size()}};
   const auto is_remote = [&](const Member& member) { return member.machine != config_.machine; };
   if (wants_passport && (*wants_passport || std::ranges::any_of(view_.members, is_remote))) {
     welcome.passport = {credentials_.issue(identity)};

@@ -72,9 +72,11 @@ std::string last_words(const Folder& folder, Server server) {
                      : fmt::format(". The end of its log:\n{}", log.substr(start, log.size() - start - 1));
 }
 
-// Until it has all its coordinators, a cluster cannot survive the loss of one.
+// Until it has all its coordinators, a cluster cannot survive the loss of one. The seats go by the whole
+// cluster, of which this machine may have a single node. With no `members` to wait for, any cluster will do.
 bool is_complete(const net::Muster& muster, std::size_t members) {
-  return muster.members >= members && muster.coordinators >= std::min<std::size_t>(members, 3);
+  const std::size_t seats = members == 0 ? 0 : std::min<std::size_t>(muster.members, 3);
+  return muster.members >= members && muster.coordinators >= seats;
 }
 
 // Waits until each node welcomes a client, and knows of at least `members` nodes.
