@@ -63,7 +63,7 @@ It showed in about one run in 5,000, all with at most 10 PIDs a node; a real nod
 
 ## Whether the checkers work
 
-`make plants` puts 42 bugs into the code, one at a time; nine are bugs from the table above. At `c143d0d` all 42 were caught. Random schedules alone caught 38:
+`make plants` puts bugs into the code, one at a time; nine are bugs from the table above. At `c143d0d` there were 42, and all were caught. Random schedules alone caught 38:
 24 within 100 runs, and the slowest at run 16,033. The other four need a race so narrow that 10,000 runs missed it, and only their scenarios catch them.
 
 Plants also showed the simulator's blind spots. Clients never started a job on a node that was still recovering, so a PID given out too soon went
