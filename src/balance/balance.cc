@@ -27,7 +27,7 @@ Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
       post_(post),
       kernel_(kernel),
       set_draining_(std::move(set_draining)),
-      placer_(roster, seed),
+      placer_(roster, timers, seed),
       balancer_(roster, timers, post, *this),
       drain_(roster, timers, barrier, *this, placer_) {
   kernel.hooks().place = [this](const Vproc& child, const Birth& birth) {

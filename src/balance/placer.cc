@@ -2,21 +2,47 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace vproc::balance {
 namespace {
 
 constexpr std::uint32_t longest_run = 32;
 constexpr int crowded_nodes_passed = 4;
+constexpr std::size_t parents_remembered = 896;
+
+// Children that do real work must stay spread, so a parent has to show that its own do not.
+constexpr Duration short_life = 200ms;
+constexpr std::uint16_t short_lives_to_churn = 8;
 
 // Primes above max_node share no factor with any number of nodes.
 constexpr std::array<std::uint32_t, 16> strides{1031, 1097, 1163, 1229, 1297, 1361, 1427, 1489,
                                                 1553, 1619, 1693, 1759, 1823, 1889, 1951, 2017};
 
+// With the open nodes in a ring, machine by machine, those a machine's length before and after this one. So
+// partnership is mutual, and it is between machines unless one has most of the nodes.
+std::array<NodeId, 2> partners_of(NodeId here, const View& view) {
+  std::vector<const Member*> ring;
+  for (const Member& member : view.members) {
+    if (!member.draining || member.node == here) ring.push_back(&member);
+  }
+  if (ring.size() < 2) return {no_node, no_node};
+  std::ranges::stable_sort(ring, {}, &Member::machine);
+  std::size_t place = 0, largest = 1;
+  for (std::size_t i = 0; i < ring.size(); ++i) {
+    if (ring[i]->node == here) place = i;
+    if (i >= largest && ring[i]->machine == ring[i - largest]->machine) ++largest;
+  }
+  const std::size_t reach = 2 * largest <= ring.size() ? largest : 1;
+  return {ring[(place + reach) % ring.size()]->node, ring[(place + ring.size() - reach) % ring.size()]->node};
+}
+
 }  // namespace
 
-Placer::Placer(Roster& roster, std::uint64_t seed)
-    : roster_(roster), random_((seed + number_of(roster.here())) * 0x9e3779b97f4a7c15U >> 33) {
+Placer::Placer(Roster& roster, const Timers& timers, std::uint64_t seed)
+    : roster_(roster),
+      timers_(timers),
+      random_((seed + number_of(roster.here())) * 0x9e3779b97f4a7c15U >> 33) {
   own_tour_ = new_tour();
   list_open_nodes();
   roster.on_change([this](const ViewChange&) { list_open_nodes(); });
@@ -27,6 +53,7 @@ void Placer::list_open_nodes() {
   for (const Member& member : roster_.view().members) {
     if (!member.draining && member.node != roster_.here()) open_peers_.push_back(member.node);
   }
+  partners_ = partners_of(roster_.here(), roster_.view());
 }
 
 Placer::Tour Placer::new_tour() {
@@ -60,14 +87,35 @@ NodeId Placer::place(PlacePolicy policy, const Birth& birth) {
 }
 
 Placer::Run& Placer::run_of(Pid parent) {
-  Run& run = runs_[(parent.number * 2654435761U >> 16) % runs_.size()];
-  if (run.parent != parent) run = {.parent = parent, .tour = new_tour()};
-  return run;
+  if (const auto known = runs_.find(parent); known != runs_.end()) return known->second;
+  if (runs_.size() == parents_remembered) runs_.clear();
+  return runs_[parent] = {.tour = new_tour()};
+}
+
+bool Placer::is_churning(Run& run, const Birth& birth) {
+  const Duration gap = timers_.now() - std::exchange(run.last_birth, timers_.now());
+  if (birth.family > 1 || run.placed == 0 || gap > short_life) {
+    run.hurried = 0;
+  } else if (run.hurried < short_lives_to_churn) {
+    ++run.hurried;
+  }
+  return run.hurried == short_lives_to_churn;
+}
+
+NodeId Placer::partner_for(Pid parent) const {
+  const std::size_t first = parent.number * 2654435761U >> 31;
+  for (const NodeId partner : {partners_[first], partners_[1 - first]}) {
+    if (has_room(partner)) return partner;
+  }
+  return no_node;
 }
 
 NodeId Placer::place_automatically(const Birth& birth) {
   Run& run = run_of(birth.parent);
-  const bool still_good = roster_.accepts_work(run.node) && !crowded_.test(number_of(run.node));
+  if (is_churning(run, birth)) {
+    if (const NodeId partner = partner_for(birth.parent); partner != no_node) return partner;
+  }
+  const bool still_good = has_room(run.node);
   // An only child follows its predecessor, whose node has the code and an open link.
   if (birth.family == 1 && still_good) return run.node;
   // The node of a job's leader takes its turn once every other has had a child.

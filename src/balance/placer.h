@@ -3,12 +3,18 @@
 // Children go in runs to one node, since a run costs one batch out and one batch of exit reports back.
 // Runs are as short as it takes for a family to cover its parent's share of the farm, so a few busy
 // workers get a node each, and a large job uses few pairs of nodes.
+//
+// A parent that gets through short-lived children one at a time has no run to batch. It sends them to one of
+// this node's two partners, so that they share packets with other parents' however large the farm is.
 #pragma once
+
+#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <random>
 #include <vector>
 
+#include "base/timers.h"
 #include "link/roster.h"
 #include "vproc/types.h"
 
@@ -16,7 +22,7 @@ namespace vproc::balance {
 
 class Placer {
  public:
-  Placer(Roster& roster, std::uint64_t seed);
+  Placer(Roster& roster, const Timers& timers, std::uint64_t seed);
 
   NodeId place(PlacePolicy policy, const Birth& birth);
   // Another node that can take work, a different one each time, or no_node.
@@ -32,11 +38,12 @@ class Placer {
     std::uint32_t stride = 0;
   };
   struct Run {
-    Pid parent;
     Tour tour;
     NodeId node = no_node;
     std::uint16_t left = 0;
+    std::uint16_t hurried = 0;  // How many only children in a row have come soon after the one before.
     std::uint32_t placed = 0;
+    Instant last_birth{};
   };
 
   Tour new_tour();
@@ -44,15 +51,20 @@ class Placer {
   Run& run_of(Pid parent);
   std::uint32_t run_length(const Birth& birth) const;
   NodeId place_automatically(const Birth& birth);
+  bool is_churning(Run& run, const Birth& birth);
+  NodeId partner_for(Pid parent) const;
+  bool has_room(NodeId node) const { return roster_.accepts_work(node) && !crowded_.test(number_of(node)); }
   void list_open_nodes();
 
   const Roster& roster_;
+  const Timers& timers_;
   std::minstd_rand random_;
   std::vector<NodeId> open_peers_;  // Other members that are not draining.
+  std::array<NodeId, 2> partners_{};
   NodeSet crowded_;
   Tour own_tour_;
-  // A cache by parent: one that is pushed out only starts a new run.
-  std::array<Run, 128> runs_{};
+  // A cache by parent: one that is forgotten only starts a new run.
+  absl::flat_hash_map<Pid, Run> runs_;
 };
 
 }  // namespace vproc::balance

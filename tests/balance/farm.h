@@ -50,7 +50,7 @@ class Farm {
     Roster roster;
     Post post{roster, farm.timers_};
     Barrier barrier{roster, post};
-    Placer placer{roster, 1};
+    Placer placer{roster, farm.timers_, 1};
     Balancer balancer{roster, farm.timers_, post, *this};
     Drain drain{roster, farm.timers_, barrier, *this, placer};
     Load load;

@@ -14,13 +14,29 @@ namespace vproc::balance {
 namespace {
 
 struct Site {
-  Site(NodeId node, const View& view) : roster({node, 1}), placer(roster, 7) { roster.install(view); }
+  Site(NodeId node, const View& view) : roster({node, 1}), placer(roster, timers, 7) { roster.install(view); }
   // The nodes of the first `count` children of one parent, none of which has been reaped.
   std::set<NodeId> place_children(std::uint32_t count, PlacePolicy policy = PlacePolicy::automatic) {
     std::set<NodeId> nodes;
     for (std::uint32_t k = 0; k < count; ++k) nodes.insert(placer.place(policy, {Pid{9, 1}, false, count}));
     return nodes;
   }
+  // Where the last goes, of `count` children that a parent has one at a time.
+  NodeId place_in_turn(Pid parent, int count, Duration life) {
+    NodeId node = no_node;
+    for (int k = 0; k < count; ++k) {
+      node = placer.place(PlacePolicy::automatic, {parent});
+      timers.set_now(timers.now() + life);
+    }
+    return node;
+  }
+  std::set<NodeId> place_for_many_parents(int count, Duration life) {
+    std::set<NodeId> nodes;
+    for (std::uint32_t parent = 1; parent <= 100; ++parent)
+      nodes.insert(place_in_turn({parent, 1}, count, life));
+    return nodes;
+  }
+  Timers timers;
   Roster roster;
   Placer placer;
 };
@@ -34,9 +50,49 @@ TEST(Placer, GivesAFewWorkersANodeEach) {
 TEST(Placer, SendsOneChildAtATimeToTheSameOtherNode) {
   Site site(NodeId{1}, view_of(100));
   std::set<NodeId> nodes;
-  for (int i = 0; i < 500; ++i) nodes.insert(site.placer.place(PlacePolicy::automatic, {Pid{9, 1}}));
+  for (int i = 0; i < 500; ++i) nodes.insert(site.place_in_turn({9, 1}, 1, 1s));
   ASSERT_EQ(nodes.size(), 1U);
   EXPECT_NE(*nodes.begin(), NodeId{1});
+}
+
+TEST(Placer, SendsShortLivedOnlyChildrenToTwoMutualPartnersOnOtherMachines) {
+  for (const int machines : {3, 7, 50}) {
+    View view = view_of(100);
+    for (Member& member : view.members) member.machine = std::to_string(number_of(member.node) % machines);
+    std::map<NodeId, std::set<NodeId>> partners;
+    for (const Member& member : view.members)
+      partners[member.node] = Site(member.node, view).place_for_many_parents(20, 1ms);
+    for (const auto& [node, others] : partners) {
+      EXPECT_EQ(others.size(), 2U);
+      for (const NodeId other : others) {
+        EXPECT_TRUE(partners[other].contains(node));
+        EXPECT_NE(number_of(node) % machines, number_of(other) % machines);
+      }
+    }
+  }
+}
+
+TEST(Placer, KeepsOnlyChildrenThatDoRealWorkSpread) {
+  Site site(NodeId{1}, view_of(1000));
+  EXPECT_GT(site.place_for_many_parents(4, 1ms).size(), 85U) << "after a few quick steps";
+  EXPECT_GT(site.place_for_many_parents(20, 1s).size(), 85U) << "frame after frame";
+  ASSERT_EQ(site.place_for_many_parents(20, 1ms).size(), 2U);
+  EXPECT_GT(site.place_for_many_parents(2, 1s).size(), 85U) << "once they have slowed down";
+}
+
+TEST(Placer, LeavesPartnersThatAreCrowdedSuspectOrDraining) {
+  View view = view_of(10);
+  Site site(NodeId{5}, view);
+  ASSERT_EQ(site.place_for_many_parents(20, 1ms), (std::set{NodeId{4}, NodeId{6}}));
+  site.placer.set_crowded(NodeSet().set(4));
+  EXPECT_EQ(site.place_for_many_parents(20, 1ms), std::set{NodeId{6}});
+  site.roster.set_suspects(NodeSet().set(6));
+  const std::set<NodeId> others = site.place_for_many_parents(20, 1ms);
+  EXPECT_FALSE(others.contains(NodeId{4}) || others.contains(NodeId{6}));
+  view.members[5].draining = true;
+  ++view.number;
+  site.roster.install(view);
+  EXPECT_EQ(site.place_for_many_parents(20, 1ms), std::set{NodeId{7}});
 }
 
 TEST(Placer, KeepsChildrenHereWhenAskedOrAlone) {
