@@ -8,6 +8,7 @@ from shot import now, require, spread
 
 SERIALS = 1 << 20
 DEADLINE = 0.5  # By when every reachable worker should have stopped.
+PROMISED = 10  # By when the lost must have been reported.
 
 
 def in_birth_order(rows):
@@ -121,6 +122,7 @@ def fault(farm, options):
                 late = watchers.submit(count_stragglers, cluster, shot, victims, pressed)
                 reachable.append(await_reports(shot, untouched, pressed))
                 prompts.append(shot.finish(pressed))
+            require(prompts[-1] <= PROMISED, f"the prompt came {prompts[-1]:.1f} s after the failure")
             stragglers, lost = stragglers + late.result(), lost + len(workers) + len(groups)
             shot.verify_gone()
             shot.verify(workers, groups)

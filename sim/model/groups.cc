@@ -38,7 +38,8 @@ void Groups::end_setpgid(Process& caller, Stamp call, std::optional<Error> error
     return;
   }
   // A child that has died may have changed first, if the answer was lost with a node.
-  if (!world_.is_at_risk(target) && (world_.is_calm() || !target.is_dying())) target.group.reject(call);
+  const bool may_be_lost = world_.is_at_risk(target) || (!world_.is_calm() && target.is_dying());
+  if (*error != Error::no_such_process || !may_be_lost) target.group.reject(call);
   PROMISE(world_, !surely_allowed(caller, change, call), "{} was kept out of group {}: {}",
           name_of(target.pid), name_of(Pid{change.group}), describe(*error));
 }

@@ -136,7 +136,7 @@ std::optional<Outcome> Probe::advance(Process& process, const Action& action) {
   using Progress = std::optional<Outcome>;
   return std::visit(Overloaded{
                         [&](const act::Sleep&) { return alarm_.is_set() ? Progress() : Outcome{}; },
-                        [&](const act::Fork& what) -> Progress { return fork(process, what); },
+                        [&](const act::Fork& what) { return fork(process, what); },
                         [&](const act::Exec& what) -> Progress { return exec(process, what); },
                         [&](const act::Wait& what) { return wait(process, what); },
                         [&](const act::Exit& exit) -> Progress {
@@ -161,15 +161,19 @@ std::optional<Outcome> Probe::advance(Process& process, const Action& action) {
                     action);
 }
 
-Outcome Probe::fork(Process& process, const act::Fork& fork) {
+std::optional<Outcome> Probe::fork(Process& process, const act::Fork& fork) {
   auto child = std::make_unique<Probe>(testbed_, node_, Image{});
   child->on_birth_ = [&](const Vproc& born) {
     model().kills.fork(process, model().lives.fork(process, born, fork.options));
   };
   const auto forked = self_->fork(std::move(child), fork.options);
-  if (forked) return {.child = (*forked)->pid()};
+  if (forked) return Outcome{.child = (*forked)->pid()};
   model().lives.fail_to_fork(process, fork.options, forked.error());
-  return {.call = {forked.error()}};
+  if (!is_retryable(forked.error())) return Outcome{.call = {forked.error()}};
+  // No script can retry a fork, so a host waits to be woken, and tries again.
+  PROMISE(model().world, !node_.kernel().is_ready(), "{} could not fork on a node that is ready",
+          name_of(pid_));
+  return std::nullopt;
 }
 
 Outcome Probe::exec(Process& process, const act::Exec& exec) {

@@ -47,7 +47,7 @@ class Probe final : public Pproc {
   // `start` begins a call that other nodes may answer. `advance` gives the outcome, once there is one.
   void start(Process& process, const Action& action);
   std::optional<Outcome> advance(Process& process, const Action& action);
-  Outcome fork(Process& process, const act::Fork& fork);
+  std::optional<Outcome> fork(Process& process, const act::Fork& fork);
   Outcome exec(Process& process, const act::Exec& exec);
   std::optional<Outcome> wait(Process& process, const act::Wait& wait);
   std::optional<Outcome> take_result(Process& process, const Action& action);

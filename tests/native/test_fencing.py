@@ -46,6 +46,11 @@ class Fencing(ProgramTest):
         eventually(lambda: all(self.counters.read_bytes()), "every thread to write")
         return client, real_pids
 
+    def is_writing(self):
+        before = self.counters.read_bytes()
+        time.sleep(0.2)
+        return [a != b for a, b in zip(before, self.counters.read_bytes())]
+
     def test_programs_die_with_their_daemon(self):
         client, real_pids = self.start_writers(4)
         self.cluster.admin("kill", 4)
@@ -58,6 +63,7 @@ class Fencing(ProgramTest):
         killed = sentinel_of(real_pids[0])
         os.kill(killed, signal.SIGKILL)
         eventually(lambda: sentinel_of(real_pids[0]) not in (None, killed), "the sentinel to be replaced")
+        eventually(lambda: all(self.is_writing()), "every thread to write under the new sentinel")
         self.cluster.admin("pause", 5)
         try:
             client.expect("killed by node failure")
@@ -73,17 +79,12 @@ class Fencing(ProgramTest):
         _, real_pids = self.start_writers(5)
         everyone = range(1, self.nodes + 1)
 
-        def is_writing():
-            before = self.counters.read_bytes()
-            time.sleep(0.2)
-            return [a != b for a, b in zip(before, self.counters.read_bytes())]
-
         self.cluster.admin("pause", *everyone)
         try:
-            eventually(lambda: not any(is_writing()), "the lease to lapse")
+            eventually(lambda: not any(self.is_writing()), "the lease to lapse")
         finally:
             self.cluster.admin("resume", *everyone)
-        eventually(lambda: all(is_writing()), "every thread to go on")
+        eventually(lambda: all(self.is_writing()), "every thread to go on")
         self.assertTrue(all(map(is_alive, real_pids)))
 
     def test_programs_run_below_the_daemons_priority(self):
