@@ -47,10 +47,10 @@ statuses that would give each wrong hash: all 14 were those of one or two of the
 (2 groups) we had not kept the seed, so that one is only presumed to be the same. The check is unchanged: its `FAIL` command must not return until the
 machine has failed for everyone. An earlier attempt also failed, and its message was lost. Its shot ended 2 s before the cut, so a stall must have been taken for the failure.
 
-## Throughput: short of the target
+## Throughput: at first short of the target
 
 Processes spawned, ended and waited for, in thousands a second, at 3c48f90; one run each. Each parent has one child at a time, on another
-node. The last column is the growth from 10 to 50 machines, over 5. **The target was 80%, and it is missed.**
+node. The last column is the growth from 10 to 50 machines, over 5. **The target was 80%, and it was missed.**
 
 | Mode | Nodes a machine | Parents a machine | 10 machines | 25 | 50 | Growth |
 |---|---|---|---|---|---|---|
@@ -72,8 +72,51 @@ We made three guesses at the cause.
 
 **What limits it is the cost of a packet.** With 20 nodes and 30 parents on each of 50 machines, the daemons used about 1.5 cores of each machine and the
 tunnel 1.4. No daemon, coordinators included, used more than a third of a core, and the load was even, so there is no central bottleneck. Our remaining explanation, which
-is not tested, is that a packet carries less as the farm grows. Messages are batched for each pair of nodes, and 120 parents are 13 to each of 9 peers
+is tested below, was that a packet carries less as the farm grows. Messages are batched for each pair of nodes, and 120 parents are 13 to each of 9 peers
 but 2.4 to each of 49. If so, the loss ends at one message a packet, and the cure is for a node to send its parents' only children to a few fixed partners.
+
+## Throughput: partners
+
+**The guess was right.** We counted the pieces that links sent for each child (`vp metrics`), on one busy machine with the cluster held to six cores.
+Each parent had 500 children; one run each.
+
+| Placement of an only child | 10 nodes, 120 parents each | 25 | 50 | 50 nodes, 6 parents each |
+|---|---|---|---|---|
+| Where its predecessor went | 0.21 | 0.37 | 0.53 | 1.78 |
+| The same, with no parent forgotten | 0.08 | 0.20 | 0.41 | 1.82 |
+| **On one of two partners** | 0.022 | 0.025 | 0.028 | 0.38 |
+
+The middle row is a second cause, which we had not guessed. The placer kept parents in 128 slots by hash, so with 120 of them most pushed each other out and chose anew
+at every fork. It now has a real table. That alone does not stop the growth.
+
+**Partners** are the nodes one machine before and after, in a ring of the open nodes. So each node is the partner of two, and a pair's packets carry one side's
+children with the other's exits. We did not try more than two.
+
+**Which children?** The first plan was every only child after a parent's first. But then 40 parents on a node that each render frame after frame would
+share two nodes. So a parent must first have eight in a row that last under 200 ms; we did not tune either number. We put 40 parents on one node of 25, and gave each
+some quick children and then two slow ones.
+
+| Quick children first | Nodes used by the first slow ones; most on one | By the second |
+|---|---|---|
+| 0 | 21; 3 | 21; 3 |
+| 3 | 24; 4 | 24; 4 |
+| 20 | **5; 20** | 19; 4 |
+
+The figure in bold is the price: one slow child of each parent lands on a partner, and only the balancer can move it.
+
+**On fifty machines again,** fresh ones, with both builds on the same machines. `throughput`, in thousands a second; one run each, of three windows.
+
+| Nodes a machine | Parents a machine | Before: 10 machines | 50 | Growth | With partners: 10 | 25 | 50 | Growth |
+|---|---|---|---|---|---|---|---|---|
+| 20 | 30 | 249 | 803 | 65% | **169** | 442 | 898 | 106% |
+| 20 | 120 | 431 | 1,378 | 64% | 518 | 1,306 | 2,705 | 104% |
+| 1 | 30 | 225 | 955 | 85% | 225 | | 1,243 | 110% |
+| 1 | 120 | 478 | 1,633 | 68% | 575 | | 2,983 | 104% |
+
+**The target is met, and the loaded farm does twice as much.** Growth above 100% is presumably the machines, which differ. But the first row's growth is partly
+bought by **a loss of a third on 10 machines**; against the old figure there it would be 72%. With 1.5 parents a node there is little to batch. We suspect that the tenth of the parents
+whose children used to stay on their own machine ran far faster than the rest, but did not check. `churn` and the main job were not run again on these machines.
+One start of the old build hung and was repeated. It reused the plan of the cluster that was still being taken down, which we take for the cause.
 
 ## What would limit 10,000 nodes, on paper
 
