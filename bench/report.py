@@ -67,6 +67,12 @@ def table(headings, rows):
 
 def figure_row(results, what, unit, path, target):
     value = look_up(results, path)
+    series, _, statistic = path.rpartition(" ")
+    trials = look_up(results, f"{series} n")
+    if trials and value is None and statistic == "p99":
+        value, what = look_up(results, f"{series} max"), what.replace("p99", "worst (too few trials for a p99)")
+    if trials:
+        what += f", of {trials}"
     if isinstance(target, tuple):
         base = look_up(results, target[1])
         target = base and target[0] * base
@@ -84,7 +90,7 @@ def peer_row(results, name, run, memory):
 
 def plot(results, curve, label, folder):
     runs = {int(name.split("/")[1]): run for name, run in results.items() if name.startswith(curve + "/") and "stop_ms" in run}
-    if not runs:
+    if len(runs) < 2:
         return ""
     points = [(runs[x].get(curve, x), runs[x]) for x in sorted(runs)]
     xs = [x for x, _ in points]

@@ -39,6 +39,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 
 ## Speed
 
+- [The baseline, and the result against it](baseline.md)
 - [A thousand nodes on one machine: where the time went](one-machine.md)
 - [Scripts that are not the main job](other-shapes.md)
 - [On fifty machines](real-machines.md)

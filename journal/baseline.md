@@ -1,0 +1,46 @@
+# The baseline, and the result against it
+
+The baseline is 3fd4f9a, the first commit to pass the main job at full size: 20,000 workers on 1,000 nodes, beside
+780,000 others. The checks in `main_job.py` needed no mending.
+
+Its 300-trial run was on a shared machine at load 40-130, with seed 994445958. It passed, with 16,443 moves `ok` and
+6,057 `gone`:
+
+| ms | p50 | p99 | max |
+|---|---|---|---|
+| launch | 252.8 | 387.0 | |
+| stop in mid-launch | 144.3 | 257.1 | |
+| stop | 78.7 | 158.1 | 2,079.2 |
+
+## Both, on a quiet machine
+
+The baseline and 3f6d5ba took turns on an otherwise idle 32-core virtual machine (AMD EPYC). Each run had a fresh
+cluster of 1,000 nodes, 100 trials, and 33 more in mid-launch (too few for a p99). Both were driven by the
+original `main_job.py`, from before it had modes; today's equivalent is
+`bench/main_job.py --vp build/bin/vp --nodes 1000 --trials 100`. Here is every run, in order; all passed. Times are in ms.
+
+| commit | stop p50 / p99 / max | launch p50 / p99 / max | mid-launch p50 / max | moves ok / gone | CPU, s | waited for the host, s | seed |
+|---|---|---|---|---|---|---|---|
+| baseline | 33.2 / 71.8 / 73.2 | 188.3 / 315.6 / 378.5 | 142.8 / 199.5 | 4,232 / 3,268 | 1,678 | 195 | 26096757 |
+| 3f6d5ba | 25.4 / 30.1 / 31.7 | 88.1 / 102.3 / 108.0 | 56.7 / 72.0 | 4,245 / 3,255 | 915 | 21 | 661389181 |
+| baseline | 31.1 / 66.7 / 71.9 | 175.0 / 231.8 / 248.8 | 127.2 / 190.8 | 4,340 / 3,160 | 1,671 | 54 | 288675260 |
+| 3f6d5ba | 25.4 / 35.9 / 36.3 | 86.4 / 115.9 / 174.7 | 54.0 / 72.6 | 4,406 / 3,094 | 901 | 19 | 244289095 |
+| baseline | 31.8 / 43.3 / 55.5 | 180.8 / 255.1 / 265.3 | 102.2 / 131.6 | 4,345 / 3,155 | 1,600 | 5 | 964332926 |
+| 3f6d5ba | 26.1 / 35.6 / 36.4 | 89.0 / 107.7 / 107.7 | 62.9 / 82.1 | 4,299 / 3,201 | 927 | 44 | 776551012 |
+
+| median of the three | baseline | 3f6d5ba | ratio |
+|---|---|---|---|
+| stop, p99 | 66.7 | 35.6 | 0.53 |
+| stop, p50 | 31.8 | 25.4 | 0.80 |
+| launch, p50 | 180.8 | 88.1 | 0.49 |
+| mid-launch, p50 | 127.2 | 56.7 | 0.45 |
+| CPU for a whole run, s | 1,671 | 915 | 0.55 |
+
+On each of these, the worst new run beats the best baseline run. Two cautions:
+
+- The baseline's p99 follows the time that the virtual CPUs waited for their host. Its quietest run had 43.3 ms, and
+  against that the ratio is 0.82, not 0.53. The gains in launch and in CPU hardly depend on it.
+- The first table's 78.7 ms was mostly the busy machine: the same commit takes 32 ms on a quiet one. It is no
+  yardstick for later figures.
+
+[Where the time went](one-machine.md) has the changes; [docs/performance.md](../docs/performance.md) has the targets.
