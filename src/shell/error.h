@@ -12,6 +12,7 @@ namespace vproc::shell {
 struct ShellError {
   std::string message;  // Whoever catches it adds the file and line.
   int status = 2;
+  bool is_fatal = false;  // Even in a builtin that is not special.
 };
 
 // The status of a command that the core has failed. 75 is EX_TEMPFAIL.

@@ -37,6 +37,12 @@ TEST(Failures, AReaderGetsAnErrorAndNoEndOfFileWhenTheHomeDies) {
   EXPECT_NE(said.find("error"), std::string::npos) << said;
 }
 
+TEST(Failures, ALoopThatLosesItsPipeDoesNotSucceedThoughItsWriterDid) {
+  EXPECT_EQ(after_crash("migrate 5; echo unread | { migrate $$ 1; migrate 3; echo set; sleep 1; "
+                        "while read x; do echo $x; done; }; echo $?"),
+            "2\n");
+}
+
 TEST(Failures, AWriterGetsAnErrorWhenTheHomeOfItsFileDies) {
   EXPECT_EQ(after_crash("migrate 5; exec 3>f; migrate 2; echo set; sleep 1; echo x >&3 || echo failed"),
             "failed\n");

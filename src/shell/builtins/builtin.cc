@@ -77,7 +77,9 @@ Outcome run_builtin(Process& process, const Builtin& builtin, std::size_t first,
   try {
     outcome = builtin.run(call);
   } catch (const ShellError& error) {
-    if (is_special) throw ShellError{fmt::format("{}: {}", builtin.name, error.message), error.status};
+    if (is_special || error.is_fatal) {
+      throw ShellError{fmt::format("{}: {}", builtin.name, error.message), error.status};
+    }
     call.warn(error.message);
     process.scratch().input.clear();
     outcome = error.status;

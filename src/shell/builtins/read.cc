@@ -82,8 +82,11 @@ Outcome read(Invocation& call) {
   scratch.input += result->data;
   const bool whole = is_whole_line(scratch.input, raw);
   if (!whole && !result->data.empty()) return Outcome::Kind::again;
-  // A lost pipe must not look like the end of the file.
-  if (result->error == EIO) raise_error("{}", describe_errno(EIO));
+  // A lost pipe must not look like the end of the file, and to `while read` any status would.
+  if (result->error == EIO) {
+    scratch.input.clear();
+    throw ShellError{.message = std::string(describe_errno(EIO)), .is_fatal = !stream->is_terminal()};
+  }
 
   Line line(scratch.input, raw, process.value_of(names::ifs, default_ifs));
   scratch.input.clear();
