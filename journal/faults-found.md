@@ -66,6 +66,17 @@ The first real program on a daemon with a file size limit of 0 ended with status
 through a file in memory, which the limit binds too. It goes through a pipe now. A disk that was really full would not have shown this.
 Test: `test_real_programs.py`. The simulator has neither real programs nor limits.
 
+## A pipeline that lost lines, and succeeded
+
+Two pipelines of 222 gave status 0 under `pipefail`, with 831 and 666 of their 900 lines. (24 machines, seed 1654.)
+
+The machine that was home to their pipes lost power after the writers had finished, with the last lines still unread. `read` got `EIO`, said so, and
+returned 2. But `while read` ends on any failure, with the status of its body, so nothing told the script. On one machine a pipe cannot fail, and no script
+is written for it. Such a `read` now ends its shell with status 2, as a failed command substitution already did. On a terminal it still only fails.
+Test: `Failures.ALoopThatLosesItsPipeDoesNotSucceedThoughItsWriterDid`, which failed before. A real shell's own `read` is beyond our reach.
+
+*Why the simulator missed it:* its tests of streams took a complaint on stderr as proof that the loss had been noticed, and never asked for the status.
+
 ## Where the checker was wrong
 
 One worker in twenty says "up" and then exits. If Ctrl-C comes between the two it rightly dies of SIGTERM, and the first checker called that a wrong
