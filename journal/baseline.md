@@ -44,3 +44,16 @@ On each of these, the worst new run beats the best baseline run. Two cautions:
   yardstick for later figures.
 
 [Where the time went](one-machine.md) has the changes; [docs/performance.md](../docs/performance.md) has the targets.
+
+## The final code
+
+At `217cd1a`, after the last change to the system, on an otherwise idle 32-core virtual machine: one run of 100 trials, every answer right.
+
+| ms | p50 | p99 | Worst |
+|---|---|---|---|
+| Ctrl-C | 24.7 | 30.9 | 182.7 |
+| Ctrl-C in mid-launch (33 trials) | 45.5 | | 62.3 |
+| Launch | 81.8 | 95.8 | 140.8 |
+
+We do not know what the one slow Ctrl-C was waiting for. Ten rounds of churn gave a median of 174,684 a second, and 140,878 in the slowest. From the second
+round to the tenth, the daemons' memory rose from 1,579 to 1,615 MiB in all, by less each round.
