@@ -48,3 +48,22 @@ which is less than the main job's load needs. In that state reports took up to 6
 (600 views), jobs had not ended two minutes after the last fault, and one healthy node was declared dead. No signal, status or listing was wrong. The run
 in the table had its session's share raised, and used 8 to 11 cores when sampled. So the 10 s needs daemons that get the processor, and saturation by
 the cluster's own work is not the same as starvation by others'.
+
+## Repeated on the final code
+
+By someone who had written neither the system nor its tests, with new seeds, and after [tightening two of the checks](review.md). Each was run once.
+
+| Run | Commit | Faults | Jobs | Report | Broken |
+|---|---|---|---|---|---|
+| `make faults-farm`: 1,000 nodes, seed 1654 | 217cd1a | 500 | 2,246 | 7.2 s (12.5 s) | None |
+| 24 machines of 5 nodes, seed 1654 | 217cd1a | 78 | 2,644 | 4.4 s | **`pipes_lose_nothing`,** in 2 pipelines of 222 |
+| `make faults`: 40 nodes, seed 1707 | 59d2eb8 | 121 | 593 | 4.0 s (13.7 s) | None |
+
+Those two pipelines [lost lines and gave status 0](faults-found.md#a-pipeline-that-lost-lines-and-succeeded) when their pipes' home lost power.
+59d2eb8 mends that, and is the only change to `src/` between the rows. A test that failed before now passes, and the same crash on real daemons gives status 2.
+**The two large runs have not been repeated on it.** Earlier campaigns had the same bug and passed, so a clean run would say little about it.
+
+The 1,000 nodes ran as documented, with no larger share of the processors, since a local cluster now spreads over many sessions. The machine was shared,
+and its load average went from 17 to 192. On the real machines the full disk was seen to kill its etcd member, as had been supposed of the 12.9 s.
+
+`make faults-silent-origin` (59d2eb8, load 37) took at worst 0.31 s for a process and 0.35 s for a group. The soak was not part of this repeat.
