@@ -36,14 +36,16 @@ clock jumps of two hours, and a pause of everything. Six of them also crashed an
 **After the soak,** open files were as before, and the only reserved IDs were those of listed jobs. Six of the ten daemons that were never struck had
 grown from about 2.5 MiB to about 3.2. The other four had grown to between 5.2 and 9.2 MiB, and **fail the check.** The three largest were the coordinators.
 In a second soak they reached 10 MiB within four minutes, so this looks like a high-water mark and not a leak: a coordinator reads all 1,000 job records again in
-each view, and nothing trims its heap afterwards. That is not yet proved.
+each view, and nothing trims its heap afterwards. **That guess was wrong, or not enough.** At `1adccce`, which trims after any burst, a third soak (seed 11, worst report
+7.0 s) held every other check, and the three coordinators still went from 2.3-3.0 to 9.3-9.7 MiB. The other seven passed. All three soaks ended at about the same size,
+so it seems bounded, but we have not found what holds it, and the check still fails.
 
 The core also remembers signals for ten minutes, so that repeats are harmless: 3 million entries at the end of the run on 1,000 nodes. On a small cluster
 that was left alone for eleven minutes, 1,339 entries fell to 168, which is four for each listed job.
 
 ## Too few cores
 
-Linux shares processors among sessions, and a local cluster's daemons are one session. Beside a dozen other busy ones, 1,000 daemons got 3 to 5 cores,
+Linux shares processors among sessions, and a local cluster's daemons were then one session (now about 32). Beside a dozen other busy ones, 1,000 daemons got 3 to 5 cores,
 which is less than the main job's load needs. In that state reports took up to 60 s, `vp ps` gave up with status 75, the coordinators changed again and again
 (600 views), jobs had not ended two minutes after the last fault, and one healthy node was declared dead. No signal, status or listing was wrong. The run
 in the table had its session's share raised, and used 8 to 11 cores when sampled. So the 10 s needs daemons that get the processor, and saturation by

@@ -37,5 +37,6 @@ Under ASan and UBSan, with two workers each:
 | Scripts | 30 min, then 9 on later code | 0.75 and 0.18 million | Nothing |
 | Images, at first | 3 min, with three workers | 0.3 million | A use after free in the streams: an image named a pipe that the node only made later |
 | Images, after that fix | 20 min, then 9 on later code | 1.3 and 0.59 million | Nothing |
+| Images, at `217cd1a` | 8 min, with four workers | 0.95 million | Nothing |
 
 libFuzzer's default schedule spent over 70% of the time on its own tables here, since a whole node gives tens of thousands of features. `-entropic=0` took the image fuzzer from 45 to 325 runs a second.
