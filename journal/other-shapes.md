@@ -14,6 +14,6 @@ out of proportion.
 | Ctrl-C on 400 busy loops | 70 ms |
 | Start 20,000 children, then `kill $pids` | **1.75 s** |
 
-The last is how most scripts clean up, and it was a round trip for each PID in turn: on a real network, 20 s. A silent node would also have kept the
+The last is how most scripts clean up, and it was a round trip for each PID in turn: with a round trip of 1 ms that would be 20 s. A silent node would also have kept the
 signal from every PID after its own. The `kill` builtin now sends up to 4,096 different PIDs at once, as one call, and the same script takes 0.30 s.
 Order holds, since no target appears twice in a call. A loop of single `kill`s still waits for each, as it must to give each a status.

@@ -19,7 +19,7 @@ copy of the wave must be stopped some other way, by news of retirement that trav
 3. *Active waves go ahead of every message on a link.* We first meant to attach them only to messages of the same job. But a trap
    can signal another job, which can signal back, so the order has to hold for all traffic.
 
-**Things that we got wrong on the way.**
+**Things that we got wrong on paper, before the code.**
 
 - *One round cannot prove that a group is empty.* A member can leave a node that has not yet been visited and land on one that has
   answered. It gets the signal, on arrival, but no answer mentions it, and the caller would hear "no such process". So when nobody was found,
