@@ -45,6 +45,26 @@ A private file is reopened, and a private pipe goes along with its contents. A s
 say how many hold a description, so we look through the job's other processes. The first version looked once, and would have missed a sibling that was between
 `dup2` and `close`, which is just what a pipeline's stages are doing at that moment. It now looks until two looks agree.
 
+## A call that a stopped client has not answered
+
+A freeze drives each call to its end or to a restart, but a write to a stopped `vp run` can have neither: the client may yet print it. So the program could not
+move, and held up a drain. A shell simply carries the request. A real program is wound back to just before the call, and the request goes along and is taken up when
+the call traps again. The danger is a signal handler that runs in between and takes it up with a write of its own, so every signal is blocked for that one instruction.
+
+The same reading showed that `select` on a stopped client's stdin ignored its timeout. A silent client now counts as not ready.
+
+## A program that executes vsh
+
+`make SHELL=vsh` could start nothing: that `vsh` was a cluster of its own, and a tracee cannot trace.
+
+| Option | Trouble | |
+|---|---|---|
+| Emulate ptrace for it | Two layers of PIDs, and nothing inside could be seen or moved | Reasoned only |
+| Let it start a job through the daemon | Another job, so no shared group, wait or Ctrl-C | Reasoned only |
+| **Replace it with a managed shell at the end of its `execve`** | Its real descriptors must become streams, as in a move | Built |
+
+A move's own checks decide whether that is allowed, or `setpriv --reuid nobody vsh` would be root again.
+
 ## Clocks
 
 Sleeps carry their deadline, and are made again with what is left. A program's own monotonic clock gets a time namespace. With one daemon's clock set 100,000 s

@@ -18,7 +18,8 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
                      return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
                    }}),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
-      programs_(loop, node_, streams_, files_, {.fenced = true}),
+      programs_(loop, node_, streams_, files_,
+                {.fenced = true, .start_shell = std::bind_front(&ShellHost::start, &shell_)}),
       shell_(node_.timers(), streams_, &programs_),
       clients_(node_, ledger_, streams_, directory_, shell_),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)) {

@@ -6,7 +6,7 @@ namespace vproc {
 
 NativeHost::NativeHost(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files,
                        NativeOptions options)
-    : services_(std::make_shared<native::Services>(loop, node, streams, files, options)) {
+    : services_(std::make_shared<native::Services>(loop, node, streams, files, std::move(options))) {
   node.kernel().add_host(HostKind::native, *this);
 }
 

@@ -19,6 +19,8 @@ struct NativeOptions {
   // For a daemon: programs are niced, leave its terminal, and freeze when its lease lapses. Otherwise they
   // stay in this process's group, whose other children must not need waiting for.
   bool fenced = false;
+  // Makes the managed shell that takes the place of a program which has executed vsh.
+  std::function<std::unique_ptr<Pproc>(Program)> start_shell;
 };
 
 // One for each incarnation, and one at a time in a process, since it takes over SIGCHLD. It adds itself to

@@ -106,4 +106,8 @@ void Io::interrupt() {
   if (call_ != nullptr) call_->task.interrupted = true;
 }
 
+void Io::forget_interrupt() {
+  if (call_ != nullptr) call_->task.interrupted = false;
+}
+
 }  // namespace vproc

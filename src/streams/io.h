@@ -79,12 +79,14 @@ class Io {
   // In flight, and not to a client that has fallen silent. While true, Pproc::freeze and Pproc::finish must
   // say "not yet". The process is woken when it changes.
   bool holds_up() const;
+  bool is_stalled() const { return in_flight() && !holds_up(); }
   // While true, a Vproc call that it made for a terminal is outstanding.
   bool awaits_core() const;
   std::size_t footprint() const;  // The bytes that it is to write.
   // For a signal. The call ends with EINTR rather than wait, but keeps what it has got or done: go on
   // polling until it ends.
   void interrupt();
+  void forget_interrupt();
 
  private:
   friend class Streams;

@@ -19,7 +19,7 @@ LoneNode::LoneNode(Front front, const ShellOptions& options)
       files_(loop_, RealFiles::Mode::direct,
              [this](std::function<void()> task) { node_.submit(std::move(task)); }),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
-      programs_(loop_, node_, streams_, files_, {}),
+      programs_(loop_, node_, streams_, files_, {.start_shell = std::bind_front(&ShellHost::start, &shell_)}),
       shell_(node_.timers(), streams_, &programs_, options),
       devices_(loop_, [this] { terminal_.on_ready(); }),
       terminal_(devices_, [this](std::string frame) {

@@ -1,5 +1,6 @@
 """Real programs are members of the cluster: IDs, descriptors, placement and job control."""
 import os
+import shutil
 import signal
 import subprocess
 import unittest
@@ -101,8 +102,32 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
         self.assertRan(self.cluster.vp("run", "-c", "./orphan"), 127, "", "orphan: No such file")
 
     def test_where_ptrace_is_forbidden_the_error_says_so(self):
-        # It is forbidden to the programs that we host.
-        self.assertRan(self.cluster.vp("run", "env", BUILD / "bin/vsh", "-c", "/bin/cat"), 126, "", "need ptrace")
+        # It is forbidden to the programs that we host, and under another name vsh is one of them.
+        stranger = shutil.copy(BUILD / "bin/vsh", self.cluster.files / "stranger")
+        self.assertRan(self.cluster.vp("run", stranger, "-c", "/bin/cat"), 126, "", "need ptrace")
+
+    def test_a_vsh_that_a_real_program_starts_is_a_managed_shell(self):
+        vsh = BUILD / "bin/vsh"
+        self.write("inner", f'#!{vsh}\nread a; /bin/echo "$1 $a $V $(umask) $(ulimit -n)"; cat; echo 5 >&5; exit 7', 0o755)
+        self.write("nested.mk", f"SHELL = {vsh}\nall: a b c\na b c:\n\t@/bin/echo $@ | tr a-c A-C\n")
+        script = f"""
+            umask 027; ulimit -n 99
+            {{ echo first; printf 'a\\nb\\n' | V=v ./inner arg 5>&1; echo $?; }} >nested; cat nested
+            make -j 3 -f nested.mk | sort
+            flock nested {vsh} -c 'flock -n nested true; echo locked $?'
+            {vsh} -c 'echo $$ >pid; kill $$' & wait $!; echo $? $(($! - $(cat pid)))
+            trap '' TERM; {vsh} -c 'kill $$; /bin/echo ignored'"""
+        expected = "first\narg a v 0027 99\nb\n5\n7\nA\nB\nC\nlocked 1\n143 0\nignored\n"
+        for place in ("here", "random"):
+            self.assertRan(self.bash(script, place), 0, expected)
+        alone = subprocess.run([vsh, "-c", 'bash -c "$0"', script], cwd=self.cluster.files, capture_output=True, text=True)
+        self.assertRan(alone, 0, expected)
+
+    @unittest.skipUnless(IS_ROOT, "needs another user")
+    def test_a_vsh_does_not_get_back_a_user_that_was_given_up(self):
+        vsh = shutil.copy(BUILD / "bin/vsh", self.cluster.files)
+        done = self.cluster.vp("run", "setpriv", "--reuid", NOBODY, vsh, "-c", "read line </etc/shadow")
+        self.assertRan(done, 2, "", "Permission denied")
 
     @unittest.skipUnless(IS_ROOT, "needs another user")
     def test_programs_run_as_the_jobs_user(self):

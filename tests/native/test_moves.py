@@ -1,5 +1,6 @@
 """A real program that is moved does what it would have done anyway."""
 import itertools
+import signal
 import subprocess
 import unittest
 
@@ -73,6 +74,40 @@ class Moves(ProgramTest):
         client = self.launch(self.program("long_write"))
         self.move(client.pid, 7)
         self.assertEndsWell(client)
+
+    def test_calls_that_a_stopped_client_has_not_answered_go_along_and_happen_once(self):
+        client = self.launch(PYTHON, "-c", """
+import os, select, threading, time
+print(os.getpid(), flush=True)
+while not os.path.exists("client stopped"):
+    time.sleep(0.01)
+select.select([0], [], [], 0.01)
+open("polled", "w").close()
+heard = []
+reader = threading.Thread(target=lambda: heard.append(os.read(0, 100)))
+reader.start()
+print(os.write(1, b"".join(b"%d\\n" % n for n in range(100_000))))
+reader.join()
+print(heard)""")
+        client.signal(signal.SIGSTOP)
+        self.write("client stopped", "")
+        eventually((self.cluster.files / "polled").exists, "select to time out")
+        self.move(client.pid, 5)
+        client.signal(signal.SIGCONT)
+        client.send("typed")
+        numbers = "".join(f"{n}\n" for n in range(100_000))
+        self.assertEqual(client.finish(), (0, f"{numbers}{len(numbers)}\n[b'typed']\n"))
+
+    def test_a_handler_does_not_take_over_an_unanswered_write(self):
+        client = self.launch(self.program("late_write"))
+        client.signal(signal.SIGSTOP)
+        self.cluster.must("kill", "-s", "USR2", client.pid)
+        eventually(lambda: (self.cluster.files / "writing").exists(), "it to write")
+        self.move(client.pid)
+        self.cluster.must("kill", "-s", "USR1", client.pid)
+        self.move(client.pid, 2)
+        client.signal(signal.SIGCONT)
+        self.assertEndsWell(client, r"\A(first\nhandler|handler\nfirst)\nok\n\Z")
 
     def test_sleeps_end_neither_early_nor_never(self):
         client = self.launch(self.program("sleeps"))

@@ -125,6 +125,10 @@ Task write(Syscall& call) {
     written += result.count;
     if (result.count < size) break;
   }
+  if (call.thread.unanswered) {
+    call.thread.progress.written = written;
+    co_return call.restart();
+  }
   if (result.error == EPIPE && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
 }

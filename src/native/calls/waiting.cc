@@ -51,14 +51,17 @@ class Watches {
         watch.io = Io::await(watch.proxy->stream(), watch.direction);
     }
   }
-  // Shows the answers that have come on the proxies. True when there are no more to come.
+  // Shows the answers that have come on the proxies. True when no more are due: a silent client is not ready.
   bool take_answers() {
     bool done = true;
     for (Watch& watch : watches_) {
       if (!watch.io) continue;
       const auto answer = call_.process.services().streams.poll(watch.io, call_.self);
-      done &= answer.has_value();
-      if (answer) watch.proxy->show_ready(watch.direction, answer->error != EAGAIN);
+      if (answer || watch.io.is_stalled()) {
+        watch.proxy->show_ready(watch.direction, answer && answer->error != EAGAIN);
+      } else {
+        done = false;
+      }
     }
     return done;
   }
@@ -131,6 +134,7 @@ Task poll(Syscall& call) {
   watches.ask_all();
   while (!watches.take_answers()) co_await call.changed();
   for (call.start(); call.is_running(); co_await call.changed()) {
+    watches.take_answers();
     watches.await_unready();
     watches.take_answers();
   }

@@ -91,9 +91,11 @@ struct Blueprint {
   Traits traits;
   Accounts accounts;
   std::optional<Snapshot> snapshot;  // When running.
+  // Only at the destination.
   NodeId source = no_node;
+  std::vector<Io> unanswered;  // Of each thread.
 
-  void save(Writer& image, const Streams& layer) const;
+  void save(Writer& image, const Streams& layer, const std::vector<std::unique_ptr<Thread>>& threads) const;
   // Null if the image is damaged, or of another version.
   static std::unique_ptr<Blueprint> restore(Reader& image, Streams& layer, NodeId source);
 };

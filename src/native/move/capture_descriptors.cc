@@ -20,7 +20,7 @@ struct Held {
   std::string name;
   int flags = 0;
   std::int64_t offset = 0;
-  bool is_shared = false;
+  bool is_locked = false, is_shared = false;
   Stream stream;  // Whose home is here, and shares it.
 
   int fd() const { return numbers.front(); }
@@ -47,17 +47,36 @@ bool is_reading_kernel_setting(const Held& held) {
 
 class Capture {
  public:
-  Capture(const Process& process, std::vector<Stream>& streams)
-      : process_(process), services_(process.services()), pid_(process.real_pid()), streams_(streams) {}
-
-  DescriptorImage take() {
+  explicit Capture(const Process& process)
+      : process_(process), services_(process.services()), pid_(process.real_pid()) {
     for (const int fd : procfs::numbers_in(pid_, "fd")) list(fd);
+  }
+
+  DescriptorImage take(std::vector<Stream>& streams) {
     find_sharers();
     for (const Held& held : held_) image_.opens.push_back({source_of(held), held.numbers});
+    streams = std::move(streams_);
     return std::move(image_);
   }
 
+  Descriptors adopt_all() {
+    Descriptors all;
+    for (Held& held : held_) {
+      const Stream stream = stream_for(held);
+      for (const int fd : held.numbers) all.set(fd, stream);
+    }
+    return all;
+  }
+
  private:
+  Stream stream_for(Held& held) {
+    if (const auto proxy = services_.proxies.find(held.inode)) return proxy->stream();
+    if (held.name == "/dev/null") return services_.streams.null(held.flags & O_ACCMODE);
+    if (held.inode.type == S_IFIFO) return export_pipe(held);
+    if (held.inode.type == S_IFREG) held.stream = stream_that_shares(held);
+    return export_description(held);
+  }
+
   void list(int fd) {
     const std::string info = procfs::read(pid_, fmt::format("fdinfo/{}", fd));
     const auto flags = static_cast<int>(procfs::field(info, "flags:", 8));
@@ -65,9 +84,8 @@ class Capture {
                     .inode = procfs::inode_behind(pid_, fd).value_or(procfs::Inode{}),
                     .name = procfs::read_link(pid_, fmt::format("fd/{}", fd)),
                     .flags = flags & ~O_CLOEXEC,
-                    .offset = static_cast<std::int64_t>(procfs::field(info, "pos:"))};
-    if (info.find("\nlock:") != info.npos) throw Refusal(fmt::format("it holds a lock on {}", held.name));
-    if ((flags & O_ASYNC) != 0) throw Refusal(fmt::format("it gets SIGIO from descriptor {}", fd));
+                    .offset = static_cast<std::int64_t>(procfs::field(info, "pos:")),
+                    .is_locked = info.find("\nlock:") != info.npos};
     if ((flags & O_CLOEXEC) != 0) image_.close_on_exec.push_back(fd);
     const auto original = std::ranges::find_if(
         held_, [&](const Held& other) { return other.inode == held.inode && is_duplicate(fd, other.fd()); });
@@ -133,10 +151,14 @@ class Capture {
   }
 
   Source source_of(const Held& held) {
+    if (held.is_locked) throw Refusal(fmt::format("it holds a lock on {}", held.name));
+    if ((held.flags & O_ASYNC) != 0)
+      throw Refusal(fmt::format("it gets SIGIO from descriptor {}", held.fd()));
     if (const auto proxy = services_.proxies.find(held.inode)) return stream_end(proxy->stream(), held);
     switch (held.inode.type) {
       case S_IFIFO:
-        return held.is_shared || held.name.starts_with('/') ? export_pipe(held) : private_pipe(held);
+        return held.is_shared || held.name.starts_with('/') ? stream_end(export_pipe(held), held)
+                                                            : private_pipe(held);
       case S_IFREG:
         if (is_reading_kernel_setting(held)) return reopened(held);
         if (!held.name.starts_with('/') || held.name.starts_with("/proc/") || held.name.starts_with("/sys/"))
@@ -167,21 +189,24 @@ class Capture {
                         ? fmt::format("it holds {}", held.name)
                         : fmt::format("it shares its offset in {} with another process", held.name));
     }
-    if (held.stream != nullptr) return stream_end(held.stream, held);
+    return stream_end(export_description(held), held);
+  }
+
+  Stream export_description(const Held& held) {
+    if (held.stream != nullptr) return held.stream;
     const RealFd process(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
     return adopt(RealFd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), held.fd(), 0))), held);
   }
 
   // The real pipe stays the pipe, and goes on serving those who stay.
-  Source export_pipe(const Held& held) {
+  Stream export_pipe(const Held& held) {
     return adopt(RealFd::open(link_to(held), (held.flags & O_ACCMODE) | O_NONBLOCK), held);
   }
 
-  Source adopt(RealFd fd, const Held& held) {
+  Stream adopt(RealFd fd, const Held& held) {
     if (!fd) throw Refusal(fmt::format("cannot take over {}: {}", held.name, std::strerror(errno)));
     const Job& job = process_.self().job();
-    return stream_end(
-        services_.streams.adopt(job, services_.files.adopt(job, fd.release()), held.flags & O_ACCMODE), held);
+    return services_.streams.adopt(job, services_.files.adopt(job, fd.release()), held.flags & O_ACCMODE);
   }
 
   Source stream_end(Stream stream, const Held& held) {
@@ -217,7 +242,7 @@ class Capture {
   const Process& process_;
   Services& services_;
   pid_t pid_;
-  std::vector<Stream>& streams_;
+  std::vector<Stream> streams_;
   std::vector<Held> held_;
   std::map<procfs::Inode, std::uint32_t> pipes_;
   DescriptorImage image_;
@@ -226,7 +251,9 @@ class Capture {
 }  // namespace
 
 DescriptorImage capture_descriptors(const Process& process, std::vector<Stream>& streams) {
-  return Capture(process, streams).take();
+  return Capture(process).take(streams);
 }
+
+Descriptors adopt_descriptors(const Process& process) { return Capture(process).adopt_all(); }
 
 }  // namespace vproc::native

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 
 #include "native/move/restore.h"
+#include "native/move/setting.h"
 #include "native/move/thread_image.h"
 
 namespace vproc::native {
@@ -22,41 +23,6 @@ void check_mapping(const procfs::Mapping& mapping) {
   const bool is_plain = mapping.name.empty() || mapping.name == "[heap]" || mapping.name == "[stack]" ||
                         mapping.name.starts_with("[anon:") || mapping.is_kernels() || mapping.is_file();
   if (is_deleted || !is_plain) throw Refusal(fmt::format("it has mapped {}", mapping.name));
-}
-
-// proc(5) numbers the fields of "stat" from 1. The second, the name, may hold anything.
-std::vector<std::uint64_t> read_stat(pid_t pid) {
-  const std::string stat = procfs::read(pid, "stat");
-  std::vector<std::uint64_t> fields(3);
-  for (const auto word : procfs::split(std::string_view(stat).substr(stat.rfind(')') + 1), ' ')) {
-    fields.push_back(procfs::field(word, ""));
-  }
-  fields.resize(52);
-  return fields;
-}
-
-// From outside, the sum is exact and its split is to the tick.
-Usage time_used_by(pid_t pid) {
-  clockid_t clock = 0;
-  if (clock_getcpuclockid(pid, &clock) != 0) return {};
-  const std::uint64_t total = read_clock(clock) / 1us;
-  const std::uint64_t user =
-      std::min<std::uint64_t>(total, read_stat(pid)[14] * 1'000'000 / sysconf(_SC_CLK_TCK));
-  return {user, total - user};
-}
-
-prctl_mm_map read_layout(pid_t pid) {
-  const std::vector<std::uint64_t> fields = read_stat(pid);
-  return {.start_code = fields[26],
-          .end_code = fields[27],
-          .start_data = fields[45],
-          .end_data = fields[46],
-          .start_brk = fields[47],
-          .start_stack = fields[28],
-          .arg_start = fields[48],
-          .arg_end = fields[49],
-          .env_start = fields[50],
-          .env_end = fields[51]};
 }
 
 // A network file system shows other machines what has been written only after a close, of any copy.
@@ -93,8 +59,7 @@ void Departure::cancel() {
 
 Task Departure::capture(bool has_just_executed) {
   try {
-    check_movable();
-    capture_setting(has_just_executed);
+    blueprint_.setting = capture_setting(process_, has_just_executed);
     blueprint_.stage = has_just_executed ? Blueprint::Stage::executed : Blueprint::Stage::running;
     blueprint_.descriptors = capture_descriptors(process_, blueprint_.streams);
     blueprint_.traits = process_.traits;
@@ -110,46 +75,6 @@ Task Departure::capture(bool has_just_executed) {
     refusal_ = refusal.what();
   }
   process_.self().wake();
-}
-
-void Departure::check_movable() const {
-  const pid_t pid = leader_.tid();
-  const std::string status = procfs::read(pid, "status");
-  const auto uid = static_cast<std::uint32_t>(process_.self().job().uid);
-  if (status.find(fmt::format("\nUid:\t{0}\t{0}\t{0}\t{0}\n", uid)) == status.npos)
-    throw Refusal("it has changed its user");
-  static const std::uint64_t inherited_filters =
-      procfs::field(procfs::read(procfs::self, "status"), "Seccomp_filters:");
-  if (procfs::field(status, "Seccomp_filters:") > inherited_filters + 1)
-    throw Refusal("it has a seccomp filter of its own");
-  if (procfs::read_link(pid, "root") != "/") throw Refusal("it has changed its root directory");
-  for (const char* space : {"ns/mnt", "ns/net", "ns/user"}) {
-    if (procfs::read_link(pid, space) != procfs::read_link(procfs::self, space))
-      throw Refusal("it is in a namespace of its own");
-  }
-  if (!procfs::read(pid, "timers").empty()) throw Refusal("it has a POSIX timer");
-}
-
-void Departure::capture_setting(bool with_arguments) {
-  const pid_t pid = leader_.tid();
-  Setting& setting = blueprint_.setting;
-  setting.path = procfs::read_link(pid, "exe");
-  setting.directory = procfs::read_link(pid, "cwd");
-  for (const std::string& path : {setting.path, setting.directory}) {
-    if (path.ends_with(" (deleted)")) throw Refusal(fmt::format("it is using {}", path));
-  }
-  setting.umask = procfs::field(procfs::read(pid, "status"), "Umask:", 8);
-  setting.niceness = getpriority(PRIO_PROCESS, pid);
-  setting.limits = procfs::limits(pid);
-  if (with_arguments) {
-    setting.arguments = procfs::strings_in(pid, "cmdline");
-    setting.environment = procfs::strings_in(pid, "environ");
-    setting.ignored = procfs::status(pid).ignored;
-    setting.blocked = leader_.blocked();
-  } else {
-    setting.arguments = {setting.path};
-    setting.blocked = ~SignalMask{0};
-  }
 }
 
 Task Departure::capture_state(Snapshot& snapshot) {

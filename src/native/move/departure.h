@@ -20,8 +20,6 @@ class Departure {
 
  private:
   Task capture(bool has_just_executed);
-  void check_movable() const;
-  void capture_setting(bool with_arguments);
   Task capture_state(Snapshot& snapshot);
   Task ask_threads(Injector& injector, Snapshot& snapshot);
   Task ask_process(Injector& injector, Snapshot& snapshot);

@@ -42,6 +42,9 @@ DescriptorImage describe(const Descriptors& descriptors, std::vector<Stream>& st
 // becomes a stream, with this node as its home. Throws Refusal, and changes nothing either way.
 DescriptorImage capture_descriptors(const Process& process, std::vector<Stream>& streams);
 
+// The same, for a process that stays on this node as a managed one: every descriptor becomes a stream.
+Descriptors adopt_descriptors(const Process& process);
+
 // Fills in `request`'s descriptors, and raises its trap level to suit them. Throws Refusal.
 void open_descriptors(Services& services, const Job& job, const DescriptorImage& image,
                       const std::vector<Stream>& streams, SpawnRequest& request);

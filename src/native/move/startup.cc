@@ -57,6 +57,8 @@ Task Startup::bring_up() {
           "users needs CAP_SYS_PTRACE");
     }
     if (blueprint_->snapshot) co_await restore(process_, *blueprint_);
+    for (std::size_t i = 0; i < blueprint_->unanswered.size(); ++i)
+      process_.threads()[i]->unanswered = std::move(blueprint_->unanswered[i]);
   } catch (const std::runtime_error& error) {
     failure_.message = error.what();
   }

@@ -8,6 +8,7 @@
 #include <span>
 
 #include "native/move/departure.h"
+#include "native/move/shell_exec.h"
 #include "native/move/startup.h"
 
 namespace vproc::native {
@@ -59,6 +60,10 @@ void Process::run() {
   if (startup_ && !take_over_from_startup()) return;
   if (end_) return self_->exit(end_->status);
   advance();
+  if (traits.is_vsh && !stopped_ && !departure_ && can_ask()) {
+    traits.is_vsh = false;
+    if (!become_shell(*this)) self_->wake();
+  }
 }
 
 bool Process::take_over_from_startup() {
@@ -148,7 +153,9 @@ Pproc::Freeze Process::freeze(NodeId to) {
       return await_parking();
     departure_ = std::make_unique<Departure>(*this, to, placing_);
   }
-  if (departure_->is_working()) return {not_yet};
+  if (departure_->is_working() ||
+      std::ranges::any_of(threads_, [](const auto& thread) { return thread->unanswered.holds_up(); }))
+    return {not_yet};
   return departure_->refusal().empty() ? Freeze{} : Freeze{Freeze::State::refused, departure_->refusal()};
 }
 
@@ -164,7 +171,7 @@ Pproc::Freeze Process::await_parking() {
 }
 
 void Process::save(Writer& image, NodeId /*to*/) {
-  (startup_ ? startup_->blueprint() : departure_->blueprint()).save(image, services_->streams);
+  (startup_ ? startup_->blueprint() : departure_->blueprint()).save(image, services_->streams, threads_);
 }
 
 void Process::thaw() {
@@ -201,7 +208,9 @@ void Process::on_thread_ended(Thread& thread, const Stop& end) {
 }
 
 void Process::retire(Thread& thread) {
-  if (thread.io.in_flight()) orphaned_calls_.push_back(std::move(thread.io));
+  for (Io* io : {&thread.io, &thread.unanswered}) {
+    if (io->in_flight()) orphaned_calls_.push_back(std::move(*io));
+  }
   std::erase_if(threads_, [&](const auto& entry) { return entry.get() == &thread; });
 }
 
@@ -226,8 +235,10 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
 void Process::on_executed() {
   while (threads_.size() > 1) retire(*threads_.back());
   threads_.front()->io = {};
+  threads_.front()->unanswered = {};
   threads_.front()->awaited_signals = 0;
   traits.command = command_line(procfs::strings_in(real_pid(), "cmdline"));
+  traits.is_vsh = procfs::read_link(real_pid(), "exe").ends_with("/vsh");
   signals_.reset();
   set_child_handling({.ignored = traits.children.ignored});
 
@@ -237,7 +248,7 @@ void Process::on_executed() {
       (procfs::status(real_pid()).ignored & bit_of(SIGQUIT)) != 0) {
     self_->set_disposition(SIGINT, Disposition::ignored_in_background);
   }
-  if (before.place == no_node || before.place == self_->node() || is_held() || !can_ask()) return;
+  if (before.place == no_node || before.place == self_->node() || stopped_ || freezing_ || !can_ask()) return;
   if (self_->job().place == PlacePolicy::automatic && is_in_pipeline(*this)) return;
   placing_ = true;
   ask([&] { self_->migrate(0, before.place); });

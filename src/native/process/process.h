@@ -26,6 +26,7 @@ struct Traits {
   TrapLevel traps = TrapLevel::processes;
   ChildHandling children;
   std::string command;
+  bool is_vsh = false;  // It has executed vsh, and has run none of it.
 };
 
 // What the real kernel has not counted.
@@ -78,8 +79,9 @@ class Process final : public Pproc {
   Thread* find_thread(std::int64_t id) const;
   Thread& add_thread(std::uint32_t id, pid_t tid);
   void on_thread_ended(Thread& thread, const Stop& end);
+  bool is_freezing() const { return freezing_; }
   // While held, a thread parks as soon as it can, and starts no trapped call.
-  bool is_held() const { return stopped_ || freezing_ || placing_; }
+  bool is_held() const { return stopped_ || freezing_ || placing_ || traits.is_vsh; }
 
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();

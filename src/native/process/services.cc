@@ -14,7 +14,7 @@ Services::Services(boost::asio::io_context& loop, Node& node, Streams& streams, 
       node(node),
       streams(streams),
       files(files),
-      options(options),
+      options(std::move(options)),
       proxies(loop, [this](std::function<void()> task) { submit(std::move(task)); }),
       pages(node.post()) {}
 

@@ -60,9 +60,15 @@ void SignalGate::take_over() {
   self.set_blocked(0);
 }
 
+// A thread on its way back into a call has a mask that is not its own.
+bool SignalGate::is_shut() const {
+  const auto is_masked = [](const auto& thread) { return static_cast<bool>(thread->unanswered); };
+  return forks_under_way > 0 || process_.is_held() || std::ranges::any_of(process_.threads(), is_masked);
+}
+
 void SignalGate::deliver() {
   Vproc& self = process_.self();
-  while (self.pending() != 0 && forks_under_way == 0 && !process_.is_held()) {
+  while (self.pending() != 0 && !is_shut()) {
     const procfs::ThreadStatus status = read_status();
     std::optional<SignalInfo> next;
     // A signal waits while one of its number is pending, lest they merge. SIGCHLDs may, as in Linux.

@@ -54,6 +54,7 @@ class SignalGate {
   int forks_under_way = 0;
 
  private:
+  bool is_shut() const;
   procfs::ThreadStatus read_status() const;
   Duration count_wait(const procfs::ThreadStatus& status);
   void restart_wait();

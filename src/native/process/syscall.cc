@@ -56,12 +56,18 @@ Task Syscall::ask(std::function<void()> start_call, Vproc::CallResult* reply) {
 }
 
 Task Syscall::perform(Io io, bool on_terminal, IoResult& result) {
-  thread.io = std::move(io);
+  if (!thread.io) thread.io = std::move(io);
+  thread.io.forget_interrupt();
   for (;; co_await changed()) {
     if (was_interrupted()) thread.io.interrupt();
     if (auto ended =
             on_terminal ? process.poll_terminal(thread) : process.services().streams.poll(thread.io, self)) {
       result = std::move(*ended);
+      co_return;
+    }
+    if (thread.io.is_stalled() && process.is_freezing() && !is_running()) {
+      thread.unanswered = std::move(thread.io);
+      result = {.error = EINTR};
       co_return;
     }
     if (!thread.io.in_flight()) doze();

@@ -69,7 +69,8 @@ class Syscall {
 
   // Makes a Vproc call, when no other is outstanding. Answers 0 or its error.
   Task ask(std::function<void()> start_call, Vproc::CallResult* reply = nullptr);
-  // Runs `io` until it ends or a signal comes. Answers nothing.
+  // Runs `io` until it ends, a signal comes, or it is set aside as the thread's `unanswered`. Answers
+  // nothing.
   Task perform(Io io, bool on_terminal, IoResult& result);
 
  private:

@@ -31,6 +31,7 @@ void Thread::advance() {
   if (handler_ && !handler_->is_done()) call_->changed_.notify();
   if (handler_ && handler_->is_done() && call_->conclude()) {
     forget_call();
+    io = {};  // One that was set aside, if another thread has closed its descriptor since.
     process_.signals().deliver();  // A signal that the call caused arrives before the call returns.
     resume();
   }
@@ -52,6 +53,8 @@ void Thread::forget_call() {
 
 void Thread::handle(const Stop& stop) {
   if (birth) complete_birth();
+  if (own_mask_ && stop.kind != Stop::Kind::executed) tracee.set_blocked(*own_mask_);
+  own_mask_.reset();
   switch (stop.kind) {
     case Stop::Kind::trapped: return on_trap();
     case Stop::Kind::signalled: return on_signal(stop.signal);
@@ -77,6 +80,7 @@ void Thread::complete_birth() {
 
 void Thread::on_trap() {
   call_.emplace(process_, *this, tracee.registers());
+  if (!process_.is_held()) io = std::move(unanswered);
   handler_.emplace(process_.is_held() ? calls::put_off(*call_) : calls::handle(*call_));
   handler_->start();
 }
@@ -120,6 +124,10 @@ void Thread::abandon_progress() {
 
 void Thread::resume(int signal) {
   parked_ = false;
+  if (unanswered) {
+    own_mask_ = tracee.blocked();
+    tracee.set_blocked(~SignalMask{0});
+  }
   if (process_.is_held()) tracee.interrupt();
   tracee.resume(signal);
 }

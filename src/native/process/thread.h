@@ -36,6 +36,9 @@ class Thread {
   CallProgress progress;
   SignalMask awaited_signals = 0;  // In sigwait.
   Io io;
+  // A request to a silent client can be neither finished nor taken back. So a freeze sets it aside, and winds
+  // the thread back to the call that made it, which takes it up again. No handler may run in between.
+  Io unanswered;
 
   // A new thread has the arguments of its parent's rewritten clone, and may have been told its real ID.
   struct Birth {
@@ -57,6 +60,7 @@ class Thread {
   Process& process_;
   std::optional<Stop> unhandled_;
   bool parked_ = false;
+  std::optional<SignalMask> own_mask_;  // While we block every signal, for the sake of `unanswered`.
   std::optional<Syscall> call_;
   std::optional<Task> handler_;
 };

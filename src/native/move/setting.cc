@@ -1,0 +1,85 @@
+#include "native/move/setting.h"
+
+#include <sys/resource.h>
+
+namespace vproc::native {
+namespace {
+
+// proc(5) numbers the fields of "stat" from 1. The second, the name, may hold anything.
+std::vector<std::uint64_t> read_stat(pid_t pid) {
+  const std::string stat = procfs::read(pid, "stat");
+  std::vector<std::uint64_t> fields(3);
+  for (const auto word : procfs::split(std::string_view(stat).substr(stat.rfind(')') + 1), ' ')) {
+    fields.push_back(procfs::field(word, ""));
+  }
+  fields.resize(52);
+  return fields;
+}
+
+void check_movable(pid_t pid, std::uint32_t uid, const std::string& status) {
+  if (status.find(fmt::format("\nUid:\t{0}\t{0}\t{0}\t{0}\n", uid)) == status.npos)
+    throw Refusal("it has changed its user");
+  static const std::uint64_t inherited_filters =
+      procfs::field(procfs::read(procfs::self, "status"), "Seccomp_filters:");
+  if (procfs::field(status, "Seccomp_filters:") > inherited_filters + 1)
+    throw Refusal("it has a seccomp filter of its own");
+  if (procfs::read_link(pid, "root") != "/") throw Refusal("it has changed its root directory");
+  for (const char* space : {"ns/mnt", "ns/net", "ns/user"}) {
+    if (procfs::read_link(pid, space) != procfs::read_link(procfs::self, space))
+      throw Refusal("it is in a namespace of its own");
+  }
+  if (!procfs::read(pid, "timers").empty()) throw Refusal("it has a POSIX timer");
+}
+
+}  // namespace
+
+Setting capture_setting(const Process& process, bool with_arguments) {
+  const pid_t pid = process.real_pid();
+  const std::string status = procfs::read(pid, "status");
+  check_movable(pid, static_cast<std::uint32_t>(process.self().job().uid), status);
+  Setting setting;
+  setting.path = procfs::read_link(pid, "exe");
+  setting.directory = procfs::read_link(pid, "cwd");
+  for (const std::string& path : {setting.path, setting.directory}) {
+    if (path.ends_with(" (deleted)")) throw Refusal(fmt::format("it is using {}", path));
+  }
+  setting.umask = procfs::field(status, "Umask:", 8);
+  setting.niceness = getpriority(PRIO_PROCESS, pid);
+  setting.limits = procfs::limits(pid);
+  if (with_arguments) {
+    setting.arguments = procfs::strings_in(pid, "cmdline");
+    setting.environment = procfs::strings_in(pid, "environ");
+    setting.ignored = procfs::field(status, "\nSigIgn:", 16);
+    setting.blocked = process.threads().front()->tracee.blocked();
+  } else {
+    setting.arguments = {setting.path};
+    setting.blocked = ~SignalMask{0};
+  }
+  return setting;
+}
+
+// From outside, the sum is exact and its split is to the tick.
+Usage time_used_by(pid_t pid) {
+  clockid_t clock = 0;
+  if (clock_getcpuclockid(pid, &clock) != 0) return {};
+  const std::uint64_t total = read_clock(clock) / 1us;
+  const std::uint64_t user =
+      std::min<std::uint64_t>(total, read_stat(pid)[14] * 1'000'000 / sysconf(_SC_CLK_TCK));
+  return {user, total - user};
+}
+
+prctl_mm_map read_layout(pid_t pid) {
+  const std::vector<std::uint64_t> fields = read_stat(pid);
+  return {.start_code = fields[26],
+          .end_code = fields[27],
+          .start_data = fields[45],
+          .end_data = fields[46],
+          .start_brk = fields[47],
+          .start_stack = fields[28],
+          .arg_start = fields[48],
+          .arg_end = fields[49],
+          .env_start = fields[50],
+          .env_end = fields[51]};
+}
+
+}  // namespace vproc::native

@@ -1,0 +1,13 @@
+// What can be learnt of a parked process as a whole, from outside.
+#pragma once
+
+#include "native/move/blueprint.h"
+
+namespace vproc::native {
+
+// Throws Refusal if a process that was started afresh with this setting would differ from it.
+Setting capture_setting(const Process& process, bool with_arguments);
+Usage time_used_by(pid_t pid);
+prctl_mm_map read_layout(pid_t pid);
+
+}  // namespace vproc::native
