@@ -33,6 +33,11 @@ class Daemons:
         return sum(int(line.split()[1]) for proc in self.procs
                    for line in (proc / "smaps_rollup").read_text().splitlines() if line.startswith("Private_"))
 
+    def anonymous_kib(self):
+        """Heaps and stacks. Unlike private_kib it walks no page table, so it can be read under load."""
+        return sum(int(line.split()[1]) for proc in self.procs
+                   for line in (proc / "status").read_text().splitlines() if line.startswith("RssAnon"))
+
     def cpu_seconds(self):
         ticks = sum(int(field) for proc in self.procs for field in (proc / "stat").read_text().split()[13:15])
         return ticks / os.sysconf("SC_CLK_TCK")

@@ -26,11 +26,14 @@ FIGURES = [
     ("at 30,000 moves a minute, p99", "ms", "fast-moves stop_ms p99", (1.5, "main stop_ms p99")),
     *(row for how, done in (("kill", "killed"), ("pause", "paused"), ("partition", "cut off")) for row in (
         (f"with a node {done}, worst", "ms", f"fault/{how} stop_ms max", 12000),
+        ("and until the groups with no member there had reported, worst", "ms", f"fault/{how} untouched_groups_ms max", 500),
         ("and reachable workers left after 500 ms", "", f"fault/{how} running_after_500_ms", 0))),
     ("All 40 artists at once, until the last prompt, p50", "ms", "together stop_all_ms p50", None),
     ("Launch, p50", "ms", "main launch_ms p50", (1, ERLANG_LAUNCH)),
     ("from one parent, p50", "ms", "big-group launch_ms p50", (3, ERLANG_LAUNCH)),
     ("Spawn, exit and wait, 300 parents", "a second", "churn churn_per_s", (1, "peers/erlang churn_per_s median")),
+    ("in its slowest 2 s", "a second", "churn slowest_window_per_s", None),
+    ("and the daemons' growth in its second half", "%", "churn late_growth_percent", None),
     ("`kill` to one group of all the workers, p50", "ms", "big-group kill_group_ms p50", (1, "big-group stop_ms p50")),
     ("`kill` to one process, on the large cluster", "µs", "small-signals/1000 kill_process_us", (2, "small-signals/10 kill_process_us")),
     ("`kill` to a group of four, on the large cluster", "µs", "small-signals/1000 kill_group_us", (2, "small-signals/10 kill_group_us")),
@@ -39,6 +42,7 @@ FIGURES = [
     ("One move, which includes its freeze, p99", "ms", "moves move_ms p99", 5),
     ("Moves, asked for all at once", "a second", "moves burst_moves_per_s", None),
     ("The balancer's moves on a lopsided farm", "a minute", "lopsided moves_per_minute", 3000),
+    ("and processes that it moved twice", "", "lopsided moved_twice", None),
     ("Memory for each process", "KiB", "memory kib_per_process", 2),
     ("`vp ps --job` on a shot, p50", "ms", "memory ps_ms p50", 200),
     ("Starting the cluster", "s", "memory cluster_up_s", 20),
@@ -107,6 +111,20 @@ def plot(results, curve, label, folder):
     return f"![Ctrl-C and launch times by {label}](by-{curve}.svg)"
 
 
+def plot_churn(results, folder):
+    if not look_up(results, "churn mib_by_window"):
+        return ""
+    figure, panels = pyplot.subplots(1, 2, figsize=(9, 2.8), layout="constrained")
+    for panel, (key, title, unit) in zip(panels, (("per_s_by_window", "Spawn, exit and wait", "a second"),
+                                                  ("mib_by_window", "Memory of all the daemons", "MiB"))):
+        values = results["churn"][key]
+        panel.plot(range(2, 2 * len(values) + 1, 2), values, ".-")
+        panel.set(title=title, xlabel="seconds", ylabel=unit, ylim=(0, 1.1 * max(values)))
+        panel.grid(alpha=0.3)
+    figure.savefig(folder / "churn.svg", metadata={"Date": None})
+    return "![The rate of churn, and memory, over time](churn.svg)"
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--results", type=Path, default=RESULTS)
@@ -118,11 +136,12 @@ def main():
         table(["", "measured", "target", "met"], [figure_row(results, *figure) for figure in FIGURES]),
         table(["Peers, medians", "launch, ms", "stop, ms", "finished a second", "KiB a worker"],
               [peer_row(results, *peer) for peer in PEERS]),
-        *filter(None, (plot(results, curve, label, options.page.parent) for curve, label in CURVES.items())),
+        *(plot(results, curve, label, options.page.parent) for curve, label in CURVES.items()),
+        plot_churn(results, options.page.parent),
         table(["Run", "Command", "Commit", "Cores"],
               [[name, f"`{run['command']}`", run["commit"], str(run["cores"])] for name, run in results.items()]),
     ]
-    body = "\n\n".join(parts)
+    body = "\n\n".join(filter(None, parts))
     options.page.write_text(re.sub(r"(?s)(<!-- figures -->\n).*(<!-- end of figures -->)",
                                    lambda match: f"{match[1]}{body}\n{match[2]}", options.page.read_text()))
 

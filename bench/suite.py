@@ -23,22 +23,22 @@ OURS = {
     "fast-moves": {"moves": 30000, "trials": 100},
     **{f"fault/{how}": {"mode": "fault", "fault": how, "trials": 5} for how in ("kill", "pause", "partition")},
     "big-group": {"mode": "big-group", "trials": 30},
-    "churn": {"mode": "churn", "others": 0, "trials": 10},
+    "churn": {"mode": "throughput", "others": 0, "trials": 30},
     **{f"small-signals/{n}": {"mode": "small-signals", "nodes": n, "others": 0, "trials": 20} for n in (10, 1000)},
     "flood": {"mode": "flood", "workers": 50000, "others": 0},
     "moves": {"mode": "moves", "moves": 30000, "trials": 1000},
     "memory": {"mode": "memory", "trials": 20},
     "together": {"mode": "together", "trials": 5},
-    "lopsided": {"mode": "lopsided", "nodes": 100, "others": 0},
-    **{f"nodes/{n}": {"nodes": n, "others": 0, "trials": 30} for n in (10, 30, 100, 300, 1000)},
+    "lopsided": {"mode": "lopsided", "nodes": 100, "workers": 10000, "others": 0},
+    **{f"nodes/{n}": {"nodes": n, "others": 0, "trials": 15} for n in (10, 30, 100, 300, 1000)},
     # A job may have 200,000 processes, and one worker in ten has a child.
-    **{f"workers/{n}": {"workers": n, "others": 0, "trials": 30} for n in (1000, 5000, 20000, 60000, 180000)},
-    **{f"move-rate/{n}": {"moves": n, "others": 0, "trials": 30} for n in (0, 3000, 10000, 30000, 100000)},
+    **{f"workers/{n}": {"workers": n, "others": 0, "trials": 15} for n in (1000, 5000, 20000, 60000, 180000)},
+    **{f"move-rate/{n}": {"moves": n, "others": 0, "trials": 15} for n in (0, 3000, 10000, 30000, 100000)},
 }
 PEERS = {
     "peers/erlang": ["run_erlang.py", "--churn-seconds", "1", "--nodes", "600"],
     "peers/bash": ["run_shell.py"],
-    "peers/slurm": ["run_slurm.py", "--churn-seconds", "0"],
+    "peers/slurm": ["run_slurm.py"],
 }
 
 

@@ -26,22 +26,28 @@ def churn(farm, options):
 
 def throughput(farm, options):
     """The same churn without a pause, counted over --trials windows of 2 s, so that no parent sets the pace."""
-    children, rates = 200, []
+    children, rates, memory, daemons = 200, [], [], Daemons(farm.system)
     wanted = [str(digest(k % 100 for k in range(children)))]
     with farm.busy():
         script = farm.script("churn.sh", options.groups, children, "again")
+        began = now()
         for _ in range(1 + options.trials):
-            began, finished = now(), 0
+            finished = 0
             while now() - began < 2:
                 require(script.expect("collected") == wanted, "a parent collected a wrong status")
                 finished += children
-            rates.append(round(finished / (now() - began)))
+            ended = now()
+            rates.append(round(finished / (ended - began)))
+            began = ended  # The parents run on during the sample, so it counts in the next window.
+            memory.append(round(daemons.anonymous_kib() / 1024))
         script.interrupt()
         require(all(line.split() == ["collected", *wanted] for line in script.process.stdout), "a wrong status")
         script.ends_with(130)
-    del rates[0]  # In which the parents started.
-    return {"others": options.others, "parents": options.groups, "per_s_by_window": rates,
-            "churn_per_s": round(statistics.mean(rates))}
+    del rates[0], memory[0]  # In which the parents started.
+    halfway = memory[len(memory) // 2]
+    return {"others": options.others, "parents": options.groups, "per_s_by_window": rates, "mib_by_window": memory,
+            "late_growth_percent": round(100 * (memory[-1] - halfway) / halfway, 1),
+            "slowest_window_per_s": min(rates), "churn_per_s": round(statistics.mean(rates))}
 
 
 def memory(farm, options):
