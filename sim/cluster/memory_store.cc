@@ -29,9 +29,9 @@ class MemoryStore::Client : public Store {
   Client(MemoryStore& store, NodeId node, Deliver deliver)
       : store_(store), node_(node), deliver_(std::move(deliver)) {}
 
-  void read(std::string prefix, std::function<void(Result<Entries>)> done) override {
-    store_.call<Entries>(
-        node_, deliver_, [&store = store_, prefix] { return store.read(prefix); }, std::move(done));
+  void read_page(Range range, std::function<void(Result<Page>)> done) override {
+    store_.call<Page>(
+        node_, deliver_, [&store = store_, range] { return store.read(range); }, std::move(done));
   }
   void commit(Transaction transaction, std::function<void(Result<bool>)> done) override {
     store_.call<bool>(
@@ -54,13 +54,20 @@ void MemoryStore::when_running(std::function<void()> action) {
   agenda_.after(stall + 200us + random_.any_scale(20ms, 6), std::move(action));
 }
 
-Store::Entries MemoryStore::read(const std::string& prefix) const {
-  Store::Entries found;
-  for (auto entry = entries_.lower_bound(prefix); entry != entries_.end(); ++entry) {
-    if (!entry->first.starts_with(prefix)) break;
-    found.insert(found.end(), *entry);
+Store::Page MemoryStore::read(const Store::Range& range) {
+  const std::uint64_t moment = range.from ? range.from->moment : moment_;
+  const Store::Entries& entries = range.from ? past_.at(moment) : entries_;
+  Store::Page page;
+  auto entry = range.from ? entries.upper_bound(range.from->after) : entries.lower_bound(range.prefix);
+  for (; entry != entries.end() && entry->first.starts_with(range.prefix); ++entry) {
+    if (range.limit != 0 && page.entries.size() == range.limit) {
+      page.next = {page.entries.rbegin()->first, moment};
+      past_.try_emplace(moment, entries);
+      break;
+    }
+    page.entries.insert(page.entries.end(), *entry);
   }
-  return found;
+  return page;
 }
 
 bool MemoryStore::commit(const Store::Transaction& transaction) {
@@ -76,6 +83,7 @@ bool MemoryStore::commit(const Store::Transaction& transaction) {
       entries_.erase(key);
     }
   }
+  ++moment_;
   return true;
 }
 

@@ -27,13 +27,15 @@ class MemoryStore {
   void call(NodeId node, const Deliver& deliver, std::function<T()> work,
             std::function<void(Result<T>)> done);
   void when_running(std::function<void()> action);
-  Store::Entries read(const std::string& prefix) const;
+  Store::Page read(const Store::Range& range);
   bool commit(const Store::Transaction& transaction);
 
   Agenda& agenda_;
   Random& random_;
   const Network& network_;
   Store::Entries entries_;
+  std::uint64_t moment_ = 0;                      // Counts commits.
+  std::map<std::uint64_t, Store::Entries> past_;  // The moments that bookmarks name.
   Duration stalled_until_{};
 };
 

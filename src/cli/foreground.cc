@@ -9,6 +9,7 @@
 #include "base/invariant.h"
 #include "cli/report.h"
 #include "cli/table.h"
+#include "client/job_list.h"
 
 namespace vproc::cli {
 namespace {
@@ -139,7 +140,7 @@ void Foreground::on_interrupt() {
   drop_output_ = status_.has_value();  // The job has ended, and only a stalled reader keeps us.
   if (isatty(STDERR_FILENO) == 0) return;
   after(explain_after, [this] {
-    cluster_.start(client::ListJobs{job_}, [this](const Answer<std::vector<client::JobRow>>& rows) {
+    client::list_jobs(cluster_, job_, [this](const Answer<std::vector<client::JobRow>>& rows) {
       if (status_ || !rows || rows->empty() || rows->front().waiting_for.empty()) return;
       warn("waiting for " + printable(rows->front().waiting_for));
     });

@@ -4,8 +4,7 @@
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/table.h"
-#include "client/client.h"
-#include "client/job_requests.h"
+#include "client/job_list.h"
 
 namespace vproc::cli {
 namespace {
@@ -40,11 +39,14 @@ void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
 }
 
 int list_jobs(const Options& options) {
-  client::ListJobs request;
-  if (options.job) request.job = job_led_by(*options.job);
-  const auto rows = client::ask(request);
-  if (!rows) return report(rows.error());
-  print_jobs(*rows, options.json);
+  const auto cluster = client::Client::connect();
+  if (!cluster) return report(cluster.error());
+  std::optional<client::Answer<std::vector<client::JobRow>>> rows;
+  client::list_jobs(**cluster, options.job ? std::optional(job_led_by(*options.job)) : std::nullopt,
+                    [&](auto given) { rows = std::move(given); });
+  while (!rows) (*cluster)->wait();
+  if (!*rows) return report(rows->error());
+  print_jobs(**rows, options.json);
   return success;
 }
 

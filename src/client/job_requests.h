@@ -99,10 +99,15 @@ struct JobRow {
   std::string waiting_for;  // Empty unless the job is stuck.
 };
 
+// One job, or one page of the list, in order of IDs. `list_jobs` gathers the pages.
 struct ListJobs {
   static constexpr std::string_view name = "jobs";
-  using Reply = std::vector<JobRow>;
+  struct Reply {
+    std::vector<JobRow> rows;
+    std::optional<JobId> next;  // The next page's `from`.
+  };
   std::optional<JobId> job;
+  JobId from;
 };
 
 }  // namespace vproc::client

@@ -116,21 +116,23 @@ void JobService::wait(Session&, WaitJob request, const ClientCall<WaitJob>& call
 }
 
 void JobService::list(Session&, ListJobs request, const ClientCall<ListJobs>& call) {
-  const auto on_list = [this, call](Result<std::vector<JobRecord>> jobs) {
-    jobs ? explain(std::move(*jobs), call) : fail_to_find(call, jobs.error());
+  const auto on_list = [this, call](Result<JobPage> page) {
+    page ? explain(std::move(*page), call) : fail_to_find(call, page.error());
   };
-  if (!request.job) return void(ledger_.list(ledger_patience, on_list));
+  if (!request.job) return void(ledger_.list(request.from, ledger_patience, on_list));
   ledger_.get(*request.job, ledger_patience, [on_list](Result<JobRecord> job) {
-    on_list(job.map([](const JobRecord& found) { return std::vector{found}; }));
+    on_list(job.map([](const JobRecord& found) { return JobPage{{found}}; }));
   });
 }
 
-void JobService::explain(std::vector<JobRecord> jobs, const ClientCall<ListJobs>& call) {
-  if (jobs.empty()) return call.reply();
-  const auto rows = std::make_shared<std::vector<JobRow>>(jobs.size());
-  const auto explained = after_all(jobs.size(), [rows, call] { call.reply(*rows); });
+void JobService::explain(JobPage page, const ClientCall<ListJobs>& call) {
+  std::vector<JobRecord>& jobs = page.records;
+  const auto reply =
+      std::make_shared<ListJobs::Reply>(ListJobs::Reply{std::vector<JobRow>(jobs.size()), page.next});
+  if (jobs.empty()) return call.reply(*reply);
+  const auto explained = after_all(jobs.size(), [reply, call] { call.reply(*reply); });
   for (std::size_t i = 0; i < jobs.size(); ++i) {
-    JobRow& row = (*rows)[i] = {std::move(jobs[i])};
+    JobRow& row = reply->rows[i] = {std::move(jobs[i])};
     diagnose(node_.roster(), node_.kernel(), row.record, [explained, &row](std::string reason) {
       row.waiting_for = std::move(reason);
       explained();

@@ -20,7 +20,7 @@ class JobService {
                  const ClientCall<client::InterruptJob>& call);
   void wait(Session& session, client::WaitJob request, const ClientCall<client::WaitJob>& call);
   void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
-  void explain(std::vector<JobRecord> jobs, const ClientCall<client::ListJobs>& call);
+  void explain(JobPage page, const ClientCall<client::ListJobs>& call);
 
   template <class Request>
   void serve(Sessions& sessions, void (JobService::*handler)(Session&, Request, const ClientCall<Request>&));

@@ -32,11 +32,14 @@ class EtcdStore final : public Store {
     for (Call& call : calls_) abandon(call);
   }
 
-  void read(std::string prefix, std::function<void(Result<Entries>)> done) override {
-    start(range_request(options_.prefix, prefix), [this, done](const std::optional<std::string>& body, bool) {
-      auto entries = body ? parse_range(options_.prefix, *body) : std::nullopt;
-      entries ? done(std::move(*entries)) : done(fail(Error::unavailable));
-    });
+  void read_page(Range range, std::function<void(Result<Page>)> done) override {
+    start(range_request(options_.prefix, range),
+          [this, from = range.from, done](const std::optional<std::string>& body, bool) {
+            auto page = body ? parse_range(options_.prefix, *body) : std::nullopt;
+            if (!page) return done(fail(Error::unavailable));
+            if (from && page->next) page->next->moment = from->moment;  // An answer names the present one.
+            done(std::move(*page));
+          });
   }
 
   void commit(Transaction transaction, std::function<void(Result<bool>)> done) override {
@@ -89,12 +92,12 @@ class EtcdStore final : public Store {
     if (is_cut()) return;
     connection = std::exchange(members_[member].idle, nullptr);
     if (!connection) connection = Connection::make(io_, members_[member].endpoint, tls_);
-    connection->post(call->request, [=, this](const Connection::Outcome& outcome) {
+    connection->post(call->request, [=, this](Connection::Outcome outcome) {
       std::shared_ptr<Connection> used = std::exchange(call->attempts[turn], nullptr);
       if (is_cut()) return;
       if (outcome) {
         keep(member, std::move(used));
-        return finish(call, *outcome);
+        return finish(call, std::move(*outcome));
       }
       note_trouble(member, outcome.error());
       // Go straight on to a member not yet tried. Those that were get time to elect a leader.
@@ -102,8 +105,8 @@ class EtcdStore final : public Store {
     });
   }
 
-  void finish(CallIterator call, const std::optional<std::string>& body) {
-    const std::function<void()> answer = [done = std::move(call->done), body,
+  void finish(CallIterator call, std::optional<std::string> body) {
+    const std::function<void()> answer = [done = std::move(call->done), body = std::move(body),
                                           repeated = call->attempts.size() > 1] { done(body, repeated); };
     abandon(*call);
     calls_.erase(call);

@@ -45,10 +45,14 @@ auto parse_answer(const std::string& body, Extract extract) -> std::optional<dec
 
 }  // namespace
 
-Request range_request(const std::string& root, const std::string& prefix) {
-  const std::string first = root + prefix;
-  const json range = {{"key", to_base64(first)}, {"range_end", to_base64(first + '\xff')}};
-  return {"/v3/kv/range", range.dump()};
+Request range_request(const std::string& root, const Store::Range& range) {
+  const std::string first = range.from ? range.from->after + '\0' : range.prefix;
+  json request = {{"key", to_base64(root + first)},
+                  {"range_end", to_base64(root + range.prefix + '\xff')},
+                  {"limit", range.limit}};
+  // The past needs no word from the leader: a member that has not reached it refuses.
+  if (range.from) request.update({{"revision", range.from->moment}, {"serializable", true}});
+  return {"/v3/kv/range", request.dump()};
 }
 
 Request transaction_request(const std::string& root, const Store::Transaction& transaction) {
@@ -62,14 +66,19 @@ Request transaction_request(const std::string& root, const Store::Transaction& t
   return {"/v3/kv/txn", request.dump()};
 }
 
-std::optional<Store::Entries> parse_range(const std::string& root, const std::string& body) {
+std::optional<Store::Page> parse_range(const std::string& root, const std::string& body) {
   return parse_answer(body, [&](const json& answer) {
-    Store::Entries entries;
-    for (const json& pair : answer.value("kvs", json::array())) {
+    Store::Page page;
+    if (!answer.contains("kvs")) return page;
+    for (const json& pair : answer.at("kvs")) {
       const std::string key = from_base64(pair.value("key", ""));
-      if (key.starts_with(root)) entries[key.substr(root.size())] = from_base64(pair.value("value", ""));
+      if (key.starts_with(root)) page.entries[key.substr(root.size())] = from_base64(pair.value("value", ""));
     }
-    return entries;
+    if (answer.value("more", false) && !page.entries.empty()) {
+      const json revision = json::parse(answer.at("header").value("revision", ""));  // Digits, in a string.
+      page.next = {page.entries.rbegin()->first, revision.get<std::uint64_t>()};
+    }
+    return page;
   });
 }
 

@@ -11,11 +11,11 @@ struct Request {
 };
 
 // `root` is put before every key, and taken off again in answers.
-Request range_request(const std::string& root, const std::string& prefix);
+Request range_request(const std::string& root, const Store::Range& range);
 Request transaction_request(const std::string& root, const Store::Transaction& transaction);
 
 // Empty if the body is not such an answer.
-std::optional<Store::Entries> parse_range(const std::string& root, const std::string& body);
+std::optional<Store::Page> parse_range(const std::string& root, const std::string& body);
 std::optional<bool> parse_transaction(const std::string& body);
 
 }  // namespace vproc::etcd

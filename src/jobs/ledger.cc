@@ -54,7 +54,7 @@ void Ledger::Parts::on_view_change() {
   // What the store may lack goes to all of this view's coordinators: its sender may have died, after
   // reaching only us, and someone may have been told of it.
   for (const auto& [job, entry] : shelf.entries()) {
-    if (!entry.is_stored()) scribe.submit(entry.record);
+    if (!entry.is_stored()) scribe.submit(entry.record());
   }
   inquirer.ask_again();
 
@@ -86,8 +86,10 @@ void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {
 
 Ledger::Ticket Ledger::Parts::ask_about_job(Question question, std::optional<Duration> patience,
                                             Answer done) {
-  return inquirer.ask(question, patience, [done = std::move(done)](Result<std::vector<JobRecord>> records) {
-    records ? done(std::move(records->back())) : done(fail(records.error()));
+  return inquirer.ask(question, patience, [done = std::move(done)](Result<JobPage> page) {
+    if (!page) return done(fail(page.error()));
+    // Of two jobs with one number, the later is meant.
+    done(std::ranges::max(page->records, {}, &JobRecord::started));
   });
 }
 
@@ -123,8 +125,8 @@ Ledger::Ticket Ledger::get(JobId job, Duration patience, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::client, .job = job}, patience, std::move(done));
 }
 
-Ledger::Ticket Ledger::list(Duration patience, std::function<void(Result<std::vector<JobRecord>>)> done) {
-  return parts_->inquirer.ask({.kind = Question::Kind::list}, patience, std::move(done));
+Ledger::Ticket Ledger::list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done) {
+  return parts_->inquirer.ask({.kind = Question::Kind::list, .job = from}, patience, std::move(done));
 }
 
 Ledger::Ticket Ledger::await_end(JobId job, Answer done) {

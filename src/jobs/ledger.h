@@ -12,12 +12,20 @@
 
 namespace vproc {
 
+struct JobPage {
+  std::vector<JobRecord> records;
+  std::optional<JobId> next;  // Where the list goes on, if it does.
+};
+
 struct LedgerOptions {
   std::function<WallTime()> wall_clock;  // Required.
   Duration retention = 24h;              // Of finished jobs,
   std::size_t max_finished = 1000;       // and of no more than this many.
   Duration reattach_window = 10s;        // For a client to come back, after its node's verdict,
   Duration stopped_window = 24h;         // and for one that had said that it was stopping.
+  // Records are loaded and listed this many at a time. Each step on the way makes a copy, and the heap stays
+  // as large as the copies once made it.
+  std::size_t page_size = 100;
 };
 
 // Calls are seen through coordinators' deaths. Callbacks never run inside the call, nor after the Ledger is
@@ -45,9 +53,9 @@ class Ledger {
   // Merges in a record that came from this class, and has since been added to.
   void amend(const JobRecord& record);
 
-  // These two give `unavailable` after `patience`. The list is in order of starting.
+  // These two give `unavailable` after `patience`. The list is in order of IDs, and begins at {}.
   Ticket get(JobId job, Duration patience, Answer done);
-  Ticket list(Duration patience, std::function<void(Result<std::vector<JobRecord>>)> done);
+  Ticket list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done);
   // Answers once no process of the job is left. The status is final: every later answer has the same.
   // Ask early, so that the answer is already on its way when the job ends.
   Ticket await_end(JobId job, Answer done);

@@ -1,6 +1,7 @@
 // The cluster's one durable, linearizable key-value store: etcd in a daemon, a map in the simulator.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <map>
 #include <optional>
@@ -25,10 +26,29 @@ class Store {
     std::vector<Entry> writes;  // At most max_writes, with distinct keys.
   };
   static constexpr std::size_t max_writes = 100;
+  // Where a read goes on from.
+  struct Bookmark {
+    std::string after;         // A key.
+    std::uint64_t moment = 0;  // As the store counts them.
+  };
+  struct Range {
+    std::string prefix;
+    std::size_t limit = 0;  // Of keys in a page. With 0 there is one page.
+    std::optional<Bookmark> from;
+  };
+  struct Page {
+    Entries entries;
+    std::optional<Bookmark> next;  // Empty on the last.
+  };
 
   virtual ~Store() = default;
-  // Every key that starts with `prefix`, as of one moment.
-  virtual void read(std::string prefix, std::function<void(Result<Entries>)> done) = 0;
+  // The keys that start with the prefix, in order. All pages are as of the moment of the first.
+  virtual void read_page(Range range, std::function<void(Result<Page>)> done) = 0;
+  void read(std::string prefix, std::function<void(Result<Entries>)> done) {
+    read_page({std::move(prefix)}, [done = std::move(done)](Result<Page> page) {
+      page ? done(std::move(page->entries)) : done(fail(page.error()));
+    });
+  }
   // Makes all the writes if all that is expected holds, and says whether it did. After an error they may
   // have been made, or may still be made at any later time when the expectations hold.
   virtual void commit(Transaction transaction, std::function<void(Result<bool>)> done) = 0;

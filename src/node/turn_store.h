@@ -11,8 +11,8 @@ class TurnStore final : public Store {
  public:
   TurnStore(Store& store, Node& node) : store_(store), node_(node) {}
 
-  void read(std::string prefix, std::function<void(Result<Entries>)> done) override {
-    store_.read(std::move(prefix), in_turn(std::move(done)));
+  void read_page(Range range, std::function<void(Result<Page>)> done) override {
+    store_.read_page(std::move(range), in_turn(std::move(done)));
   }
   void commit(Transaction transaction, std::function<void(Result<bool>)> done) override {
     store_.commit(std::move(transaction), in_turn(std::move(done)));

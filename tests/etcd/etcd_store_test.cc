@@ -118,6 +118,28 @@ TEST_F(EtcdTest, TransactionsCompareAndSwapAnyBytes) {
   EXPECT_TRUE(get("").empty());
 }
 
+TEST_F(EtcdTest, AllPagesAreAsOfTheFirst) {
+  start_three();
+  const Store::Entries before{{"a/1", "1"}, {"a/10", "2"}, {"a/2", "3"}, {"a/3", "4"}, {"a/4", "5"}};
+  for (const auto& [key, value] : before) put(key, value);
+  put("b", "outside");
+  Store::Entries found;
+  Store::Range range{.prefix = "a/", .limit = 2};
+  for (const std::size_t size : {2, 2, 1}) {
+    Result<Store::Page> page;
+    ASSERT_TRUE(eventually([&] {
+      return (page = await<Store::Page>([&](auto done) { store->read_page(range, done); })).has_value();
+    }));
+    EXPECT_EQ(page->entries.size(), size);
+    found.merge(page->entries);
+    range.from = page->next;
+    put("a/4", "later");
+    put("a/5", "later");
+  }
+  EXPECT_FALSE(range.from);
+  EXPECT_EQ(found, before);
+}
+
 TEST_F(EtcdTest, AnyOneMemberMayHangAndNoCommitThatWasMadeIsCalledRefused) {
   start_three();
   int counter = 0;

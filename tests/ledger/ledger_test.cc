@@ -50,8 +50,15 @@ class LedgerTest : public testing::Test {
     return await<Result<JobRecord>>(node, ask).value().status.value();
   }
   std::vector<JobRecord> list(NodeId node) {
-    const auto ask = [](Office& office, auto done) { office.ledger.list(2s, done); };
-    return await<Result<std::vector<JobRecord>>>(node, ask).value();
+    std::vector<JobRecord> records;
+    for (std::optional from = JobId{}; from;) {
+      const auto ask = [=](Office& office, auto done) { office.ledger.list(*from, 2s, done); };
+      const JobPage page = await<Result<JobPage>>(node, ask).value();
+      EXPECT_LE(page.records.size(), options.page_size * cluster->view().coordinators.size());
+      records.insert(records.end(), page.records.begin(), page.records.end());
+      from = page.next;
+    }
+    return records;
   }
   void move(NodeId from, JobId job, NodeId to, std::function<void(MoveResult)> done) {
     cluster->on(from, [=](Node& node) { node.kernel().migrate(root_uid, leader_of(job), to, done); });
@@ -169,6 +176,26 @@ TEST_F(LedgerTest, RecordsAndTheirIdsSurviveARestartOfEverything) {
   EXPECT_EQ(list(others[0]).size(), 7U);
 }
 
+TEST_F(LedgerTest, PagesHoldEveryJobOnceThoughTheCoordinatorsHaveHeardOfDifferentOnes) {
+  options.page_size = 3;
+  form();
+  std::set<JobId> jobs;
+  for (int i = 0; i < 10; ++i) jobs.insert(start(others[i % 3], {}));
+  restart_everything();
+  coordinators = cluster->view().coordinators;
+  const NodeId asker =
+      *std::ranges::find_if(others, [&](NodeId node) { return std::ranges::count(coordinators, node) == 0; });
+  cluster->network().cut(coordinators[2], no_node);  // From the store, so it learns only from the others,
+  for (const NodeId writer : {coordinators[0], coordinators[1]})
+    cluster->network().slow(writer, coordinators[2], 900ms);  // and late.
+  for (const NodeId origin : cluster->nodes()) {
+    if (origin != coordinators[2]) jobs.insert(start(origin, {}));
+  }
+  std::vector<JobId> listed;
+  for (const JobRecord& record : list(asker)) listed.push_back(record.id);
+  EXPECT_EQ(listed, std::vector(jobs.begin(), jobs.end()));
+}
+
 TEST_F(LedgerTest, FinishedJobsExpireByNumberAndByAgeAndRunningOnesNever) {
   options.max_finished = 2;
   options.retention = 60s;
@@ -235,6 +262,7 @@ TEST_F(LedgerTest, AStatusThatWasToldStandsWhicheverNodeDiesAtThatMoment) {
 void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
   SCOPED_TRACE(fmt::format("SEED={}", seed));
   options.retention = 10min;
+  options.page_size = 1 + seed % 40;
   build({.nodes = static_cast<int>(1 + seed % 7), .seed = seed, .trace = trace});
   Faults faults(*cluster);
   ASSERT_TRUE(cluster->await_ready());

@@ -6,6 +6,7 @@
 
 #include "cli/arguments.h"
 #include "cli/table.h"
+#include "client/job_list.h"
 
 namespace vproc::cli {
 namespace {
@@ -69,7 +70,7 @@ std::uint64_t Farm::total(const std::string& measure) const {
 void look_at_farm(client::Client& client, std::function<void(client::Answer<Farm>)> done) {
   const auto look = std::make_shared<Look>(std::move(done));
   client.start(client::ListNodes{}, into(look, look->farm.nodes));
-  client.start(client::ListJobs{}, into(look, look->jobs));
+  client::list_jobs(client, std::nullopt, into(look, look->jobs));
   client.start(client::TakeCensus{}, into(look, look->farm.census));
 }
 

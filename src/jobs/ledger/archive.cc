@@ -33,9 +33,10 @@ void Archive::note_expiry(JobId job) {
   if (deference_ == 0s) note_change(job);
 }
 
-void Archive::note_stored(const JobRecord& record) {
-  shelf_.merge_stored(record);
+bool Archive::note_stored(const JobRecord& record) {
+  const bool is_news = shelf_.merge_stored(record);
   if (shelf_.entries().at(record.id).is_stored()) changed_.erase(record.id);
+  return is_news;
 }
 
 // Another coordinator is writing, so leave it to go on.
@@ -44,30 +45,31 @@ void Archive::on(const Stored& stored) {
   changed_.empty() ? write_timer_.cancel() : write_timer_.set(deference_);
 }
 
-void Archive::load() {
-  context_.store.read(folder, lifetime_.guard([this](const Result<Store::Entries>& entries) {
-    entries ? take(*entries) : retry(retry_delay);
-  }));
+void Archive::load(std::optional<Store::Bookmark> from) {
+  if (!from) last_write_.reset();
+  context_.store.read_page({folder, context_.options.page_size, std::move(from)},
+                           lifetime_.guard([this](const Result<Store::Page>& page) {
+                             if (!page) return retry(retry_delay);
+                             take(page->entries);
+                             page->next ? load(page->next) : finish_loading();
+                           }));
 }
 
 void Archive::take(const Store::Entries& entries) {
-  last_write_.reset();
+  Stored news{context_.view(), {}};
   for (const auto& [key, value] : entries) {
     if (key == last_write_key) {
       last_write_ = value;
-    } else if (const auto record = decode<JobRecord>(value)) {
-      note_stored(*record);
+    } else if (auto record = decode<JobRecord>(value); record && note_stored(*record) && loaded_) {
+      news.records.push_back(std::move(*record));  // The write that seemed to fail was made.
     }
   }
+  if (!news.records.empty()) context_.tell_coordinators(news);
+}
+
+void Archive::finish_loading() {
   for (const auto& [job, entry] : shelf_.entries()) {
     if (!entry.is_stored()) note_change(job);
-  }
-  if (loaded_) {  // The write that seemed to fail may have been made.
-    Stored stored{context_.view(), {}};
-    for (const auto& [job, entry] : shelf_.entries()) {
-      if (entry.is_stored()) stored.records.push_back(entry.record);
-    }
-    context_.tell_coordinators(stored);
   }
   loaded_ = true;
   busy_ = false;
@@ -86,7 +88,7 @@ void Archive::write() {
     const JobId job = changed_.extract(changed_.begin()).value();
     Store::Entry& write = transaction.writes.emplace_back(Store::Entry{key_of(job), std::nullopt});
     if (const auto found = shelf_.entries().find(job); found != shelf_.entries().end()) {
-      write.value = encode(stored.records.emplace_back(found->second.record));
+      write.value = encode(stored.records.emplace_back(found->second.record()));
     }
   }
   context_.store.commit(std::move(transaction), lifetime_.guard([this, number, stored](Result<bool> made) {

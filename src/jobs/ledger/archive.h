@@ -24,11 +24,12 @@ class Archive {
   void on(const Stored& stored);
 
  private:
-  void load();
+  void load(std::optional<Store::Bookmark> from = std::nullopt);
   void take(const Store::Entries& entries);
+  void finish_loading();
   void write();
   void retry(Duration delay);
-  void note_stored(const JobRecord& record);
+  bool note_stored(const JobRecord& record);
 
   Context& context_;
   Shelf& shelf_;

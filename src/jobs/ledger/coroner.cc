@@ -21,14 +21,14 @@ Coroner::Coroner(Context& context, const Shelf& shelf, Scribe& scribe, Flush& fl
 
 const JobRecord* Coroner::find_unfinished(JobId job) const {
   const auto found = shelf_.entries().find(job);
-  return found == shelf_.entries().end() || found->second.record.ended ? nullptr : &found->second.record;
+  return found == shelf_.entries().end() || found->second.record().ended ? nullptr : &found->second.record();
 }
 
 void Coroner::on_view_change() { empty_.merge(std::exchange(inquest_, {})); }
 
 void Coroner::on_settled() {
   for (const auto& [job, entry] : shelf_.entries()) {
-    const JobRecord& record = entry.record;
+    const JobRecord& record = entry.record();
     if (record.ended) continue;
     watch(record);
     if (record.doom) listeners_.doomed(record);

@@ -26,6 +26,7 @@ void Inquirer::ask_again() {
     inquiry.question.view = context_.view();
     inquiry.answered = inquiry.denied = {};
     inquiry.records.clear();
+    inquiry.next.reset();
     context_.tell_coordinators(inquiry.question);
   }
 }
@@ -38,25 +39,26 @@ void Inquirer::on_reply(NodeId from, const Reply& reply) {
   const auto found = open_.find(reply.ticket);
   if (found == open_.end()) return;
   Inquiry& inquiry = found->second;
-  if (reply.records.empty() && inquiry.question.kind != Question::Kind::list) {
+  if (reply.page.records.empty() && inquiry.question.kind != Question::Kind::list) {
     if (context_.is_everyone(inquiry.denied.set(number_of(from))))
       finish(reply.ticket, fail(Error::no_such_process));
     return;
   }
-  for (const JobRecord& record : reply.records)
+  for (const JobRecord& record : reply.page.records)
     inquiry.records.try_emplace(record.id, JobRecord{.id = record.id}).first->second.merge(record);
+  if (const auto next = reply.page.next) inquiry.next = std::min(*next, inquiry.next.value_or(*next));
   inquiry.answered.set(number_of(from));
   const bool is_list = inquiry.question.kind == Question::Kind::list;
   if (!(is_list ? context_.is_everyone(inquiry.answered) : context_.is_majority(inquiry.answered))) return;
 
-  std::vector<JobRecord> records;
-  records.reserve(inquiry.records.size());
-  for (auto& [job, record] : inquiry.records) records.push_back(std::move(record));
-  std::ranges::stable_sort(records, {}, &JobRecord::started);
-  finish(reply.ticket, std::move(records));
+  JobPage page{.next = inquiry.next};
+  for (auto& [job, record] : inquiry.records) {
+    if (!page.next || job < *page.next) page.records.push_back(std::move(record));
+  }
+  finish(reply.ticket, std::move(page));
 }
 
-void Inquirer::finish(Ledger::Ticket ticket, Result<std::vector<JobRecord>> answer) {
+void Inquirer::finish(Ledger::Ticket ticket, Result<JobPage> answer) {
   const Done done = std::move(open_.at(ticket).done);
   cancel(ticket);
   done(std::move(answer));

@@ -11,7 +11,7 @@ namespace vproc::ledger {
 class Inquirer {
  public:
   // A question about one job gets one record.
-  using Done = std::function<void(Result<std::vector<JobRecord>>)>;
+  using Done = std::function<void(Result<JobPage>)>;
 
   explicit Inquirer(Context& context);
 
@@ -26,10 +26,11 @@ class Inquirer {
     Done done;
     NodeSet answered, denied;
     std::map<JobId, JobRecord> records;
+    std::optional<JobId> next;  // Every reply is complete up to here.
     std::optional<Timer> patience;
   };
   void on_reply(NodeId from, const Reply& reply);
-  void finish(Ledger::Ticket ticket, Result<std::vector<JobRecord>> answer);
+  void finish(Ledger::Ticket ticket, Result<JobPage> answer);
 
   Context& context_;
   std::map<Ledger::Ticket, Inquiry> open_;

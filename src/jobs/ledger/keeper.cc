@@ -52,15 +52,13 @@ bool Keeper::answer(NodeId node, Asker& asker) {
   Reply reply{context_.view(), question.ticket, {}};
   if (question.kind == Question::Kind::list) {
     if (!context_.barrier.is_settled()) return false;
-    for (const auto& [job, entry] : shelf_.entries()) {
-      if (entry.stored.is_opened()) reply.records.push_back(entry.stored);
-    }
+    reply.page = shelf_.list(question.job);
   } else if (const Shelf::Entry* entry = shelf_.find(question.job)) {
     const JobRecord& record = entry->stored;
     const bool has_moved =
         question.kind == Question::Kind::client && record.client.supersedes(question.after);
     if (!record.is_opened() || (!record.ended && !has_moved)) return false;
-    reply.records.push_back(record);
+    reply.page.records.push_back(record);
   } else {
     if (context_.barrier.is_settled() && !std::exchange(asker.denied, true)) context_.post.send(node, reply);
     return false;

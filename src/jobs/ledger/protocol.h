@@ -67,16 +67,16 @@ struct Question {
   ViewNumber view;
   Ledger::Ticket ticket;
   Kind kind;
-  JobId job;
+  JobId job;  // Or where a list begins.
   ClientSeat after;
 };
 struct Reply {
   static constexpr std::string_view name = "LedgerReply";
   ViewNumber view;
   Ledger::Ticket ticket;
-  // None means that the job is not listed here. The question then stays open, as its record may be on its
-  // way.
-  std::vector<JobRecord> records;
+  // No record means that the job is not listed here. The question then stays open, as its record may be on
+  // its way.
+  JobPage page;
 };
 struct Withdraw {
   static constexpr std::string_view name = "WithdrawQuestion";

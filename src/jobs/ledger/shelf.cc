@@ -8,27 +8,34 @@ Shelf::Shelf(Context& context, std::function<void(JobId)> expired)
     : context_(context), expired_(std::move(expired)), expiry_(context.timers, [this] { expire(); }) {}
 
 Shelf::Entry& Shelf::enter(const JobRecord& record) {
-  const auto [found, fresh] = entries_.try_emplace(record.id, Entry{{.id = record.id}, {.id = record.id}});
+  const auto [found, fresh] = entries_.try_emplace(record.id, Entry{{.id = record.id}});
   if (fresh) context_.kernel.reserve(record.id);
-  found->second.record.merge(record);
   if (record.ended) expiry_.set_within(1s);
   return found->second;
 }
 
 void Shelf::merge(const JobRecord& record) {
   Entry& entry = enter(record);
+  JobRecord known = entry.record();
+  known.merge(record);
+  if (known != entry.stored) entry.ahead = std::make_unique<JobRecord>(std::move(known));
   if (record.ended) entry.ended_at = context_.timers.now();
 }
 
-// Of an end that we did not witness, the wall clocks are all that we have.
-void Shelf::merge_stored(const JobRecord& record) {
+bool Shelf::merge_stored(const JobRecord& record) {
   Entry& entry = enter(record);
+  const JobRecord before = entry.stored;
   entry.stored.merge(record);
-  if (!record.ended || entry.ended_at) return;
-  const LedgerOptions& options = context_.options;
-  const WallTime age = options.wall_clock() - *record.ended;
-  entry.ended_at =
-      context_.timers.now() - std::clamp(age, WallTime{}, std::chrono::ceil<WallTime>(options.retention));
+  if (entry.ahead) entry.ahead->merge(record);
+  if (entry.record() == entry.stored) entry.ahead.reset();
+  if (record.ended &&
+      !entry.ended_at) {  // Of an end that we did not witness, the wall clocks are all that we have.
+    const LedgerOptions& options = context_.options;
+    const WallTime age = options.wall_clock() - *record.ended;
+    entry.ended_at =
+        context_.timers.now() - std::clamp(age, WallTime{}, std::chrono::ceil<WallTime>(options.retention));
+  }
+  return entry.stored != before;
 }
 
 void Shelf::clear() {
@@ -43,11 +50,23 @@ void Shelf::on_settled() {
 const Shelf::Entry* Shelf::find(JobId job) const {
   const Entry* latest = nullptr;
   for (auto each = entries_.lower_bound(job); each != entries_.end() && job.matches(each->first); ++each) {
-    const JobRecord& record = each->second.record;
-    if (record.is_opened() && (latest == nullptr || record.started > latest->record.started))
+    const JobRecord& record = each->second.record();
+    if (record.is_opened() && (latest == nullptr || record.started > latest->record().started))
       latest = &each->second;
   }
   return latest;
+}
+
+JobPage Shelf::list(JobId from) const {
+  JobPage page;
+  for (auto each = entries_.lower_bound(from); each != entries_.end() && !page.next; ++each) {
+    if (page.records.size() == context_.options.page_size) {
+      page.next = each->first;
+    } else if (each->second.stored.is_opened()) {
+      page.records.push_back(each->second.stored);
+    }
+  }
+  return page;
 }
 
 // Every coordinator applies the same rule by itself, so expiry needs no message.

@@ -8,18 +8,20 @@ namespace vproc::ledger {
 class Shelf {
  public:
   struct Entry {
-    JobRecord record;
     JobRecord stored;  // What the store is known to hold. Nobody is told more, since the rest could be lost.
+    std::unique_ptr<JobRecord> ahead;  // All that we know, while that is more.
     // By our own steady clock, so that no wrong or jumping wall clock makes a fresh record look old.
     std::optional<Instant> ended_at;
-    bool is_stored() const { return record == stored; }
+
+    const JobRecord& record() const { return ahead ? *ahead : stored; }
+    bool is_stored() const { return !ahead; }
   };
 
   // `expired` is told of each record that is dropped.
   Shelf(Context& context, std::function<void(JobId)> expired);
 
   void merge(const JobRecord& record);
-  void merge_stored(const JobRecord& record);
+  bool merge_stored(const JobRecord& record);  // True if we did not know that the store had it.
   // For a node that is a coordinator no longer.
   // Its IDs stay reserved until the view has settled, and so the new coordinators have reserved them.
   void clear();
@@ -28,6 +30,7 @@ class Shelf {
   const std::map<JobId, Entry>& entries() const { return entries_; }
   // Only a job whose start is on record.
   const Entry* find(JobId job) const;
+  JobPage list(JobId from) const;
 
  private:
   Entry& enter(const JobRecord& record);
