@@ -9,6 +9,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Tracking by claims](tracking.md)
 - [Group signals: waves, with the marks kept by node](waves.md)
 - [Forty Ctrl-Cs at once](many-waves.md)
+- [Whom a number means](bare-numbers.md)
 - [Moves: the parent records the intent](moves.md)
 - [The end of a job needs no fan-in](job-end.md)
 

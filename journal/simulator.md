@@ -59,7 +59,7 @@ Waiting for the answer was also less code.
 
 The model was loosened twice. A group may still be called *not* orphaned just after its last anchor has gone, which only lets a terminal stop come first; at
 rest the answer must be exact. And one case is excused: an abandoned attempt at a kill by bare number can reach a successor, if the number is reused before the attempt moves on.
-It showed in about one run in 5,000, all with at most 10 PIDs a node; a real node has a million to get through first. Closing it would cost every `vp kill` a round trip.
+It showed in about one run in 5,000, all with at most 10 PIDs a node; a real node has a million to get through first. It has since been [closed](bare-numbers.md), and the excuse removed.
 
 ## Whether the checkers work
 

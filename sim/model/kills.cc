@@ -99,12 +99,6 @@ void Kills::arrive(Process& process, const SignalInfo& info) {
 void Kills::arrive_from_kill(Process& process, const SignalInfo& info) {
   KillCall& call = at(*info.value);
   const Kill& request = call.request;
-  // A bare number means whoever has it when an attempt gets there, and one that the client gave up on may
-  // come late. If the number has been reused by then, the successor gets the signal, as with any kill on
-  // Unix.
-  const Process* owner = world_.latest_owner(request.target.id.number);
-  const bool inherited = call.retried && request.target.id.birth == 0 && owner->born > call.start;
-  const Stamp end = inherited ? never : call.end;
   const auto may_not = [&](bool happened, const char* how) {
     PROMISE(world_, !happened, "Signals: {} reached {} {}", name_of(call), sim::name_of(process.pid), how);
   };
@@ -112,10 +106,13 @@ void Kills::arrive_from_kill(Process& process, const SignalInfo& info) {
                          process.inbox.disposition(request.info.signal) == Disposition::ignored_in_background;
   may_not(info.signal != (converted ? SIGTERM : request.info.signal) || info.uid != request.info.uid,
           "changed");
+  may_not(request.target.kind == Scope::Kind::process && !call.receivers.empty() &&
+              !call.receivers.contains(&process),
+          "as well as another owner of its number");
   may_not(!call.receivers.insert(&process).second, "twice");
-  may_not(call.failed && !inherited, "after it had failed");
+  may_not(call.failed, "after it had failed");
   may_not(!is_permitted(call, process), "without permission");
-  may_not(!world_.maybe_member(process, request.target, call.start, end), "which was not a target");
+  may_not(!world_.maybe_member(process, request.target, call.start, call.end), "which was not a target");
   may_not(contains(process.excused, call), "whose parent had it before the fork");
   std::erase(process.owed, &call);
   if (process.is_dying()) return;

@@ -19,6 +19,7 @@ std::string_view describe(std::optional<Error> error) { return error ? vproc::de
 struct Clients::KillInProgress {
   RequestId id;
   KillCall& call;
+  Kill request;  // As a real client does, it resolves the number before its first attempt at the kill.
   Done done;
 };
 
@@ -57,12 +58,30 @@ void Clients::kill(NodeId via, const Kill& request, Duration patience, Done done
   ++id.sequence;
   ++kills_in_progress_;
   KillCall& call = testbed_.model().kills.begin(nullptr, request);
-  try_kill(via, std::make_shared<KillInProgress>(KillInProgress{id, call, std::move(done)}), patience);
+  try_kill(via, std::make_shared<KillInProgress>(KillInProgress{id, call, call.request, std::move(done)}),
+           patience);
 }
 
 void Clients::try_kill(NodeId via, const std::shared_ptr<KillInProgress>& kill, Duration patience) {
+  attempt_kill(via, kill);
+  cluster_.after(patience, [=, this] {
+    if (kill->call.end != never) return;
+    kill->call.retried = true;
+    try_kill(no_node, kill, std::min<Duration>(patience * 2, 8s));
+  });
+}
+
+void Clients::attempt_kill(NodeId via, const std::shared_ptr<KillInProgress>& kill) {
   attempt(via, "a kill", [=, this](Node& node, const auto& answered) {
-    const Kill& request = kill->call.request;
+    const Kill& request = kill->request;
+    if (request.target.id.is_bare() && request.info.signal != 0) {
+      return node.kernel().resolve(request.target, [=, this, here = node.roster().here()](Pid owner) {
+        answered();
+        if (!kill->request.target.id.is_bare()) return;
+        kill->request.target.id = owner;
+        cluster_.after(0ms, [=, this] { attempt_kill(here, kill); });
+      });
+    }
     cluster_.trace("n{} client: kill #{} -{} {}", number_of(node.roster().here()), kill->call.value,
                    signal_name(request.info.signal), name_of(request.target));
     node.kernel().kill(kill->id, request, [=, this](Result<> answer) {
@@ -74,11 +93,6 @@ void Clients::try_kill(NodeId via, const std::shared_ptr<KillInProgress>& kill, 
       idle_callers_.push_back(kill->id);
       if (kill->done) kill->done(error_of(answer));
     });
-  });
-  cluster_.after(patience, [=, this] {
-    if (kill->call.end != never) return;
-    kill->call.retried = true;
-    try_kill(no_node, kill, std::min<Duration>(patience * 2, 8s));
   });
 }
 

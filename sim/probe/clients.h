@@ -32,6 +32,7 @@ class Clients {
   struct KillInProgress;
   using Call = std::function<void(Node&, std::function<void()> answered)>;
   bool attempt(NodeId via, const char* what, Call call);
+  void attempt_kill(NodeId via, const std::shared_ptr<KillInProgress>& kill);
   void try_kill(NodeId via, const std::shared_ptr<KillInProgress>& kill, Duration patience);
 
   Testbed& testbed_;

@@ -25,16 +25,17 @@ struct Incarnation {
 inline constexpr int serial_bits = 20;
 
 // `number` is what users see: 10 bits of origin, then 20 of serial. `birth` tells apart the successive
-// owners of one number, so that a late message cannot hit a successor. An ID typed by a user has birth 0,
-// which matches whoever owns the number now.
+// owners of one number, so that a late message cannot hit a successor. An ID typed by a user is bare: birth 0
+// matches whoever owns the number now.
 template <class Tag>
 struct Id {
   std::uint32_t number = 0;
   std::uint32_t birth = 0;
 
   constexpr NodeId origin() const { return static_cast<NodeId>((number >> serial_bits) & max_node); }
+  constexpr bool is_bare() const { return birth == 0; }
   constexpr bool matches(Id actual) const {
-    return number == actual.number && (birth == 0 || birth == actual.birth);
+    return number == actual.number && (is_bare() || birth == actual.birth);
   }
   auto operator<=>(const Id&) const = default;
   template <class H>
@@ -48,6 +49,7 @@ using Sid = Id<struct SidTag>;
 using JobId = Id<struct JobTag>;
 
 inline constexpr Pid init_pid{1, 0};
+inline constexpr std::uint32_t never_born = 1U << 31;  // A birth that no origin gives.
 
 constexpr Pgid group_led_by(Pid leader) { return {leader.number, leader.birth}; }
 constexpr Sid session_led_by(Pid leader) { return {leader.number, leader.birth}; }

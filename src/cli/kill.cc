@@ -5,8 +5,7 @@
 
 #include "cli/arguments.h"
 #include "cli/command.h"
-#include "client/client.h"
-#include "client/process_requests.h"
+#include "client/signals.h"
 #include "jobs/request_ids.h"
 
 namespace vproc::cli {
@@ -50,7 +49,7 @@ client::Answer<client::Done> deliver(client::Client& cluster, const client::Send
   const auto answer = std::make_shared<std::optional<client::Answer<client::Done>>>();
   bool repeated = false;
   cluster.on_reconnect([&] { repeated = true; });
-  cluster.start(request, [answer](auto given) { *answer = std::move(given); });
+  client::send_signal(cluster, request, [answer](auto given) { *answer = std::move(given); });
   boost::asio::steady_timer deadline(cluster.loop(), timeout);
   deadline.async_wait([answer](boost::system::error_code cancelled) {
     if (!cancelled && !*answer) *answer = client::failure(Error::outcome_unknown, "a node is not answering");

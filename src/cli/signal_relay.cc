@@ -3,6 +3,7 @@
 #include <sys/signalfd.h>
 
 #include "cli/report.h"
+#include "client/signals.h"
 
 namespace vproc::cli {
 namespace {
@@ -144,7 +145,7 @@ void SignalRelay::send_in_turn(Scope target, int signal, std::function<void()> d
 }
 
 void SignalRelay::send_next() {
-  cluster_.start(queue_.front().request, [this](const client::Answer<client::Done>& answer) {
+  client::send_signal(cluster_, queue_.front().request, [this](const client::Answer<client::Done>& answer) {
     complain_unless_ended(answer);
     const Queued done = std::move(queue_.front());
     queue_.pop_front();

@@ -20,7 +20,14 @@ struct ListProcesses {
   bool partial = false;
 };
 
-// The sender is whoever the connection has proved to be.
+// The whole ID of whoever has this number now, or else one that matches nobody.
+struct Resolve {
+  static constexpr std::string_view name = "resolve";
+  using Reply = Pid;
+  Scope scope;
+};
+
+// The sender is whoever the connection has proved to be. Repeat it only with a whole ID: see `send_signal`.
 struct SendSignal {
   static constexpr std::string_view name = "kill";
   using Reply = Done;

@@ -8,6 +8,7 @@ namespace {
 
 using client::ListProcesses;
 using client::Migrate;
+using client::Resolve;
 using client::SendSignal;
 
 constexpr Duration list_patience = 20s;  // Well past a silent node's verdict, after which a list is whole.
@@ -27,6 +28,11 @@ void list(Kernel& kernel, const ListProcesses& request, const ClientCall<ListPro
     }
     call.reply({std::move(listing->gaps)});
   });
+}
+
+void resolve(Kernel& kernel, const Resolve& request, const ClientCall<Resolve>& call) {
+  if (request.scope.kind >= Scope::Kind::cluster) return call.fail(Error::invalid);
+  kernel.resolve(request.scope, [call](Pid owner) { call.reply(owner); });
 }
 
 void kill(Kernel& kernel, const Caller& caller, const SendSignal& request,
@@ -55,6 +61,8 @@ RequestId owned_by(const Caller& caller, RequestId request) {
 void serve_processes(Sessions& sessions) {
   Kernel& kernel = sessions.node().kernel();
   sessions.on<ListProcesses>([&](Session&, auto request, auto call) { list(kernel, request, call); }, 4);
+  sessions.on<Resolve>([&](Session&, auto request, auto call) { resolve(kernel, request, call); },
+                       client::max_calls_at_once);
   sessions.on<SendSignal>(
       [&](Session& session, auto request, auto call) { kill(kernel, session.caller(), request, call); },
       client::max_calls_at_once);

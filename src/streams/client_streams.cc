@@ -187,7 +187,7 @@ class ClientStreams::Home {
   }
   Answer control(const SetForeground& op) {
     if (hung_up_) return {.error = ENOTTY};
-    foreground_ = Pgid{op.group};
+    foreground_ = op.group;
     wake_all();
     return {};
   }
@@ -205,7 +205,7 @@ class ClientStreams::Home {
   Answer control(const HangUp&) {
     hung_up_ = true;
     wake_all();
-    return {.count = std::exchange(foreground_, std::nullopt).value_or(Pgid{}).number};
+    return {.data = encode(std::exchange(foreground_, std::nullopt).value_or(Pgid{}))};
   }
   static Answer control(const AwaitWriter&) { return {}; }
   static Answer control(const Keep&) { return {}; }

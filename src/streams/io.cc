@@ -71,7 +71,7 @@ Io Io::home_of(std::string user) { return Io(on_path(Kind::home_of, std::move(us
 
 Io Io::get_terminal(Stream stream) { return Io({GetTerminal{}}, std::move(stream)); }
 Io Io::set_foreground(Stream stream, std::uint32_t group) {
-  return Io({SetForeground{group}}, std::move(stream));
+  return Io({SetForeground{{group}}}, std::move(stream));
 }
 Io Io::set_modes(Stream stream, const TerminalModes& modes, bool discard_input) {
   return Io({SetModes{modes, discard_input}}, std::move(stream));

@@ -34,7 +34,7 @@ struct Seek {
 struct AwaitWriter {};  // The second half of opening a FIFO.
 struct GetTerminal {};
 struct SetForeground {
-  std::uint32_t group = 0;
+  Pgid group;
 };
 struct SetModes {
   TerminalModes modes;

@@ -149,7 +149,7 @@ void Streams::leader_exited(const LeaderExit& exit) {
   call->wake = [&parts = *parts_, exit, &task = call->task] {
     if (task.stage != Task::Stage::done) return;
     const auto ended = parts.hang_ups.extract(exit.job);
-    const Pgid foreground{ended ? static_cast<std::uint32_t>(ended.mapped()->result.count) : 0};
+    const Pgid foreground = ended ? decode<Pgid>(ended.mapped()->result.data).value_or(Pgid{}) : Pgid{};
     if (foreground.number == 0) return;
     // Bit 63 is a client's, as the terminal is. Bit 62 keeps clear of a job's other callers.
     const RequestId id{std::uint64_t{3} << 62 | std::uint64_t{exit.job.birth} << 30 | exit.job.number, 1};

@@ -17,6 +17,7 @@
 #include "vproc/relatives/orphaned_groups.h"
 #include "vproc/relatives/parents.h"
 #include "vproc/routing/courier.h"
+#include "vproc/routing/resolver.h"
 #include "vproc/routing/seeker.h"
 #include "vproc/signals/signals.h"
 #include "vproc/tracking/job_ends.h"
@@ -44,6 +45,7 @@ struct Core {
   Residents residents{*this};
   Courier courier{*this};
   Seeker seeker{*this};
+  Resolver resolver{*this};
   Signals signals{*this};
   Waves waves{*this};
   Echoes echoes{*this};

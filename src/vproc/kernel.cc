@@ -64,6 +64,10 @@ void Kernel::await_job_end(JobId job, bool leader_gone, std::function<void()> do
   core_->job_ends.await(job, leader_gone, std::move(done));
 }
 
+void Kernel::resolve(Scope scope, std::function<void(Pid)> done) {
+  core_->resolver.resolve(scope, std::move(done));
+}
+
 void Kernel::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
   core_->signals.kill(id, request, std::move(done));
 }
@@ -108,7 +112,7 @@ std::size_t Kernel::resident_count() const { return core_->residents.size(); }
 bool Kernel::is_dispensable() const {
   const Core& core = *core_;
   return core.residents.size() + core.arrivals.size() + core.departures.size() + core.courier.errands() +
-             core.sweeps.size() ==
+             core.resolver.size() + core.sweeps.size() ==
          0;
 }
 
@@ -134,6 +138,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"presences", core.presences.all().size()},
           {"records", core.tracker.size()},
           {"residents", core.residents.size()},
+          {"resolver", core.resolver.size()},
           {"sweeps", core.sweeps.size()},
           {"waves", core.waves.active()}};
 }

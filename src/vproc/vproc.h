@@ -18,6 +18,8 @@ class Vproc {
   virtual Pgid pgid() const = 0;
   virtual Sid sid() const = 0;
   virtual const Job& job() const = 0;
+  // The whole ID, if the caller, its parent or a child is in that group or led it. Otherwise it stays bare.
+  virtual Pgid kin_group(std::uint32_t number) const = 0;
   virtual NodeId node() const = 0;
 
   // Asks for Pproc::run, or for whichever of its methods last said "not yet".

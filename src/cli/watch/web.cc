@@ -12,7 +12,7 @@
 #include "cli/watch/event_text.h"
 #include "cli/watch/farm.h"
 #include "cli/watch/http.h"
-#include "client/process_requests.h"
+#include "client/signals.h"
 #include "page.h"
 
 namespace vproc::cli {
@@ -166,7 +166,7 @@ class Dashboard {
     const client::SendSignal send{{client::random_name(), 1},
                                   job != 0 ? Scope::of(JobId{job}) : Scope::of(Pgid{group}),
                                   static_cast<std::uint8_t>(*signal)};
-    client_.start(send, [respond](const auto& reply) {
+    client::send_signal(client_, send, [respond](const auto& reply) {
       respond(response_to(reply, [](const auto&) { return Json::object(); }));
     });
   }

@@ -110,6 +110,9 @@ void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
   std::optional<TerminalUser> user;
   if (plain->is_terminal() && is_in_terminal_session(self)) {
     user = {self.pgid().number, ignores(self, SIGTTOU)};
+    // The terminal may outlast the group, and its signals must not then go to the number's next owner.
+    if (auto* set = std::get_if<SetForeground>(&std::get<Operation>(call->task.what)))
+      set->group = self.kin_group(set->group.number);
   } else if (call->operation<SetForeground>() != nullptr) {
     return call->end(ENOTTY);
   }

@@ -5,6 +5,23 @@
 #include "vproc/core.h"
 
 namespace vproc {
+namespace {
+
+// The targets of a kill that are still bare numbers. A probe does no harm, whoever gets it.
+std::vector<std::pair<Scope::Kind, Pid*>> bare_targets(Call& call) {
+  std::vector<std::pair<Scope::Kind, Pid*>> bare;
+  const auto note = [&](Scope::Kind kind, Pid& id, const SignalInfo& info) {
+    if (id.is_bare() && info.signal != 0) bare.emplace_back(kind, &id);
+  };
+  if (auto* one = std::get_if<Call::Signal>(&call.what)) {
+    note(one->request.target.kind, one->request.target.id, one->request.info);
+  } else if (auto* each = std::get_if<Call::SignalEach>(&call.what)) {
+    for (Pid& pid : each->pids) note(Scope::Kind::process, pid, each->info);
+  }
+  return bare;
+}
+
+}  // namespace
 
 Calls::Calls(Core& core) : core_(core) {
   core.roster.on_change([this](const ViewChange& change) {
@@ -17,7 +34,7 @@ void Calls::start(Resident& caller, const Call& call) {
   ++caller.pv.calls;
   caller.extras().result.reset();
   caller.more->call = call;
-  run(caller);
+  resolve_and_run(caller);
 }
 
 Calls::Finisher Calls::finisher(Resident& caller) {
@@ -47,7 +64,26 @@ void Calls::on_return(Resident& caller, const request::CallReturns& returned) {
 void Calls::restart_if_lost(Resident& caller) {
   if (!caller.more || !caller.more->call || core_.roster.is_alive(caller.more->call->runs_at)) return;
   RARE("call is made again after its node died");
-  run(caller);
+  resolve_and_run(caller);
+}
+
+// Invariant: a kill begins only once the caller's own record names whole IDs, so that a repeat means the same
+// targets. Until then the call runs nowhere, and a caller that moves asks afresh at its destination.
+void Calls::resolve_and_run(Resident& caller) {
+  const auto call = std::make_shared<Call>(*caller.more->call);
+  const auto bare = bare_targets(*call);
+  if (bare.empty()) return run(caller);
+
+  const auto one_less = after_all(bare.size(), [this, call, pid = caller.pv.pid, number = caller.pv.calls] {
+    Resident* waiting = core_.residents.find(pid);
+    if (waiting == nullptr || waiting->pv.calls != number) return;
+    if (core_.roster.is_alive(waiting->more->call->runs_at)) return;
+    waiting->more->call = std::move(*call);
+    run(*waiting);
+  });
+  for (const auto& [kind, id] : bare) {
+    core_.resolver.resolve({kind, *id}, [one_less, id = id](Pid owner) { *id = owner, one_less(); });
+  }
 }
 
 void Calls::run(Resident& caller) {
@@ -89,9 +125,9 @@ void Calls::run(Resident& caller) {
 void Calls::signal_each(RequestId id, const Call::SignalEach& kill, const Finisher& done) {
   const auto result = std::make_shared<Vproc::CallResult>();
   const auto one_less = after_all(kill.pids.size() + 1, [result, done] { done(*result); });
-  for (const std::uint32_t pid : kill.pids) {
-    core_.signals.kill(id, {Scope::of(Pid{pid}), kill.info}, [result, one_less, pid](Result<> sent) {
-      if (!sent) result->failures[pid] = sent.error();
+  for (const Pid pid : kill.pids) {
+    core_.signals.kill(id, {Scope::of(pid), kill.info}, [result, one_less, pid](Result<> sent) {
+      if (!sent) result->failures[pid.number] = sent.error();
       one_less();
     });
   }

@@ -27,6 +27,7 @@ class Calls {
 
  private:
   Finisher finisher_for(Pid caller, std::uint64_t call);
+  void resolve_and_run(Resident& caller);
   void run(Resident& caller);
   void signal_each(RequestId id, const Call::SignalEach& kill, const Finisher& done);
 

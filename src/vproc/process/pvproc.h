@@ -31,7 +31,7 @@ struct Call {
     Kill request;
   };
   struct SignalEach {
-    std::vector<std::uint32_t> pids;
+    std::vector<Pid> pids;
     SignalInfo info;
   };
   struct SetGroup {
@@ -48,7 +48,7 @@ struct Call {
   struct AskIfOrphaned {};
 
   std::variant<Signal, SetGroup, Migrate, Inspect, AskIfOrphaned, SignalEach> what;
-  Incarnation runs_at;  // If that dies, the caller's node starts the call again.
+  Incarnation runs_at;  // If that is not alive, the caller's node starts the call again.
 };
 
 struct Pvproc {

@@ -24,6 +24,18 @@ bool Resident::is_pinned() const {
          core.children.has_doubts(*this) || core.waves.may_have_refused(*this);
 }
 
+Pgid Resident::kin_group(std::uint32_t number) const {
+  for (const Pgid group : {pv.pgid, group_led_by(pv.pid), pv.parent.pgid}) {
+    if (group.number == number) return group;
+  }
+  if (!children) return {number};
+  if (const ChildTable::Entry* leader = children->find(number)) return group_led_by(leader->child.pid);
+  for (const auto& [unused, entry] : children->entries()) {
+    if (entry.child.pgid.number == number) return entry.child.pgid;
+  }
+  return {number};
+}
+
 NodeId Resident::node() const { return core.roster.here(); }
 
 void Resident::wake() { core.scheduler.wake(*this); }
@@ -94,7 +106,9 @@ void Resident::kill(Scope target, int signal, std::optional<std::uint64_t> value
 void Resident::kill_each(std::vector<std::uint32_t> pids, int signal) {
   if (signal != 0 && !is_signal(signal)) return Calls::finish(*this, {Error::invalid});
   const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, job().uid};
-  core.calls.start(*this, {Call::SignalEach{std::move(pids), info}});
+  Call::SignalEach kill{.info = info};
+  for (const std::uint32_t pid : pids) kill.pids.push_back({pid});
+  core.calls.start(*this, {std::move(kill)});
 }
 
 void Resident::setpgid(std::uint32_t pid, std::uint32_t pgid) {

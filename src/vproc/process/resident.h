@@ -28,6 +28,7 @@ class Resident final : public Vproc, public Runnable {
   Pgid pgid() const override { return pv.pgid; }
   Sid sid() const override { return pv.sid; }
   const Job& job() const override { return *shared_job; }
+  Pgid kin_group(std::uint32_t number) const override;
   NodeId node() const override;
   void wake() override;
   bool must_yield() const override;

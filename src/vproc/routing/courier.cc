@@ -149,7 +149,6 @@ void Courier::found(const std::vector<Scope>& scopes, NodeId node) {
   for (auto& [token, errand] : errands_) {
     const auto process = processes.find(errand.target.number);
     if (!errand.locating || process == processes.end() || !errand.target.matches(process->second)) continue;
-    errand.target = process->second;
     errand.silences = 0;
     dispatch(token, errand, node);
   }

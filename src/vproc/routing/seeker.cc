@@ -14,11 +14,13 @@ constexpr Duration least_gap = 100ms;  // Between one node's broadcasts.
 struct Seeker::Seek {
   static constexpr std::string_view name = "Seek";
   Incarnation asker;
+  Broadcast broadcast;
   std::vector<Scope> scopes;
   std::vector<NodeId> relay_to;
 };
 struct Seeker::Found {
   static constexpr std::string_view name = "Found";
+  Broadcast broadcast;
   std::vector<Scope> scopes;
 };
 
@@ -27,7 +29,7 @@ Seeker::Seeker(Core& core) : core_(core), timer_(core.timers, [this] { broadcast
   core.post.on<Found>([this](Incarnation from, const Found& found) {
     RARE("found without the tracker");
     core_.courier.found(found.scopes, from.node);
-    for (const Scope scope : found.scopes) core_.sweeps.found(scope);
+    core_.resolver.found(found.scopes, from.node, found.broadcast);
   });
 }
 
@@ -38,7 +40,7 @@ void Seeker::seek(Scope scope) {
 
 void Seeker::broadcast() {
   quiet_until_ = core_.timers.now() + least_gap;
-  Seek seek{core_.roster.self(), {wanted_.begin(), wanted_.end()}};
+  Seek seek{core_.roster.self(), ++last_broadcast_, {wanted_.begin(), wanted_.end()}};
   // The tracker that we are going round may not be a suspect yet, and must not be a relay.
   NodeSet doubtful;
   for (const Scope scope : std::exchange(wanted_, {})) {
@@ -56,10 +58,10 @@ void Seeker::broadcast() {
 }
 
 void Seeker::on(const Seek& seek) {
-  const Seek onward{seek.asker, seek.scopes};
+  const Seek onward{seek.asker, seek.broadcast, seek.scopes};
   for (const NodeId node : seek.relay_to) core_.post.send(node, onward);
 
-  Found found;
+  Found found{seek.broadcast};
   for (const Scope scope : seek.scopes) {
     if (scope.kind != Scope::Kind::process) {
       if (const Presence* presence = core_.presences.find_populated(scope))

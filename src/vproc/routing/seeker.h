@@ -12,10 +12,13 @@ struct Core;
 
 class Seeker {
  public:
+  using Broadcast = std::uint64_t;  // Counts this node's.
+
   explicit Seeker(Core& core);
 
-  // Seeks made close together share one broadcast. The courier and the waves hear what is found.
+  // Seeks made close together share one broadcast. The courier and the resolver hear what is found.
   void seek(Scope scope);
+  Broadcast last_broadcast() const { return last_broadcast_; }
 
  private:
   struct Seek;
@@ -25,6 +28,7 @@ class Seeker {
 
   Core& core_;
   absl::btree_set<Scope> wanted_;
+  Broadcast last_broadcast_ = 0;
   Timer timer_;
   Instant quiet_until_;
 };

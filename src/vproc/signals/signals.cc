@@ -35,10 +35,19 @@ Signals::Signals(Core& core)
 void Signals::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
   const auto& [target, info, interrupt] = request;
   if (info.signal > max_signal || target.kind >= Scope::Kind::cluster) return done(fail(Error::invalid));
-  if (target.kind != Scope::Kind::process) return core_.sweeps.signal(id, request, std::move(done));
-  if (target.id.number == init_pid.number) {  // As on Linux, init has no default actions.
+  if (target == Scope::of(init_pid)) {  // As on Linux, init has no default actions.
     return done(info.uid == root_uid ? Result<>() : fail(Error::not_permitted));
   }
+  if (target.id.is_bare() && info.signal != 0) {
+    return core_.resolver.resolve(target,
+                                  [this, id, request = request, done = std::move(done)](Pid owner) mutable {
+                                    request.target.id = owner;
+                                    kill(id, request, std::move(done));
+                                  });
+  }
+  // Even if it has no member now: the tracker may remember how an earlier attempt at this call ended.
+  if (target.kind != Scope::Kind::process) return core_.sweeps.signal(id, request, std::move(done));
+  if (target.id.birth == never_born) return done(fail(Error::no_such_process));
   core_.courier.send(target.id, request::Signal{id, info, interrupt},
                      [done = std::move(done)](const request::Answer& answer, NodeId) {
                        done(answer.error ? fail(*answer.error) : Result<>());

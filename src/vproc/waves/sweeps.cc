@@ -213,24 +213,11 @@ void Sweeps::end_round(Key key, Sweep& sweep) {
 
 // The tracker is silent or recovering. The call must wait for it, but reachable members need not.
 void Sweeps::flood(Key key, Sweep& sweep) {
-  if (sweep.wave.scope.id.birth == 0) {
-    core_.seeker.seek(sweep.wave.scope);
-    return sweep.slow.set(looking_patience);
-  }
   RARE("wave floods the cluster");
   core_.waves.activate(sweep.wave);
   sweep.targets = all_members(core_.roster);
   sweep.flood = core_.echoes.start(sweep.wave, Round::collect, sweep.targets, signal_patience,
                                    gather(key, [](Sweep&) {}));
-}
-
-void Sweeps::found(Scope scope) {
-  for (auto& [key, sweep] : sweeps_) {
-    Scope& wanted = sweep.wave.scope;
-    if (!sweep.slow.is_set() || wanted.kind != scope.kind || !wanted.id.matches(scope.id)) continue;
-    wanted = scope;
-    sweep.slow.set(0ms);
-  }
 }
 
 // A partial listing: whatever the nodes that answer have now.

@@ -23,8 +23,6 @@ class Sweeps {
   void list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done);
   // Finishes a signal whose sender may have died.
   void adopt(const Wave& wave);
-  // The seeker has found which group, session or job has this number.
-  void found(Scope scope);
 
   // For signals that the cluster itself sends.
   RequestId fresh_id();

@@ -93,7 +93,7 @@ void Waves::apply(Active& active) {
   if (wave.purpose == Wave::Purpose::list) {
     // A zombie may be in a group that its parent is not in, but never in another job.
     const Presence* job = presence != nullptr ? core_.presences.find(Scope::of(presence->job->id)) : nullptr;
-    if (job == nullptr && wave.scope.id.birth != 0) return;
+    if (job == nullptr && !wave.scope.id.is_bare()) return;
     for (const Resident* process : job != nullptr ? job->residents : core_.residents.in_order())
       list(active, *process);
     return;

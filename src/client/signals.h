@@ -1,0 +1,12 @@
+// Signals from a client, which may have to repeat the call on another node.
+#pragma once
+
+#include "client/client.h"
+#include "client/process_requests.h"
+
+namespace vproc::client {
+
+// Settles first who a bare number means, so that no attempt, however late, can reach its next owner.
+void send_signal(Client& cluster, SendSignal request, Client::OnAnswer<SendSignal> on_answer);
+
+}  // namespace vproc::client

@@ -1,0 +1,112 @@
+#include "vproc/routing/resolver.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+
+namespace vproc {
+namespace {
+
+constexpr Duration patience = 120ms;  // With the tracker, before asking every node.
+constexpr Duration seek_interval = 600ms;
+
+}  // namespace
+
+struct Resolver::WhoHas {
+  static constexpr std::string_view name = "WhoHas";
+  std::uint64_t token;
+  Scope scope;
+  ViewNumber view;
+};
+struct Resolver::Owner {
+  static constexpr std::string_view name = "Owner";
+  std::uint64_t token;
+  Pid id;
+  NodeId node = no_node;  // For a process: where to try first.
+};
+
+Resolver::Resolver(Core& core) : core_(core), seek_timer_(core.timers, [this] { seek_due(); }) {
+  core.post.on<WhoHas>([this](Incarnation from, const WhoHas& query) { on(from, query, false); });
+  core.post.on<Owner>([this](Incarnation, const Owner& answer) { on(answer); });
+  // The tracker may have changed, and drops the questions that it had put off.
+  core.roster.on_change([this](const ViewChange&) {
+    for (auto& [token, question] : questions_) ask(token, question);
+  });
+}
+
+void Resolver::resolve(Scope scope, Done done) {
+  if (const std::optional<Pid> owner = known_here(scope)) return done(*owner);
+  const std::uint64_t token = ++last_token_;
+  ask(token, questions_[token] = {scope, std::move(done), core_.seeker.last_broadcast()});
+}
+
+// No number is reused while a process, zombie, group, session or job has it.
+std::optional<Pid> Resolver::known_here(Scope scope) const {
+  using enum Scope::Kind;
+  if (!scope.id.is_bare() || scope == Scope::of(init_pid)) return scope.id;
+  if (const Resident* process = core_.residents.find(scope.id)) return process->pv.pid;
+  if (const auto entry = core_.children.find(scope.id)) return entry->child->pid;
+  for (const Scope::Kind kind : {group, session, job}) {
+    if (const Presence* presence = core_.presences.find_populated({kind, scope.id}))
+      return presence->scope.id;
+  }
+  return std::nullopt;
+}
+
+void Resolver::ask(std::uint64_t token, Question& question) {
+  const NodeId tracker = core_.tracker.tracker_of(question.scope.id.origin());
+  core_.post.send(tracker, WhoHas{token, question.scope, core_.roster.view().number}, Urgency::prompt,
+                  Bearing::none());
+  const Duration delay = core_.roster.is_suspect(tracker) ? 0ms : patience;
+  question.seek_at = core_.timers.now() + delay;
+  seek_timer_.set_within(delay);
+}
+
+void Resolver::on(Incarnation from, const WhoHas& query, bool certain) {
+  const bool is_process = query.scope.kind == Scope::Kind::process;
+  Role role = role_of(query.scope.kind);
+  std::optional<Pid> owner = core_.tracker.resolve(query.scope.id, role);
+  if (!owner && is_process) owner = core_.tracker.resolve(query.scope.id, role = Role::parent);
+  if (!owner && !certain) {
+    return core_.tracker.when_settled(query.view, [this, from, query] { on(from, query, true); });
+  }
+  Owner answer{query.token, owner.value_or(Pid{query.scope.id.number, never_born})};
+  if (const auto nodes = is_process ? core_.tracker.holders(answer.id, role) : std::vector<NodeId>();
+      !nodes.empty()) {
+    answer.node = nodes.front();
+  }
+  core_.post.send(from, answer, Urgency::prompt, Bearing::none());
+}
+
+void Resolver::on(const Owner& answer) {
+  if (answer.id.is_bare()) return;
+  const auto question = questions_.extract(answer.token);
+  if (!question) return;
+  if (is_valid(answer.node)) core_.courier.remember(answer.id, answer.node);
+  question.mapped().done(answer.id);
+}
+
+void Resolver::seek_due() {
+  const Instant now = core_.timers.now();
+  for (auto& [token, question] : questions_) {
+    if (question.seek_at <= now) {
+      core_.seeker.seek(question.scope);
+      question.seek_at = now + seek_interval;
+    }
+    seek_timer_.set_within(std::max<Duration>(question.seek_at - now, 2ms));
+  }
+}
+
+void Resolver::found(const std::vector<Scope>& scopes, NodeId node, Seeker::Broadcast broadcast) {
+  absl::flat_hash_map<std::uint32_t, Pid> owners;
+  for (const Scope scope : scopes) owners[scope.id.number] = scope.id;
+  std::vector<Owner> answers;
+  for (const auto& [token, question] : questions_) {
+    const auto owner = owners.find(question.scope.id.number);
+    if (owner == owners.end() || broadcast <= question.asked_after) continue;
+    RARE("number is resolved without the tracker");
+    answers.push_back({token, owner->second, question.scope.kind == Scope::Kind::process ? node : no_node});
+  }
+  for (const Owner& answer : answers) on(answer);
+}
+
+}  // namespace vproc
