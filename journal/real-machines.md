@@ -139,5 +139,5 @@ nodes one by one to c143d0d. Every command worked as written, and the job then c
 
 Two things surprised us, and the guide now says them. A new node got none of the old work, since no node was crowded. And `vp nodes` showed a node's old count of processes just after its drain.
 
-**Not tried:** the machines had no running systemd, so we ran each unit's `ExecStart` by hand, and only checked the units with `systemd-analyze verify`. The plan was made elsewhere, by IP address, and
+**Not tried:** the machines had no running systemd, so we ran each unit's `ExecStart` by hand, and tried the units later, [in containers](review.md). The plan was made elsewhere, by IP address, and
 the added machines were set up from another machine's plan, not from its `/etc/vproc`. The new etcd member was on the same machine. We did not change the secret, use `--replace-coordinators`, or mix protocol versions.

@@ -100,13 +100,12 @@ class Demo:
         show(f"... {outcomes['ok']:,} moved in {took * 1000:.0f} ms")
 
     def kill_a_node(self):
-        """It is first cleared of parents, so that every lost worker has one to collect it."""
+        """It is first cleared of all but workers, so that each has a parent left to collect it."""
         rows = self.processes()
         home = next(row["origin"] for row in rows if row["pid"] == self.job)
         victim = collections.Counter(row["node"] for row in rows if row["node"] != home).most_common(1)[0][0]
-        parents = {row["ppid"] for row in rows}
         for row in rows:
-            if row["node"] == victim and row["pid"] in parents:
+            if row["node"] == victim and row["command"] != WORKER:
                 self.vp("migrate", row["pid"], home, quiet=True)
         doomed = [row["pid"] for row in self.processes() if (row["node"], row["command"]) == (victim, WORKER)]
         heading(f"Kill node {victim}, which runs {len(doomed)} of the workers. Nobody is told")

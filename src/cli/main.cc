@@ -34,10 +34,14 @@ void print_overview(std::FILE* to) {
 Environment:
   VP_CLUSTER   The cluster's folder. Each user has a default.
   VP_NODE      The node to talk to. Otherwise any live one serves.
+  VP_TICKET    A file from 'vp cluster ticket', on a machine that has no node.
 
 Exit status: 0 success, 1 a final "no", 2 usage, 75 try again.
 
-To begin: vp cluster up --nodes 4 && vp run -c 'whereami & whereami & wait'
+Examples:
+  $ vp cluster up --nodes 4
+  $ vp run -c 'whereami & whereami & wait'
+
 Run 'vp COMMAND --help' for a command's options.
 )");
 }

@@ -147,9 +147,9 @@ Ctrl-C sends SIGINT once to every process of the job. What is left after the gra
 Ctrl-C, gets SIGKILL. SIGTERM and SIGHUP do likewise. Ctrl-Z stops the whole job, and fg continues it.
 
 Examples:
-  vp run shot.sh 1 100 200
-  vp run -c 'for i in 1 2 3; do whereami & done; wait'
-  vp run --detach python3 render.py)");
+  $ vp run shot.sh 1 100 200
+  $ vp run -c 'for i in 1 2 3; do whereami & done; wait'
+  $ vp run --detach python3 render.py)");
   return [options, &app] { return run(*options, app.remaining()); };
 });
 

@@ -25,6 +25,14 @@ Outcome<std::optional<Passport>> saved_passport() {
   return passport;
 }
 
+// A service leaves its folder behind when it stops, and may be only restarting.
+Refusal absence_of_nodes(const Directory& directory) {
+  if (std::error_code ignored; directory.folder() == system_folder && exists(directory.folder(), ignored))
+    return {true, "this machine's node is not running; see `systemctl status vpd`"};
+  return {false, fmt::format("no cluster is running in {}; start one with `vp cluster up`, or set VP_CLUSTER",
+                             own_cluster_folder().native())};
+}
+
 }  // namespace
 
 class Dialer::Search {
@@ -158,11 +166,7 @@ tl::expected<Dialed, Refusal> Dialer::connect(const DialOptions& options) {
     passport_ = std::move(*saved);
   }
   if (!passport_ && !(options.node && directory_.find(*options.node))) {
-    if (directory_.nodes().empty()) {
-      return tl::unexpected(Refusal{
-          false, fmt::format("no cluster is running in {}; start one with `vp cluster up`, or set VP_CLUSTER",
-                             own_cluster_folder().native())});
-    }
+    if (directory_.nodes().empty()) return tl::unexpected(absence_of_nodes(directory_));
     if (options.node) {  // It may be on another machine, to which a node of this one can introduce us.
       const DialOptions any{.timeout = options.timeout, .wants_passport = true};
       if (auto introduction = Search(*this, any).run(); !introduction) return introduction;

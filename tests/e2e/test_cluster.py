@@ -125,6 +125,11 @@ class Lifecycle(FolderTest):
             eventually(lambda: cluster.ask("nodes")[2]["state"] == "down", "the node to be down")
         self.assert_job_outlives(cluster, 3, stop, node=1)
 
+    def test_a_plan_refuses_a_name_that_means_loopback_on_one_machine_of_several(self):
+        done = self.folder("cluster").vp("cluster", "plan", "farm", "192.0.2.1", "localhost", "192.0.2.3")
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("localhost means", done.stderr)
+
     def test_a_bad_configuration_names_its_line(self):
         config = self.scratch / "node.toml"
         config.write_text('node = 1\nadress = "127.0.0.1:7400"\n')

@@ -31,7 +31,8 @@ class Package(unittest.TestCase):
         self.assertIn("libssl3", self.shell(f"dpkg-deb --field {self.deb} Depends"))
 
     def test_each_command_has_a_manual(self):
-        for page, word in (("vp", "drain"), ("vp-kill", "request"), ("vp-cluster", "partition"), ("vpd", "config"), ("vsh", "whereami")):
+        for page, word in (("vp", "drain"), ("vp-kill", "request"), ("vp-cluster", "partition"), ("vp-cluster-up", "transport"),
+                           ("vpd", "config"), ("vsh", "whereami")):
             self.assertIn(word, gzip.decompress((self.root / f"usr/share/man/man1/{page}.1.gz").read_bytes()).decode())
 
     def test_bash_completes_commands_and_options(self):

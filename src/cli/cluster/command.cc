@@ -114,7 +114,9 @@ Action plan(CLI::App& app) {
     return status_of(write_plan(parent->as<std::string>(), *options).map([&] {
       fmt::print(
           "Copy each folder in {} to its machine, keeping file modes. Then, on all machines at once:\n"
-          "  VP_CLUSTER=THE_COPY vp cluster up\n",
+          "  VP_CLUSTER=THE_COPY vp cluster up\n"
+          "or, with the Debian package and systemd:\n"
+          "  vpd-setup THE_COPY\n",
           parent->as<std::string>());
     }));
   };

@@ -72,6 +72,16 @@ Outcome<std::vector<std::string>> hosts_of(const std::vector<std::string>& machi
     if (std::ranges::count(hosts, host) != 0) return failure(fmt::format("{} is named twice", host));
     hosts.push_back(host);
   }
+  // Debian's /etc/hosts gives a machine's own name the address 127.0.1.1.
+  const auto is_loopback = [](const std::string& host) {
+    return host.starts_with("127.") || host == "[::1]";
+  };
+  const auto own = std::ranges::find_if(hosts, is_loopback);
+  if (own != hosts.end() && !std::ranges::all_of(hosts, is_loopback)) {
+    return failure(
+        fmt::format("{} means {} here, which other machines cannot call: give its IP address instead",
+                    machines[own - hosts.begin()], *own));
+  }
   return hosts;
 }
 

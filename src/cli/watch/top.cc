@@ -85,13 +85,16 @@ void draw_nodes(Screen& screen, std::vector<NodeRow> nodes, std::size_t skipped)
 }
 
 void draw_jobs(Screen& screen, const std::vector<Farm::Job>& jobs, std::size_t skipped) {
-  static constexpr std::string_view columns = "{:>10} {:<8.8} {:>7} {:>6} {:>5} {:>8} {:<10} {}";
-  screen.heading(fmt::format(columns, "JOB", "USER", "PROCS", "RUN", "NODES", "TIME", "STATE", "COMMAND"));
+  static constexpr std::string_view columns = "{:>10} {:<8.8} {:>7} {:>6} {:>5} {:>8} {:<{}} {}";
+  std::size_t state_width = 10;
+  for (const Farm::Job& job : jobs) state_width = std::max(state_width, job.state.size());
+  screen.heading(
+      fmt::format(columns, "JOB", "USER", "PROCS", "RUN", "NODES", "TIME", "STATE", state_width, "COMMAND"));
   for (std::size_t i = skipped; i < jobs.size() && screen.rows_left() > 0; ++i) {
     const Farm::Job& job = jobs[i];
     const std::string time = fmt::format("{}:{:02}", job.age / 1min, job.age.count() % 60);
     screen.line(fmt::format(columns, job.id, job.user, job.share.processes, job.share.running,
-                            job.share.nodes, time, job.state, job.command),
+                            job.share.nodes, time, job.state, state_width, job.command),
                 job.failed ? bad : plain, job.ended ? A_DIM : A_NORMAL);
   }
 }
