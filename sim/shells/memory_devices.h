@@ -9,11 +9,17 @@
 namespace vproc::sim {
 
 struct MemoryDevices final : ClientDevices {
-  OrErrno<std::string> read(Channel, std::size_t limit) override {
-    if (input.empty() && !is_input_closed) return tl::unexpected(EAGAIN);
+  OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) override {
+    if (!probe(channel)) return tl::unexpected(EAGAIN);
+    if (until == Until::newline) limit = std::min(limit - 1, input.find('\n')) + 1;
     std::string data = input.substr(0, limit);
     input.erase(0, limit);
     return data;
+  }
+
+  OrErrno<bool> probe(Channel) override {
+    if (input.empty() && !is_input_closed) return tl::unexpected(EAGAIN);
+    return input.empty();
   }
 
   OrErrno<std::size_t> write(Channel channel, std::string_view data) override {

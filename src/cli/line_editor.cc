@@ -92,15 +92,15 @@ bool LineEditor::can_edit(Channel channel) {
   return (modes().local & (ICANON | ECHO)) == (ICANON | ECHO);
 }
 
-OrErrno<std::string> LineEditor::read(Channel channel, std::size_t limit) {
+OrErrno<std::string> LineEditor::read(Channel channel, std::size_t limit, Until until) {
   if (state_ == State::idle && can_edit(channel)) {
     // A whole line that was typed ahead has been echoed already, and needs no editing.
-    auto ahead = StandardDevices::read(channel, max_line);
+    auto ahead = StandardDevices::read(channel, max_line, Until::any);
     if (ahead) enter(std::move(*ahead));
     if (!ahead && ahead.error() != EAGAIN) return ahead;
     if (!ahead) state_ = State::wanted;
   }
-  if (state_ == State::idle) return StandardDevices::read(channel, limit);
+  if (state_ == State::idle) return StandardDevices::read(channel, limit, until);
   if (state_ != State::entered) return tl::unexpected(EAGAIN);
 
   // As from any terminal, a read gives one line, though several may have been pasted at once.
@@ -166,7 +166,7 @@ std::optional<wchar_t> LineEditor::await_key() {
       hooks_.wait();
       continue;
     }
-    const auto byte = StandardDevices::read(Channel::input, 1);
+    const auto byte = StandardDevices::read(Channel::input, 1, Until::any);
     may_have_key_ = byte || byte.error() != EAGAIN;
     if (!may_have_key_) continue;
     if (!byte || byte->empty()) return std::nullopt;

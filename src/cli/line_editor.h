@@ -21,7 +21,7 @@ class LineEditor : public StandardDevices {
   LineEditor(boost::asio::io_context& loop, Hooks hooks);
   ~LineEditor() override;
 
-  OrErrno<std::string> read(Channel channel, std::size_t limit) override;
+  OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) override;
   OrErrno<std::size_t> write(Channel channel, std::string_view data) override;
 
   // libedit cannot be driven by events, so it drives: call `edit_line` from outside the loop, and it runs

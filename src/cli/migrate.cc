@@ -112,7 +112,7 @@ int move_one(client::Client& cluster, const Migrate& move) {
 // Takes a line from `text`, reading more as needed. EAGAIN if none has come yet; empty at the end.
 OrErrno<std::string> next_line(StandardDevices& input, std::string& text) {
   while (text.find('\n') == std::string::npos && text.size() <= max_line) {
-    const auto more = input.read(Channel::input, 4096);
+    const auto more = input.read(Channel::input, 4096, Until::any);
     if (!more) return more;
     if (more->empty()) return std::exchange(text, {});
     text += *more;

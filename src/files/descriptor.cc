@@ -47,8 +47,7 @@ ssize_t Descriptor::transfer(Direction direction, char* bytes, std::size_t size)
     has_nowait_ = false;
   }
   if (!is_storage() && (fcntl(fd_, F_GETFL) & O_NONBLOCK) == 0) {
-    pollfd wanted{fd_, static_cast<short>(in ? POLLIN : POLLOUT), 0};
-    if (poll(&wanted, 1, 0) <= 0) return errno = EAGAIN, -1;
+    if (!probe(direction)) return errno = EAGAIN, -1;
     if (!in) size = std::min<std::size_t>(size, PIPE_BUF);  // All the room that POLLOUT promises.
   }
   const ssize_t count = in ? ::read(fd_, bytes, size) : ::write(fd_, bytes, size);
@@ -86,6 +85,12 @@ OrErrno<std::size_t> Descriptor::write(std::string_view data) {
   const ssize_t count = transfer(Direction::out, const_cast<char*>(data.data()), data.size());
   if (count < 0) return last_error();
   return count;
+}
+
+OrErrno<bool> Descriptor::probe(Direction direction) const {
+  pollfd wanted{fd_, static_cast<short>(direction == Direction::in ? POLLIN : POLLOUT), 0};
+  if (poll(&wanted, 1, 0) <= 0) return tl::unexpected(EAGAIN);
+  return (wanted.revents & POLLERR) != 0 || (wanted.revents & wanted.events) == 0;
 }
 
 // Asio sets O_NONBLOCK on whatever it waits for, so it is given an epoll set that holds the descriptor.

@@ -79,9 +79,7 @@ void RealFile::locate(FileCallback<FilePlace> done) {
 }
 
 OrErrno<bool> RealFile::probe(Direction direction) {
-  pollfd wanted{descriptor_->fd(), static_cast<short>(direction == Direction::in ? POLLIN : POLLOUT), 0};
-  if (poll(&wanted, 1, 0) <= 0) return tl::unexpected(EAGAIN);
-  return (wanted.revents & POLLERR) != 0 || (wanted.revents & wanted.events) == 0;
+  return descriptor_->probe(direction);
 }
 
 void RealFile::watch(Direction direction, std::function<void()> ready) {

@@ -61,9 +61,14 @@ StandardDevices::StandardDevices(boost::asio::io_context& loop, std::function<vo
 
 StandardDevices::~StandardDevices() { restore_terminal(); }
 
-OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit) {
+OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, Until until) {
   auto& device = state_->device(channel);
-  return state_->watch_if_blocked(device, Direction::in, device.descriptor.read(limit));
+  return state_->watch_if_blocked(device, Direction::in, device.descriptor.read(limit, until));
+}
+
+OrErrno<bool> StandardDevices::probe(Channel channel) {
+  auto& device = state_->device(channel);
+  return state_->watch_if_blocked(device, Direction::in, device.descriptor.probe(Direction::in));
 }
 
 OrErrno<std::size_t> StandardDevices::write(Channel channel, std::string_view data) {

@@ -22,7 +22,8 @@ class StandardDevices : public ClientDevices {
   // After being continued: gives the terminal the job's modes again.
   void resume_terminal();
 
-  OrErrno<std::string> read(Channel channel, std::size_t limit) override;
+  OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) override;
+  OrErrno<bool> probe(Channel channel) override;
   OrErrno<std::size_t> write(Channel channel, std::string_view data) override;
   bool is_terminal(Channel channel) const override;
   TerminalModes modes() override;

@@ -41,7 +41,7 @@ class ClientStreams::Home {
     send_frame();
   }
 
-  void discard_input() { input_of(Channel::terminal) = {}; }
+  void discard_input() { typed_ = {}; }
 
  private:
   friend class ClientStreams;
@@ -103,7 +103,7 @@ class ClientStreams::Home {
     return std::visit(Overloaded{[&](const Read& op) { return read(channel, op); },
                                  [&](const Write& op) { return write(channel, op.data); },
                                  [&](const Await& op) {
-                                   return op.direction == Direction::in ? await_input(channel, chunk_size)
+                                   return op.direction == Direction::in ? await_input(channel)
                                                                         : await_room(channel);
                                  },
                                  [&](const Seek&) { return Answer{.error = ESPIPE}; },
@@ -124,27 +124,39 @@ class ClientStreams::Home {
     return std::holds_alternative<SetForeground>(op) || std::holds_alternative<SetModes>(op);
   }
 
-  Input& input_of(Channel channel) { return devices_.is_terminal(channel) ? typed_ : input_; }
-
-  Answer await_input(Channel channel, std::size_t limit) {
-    Input& input = input_of(channel);
-    if (input.bytes.empty() && !input.is_at_end) {
-      if (devices_.is_terminal(channel)) flush();  // The prompt comes before the echo of its answer.
-      const auto data = devices_.read(channel, limit);
-      was_empty_ |= !data && data.error() == EAGAIN;
-      if (!data) return {.error = data.error()};
-      input.bytes.push(*data);
-      input.is_at_end = data->empty();
-    }
-    return {.count = input.is_at_end};
+  // Invariant: only a terminal is read ahead, and by one line. What the job leaves of any other input is
+  // there for the command that comes after the client.
+  Answer await_input(Channel channel) {
+    if (devices_.is_terminal(channel)) return await_typing(channel, chunk_size);
+    const auto is_over = devices_.probe(channel);
+    return is_over ? Answer{.count = *is_over} : no_input(is_over.error());
   }
 
   Answer read(Channel channel, const Read& op) {
-    if (Answer ready = await_input(channel, op.until == Until::any ? op.limit : chunk_size); ready.error != 0)
+    if (!devices_.is_terminal(channel)) {
+      auto data = devices_.read(channel, std::min<std::size_t>(op.limit, chunk_size), op.until);
+      return data ? Answer{.data = std::move(*data)} : no_input(data.error());
+    }
+    if (Answer ready = await_typing(channel, op.until == Until::any ? op.limit : chunk_size); ready.error != 0)
       return ready;
-    Input& input = input_of(channel);
-    input.is_at_end = false;
-    return {.data = input.bytes.take(op.limit, op.until)};
+    typed_.is_at_end = false;
+    return {.data = typed_.bytes.take(op.limit, op.until)};
+  }
+
+  Answer await_typing(Channel channel, std::size_t limit) {
+    if (typed_.bytes.empty() && !typed_.is_at_end) {
+      flush();  // The prompt comes before the echo of its answer.
+      const auto data = devices_.read(channel, limit, Until::any);
+      if (!data) return no_input(data.error());
+      typed_.bytes.push(*data);
+      typed_.is_at_end = data->empty();
+    }
+    return {.count = typed_.is_at_end};
+  }
+
+  Answer no_input(int error) {
+    was_empty_ |= error == EAGAIN;
+    return {.error = error};
   }
 
   Answer await_room(Channel channel) {
@@ -234,7 +246,7 @@ class ClientStreams::Home {
   absl::btree_set<Incarnation> waiting_;
   bool was_empty_ = false, was_full_ = false;  // Why they wait.
 
-  Input input_, typed_;
+  Input typed_;
   std::deque<Output> output_;
   std::size_t queued_ = 0;
   std::array<int, 4> errors_{};  // By channel. After one, nothing more is written there.

@@ -30,7 +30,9 @@ class ClientDevices {
 
   // Asked only when a process is reading. Nothing read means the end of the file, and on a terminal more
   // may follow it. After EAGAIN, here or in `write`, call ClientStreams::on_ready when it is worth retrying.
-  virtual OrErrno<std::string> read(Channel channel, std::size_t limit) = 0;
+  virtual OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) = 0;
+  // For poll, and takes nothing. EAGAIN if a read would give that; otherwise whether the writer has gone.
+  virtual OrErrno<bool> probe(Channel channel) = 0;
   virtual OrErrno<std::size_t> write(Channel channel, std::string_view data) = 0;
 
   virtual bool is_terminal(Channel /*channel*/) const { return false; }

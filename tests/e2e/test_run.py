@@ -71,6 +71,15 @@ class Run(ClusterTest):
             self.run_text('read a; read b; echo "$b $a"', input=None, capture_output=False, stdin=stdin, stdout=stdout)
         self.assertEqual(log.read_text(), "before\ntwo one\n")
 
+    def test_a_job_takes_only_the_input_that_it_reads(self):
+        poll = "python3 -c 'import select; select.select([0], [], [])'"
+        script = f"'{VP}' run -c 'read x; echo got $x'; '{VP}' run {poll}; cat"
+        (self.cluster.files / "lines").write_text("a\nb\nc\n")
+        for command in (f"cat lines | {{ {script}; }}", f"{{ {script}; }} <lines"):
+            output = subprocess.check_output(["sh", "-c", command], text=True, cwd=self.cluster.files,
+                                             env=self.cluster.environment())
+            self.assertEqual(output, "got a\nb\nc\n")
+
     def test_a_job_that_reads_nothing_takes_no_input(self):
         done = subprocess.run(["sh", "-c", f"'{VP}' run -c true; cat"], input="kept\n", text=True,
                               capture_output=True, env=self.cluster.environment())
