@@ -24,7 +24,7 @@ class Descriptor {
   std::uint32_t type() const { return type_; }
 
   // EAGAIN where they would wait for another process. They do wait for a disk.
-  OrErrno<std::string> read(std::size_t limit, Until until);
+  OrErrno<std::string> read(std::size_t limit, Until until = Until::any);
   OrErrno<std::size_t> write(std::string_view data);
   OrErrno<bool> probe(Direction direction) const;  // As File::probe.
 

@@ -3,19 +3,30 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
+#include <fstream>
 
 namespace vproc::files {
 namespace {
+
+bool holds_lock(int fd) {
+  std::ifstream info(fmt::format("/proc/self/fdinfo/{}", fd));
+  for (std::string line; std::getline(info, line);) {
+    if (line.starts_with("lock:")) return true;
+  }
+  return false;
+}
 
 OrErrno<FilePlace> place_of(int fd) {
   struct stat status {};
   if (fstat(fd, &status) != 0) return last_error();
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return tl::unexpected(ESPIPE);
   if (status.st_nlink == 0) return tl::unexpected(ENOENT);
+  if (holds_lock(fd)) return tl::unexpected(EBUSY);
   std::error_code error;
   const auto path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), error);
   if (error) return tl::unexpected(error.value());
@@ -74,13 +85,20 @@ void RealFile::seek(std::int64_t offset, int whence, FileCallback<std::uint64_t>
       std::move(done));
 }
 
+void RealFile::lock(int how, FileCallback<void> done) {
+  in_turn(
+      [=](Descriptor& file) -> OrErrno<void> {
+        if (flock(file.fd(), how | LOCK_NB) != 0) return last_error();
+        return {};
+      },
+      std::move(done));
+}
+
 void RealFile::locate(FileCallback<FilePlace> done) {
   in_turn([](Descriptor& file) { return place_of(file.fd()); }, std::move(done));
 }
 
-OrErrno<bool> RealFile::probe(Direction direction) {
-  return descriptor_->probe(direction);
-}
+OrErrno<bool> RealFile::probe(Direction direction) { return descriptor_->probe(direction); }
 
 void RealFile::watch(Direction direction, std::function<void()> ready) {
   watches_[static_cast<int>(direction)] =

@@ -18,6 +18,7 @@ class RealFile final : public File, public std::enable_shared_from_this<RealFile
   void read(std::size_t limit, Until until, FileCallback<std::string> done) override;
   void write(std::string data, FileCallback<std::size_t> done) override;
   void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) override;
+  void lock(int how, FileCallback<void> done) override;
   OrErrno<bool> probe(Direction direction) override;
   void watch(Direction direction, std::function<void()> ready) override;
   void locate(FileCallback<FilePlace> done) override;

@@ -100,18 +100,18 @@ class ClientStreams::Home {
   Answer perform(ClientRequest& request) {
     const Channel channel = request.channel;
     if (is_barred(request)) return {.background = true};
-    return std::visit(Overloaded{[&](const Read& op) { return read(channel, op); },
-                                 [&](const Write& op) { return write(channel, op.data); },
-                                 [&](const Await& op) {
-                                   return op.direction == Direction::in ? await_input(channel)
-                                                                        : await_room(channel);
-                                 },
-                                 [&](const Seek&) { return Answer{.error = ESPIPE}; },
-                                 [&](const auto& op) {
-                                   return devices_.is_terminal(channel) ? control(op)
-                                                                        : Answer{.error = ENOTTY};
-                                 }},
-                      request.operation);
+    return std::visit(
+        Overloaded{[&](const Read& op) { return read(channel, op); },
+                   [&](const Write& op) { return write(channel, op.data); },
+                   [&](const Await& op) {
+                     return op.direction == Direction::in ? await_input(channel) : await_room(channel);
+                   },
+                   [&](const Seek&) { return Answer{.error = ESPIPE}; },
+                   [&](const Lock&) { return Answer{.error = ENOLCK}; },
+                   [&](const auto& op) {
+                     return devices_.is_terminal(channel) ? control(op) : Answer{.error = ENOTTY};
+                   }},
+        request.operation);
   }
 
   // POSIX, "Terminal Access Control".
@@ -137,7 +137,8 @@ class ClientStreams::Home {
       auto data = devices_.read(channel, std::min<std::size_t>(op.limit, chunk_size), op.until);
       return data ? Answer{.data = std::move(*data)} : no_input(data.error());
     }
-    if (Answer ready = await_typing(channel, op.until == Until::any ? op.limit : chunk_size); ready.error != 0)
+    if (Answer ready = await_typing(channel, op.until == Until::any ? op.limit : chunk_size);
+        ready.error != 0)
       return ready;
     typed_.is_at_end = false;
     return {.data = typed_.bytes.take(op.limit, op.until)};

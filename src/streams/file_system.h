@@ -1,6 +1,7 @@
 // A node's files, as the deciding code sees them. src/files has the real thing.
 #pragma once
 
+#include <cerrno>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -49,12 +50,13 @@ class File {
   virtual void read(std::size_t limit, Until until, FileCallback<std::string> done) = 0;
   virtual void write(std::string data, FileCallback<std::size_t> done) = 0;
   virtual void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) = 0;
+  virtual void lock(int /*how*/, FileCallback<void> done) { done(tl::unexpected(ENOLCK)); }  // flock
   // EAGAIN if a read or write would give that now. Otherwise, whether the other end is closed.
   virtual OrErrno<bool> probe(Direction /*direction*/) { return false; }
   // After EAGAIN: calls `ready` once, later, when it is worth trying again. Replaces the last for
   // `direction`.
   virtual void watch(Direction direction, std::function<void()> ready) = 0;
-  // Fails for what cannot be opened anew, such as a FIFO or a deleted file.
+  // Fails for what cannot be opened anew, such as a FIFO, a deleted file or a locked one.
   virtual void locate(FileCallback<FilePlace> done) = 0;
 
   virtual std::uint32_t type() const = 0;  // The S_IFMT bits.

@@ -49,6 +49,7 @@ Io Io::await(Stream stream, Direction direction) { return Io({Await{direction}},
 Io Io::seek(Stream stream, std::int64_t offset, int whence) {
   return Io({Seek{offset, whence}}, std::move(stream));
 }
+Io Io::lock(Stream stream, int how) { return Io({Lock{how}}, std::move(stream)); }
 
 Io Io::open(std::string path, int flags, std::uint32_t mode, const Descriptors& descriptors) {
   Stream alias = take_alias(path, descriptors);

@@ -50,6 +50,8 @@ class Io {
   // `count` is 1 if that is because the other end is closed.
   static Io await(Stream stream, Direction direction);
   static Io seek(Stream stream, std::int64_t offset, int whence);
+  // flock, with LOCK_SH, LOCK_EX or LOCK_UN.
+  static Io lock(Stream stream, int how);
 
   // Paths are absolute, and `mode` has had the umask applied. /dev/stdin, /dev/stdout, /dev/stderr and
   // /dev/fd/N name entries of `descriptors`; /dev/tty is the job's terminal.

@@ -31,6 +31,9 @@ struct Seek {
   std::int64_t offset = 0;
   int whence = 0;
 };
+struct Lock {  // flock, which belongs to the open file and so can be held only by its home.
+  int how = 0;
+};
 struct AwaitWriter {};  // The second half of opening a FIFO.
 struct GetTerminal {};
 struct SetForeground {
@@ -48,7 +51,7 @@ struct Keep {  // For a client: another node may repeat this request of ours, at
   Ticket ticket = 0;
 };
 using Operation = std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
-                               SetWindow, HangUp, Keep>;
+                               SetWindow, HangUp, Keep, Lock>;
 
 // A home answers every request at once. With EAGAIN or `background` it has done nothing, and will tell the
 // asking node when to try again.

@@ -4,7 +4,7 @@ import itertools
 import os
 import unittest
 
-from harness import ClusterTest
+from harness import ClusterTest, eventually
 
 
 class Streams(ClusterTest):
@@ -45,9 +45,29 @@ class Streams(ClusterTest):
         output = self.cluster.must("run", "-c", script, input="one\ntwo\nthree\nfour\n")
         self.assertEqual(output, "two\none three\nfour\n")
 
+    def test_a_lock_taken_from_another_node_is_a_lock_on_the_file(self):
+        script = """exec 8>lock 9>lock; migrate $(($(whereami) % 2 + 1))
+            flock 8; flock -n lock true; echo $?; flock -n 9; echo $?
+            { flock 9; echo taken; } & sleep 0.3; echo released; flock -u 8; wait
+            python3 -c 'import fcntl; fcntl.lockf(9, fcntl.LOCK_EX)' 2>&1 | tail -1"""
+        self.assertEqual(self.cluster.must("run", "--place", "here", "-c", script).splitlines(),
+                         ["1", "1", "released", "taken", "OSError: [Errno 37] No locks available"])
+
 
 class Drain(ClusterTest):
     nodes = 5
+
+    def test_a_locked_file_stays_until_it_is_unlocked(self):
+        self.addCleanup(self.cluster.must, "undrain", 4)
+        client = self.start("run", "--place", "here", "-c", """migrate 4; exec 9>held; flock 9; echo locked
+            read go; flock -n held true; echo $?; flock -u 9; echo free; read go""", node=1)
+        client.expect("locked\n")
+        refusal = self.cluster.vp("drain", 4, node=1)
+        self.assertEqual(refusal.returncode, 1)
+        self.assertIn("held of job", refusal.stderr)
+        client.send("go\n")
+        client.expect("1\nfree\n")
+        eventually(lambda: self.cluster.vp("drain", 4, node=1).returncode == 0, "the drain")
 
     def test_a_pipe_and_a_file_outlive_the_drained_node_that_made_them(self):
         client = self.start("run", "-c", """migrate 5; exec 3>kept 4>&1; echo one >&3

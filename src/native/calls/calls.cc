@@ -50,7 +50,7 @@ Task handle(Syscall& call) {
     case SYS_capset: return with_capability_header(call);
     case SYS_clock_gettime:
     case SYS_clock_getres: return with_cpu_clock(call);
-    case SYS_fcntl: return owner_of_file(call);
+    case SYS_fcntl: return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
     case SYS_kill:
     case SYS_rt_sigqueueinfo: return kill(call);
@@ -81,6 +81,7 @@ Task handle(Syscall& call) {
     case SYS_writev:
     case SYS_pwritev2: return write(call);
     case SYS_lseek: return lseek(call);
+    case SYS_flock: return flock(call);
     case SYS_vmsplice: return splice(call, {0, 0});
     case SYS_sendfile:
     case SYS_tee: return splice(call, {0, 1});

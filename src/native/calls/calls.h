@@ -45,6 +45,9 @@ Task poll(Syscall& call);
 Task read(Syscall& call);
 Task write(Syscall& call);
 Task lseek(Syscall& call);
+Task flock(Syscall& call);
+bool is_record_lock(const Syscall& call);
+Task lock_record(Syscall& call);
 Task splice(Syscall& call, std::array<int, 2> descriptor_arguments);
 bool is_short_write(const Tracee& tracee, const Registers& registers);
 

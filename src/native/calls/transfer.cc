@@ -1,10 +1,12 @@
 // Reads and writes on a proxy are made on its stream. Those on any other descriptor are left to the kernel.
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
+#include "native/trace/filter.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -62,6 +64,12 @@ class Buffers {
 
 std::shared_ptr<Proxy> proxy_in(const Syscall& call, int index = 0) {
   return call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(index));
+}
+
+std::shared_ptr<Proxy> file_proxy_in(const Syscall& call) {
+  auto proxy = proxy_in(call);
+  const std::uint32_t type = proxy ? call.process.services().streams.type_of(proxy->stream()) : 0;
+  return type == S_IFREG || type == S_IFDIR ? proxy : nullptr;
 }
 
 bool has_offset(const Syscall& call) {
@@ -139,12 +147,33 @@ bool is_short_write(const Tracee& tracee, const Registers& registers) {
 }
 
 Task lseek(Syscall& call) {
-  const auto proxy = proxy_in(call);
-  if (proxy == nullptr || call.process.services().streams.type_of(proxy->stream()) != S_IFREG) co_return;
+  const auto proxy = file_proxy_in(call);
+  if (proxy == nullptr) co_return;
   IoResult result;
   co_await call.perform(Io::seek(proxy->stream(), static_cast<std::int64_t>(call.arg(1)), call.int_arg(2)),
                         false, result);
   call.answer(result.error != 0 ? failure(result.error) : static_cast<long>(result.count));
+}
+
+// Left to the kernel, this would lock the proxy, and keep nobody out of the file.
+Task flock(Syscall& call) {
+  const auto proxy = file_proxy_in(call);
+  if (proxy == nullptr) co_return;
+  Io io = Io::lock(proxy->stream(), call.int_arg(1) & ~LOCK_NB);
+  if ((call.int_arg(1) & LOCK_NB) != 0) io = std::move(io).without_waiting();
+  IoResult result;
+  co_await call.perform(std::move(io), false, result);
+  call.answer(failure(result.error));
+}
+
+bool is_record_lock(const Syscall& call) {
+  return std::ranges::count(record_lock_commands, call.int_arg(1)) != 0;
+}
+
+// A record lock is the process's, and the file's home cannot hold one for it.
+Task lock_record(Syscall& call) {
+  if (file_proxy_in(call) != nullptr) call.fail(ENOLCK);
+  co_return;
 }
 
 // Programs take EINVAL to mean that they should read and write instead.

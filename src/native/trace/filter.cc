@@ -121,7 +121,8 @@ void trap_processes(Rules& rules) {
 void trap_streams(Rules& rules) {
   rules.trap({SYS_read, SYS_readv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwritev2, SYS_lseek, SYS_sendfile,
               SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6,
-              SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});
+              SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_flock});
+  for (const int command : record_lock_commands) rules.trap({SYS_fcntl}, {int_is(1, command)});
 }
 
 void trap_terminal(Rules& rules) {

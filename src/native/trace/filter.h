@@ -1,8 +1,10 @@
 // The seccomp filter, which says which calls stop for the daemon. The rest run at full speed.
 #pragma once
 
+#include <fcntl.h>
 #include <linux/filter.h>
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -11,9 +13,12 @@ namespace vproc::native {
 // A program and its descendants keep the level that it started with. Each level includes those before it.
 enum class TrapLevel : std::uint8_t {
   processes,  // Calls that take or give a PID, and those that a move must know about.
-  streams,    // Reads, writes and polls: for a program that holds a stream of the cluster.
+  streams,    // Reads, writes, polls and locks: for a program that holds a stream of the cluster.
   terminal,   // Opens, for the sake of /dev/tty.
 };
+
+inline constexpr std::array record_lock_commands{F_GETLK,     F_SETLK,     F_SETLKW,
+                                                 F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW};
 
 // Empty if libseccomp fails.
 const std::vector<sock_filter>& filter_for(TrapLevel level);

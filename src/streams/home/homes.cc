@@ -140,7 +140,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
       answer.error = result.error();
     } else if constexpr (std::is_integral_v<T>) {
       answer.count = *result;
-    } else {
+    } else if constexpr (!std::is_void_v<T>) {
       answer.data = std::move(*result);
     }
     answer_from_file(*still_open, side, from, ticket, std::move(answer));
@@ -152,6 +152,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
           [&](Write& op) { file.write(std::move(op.data), done); },
           [&](Await& op) { done(file.probe(op.direction)); },
           [&](Seek& op) { file.seek(op.offset, op.whence, done); },
+          [&](Lock& op) { file.lock(op.how, done); },
           [&](AwaitWriter&) { reply(from, request.ticket, {.error = file.awaits_writer() ? EAGAIN : 0}); },
           [&](auto&) { reply(from, request.ticket, {.error = ENOTTY}); }},
       request.operation);
