@@ -97,6 +97,11 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
         client.signal(signal.SIGINT)
         self.assertEqual(client.status(), 130)
 
+    def test_a_real_shell_that_ignores_ctrl_c_gives_its_background_commands_their_grace(self):
+        client = self.launch("--grace", "600", "bash", "-c", "trap '' INT; sh -c 'echo $$; sleep 1; echo done' & wait")
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.finish(), (0, "done\n"))
+
     def test_a_program_that_cannot_be_executed_says_why(self):
         self.write("orphan", "#!/no/such/interpreter\n", 0o755)
         self.assertRan(self.cluster.vp("run", "-c", "./orphan"), 127, "", "orphan: No such file")

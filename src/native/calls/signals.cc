@@ -72,7 +72,9 @@ Task sigaction(Syscall& call) {
                                      .no_zombies = (action->flags & SA_NOCLDWAIT) != 0});
     co_return;
   }
-  call.process.lineage.began_to_ignore_interrupts = ignores;
+  // bash ignores it again for `&` even after `trap '' INT`, which is then the reason.
+  call.process.lineage.began_to_ignore_interrupts =
+      ignores && (procfs::status(call.tracee.tid()).ignored & bit_of(SIGINT)) == 0;
   if (!ignores) call.self.set_disposition(SIGINT, Disposition::caught);
 }
 
