@@ -1,6 +1,7 @@
 #include "etcd/connection.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 #include <sys/un.h>
 
 #include <boost/asio/connect.hpp>
@@ -129,6 +130,22 @@ std::optional<Endpoint> Endpoint::parse(const std::string& url) {
   }
   return Endpoint{parts[1] == "https" ? Kind::https : Kind::http, parts.str(2) + parts.str(3),
                   parts[4].matched ? parts.str(4) : "2379", url};
+}
+
+tl::expected<std::shared_ptr<asio::ssl::context>, std::string> load_credentials(
+    const std::string& ca, const std::string& certificate, const std::string& key) {
+  auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
+  tls->set_verify_mode(asio::ssl::verify_peer);
+  error_code error;
+  const auto complaint = [&](const std::string& file) {
+    return tl::unexpected(fmt::format("cannot use '{}' for etcd: {}", file, error.message()));
+  };
+  ca.empty() ? tls->set_default_verify_paths(error) : tls->load_verify_file(ca, error);
+  if (error) return complaint(ca);
+  if (certificate.empty()) return tls;
+  if (tls->use_certificate_chain_file(certificate, error)) return complaint(certificate);
+  if (tls->use_private_key_file(key, asio::ssl::context::pem, error)) return complaint(key);
+  return tls;
 }
 
 std::shared_ptr<Connection> Connection::make(asio::io_context& io, Endpoint endpoint,

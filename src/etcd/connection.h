@@ -22,6 +22,10 @@ struct Endpoint {
   static std::optional<Endpoint> parse(const std::string& url);
 };
 
+// From PEM files. With no `ca` the system's are trusted, and with no `certificate` none is shown.
+tl::expected<std::shared_ptr<boost::asio::ssl::context>, std::string> load_credentials(
+    const std::string& ca, const std::string& certificate, const std::string& key);
+
 class Connection {
  public:
   // The body of a successful answer, or why there was none.

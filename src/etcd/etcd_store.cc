@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <boost/asio/ssl/context.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 
@@ -149,24 +148,6 @@ class EtcdStore final : public Store {
   Lifetime lifetime_;
 };
 
-tl::expected<std::shared_ptr<asio::ssl::context>, std::string> load_credentials(const EtcdOptions& options) {
-  auto tls = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
-  tls->set_verify_mode(asio::ssl::verify_peer);
-  boost::system::error_code error;
-  const auto complaint = [&](const std::string& file) {
-    return tl::unexpected(fmt::format("cannot use '{}' for etcd: {}", file, error.message()));
-  };
-  options.ca_file.empty() ? tls->set_default_verify_paths(error)
-                          : tls->load_verify_file(options.ca_file, error);
-  if (error) return complaint(options.ca_file);
-  if (options.certificate_file.empty()) return tls;
-  if (tls->use_certificate_chain_file(options.certificate_file, error))
-    return complaint(options.certificate_file);
-  if (tls->use_private_key_file(options.key_file, asio::ssl::context::pem, error))
-    return complaint(options.key_file);
-  return tls;
-}
-
 }  // namespace
 
 tl::expected<std::unique_ptr<Store>, std::string> open_etcd_store(asio::io_context& io, EtcdOptions options) {
@@ -183,7 +164,7 @@ tl::expected<std::unique_ptr<Store>, std::string> open_etcd_store(asio::io_conte
     }
     endpoints.push_back(*endpoint);
     if (endpoint->kind != Endpoint::Kind::https || tls) continue;
-    auto credentials = load_credentials(options);
+    auto credentials = load_credentials(options.ca_file, options.certificate_file, options.key_file);
     if (!credentials) return tl::unexpected(credentials.error());
     tls = *credentials;
   }

@@ -116,6 +116,30 @@ class Lifecycle(FolderTest):
         cluster.admin("up")
         self.assertEqual(cluster.vp("wait", job).returncode, 7)
 
+    def test_up_starts_only_what_has_died(self):
+        cluster = self.up(4)
+
+        def mend():
+            cluster.admin("kill", 4, "etcd2")
+            self.assertIn("already running", cluster.vp("cluster", "up", "--nodes", 5).stderr)
+            self.assertEqual(cluster.admin("up"), "etcd2 is up again\nnode-4 is up again\n")
+            cluster.admin("kill", "etcd1")
+            self.assertEqual(cluster.must("run", "-c", "whereami", node=4), "4\n")  # Which needs etcd2.
+        self.assert_job_outlives(cluster, 2, mend, node=1)
+
+    def test_an_etcd_member_with_an_empty_disk_elects_no_leader_that_lacks_a_status(self):
+        cluster = self.up(3)
+        cluster.admin("kill", "etcd2")
+        self.assertEqual(cluster.vp("run", "-c", "exit 7").returncode, 7)
+        job = cluster.ask("jobs")[0]["job"]
+        cluster.admin("down", "--keep")
+        shutil.rmtree(cluster.folder / "private/etcd3.data")  # Only etcd1 has the status now, and it stays down.
+        self.assertIn("only while both other members run", cluster.vp("cluster", "restart", "etcd2", "etcd3").stderr)
+        cluster.admin("up")
+        cluster.admin("kill", "etcd1")
+        cluster.admin("restart", "1-3")
+        self.assertEqual(cluster.vp("wait", job).returncode, 7)
+
     def test_sigterm_moves_the_work_away_and_leaves(self):
         cluster = self.up(4)
 
@@ -174,3 +198,19 @@ class Farm(FolderTest):
 
     def test_a_client_outlives_the_only_node_of_its_machine(self):
         self.assert_job_outlives(self.first, 2, lambda: self.first.admin("kill", 1, "etcd1"))
+
+    def test_an_etcd_member_with_an_old_disk_is_named_and_replaced(self):
+        data, backup = self.first.folder / "private/etcd1.data", self.scratch / "backup"
+        second = self.folder(self.first.folder.with_suffix(".2"))
+        self.first.admin("kill", "etcd1")
+        shutil.copytree(data, backup)
+        self.assertEqual(self.first.admin("up"), "etcd1 is up again\n")
+        self.assertEqual(self.first.vp("run", "-c", "exit 7").returncode, 7)
+        self.first.admin("kill", "etcd1")
+        shutil.rmtree(data)
+        backup.rename(data)
+        self.assertIn("restart --wipe etcd1", self.first.vp("cluster", "up").stderr)
+        self.first.admin("restart", "--wipe", "etcd1")
+        second.admin("kill", "etcd2")
+        self.assertEqual(self.first.vp("run", "-c", "exit 8").returncode, 8)  # Which needs the new member's vote.
+        self.assertEqual([job["status"] for job in self.first.ask("jobs")], [7, 8])

@@ -92,15 +92,17 @@ class Operations(unittest.TestCase):
         old, witness = self.first_three[2], self.first_three[1]
         old.stop_service("vpd")
         old.stop_service("etcd")
-        shutil.rmtree(old.root / "var")
 
         def must(*words):  # etcd refuses changes for a few seconds after a member comes or goes.
-            eventually(lambda: old.etcdctl(*words, through=self.first).returncode == 0, f"etcdctl {words}")
-        must("member", "remove", re.search(r"^(\w+), \w+, etcd3,", old.etcdctl("member", "list", through=self.first).stdout, re.M)[1])
-        must("member", "add", "etcd3", f"--peer-urls=https://{old.host}:7401")
-        old.edit("etcd.json", "^{", '{"initial-cluster-state": "existing",')
+            return eventually(lambda: old.etcdctl(*words, through=self.first).stdout, f"etcdctl {words}")
+        must("member", "remove", re.search(r"^(\w+), \w+, etcd3,", must("member", "list"), re.M)[1])
+        learner = must("member", "add", "etcd3", "--learner", f"--peer-urls=https://{old.host}:7401").split()[1]
+        shutil.rmtree(old.root / "var/lib/vproc/etcd")
+        (old.root / "var/lib/vproc/etcd").mkdir(0o700)
+        old.edit("etcd.json", "^{$", '{"initial-cluster-state": "existing",')
         old.start_service("etcd")
         old.start_service("vpd")
+        must("member", "promote", learner)
         old.await_up(3)
         witness.stop_service("etcd")  # So that the next change needs the new member's vote.
         old.must("drain", 2)

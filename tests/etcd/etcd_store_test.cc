@@ -168,7 +168,7 @@ TEST_F(EtcdTest, WithoutAQuorumCallsFailRetryablyAndAfterARestartNothingIsLost) 
   EXPECT_EQ(get("ready").at("ready"), "yes");
 }
 
-// The procedure in docs/membership.md.
+// The procedure in docs/operations.md.
 TEST_F(EtcdTest, AMemberThatLostItsDiskRejoinsAsALearnerAndThenCarriesTheData) {
   start_three();
   stop(3);

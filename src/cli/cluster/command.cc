@@ -42,8 +42,7 @@ Action up(CLI::App& app) {
       ->check(CLI::Range(1, +max_node));
   app.add_option("--transport", options->transport, "tls: talk as separate machines would")
       ->check(CLI::IsMember({"auto", "tls"}));
-  app.add_option("--timeout", options->patience, "Seconds to wait for the nodes")
-      ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--timeout", options->timeout, "Seconds to wait for the nodes")->check(CLI::Range(0.0, 1e6));
   return [options] { return cluster_up(*options); };
 }
 
@@ -148,7 +147,9 @@ const Command cluster(
         CLI::App* verb = app.add_subcommand(name, summary);
         verbs.emplace_back(verb, setup(*verb));
       };
-      add("up", "Start the daemons and their etcd in the folder VP_CLUSTER, and wait until all are ready",
+      add("up",
+          "Start the daemons and their etcd in the folder VP_CLUSTER, or those that have died, and wait "
+          "until all are ready",
           up);
       add("down", "Stop them all, and remove the folder", down);
       add("status", "List their processes and logs", status);

@@ -2,74 +2,135 @@
 
 #include <fmt/core.h>
 
-#include <boost/asio/io_context.hpp>
-#include <boost/asio/local/stream_protocol.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http.hpp>
+#include <boost/algorithm/string/split.hpp>
 #include <nlohmann/json.hpp>
 #include <thread>
+
+#include "base/timers.h"
+#include "cli/cluster/plan.h"
+#include "etcd/connection.h"
 
 namespace vproc::cli {
 namespace {
 
-namespace http = boost::beast::http;
+namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
-std::optional<Json> call(Server member, const std::string& verb, const Json& body) {
-  boost::asio::io_context loop;
-  boost::asio::local::stream_protocol::socket socket(loop);
-  http::request<http::string_body> request(http::verb::post, "/v3/cluster/member/" + verb, 11, body.dump());
-  request.set(http::field::host, "etcd");
-  request.prepare_payload();
-  boost::system::error_code error;
-  socket.connect(member.socket_name(), error);
-  if (!error) http::write(socket, request, error);
-  if (error) return std::nullopt;
+constexpr Duration patience = 30s;
 
-  boost::beast::flat_buffer buffer;
-  http::response<http::string_body> response;
-  bool answered = false;
-  http::async_read(socket, buffer, response, [&](auto failed, std::size_t) { answered = !failed; });
-  loop.run_for(3s);
-  Json answer = Json::parse(response.body(), nullptr, false);
-  return answered && response.result() == http::status::ok && answer.is_object() ? std::optional(answer)
-                                                                                 : std::nullopt;
+// Also enters the folder, since the paths in the configuration start from there and a socket's must be short.
+Json config_of(const Folder& folder, Server member) {
+  std::error_code ignored;
+  fs::current_path(folder.secret(""), ignored);
+  Json config = Json::parse(net::read_file(member.config_name()).value_or(""), nullptr, false);
+  return config.is_object() ? config : Json::object();
 }
 
-// One step, chosen afresh from the list of members, since an unanswered call may have taken effect.
-bool is_replaced(Server helper, const Json& peer_url) {
-  const auto list = call(helper, "list", Json::object());
-  if (!list) return false;
-  for (const Json& member : list->value("members", Json::array())) {
-    if (member.value("peerURLs", Json()) != Json::array({peer_url})) continue;
-    if (!member.contains("name")) return true;  // It has never run.
-    call(helper, "remove", {{"ID", member.value("ID", "")}});
-    return false;
+// Where the other members take calls.
+std::vector<std::string> others_of(const Json& config) {
+  std::vector<std::string> members, urls;
+  boost::split(members, config.value("initial-cluster", ""), [](char c) { return c == ','; });
+  for (const std::string& member : members) {
+    const std::string peer_url = member.substr(member.find('=') + 1);
+    if (peer_url != config.value("listen-peer-urls", "")) urls.push_back(client_url_beside(peer_url));
   }
-  call(helper, "add", {{"peerURLs", Json::array({peer_url})}});
+  return urls;
+}
+
+fs::path mark_of(const Folder& folder, Server member) { return folder.secret(member.name() + ".joined"); }
+
+std::optional<Json> call(const std::string& url, const etcd::Request& request) {
+  const auto endpoint = etcd::Endpoint::parse(url);
+  if (!endpoint) return std::nullopt;
+  const auto tls = etcd::load_credentials("etcd.crt", "etcd.crt", "etcd.key");  // Only a farm has them.
+  if (!tls && endpoint->kind == etcd::Endpoint::Kind::https) return std::nullopt;
+  boost::asio::io_context loop;
+  Json answer;
+  etcd::Connection::make(loop, *endpoint, tls.value_or(nullptr))->post(request, [&](const auto& body) {
+    answer = Json::parse(body.value_or(""), nullptr, false);
+  });
+  loop.run_for(3s);
+  return answer.is_object() ? std::optional(answer) : std::nullopt;
+}
+
+void change(const std::string& helper, const std::string& verb, const Json& body) {
+  call(helper, {"/v3/cluster/member/" + verb, body.dump()});
+}
+
+// Takes steps until one says that all is done. Each is chosen afresh from what another member has on its
+// list (or null), since an unanswered call may have taken effect.
+bool pursue(const Json& config,
+            const std::function<bool(const std::string& helper, const Json& listed)>& step) {
+  const Json peer_urls = Json::array({config.value("listen-peer-urls", "")});
+  for (const Instant deadline = net::now() + patience; net::now() < deadline;
+       std::this_thread::sleep_for(100ms)) {
+    for (const std::string& helper : others_of(config)) {
+      // A list is the helper's own, and may be old unless it has just caught up.
+      if (!call(helper, etcd::range_request("", {"nothing"}))) continue;
+      const auto list = call(helper, {"/v3/cluster/member/list", "{}"});
+      if (!list) continue;
+      Json listed;
+      for (const Json& member : list->value("members", Json::array())) {
+        if (member.value("peerURLs", Json()) == peer_urls) listed = member;
+      }
+      if (step(helper, listed)) return true;
+    }
+  }
   return false;
 }
 
 }  // namespace
 
-Outcome<> wipe_etcd_member(const Folder& folder, Server member) {
-  std::error_code ignored;
-  std::filesystem::current_path(folder.secret(""), ignored);  // A socket's path must be short.
-  Json config = Json::parse(net::read_file(member.config_name()).value_or(""), nullptr, false);
-  if (!config.is_object() || !config.value("listen-peer-urls", "").starts_with("unix:"))
-    return net::failure("only a local cluster's etcd members can be wiped; use etcdctl on a farm");
+Outcome<> note_joined(const Folder& folder, Server member) {
+  return net::write_file(mark_of(folder, member), "", 0600);
+}
 
-  const Instant deadline = net::now() + 30s;
-  for (int attempt = 0; net::now() < deadline; ++attempt) {
-    const Server helper{Server::Kind::etcd, static_cast<std::uint16_t>(attempt % Server::etcd_members + 1)};
-    if (helper != member && is_replaced(helper, config["listen-peer-urls"])) {
-      std::filesystem::remove_all(config.value("data-dir", ""), ignored);
-      config["initial-cluster-state"] = "existing";
-      return net::write_file(folder.secret(member.config_name()), config.dump(2), 0600);
+bool has_lost_disk(const Folder& folder, Server member) {
+  std::error_code ignored;
+  if (!exists(mark_of(folder, member), ignored)) return false;
+  const Json config = config_of(folder, member);
+  return !others_of(config).empty() &&
+         !exists(fs::path(config.value("data-dir", "")) / "member/wal", ignored);
+}
+
+Outcome<> replace_etcd_member(const Folder& folder, Server member) {
+  Json config = config_of(folder, member);
+  if (others_of(config).empty())
+    return net::failure(fmt::format("{} has the only copy of the data", member.name()));
+  const auto admit = [&](const std::string& helper, const Json& listed) {
+    if (listed.is_null()) {
+      change(helper, "add", {{"peerURLs", Json::array({config["listen-peer-urls"]})}, {"isLearner", true}});
+    } else if (listed.contains("name")) {  // It has run.
+      change(helper, "remove", {{"ID", listed.value("ID", "")}});
     }
-    std::this_thread::sleep_for(100ms);
+    return !listed.is_null() && !listed.contains("name");
+  };
+  const auto promote = [](const std::string& helper, const Json& listed) {
+    if (listed.is_null()) return false;
+    if (!listed.value("isLearner", false)) return true;
+    change(helper, "promote", {{"ID", listed.value("ID", "")}});  // Refused until it has caught up.
+    return false;
+  };
+
+  if (!pursue(config, admit)) {
+    return net::failure(
+        fmt::format("{} can start with an empty disk only while both other members run", member.name()));
   }
-  return net::failure(fmt::format("{} was not wiped: that needs both other members running", member.name()));
+  std::error_code ignored;
+  fs::remove_all(config.value("data-dir", ""), ignored);
+  config["initial-cluster-state"] = "existing";
+  auto started = net::write_file(member.config_name(), config.dump(2), 0600).and_then([&] {
+    return folder.start(member);
+  });
+  if (!started || pursue(config, promote)) return started;
+  return net::failure(fmt::format(
+      "{0} has not caught up, and has no vote; try `vp cluster restart --wipe {0}`", member.name()));
+}
+
+bool has_caught_up(const Folder& folder, Server member) {
+  return call(config_of(folder, member).value("advertise-client-urls", ""),
+              etcd::range_request("", {"nothing"}))
+      .has_value();
 }
 
 }  // namespace vproc::cli

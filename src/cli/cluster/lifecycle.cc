@@ -60,6 +60,19 @@ Outcome<> start_in_sessions(const std::vector<Server>& servers,
   return {};
 }
 
+// Those that are not running. An etcd member with no disk comes after the others, since it needs them.
+Outcome<> start_missing(const Folder& folder, std::vector<Server> servers,
+                        std::optional<Server> usurper = {}) {
+  std::erase_if(servers, [&](Server server) { return folder.pid_of(server).has_value(); });
+  const auto is_empty = [&](Server server) { return !server.is_node() && has_lost_disk(folder, server); };
+  std::ranges::stable_partition(servers, std::not_fn(is_empty));
+  return start_in_sessions(servers, [&](Server server) {
+    if (is_empty(server)) return replace_etcd_member(folder, server);
+    return folder.start(server,
+                        std::vector<std::string>(server == usurper ? 1 : 0, "--replace-coordinators"));
+  });
+}
+
 std::vector<Server> nodes_among(std::vector<Server> servers) {
   std::erase_if(servers, [](Server server) { return !server.is_node(); });
   return servers;
@@ -109,6 +122,24 @@ Outcome<> await_ready(const Folder& folder, const std::vector<Server>& servers, 
   return {};
 }
 
+// etcd stops a member that has less than its leader remembers, so this also finds most disks that are old.
+Outcome<> await_etcd(const Folder& folder, Server member, Duration patience,
+                     const Interruption& interruption) {
+  for (const Instant deadline = net::now() + patience; !has_caught_up(folder, member);
+       std::this_thread::sleep_for(100ms)) {
+    if (interruption.happened()) return failure("interrupted");
+    if (!folder.pid_of(member)) {
+      return failure(
+          fmt::format("{0} has stopped again: see {1}. If its disk is old or damaged, run `vp cluster "
+                      "restart --wipe {0}`",
+                      member.name(), folder.log_of(member).native()));
+    }
+    if (net::now() > deadline)
+      return failure(fmt::format("{} finds no majority of etcd after {} s", member.name(), patience / 1s));
+  }
+  return {};
+}
+
 // The first three nodes to join become the coordinators. Starting these first makes that the same in every
 // run, and keeps them far apart, so that cutting off a short range of nodes leaves a majority.
 std::vector<Server> founders(std::vector<Server> servers, std::size_t node_count) {
@@ -136,21 +167,43 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
 
   const auto servers = folder.planned();
   const std::size_t node_count = nodes_among(servers).size();
-  const auto start_one = [&](Server server) {
-    // The coordinators on record may all be among the nodes that the cluster no longer has.
-    const bool usurps = node_count < earlier.size() && server == Server{Server::Kind::node, 1};
-    const std::vector<std::string> arguments(usurps ? 1 : 0, "--replace-coordinators");
-    return folder.pid_of(server) ? Outcome<>() : folder.start(server, arguments);
-  };
+  // The coordinators on record may all be among the nodes that the cluster no longer has.
+  const auto usurper =
+      node_count < earlier.size() ? std::optional(Server{Server::Kind::node, 1}) : std::nullopt;
   const auto start = [&](const std::vector<Server>& wave) -> Outcome<> {
-    if (auto started = start_in_sessions(wave, start_one); !started) return started;
+    if (auto started = start_missing(folder, wave, usurper); !started) return started;
     if (interruption.happened()) return failure("interrupted");
-    const auto patience = std::chrono::duration_cast<Duration>(options.patience * 1s);
-    return await_ready(folder, wave, nodes_among(wave).size(), patience, interruption);
+    return await_ready(folder, wave, nodes_among(wave).size(), options.patience(), interruption);
   };
-  return start(earlier.empty() ? founders(servers, node_count) : servers).and_then([&] {
+  auto started = start(earlier.empty() ? founders(servers, node_count) : servers).and_then([&] {
     return start(servers);
   });
+  for (const Server server : servers) {
+    if (started && !server.is_node()) started = note_joined(folder, server);
+  }
+  return started;
+}
+
+// For a cluster that runs in part. Whatever comes of it, nothing is stopped.
+int start_the_rest(const Folder& folder, const UpOptions& options, const Interruption& interruption) {
+  auto servers = folder.planned();
+  const bool is_as_planned =
+      options.transport.empty() && (options.nodes == 0 || options.nodes == nodes_among(servers).size());
+  std::erase_if(servers, [&](Server server) { return folder.pid_of(server).has_value(); });
+  if (servers.empty() || !is_as_planned) {
+    return complain(final_no,
+                    fmt::format("a cluster is already running in {}; stop it with `vp cluster down`, "
+                                "or set VP_CLUSTER to another folder",
+                                folder.path().native()));
+  }
+  auto ready = start_missing(folder, servers);
+  for (const Server server : servers) {
+    if (!ready) break;
+    ready = server.is_node() ? await_ready(folder, {server}, 0, options.patience(), interruption)
+                             : await_etcd(folder, server, options.patience(), interruption);
+    if (ready) fmt::print("{} is up again\n", server.name());
+  }
+  return ready ? success : complain(final_no, ready.error());
 }
 
 Outcome<> stop_all(const Folder& folder, bool keep) {
@@ -171,12 +224,8 @@ int cluster_up(const UpOptions& options) {
   if (!folder) return complain(final_no, folder.error());
   folder->claim();
   const auto earlier = folder->planned();
-  if (std::ranges::any_of(earlier, [&](Server server) { return folder->pid_of(server).has_value(); })) {
-    return complain(final_no,
-                    fmt::format("a cluster is already running in {}; stop it with `vp cluster down`, "
-                                "or set VP_CLUSTER to another folder",
-                                folder->path().native()));
-  }
+  if (std::ranges::any_of(earlier, [&](Server server) { return folder->pid_of(server).has_value(); }))
+    return start_the_rest(*folder, options, interruption);
   if (const auto started = start_all(*folder, options, interruption); !started) {
     if (const auto stopped = stop_all(*folder, !earlier.empty()); !stopped) warn(stopped.error());
     return complain(final_no, started.error());
@@ -200,11 +249,11 @@ int cluster_down(bool keep) {
 int cluster_restart(const Folder& folder, const std::vector<Server>& servers, const RestartOptions& options) {
   const Interruption interruption;
   if (const auto killed = folder.kill(servers); !killed) return complain(final_no, killed.error());
-  const auto started = start_in_sessions(servers, [&](Server server) {
-    // A daemon keeps nothing on its disk, so every start of one is as if wiped.
-    const auto prepared = options.wipe && !server.is_node() ? wipe_etcd_member(folder, server) : Outcome<>();
-    return prepared.and_then([&] { return folder.start(server); });
-  });
+  // A daemon keeps nothing on its disk, so every start of one is as if wiped.
+  auto started = start_missing(folder, options.wipe ? nodes_among(servers) : servers);
+  for (const Server server : servers) {
+    if (started && options.wipe && !server.is_node()) started = replace_etcd_member(folder, server);
+  }
   if (!started) return complain(final_no, started.error());
   const auto ready = options.no_wait ? Outcome<>() : await_ready(folder, servers, 0, 30s, interruption);
   return ready ? success : complain(try_again, ready.error());

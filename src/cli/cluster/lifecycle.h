@@ -1,6 +1,7 @@
 // Starting and stopping a cluster's processes on this machine. Each function gives vp's exit status.
 #pragma once
 
+#include "base/timers.h"
 #include "cli/cluster/folder.h"
 
 namespace vproc::cli {
@@ -8,7 +9,9 @@ namespace vproc::cli {
 struct UpOptions {
   std::uint16_t nodes = 0;  // 0: as the folder already says, or else a few.
   std::string transport;    // Empty: likewise.
-  double patience = 120;    // Seconds.
+  double timeout = 120;     // Seconds.
+
+  Duration patience() const { return std::chrono::duration_cast<Duration>(timeout * 1s); }
 };
 
 struct RestartOptions {
