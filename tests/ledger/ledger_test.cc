@@ -1,7 +1,7 @@
 // The ledger on the real core and membership, in the simulator. RUNS=n and SEED=n steer the random test.
 #include <gtest/gtest.h>
 
-#include "office.h"
+#include "fates.h"
 #include "sim/cluster/faults.h"
 
 namespace vproc::sim {
@@ -14,6 +14,9 @@ class LedgerTest : public testing::Test {
     cluster.emplace(cluster_options, [this](Node& node) {
       auto office = std::make_shared<Office>(*cluster, node, options);
       office->ledger.on_abandoned([this](const JobRecord& record) { abandoned.push_back(record.id); });
+      office->onlooker = [this, &node](int code, Step step) {
+        if (fates) fates->note(node.roster().self(), code, step);
+      };
       return office;
     });
     cluster->observe([this](const Sent& sent) { messages.insert(sent.name); });
@@ -84,6 +87,7 @@ class LedgerTest : public testing::Test {
   std::set<std::string_view> messages;  // The kinds that have been sent.
   std::vector<JobId> abandoned;
   std::optional<Cluster> cluster;
+  std::optional<Fates> fates;
   std::vector<NodeId> coordinators, others;
 };
 
@@ -264,24 +268,29 @@ void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
   options.retention = 10min;
   options.page_size = 1 + seed % 40;
   build({.nodes = static_cast<int>(1 + seed % 7), .seed = seed, .trace = trace});
+  fates.emplace(*cluster);
   Faults faults(*cluster);
   ASSERT_TRUE(cluster->await_ready());
   Random& random = cluster->random();
-  std::map<JobId, Status> listed;  // With the status that it has unless its leader is lost.
+  std::map<JobId, int> listed;  // With its leader's code.
   std::map<JobId, Status> told;
+  const auto tell = [&](JobId job, Status status) {
+    EXPECT_TRUE(fates->allows(listed.at(job), status)) << "job " << job.number << ": " << status.reason();
+    EXPECT_EQ(told.try_emplace(job, status).first->second, status) << job.number;
+  };
   const auto follow = [&](int code, JobId job) {
-    listed[job] = Status::exited(code);
+    listed[job] = code;
     move(random.pick(cluster->nodes()), job, random.pick(cluster->nodes()), [](const MoveResult&) {});
     for (const NodeId node : cluster->nodes()) {
       at(node, [&, job](Office& office) {
         office.ledger.await_end(job, [&, job](const Result<JobRecord>& record) {
           ASSERT_TRUE(record) << "job " << job.number << " was listed";
-          EXPECT_EQ(told.try_emplace(job, *record->status).first->second, record->status) << job.number;
+          tell(job, *record->status);
         });
       });
     }
   };
-  for (int code = 0; code < 30; ++code) {
+  for (int code = 1; code <= 30; ++code) {
     Plan plan{.leader_lives = random.any_scale(8s), .code = code};
     if (random.percent(30)) plan.child_lives = random.any_scale(8s);
     cluster->after(random.between(0s, 20s), [&, plan] {
@@ -295,11 +304,7 @@ void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
   ASSERT_TRUE(cluster->await_ready());
   cluster->run_for(30s);
   // First without a restart, which would end by force a job that the ledger had failed to end.
-  for (const auto& [job, own] : listed) {
-    const Status status = wait(NodeId{1}, job);
-    EXPECT_TRUE(status == own || status == Status::node_failure()) << job.number;
-    EXPECT_EQ(told.try_emplace(job, status).first->second, status) << job.number;
-  }
+  for (const auto& [job, code] : listed) tell(job, wait(NodeId{1}, job));
   restart_everything();
   for (const auto& [job, status] : told) EXPECT_EQ(wait(NodeId{1}, job), status) << job.number;
   cluster->skip(11min);

@@ -13,11 +13,15 @@ struct Plan {
   std::optional<Duration> child_lives;  // A child starts beside the leader, and is never waited for.
 };
 
+// Told of each step of a process, which it knows by its plan's code.
+enum class Step : std::uint8_t { offered, ran, exited };
+using Onlooker = std::function<void(int code, Step)>;
+
 // Exits when its time is up. A move starts that time again.
 class Napper : public Pproc {
  public:
-  Napper(Timers& timers, const Plan& plan)
-      : timers_(timers), plan_(plan), alarm_(timers, [this] { ring(); }) {}
+  Napper(Timers& timers, const Onlooker& onlooker, const Plan& plan)
+      : timers_(timers), onlooker_(onlooker), plan_(plan), alarm_(timers, [this] { ring(); }) {}
 
   HostKind kind() const override { return HostKind::probe; }
   std::string command() const override { return "nap"; }
@@ -25,8 +29,9 @@ class Napper : public Pproc {
   void save(Writer& image, NodeId) override { image(plan_); }
   void run() override {
     if (const auto lives = std::exchange(plan_.child_lives, std::nullopt)) {
-      (void)self_->fork(std::make_unique<Napper>(timers_, Plan{*lives}), {});
+      (void)self_->fork(std::make_unique<Napper>(timers_, onlooker_, Plan{*lives}), {});
     }
+    onlooker_(plan_.code, rung_ ? Step::exited : Step::ran);
     if (rung_) return self_->exit(Status::exited(plan_.code));
     alarm_.set_within(plan_.leader_lives);
   }
@@ -38,6 +43,7 @@ class Napper : public Pproc {
   }
 
   Timers& timers_;
+  const Onlooker& onlooker_;
   Plan plan_;
   Vproc* self_ = nullptr;
   bool rung_ = false;
@@ -59,15 +65,18 @@ class Office : public Host {
   Result<JobId> start(const Plan& plan, std::optional<std::uint64_t> session,
                       std::function<void(JobId)> listed) {
     const Result<Vproc*> leader =
-        node_.kernel().start_job({}, std::make_unique<Napper>(node_.timers(), plan));
+        node_.kernel().start_job({}, std::make_unique<Napper>(node_.timers(), onlooker, plan));
     if (!leader) return fail(leader.error());
+    onlooker(plan.code, Step::ran);
     const JobId job = (*leader)->job().id;
     ledger.open(job, Uid{7}, "nap", 2s, session, [job, listed = std::move(listed)] { listed(job); });
     return job;
   }
 
   std::unique_ptr<Pproc> restore(Reader& image, NodeId) override {
-    return std::make_unique<Napper>(node_.timers(), image.take<Plan>());
+    const auto plan = image.take<Plan>();
+    onlooker(plan.code, Step::offered);
+    return std::make_unique<Napper>(node_.timers(), onlooker, plan);
   }
 
  private:
@@ -76,6 +85,7 @@ class Office : public Host {
 
  public:
   Ledger ledger;
+  Onlooker onlooker = [](int, Step) {};
 };
 
 }  // namespace vproc::sim
