@@ -1,8 +1,7 @@
-# Shell scripts under random faults, with many more seeds than `make test` gives them.
-SEEDS ?= 10000
-
 .PHONY: streams-campaign
 
+# Shell scripts under random faults, with many more seeds than `make test` gives them.
+streams-campaign: RUNS = 10000
 streams-campaign: configure
 	cmake --build $(BUILD) -j $(JOBS) --target streams_test
-	STREAMS_SEEDS=$(SEEDS) $(BUILD)/tests/streams/streams_test --gtest_filter='*NoGapAndNoFalseEnd'
+	RUNS=$(RUNS) $(BUILD)/tests/streams/streams_test --gtest_filter='*NoGapAndNoFalseEnd'

@@ -19,10 +19,8 @@ const std::string collector =
 class GraceTest : public testing::Test {
  protected:
   void start(const std::string& script, Duration grace) {
-    run = client.start(StartJob{.client = token,
-                                .launch = {.arguments = {"vsh", "-c", script}, .directory = "/"},
-                                .place = PlacePolicy::here,
-                                .grace = grace});
+    run = client.start(
+        StartJob{.client = token, .launch = shell_text(script), .place = PlacePolicy::here, .grace = grace});
     job = std::get<Attached>(*client.await<JobEvent>(run, Kind::item));
     cluster.run_for(1s);
   }

@@ -1,22 +1,18 @@
 // A job's whole path, from a client's Ctrl-C to its status, under random faults and moves.
-// RUNS=n and SEED=n steer these tests.
 #include <gtest/gtest.h>
 
 #include "roaming_client.h"
 #include "sim/cluster/faults.h"
+#include "support/seeds.h"
 
 namespace vproc::test {
 namespace {
 
 template <class Test>
 void for_seeds(std::uint64_t runs, Test test) {
-  const char *chosen = std::getenv("SEED"), *count = std::getenv("RUNS");
-  if (chosen != nullptr || count != nullptr) runs = count != nullptr ? std::stoull(count) : 1;
-  const std::uint64_t first = chosen != nullptr ? std::stoull(chosen) : 1;
-  for (std::uint64_t seed = first; seed < first + runs && !testing::Test::HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("SEED={}", seed));
-    test(sim::ClusterOptions{.nodes = static_cast<int>(3 + seed % 4), .seed = seed, .trace = runs == 1});
-  }
+  sim::for_each_seed(sim::Seeds::fixed(runs), [&](std::uint64_t seed, bool trace) {
+    test(sim::ClusterOptions{.nodes = static_cast<int>(3 + seed % 4), .seed = seed, .trace = trace});
+  });
 }
 
 std::size_t count_processes(const sim::Cluster& cluster) {

@@ -39,10 +39,7 @@ RoamingClient::RoamingClient(sim::Cluster& cluster)
 }
 
 void RoamingClient::run(const std::string& script, NodeId node, PlacePolicy place, Duration grace) {
-  start_ = {.client = token,
-            .launch = {.arguments = {"vsh", "-c", script}, .directory = "/"},
-            .place = place,
-            .grace = grace_ = grace};
+  start_ = {.client = token, .launch = shell_text(script), .place = place, .grace = grace_ = grace};
   move_on(node);
   tick();
 }
@@ -88,8 +85,6 @@ void RoamingClient::thaw() {
   frozen_ = false;
   read();
 }
-
-NodeId RoamingClient::node() const { return wires_.back()->node; }
 
 void RoamingClient::send(std::string frame) {
   if (wires_.empty() || gone_) return;

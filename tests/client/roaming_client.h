@@ -27,7 +27,6 @@ class RoamingClient {
 
   bool await_output(std::string_view text, Duration limit = 60s);
   std::optional<Status> await_end(Duration limit);
-  NodeId node() const;
 
   sim::MemoryDevices devices;
   std::optional<JobId> job;

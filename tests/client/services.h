@@ -39,6 +39,10 @@ class ServedCluster : public sim::Cluster {
   explicit ServedCluster(int nodes) : ServedCluster(sim::ClusterOptions{.nodes = nodes}) { await_ready(); }
 };
 
+inline client::Launch shell_text(std::string script) {
+  return {.arguments = {"vsh", "-c", std::move(script)}, .directory = "/"};
+}
+
 class FrameClient {
  public:
   // What the node has done to this connection.

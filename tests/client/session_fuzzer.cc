@@ -12,16 +12,16 @@ namespace {
 
 using namespace client;
 
-constexpr std::array names{Ping::name,       ListNodes::name,    ListProcesses::name, SendSignal::name,
-                           Resolve::name,    Migrate::name,      StartJob::name,      AttachJob::name,
-                           DetachJob::name,  InterruptJob::name, WaitJob::name,       ListJobs::name,
-                           StreamFrame::name};
+constexpr std::array names{Ping::name,        ListNodes::name,    ListProcesses::name, SendSignal::name,
+                           Resolve::name,     Migrate::name,      StartJob::name,      AttachJob::name,
+                           DetachJob::name,   InterruptJob::name, WaitJob::name,       ListJobs::name,
+                           StreamFrame::name, ClientStops::name};
 constexpr int max_steps = 32;
 
 // A job to aim at, which writes, reads, and has a child on the other node.
 JobId start_target(FrameClient& owner) {
   const std::string script = "(migrate 2; echo a; sleep 9) & echo b; read x; wait";
-  const CallId run = owner.start(StartJob{.launch = {.arguments = {"vsh", "-c", script}, .directory = "/"}});
+  const CallId run = owner.start(StartJob{.launch = shell_text(script)});
   return std::get<Attached>(*owner.await<JobEvent>(run, AnswerFrame::Kind::item)).job;
 }
 
@@ -41,8 +41,8 @@ void play(FuzzedDataProvider input) {
     const auto action = input.ConsumeIntegralInRange<std::size_t>(0, names.size() + 2);
     if (action < names.size()) {
       std::string body = with_id(input.ConsumeRandomLengthString(), job);
-      const bool is_notice = names[action] == StreamFrame::name;
-      if (is_notice) body = encode(body);
+      if (names[action] == StreamFrame::name) body = encode(body);
+      const bool is_notice = names[action] == StreamFrame::name || names[action] == ClientStops::name;
       client.send(encode(RequestFrame{
           .call = is_notice ? no_call : CallId(100 + step), .name = names[action], .body = body}));
     } else if (action == names.size()) {

@@ -66,9 +66,8 @@ TEST_F(SessionTest, ValuesOutOfRangeAreRefused) {
 }
 
 TEST_F(SessionTest, UnansweredCallsAreLimited) {
-  const auto started = client.await<JobEvent>(
-      client.start(StartJob{.launch = {.arguments = {"vsh", "-c", "sleep 1000"}, .directory = "/"}}),
-      Kind::item);
+  const auto started =
+      client.await<JobEvent>(client.start(StartJob{.launch = shell_text("sleep 1000")}), Kind::item);
   CallId last = 0;
   for (int i = 0; i < 17; ++i) last = client.start(WaitJob{std::get<Attached>(*started).job});
   EXPECT_TRUE(client.await<Failure>(last, Kind::failure));

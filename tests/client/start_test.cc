@@ -18,8 +18,7 @@ TEST(StartTest, AJobDoesNothingUntilItIsListed) {
 
   cluster.isolate(origin);
   const auto call = client.start(
-      StartJob{.launch = {.arguments = {"vsh", "-c", "sleep 5 & sleep 5 & wait; exit 7"}, .directory = "/"},
-               .place = PlacePolicy::here});
+      StartJob{.launch = shell_text("sleep 5 & sleep 5 & wait; exit 7"), .place = PlacePolicy::here});
   cluster.run_for(1s);
   EXPECT_EQ(residents(), 1U);
 
@@ -32,9 +31,8 @@ TEST(StartTest, AJobDoesNothingUntilItIsListed) {
 TEST(StartTest, OfTwoSeatsThatAreTakenAtOnceOneIsGivenUp) {
   ServedCluster cluster(5);
   FrameClient starter(cluster, NodeId{1}), slow(cluster, NodeId{2}), next(cluster, NodeId{4});
-  const auto started = starter.await<JobEvent>(
-      starter.start(StartJob{.launch = {.arguments = {"vsh", "-c", "sleep 1000"}, .directory = "/"}}),
-      Kind::item);
+  const auto started =
+      starter.await<JobEvent>(starter.start(StartJob{.launch = shell_text("sleep 1000")}), Kind::item);
   cluster.run_for(1s);
 
   const AttachJob attach{ClientToken{7}, std::get<Attached>(*started).job};

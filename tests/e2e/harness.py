@@ -15,9 +15,17 @@ import time
 import unittest
 from pathlib import Path
 
-VP = os.environ.get("VP", str(Path(__file__).resolve().parents[2] / "build/bin/vp"))
+ROOT = Path(__file__).resolve().parents[2]
+VP = os.environ.get("VP", str(ROOT / "build/bin/vp"))
+VPD, VSH = (str(Path(VP).with_name(name)) for name in ("vpd", "vsh"))
 RETRYABLE = 75
 PATIENCE = 60  # Seconds. Only a failing test waits this long, so a busy machine changes no outcome.
+needs_root = unittest.skipUnless(os.geteuid() == 0, "only root can act as other users")
+
+
+def sleepers(count):
+    """Shell text that starts them, and then says "ready"."""
+    return f"i=0; while [ $i -lt {count} ]; do sleep 1000 & i=$((i + 1)); done; echo ready; wait"
 
 
 def eventually(probe, what, patience=PATIENCE):

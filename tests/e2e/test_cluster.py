@@ -7,9 +7,7 @@ import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import PATIENCE, VP, Cluster, eventually
-
-VPD = Path(VP).with_name("vpd")
+from harness import PATIENCE, VP, VPD, Cluster, eventually, needs_root
 
 
 def processes_in(folder):
@@ -161,7 +159,7 @@ class Lifecycle(FolderTest):
         self.assertEqual(done.returncode, 2)
         self.assertIn(f"{config}:2: 'adress' is not a setting", done.stderr)
 
-    @unittest.skipUnless(os.geteuid() == 0, "only root can act as other users")
+    @needs_root
     def test_a_cluster_needs_no_root_and_lends_its_owners_rights_to_nobody(self):
         owner, guest = 61001, 61002
         shutil.copy(VPD, self.scratch)
@@ -174,6 +172,7 @@ class Lifecycle(FolderTest):
         self.assertEqual(len(cluster.ask("nodes", user=guest)), 2)
         theft = cluster.vp("run", "-c", f"read x <{cluster.folder}/private/credentials; echo $x", user=guest)
         self.assertEqual(theft.stdout.strip(), "")
+        self.assertRegex(theft.stderr, "(?i)permi")
         self.assertEqual(cluster.vp("cluster", "down", user=guest).returncode, 1)
 
 

@@ -2,14 +2,11 @@
 import getpass
 import random
 import signal
+import time
 
-from harness import ClusterTest, eventually
+from harness import ClusterTest, eventually, sleepers
 
 NOBODY_HOME = 2 << 20 | 999_999  # A PID of node 2 that it has not given out.
-
-
-def workers(count):
-    return f"i=0; while [ $i -lt {count} ]; do sleep 1000 & i=$((i + 1)); done; echo up; wait"
 
 
 class Listings(ClusterTest):
@@ -43,15 +40,15 @@ class Listings(ClusterTest):
         self.assertNotIn("\x1b", self.cluster.must("jobs", errors="replace"))
 
     def test_the_tree_folds_like_workers(self):
-        client = self.job(workers(500))
-        client.expect("up")
+        client = self.job(sleepers(500))
+        client.expect("ready")
         tree = lambda: self.cluster.must("ps", "--tree", "--job", client.job).splitlines()
         lines = eventually(lambda: len(lines := tree()) == 2 and lines, "every worker to sleep")
         self.assertRegex(lines[1], "500 × sleep 1000")
 
     def test_each_process_is_listed_once_while_all_move(self):
-        client = self.job(workers(300))
-        client.expect("up")
+        client = self.job(sleepers(300))
+        client.expect("ready")
         pids = lambda: sorted(row["pid"] for row in self.cluster.ask("ps", "--job", client.job))
         everyone, mover, rng = pids(), self.start("migrate", "-"), random.Random(1)
         self.assertEqual(len(everyone), 301)
@@ -161,6 +158,7 @@ class Jobs(ClusterTest):
         job = self.detach("while :; do echo tick; sleep 0.05; done")
         self.attach(job).signal(signal.SIGKILL)
         eventually(lambda: self.cluster.job(job)["client"] is None, "the client to be missed")
+        time.sleep(2)  # Any other job is hung up after one.
         self.attach(job)
 
     def test_a_second_client_takes_over(self):

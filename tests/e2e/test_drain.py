@@ -1,13 +1,10 @@
 """vp drain, vp undrain and vp balance."""
 import collections
-import os
 import signal
 import sys
 import unittest
 
-from harness import Cluster, ClusterTest, eventually
-
-SLEEPERS = "i=0; while [ $i -lt {0} ]; do sleep 1000 & i=$((i + 1)); done; echo ready; wait"
+from harness import Cluster, ClusterTest, eventually, needs_root, sleepers
 
 
 class FarmTest(ClusterTest):
@@ -15,7 +12,7 @@ class FarmTest(ClusterTest):
         return collections.Counter(row["node"] for row in self.cluster.ask("ps", "--job", job.job))
 
     def sleepers(self, count, *options, **how):
-        job = self.job(SLEEPERS.format(count), *options, **how)
+        job = self.job(sleepers(count), *options, **how)
         job.expect("ready")
         return job
 
@@ -93,7 +90,7 @@ class Drain(FarmTest):
         self.assertRan(self.cluster.vp("drain", 99), 1, stderr="not up")
         self.assertRan(self.cluster.vp("drain", "x"), 2)
 
-    @unittest.skipUnless(os.geteuid() == 0, "needs a second user")
+    @needs_root
     def test_other_users_may_look_but_not_change_the_farm(self):
         self.assertRan(self.cluster.vp("drain", 2, user=60001), 1, stderr="only root")
         self.assertRan(self.cluster.vp("balance", "off", user=60001), 1, stderr="only root")

@@ -1,9 +1,8 @@
 """Faults aimed at the coordinators and at etcd. A bystander's job must outlive every one of them."""
 import time
 
+from faults import PROMISED
 from harness import RETRYABLE, Cluster, ClusterTest, eventually
-
-PROMISED = 10  # Seconds, from a crash to its verdict.
 
 
 class MembershipTest(ClusterTest):

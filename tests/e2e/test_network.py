@@ -1,9 +1,8 @@
 """Broken links, bad networks and strangers, on nodes that talk as separate machines would."""
 import socket
 import subprocess
-from pathlib import Path
 
-from harness import VP, ClusterTest, eventually
+from harness import VPD, ClusterTest, eventually
 
 
 class Network(ClusterTest):
@@ -35,7 +34,7 @@ class Network(ClusterTest):
         config = (private / "node-3.toml").read_text().replace("node = 3", "node = 9").replace('003"', '009"')
         path = self.write("stranger.toml", config.replace('".."', '"."'))
         # It is even given the way to etcd, and so learns where the coordinators are.
-        stranger = self.enterContext(subprocess.Popen([Path(VP).with_name("vpd"), "--config", path], cwd=private))
+        stranger = self.enterContext(subprocess.Popen([VPD, "--config", path], cwd=private))
         self.addCleanup(stranger.kill)
         eventually(lambda: any("not signed" in log.read_text() for log in private.glob("logs/node-*")), "a warning")
         self.assertEqual([row["node"] for row in self.cluster.ask("nodes")], [1, 2, 3, 4, 5, 6])

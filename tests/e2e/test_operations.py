@@ -8,9 +8,9 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from harness import VP, Cluster, eventually
+from harness import ROOT, VP, VPD, Cluster, eventually
 
-SETUP = Path(__file__).resolve().parents[2] / "packaging/vpd-setup"
+SETUP = ROOT / "packaging/vpd-setup"
 JOB = """i=0; while [ $i -lt 40 ]; do sleep 1000 & pids="$pids $!" i=$((i + 1)); done
 echo ready; cat
 kill $pids; for pid in $pids; do wait $pid; echo $?; done"""
@@ -25,7 +25,7 @@ class Machine(Cluster):
         self.folder.parent.mkdir(parents=True)
 
     def start_service(self, name):
-        command = {"vpd": [Path(VP).with_name("vpd"), "--config", self.etc / "vpd.toml"],
+        command = {"vpd": [VPD, "--config", self.etc / "vpd.toml"],
                    "etcd": ["etcd", "--config-file", "etcd.json"]}[name]
         with open(self.root / f"{name}.log", "a") as log:
             service = self.services[name] = subprocess.Popen(command, cwd=self.etc, stdout=log, stderr=log)
@@ -87,7 +87,6 @@ class Operations(unittest.TestCase):
         lines = [json.loads(line) for line in (self.spare.root / "vpd.log").read_text().splitlines()]
         self.assertIn((4, "info", "stopped"), [(line["node"], line["level"], line["message"]) for line in lines])
 
-    @unittest.skipUnless(shutil.which("etcdctl"), "needs etcdctl")
     def test_a_machine_with_an_etcd_member_is_replaced(self):
         old, witness = self.first_three[2], self.first_three[1]
         old.stop_service("vpd")

@@ -1,17 +1,15 @@
 """The Debian package, unpacked into a scratch folder."""
 import gzip
-import shutil
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
-from harness import VP
+from harness import ROOT, VP
 
-BUILD_DEB = Path(__file__).resolve().parents[2] / "packaging/build-deb"
+BUILD_DEB = ROOT / "packaging/build-deb"
 
 
-@unittest.skipUnless(shutil.which("help2man") and shutil.which("dpkg-shlibdeps"), "needs help2man and dpkg-dev")
 class Package(unittest.TestCase):
     @classmethod
     def setUpClass(cls):

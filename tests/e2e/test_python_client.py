@@ -1,16 +1,13 @@
 """The Python client, on a real cluster."""
-import importlib.util
 import shutil
 import signal
 import subprocess
 import sys
-import unittest
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from harness import VP, ClusterTest, eventually
+from harness import ROOT, VP, ClusterTest, eventually
 
-PACKAGE = Path(__file__).resolve().parents[2] / "python"
+PACKAGE = ROOT / "python"
 sys.path.insert(0, str(PACKAGE))
 import vproc
 
@@ -72,7 +69,6 @@ class Client(ClusterTest):
         events.close()
         self.assertEqual(first.result()["node"], 4)
 
-    @unittest.skipUnless(all(map(importlib.util.find_spec, ("pip", "setuptools", "wheel"))), "needs pip")
     def test_pip_installs_it(self):
         source, target = shutil.copytree(PACKAGE, self.cluster.files / "source"), self.cluster.files / "installed"
         subprocess.run([sys.executable, "-m", "pip", "install", "-q", "--no-index", "--no-build-isolation",

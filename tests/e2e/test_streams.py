@@ -2,7 +2,6 @@
 import hashlib
 import itertools
 import os
-import unittest
 
 from harness import ClusterTest, eventually
 
@@ -79,7 +78,3 @@ class Drain(ClusterTest):
         client.send("go\n")
         self.assertEqual(client.finish(), (0, "before after\n"))
         self.assertEqual((self.cluster.files / "kept").read_text(), "one\ntwo\n")
-
-
-if __name__ == "__main__":
-    unittest.main()

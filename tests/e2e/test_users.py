@@ -1,13 +1,11 @@
 """Two users on one cluster, whose daemons run as root."""
-import os
-import unittest
 
-from harness import ClusterTest
+from harness import ClusterTest, needs_root
 
 ALICE, BOB = 61001, 61002
 
 
-@unittest.skipUnless(os.geteuid() == 0, "only root can act as other users")
+@needs_root
 class TwoUsers(ClusterTest):
     nodes, up_options = 3, ("--transport", "tls")
 

@@ -1,16 +1,12 @@
 """vp events, top, metrics and web."""
-import importlib.util
 import json
+import os
 import re
-import shutil
 import subprocess
-import unittest
 import urllib.error
 import urllib.request
 
-from harness import VP, ClusterTest, eventually
-
-THREE_SLEEPERS = "sleep 1000 & sleep 1000 & sleep 1000 & echo ready; wait"
+from harness import VP, ClusterTest, eventually, sleepers
 
 
 def fetch(url, method="GET"):
@@ -25,7 +21,7 @@ def fetch(url, method="GET"):
 
 class WatchTest(ClusterTest):
     def setUp(self):
-        self.shot = self.job(THREE_SLEEPERS, node=1)
+        self.shot = self.job(sleepers(3), node=1)
         self.shot.expect("ready")
 
 
@@ -80,7 +76,6 @@ class Metrics(WatchTest):
         self.assertIn(f'vproc_job_processes{{job_id="{self.shot.job}"}} 4\n', text)
         self.assertEqual(re.findall(r'^vproc_node_pieces_sent_total{node="(\d)"} [1-9]', text, re.M), list("1234"))
 
-    @unittest.skipUnless(shutil.which("promtool"), "needs promtool")
     def test_promtool_accepts_them(self):
         self.assertRan(subprocess.run(["promtool", "check", "metrics"], input=self.cluster.must("metrics"),
                                       capture_output=True, text=True), 0)
@@ -110,12 +105,13 @@ class Web(WatchTest):
         wanted = f"3 processes of job {job.job} were killed by the failure of node 4"
         eventually(lambda: wanted in fetch(self.address.replace("/?", "/farm?"))[1], wanted)
 
-    @unittest.skipUnless(shutil.which("chromedriver") and importlib.util.find_spec("selenium"), "needs Chromium and Selenium")
     def test_the_page_stops_continues_drains_and_kills(self):
         from selenium import webdriver
         options = webdriver.ChromeOptions()
-        for argument in ("--headless", "--no-sandbox", "--disable-background-networking", "--no-proxy-server"):
+        for argument in ("--headless", "--disable-background-networking", "--no-proxy-server"):
             options.add_argument(argument)
+        if os.geteuid() == 0:  # Chromium will not start as root otherwise.
+            options.add_argument("--no-sandbox")
         browser = webdriver.Chrome(options=options)
         self.addCleanup(browser.quit)
         hostile = self.job("echo '<img src=x onerror=\"document.title=1\">'; sleep 1000")

@@ -1,8 +1,9 @@
-// The ledger on the real core and membership, in the simulator. RUNS=n and SEED=n steer the random test.
+// The ledger on the real core and membership, in the simulator.
 #include <gtest/gtest.h>
 
 #include "fates.h"
 #include "sim/cluster/faults.h"
+#include "support/seeds.h"
 
 namespace vproc::sim {
 namespace {
@@ -264,7 +265,6 @@ TEST_F(LedgerTest, AStatusThatWasToldStandsWhicheverNodeDiesAtThatMoment) {
 }
 
 void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
-  SCOPED_TRACE(fmt::format("SEED={}", seed));
   options.retention = 10min;
   options.page_size = 1 + seed % 40;
   build({.nodes = static_cast<int>(1 + seed % 7), .seed = seed, .trace = trace});
@@ -313,11 +313,8 @@ void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
 }
 
 TEST_F(LedgerTest, UnderRandomFaultsEveryListedJobEndsWithOneStatusAndNothingIsLeft) {
-  if (const char* seed = std::getenv("SEED")) return run_random_faults(std::stoull(seed), true);
-  const char* runs = std::getenv("RUNS");
-  const std::uint64_t first = std::random_device()();
-  const std::uint64_t last = first + (runs != nullptr ? std::stoull(runs) : 300);
-  for (std::uint64_t seed = first; seed < last && !HasFailure(); ++seed) run_random_faults(seed, false);
+  for_each_seed(Seeds::fresh(300),
+                [this](std::uint64_t seed, bool trace) { run_random_faults(seed, trace); });
 }
 
 }  // namespace

@@ -1,11 +1,9 @@
 // Random faults of every kind, with no care to spare a majority. The Fleet checks safety throughout, and
 // once the faults stop the cluster must become whole and stay so.
-//
-// RUNS=n sets the number of schedules, and SEED=n replays one with a trace.
-#include <fmt/core.h>
 #include <gtest/gtest.h>
 
 #include "fleet.h"
+#include "support/seeds.h"
 
 namespace vproc::sim {
 namespace {
@@ -57,7 +55,6 @@ void strike(Fleet& fleet) {
 }
 
 void run(std::uint64_t seed, bool trace) {
-  SCOPED_TRACE(fmt::format("SEED={}", seed));
   Fleet fleet({.nodes = static_cast<int>(1 + seed % 8),
                .per_machine = 2,
                .seed = seed,
@@ -77,11 +74,7 @@ void run(std::uint64_t seed, bool trace) {
 }
 
 TEST(Membership, NoLeaseOutlastsItsVerdictAndTheClusterHealsAfterRandomFaults) {
-  if (const char* seed = std::getenv("SEED")) return run(std::stoull(seed), true);
-  const char* runs = std::getenv("RUNS");
-  const std::uint64_t first = std::random_device()();
-  const std::uint64_t last = first + (runs != nullptr ? std::stoull(runs) : 1000);
-  for (std::uint64_t seed = first; seed < last && !HasFailure(); ++seed) run(seed, false);
+  for_each_seed(Seeds::fresh(1000), run);
 }
 
 }  // namespace

@@ -1,17 +1,15 @@
 """What the tests of real programs share. To run one file:  cd tests/native && python3 -B -m unittest -v test_moves"""
 import itertools
-import os
 import shutil
 import sys
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
-from harness import PATIENCE, VP, ClusterTest, eventually  # noqa: E402, F401
+from harness import PATIENCE, ROOT, VP, VSH, ClusterTest, eventually, needs_root  # noqa: E402, F401
 
 BUILD = Path(VP).parents[1]
 PYTHON = "/usr/bin/python3"
 NOBODY = 65534
-IS_ROOT = os.geteuid() == 0
 
 
 class ProgramTest(ClusterTest):

@@ -3,9 +3,8 @@ import os
 import shutil
 import signal
 import subprocess
-import unittest
 
-from program_test import BUILD, IS_ROOT, NOBODY, PYTHON, VP, ProgramTest, eventually
+from program_test import NOBODY, PYTHON, VP, VSH, ProgramTest, eventually, needs_root
 
 
 class Hosting(ProgramTest):
@@ -15,7 +14,7 @@ class Hosting(ProgramTest):
     def test_the_process_calls_mean_what_they_do_on_linux(self):
         family = self.program("family")
         self.assertRan(subprocess.run([family], capture_output=True, text=True), 0, "ok\n")
-        self.assertRan(subprocess.run([BUILD / "bin/vsh", "-c", family], capture_output=True, text=True), 0, "ok\n")
+        self.assertRan(subprocess.run([VSH, "-c", family], capture_output=True, text=True), 0, "ok\n")
         for place in ("here", "random"):
             self.assertRan(self.cluster.vp("run", "--place", place, family), 0, "ok\n")
 
@@ -108,11 +107,11 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
 
     def test_where_ptrace_is_forbidden_the_error_says_so(self):
         # It is forbidden to the programs that we host, and under another name vsh is one of them.
-        stranger = shutil.copy(BUILD / "bin/vsh", self.cluster.files / "stranger")
+        stranger = shutil.copy(VSH, self.cluster.files / "stranger")
         self.assertRan(self.cluster.vp("run", stranger, "-c", "/bin/cat"), 126, "", "need ptrace")
 
     def test_a_vsh_that_a_real_program_starts_is_a_managed_shell(self):
-        vsh = BUILD / "bin/vsh"
+        vsh = VSH
         self.write("inner", f'#!{vsh}\nread a; /bin/echo "$1 $a $V $(umask) $(ulimit -n)"; cat; echo 5 >&5; exit 7', 0o755)
         self.write("nested.mk", f"SHELL = {vsh}\nall: a b c\na b c:\n\t@/bin/echo $@ | tr a-c A-C\n")
         script = f"""
@@ -128,13 +127,13 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
         alone = subprocess.run([vsh, "-c", 'bash -c "$0"', script], cwd=self.cluster.files, capture_output=True, text=True)
         self.assertRan(alone, 0, expected)
 
-    @unittest.skipUnless(IS_ROOT, "needs another user")
+    @needs_root
     def test_a_vsh_does_not_get_back_a_user_that_was_given_up(self):
-        vsh = shutil.copy(BUILD / "bin/vsh", self.cluster.files)
+        vsh = shutil.copy(VSH, self.cluster.files)
         done = self.cluster.vp("run", "setpriv", "--reuid", NOBODY, vsh, "-c", "read line </etc/shadow")
         self.assertRan(done, 2, "", "Permission denied")
 
-    @unittest.skipUnless(IS_ROOT, "needs another user")
+    @needs_root
     def test_programs_run_as_the_jobs_user(self):
         done = self.bash("id -u | tee /dev/stderr; cat /etc/shadow", user=NOBODY)
         self.assertRan(done, 1, f"{NOBODY}\n", f"{NOBODY}\n.*Permission denied")

@@ -2,9 +2,8 @@
 import itertools
 import signal
 import subprocess
-import unittest
 
-from program_test import IS_ROOT, NOBODY, PATIENCE, PYTHON, ProgramTest, eventually
+from program_test import NOBODY, PATIENCE, PYTHON, ProgramTest, eventually, needs_root
 
 MOVES = 100
 
@@ -53,7 +52,7 @@ class Moves(ProgramTest):
     def test_python(self):
         self.assertSameAfterMoves(PYTHON, "-c", PYTHON_SCRIPT)
 
-    @unittest.skipUnless(IS_ROOT, "the others already run without root")
+    @needs_root
     def test_python_as_another_user(self):
         self.assertSameAfterMoves(PYTHON, "-c", PYTHON_SCRIPT, user=NOBODY)
 

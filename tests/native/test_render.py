@@ -3,11 +3,10 @@ import itertools
 import re
 import shutil
 import subprocess
-from pathlib import Path
 
-from program_test import ProgramTest, eventually
+from program_test import ROOT, ProgramTest, eventually
 
-EXAMPLE = Path(__file__).resolve().parents[2] / "examples/render"
+EXAMPLE = ROOT / "examples/render"
 
 
 def pixels(ppm):

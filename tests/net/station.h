@@ -42,7 +42,7 @@ struct Station {
                    },
                .packet = [this](std::string_view packet) { packets.emplace_back(packet); },
                .lost = [this](NodeId) { ++losses; },
-               .refused = [this](NodeId, std::string_view why) { refusal = why; }},
+               .refused = [](NodeId, std::string_view) {}},
               options),
         gate(loop.poller, Listeners::open(*Address::parse(address_of(self))).value(), self, credentials,
              {.node = std::bind_front(&Peers::adopt, &peers),
@@ -54,7 +54,7 @@ struct Station {
               .turned_away = [this](std::string_view why) { turned_away = why; }}) {}
 
   Credentials credentials;
-  std::string dialing, refusal, turned_away;
+  std::string dialing, turned_away;
   std::vector<std::string> packets;
   std::vector<Identity> clients;
   int losses = 0;

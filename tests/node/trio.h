@@ -44,7 +44,6 @@ class Trio {
 
   void start(NodeId id, const std::string& script) {
     Station& station = at(id);
-    station.node.kernel().hooks().leader_exited = [this](const LeaderExit& exit) { status = exit.status; };
     station.node.submit([&station, script] {
       station.node.kernel()
           .start_job({}, station.shell.start({.arguments = {"vsh", "-c", script}, .directory = "/"}))
@@ -64,7 +63,6 @@ class Trio {
   View view{.number = 1};
   std::function<bool(NodeId)> has_lease = [](NodeId) { return true; };
   std::function<std::string(std::string packet)> tamper = std::identity();
-  std::optional<Status> status;  // Of a job that ended where it started.
 
  private:
   std::array<std::unique_ptr<Station>, 3> stations_;

@@ -1,6 +1,7 @@
 // Takes the image of a process at any step of a script, damages it, and gives it a good checksum, as a
 // hostile peer could. It may be refused, or run and do anything that a script might, but the node must not
 // crash.
+#include <fuzzer/FuzzedDataProvider.h>
 #include <xxhash.h>
 
 #include <array>
@@ -22,28 +23,15 @@ constexpr auto scripts = std::to_array<const char*>({
     R"sh(x=0123456789abcdef; x="$x$x"; y=$x; while :; do x="$x $!"; { migrate 1; exec sleep 1; } & wait; done)sh",
 });
 
-class Choices {
- public:
-  explicit Choices(std::string_view bytes) : bytes_(bytes) {}
-  bool empty() const { return bytes_.empty(); }
-  std::string_view take(std::size_t count) {
-    return std::exchange(bytes_, bytes_.substr(std::min(count, bytes_.size()))).substr(0, count);
-  }
-  std::size_t below(std::size_t limit) {
-    std::size_t value = 0;
-    for (const char byte : take(2)) value = value << 8 | static_cast<std::uint8_t>(byte);
-    return value % limit;
-  }
-
- private:
-  std::string_view bytes_;
-};
+std::size_t below(FuzzedDataProvider& input, std::size_t limit) {
+  return input.ConsumeIntegralInRange<std::size_t>(0, limit - 1);
+}
 
 std::string checksum_of(std::string_view body) {
   return encode(static_cast<std::uint32_t>(XXH3_64bits(body.data(), body.size())));
 }
 
-void damage(std::string& image, Choices& choices) {
+void damage(std::string& image, FuzzedDataProvider& input) {
   for (std::size_t length = 1; length <= 5; ++length) {
     const std::string_view body(image.data(), image.size() - length);
     if (image.substr(body.size()) == checksum_of(body)) {
@@ -51,10 +39,10 @@ void damage(std::string& image, Choices& choices) {
       break;
     }
   }
-  while (!choices.empty()) {
-    const std::size_t at = choices.below(image.size() + 1), shape = choices.below(64);
+  while (input.remaining_bytes() > 0) {
+    const std::size_t at = below(input, image.size() + 1), shape = below(input, 64);
     const std::size_t erased = shape % 8, inserted = shape / 8;
-    image.replace(at, shape < 32 ? 1 : erased, choices.take(shape < 32 ? 1 : inserted));
+    image.replace(at, shape < 32 ? 1 : erased, input.ConsumeBytesAsString(shape < 32 ? 1 : inserted));
   }
   image += checksum_of(image);
 }
@@ -64,19 +52,19 @@ void damage(std::string& image, Choices& choices) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   using namespace vproc;
-  Choices choices({reinterpret_cast<const char*>(data), size});
+  FuzzedDataProvider input(data, size);
   ShellOptions options = tight_limits;
   options.slice = 1;
   Workbench bench(options, few_processes);
-  bench.start(scripts[choices.below(scripts.size())]);
-  bench.run(choices.below(128));
+  bench.start(scripts[below(input, scripts.size())]);
+  bench.run(below(input, 128));
   const std::vector<Vproc*> processes = bench.kernel().residents();
   if (processes.empty()) return 0;
-  Vproc& victim = *processes[choices.below(processes.size())];
+  Vproc& victim = *processes[below(input, processes.size())];
   if (bench.kernel().pproc_of(victim).freeze(NodeId{1}).state != Pproc::Freeze::State::frozen) return 0;
 
   std::string image = bench.image_of(victim);
-  damage(image, choices);
+  damage(image, input);
   if (std::unique_ptr<Pproc> copy = bench.restore(image)) {
     bench.start(std::move(copy));
     bench.run(200);

@@ -16,7 +16,6 @@ Workbench::Workbench(const ShellOptions& options, std::uint32_t max_processes)
       host_(node_.timers(), streams_, nullptr, options),
       job_{.uid = Uid{1000}, .max_processes = max_processes} {
   kernel().add_host(HostKind::shell, host_);
-  kernel().hooks().leader_exited = [this](const LeaderExit& exit) { status_ = exit.status; };
   node_.install({only_node.since, {{only_node.node, only_node.since}}, {only_node.node}});
   while (!kernel().is_ready()) node_.turn(now_);
 }

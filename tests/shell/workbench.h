@@ -23,7 +23,6 @@ class Workbench {
 
   Kernel& kernel() { return node_.kernel(); }
   const std::string& output() const { return disk_.find("/output")->bytes; }
-  const std::optional<Status>& status() const { return status_; }  // Of the last leader to end.
 
  private:
   sim::Disk disk_;
@@ -33,7 +32,6 @@ class Workbench {
   ShellHost host_;
   Job job_;
   Instant now_{};
-  std::optional<Status> status_;
 };
 
 }  // namespace vproc

@@ -10,11 +10,13 @@ struct RareBranches final : testing::Environment {
   void TearDown() override {
     const auto& tests = *testing::UnitTest::GetInstance();
     if (tests.test_to_run_count() != tests.total_test_count()) return;
+    int ours = 0;
     for (const RareBranch* branch : RareBranch::all()) {
-      if (std::string_view(branch->name).starts_with("streams:")) {
-        EXPECT_GT(branch->count, 0) << branch->name;
-      }
+      if (!std::string_view(branch->name).starts_with("streams:")) continue;
+      EXPECT_GT(branch->count, 0) << branch->name;
+      ++ours;
     }
+    EXPECT_GT(ours, 0) << "no branch has that prefix any more";
   }
 };
 

@@ -3,10 +3,10 @@
 
 #include <gtest/gtest.h>
 
-#include <cstdlib>
 #include <sstream>
 
 #include "sim/shells/shell_cluster.h"
+#include "support/seeds.h"
 
 namespace vproc::sim {
 
@@ -31,23 +31,17 @@ inline std::map<std::string, std::string> by_writer(const std::string& text) {
   return lines;
 }
 
-// Runs `test` with `count` seeds, or with those from STREAMS_SEED, as many as STREAMS_SEEDS.
+// Six nodes, whose network is bad under every other seed.
 template <class Test>
 void for_seeds(std::uint64_t count, Test test) {
-  const auto setting = [](const char* name, std::uint64_t otherwise) {
-    const char* text = std::getenv(name);
-    return text != nullptr ? std::stoull(text) : otherwise;
-  };
-  const std::uint64_t first = setting("STREAMS_SEED", 1), end = first + setting("STREAMS_SEEDS", count);
-  for (std::uint64_t seed = first; seed < end && !testing::Test::HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("STREAMS_SEED={}", seed));
+  for_each_seed(Seeds::fixed(count), [&](std::uint64_t seed, bool trace) {
     const int bad = seed % 2 == 0 ? 2 : 0;
     test(ClusterOptions{
         .nodes = 6,
         .seed = seed,
         .weather = {.loss_percent = bad, .repeat_percent = bad, .straggle_percent = bad, .straggle = 20ms},
-        .trace = std::getenv("STREAMS_TRACE") != nullptr});
-  }
+        .trace = trace});
+  });
 }
 
 inline void expect_clean_end(ShellCluster& farm) {

@@ -1,15 +1,11 @@
-"""vsh as its callers see it: descriptors, signals, statuses and the terminal. usage: test_vsh.py VSH"""
+"""vsh as its callers see it: descriptors, signals, statuses and the terminal."""
 import os
-import pty
-import select
 import signal
 import subprocess
-import sys
 import tempfile
 import unittest
 
-VSH = os.path.abspath(sys.argv.pop(1))
-PATIENCE = 60
+from harness import PATIENCE, VSH, Terminal
 
 
 def run(script, **options):
@@ -84,41 +80,29 @@ class Process(unittest.TestCase):
         self.assertEqual(shell.communicate(timeout=PATIENCE)[0], b"")
 
 
-class Terminal(unittest.TestCase):
+class OnATerminal(unittest.TestCase):
     def start(self, *command):
-        self.pid, self.terminal = pty.fork()
-        if self.pid == 0:
-            signal.signal(signal.SIGINT, signal.SIG_DFL)
-            os.execvpe(command[0], command, {"PS1": "ready> ", "PATH": os.defpath})
-        self.addCleanup(os.waitpid, self.pid, 0)
-        self.addCleanup(os.close, self.terminal)
-        self.seen = b""
+        self.terminal = Terminal(command, {"PS1": "ready> ", "PATH": os.defpath}, "/")
+        self.addCleanup(self.terminal.close)
 
     def say(self, keys, expected):
-        os.write(self.terminal, keys)
-        while expected not in self.seen:
-            self.assertTrue(select.select([self.terminal], [], [], PATIENCE)[0], self.seen)
-            self.seen += os.read(self.terminal, 4096)
-        self.seen = self.seen.split(expected, 1)[1]
+        self.terminal.type(keys)
+        self.terminal.expect(expected)
 
     def test_job_control_in_an_interactive_shell(self):
         self.start(VSH)
-        self.say(b"", b"ready> ")
-        self.say(b"(echo $((1 + 1))up; read x; echo got $x; sleep 999)\n", b"2up")
-        self.say(b"\x1a", b"ready> ")
-        self.say(b"jobs\n", b"Stopped")
-        self.say(b"fg\nword\n", b"got word")
-        self.say(b"\x03", b"ready> ")
-        self.say(b"echo status $?\n", b"status 130")
+        self.say("", "ready> ")
+        self.say("(echo $((1 + 1))up; read x; echo got $x; sleep 999)\n", "2up")
+        self.say("\x1a", "ready> ")
+        self.say("jobs\n", "Stopped")
+        self.say("fg\nword\n", "got word")
+        self.say("\x03", "ready> ")
+        self.say("echo status $?\n", "status 130")
 
     def test_a_script_stops_and_continues_under_another_shell(self):
         self.start("dash", "-i")
-        self.say(VSH.encode() + b" -c 'echo $((1 + 1))up; read x; echo got $x; sleep 999'\n", b"2up")
-        self.say(b"\x1a", b"Stopped")
-        self.say(b"fg\nword\n", b"got word")
-        self.say(b"\x03", b"ready> ")
-        self.say(b"echo status $?\n", b"status 130")
-
-
-if __name__ == "__main__":
-    unittest.main()
+        self.say(f"{VSH} -c 'echo $((1 + 1))up; read x; echo got $x; sleep 999'\n", "2up")
+        self.say("\x1a", "Stopped")
+        self.say("fg\nword\n", "got word")
+        self.say("\x03", "ready> ")
+        self.say("echo status $?\n", "status 130")
