@@ -72,6 +72,13 @@ Membership& Cluster::membership(NodeId id) const { return machine(id).membership
 Store& Cluster::store(NodeId id) const { return machine(id).store(); }
 void Cluster::on(NodeId id, std::function<void(Node&)> action) { machine(id).submit(std::move(action)); }
 
+void Cluster::move_someone(Node& node) {
+  const auto residents = node.kernel().residents();
+  if (residents.empty()) return;
+  const NodeId to = any_node();
+  node.kernel().migrate(root_uid, random_.pick(residents)->pid(), to, [](const MoveResult&) {});
+}
+
 bool Cluster::is_dead(Incarnation incarnation) const {
   return admitted_[number_of(incarnation.node)] != incarnation.since ||
          machine(incarnation.node).has_ended(incarnation);

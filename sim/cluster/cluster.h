@@ -51,6 +51,7 @@ class Cluster {
 
   const ClusterOptions& options() const { return options_; }
   std::vector<NodeId> nodes() const;
+  NodeId any_node() { return static_cast<NodeId>(random_.between(1, options_.nodes)); }
   Random& random() { return random_; }
   Network& network() { return network_; }
 
@@ -76,6 +77,8 @@ class Cluster {
   }
   // Runs `action` in the next turn of the node's present incarnation, if it lives to have one.
   void on(NodeId id, std::function<void(Node&)> action);
+  // Asks for one of the node's processes to be moved anywhere. Call it in that node's turn.
+  void move_someone(Node& node);
   // Whether it has crashed, or been declared dead, even if it does not know yet.
   bool is_dead(Incarnation incarnation) const;
   const View& view() const { return view_; }  // The latest that any node has learnt.

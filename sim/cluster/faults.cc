@@ -22,7 +22,7 @@ void Faults::spread(int count, Duration span) {
     if (timing <= 1) at = random_.between(Duration::zero(), span);
     if (timing == 2) at += random_.any_scale(100ms);
     if (timing == 3) at += random_.between(3500ms, 5s);
-    later(at, [this] { random_.percent(60) ? aim_at_random() : strike(any_node()); });
+    later(at, [this] { random_.percent(60) ? aim_at_random() : strike(cluster_.any_node()); });
   }
 }
 
@@ -60,7 +60,7 @@ void Faults::strike(NodeId victim) {
   // Shorter than a lease, about as long, or long enough for a verdict.
   const Duration span =
       random_.one_of<Duration>({random_.any_scale(2s), random_.between(3s, 5s), random_.between(5s, 12s)});
-  const NodeId other = any_node();
+  const NodeId other = cluster_.any_node();
   Network& network = cluster_.network();
   switch (random_.pick(mix_)) {
     case Kind::crash:
@@ -121,7 +121,6 @@ void Faults::stop() {
   cluster_.network().heal();
   const Weather& usual = cluster_.options().weather;
   cluster_.network().set_weather({.latency = usual.latency, .jitter = usual.jitter});
-
   for (const NodeId node : cluster_.nodes()) {
     cluster_.has_crashed(node) ? cluster_.restart(node) : cluster_.resume(node);
   }
@@ -130,7 +129,5 @@ void Faults::stop() {
 void Faults::later(Duration delay, std::function<void()> action) {
   cluster_.after(delay, active_->guard(std::move(action)));
 }
-
-NodeId Faults::any_node() { return static_cast<NodeId>(random_.between(1, cluster_.options().nodes)); }
 
 }  // namespace vproc::sim

@@ -33,7 +33,6 @@ class Faults {
   void cut(NodeId from, NodeId to, Duration span);
   void split(NodeId victim, Duration span);
   void later(Duration delay, std::function<void()> action);
-  NodeId any_node();
 
   Cluster& cluster_;
   Random& random_;

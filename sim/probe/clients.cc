@@ -25,7 +25,7 @@ struct Clients::KillInProgress {
 
 bool Clients::attempt(NodeId via, const char* what, Call call) {
   const int nodes = cluster_.options().nodes;
-  const int first = via == no_node ? cluster_.random().between(1, nodes) : number_of(via);
+  const int first = number_of(via == no_node ? cluster_.any_node() : via);
   for (int i = 0; i < nodes; ++i) {
     const auto id = static_cast<NodeId>((first - 1 + i) % nodes + 1);
     if (cluster_.node(id) == nullptr) continue;
@@ -45,7 +45,6 @@ bool Clients::attempt(NodeId via, const char* what, Call call) {
 void Clients::start_job(NodeId via, Uid uid, std::function<void(Process&)> started) {
   attempt(via, "the start of a job", [=, this](Node& node, const auto& answered) {
     answered();
-
     const auto leader = testbed_.start_job(node, uid);
     if (leader && started) started(**leader);
   });

@@ -16,7 +16,7 @@ void Rest::run_until_clear(const std::function<Obstacle()>& obstacle) {
     const Obstacle found = obstacle();
     if (!found) return;
     PROMISE(world_, cluster_.now() < end, "Liveness: a minute after the faults stopped, {}", *found);
-    cluster_.run_until([&] { return world_.violation().has_value(); }, step);
+    testbed_.run_for(step);
   }
 }
 

@@ -39,6 +39,11 @@ class Testbed {
   Model& model() { return model_; }
   World& world() { return model_.world; }
 
+  // Stops early at a violation.
+  void run_for(Duration span) {
+    cluster_.run_until([this] { return world().violation().has_value(); }, span);
+  }
+
   Ledger* ledger(NodeId node) const;
 
   // Call it in the turn of `node`.

@@ -19,7 +19,6 @@ std::string word_for(std::optional<Error> error) {
     case Error::no_such_process: return "gone";
     case Error::no_children: return "childless";
     case Error::not_permitted: return "forbidden";
-
     case Error::limit_reached:
     case Error::queue_full: return "full";
     default: return is_retryable(*error) ? "retry" : "refused";
@@ -85,6 +84,7 @@ void Cast::cue_client(std::string_view line) try {
   } else {
     words.reject("interrupt, kill, migrate or list");
   }
+  words.finish();
 } catch (const Unborn&) {
   check("client", line, "unborn");
 }
@@ -101,7 +101,9 @@ Action Cast::next(const Process& process) {
       return act::Sleep{random.any_scale(longest_dawdle, 6)};
     } else {
       try {
-        return take_deed(role, words);
+        Action deed = take_deed(role, words);
+        words.finish();
+        return deed;
       } catch (const Unborn&) {
         check(by_pid_.at(process.pid)->first, role.lines.front(), "unborn");
       }
@@ -180,7 +182,7 @@ const Process& Cast::take_process(Words& words) {
 NodeId Cast::take_node(Words& words, NodeId near) {
   Random& random = testbed_->cluster().random();
   const int nodes = testbed_->cluster().options().nodes;
-  if (words.skip("any")) return static_cast<NodeId>(random.between(1, nodes));
+  if (words.skip("any")) return testbed_->cluster().any_node();
   if (words.skip("near")) return static_cast<NodeId>((number_of(near) + random.between(0, 3)) % nodes + 1);
   return static_cast<NodeId>(words.number());
 }

@@ -62,6 +62,10 @@ int Words::signal() {
   return *value;
 }
 
+void Words::finish() const {
+  if (!empty()) reject("the end of the line");
+}
+
 void Words::reject(std::string_view expected) const {
   throw ScriptError(fmt::format("in '{}': expected {} at '{}'", line_, expected, rest_));
 }

@@ -36,6 +36,7 @@ class Words {
   bool skip(std::string_view word);  // Takes the next word only if it is this one.
   int number();
   int signal();
+  void finish() const;  // A word that nothing took would silently make a weaker scenario.
   [[noreturn]] void reject(std::string_view expected) const;
 
  private:

@@ -58,7 +58,8 @@ class Stage {
         if (!world_.violation()) follow(Words(line));
       });
     }
-    if (sabotaged_) run_for(cluster_.random().one_of<Duration>({10ms, 6s}));
+    if (sabotaged_) testbed_.run_for(cluster_.random().one_of<Duration>({10ms, 6s}));
+    PROMISE(world_, sabotaged_ || trigger_.empty(), "no {} was sent, so its fault never struck", trigger_);
     trigger_.clear();
     faults_.stop();
     settle();
@@ -75,8 +76,8 @@ class Stage {
     if (first == "given") return;
     if (first == "client:") return call_from_outside(words);
     if (first.ends_with(':')) return cast_.cue(first.substr(0, first.size() - 1), words.rest());
-    if (first == "rest") return sabotaged_ ? run_for(cluster_.random().any_scale(8s, 10)) : settle();
-    if (first == "run") return run_for(words.number() * 1ms);
+    if (first == "rest") return sabotaged_ ? testbed_.run_for(cluster_.random().any_scale(8s, 10)) : settle();
+    if (first == "run") return testbed_.run_for(words.number() * 1ms);
     if (first == "count") return sent_.clear();
     if (first == "report") return report(words.rest());
     if (first == "expect") return sabotaged_ ? void() : expect(words);
@@ -133,6 +134,7 @@ class Stage {
     const std::string name(words.next());
     const Process* process = cast_.find(name);
     PROMISE(world_, process != nullptr && holds(name, *process, words), "expected: {}", line);
+    if (!world_.violation()) words.finish();
   }
 
   bool holds(const std::string& name, const Process& process, Words& words) {
@@ -159,12 +161,8 @@ class Stage {
   }
 
   void settle() {
-    run_for(std::max(busy_until_ - cluster_.now(), Duration::zero()));
+    testbed_.run_for(std::max(busy_until_ - cluster_.now(), Duration::zero()));
     rest_.settle();
-  }
-
-  void run_for(Duration span) {
-    cluster_.run_until([this] { return world_.violation().has_value(); }, span);
   }
 
   bool sabotaged_;

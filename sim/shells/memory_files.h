@@ -17,7 +17,6 @@ class Disk {
 
   std::shared_ptr<Inode> find(const std::string& path) const;
   std::shared_ptr<Inode> create(const std::string& path);
-  void remove(const std::string& path) { files_.erase(path); }
   std::optional<std::vector<std::string>> list(const std::string& directory) const;
 
  private:

@@ -125,28 +125,22 @@ void ShellCluster::carry(const std::shared_ptr<Connection>& connection, Directio
                  });
 }
 
-NodeId ShellCluster::any_node() { return cluster_.random().pick(cluster_.nodes()); }
-
 void ShellCluster::repeat(Duration mean_gap, std::function<void(Node&)> action) {
   cluster_.after(cluster_.random().between(0ns, 2 * mean_gap), [=, this] {
     if (is_over_) return;
-    cluster_.on(any_node(), action);
+    cluster_.on(cluster_.any_node(), action);
     repeat(mean_gap, action);
   });
 }
 
 void ShellCluster::shuffle(Duration mean_gap) {
-  repeat(mean_gap, [this](Node& node) {
-    const auto residents = node.kernel().residents();
-    if (residents.empty()) return;
-    node.kernel().migrate(root_uid, cluster_.random().pick(residents)->pid(), any_node(),
-                          [](const MoveResult&) {});
-  });
+  repeat(mean_gap, [this](Node& node) { cluster_.move_someone(node); });
 }
 
 void ShellCluster::shuffle_homes(Duration mean_gap) {
-  repeat(mean_gap,
-         [this](Node& node) { streams(node.roster().here()).evacuate([this] { return any_node(); }); });
+  repeat(mean_gap, [this](Node& node) {
+    streams(node.roster().here()).evacuate([this] { return cluster_.any_node(); });
+  });
 }
 
 void ShellCluster::signal(Scope target, int signal) {

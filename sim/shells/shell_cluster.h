@@ -57,7 +57,6 @@ class ShellCluster {
   std::shared_ptr<Layers> equip(Node& node);
   void carry(const std::shared_ptr<Connection>& connection, Direction direction, std::string frame);
   void repeat(Duration mean_gap, std::function<void(Node&)> action);
-  NodeId any_node();
   bool has_processes() const;
 
   ShellOptions shell_options_;

@@ -92,7 +92,7 @@ Action Improviser::sleep(const Process&) { return act::Sleep{random().any_scale(
 
 Action Improviser::fork(const Process& process) {
   if (living().size() >= population_) return random().percent(30) ? exit(process) : sleep(process);
-  act::Fork fork{.options = {.place = random().percent(60), .node = any_node()}};
+  act::Fork fork{.options = {.place = random().percent(60), .node = testbed_->cluster().any_node()}};
   if (random().percent(25)) {
     fork.options.group = ForkOptions::Group::lead;
   } else if (!process.children.empty() && random().percent(20)) {
@@ -146,7 +146,7 @@ Action Improviser::regroup(const Process& process) {
 }
 
 Action Improviser::move(const Process& process) {
-  return act::Move{random().percent(50) ? 0 : anyone(&process).pid.number, any_node()};
+  return act::Move{random().percent(50) ? 0 : anyone(&process).pid.number, testbed_->cluster().any_node()};
 }
 
 Action Improviser::inquire(const Process& process) {
@@ -159,7 +159,7 @@ void Improviser::call_from_outside() {
   const Process& target = anyone();
   const Uid user = random().one_of({target.uid, target.uid, target.uid, root_uid, rival});
   const int kind = random().between(0, 9);
-  if (kind < 4) return clients_->migrate(no_node, user, {target.pid.number}, any_node());
+  if (kind < 4) return clients_->migrate(no_node, user, {target.pid.number}, testbed_->cluster().any_node());
   if (kind < 6) {
     return clients_->list(no_node, random().percent(50) ? Scope::cluster() : any_scope(target),
                           random().percent(30));
@@ -199,10 +199,6 @@ Scope Improviser::any_scope(const Process& member) const {
                                         {job, leader_of(member.job)}});
   if (random().percent(50)) scope.id.birth = 0;  // As a user would type it.
   return scope;
-}
-
-NodeId Improviser::any_node() const {
-  return static_cast<NodeId>(random().between(1, testbed_->cluster().options().nodes));
 }
 
 }  // namespace vproc::sim

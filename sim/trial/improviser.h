@@ -40,7 +40,6 @@ class Improviser final : public Director {
   std::vector<Process*> living() const;
   const Process& anyone(const Process* near = nullptr) const;
   Scope any_scope(const Process& member) const;
-  NodeId any_node() const;
 
   Testbed* testbed_ = nullptr;
   Clients* clients_ = nullptr;

@@ -64,7 +64,7 @@ class RandomTrial {
     }
     world_.set_at_rest(true);
     improviser_.quiz();
-    run_for(100ms);
+    testbed_.run_for(100ms);
     world_.set_at_rest(false);
     const bool gently = random_.percent(60);
     if (gently) improviser_.wind_down();
@@ -76,23 +76,23 @@ class RandomTrial {
  private:
   void suffer(Duration span) {
     switch (climate_) {
-      case Climate::calm: return run_for(span);
+      case Climate::calm: return testbed_.run_for(span);
       case Climate::stalls: return stall(span);
       case Climate::crashes: return crash_a_minority(span);
       case Climate::chaos:
         if (random_.percent(15)) drain_a_node(span);
         faults_.spread(random_.one_of({1, 1, 2, 3, 5, 8}), span);
-        return run_for(span + random_.one_of<Duration>({0s, 6s, 12s}));
+        return testbed_.run_for(span + random_.one_of<Duration>({0s, 6s, 12s}));
     }
   }
 
   void drain_a_node(Duration span) {
-    const auto node = static_cast<NodeId>(random_.between(1, cluster_.options().nodes));
+    const NodeId node = cluster_.any_node();
     cluster_.after(random_.between(0s, span), [=, this] { testbed_.set_draining(node, true); });
   }
 
   void stall(Duration span) {
-    run_for(random_.any_scale(span, 6));
+    testbed_.run_for(random_.any_scale(span, 6));
     const Duration length = random_.between(1s, 30s);
     const bool whole_cluster = random_.percent(70);
     if (!whole_cluster || random_.percent(50)) cluster_.stall_store(length);
@@ -100,15 +100,15 @@ class RandomTrial {
       cluster_.after(random_.any_scale(50ms), [=, this] { cluster_.pause(node); });
       cluster_.after(length + random_.any_scale(50ms), [=, this] { cluster_.resume(node); });
     }
-    run_for(length + span);
+    testbed_.run_for(length + span);
   }
 
   void crash_a_minority(Duration span) {
-    run_for(random_.any_scale(span, 10));
+    testbed_.run_for(random_.any_scale(span, 10));
     const std::vector<NodeId> coordinators = cluster_.view().coordinators;
     std::size_t spare_coordinators = (coordinators.size() - 1) / 2;
     for (int victims = random_.between(1, 3); victims > 0; --victims) {
-      const auto victim = static_cast<NodeId>(random_.between(1, cluster_.options().nodes));
+      const NodeId victim = cluster_.any_node();
       if (std::ranges::count(coordinators, victim) != 0) {
         if (spare_coordinators == 0) continue;
         --spare_coordinators;
@@ -119,17 +119,13 @@ class RandomTrial {
     for (const Process& process : world_.processes()) {
       if (process.parent != nullptr && cluster_.is_dead(process.home)) doomed.push_back(&process);
     }
-    run_for(10s);
+    testbed_.run_for(10s);
     for (const Process* process : doomed) {
       const bool excused = !world_.is_at_risk(*process) || process->finished != never ||
                            !world_.surely_lives(*process->parent);
       PROMISE(world_, excused || process->reported, "Node failure: {} was not reported dead within 10 s",
               name_of(process->pid));
     }
-  }
-
-  void run_for(Duration span) {
-    cluster_.run_until([this] { return world_.violation().has_value(); }, span);
   }
 
   Climate climate_;

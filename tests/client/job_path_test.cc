@@ -23,13 +23,7 @@ std::size_t count_processes(const sim::Cluster& cluster) {
 }
 
 void move_someone(sim::Cluster& cluster) {
-  sim::Random& random = cluster.random();
-  cluster.on(random.pick(cluster.nodes()), [&](Node& node) {
-    const auto residents = node.kernel().residents();
-    if (residents.empty()) return;
-    node.kernel().migrate(root_uid, random.pick(residents)->pid(), random.pick(cluster.nodes()),
-                          [](const MoveResult&) {});
-  });
+  cluster.on(cluster.any_node(), [&](Node& node) { cluster.move_someone(node); });
 }
 
 // Each needs the SIGKILL, or its client, or both, in order to end.
@@ -61,7 +55,7 @@ void expect_the_job_to_end(const sim::ClusterOptions& options, bool client_dies)
   sim::Faults faults(cluster);
   ASSERT_TRUE(cluster.await_ready());
   RoamingClient client(cluster);
-  client.run(cluster.random().pick(scripts), cluster.random().pick(cluster.nodes()));
+  client.run(cluster.random().pick(scripts), cluster.any_node());
   ASSERT_TRUE(client.await_output("up\n")) << client.devices.errors;
   cluster.run_for(100ms);  // By when the job is listed.
   storm(cluster, faults, client, client_dies);
@@ -99,7 +93,7 @@ TEST(JobPath, NoSleepEscapesACtrlCThatComesAsItsParentWakesForksAndMoves) {
     ASSERT_TRUE(cluster.await_ready());
     sim::Random& random = cluster.random();
     RoamingClient client(cluster);
-    client.run(shot, random.pick(cluster.nodes()), PlacePolicy::random, 10s);
+    client.run(shot, cluster.any_node(), PlacePolicy::random, 10s);
     ASSERT_TRUE(client.await_output("up\n"));
     const Duration blur = 1ms + 6 * options.weather.jitter;
     const auto around_waking = [&] { return 2s + random.between(-blur, blur); };

@@ -50,7 +50,7 @@ void RoamingClient::press_ctrl_c() {
 }
 
 void RoamingClient::move_on(NodeId node) {
-  if (node == no_node) node = cluster_.random().pick(cluster_.nodes());
+  if (node == no_node) node = cluster_.any_node();
   cluster_.on(node, [this, node, dialed = cluster_.now()](Node& host) {
     if (!host.kernel().is_ready() || cluster_.now() - dialed > 3 * tick_period) return;
     if (frozen_ || gone_ || status || failure) return;

@@ -28,7 +28,7 @@ class SessionTest : public testing::Test {
 
 TEST_F(SessionTest, AnotherVersionIsToldSo) {
   client.send(encode(protocol_version + 1) + "whatever that version says");
-  EXPECT_NE(dismissal().find("protocol 2"), std::string::npos);
+  EXPECT_NE(dismissal().find(fmt::format("protocol {}", protocol_version + 1)), std::string::npos);
   EXPECT_TRUE(is_served(bystander));
 }
 

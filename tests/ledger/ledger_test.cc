@@ -280,7 +280,7 @@ void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
   };
   const auto follow = [&](int code, JobId job) {
     listed[job] = code;
-    move(random.pick(cluster->nodes()), job, random.pick(cluster->nodes()), [](const MoveResult&) {});
+    move(cluster->any_node(), job, cluster->any_node(), [](const MoveResult&) {});
     for (const NodeId node : cluster->nodes()) {
       at(node, [&, job](Office& office) {
         office.ledger.await_end(job, [&, job](const Result<JobRecord>& record) {
@@ -294,7 +294,7 @@ void LedgerTest::run_random_faults(std::uint64_t seed, bool trace) {
     Plan plan{.leader_lives = random.any_scale(8s), .code = code};
     if (random.percent(30)) plan.child_lives = random.any_scale(8s);
     cluster->after(random.between(0s, 20s), [&, plan] {
-      at(random.pick(cluster->nodes()),
+      at(cluster->any_node(),
          [&, plan](Office& office) { office.start(plan, 1, std::bind_front(follow, plan.code)); });
     });
   }

@@ -39,6 +39,13 @@ class Moves(ProgramTest):
         on_linux = subprocess.check_output(command, input="".join(lines), text=True)
         self.assertEqual(client.finish(), (0, on_linux.partition("\n")[2]))
 
+    def stop(self, client):
+        """Not before it has answered the write of the PID, or the program would get no further than that."""
+        announced = self.cluster.files / "announced"
+        eventually(announced.exists, "the first write to return")
+        announced.unlink()
+        client.signal(signal.SIGSTOP)
+
     def test_dash(self):
         self.assertSameAfterMoves("dash", "-c", SHELL)
 
@@ -78,6 +85,7 @@ class Moves(ProgramTest):
         client = self.launch(PYTHON, "-c", """
 import os, select, threading, time
 print(os.getpid(), flush=True)
+open("announced", "w").close()
 while not os.path.exists("client stopped"):
     time.sleep(0.01)
 select.select([0], [], [], 0.01)
@@ -88,7 +96,7 @@ reader.start()
 print(os.write(1, b"".join(b"%d\\n" % n for n in range(100_000))))
 reader.join()
 print(heard)""")
-        client.signal(signal.SIGSTOP)
+        self.stop(client)
         self.write("client stopped", "")
         eventually((self.cluster.files / "polled").exists, "select to time out")
         self.move(client.pid, 5)
@@ -99,7 +107,7 @@ print(heard)""")
 
     def test_a_handler_does_not_take_over_an_unanswered_write(self):
         client = self.launch(self.program("late_write"))
-        client.signal(signal.SIGSTOP)
+        self.stop(client)
         self.cluster.must("kill", "-s", "USR2", client.pid)
         eventually(lambda: (self.cluster.files / "writing").exists(), "it to write")
         self.move(client.pid)

@@ -132,7 +132,7 @@ TEST(Moves, AClientThatKeepsStoppingLosesAndRepeatsNothing) {
     for (int stops = 0; stops < 10; ++stops) {
       farm.stop_client(2s);
       cluster.run_for(cluster.random().between(1s, 2s));
-      if (cluster.random().percent(30)) farm.reconnect(cluster.random().pick(cluster.nodes()));
+      if (cluster.random().percent(30)) farm.reconnect(cluster.any_node());
       farm.stop_client(0s);
       cluster.run_for(cluster.random().any_scale(1ms, 4));
     }
@@ -156,7 +156,7 @@ TEST(Moves, AClientThatKeepsReconnectingLosesAndRepeatsNothing) {
       farm.devices.input += fmt::format("in {}\n", n);
       farm.devices.is_input_closed = n == 29;
       farm.client().on_ready();
-      if (cluster.random().percent(60)) farm.reconnect(cluster.random().pick(cluster.nodes()));
+      if (cluster.random().percent(60)) farm.reconnect(cluster.any_node());
     }
     expect_clean_end(farm);
     EXPECT_EQ(by_writer(farm.devices.output), (Lines{{"a", numbered("a", 30)},
