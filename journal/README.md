@@ -11,6 +11,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Forty Ctrl-Cs at once](many-waves.md)
 - [Whom a number means](bare-numbers.md)
 - [Moves: the parent records the intent](moves.md)
+- [Orphaned groups: the stopped member remembers](orphaned-groups.md)
 - [The end of a job needs no fan-in](job-end.md)
 
 ## Membership and jobs

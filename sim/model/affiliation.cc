@@ -48,6 +48,18 @@ bool Affiliation::maybe_in(Pid id, Stamp from, Stamp until) const {
   });
 }
 
+std::vector<Pid> Affiliation::possible_since(Stamp from) const {
+  std::vector<Pid> ids;
+  for (const Tenure& tenure : tenures_) {
+    if (tenure.until >= from) ids.push_back(tenure.id);
+  }
+  return ids;
+}
+
+bool Affiliation::maybe_shared(const Affiliation& other, Stamp from) const {
+  return std::ranges::any_of(possible_since(from), [&](Pid id) { return other.maybe_in(id, from); });
+}
+
 Stamp Affiliation::last_answer() const { return std::ranges::max(tenures_, {}, &Tenure::answered).answered; }
 
 Pid Affiliation::latest() const {

@@ -6,6 +6,7 @@
 
 #include <cstdint>
 #include <limits>
+#include <vector>
 
 #include "base/ids.h"
 
@@ -30,6 +31,8 @@ class Affiliation {
   // The stamp since which it has surely been in `id`, or `never`.
   Stamp sure_since(Pid id) const;
   bool maybe_in(Pid id, Stamp from, Stamp until = never) const;
+  std::vector<Pid> possible_since(Stamp from) const;
+  bool maybe_shared(const Affiliation& other, Stamp from) const;
   Stamp last_answer() const;  // `never` while a call is under way.
   bool has_changed() const { return tenures_.size() > 1; }
   Pid latest() const;

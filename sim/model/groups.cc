@@ -110,37 +110,4 @@ void Groups::end_inspect(std::uint32_t pid, Stamp call, const Vproc::CallResult&
           name_of(Pid{answer.pgid}), name_of(Pid{answer.sid}));
 }
 
-// A member anchors its group if its parent is in another group of the same session.
-bool Groups::surely_anchors(const Process& member, const Scope& group, Stamp call) const {
-  const Process* parent = member.parent;
-  const Pid session = member.session.latest();
-  return parent != nullptr && member.born < call && world_.surely_lives(member) &&
-         world_.surely_lives(*parent) && world_.member_since(member, group) < call &&
-         parent->group.last_answer() < call && !world_.maybe_member(*parent, group, call) &&
-         member.session.sure_since(session) < call && parent->session.sure_since(session) < call;
-}
-
-// The news that an anchor has gone may lag, which can only let a terminal stop come first.
-void Groups::end_ask_if_orphaned(const Process& caller, Stamp call, const Vproc::CallResult& answer) {
-  PROMISE(world_, !answer.error, "the question whether a group is orphaned failed: {}",
-          describe(*answer.error));
-  const Scope group{Scope::Kind::group, caller.group.latest()};
-  if (world_.member_since(caller, group) > call) return;
-  const auto members = world_.possible_members(group, call);
-  const bool anchored =
-      std::ranges::any_of(members, [&](auto* member) { return surely_anchors(*member, group, call); });
-  const bool in_doubt = !world_.is_at_rest() || std::ranges::any_of(members, [&](const Process* member) {
-    return member->finished == never &&
-           (is_in_doubt(*member, call) || (member->parent != nullptr && is_in_doubt(*member->parent, call)));
-  });
-  PROMISE(world_, answer.orphaned ? !anchored : anchored || in_doubt, "{} was wrongly said {}to be orphaned",
-          name_of(group), answer.orphaned ? "" : "not ");
-}
-
-// A stopped process may have a fatal signal pending, or not have seen the result of a change of group.
-bool Groups::is_in_doubt(const Process& process, Stamp call) {
-  return process.finished == never && (process.is_dying() || process.group.last_answer() > call ||
-                                       process.group.sure_since(process.group.latest()) > call);
-}
-
 }  // namespace vproc::sim

@@ -1,4 +1,4 @@
-// Checks setpgid, setsid, getpgid and the question whether a group is orphaned, by POSIX's rules.
+// Checks setpgid, setsid and getpgid, by POSIX's rules.
 #pragma once
 
 #include "sim/model/world.h"
@@ -16,7 +16,6 @@ class Groups {
   Stamp begin_setsid(Process& caller);
   void end_setsid(Process& caller, Stamp call, std::optional<Error> error);
   void end_inspect(std::uint32_t pid, Stamp call, const Vproc::CallResult& answer);
-  void end_ask_if_orphaned(const Process& caller, Stamp call, const Vproc::CallResult& answer);
 
  private:
   struct Regrouping {
@@ -25,8 +24,6 @@ class Groups {
   };
   bool surely_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
   bool maybe_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
-  bool surely_anchors(const Process& member, const Scope& group, Stamp call) const;
-  static bool is_in_doubt(const Process& process, Stamp call);
 
   World& world_;
   absl::flat_hash_map<Stamp, Regrouping> regroupings_;

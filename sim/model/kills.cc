@@ -125,14 +125,7 @@ void Kills::arrive_from_kill(Process& process, const SignalInfo& info) {
 }
 
 void Kills::arrive_from_core(Process& process, const SignalInfo& info) {
-  if (info.signal != SIGCHLD) {
-    // An orphaned group with a stopped member is hung up and continued.
-    const auto has_stopped = [](const Process* other) { return other->inbox.stop_signals() > 0; };
-    const bool has_cause = std::ranges::any_of(world_.candidates(Scope::of(process.job)), has_stopped);
-    PROMISE(world_, has_cause && (info.signal == SIGHUP || info.signal == SIGCONT),
-            "Signals: nobody sent {} to {}", signal_name(info.signal), sim::name_of(process.pid));
-    return;
-  }
+  if (info.signal != SIGCHLD) return;  // See Orphanings.
   // The child's number may have passed to another process only if this one discards zombies.
   const auto is_sender = [&](const Process* child) {
     return child->pid.number == info.sender && !child->sigchld_sent;

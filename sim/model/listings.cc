@@ -17,7 +17,7 @@ void check_row(World& world, const Scope& scope, Stamp call, const ProcessRow& r
   right(world.maybe_member(process, Scope::of(Pgid{row.pgid, 0}), call), "group");
   right(world.maybe_member(process, Scope::of(Sid{row.sid, 0}), call), "session");
   if (row.ppid != init_pid.number) {
-    right(process.parent != nullptr && row.ppid == process.parent->pid.number, "parent");
+    right(process.may_be_child_of(row.ppid, call), "parent");
   } else if (process.parent != nullptr) {
     world.expect_dead(*process.parent, "Exits: its child was listed under init");
   }

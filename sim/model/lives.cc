@@ -106,7 +106,7 @@ void Lives::check_attributes(Process& process, const Vproc& self) {
     same(self.disposition(signal) == process.inbox.disposition(signal), "disposition");
   }
   if (self.ppid() != init_pid) {
-    same(process.parent != nullptr && self.ppid() == process.parent->pid, "parent");
+    same(process.may_be_child_of(self.ppid().number, now), "parent");
   } else if (process.parent != nullptr) {
     world_.expect_dead(*process.parent, "Exits: its child was given to init");
   }

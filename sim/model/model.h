@@ -7,17 +7,24 @@
 #include "sim/model/listings.h"
 #include "sim/model/lives.h"
 #include "sim/model/moves.h"
+#include "sim/model/orphanings.h"
 
 namespace vproc::sim {
 
 struct Model {
   explicit Model(Cluster& cluster) : world(cluster) {}
 
+  void end_kill(KillCall& call, const Result<>& answer) {
+    kills.end(call, answer);
+    if (answer) orphanings.end_kill(call);
+  }
+
   World world;
   Lives lives{world};
   Kills kills{world, lives};
   Moves moves{world};
   Groups groups{world};
+  Orphanings orphanings{world};
   Jobs jobs{world};
 };
 

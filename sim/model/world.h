@@ -66,6 +66,11 @@ struct Process {
     return inbox.stopped() == Inbox::Stopped::yes ||
            (inbox.stopped() == Inbox::Stopped::maybe && host_stopped);
   }
+  // At some time since `from`. Children hear that their parent's node has failed only after its verdict.
+  bool may_be_child_of(std::uint32_t number, Stamp from) const {
+    return parent != nullptr && parent->pid.number == number &&
+           (parent->reported_at > from || parent->reported == Status::node_failure());
+  }
   bool is_dying() const { return exit || inbox.fatal() != 0 || finished != never; }
 };
 
@@ -82,9 +87,6 @@ class World {
   // Until this is called, a retryable error is a violation.
   void allow_faults() { calm_ = false; }
   bool is_calm() const { return calm_; }
-  // All news has arrived, and nothing is changing.
-  void set_at_rest(bool at_rest) { at_rest_ = at_rest; }
-  bool is_at_rest() const { return at_rest_; }
 
   Process& add(Process process);
   Process& at(Pid pid) const;
@@ -123,7 +125,7 @@ class World {
  private:
   Cluster& cluster_;
   Stamp now_ = 0;
-  bool calm_ = true, at_rest_ = false;
+  bool calm_ = true;
   std::deque<Process> processes_;
   std::vector<Process*> everyone_;
   absl::flat_hash_map<Pid, Process*> by_pid_;

@@ -87,7 +87,7 @@ void Clients::attempt_kill(NodeId via, const std::shared_ptr<KillInProgress>& ki
       answered();
       if (kill->call.end != never) return;
       cluster_.trace("client: kill #{} = {}", kill->call.value, describe(error_of(answer)));
-      testbed_.model().kills.end(kill->call, answer);
+      testbed_.model().end_kill(kill->call, answer);
       --kills_in_progress_;
       idle_callers_.push_back(kill->id);
       if (kill->done) kill->done(error_of(answer));

@@ -190,6 +190,7 @@ std::optional<Outcome> Probe::wait(Process& process, const act::Wait& wait) {
   if (!*answer) return wait.hang ? std::nullopt : std::optional(Outcome{});
   const Status status = (*answer)->status;
   if (status.is_final() && status != Status::node_failure()) {
+    model().orphanings.check_hung_up(process.job);
     model().kills.witness(process, model().world.at((*answer)->pid));
   }
   return Outcome{.waited = *answer};
@@ -201,19 +202,21 @@ std::optional<Outcome> Probe::take_result(Process& process, const Action& action
   const std::optional<Error> error = result->error;
   const std::uint64_t call = image_.call;
   Model& checks = model();
-  std::visit(
-      Overloaded{
-          [&](const act::Signal&) {
-            checks.kills.end(checks.kills.at(call), error ? fail(*error) : Result<>());
-          },
-          [&](const act::SetGroup&) { checks.groups.end_setpgid(process, call, error); },
-          [&](const act::NewSession&) { checks.groups.end_setsid(process, call, error); },
-          [&](const act::Move&) { checks.moves.end(checks.moves.at(call), error); },
-          [&](const act::Inspect& inspect) { checks.groups.end_inspect(inspect.pid, call, *result); },
-          [&](const act::AskIfOrphaned&) { checks.groups.end_ask_if_orphaned(process, call, *result); },
-          [](const auto&) {},
-      },
-      action);
+  std::visit(Overloaded{
+                 [&](const act::Signal&) {
+                   checks.end_kill(checks.kills.at(call), error ? fail(*error) : Result<>());
+                 },
+                 [&](const act::SetGroup&) {
+                   checks.groups.end_setpgid(process, call, error);
+                   checks.orphanings.note_debts(process.job);
+                 },
+                 [&](const act::NewSession&) { checks.groups.end_setsid(process, call, error); },
+                 [&](const act::Move&) { checks.moves.end(checks.moves.at(call), error); },
+                 [&](const act::Inspect& inspect) { checks.groups.end_inspect(inspect.pid, call, *result); },
+                 [&](const act::AskIfOrphaned&) { checks.orphanings.end_ask(process, call, *result); },
+                 [](const auto&) {},
+             },
+             action);
   return Outcome{.call = *result};
 }
 

@@ -33,6 +33,7 @@ void Rest::settle() {
   cluster_.trace("all is at rest");
   testbed_.model().lives.close_accounts();
   testbed_.model().kills.check_abandoned();
+  testbed_.model().orphanings.check_at_rest();
   clients_.list(no_node, Scope::cluster(), false, [&](const Result<Listing>& listing) {
     PROMISE(world_, listing.has_value(), "Liveness: a listing at rest failed");
     if (listing) check_exact_listing(world_, *listing);

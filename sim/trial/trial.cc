@@ -62,10 +62,8 @@ class RandomTrial {
       PROMISE(world_, cluster_.view().members == first_view.members,
               "Node failure: a healthy node was expelled");
     }
-    world_.set_at_rest(true);
     improviser_.quiz();
     testbed_.run_for(100ms);
-    world_.set_at_rest(false);
     const bool gently = random_.percent(60);
     if (gently) improviser_.wind_down();
     rest.end_jobs(gently ? SIGCONT : SIGKILL);

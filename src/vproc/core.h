@@ -16,10 +16,12 @@
 #include "vproc/relatives/groups.h"
 #include "vproc/relatives/orphaned_groups.h"
 #include "vproc/relatives/parents.h"
+#include "vproc/relatives/reviews.h"
 #include "vproc/routing/courier.h"
 #include "vproc/routing/resolver.h"
 #include "vproc/routing/seeker.h"
 #include "vproc/signals/signals.h"
+#include "vproc/signals/stops.h"
 #include "vproc/tracking/job_ends.h"
 #include "vproc/tracking/job_sizes.h"
 #include "vproc/waves/echoes.h"
@@ -47,6 +49,7 @@ struct Core {
   Seeker seeker{*this};
   Resolver resolver{*this};
   Signals signals{*this};
+  Stops stops{*this};
   Waves waves{*this};
   Echoes echoes{*this};
   Sweeps sweeps{*this};
@@ -60,6 +63,7 @@ struct Core {
   Exits exits{*this};
   Groups groups{*this};
   OrphanedGroups orphaned_groups{*this};
+  Reviews reviews{*this};
   JobEnds job_ends{*this};
   JobSizes job_sizes{*this};
 };

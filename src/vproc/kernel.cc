@@ -7,12 +7,15 @@ namespace vproc {
 Kernel::Kernel(Roster& roster, Timers& timers, Post& post, Barrier& barrier, const KernelOptions& options)
     : core_(new Core{roster, timers, post, barrier, options}) {
   Core& core = *core_;
-  core.tracker.on_job_joined = [&core](JobId job, NodeId node) {
+  core.tracker.on_claimed = [&core](const Claim& claim, NodeId node) {
+    core.reviews.on_claimed(claim);
+    if (claim.role != Role::job) return;
+    const JobId job = job_led_by(claim.id);
     core.job_ends.on_joined(job, node);
     core.job_sizes.on_joined(job, node);
   };
   core.tracker.on_emptied = [&core](const Claim& claim) {
-    if (claim.role == Role::anchor) core.orphaned_groups.on_last_anchor_gone(group_led_by(claim.id));
+    core.reviews.on_emptied(claim);
     if (claim.role != Role::job) return;
     core.job_ends.on_emptied(job_led_by(claim.id));
     core.job_sizes.on_emptied(job_led_by(claim.id));
@@ -139,6 +142,8 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"records", core.tracker.size()},
           {"residents", core.residents.size()},
           {"resolver", core.resolver.size()},
+          {"reviews", core.reviews.size()},
+          {"stops", core.stops.size()},
           {"sweeps", core.sweeps.size()},
           {"waves", core.waves.active()}};
 }

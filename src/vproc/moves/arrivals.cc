@@ -145,7 +145,7 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
 // A place in a node set always does, since the confirmation is what brings us the active waves.
 NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) const {
   NodeSet origins = core_.presences.unconfirmed_origins(process.presence);
-  if (process.claims_anchor || process.claims_stopped) origins.set(number_of(process.pv.pgid.origin()));
+  if (process.group_roles != 0) origins.set(number_of(process.pv.pgid.origin()));
   const auto note = [&](Pid pid) {
     if (pid.origin() != source) origins.set(number_of(pid.origin()));
   };

@@ -67,6 +67,8 @@ struct Pvproc {
   bool left_own_group = false;       // A group with its PID may exist without it.
 
   std::uint8_t stopped_by = 0;  // The signal, or 0 while it runs.
+  bool owed_hang_up = false;    // Should its group be orphaned before it is continued.
+  bool is_witness = false;      // It has been relied on as its group's anchor.
   std::uint32_t changes = 0;    // How often it has stopped or continued.
   bool left_orphans = false;    // Some descendant may have outlived its parent.
   std::uint64_t calls = 0;      // The sequence number of its last call.

@@ -63,6 +63,11 @@ class Resident final : public Vproc, public Runnable {
   // These keep state on this node that does not travel, and are soon over.
   bool is_pinned() const;
   bool is_in(Scope scope) const;
+  // For the roles in which a member claims its group: anchor, stopped and stranded.
+  static unsigned flag_for(Role role) {
+    return 1U << (static_cast<int>(role) - static_cast<int>(Role::anchor));
+  }
+  bool claims_as(Role role) const { return (group_roles & flag_for(role)) != 0; }
   SignalMask unblocked_pending() const { return pending() & ~pv.blocked; }
 
   Core& core;
@@ -80,8 +85,8 @@ class Resident final : public Vproc, public Runnable {
   Residency residency = Residency::settled;
   std::optional<Status> dying;  // Set by the first cause of death.
   bool pproc_stopped = false;   // What the pproc was last told.
-  bool claims_anchor = false;
-  bool claims_stopped = false;
+  bool finished = false;        // Its pproc has. It stays until its kin know.
+  std::uint8_t group_roles = 0;
   bool changing_group = false;  // It does not move meanwhile.
   bool asking_to_stop = false;  // It does not run until we know whether its group is orphaned.
   bool held_back = false;       // A job's leader, which neither runs nor moves until Kernel::let_go.

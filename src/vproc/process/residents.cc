@@ -57,11 +57,10 @@ void Residents::let_go(Resident& withdrawn, bool reaped) {
   for (Presence* presence : withdrawn.presence) core_.presences.release(*presence);
 }
 
-Presence& Residents::transfer(Resident& resident, Resident::Circle circle, Presence& to) {
+void Residents::transfer(Resident& resident, Resident::Circle circle, Presence& to) {
   delist(resident, circle);
-  Presence* left = std::exchange(resident.presence[circle], &to);
+  resident.presence[circle] = &to;
   enlist(resident, circle);
-  return *left;
 }
 
 void Residents::enlist(Resident& resident, Resident::Circle circle) {

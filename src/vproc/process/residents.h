@@ -18,8 +18,8 @@ class Residents {
   // It is no longer a member here, but keeps its claims and presences until `let_go`.
   std::unique_ptr<Resident> withdraw(Resident& resident);
   void let_go(Resident& withdrawn, bool reaped = false);
-  // Takes over the caller's reference to `to`, and hands it the reference to the presence that was left.
-  Presence& transfer(Resident& resident, Resident::Circle circle, Presence& to);
+  // Takes over the caller's reference to `to`, and leaves it the one to the presence that was left.
+  void transfer(Resident& resident, Resident::Circle circle, Presence& to);
 
   std::vector<Resident*> in_order() const;
   std::size_t size() const { return table_.size(); }

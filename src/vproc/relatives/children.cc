@@ -144,8 +144,13 @@ void Children::on_report(Resident& parent, const request::Report& report, Return
       exited ? request::Answer{} : request::Answer{std::nullopt, parent.as_parent()};
   const Urgency urgency =
       exited && !parent.presence[Resident::in_job]->closing ? Urgency::lazy : Urgency::prompt;
-  if (unconfirmed.none()) return core_.courier.answer(back, answer, urgency, Bearing::of(parent.pv.job));
-  core_.claims.confirm(unconfirmed, [this, back, answer] { core_.courier.answer(back, answer); });
+  if (unconfirmed.none()) {
+    core_.courier.answer(back, answer, urgency, Bearing::of(parent.pv.job));
+  } else {
+    core_.claims.confirm(unconfirmed, [this, back, answer] { core_.courier.answer(back, answer); });
+  }
+  // A child that has ended need not be found and told. Last, since this may be the end of the parent.
+  if (exited && parent.finished) on_orphaned(parent.pv.pid, report.child);
 }
 
 void Children::regroup(Resident& parent, Entry& entry, const request::Report& report) {
@@ -223,16 +228,31 @@ void Children::tell_kin(Resident& parent, std::function<void()> done) {
   told();
 }
 
-void Children::orphan_all(Resident& parent) {
-  if (!parent.children) return;
-  for (const auto& [number, entry] : parent.children->entries()) {
-    if (entry.child.is_zombie()) continue;
-    parent.pv.left_orphans = true;
-    core_.courier.send(entry.child.pid, request::Reparent{}, [](const request::Answer&, NodeId) {});
-  }
+void Children::orphan_all(Resident& parent, std::function<void()> done) {
+  if (!parent.children) return done();
+  const Pid pid = parent.pv.pid;
   withdraw(parent);
-  for (const auto& [number, entry] : parent.children->entries()) release(entry, entry.child.is_zombie());
+  for (const auto& [number, entry] : parent.children->entries()) {
+    const Pid child = entry.child.pid;
+    if (!entry.child.is_zombie()) {
+      parent.pv.left_orphans = true;
+      farewells_[pid].untold.insert(child);
+      const auto told = [this, pid, child](const request::Answer&, NodeId) { on_orphaned(pid, child); };
+      core_.courier.send(child, request::Reparent{}, told, entry.child.where.likeliest());
+    }
+    release(entry, entry.child.is_zombie());
+  }
   parent.children.reset();
+  const auto farewell = farewells_.find(pid);
+  if (farewell == farewells_.end()) return done();
+  farewell->second.done = std::move(done);
+}
+
+void Children::on_orphaned(Pid parent, Pid child) {
+  const auto farewell = farewells_.find(parent);
+  if (farewell == farewells_.end()) return;
+  farewell->second.untold.erase(child);
+  if (farewell->second.untold.empty()) farewells_.extract(farewell).mapped().done();
 }
 
 void Children::withdraw(Resident& parent) {

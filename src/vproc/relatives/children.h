@@ -20,8 +20,8 @@ class Children {
 
   // Tells its living children that it has changed group or session. `done` may run at once.
   void tell_kin(Resident& parent, std::function<void()> done);
-  // The parent is exiting: init takes its children, and reaps its zombies.
-  void orphan_all(Resident& parent);
+  // The parent is exiting: init takes its children, and reaps its zombies. `done` runs once they know.
+  void orphan_all(Resident& parent, std::function<void()> done);
 
   // A table leaves this node in two steps, as its owner does.
   void withdraw(Resident& parent);
@@ -37,15 +37,20 @@ class Children {
   // end has said, its parent stays here, and a wave that seeks every member waits.
   bool has_doubts() const { return !doubts_.empty(); }
   bool has_doubts(const Resident& parent) const;
-  std::size_t size() const { return parent_of_.size() + doubts_.size(); }
+  std::size_t size() const { return parent_of_.size() + doubts_.size() + farewells_.size(); }
 
  private:
   struct AskFate;
   struct Fate;
   using Entry = ChildTable::Entry;
+  struct Farewell {
+    absl::btree_set<Pid> untold;
+    std::function<void()> done;
+  };
 
   Result<Pgid> group_for(Resident& parent, Pid child, const ForkOptions& options) const;
   Entry& enter(Resident& parent, const Child& child);
+  void on_orphaned(Pid parent, Pid child);
   void regroup(Resident& parent, Entry& entry, const request::Report& report);
   void record(Resident& parent, Entry& entry, Status news);
   void count_zombie(Resident& parent, const Entry& entry, int change);
@@ -60,6 +65,7 @@ class Children {
   absl::flat_hash_map<std::uint32_t, Resident*> parent_of_;
   absl::btree_map<std::uint64_t, Pid> doubts_;  // The parent, for each AskFate that has no answer yet.
   std::uint64_t last_ticket_ = 0;
+  absl::btree_map<Pid, Farewell> farewells_;  // Of exiting parents.
   absl::btree_set<Pid>
       awaiting_pids_;  // Came here, and tried to fork, before this node had its records back.
 };

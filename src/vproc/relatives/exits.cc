@@ -1,5 +1,6 @@
 #include "vproc/relatives/exits.h"
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "vproc/core.h"
 
@@ -14,11 +15,19 @@ void Exits::begin(Resident& process, Status status) {
 }
 
 void Exits::finish(Resident& process) {
-  bool finished = false;
-  const auto closes = core_.hooks.watch_holdings([&] { finished = process.pproc->finish(); });
-  if (!finished) return;
+  if (process.finished) return;
+  const auto closes = core_.hooks.watch_holdings([&] { process.finished = process.pproc->finish(); });
+  if (!process.finished) return;
+  core_.orphaned_groups.drop_claims(process);
+  if (!process.children && !process.pv.is_witness) return leave(process, closes);
+  const auto told = after_all(3, [this, &process, closes] { leave(process, closes); });
+  core_.children.orphan_all(process, told);
+  core_.orphaned_groups.follow_up(process, told);
+  told();
+}
+
+void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   const Pvproc& pv = process.pv;
-  core_.children.orphan_all(process);
   if (pv.pid == leader_of(pv.job)) {
     if (core_.hooks.leader_exited)
       core_.hooks.leader_exited({pv.job, *process.dying, !pv.left_orphans, process.job().uid});
@@ -30,7 +39,6 @@ void Exits::finish(Resident& process) {
   std::unique_ptr<Resident> ended = core_.residents.withdraw(process);
   process.next_pproc.reset();
   process.pproc.reset();
-  core_.orphaned_groups.drop_claims(process);
   if (pv.parent.pid == init_pid) return core_.residents.let_go(process, true);
 
   request::Report report = core_.parents.describe(process);

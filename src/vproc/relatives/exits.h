@@ -2,11 +2,13 @@
 //
 // Invariant: we hold a child's status until its parent acknowledges that it holds a copy. Releasing it on
 // sending would lose the status whenever the report reaches a node that the parent has just left.
+// Nobody hears of an exit before its children are init's, and any group that it orphans has been hung up.
 // Init is PID 1 on every node: an orphan is reaped where it ends.
 #pragma once
 
 #include <absl/container/btree_map.h>
 
+#include "vproc/kernel.h"
 #include "vproc/process/resident.h"
 #include "vproc/routing/requests.h"
 
@@ -27,6 +29,7 @@ class Exits {
   std::size_t size() const { return reporting_.size(); }
 
  private:
+  void leave(Resident& process, const KernelHooks::Confirm& closes);
   void send(std::uint64_t ticket, const request::Report& report, NodeId parent_node);
 
   Core& core_;

@@ -102,20 +102,25 @@ void Groups::once_confirmed(Change change, Step step) {
                        [this, change = std::move(change), step = std::move(step)] { proceed(change, step); });
 }
 
+// By the time the call returns, its kin know, and so do the groups that have gained or lost an anchor.
 void Groups::enter(Resident& process, Change& change) {
   Pvproc& pv = process.pv;
-  const Pgid old_group = pv.pgid;
-  pv.left_own_group |= pv.pid == leader_of(old_group);
+  Change left = change;
+  left.group = process.presence[Resident::in_group];
+  if (change.session != nullptr) left.session = process.presence[Resident::in_session];
+  const auto told = after_all(4, [this, left] { end(left, std::nullopt); });
+
+  pv.left_own_group |= pv.pid == leader_of(pv.pgid);
   core_.orphaned_groups.drop_claims(process);
+  core_.orphaned_groups.follow_up(process, told);
+  pv.is_witness = pv.owed_hang_up = false;
   pv.pgid = group_led_by(change.group->scope.id);
   if (change.session != nullptr) pv.sid = session_led_by(pv.pid);
   change.group->session = pv.sid;
-  change.group = &core_.residents.transfer(process, Resident::in_group, *change.group);
-  if (change.session != nullptr)
-    change.session = &core_.residents.transfer(process, Resident::in_session, *change.session);
+  core_.residents.transfer(process, Resident::in_group, *change.group);
+  if (change.session != nullptr) core_.residents.transfer(process, Resident::in_session, *change.session);
   core_.orphaned_groups.update_claims(process);
-  // Its children may have become their group's anchors, which must be so by the time the call returns.
-  const auto told = after_all(2, [this, change] { end(change, std::nullopt); });
+  core_.orphaned_groups.follow_up(process, told);
   core_.children.tell_kin(process, told);
   core_.parents.report(process, told);
 }

@@ -5,100 +5,106 @@
 
 namespace vproc {
 
-struct OrphanedGroups::Ask {
-  static constexpr std::string_view name = "AskIfOrphaned";
-  Pgid group;
-  ViewNumber view;
-};
-struct OrphanedGroups::Answer {
-  static constexpr std::string_view name = "IsOrphaned";
-  Pgid group;
-  bool orphaned;
-};
-
 OrphanedGroups::OrphanedGroups(Core& core)
-    : core_(core), timer_(core.timers, [this] { hang_up_unanchored(); }) {
-  core.post.on<Ask>([this](Incarnation from, const Ask& question) {
-    const auto answer = [this, from, group = question.group] {
-      core_.post.send(from, Answer{group, !is_anchored(group)});
-    };
-    is_anchored(question.group) ? answer() : core_.tracker.when_settled(question.view, answer);
-  });
-  core.post.on<Answer>([this](Incarnation, const Answer& answer) {
-    auto waiting = questions_.extract(answer.group);
-    if (!waiting) return;
-    const auto tell = [askers = std::move(waiting.mapped())](bool orphaned) {
-      for (const auto& done : askers) done(orphaned);
-    };
-    answer.orphaned ? ask_members(answer.group, tell) : tell(false);
+    : core_(core), timer_(core.timers, [this] {
+        for (auto& [group, question] : std::exchange(unsent_, {})) {
+          send(++last_ticket_, question);
+          sent_[last_ticket_] = std::move(question);
+        }
+      }) {
+  core.post.on<review::Answer>([this](Incarnation, const review::Answer& answer) { on(answer); });
+  core.post.on<review::Vouch>([this](Incarnation from, const review::Vouch& request) { on(from, request); });
+  core.post.on<review::Anchored>([this](Incarnation from, const review::Anchored& news) {
+    on(news);
+    core_.post.send(from, review::Noted{news});
   });
   core.roster.on_change([this](const ViewChange&) {
-    for (const auto& [group, waiting] : questions_) send_question(group);
+    for (const auto& [ticket, question] : sent_) send(ticket, question);
   });
-  core.barrier.on_settled([this] { hang_up_unanchored(); });
 }
 
 void OrphanedGroups::update_claims(Resident& process) {
+  if (process.finished) return;
   const Pvproc& pv = process.pv;
-  const bool anchor = pv.parent.pid != init_pid && pv.parent.sid == pv.sid && pv.parent.pgid != pv.pgid;
-  set_claim(process, Role::stopped, process.claims_stopped, pv.stopped_by != 0);
-  set_claim(process, Role::anchor, process.claims_anchor, anchor);
+  set_claim(process, Role::stopped, pv.stopped_by != 0 || process.asking_to_stop);
+  set_claim(process, Role::stranded, pv.stopped_by != 0 && !pv.owed_hang_up);
+  set_claim(process, Role::anchor,
+            pv.parent.pid != init_pid && pv.parent.sid == pv.sid && pv.parent.pgid != pv.pgid);
+  core_.waves.on_standing(process);
 }
 
 void OrphanedGroups::drop_claims(Resident& process) {
-  set_claim(process, Role::stopped, process.claims_stopped, false);
-  set_claim(process, Role::anchor, process.claims_anchor, false);
+  for (const Role role : {Role::stopped, Role::stranded, Role::anchor}) set_claim(process, role, false);
 }
 
-void OrphanedGroups::set_claim(const Resident& process, Role role, bool& held, bool wanted) {
-  if (std::exchange(held, wanted) == wanted) return;
+void OrphanedGroups::set_claim(Resident& process, Role role, bool wanted) {
+  if (process.claims_as(role) == wanted) return;
+  process.group_roles ^= Resident::flag_for(role);
   const Claim claim{leader_of(process.pv.pgid), role};
-  // A stale "stopped" would hang up a group that is running again, so that news does not wait.
-  const Urgency urgency = role == Role::stopped ? Urgency::prompt : Urgency::lazy;
-  wanted ? core_.claims.hold(claim) : core_.claims.release(claim, urgency);
+  wanted ? core_.claims.hold(claim) : core_.claims.release(claim);
 }
 
 void OrphanedGroups::ask(Pgid group, std::function<void(bool)> done) {
-  if (core_.claims.holds({leader_of(group), Role::anchor})) return done(false);
-  auto& waiting = questions_[group];
-  waiting.push_back(std::move(done));
-  if (waiting.size() == 1) send_question(group);
+  Question& question = next_question(group);
+  question.wants_answer = true;
+  question.askers.push_back(std::move(done));
 }
 
-// The tracker hears of a new anchor at leisure, so only the members can say that there is none.
-void OrphanedGroups::ask_members(Pgid group, std::function<void(bool)> done) {
-  core_.sweeps.seek_anchor(group, [done = std::move(done)](bool anchored) {
-    if (anchored) RARE("group has an anchor that its tracker has not heard of");
-    done(!anchored);
-  });
+void OrphanedGroups::follow_up(const Resident& process, std::function<void()> done) {
+  if (!process.pv.is_witness && !process.claims_as(Role::anchor) && !process.claims_as(Role::stranded))
+    return done();
+  next_question(process.pv.pgid).askers.emplace_back([done = std::move(done)](bool) { done(); });
 }
 
-void OrphanedGroups::send_question(Pgid group) {
-  core_.post.send(core_.tracker.tracker_of(group.origin()), Ask{group, core_.roster.view().number});
-}
-
-bool OrphanedGroups::is_anchored(Pgid group) const {
-  return core_.tracker.resolve(leader_of(group), Role::anchor).has_value();
-}
-
-void OrphanedGroups::on_last_anchor_gone(Pgid group) {
-  if (core_.barrier.is_settled() && !core_.tracker.resolve(leader_of(group), Role::stopped)) return;
-  unanchored_.insert(group);
+OrphanedGroups::Question& OrphanedGroups::next_question(Pgid group) {
   timer_.set_within(0ms);
+  return unsent_.try_emplace(group, Question{group}).first->second;
 }
 
-void OrphanedGroups::hang_up_unanchored() {
-  if (!core_.barrier.is_settled()) return;
-  for (const Pgid group : std::exchange(unanchored_, {})) {
-    if (is_anchored(group) || !core_.tracker.resolve(leader_of(group), Role::stopped)) continue;
-    const auto send = [this, group](std::uint8_t signal, std::function<void(Result<>)> done) {
-      core_.sweeps.signal(core_.sweeps.fresh_id(), {Scope::of(group), {signal}}, std::move(done));
-    };
-    ask_members(group, [send](bool orphaned) {
-      if (!orphaned) return;
-      RARE("orphaned group with a stopped member is hung up");
-      send(SIGHUP, [send](Result<>) { send(SIGCONT, [](Result<>) {}); });
-    });
+void OrphanedGroups::send(std::uint64_t ticket, const Question& question) {
+  core_.post.send(core_.tracker.tracker_of(question.group.origin()),
+                  review::Ask{ticket, core_.roster.view().number, question.group, question.wants_answer});
+}
+
+// An answer from an earlier view may have been overtaken by a review that knew nothing of it.
+void OrphanedGroups::on(const review::Answer& answer) {
+  if (answer.view != core_.roster.view().number) return;
+  const auto question = sent_.extract(answer.ticket);
+  if (!question) return;
+  for (const auto& done : question.mapped().askers) done(answer.orphaned);
+}
+
+// What a child knows of its parent may be old, so the parent is asked.
+void OrphanedGroups::on(Incarnation tracker, const review::Vouch& request) {
+  const auto reply = [this, tracker, request](bool holds) {
+    core_.post.send(tracker, review::Vouched{request, holds});
+  };
+  const Presence* group = core_.presences.find(Scope::of(request.group));
+  if (group == nullptr) return reply(false);
+  const auto anchor =
+      std::ranges::find_if(group->residents, [](auto* m) { return m->claims_as(Role::anchor); });
+  if (anchor == group->residents.end()) return reply(false);
+
+  const auto heard = [this, reply, before = (*anchor)->pv](const request::Answer& answer, NodeId) {
+    Resident* child = core_.residents.find(before.pid);
+    if (child == nullptr) return reply(false);
+    const Kin* parent = std::get_if<Kin>(&answer.detail);
+    core_.parents.learn(*child, parent != nullptr ? *parent : Kin{});
+    const bool holds = child->claims_as(Role::anchor) && child->pv.kin_version == before.kin_version;
+    child->pv.is_witness |= holds;
+    reply(holds);
+  };
+  core_.courier.send((*anchor)->pv.parent.pid, request::AskKin{}, heard);
+}
+
+void OrphanedGroups::on(const review::Anchored& news) {
+  const Presence* group = core_.presences.find(Scope::of(news.group));
+  if (group == nullptr || news.view != core_.roster.view().number) return;
+  for (Resident* member : group->residents) {
+    if (!member->claims_as(Role::stranded)) continue;
+    RARE("stopped member's group is anchored again");
+    member->pv.owed_hang_up = true;
+    update_claims(*member);
   }
 }
 

@@ -1,11 +1,16 @@
 // POSIX: a group is orphaned when no member has a parent in another group of the same session. We call such
 // a member an anchor. A group that loses its last anchor while a member is stopped gets SIGHUP and SIGCONT.
+// This is the members' side. The group's tracker decides: see reviews.h.
+//
+// Invariant: a member that stopped in an anchored group carries the fact that it is owed the hang-up, and
+// some anchor is a *witness*, whose exit is not complete before the group has been reviewed. So no other
+// anchor costs anything, and the debt outlives any node but the member's own.
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include "vproc/process/resident.h"
+#include "vproc/relatives/reviews.h"
 
 namespace vproc {
 
@@ -17,24 +22,31 @@ class OrphanedGroups {
   void update_claims(Resident& process);
   void drop_claims(Resident& process);
 
-  // `done` may run at once.
+  // The answer was true at some moment after this call.
   void ask(Pgid group, std::function<void(bool orphaned)> done);
-  // At the tracker.
-  void on_last_anchor_gone(Pgid group);
-  std::size_t size() const { return questions_.size() + unanchored_.size(); }
+  // The process may have become an anchor, or ceased to be one. `done` runs, perhaps at once, when its
+  // group's stopped members have had what follows from that.
+  void follow_up(const Resident& process, std::function<void()> done);
+  std::size_t size() const { return unsent_.size() + sent_.size(); }
 
  private:
-  struct Ask;
-  struct Answer;
-  void set_claim(const Resident& process, Role role, bool& held, bool wanted);
-  void send_question(Pgid group);
-  void ask_members(Pgid group, std::function<void(bool orphaned)> done);
-  bool is_anchored(Pgid group) const;
-  void hang_up_unanchored();
+  struct Question {
+    Pgid group;
+    bool wants_answer = false;
+    std::vector<std::function<void(bool)>> askers;
+  };
+
+  void set_claim(Resident& process, Role role, bool wanted);
+  Question& next_question(Pgid group);
+  void send(std::uint64_t ticket, const Question& question);
+  void on(const review::Answer& answer);
+  void on(Incarnation tracker, const review::Vouch& request);
+  void on(const review::Anchored& news);
 
   Core& core_;
-  absl::btree_map<Pgid, std::vector<std::function<void(bool)>>> questions_;
-  absl::btree_set<Pgid> unanchored_;
+  absl::btree_map<Pgid, Question> unsent_;  // One turn's askers share a question.
+  absl::btree_map<std::uint64_t, Question> sent_;
+  std::uint64_t last_ticket_ = 0;
   Timer timer_;
 };
 

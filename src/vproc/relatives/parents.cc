@@ -79,7 +79,10 @@ void Parents::learn(Resident& child, const Kin& parent) {
     return;
   }
   known = parent;
+  const bool was_anchor = child.claims_as(Role::anchor);
   core_.orphaned_groups.update_claims(child);
+  // The parent may have died before it could tell us.
+  if (child.claims_as(Role::anchor) != was_anchor) core_.orphaned_groups.follow_up(child, [] {});
 }
 
 void Parents::announce(const Resident& parent) {

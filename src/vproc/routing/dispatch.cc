@@ -21,11 +21,14 @@ void serve(Core& core, Resident& target, const request::Any& request, ReturnAddr
   const auto answer = [&](const request::Answer& reply) { core.courier.answer(back, reply); };
   std::visit(Overloaded{
                  [&](const request::Report& report) { core.children.on_report(target, report, back); },
-                 [&](const request::Signal& signal) { answer({core.signals.receive(target, signal)}); },
+                 [&](const request::Signal& signal) {
+                   const auto error = core.signals.receive(target, signal);
+                   if (error || signal.info.signal != SIGSTOP) return answer({error});
+                   core.stops.once_decided(target, [&core, back] { core.courier.answer(back, {}); });
+                 },
                  [&](const request::Reparent& news) {
                    core.parents.learn(target, news.parent);
-                   core.courier.answer(back, {},
-                                       news.parent.pid == init_pid ? Urgency::lazy : Urgency::prompt);
+                   core.orphaned_groups.follow_up(target, [&core, back] { core.courier.answer(back, {}); });
                  },
                  [&](const request::Move& move) { core.moves.begin(target, move, back); },
                  [&](const request::SetGroup& change) { core.groups.on_request(target, change, back); },
@@ -48,7 +51,9 @@ void serve(Core& core, Resident& target, const request::Any& request, ReturnAddr
 bool dispatch_request(Core& core, Pid target, const request::Any& request, ReturnAddress back) {
   if (Resident* resident = core.residents.find(target)) {
     // A dying parent still takes reports, so that a child that dies with it is not counted as an orphan.
-    if (resident->dying && !std::holds_alternative<request::Report>(request)) {
+    // A dying child may still be its group's anchor.
+    if (resident->dying && !std::holds_alternative<request::Report>(request) &&
+        !std::holds_alternative<request::Reparent>(request)) {
       RARE("request for a dying process");
       core.courier.answer(back, answer_for_ended(request, row_of(core, *resident)));
     } else {

@@ -6,7 +6,6 @@
 namespace vproc {
 namespace {
 
-constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
 constexpr SignalMask uncatchable = bit_of(SIGKILL) | bit_of(SIGSTOP);
 
 // Signals arrive in order, so a fatal one lets the handlers ahead of it run. This is how long it waits for a
@@ -87,9 +86,9 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (info.signal == SIGKILL) {
     core_.exits.begin(target, Status::killed(SIGKILL));
   } else if (info.signal == SIGSTOP) {
-    stop(target, SIGSTOP);
+    core_.stops.begin(target, SIGSTOP);
   } else {
-    if (info.signal == SIGCONT || interrupt) resume(target);
+    if (info.signal == SIGCONT || interrupt) core_.stops.resume(target);
     // Ctrl-C does not wait for a move: the process takes it here, and whoever asked for the move tries again.
     if (enqueue(target, info) && interrupt) core_.moves.postpone(target);
   }
@@ -156,7 +155,7 @@ void Signals::take_default_actions(Resident& process) {
     } else if (must_wait_for_handlers(process)) {
       return;
     } else if (default_action(signal) == DefaultAction::stop) {
-      stop_unless_orphaned(process);
+      core_.stops.begin(process, signal);
     } else {
       core_.exits.begin(process, Status::killed(signal));
     }
@@ -174,46 +173,6 @@ bool Signals::must_wait_for_handlers(Resident& process) {
   waiting_for_handlers_.insert(process.pv.pid);
   timer_.set_within(*deadline - core_.timers.now());
   return true;
-}
-
-// POSIX: a terminal stop does not stop an orphaned group, since nobody would be left to continue it.
-void Signals::stop_unless_orphaned(Resident& process) {
-  process.asking_to_stop = true;
-  core_.orphaned_groups.ask(process.pv.pgid, [this, pid = process.pv.pid](bool orphaned) {
-    Resident* target = core_.residents.find(pid);
-    if (target == nullptr || !std::exchange(target->asking_to_stop, false)) return;
-    target->wake();
-    const auto info = target->take_signal_in(terminal_stops & ~target->pv.blocked & ~target->pv.caught);
-    if (!info) return;
-    if (!orphaned) return stop(*target, info->signal);
-    RARE("terminal stop of an orphaned group is discarded");
-  });
-}
-
-void Signals::stop(Resident& process, int signal) {
-  if (process.pv.stopped_by != 0 || process.dying) return;
-  process.pv.stopped_by = static_cast<std::uint8_t>(signal);
-  ++process.pv.changes;
-  process.wake();
-  core_.orphaned_groups.update_claims(process);
-  // A parent that sees the stop may exit at once, and the tracker must then know that it has a group to wake.
-  core_.claims.confirm(process.pv.pgid.origin(), [this, pid = process.pv.pid] {
-    Resident* stopped = core_.residents.find(pid);
-    if (stopped != nullptr && !stopped->dying) core_.parents.report(*stopped);
-  });
-}
-
-void Signals::resume(Resident& process) {
-  if (process.signals) {
-    process.signals->discard(terminal_stops);
-    process.signals->fatal_waits_until.reset();  // Its handlers could not run while it was stopped.
-  }
-  if (std::exchange(process.asking_to_stop, false)) process.wake();  // The tracker may be slow to answer.
-  if (std::exchange(process.pv.stopped_by, 0) == 0) return;
-  ++process.pv.changes;
-  process.wake();
-  core_.orphaned_groups.update_claims(process);
-  core_.parents.report(process);
 }
 
 }  // namespace vproc

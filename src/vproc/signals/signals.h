@@ -1,4 +1,4 @@
-// What a signal does once it has reached its process: the queue, dispositions, stop and continue.
+// What a signal does once it has reached its process: the queue, dispositions and default actions.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -29,9 +29,6 @@ class Signals {
  private:
   bool enqueue(Resident& target, const SignalInfo& info);
   bool must_wait_for_handlers(Resident& process);
-  void stop_unless_orphaned(Resident& process);
-  void stop(Resident& process, int signal);
-  void resume(Resident& process);
 
   Core& core_;
   absl::btree_set<Pid> waiting_for_handlers_;

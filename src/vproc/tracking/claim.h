@@ -8,14 +8,15 @@
 namespace vproc {
 
 enum class Role : std::uint8_t {
-  host,     // The process is here, or we hold its image or its status until another node has it.
-  parent,   // Its entry in a child table is here.
-  group,    // Something here belongs to the group...
-  session,  // ...or the session...
-  job,      // ...or the job.
-  listed,   // The job is still listed.
-  anchor,   // A member of the group has a parent that keeps it from being orphaned.
-  stopped,  // A member of the group is stopped.
+  host,      // The process is here, or we hold its image or its status until another node has it.
+  parent,    // Its entry in a child table is here.
+  group,     // Something here belongs to the group...
+  session,   // ...or the session...
+  job,       // ...or the job.
+  listed,    // The job is still listed.
+  anchor,    // A member of the group has a parent that keeps it from being orphaned.
+  stopped,   // A member of the group is stopped, or about to be...
+  stranded,  // ...and is owed no hang-up, since it stopped while the group was orphaned.
 };
 
 constexpr Role role_of(Scope::Kind kind) {

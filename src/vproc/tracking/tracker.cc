@@ -87,7 +87,7 @@ void Tracker::apply(NodeId from, const ClaimChange& change) {
     auto& holders = records_[id].holders;
     auto* const place = std::lower_bound(holders.begin(), holders.end(), holder);
     if (place == holders.end() || *place != holder) holders.insert(place, holder);
-    if (role == Role::job) on_job_joined(job_led_by(id), from);
+    if (role > Role::parent) on_claimed(change.claim, from);
     return;
   }
 

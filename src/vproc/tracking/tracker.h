@@ -38,8 +38,8 @@ class Tracker {
   // Runs `answer` once this view is settled, if it is `view`. An asker asks again in each new view.
   void when_settled(ViewNumber view, std::function<void()> answer);
 
-  // Called when a node claims an ID as a job, and when the last claim in a collective role goes.
-  std::function<void(JobId, NodeId)> on_job_joined;
+  // Called when a node makes a claim in a collective role, and when the last such claim goes.
+  std::function<void(const Claim&, NodeId)> on_claimed;
   std::function<void(const Claim&)> on_emptied;
 
   std::size_t size() const { return records_.size() + deferred_.size(); }

@@ -54,7 +54,9 @@ Echoes::Token Echoes::start(const Wave& wave, Round round, const NodeSet& target
                     std::move(progress));
   Visit visit = echo.visit;
   bool relayed = false;
-  for (Branch& branch : branches_for(core_.roster, targets, core_.options.fanout)) {
+  // A relay could let the search for an anchor overtake what the tracker has told a node before.
+  const std::size_t fanout = wave.purpose == Wave::Purpose::anchor ? targets.size() : core_.options.fanout;
+  for (Branch& branch : branches_for(core_.roster, targets, fanout)) {
     if (branch.nodes == std::vector{branch.via}) branch.nodes.clear();
     relayed |= !branch.nodes.empty();
     visit.relay_to = std::move(branch.nodes);
@@ -92,6 +94,7 @@ bool Echoes::try_answer(const Waiting& waiting) {
     return false;
   if (flush && core_.exits.in_flight(visit.scope, last_exit)) return false;
   if (visit.round != Round::deliver && core_.children.has_doubts()) return false;
+  if (visit.round == Round::halt && core_.stops.has_undecided(visit.scope)) return false;
   const bool with_rows = visit.round == Round::collect;
   core_.post.send(asker,
                   Visited{visit.token, {core_.roster.here()}, core_.waves.findings(visit.wave, with_rows)},

@@ -22,6 +22,7 @@ class Echoes {
     deliver,  // Wait for members in flight.
     flush,    // And for zombies in flight: afterwards, every member has been seen by some node.
     collect,  // Wait only for children in doubt, and bring back the rows.
+    halt,     // After SIGSTOP: wait until the members have stopped.
   };
   using Token = std::uint64_t;
   using Progress = std::function<void(Findings&& findings, bool complete)>;
@@ -34,7 +35,7 @@ class Echoes {
   void cancel(Token token) { echoes_.erase(token); }
   NodeSet unanswered(Token token) const;
 
-  // Something that we had sent away has landed.
+  // Something that we had sent away has landed, or a stop has been decided.
   void on_landing();
   std::size_t size() const { return echoes_.size() + waiting_.size(); }
 

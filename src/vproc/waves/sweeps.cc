@@ -78,9 +78,14 @@ void Sweeps::probe_group(Pgid group, std::function<void(Pgid, const Findings&)> 
         [done = std::move(done)](Sweep& sweep) { done(group_led_by(sweep.wave.scope.id), sweep.findings); });
 }
 
-void Sweeps::seek_anchor(Pgid group, std::function<void(bool)> done) {
+void Sweeps::seek_anchor(Pgid group, std::function<void(const Findings&)> done) {
   start({{}, Scope::of(group), Wave::Purpose::anchor},
-        [done = std::move(done)](Sweep& sweep) { done(sweep.findings.anchored); });
+        [done = std::move(done)](Sweep& sweep) { done(sweep.findings); });
+}
+
+void Sweeps::hang_up(Pgid group, std::function<void()> done) {
+  start({.id = fresh_id(), .scope = Scope::of(group), .info = {SIGHUP}, .then_continue = true},
+        [done = std::move(done)](Sweep&) { done(); });
 }
 
 void Sweeps::adopt(const Wave& wave) {
@@ -206,8 +211,14 @@ void Sweeps::end_round(Key key, Sweep& sweep) {
   const bool known = purpose == Wave::Purpose::anchor
                          ? sweep.findings.anchored
                          : purpose != Wave::Purpose::list && sweep.findings.outcome.is_known();
-  if (known || sweep.round == Round::collect) return finish(key);
-  sweep.round = sweep.round == Round::deliver ? Round::flush : Round::collect;
+  if (!known && sweep.round != Round::collect) {
+    sweep.round = sweep.round == Round::deliver ? Round::flush : Round::collect;
+  } else if (sweep.wave.info.signal == SIGSTOP && sweep.findings.outcome.reached &&
+             sweep.round != Round::halt) {
+    sweep.round = Round::halt;
+  } else {
+    return finish(key);
+  }
   ask_nodes(key, sweep);
 }
 

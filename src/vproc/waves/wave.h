@@ -17,6 +17,7 @@ struct Wave {
   SignalInfo info;
   bool interrupt = false;
   ViewNumber view = 0;
+  bool then_continue = false;  // SIGCONT follows, in the same step, so that no failure can part the two.
 };
 
 struct Outcome {
@@ -33,7 +34,8 @@ struct Findings {
   Outcome outcome;
   std::optional<Sid> session;  // join: the group's session,
   Marks marks;                 // and the signals that are over for it.
-  bool anchored = false;       // anchor: some member keeps the group from being orphaned.
+  bool anchored = false;       // anchor: some member keeps the group from being orphaned;
+  bool owed_hang_up = false;   // some stopped member is owed a hang-up if none does.
   std::vector<ProcessRow> rows;
 
   void merge(Findings&& other) {
@@ -41,6 +43,7 @@ struct Findings {
     if (other.session) session = other.session;
     marks.merge(other.marks);
     anchored |= other.anchored;
+    owed_hang_up |= other.owed_hang_up;
     std::ranges::move(other.rows, std::back_inserter(rows));
   }
 };

@@ -130,10 +130,27 @@ bool Waves::note_member(Active& active, const Job& job) {
   return permitted;
 }
 
+void Waves::note_standing(Active& active, const Resident& member) {
+  if (active.wave.purpose != Wave::Purpose::anchor) return;
+  active.findings.anchored |= member.claims_as(Role::anchor);
+  active.findings.owed_hang_up |= member.pv.owed_hang_up && !member.dying;
+}
+
+void Waves::on_standing(const Resident& process) {
+  if (process.group_roles == 0) return;
+  for (auto& [order, active] : active_) {
+    if (process.is_in(active.wave.scope)) note_standing(active, process);
+  }
+}
+
 void Waves::reach(Active& active, Resident& member, bool had, bool may_refuse) {
   const Wave& wave = active.wave;
+  note_standing(active, member);
   if (!note_member(active, member.job()) || had || wave.purpose != Wave::Purpose::signal) return;
-  if (may_refuse && !core_.signals.has_room(member, wave.info.signal, wave.interrupt)) {
+  if (wave.then_continue) {  // No sender would hear of a refusal.
+    core_.signals.deliver(member, wave.info);
+    core_.signals.deliver(member, {SIGCONT});
+  } else if (may_refuse && !core_.signals.has_room(member, wave.info.signal, wave.interrupt)) {
     active.findings.outcome.full = true;
   } else {
     core_.signals.deliver(member, wave.info, wave.interrupt);
@@ -193,7 +210,9 @@ Findings Waves::findings(RequestId id, bool with_rows) const {
   const auto order = order_of_.find(id);
   if (order == order_of_.end()) return {retired(id).value_or(Outcome{})};
   const Active& active = active_.at(order->second);
-  Findings findings{.outcome = active.findings.outcome, .anchored = active.findings.anchored};
+  Findings findings{.outcome = active.findings.outcome,
+                    .anchored = active.findings.anchored,
+                    .owed_hang_up = active.findings.owed_hang_up};
   if (with_rows) findings.rows = active.findings.rows;
   const Presence* group = core_.presences.find(active.wave.scope);
   if (active.wave.purpose == Wave::Purpose::join && findings.outcome.reached && group != nullptr) {

@@ -41,6 +41,8 @@ class Waves {
   // `had` gives the marks that its group, session or job had at its source.
   void on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had);
   void on_zombie(const Resident& parent, const Child& child);
+  // It may have become an anchor, or have stopped, since a wave that looks for those came by.
+  void on_standing(const Resident& process);
 
   // A process has signalled something here. It may be of any job, and may be acting on any wave.
   void on_signal_from_process();
@@ -77,6 +79,7 @@ class Waves {
   void apply(Active& active);
   void list(Active& active, const Resident& process);
   void reach(Active& active, Resident& member, bool had, bool may_refuse);
+  static void note_standing(Active& active, const Resident& member);
   static bool note_member(Active& active, const Job& job);
   Active* find(RequestId id);
   void on(Incarnation from, const Learn& news);

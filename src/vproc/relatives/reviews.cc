@@ -1,0 +1,130 @@
+#include "vproc/relatives/reviews.h"
+
+#include "base/invariant.h"
+#include "vproc/core.h"
+
+namespace vproc {
+
+Reviews::Reviews(Core& core) : core_(core) {
+  core.post.on<review::Ask>([this](Incarnation from, const review::Ask& question) {
+    core_.tracker.when_settled(question.view, [this, from, question] { on({from, question}); });
+  });
+  core.post.on<review::Vouched>([this](Incarnation, const review::Vouched& reply) { on(reply); });
+  core.post.on<review::Noted>([this](Incarnation, const review::Noted& reply) { on(reply); });
+  core.roster.on_change([this](const ViewChange&) {
+    reviews_.clear();
+    absl::erase_if(with_stopped_, [&](Pgid group) { return !is_claimed(group, Role::stopped); });
+  });
+  // A witness, its parent, or the tracker that was to review its group may have died.
+  core.barrier.on_settled([this] {
+    for (const Pgid group : with_stopped_) begin(group, {});
+  });
+}
+
+bool Reviews::is_claimed(Pgid group, Role role) const {
+  return core_.tracker.resolve(leader_of(group), role).has_value();
+}
+
+void Reviews::on_claimed(const Claim& claim) {
+  if (claim.role < Role::anchor) return;
+  const Pgid group = group_led_by(claim.id);
+  if (claim.role == Role::stopped) {
+    with_stopped_.insert(group);
+  } else if (is_claimed(group, Role::stranded) && is_claimed(group, Role::anchor)) {
+    if (core_.barrier.is_settled()) begin(group, {});
+  }
+}
+
+void Reviews::on_emptied(const Claim& claim) {
+  if (claim.role == Role::stopped) with_stopped_.erase(group_led_by(claim.id));
+}
+
+// A review under way may be hanging the group up, and have continued its stopped members already.
+void Reviews::on(const Asker& asker) {
+  const auto& [from, question] = asker;
+  if (question.wants_answer || with_stopped_.contains(question.group) || reviews_.contains(question.group))
+    return begin(question.group, {asker});
+  core_.post.send(from, review::Answer{question.ticket, question.view, false});
+}
+
+void Reviews::begin(Pgid group, std::vector<Asker> askers) {
+  const auto [entry, fresh] = reviews_.try_emplace(group, core_.timers, [this, group] { look(group); });
+  Review& review = entry->second;
+  const bool has_looked = !fresh && (review.retries != 0 || !review.retry.is_set());
+  std::ranges::move(askers, std::back_inserter(has_looked ? review.latecomers : review.askers));
+  review.again |= has_looked;
+  if (fresh) review.retry.set(0ms);
+}
+
+void Reviews::look(Pgid group) {
+  if (reviews_.at(group).anchored) return announce_anchor(group);
+  const ViewNumber view = core_.roster.view().number;
+  std::vector<NodeId> nodes = core_.tracker.holders(leader_of(group), Role::anchor);
+  if (!nodes.empty()) {
+    const auto suspects =
+        std::ranges::stable_partition(nodes, [&](NodeId n) { return !core_.roster.is_suspect(n); });
+    if (suspects.size() != nodes.size()) nodes.erase(suspects.begin(), suspects.end());
+    return core_.post.send(nodes[reviews_.at(group).retries % nodes.size()], review::Vouch{group, view});
+  }
+  core_.sweeps.seek_anchor(group, [this, group, view](const Findings& findings) {
+    if (view != core_.roster.view().number) return;
+    if (findings.anchored) {
+      RARE("group has an anchor that its tracker has not heard of");
+      return look(group);
+    }
+    if (!findings.owed_hang_up) return end(group, true);
+    RARE("orphaned group with a stopped member is hung up");
+    core_.sweeps.hang_up(group, [this, group, view] {
+      if (view == core_.roster.view().number) end(group, true);
+    });
+  });
+}
+
+void Reviews::on(const review::Vouched& reply) {
+  const Pgid group = reply.request.group;
+  Review* review = find(group, reply.request.view);
+  if (review == nullptr) return;
+  if (!reply.holds) {
+    RARE("anchor cannot vouch for its group");
+    return retry(*review);
+  }
+  review->anchored = true;
+  // If the anchor is new, a member may have been told "orphaned" so lately that its claim has yet to come.
+  const bool may_be_new =
+      !std::ranges::all_of(review->askers, [](const Asker& a) { return a.second.wants_answer; });
+  may_be_new || is_claimed(group, Role::stranded) ? announce_anchor(group) : end(group, false);
+}
+
+void Reviews::announce_anchor(Pgid group) {
+  const std::vector<NodeId> nodes = core_.tracker.holders(leader_of(group), Role::stopped);
+  if (nodes.empty()) return end(group, false);
+  reviews_.at(group).unnoted = nodes.size();
+  for (const NodeId node : nodes) core_.post.send(node, review::Anchored{group, core_.roster.view().number});
+}
+
+void Reviews::on(const review::Noted& reply) {
+  const Pgid group = reply.news.group;
+  Review* review = find(group, reply.news.view);
+  if (review == nullptr || review->unnoted == 0 || --review->unnoted != 0) return;
+  if (!is_claimed(group, Role::stranded)) return end(group, false);
+  RARE("stopped member moves as its group is anchored");
+  retry(*review);
+}
+
+Reviews::Review* Reviews::find(Pgid group, ViewNumber view) {
+  const auto review = reviews_.find(group);
+  return view == core_.roster.view().number && review != reviews_.end() ? &review->second : nullptr;
+}
+
+// The claims of a member that is moving stay at its source until it has landed, so we pause between tries.
+void Reviews::retry(Review& review) { review.retry.set(100us * (1U << std::min(review.retries++, 10U))); }
+
+void Reviews::end(Pgid group, bool orphaned) {
+  const auto ended = reviews_.extract(group);
+  Review& review = ended.mapped();
+  for (const auto& [from, question] : review.askers)
+    core_.post.send(from, review::Answer{question.ticket, question.view, orphaned});
+  if (review.again) begin(group, std::move(review.latecomers));
+}
+
+}  // namespace vproc

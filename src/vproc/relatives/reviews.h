@@ -1,0 +1,94 @@
+// At a group's tracker: finds out whether the group is orphaned, and hangs it up if that is owed.
+//
+// Claims come at leisure, so they only say where to look. "Anchored" takes an anchor that has just heard from
+// its parent, and "orphaned" a wave that finds none. A group has one review at a time, and an answer travels
+// ahead of the next review's wave, which therefore sees every member that was let stop.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <map>
+
+#include "link/post.h"
+#include "vproc/tracking/claim.h"
+
+namespace vproc {
+
+struct Core;
+
+namespace review {
+
+struct Ask {
+  static constexpr std::string_view name = "AskIfOrphaned";
+  std::uint64_t ticket;
+  ViewNumber view;
+  Pgid group;
+  bool wants_answer;  // If not, the anchors have changed, which matters only if a member is stopped.
+};
+struct Answer {
+  static constexpr std::string_view name = "IsOrphaned";
+  std::uint64_t ticket;
+  ViewNumber view;
+  bool orphaned;
+};
+struct Vouch {
+  static constexpr std::string_view name = "Vouch";
+  Pgid group;
+  ViewNumber view;
+};
+struct Vouched {
+  static constexpr std::string_view name = "Vouched";
+  Vouch request;
+  bool holds;
+};
+// For members that stopped while the group was orphaned: they are owed a hang-up after all.
+struct Anchored {
+  static constexpr std::string_view name = "GroupIsAnchored";
+  Pgid group;
+  ViewNumber view;
+};
+struct Noted {
+  static constexpr std::string_view name = "AnchorNoted";
+  Anchored news;
+};
+
+}  // namespace review
+
+class Reviews {
+ public:
+  explicit Reviews(Core& core);
+
+  void on_claimed(const Claim& claim);
+  void on_emptied(const Claim& claim);
+  std::size_t size() const { return reviews_.size() + with_stopped_.size(); }
+
+ private:
+  using Asker = std::pair<Incarnation, review::Ask>;
+  struct Review {
+    Review(Timers& timers, std::function<void()> look) : retry(timers, std::move(look)) {}
+    std::vector<Asker> askers;
+    std::vector<Asker> latecomers;  // What this review has seen so far is too old for them.
+    bool again = false;
+    bool anchored = false;
+    std::size_t unnoted = 0;  // Nodes that have yet to answer `Anchored`.
+    unsigned retries = 0;
+    Timer retry;
+  };
+
+  bool is_claimed(Pgid group, Role role) const;
+  void on(const Asker& asker);
+  void begin(Pgid group, std::vector<Asker> askers);
+  void look(Pgid group);
+  void on(const review::Vouched& reply);
+  void announce_anchor(Pgid group);
+  void on(const review::Noted& reply);
+  Review* find(Pgid group, ViewNumber view);
+  static void retry(Review& review);
+  void end(Pgid group, bool orphaned);
+
+  Core& core_;
+  std::map<Pgid, Review> reviews_;  // Of this view, which is settled.
+  absl::btree_set<Pgid> with_stopped_;
+};
+
+}  // namespace vproc
