@@ -198,7 +198,7 @@ class Mover:
     def __init__(self, cluster, rng, per_minute):
         self.nodes, self.rng, self.per_second = cluster.nodes, rng, per_minute / 60
         self.outcomes, self.asked = collections.Counter(), 0
-        self.process = subprocess.Popen([cluster.vp, "migrate", "-"], stdin=-1, stdout=-1, text=True)
+        self.process = subprocess.Popen([cluster.vp, "migrate", "-"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         self.reader = threading.Thread(target=self.read, daemon=True)
         self.reader.start()
 

@@ -68,16 +68,17 @@ def main():
     parser.add_argument("--vp", default="build/bin/vp", help="from the top of the project")
     parser.add_argument("--only", nargs="+", metavar="RUN", help="such as 'main', 'nodes' or 'nodes/100'")
     parser.add_argument("--quick", action="store_true", help="a few minutes at a small size, for any machine")
-    parser.add_argument("--results", type=Path, default=RESULTS)
+    parser.add_argument("--results", type=Path, help="default: results.json, but --quick only prints its figures")
     options = parser.parse_args()
+    path = options.results or (Path(os.devnull) if options.quick else RESULTS)
     names = [name for name in [*OURS, *PEERS] if not options.only or {name, name.split("/")[0]} & set(options.only)]
     if not names:
         parser.error("there is no such run")
-    results = json.loads(options.results.read_text()) if options.results.exists() else {}
+    results = json.loads(path.read_text()) if path.is_file() else {}
     for name in names:
         results[name] = run(command_for(name, options.vp, options.quick))
         lines = (f"{json.dumps(key)}: {json.dumps(value)}" for key, value in results.items())
-        options.results.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+        path.write_text("{\n" + ",\n".join(lines) + "\n}\n")
     failed = [name for name in names if "failed" in results[name]]
     return f"FAILED: {' '.join(failed)}" if failed else 0
 

@@ -40,7 +40,8 @@ def moves(farm, options):
         targets, began = mover.targets(shot), now()
         background = threading.Thread(target=keep_moving, daemon=True)
         background.start()
-        with subprocess.Popen([cluster.vp, "migrate", "-"], stdin=-1, stdout=-1, text=True, bufsize=1) as single:
+        with subprocess.Popen([cluster.vp, "migrate", "-"], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                              text=True, bufsize=1) as single:
             for _ in range(options.trials):
                 time.sleep(0.01)
                 request = f"{farm.rng.choice(workers)} {farm.any_node()}"

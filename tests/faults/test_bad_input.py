@@ -8,15 +8,14 @@ import struct
 import sys
 import threading
 import time
-import unittest
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
-from harness import PATIENCE, ClusterTest, eventually
+from faults import PROMISED
+from harness import PATIENCE, ClusterTest, eventually, needs_root
 
 BYSTANDER, INTRUDER = (61001, 61002) if os.getuid() == 0 else (None, None)
 TARGET = 2
-PROMISED = 10
 REPLY, FAILURE = 1, 2
 # Each line of input goes through a process on every node in turn.
 RELAY_RACE = """pass_on() { migrate $1; while read -r word; do echo "$word"; done; }
@@ -38,10 +37,6 @@ def encode(*fields):
 
 def frame(body):
     return struct.pack("<I", len(body)) + body
-
-
-def request(call, name, body=b""):
-    return frame(encode(1, call, name, body))
 
 
 def next_frame(door):
@@ -67,6 +62,7 @@ class BadInput(ClusterTest):
     def setUp(self):
         self.cluster.await_all_up()
         self.daemons = self.pids()
+        self.version = next(version for version in range(1, 10) if self.answers_ping(version))
         self.bystander = self.job(RELAY_RACE, "--place", "here", node=1, user=BYSTANDER)
         self.assert_others_carry_on()
 
@@ -108,9 +104,18 @@ class BadInput(ClusterTest):
                 return door
         return None
 
+    def answers_ping(self, version):
+        with self.greet() as door:
+            door.sendall(frame(encode(version, 1, b"ping", b"")))
+            return next_frame(door)[:2] == encode(1, REPLY)
+
+    def request(self, call, name, body=b""):
+        return frame(encode(self.version, call, name, body))
+
     def assert_closed(self, door):
+        """With no word but why: even a refusal of the call would show that it had been taken for whole."""
         while (answer := next_frame(door)) is not None:
-            self.assertNotEqual(answer[1], REPLY)
+            self.assertEqual(answer[:2], encode(0, FAILURE))
 
     def memory(self):
         status = Path(f"/proc/{self.daemons[TARGET]}/status").read_text()
@@ -122,21 +127,21 @@ class BadInput(ClusterTest):
             self.assert_closed(door)
         door = self.greet()
         with contextlib.suppress(ConnectionError):
-            door.sendall(request(1, b"ping", b"x" * (9 << 20)))
+            door.sendall(self.request(1, b"ping", b"x" * (9 << 20)))
         self.assertNotEqual((next_frame(door) or b"\0\0")[1], REPLY)
 
     def test_a_request_cut_short_at_any_byte_does_nothing(self):
-        whole = encode(1, 1, b"drain", encode(TARGET, 1))
+        whole = encode(self.version, 1, b"drain", encode(TARGET, 1))
         for length in range(len(whole)):
             for data in (frame(whole)[:4 + length], frame(whole[:length])):
                 with self.greet() as door:
                     door.sendall(data)
                     door.shutdown(socket.SHUT_WR)
                     self.assert_closed(door)
-        for name in b"run attach detach interrupt wait jobs ps kill migrate streams drain balance census".split():
+        for name in b"run attach detach interrupt stops wait jobs nodes ps resolve kill migrate streams drain balance census".split():
             for body in (b"", b"\xff" * 40, b"\1" * 3):
                 with self.greet() as door:
-                    door.sendall(request(1, name, body) + request(1, name, body))
+                    door.sendall(self.request(1, name, body) + self.request(1, name, body))
         self.assertEqual({row["state"] for row in self.cluster.ask("nodes")}, {"up"})
 
     def test_slow_callers_hold_nobody_up(self):
@@ -145,7 +150,7 @@ class BadInput(ClusterTest):
             with contextlib.suppress(ConnectionError):
                 door.sendall(b"\x16")
         door = self.greet()
-        for byte in request(7, b"ping"):
+        for byte in self.request(7, b"ping"):
             self.assert_others_carry_on()
             door.sendall(bytes([byte]))
         self.assertEqual(next_frame(door)[:2], encode(7, REPLY))
@@ -153,7 +158,7 @@ class BadInput(ClusterTest):
     def test_a_client_that_stops_reading_costs_bounded_memory(self):
         before, door = self.memory(), self.greet()
         door.setblocking(False)
-        batch, unsent, sent = b"".join(request(call, b"ping") for call in range(1, 5000)), b"", 0
+        batch, unsent, sent = b"".join(self.request(call, b"ping") for call in range(1, 5000)), b"", 0
         while sent < 400 << 20 and select.select([], [door], [], 2)[1]:
             unsent = unsent or batch
             try:
@@ -194,16 +199,16 @@ class BadInput(ClusterTest):
             return True
         return False
 
-    @unittest.skipUnless(INTRUDER, "needs root, to act as two users")
+    @needs_root
     def test_a_caller_cannot_claim_to_be_root_or_a_node(self):
         expiry = 2 * (int(time.time()) + 1000)
-        if door := self.greet(0, 1, 0, 0, 0, expiry, 0):  # A client, with root's claims.
-            door.sendall(request(1, b"drain", encode(TARGET, 1)))
-            self.assertEqual(next_frame(door)[:2], encode(1, FAILURE))
+        door = self.greet(0, 1, 0, 0, 0, expiry, 0)  # A client, with root's claims.
+        door.sendall(self.request(1, b"drain", encode(TARGET, 1)))
+        self.assertRegex(next_frame(door), rb"(?s)\A\x01\x02.*only root")
         self.assertIsNone(self.greet(1, 1, TARGET, 0))  # Node 1.
         self.assertEqual({row["state"] for row in self.cluster.ask("nodes")}, {"up"})
 
-    @unittest.skipUnless(INTRUDER, "needs root, to act as two users")
+    @needs_root
     def test_a_ticket_altered_to_name_another_user_opens_nothing(self):
         self.cluster.must("cluster", "ticket", "ticket", user=INTRUDER)
         ticket = self.cluster.files / "ticket"
