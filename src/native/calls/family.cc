@@ -164,10 +164,10 @@ Task getrusage(Syscall& call) {
   const Accounts& accounts = call.process.accounts;
   if (call.int_arg(0) == RUSAGE_CHILDREN)
     co_return call.answer_with(call.arg(1), plus({}, accounts.children));
-  if (call.int_arg(0) != RUSAGE_SELF) co_return;
+  const Usage& before = call.int_arg(0) == RUSAGE_THREAD ? call.thread.before_moves : accounts.before_moves;
   co_await call.run();
   const auto used = call.tracee.load<rusage>(call.arg(1));
-  if (call.result() == 0 && used) call.tracee.store(call.arg(1), plus(*used, accounts.before_moves));
+  if (call.result() == 0 && used) call.tracee.store(call.arg(1), plus(*used, before));
 }
 
 Task times(Syscall& call) {

@@ -28,7 +28,20 @@ Task fail_out_of_reach(Syscall& call, int pid) {
 
 // The ID of a CPU clock is negative, and holds a PID or a thread's ID above three bits of kind.
 constexpr int clock_kind_bits = 3;
-constexpr int clock_of_descriptor = 3;
+constexpr int clock_of_user_time = 1, clock_of_descriptor = 3, clock_of_thread = 4;
+
+// A move starts the real clocks again.
+Task run_on_cpu_clock(Syscall& call, const Thread& thread, std::uint32_t kind) {
+  const Usage before =
+      (kind & clock_of_thread) != 0 ? thread.before_moves : call.process.accounts.before_moves;
+  co_await call.run();
+  if (call.number() != SYS_clock_gettime || call.result() != 0) co_return;
+  const timespec read = call.tracee.load<timespec>(call.arg(1)).value_or(timespec{});
+  const bool is_user_time = kind % clock_of_thread == clock_of_user_time;
+  const Duration total =
+      read.tv_sec * 1s + read.tv_nsec * 1ns + (before.user_us + (is_user_time ? 0 : before.system_us)) * 1us;
+  call.answer_with(call.arg(1), timespec{total / 1s, (total % 1s).count()});
+}
 
 }  // namespace
 
@@ -105,11 +118,15 @@ Task with_cpu_clock(Syscall& call) {
   const auto clock = static_cast<std::uint32_t>(call.int_arg(0));
   const std::uint32_t kind = clock % (1U << clock_kind_bits);
   const auto clock_of = [&](std::uint32_t id) { return ~id << clock_kind_bits | kind; };
-  if (call.int_arg(0) >= 0 || kind == clock_of_descriptor || clock == clock_of(0)) co_return;
+  if (clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID)
+    co_return co_await run_on_cpu_clock(call, call.thread,
+                                        clock == CLOCK_THREAD_CPUTIME_ID ? clock_of_thread : 0);
+  if (call.int_arg(0) >= 0 || kind == clock_of_descriptor) co_return;
+  if (clock == clock_of(0)) co_return co_await run_on_cpu_clock(call, call.thread, kind);
   for (const auto& thread : call.process.threads()) {
     if (clock != clock_of(thread->id)) continue;
     call.rewritten.set_arg(0, clock_of(thread->tracee.tid()));
-    co_return co_await call.run();
+    co_return co_await run_on_cpu_clock(call, *thread, kind);
   }
   call.fail(EINVAL);
 }

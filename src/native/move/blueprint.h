@@ -40,6 +40,7 @@ struct ThreadImage {
   Extent robust_list, rseq;
   std::uint32_t rseq_signature = 0;
   CallProgress progress;
+  Usage used;
 };
 
 // Copies of a file on two machines are taken to be the same if these are.

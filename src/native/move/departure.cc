@@ -121,12 +121,14 @@ Task Departure::capture_state(Snapshot& snapshot) {
 Task Departure::ask_threads(Injector& injector, Snapshot& snapshot) {
   for (std::size_t i = 0; i < snapshot.threads.size(); ++i) {
     CallTable table = injector.new_table();
-    const Address stack = table.put(stack_t{}), cleared = table.put(Address{});
+    const Address stack = table.put(stack_t{}), cleared = table.put(Address{}), used = table.put(rusage{});
+    table.add("getrusage", SYS_getrusage, RUSAGE_THREAD, used);
     table.add("sigaltstack", SYS_sigaltstack, 0, stack);
     table.add("this kernel cannot save threads", SYS_prctl, PR_GET_TID_ADDRESS, cleared);
     co_await injector.run(process_.threads()[i]->tracee, table);
     snapshot.threads[i].signal_stack = {table.get<stack_t>(stack)};
     snapshot.threads[i].cleared_at_exit = table.get<Address>(cleared);
+    snapshot.threads[i].used.add(usage_in(table.get<rusage>(used)));
   }
 }
 

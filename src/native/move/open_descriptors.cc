@@ -83,8 +83,8 @@ void open_descriptors(Services& services, const Job& job, const DescriptorImage&
       if (stream == nullptr) throw Refusal("its image is damaged");
       if (stream->kind() == Description::Kind::null) return FileAtPath{"/dev/null", access_mode(*stream)};
       if (RealFd real = lend(services, stream, flags)) return real;
-      request.traps =
-          std::max(request.traps, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
+      request.traps.level =
+          std::max(request.traps.level, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
       const bool is_input =
           !stream->is_writable() || (stream->is_readable() && open.numbers == std::vector{0});
       return checked(services.proxies.open(job, stream, is_input ? Direction::in : Direction::out, flags));

@@ -181,6 +181,7 @@ class Restoration {
       throw Refusal("the destination's CPU cannot take its registers");
     thread.tracee.set_registers(image.registers.value);
     thread.tracee.set_blocked(image.blocked);
+    thread.before_moves = image.used;
     thread.progress = image.progress;
     thread.progress.wakes_at += clock_shift_;
     thread.mark_parked();

@@ -79,11 +79,12 @@ void Startup::spawn() {
     Platform::here().require_all_of(snapshot->platform);
     request.clock_lead = clock_lead_for(*snapshot);
     const auto is_in_write = [](const ThreadImage& thread) { return thread.progress.written != 0; };
-    if (std::ranges::any_of(snapshot->threads, is_in_write)) request.traps = TrapLevel::streams;
+    if (std::ranges::any_of(snapshot->threads, is_in_write)) request.traps.level = TrapLevel::streams;
+    request.traps.cpu_clocks = true;
   }
   const pid_t group = services.tracer().group();
   open_descriptors(services, self.job(), blueprint_->descriptors, blueprint_->streams, request);
-  process_.traits.traps = request.traps;
+  process_.traits.traps = request.traps.level;
 
   auto spawned = Spawned::start(request, self.job(), group);
   if (!spawned) throw Refusal(spawned.error().message);

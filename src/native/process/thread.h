@@ -34,6 +34,7 @@ class Thread {
   const std::uint32_t id;
   Tracee tracee;
   CallProgress progress;
+  Usage before_moves;
   SignalMask awaited_signals = 0;  // In sigwait.
   Io io;
   // A request to a silent client can be neither finished nor taken back. So a freeze sets it aside, and winds

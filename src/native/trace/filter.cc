@@ -11,6 +11,7 @@
 #include <time.h>
 
 #include <array>
+#include <map>
 #include <memory>
 
 #include "native/trace/real_fd.h"
@@ -132,9 +133,13 @@ void trap_terminal(Rules& rules) {
   }
 }
 
-std::vector<sock_filter> compile(TrapLevel level) {
+std::vector<sock_filter> compile(const Traps& traps) {
+  const TrapLevel level = traps.level;
   Rules rules;
   trap_processes(rules);
+  for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
+    if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
+  }
   if (level == TrapLevel::processes) rules.trap({SYS_poll}, {is_set(2)});  // For its timeout.
   if (level >= TrapLevel::streams) trap_streams(rules);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
@@ -143,10 +148,10 @@ std::vector<sock_filter> compile(TrapLevel level) {
 
 }  // namespace
 
-const std::vector<sock_filter>& filter_for(TrapLevel level) {
-  static std::array<std::vector<sock_filter>, 3> filters;
-  auto& filter = filters.at(static_cast<std::size_t>(level));
-  if (filter.empty()) filter = compile(level);
+const std::vector<sock_filter>& filter_for(const Traps& traps) {
+  static std::map<Traps, std::vector<sock_filter>> filters;
+  auto& filter = filters[traps];
+  if (filter.empty()) filter = compile(traps);
   return filter;
 }
 

@@ -5,6 +5,7 @@
 #include <linux/filter.h>
 
 #include <array>
+#include <compare>
 #include <cstdint>
 #include <vector>
 
@@ -20,7 +21,13 @@ enum class TrapLevel : std::uint8_t {
 inline constexpr std::array record_lock_commands{F_GETLK,     F_SETLK,     F_SETLKW,
                                                  F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW};
 
+struct Traps {
+  TrapLevel level = TrapLevel::processes;
+  bool cpu_clocks = false;  // For a program that has moved, whose real ones have begun again.
+  auto operator<=>(const Traps&) const = default;
+};
+
 // Empty if libseccomp fails.
-const std::vector<sock_filter>& filter_for(TrapLevel level);
+const std::vector<sock_filter>& filter_for(const Traps& traps);
 
 }  // namespace vproc::native

@@ -40,7 +40,7 @@ struct SpawnRequest {
   };
   Setting setting;
   std::vector<Open> opens;
-  TrapLevel traps = TrapLevel::processes;
+  Traps traps;
   // How far its monotonic clocks are to be ahead of the daemon's. Without the privilege for that, they may
   // still jump forward, but never back.
   Duration clock_lead{};

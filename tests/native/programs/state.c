@@ -52,6 +52,12 @@ static int deepen_stack(int depth) {
   return depth == 0 ? 0 : deepen_stack(depth - 1) + frame[0];
 }
 
+static double seconds_on(clockid_t clock) {
+  struct timespec time;
+  CHECK(clock_gettime(clock, &time) == 0);
+  return time.tv_sec + time.tv_nsec / 1e9;
+}
+
 int main(void) {
   const pid_t pid = getpid();
   char folder[] = "state-XXXXXX", before[page], after[page], text[8] = "";
@@ -87,9 +93,15 @@ int main(void) {
   CHECK(setitimer(ITIMER_REAL, &(struct itimerval){{0, 20000}, {0, 20000}}, NULL) == 0);
   const void* brk = sbrk(0);
 
+  clockid_t by_name;
+  CHECK(pthread_getcpuclockid(pthread_self(), &by_name) == 0);
+  while (seconds_on(CLOCK_THREAD_CPUTIME_ID) < 0.2) continue;
+  const clock_t used = clock();
+
   announce(pid);
   await_end_of_input();
 
+  CHECK(clock() >= used && seconds_on(CLOCK_THREAD_CPUTIME_ID) >= 0.2 && seconds_on(by_name) >= 0.2);
   for (const int seen = ticks; ticks == seen;) pause();
   CHECK(pthread_mutex_lock(&lock) == 0);
   finishing = 1;
