@@ -15,6 +15,9 @@ HERE = Path(__file__).resolve().parent
 sys.path.append(str(HERE.parents[1] / "tests/e2e"))
 from harness import VP, Cluster  # noqa: E402
 
+CORES = len(os.sched_getaffinity(0))
+PARTS = ("spin", "calls", "streams", "move", "shot")
+
 # usage: shot PROGRAM WORKERS. Leaders keep any one parent's share small.
 SHOT = """
 trap 'trap "" INT; wait; exit 130' INT
@@ -34,13 +37,49 @@ def timings(command, cluster):
     return {name: float(seconds) for name, seconds in map(str.split, done.stdout.splitlines())}
 
 
+def report(name, pairs):
+    plain, hosted = map(statistics.median, zip(*pairs))
+    print(f"{name:<16}{plain * 1e6:>14.2f}{hosted * 1e6:>14.2f}{hosted / plain:>9.2f}")
+
+
 def compare_probe(cluster, probe, mode, rounds):
     """The two take turns, so that both meet the same background load."""
     runs = [(timings([probe, mode], cluster), timings([VP, "run", "--place", "here", probe, mode], cluster))
             for _ in range(rounds)]
     for name in runs[0][0]:
-        plain, hosted = (statistics.median(run[side][name] for run in runs) for side in (0, 1))
-        print(f"{name:<16}{plain * 1e6:>14.2f}{hosted * 1e6:>14.2f}{hosted / plain:>9.2f}")
+        report(name, [(plain[name], hosted[name]) for plain, hosted in runs])
+
+
+def seconds_for(command, cluster):
+    began = time.monotonic()
+    subprocess.run(command, env=cluster.environment(), cwd=cluster.files, stdout=subprocess.DEVNULL, check=True)
+    return time.monotonic() - began
+
+
+def compare_streams(cluster, rounds):
+    (cluster.files / "noise").write_bytes(os.urandom(16 << 20))
+    here, pipeline = ("--place", "here"), "head -c 128M /dev/zero | wc -c"
+    for name, options, script in (
+        ("bash's pipe", (*here, "bash"), pipeline),
+        ("vsh's pipe", here, pipeline),
+        ("across nodes", ("--place", "random", "bash"), pipeline),
+        ("to the client", here, "head -c 128M /dev/zero"),
+        ("gzip a core", (*here, "bash"), f"for i in $(seq {CORES}); do gzip <noise >/dev/null & done; wait"),
+    ):
+        report(name, [(seconds_for(["bash", "-c", script], cluster),
+                       seconds_for([VP, "run", *options, "-c", script], cluster)) for _ in range(rounds)])
+
+
+@contextlib.contextmanager
+def running(commands, cluster):
+    started = [subprocess.Popen(command, env=cluster.environment(), stdin=subprocess.DEVNULL) for command in commands]
+    try:
+        yield
+    finally:
+        for process in started:
+            process.terminate()
+        for process in started:
+            process.wait()
 
 
 def time_frozen(cluster, probe, moves):
@@ -51,8 +90,16 @@ def time_frozen(cluster, probe, moves):
     cluster.must("kill", pid)
     gaps = sorted(float(line) * 1e3 for line in client.finish()[1].split())
     client.close()
-    print(f"\nfrozen for a move, as the program sees it: median {statistics.median(gaps):.1f} ms, "
-          f"p99 {gaps[len(gaps) * 99 // 100]:.1f} ms, of {len(gaps)}")
+    return statistics.median(gaps), gaps[len(gaps) * 99 // 100]
+
+
+def compare_frozen(cluster, probe, moves):
+    spin = ["dash", "-c", "while :; do :; done"]
+    print(f"\nfrozen for each of {moves} moves, in ms{'median':>10}{'p99':>9}")
+    for name, hogs in (("idle", []), ("a hosted hog on every core", [[VP, "run", *spin]] * CORES),
+                       ("an outside hog on every core", [spin] * CORES)):
+        with running(hogs, cluster):
+            print("{:<35}{:>10.1f}{:>9.1f}".format(name, *time_frozen(cluster, probe, moves)))
 
 
 class Sleepers:
@@ -111,19 +158,21 @@ def main():
     parser.add_argument("--nodes", type=int, default=200)
     parser.add_argument("--workers", type=int, default=10_000, help="in hundreds")
     parser.add_argument("--rounds", type=int, default=5)
-    parser.add_argument("--only", nargs="+", choices=("spin", "calls", "move", "shot"), default=("spin", "calls", "move", "shot"))
+    parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS)
     options = parser.parse_args()
     cluster = Cluster(options.nodes)
     try:
         cluster.must("balance", "off")
         probe = cluster.files / "probe"
         subprocess.run(["cc", "-O2", HERE / "probe.c", "-o", probe], check=True)
-        print(f"load {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores\n{'':<16}{'Linux us':>14}{'hosted us':>14}{'ratio':>9}")
+        print(f"load {os.getloadavg()[0]:.0f} on {CORES} cores\n{'':<16}{'Linux us':>14}{'hosted us':>14}{'ratio':>9}")
         for mode in ("spin", "calls"):
             if mode in options.only:
                 compare_probe(cluster, probe, mode, options.rounds)
+        if "streams" in options.only:
+            compare_streams(cluster, options.rounds)
         if "move" in options.only:
-            time_frozen(cluster, probe, 300)
+            compare_frozen(cluster, probe, 300)
         if "shot" in options.only:
             compare_shot(cluster, options.workers, options.rounds)
     finally:

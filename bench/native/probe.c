@@ -43,6 +43,7 @@ static void calls(void) {
   TIME("getpid", 10000, syscall(SYS_getpid));
   TIME("read", 10000, (void)!read(zero, &byte, 1));
   TIME("write", 10000, (void)!write(STDERR_FILENO, "\n", 1));
+  TIME("usleep", 2000, usleep(100));
   TIME("fork+exec+wait", 500, run_true());
 }
 
