@@ -66,6 +66,7 @@ int Status::wait_status() const {
     case Kind::exited: return W_EXITCODE(code, 0);
     case Kind::stopped: return W_STOPCODE(code);
     case Kind::continued: return __W_CONTINUED;
+    case Kind::dumped_core: return W_EXITCODE(0, code) | WCOREFLAG;
     default: return W_EXITCODE(0, code);
   }
 }
@@ -73,6 +74,7 @@ int Status::wait_status() const {
 std::string Status::reason() const {
   switch (kind) {
     case Kind::exited: return "exited";
+    case Kind::dumped_core:
     case Kind::killed: return "killed by signal " + signal_name(code);
     case Kind::node_failure: return "killed by node failure";
     case Kind::stopped: return "stopped by signal " + signal_name(code);

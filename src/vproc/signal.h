@@ -37,12 +37,13 @@ DefaultAction default_action(int signal);
 
 // How a process ended, or last changed.
 struct Status {
-  enum class Kind : std::uint8_t { exited, killed, node_failure, stopped, continued };
+  enum class Kind : std::uint8_t { exited, killed, node_failure, stopped, continued, dumped_core };
   Kind kind = Kind::exited;
   std::uint8_t code = 0;  // The exit code or the signal.
 
   static Status exited(int code) { return {Kind::exited, static_cast<std::uint8_t>(code)}; }
   static Status killed(int signal) { return {Kind::killed, static_cast<std::uint8_t>(signal)}; }
+  static Status dumped_core(int signal) { return {Kind::dumped_core, static_cast<std::uint8_t>(signal)}; }
   static Status stopped(int signal) { return {Kind::stopped, static_cast<std::uint8_t>(signal)}; }
   static Status continued() { return {Kind::continued, SIGCONT}; }
   static Status node_failure() { return {Kind::node_failure, SIGKILL}; }

@@ -35,6 +35,12 @@ for call in (lambda: os.kill(pid, 9), lambda: os.killpg({os.getpgrp()}, 0), lamb
         self.assertRan(self.cluster.vp("run", PYTHON, "-c", script), 0, "")
         self.assertIsNone(victim.poll())
 
+    def test_a_status_says_whether_a_core_was_dumped(self):
+        command = [PYTHON, "-c", "import os\nfor size in ('0', '$(ulimit -Hc)'):\n"
+                   "    print(os.system(f'ulimit -c {size}; exec sh -c \"kill -QUIT $$\"'))"]
+        on_linux = subprocess.check_output(command, cwd=self.cluster.files, text=True)
+        self.assertRan(self.cluster.vp("run", "--place", "random", *command), 0, on_linux)
+
     def test_nothing_is_read_ahead(self):
         done = self.bash("/bin/true; sh -c 'read a; echo 1$a'; head -c 2; read c; echo 3$c; cat", input="a\nb\nc\nd\n")
         self.assertRan(done, 0, "1a\nb\n3c\nd\n")

@@ -165,6 +165,7 @@ print("ok" if hashlib.md5(heap).digest() == before else "changed")""")
             "a lock on .*/locked": "open('locked', 'w'); fcntl.flock(held, fcntl.LOCK_EX)",
             "the device /dev/ptmx": "os.openpty()",
             "eventpoll": "select.epoll()",
+            **({"its user or group": f"os.setgid({NOBODY})"} if IS_ROOT else {}),
         }.items():
             with self.subTest(reason):
                 client = self.launch(PYTHON, "-uc", "import fcntl, mmap, os, select, socket, sys\n"

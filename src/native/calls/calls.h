@@ -35,10 +35,10 @@ Task kill(Syscall& call);
 Task kill_thread(Syscall& call);
 Task sigaction(Syscall& call);
 Task sigreturn(Syscall& call);
-Task sigtimedwait(Syscall& call);
 
 // waiting.cc
 Task sleep(Syscall& call);
+Task sigtimedwait(Syscall& call);
 Task poll(Syscall& call);
 
 // transfer.cc

@@ -85,16 +85,4 @@ Task sigreturn(Syscall& call) {
   call.process.signals().on_handler_returned();
 }
 
-Task sigtimedwait(Syscall& call) {
-  call.thread.awaited_signals = call.tracee.load<SignalMask>(call.arg(0)).value_or(0);
-  co_await call.run();
-  call.thread.awaited_signals = 0;
-  if (call.result() == -EINTR) call.answer(restart_unless_handled);
-  if (call.result() <= 0) co_return;
-  siginfo_t info = call.tracee.load<siginfo_t>(call.arg(1)).value_or(siginfo_t{});
-  info.si_signo = static_cast<int>(call.result());
-  call.process.signals().on_taken(info);
-  if (call.arg(1) != 0) call.tracee.store(call.arg(1), info);
-}
-
 }  // namespace vproc::native::calls

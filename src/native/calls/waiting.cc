@@ -22,6 +22,21 @@ std::optional<Duration> time_left(Syscall& call, Duration length) {
   return std::nullopt;
 }
 
+// The same, for a call that takes a timespec. True if it has been given what is left instead.
+bool shorten_timeout(Syscall& call, int index) {
+  const timespec length = call.tracee.load<timespec>(call.arg(index)).value_or(timespec{});
+  const auto left = time_left(call, std::clamp<std::int64_t>(length.tv_sec, 0, longest_sleep_s) * 1s +
+                                        std::clamp<Duration>(length.tv_nsec * 1ns, 0s, 1s));
+  if (left) call.rewritten.set_arg(index, call.stash(timespec{*left / 1s, (*left % 1s).count()}));
+  return left.has_value();
+}
+
+// Has an interrupted call made again, with the same deadline.
+void resume_unless_handled(Syscall& call) {
+  call.answer(restart_unless_handled);
+  call.thread.progress.resumes_before = call.entry.rip;
+}
+
 // The streams among the descriptors that a call waits for.
 class Watches {
  public:
@@ -111,13 +126,20 @@ void watch_all(const Syscall& call, Watches& watches) {
 }  // namespace
 
 Task sleep(Syscall& call) {
-  const int index = call.number() == SYS_nanosleep ? 0 : 2;
-  const timespec length = call.tracee.load<timespec>(call.arg(index)).value_or(timespec{});
-  const auto left = time_left(call, std::clamp<std::int64_t>(length.tv_sec, 0, longest_sleep_s) * 1s +
-                                        std::clamp<Duration>(length.tv_nsec * 1ns, 0s, 1s));
-  if (!left) co_return;
-  call.rewritten.set_arg(index, call.stash(timespec{*left / 1s, (*left % 1s).count()}));
+  if (shorten_timeout(call, call.number() == SYS_nanosleep ? 0 : 2)) co_await call.run();
+}
+
+Task sigtimedwait(Syscall& call) {
+  call.thread.awaited_signals = call.tracee.load<SignalMask>(call.arg(0)).value_or(0);
+  call.arg(2) != 0 ? void(shorten_timeout(call, 2)) : void(call.thread.progress.resumes_before = 0);
   co_await call.run();
+  call.thread.awaited_signals = 0;
+  if (call.result() == -EINTR) resume_unless_handled(call);
+  if (call.result() <= 0) co_return;
+  siginfo_t info = call.tracee.load<siginfo_t>(call.arg(1)).value_or(siginfo_t{});
+  info.si_signo = static_cast<int>(call.result());
+  call.process.signals().on_taken(info);
+  if (call.arg(1) != 0) call.tracee.store(call.arg(1), info);
 }
 
 // The kernel still does the waiting, on proxies that we keep as ready as their streams.
@@ -139,9 +161,7 @@ Task poll(Syscall& call) {
     watches.take_answers();
   }
   // restart_syscall is not trapped, so nobody would be watching.
-  if (call.result() != restart_where_left || watches.empty()) co_return;
-  call.answer(restart_unless_handled);
-  call.thread.progress.resumes_before = call.entry.rip;
+  if (call.result() == restart_where_left && !watches.empty()) resume_unless_handled(call);
 }
 
 }  // namespace vproc::native::calls

@@ -16,13 +16,26 @@ std::vector<std::uint64_t> read_stat(pid_t pid) {
   return fields;
 }
 
-void check_movable(pid_t pid, std::uint32_t uid, const std::string& status) {
-  if (status.find(fmt::format("\nUid:\t{0}\t{0}\t{0}\t{0}\n", uid)) == status.npos)
-    throw Refusal("it has changed its user");
-  static const std::uint64_t inherited_filters =
-      procfs::field(procfs::read(procfs::self, "status"), "Seccomp_filters:");
-  if (procfs::field(status, "Seccomp_filters:") > inherited_filters + 1)
+bool has_only_id(std::string_view status, std::string_view kind, std::uint32_t id) {
+  return status.find(fmt::format("\n{1}:\t{0}\t{0}\t{0}\t{0}\n", id, kind)) != status.npos;
+}
+
+// A copy must not get back what the program has given up.
+void check_rights(const Job& job, std::string_view status) {
+  static const std::string daemons = procfs::read(procfs::self, "status");
+  const auto uid = static_cast<std::uint32_t>(job.uid);
+  const bool is_daemons_user = uid == geteuid();
+  if (!has_only_id(status, "Uid", uid) || !has_only_id(status, "Gid", is_daemons_user ? getegid() : job.gid))
+    throw Refusal("it has changed its user or group");
+  const auto differs = [&](std::string_view key) {
+    return procfs::field(status, key, 16) != procfs::field(daemons, key, 16);
+  };
+  if (differs("CapBnd:") || (uid == 0 && differs("CapEff:"))) throw Refusal("it has given up capabilities");
+  if (procfs::field(status, "Seccomp_filters:") > procfs::field(daemons, "Seccomp_filters:") + 1)
     throw Refusal("it has a seccomp filter of its own");
+}
+
+void check_surroundings(pid_t pid) {
   if (procfs::read_link(pid, "root") != "/") throw Refusal("it has changed its root directory");
   for (const char* space : {"ns/mnt", "ns/net", "ns/user"}) {
     if (procfs::read_link(pid, space) != procfs::read_link(procfs::self, space))
@@ -36,7 +49,8 @@ void check_movable(pid_t pid, std::uint32_t uid, const std::string& status) {
 Setting capture_setting(const Process& process, bool with_arguments) {
   const pid_t pid = process.real_pid();
   const std::string status = procfs::read(pid, "status");
-  check_movable(pid, static_cast<std::uint32_t>(process.self().job().uid), status);
+  check_rights(process.self().job(), status);
+  check_surroundings(pid);
   Setting setting;
   setting.path = procfs::read_link(pid, "exe");
   setting.directory = procfs::read_link(pid, "cwd");

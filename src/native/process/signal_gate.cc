@@ -29,6 +29,7 @@ std::pair<int, int> describe_child(Status status) {
     case Status::Kind::exited: return {CLD_EXITED, status.code};
     case Status::Kind::stopped: return {CLD_STOPPED, status.code};
     case Status::Kind::continued: return {CLD_CONTINUED, status.code};
+    case Status::Kind::dumped_core: return {CLD_DUMPED, status.code};
     default: return {CLD_KILLED, status.code};
   }
 }

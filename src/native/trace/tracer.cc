@@ -18,14 +18,14 @@ void on_sigchld(int) {
   errno = saved;
 }
 
+Status decode_end(int status) {
+  if (WIFEXITED(status)) return Status::exited(WEXITSTATUS(status));
+  return WCOREDUMP(status) ? Status::dumped_core(WTERMSIG(status)) : Status::killed(WTERMSIG(status));
+}
+
 Stop decode_stop(int status, const rusage& used) {
   using enum Stop::Kind;
-  if (!WIFSTOPPED(status)) {
-    return {
-        .kind = ended,
-        .status = WIFEXITED(status) ? Status::exited(WEXITSTATUS(status)) : Status::killed(WTERMSIG(status)),
-        .usage = usage_in(used)};
-  }
+  if (!WIFSTOPPED(status)) return {.kind = ended, .status = decode_end(status), .usage = usage_in(used)};
   switch (status >> 16) {
     case 0: break;
     case PTRACE_EVENT_SECCOMP: return {trapped};

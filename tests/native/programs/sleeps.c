@@ -1,6 +1,7 @@
 // Is moved without a pause while it sleeps in each way. A sleep that began again at each move would never
 // end.
 #include <poll.h>
+#include <signal.h>
 #include <sys/select.h>
 #include <time.h>
 
@@ -29,5 +30,8 @@ int main(void) {
   SLEEPS(poll(NULL, 0, 500));
   SLEEPS(select(0, NULL, NULL, NULL, &(struct timeval){0, 500000}));
   SLEEPS(sleep_until(began + 0.5));
+  sigset_t none;
+  sigemptyset(&none);
+  SLEEPS(sigtimedwait(&none, NULL, &(struct timespec){0, 500000000}) != -1 || errno != EAGAIN);
   puts("ok");
 }
