@@ -43,6 +43,12 @@ TEST(Failures, ALoopThatLosesItsPipeDoesNotSucceedThoughItsWriterDid) {
             "2\n");
 }
 
+TEST(Failures, AWriterGetsSigpipeWhenTheHomeOfItsPipeDies) {
+  EXPECT_EQ(after_crash("migrate 5; exec 3>&1; { migrate $$ 1; migrate 2; echo set >&3; "
+                        "(for i in 1 2 3; do sleep 1; echo y; done); echo $? >&3; } | sleep 999; :"),
+            "141\n");
+}
+
 TEST(Failures, AWriterGetsAnErrorWhenTheHomeOfItsFileDies) {
   EXPECT_EQ(after_crash("migrate 5; exec 3>f; migrate 2; echo set; sleep 1; echo x >&3 || echo failed"),
             "failed\n");

@@ -137,7 +137,7 @@ Task write(Syscall& call) {
     call.thread.progress.written = written;
     co_return call.restart();
   }
-  if (result.error == EPIPE && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
+  if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
 }
 

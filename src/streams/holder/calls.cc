@@ -40,6 +40,12 @@ std::optional<int> local_verdict(Call& call) {
                     std::get<Operation>(call.task.what));
 }
 
+// Many writers look at no error, and count on SIGPIPE to end them.
+bool has_written_to_lost_pipe(Call& call) {
+  return call.result.error == EIO && call.operation<Write>() != nullptr &&
+         as_plain(*call.stream) == nullptr && Descriptions::type_of(*call.stream) == S_IFIFO;
+}
+
 // A callback that ends the call, keeping the value in `field` of its result.
 template <class T>
 FileCallback<T> into(const std::shared_ptr<Call>& call, T IoResult::*field) {
@@ -212,7 +218,8 @@ void Calls::conclude(Call& call, Vproc& self) {
     if (result.error == 0) result.stream = call.stream;
     if (result.error == ENOTTY) result.error = ENXIO;
   }
-  if (result.error == EPIPE && call.task.raises_sigpipe)
+  result.needs_sigpipe = result.error == EPIPE || has_written_to_lost_pipe(call);
+  if (result.needs_sigpipe && call.task.raises_sigpipe)
     self.raise({SIGPIPE, self.pid().number, self.job().uid});
   result.terminal.session = self.job().id.number;
   if (result.terminal.foreground == 0) result.terminal.foreground = self.pgid().number;
