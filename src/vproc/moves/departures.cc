@@ -22,6 +22,11 @@ Departures::Departures(Core& core) : core_(core) {
     const auto found = departures_.find(news.ticket);
     if (found != departures_.end() && found->second.to == from) end(news.ticket);
   });
+  // A draining node takes a settled view to mean that nothing more is coming.
+  core.barrier.add_participant([this](Barrier::Done done) {
+    on_none_for_draining_ = std::move(done);
+    check_draining();
+  });
   // Not at the verdict: the dead node may have passed a process on, to one whose claims are still in flight.
   core.barrier.on_settled([this] {
     std::vector<std::uint64_t> lost;
@@ -84,6 +89,15 @@ void Departures::end(std::uint64_t ticket) {
   }
   core_.echoes.on_landing();
   if (departure.landed) departure.landed();
+  check_draining();
+}
+
+void Departures::check_draining() {
+  const auto is_for_draining = [this](const auto& entry) {
+    return core_.roster.is_alive(entry.second.to) && core_.roster.is_draining(entry.second.to.node);
+  };
+  if (on_none_for_draining_ && std::ranges::none_of(departures_, is_for_draining))
+    std::exchange(on_none_for_draining_, nullptr)();
 }
 
 bool Departures::in_flight(Scope scope, bool with_zombies, std::uint64_t up_to_ticket) const {

@@ -33,10 +33,12 @@ class Departures {
 
   move::Parcel pack(const Resident& process, move::Commit& commit) const;
   void end(std::uint64_t ticket);
+  void check_draining();
 
   Core& core_;
   absl::btree_map<std::uint64_t, Departure> departures_;
   std::uint64_t last_ticket_ = 0;
+  std::function<void()> on_none_for_draining_;
 };
 
 }  // namespace vproc
