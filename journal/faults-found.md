@@ -77,6 +77,20 @@ Test: `Failures.ALoopThatLosesItsPipeDoesNotSucceedThoughItsWriterDid`, which fa
 
 *Why the simulator missed it:* its tests of streams took a complaint on stderr as proof that the loss had been noticed, and never asked for the status.
 
+## An etcd member that voted with an empty disk
+
+Found by hand, in checking that "a node that returns with an old or empty disk catches up before it votes". With one member down, a job ends with status 7. Everything stops,
+one of the two members that have the status loses its disk, and it is started beside the one that was down. They elect a leader, and the job is gone.
+
+etcd refuses a member with an empty disk only if a peer is there to say that it has run before. `vp cluster` now keeps a mark beside each member's data, and one that has the mark and no data
+can come back only as a learner, under a new ID. The systemd unit asserts that the data folder exists; we have not run that under systemd. `--wipe` and the operator's guide
+had both admitted the new member with a vote, and now use a learner. Test: `test_an_etcd_member_with_an_empty_disk_elects_no_leader_that_lacks_a_status`.
+
+**An old disk loses the job in the same way, and still does.** Nothing on a disk says that it is old. While the leader lives it remembers how far the member had got, the member
+stops with a panic, and `vp cluster up` says to wipe it. With the leader down as well, two of the three members have failed, and the operator has to know.
+
+*Why the simulator missed it:* its store is a map that never forgets.
+
 ## Where the checker was wrong
 
 One worker in twenty says "up" and then exits. If Ctrl-C comes between the two it rightly dies of SIGTERM, and the first checker called that a wrong

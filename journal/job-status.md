@@ -42,3 +42,11 @@ The start of a job does not pay: its first process runs while the record is bein
 - **Listings showed what was only in memory,** which could be lost in the same way. They now show what the store holds.
 - **"No process is left" does not mean that the leader was lost.** Its status may be on the way from a live node, so every node flushes first. Our first test of that
   race passed with the flush removed, because it delayed only one coordinator and the others wrote the status. It now delays all three, and fails without the flush.
+
+## Whose failure
+
+The ledger's random test used to accept "killed by node failure" for any job. It now follows each leader (`tests/ledger/fates.h`), and accepts that status only if, when it is told,
+a node has died on which the leader last ran or to which it was moving, before that node had handed its status on. A job's own status needs a leader that really exited.
+
+100,000 schedules found nothing. Two planted errors failed it: an inquest without the flush, and a leader's exit put down to node failure whenever the view was unsettled.
+The second broke no other assertion in the run that caught it.

@@ -87,3 +87,15 @@ node had the view 49 to 378 ms after the first did (under 100 ms in 13 of them).
 A member without a leader hangs rather than refuses. A call that is unanswered after 600 ms therefore goes to the next member *as well*, and the first answer
 counts. Closing the earlier attempt would be simpler, but would never hear a store that is merely slow. Since one attempt can be refused because another succeeded, a refusal
 after a repeat is reported as "outcome unknown".
+
+## A node, a coordinator and etcd's leader at once
+
+Eight nodes with 1,000 job records, on a shared machine (load average 80 to 250). All three are struck in the same millisecond, each coordinator in its turn. Seconds until a parent has
+"killed by node failure" for its children on both nodes, over 15 trials each:
+
+| | 8 s after the last recovery | Straight after it |
+|---|---|---|
+| SIGKILL | 3.7 to 4.0 | 3.8 to 6.1 |
+| SIGSTOP, as when a machine loses power | 3.7 to 4.0 | 3.7 to 6.4 |
+
+etcd's election hides inside the 4 s of silence. We take the slower trials to be waiting out the former term's mandates, which last 6.75 s, but did not trace them. `vp run` returned at most 0.8 s later.

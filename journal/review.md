@@ -82,7 +82,7 @@ A test of faults that is changed after it fails needs a reader who did not chang
 | The set-up move of the e2e tests | Stricter. A final failure used to let the test go on, on the wrong node |
 | "Cannot tell", in e2e `node_failure` | Stricter than before, but the new retry was **too loose:** its status was ignored, and a lost signal passed. Now, if the child lives, the retry must succeed and the trap run exactly once |
 | The ledger's slow status | Stricter. It now proves that the inquest came first |
-| The ledger's random faults | Stricter. Jobs must end before the restart that would force them to, and with their own status. It still accepts a node failure for any job, whatever the faults were; only the scripted tests rule out a false one |
+| The ledger's random faults | Stricter. Jobs must end before the restart that would force them to, and with their own status. It accepted a node failure for any job, and has [since been made exact](job-status.md#whose-failure) |
 
 Three errors were planted for the first two rows. The old checks missed all three, the new ones catch them, and the three records pass the new ones.
 

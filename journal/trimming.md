@@ -16,5 +16,5 @@ One job of 60,000 sleeping processes on two nodes, one run; anonymous memory of 
 We have not timed the trim, nor looked for what holds the rest.
 
 **Counting processes was not enough.** In a soak the coordinators went from 2.5 to 9 MiB with no processes to lose: they read every job record
-again in each view. So a quiet daemon now also trims once it has touched 1 MiB of new pages since the last time, whatever for. It did not bring the coordinators back down: see
-[the promise check](promise-check.md).
+again in each view. So a quiet daemon now also trims once it has touched 1 MiB of new pages since the last time, whatever for. That took a
+coordinator from 6.2 MiB to 3.6 and other nodes from 2.8 to 2.0, so it stays. But it comes seconds late, and was [not the cure](coordinator-memory.md) for the soak.

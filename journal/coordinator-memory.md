@@ -1,0 +1,38 @@
+# What the coordinators' memory held
+
+**The problem.** In three soaks the coordinators grew from about 2.5 MiB to 9.5, and failed `nothing_leaks`. We had guessed at a high-water mark,
+[trimmed the heap](trimming.md) after any burst, seen no change, and concluded that something live must hold it. The guess was right, and the conclusion wrong.
+
+## Looking
+
+A soak cut to three minutes (650 jobs) fails in the same way. We ran it twice, on a shared machine: once with glibc's counters, and once under jemalloc's heap profiler.
+
+| MiB | A coordinator | Another node |
+|---|---|---|
+| Resident, when the check measures | 6.2 | 2.8 |
+| Resident 10 s later, after a trim | 3.6 | 2.0 |
+| Resident after one more `vp jobs` | 5.0 | 2.1 |
+| Allocated and in use | 1.5 | 0.7 |
+
+So nothing leaked. The trim worked, but it waits for five quiet seconds, and the check measures straight after a `vp jobs`. Two things made up the rest:
+
+- **Copies of all the records at once.** A load in each view held the HTTP body several times, its JSON tree twice, and then the decoded values. A listing held them as records, as a message and as
+  packets, and the node that asked had three replies. Each copy was freed at once, but glibc's heap stays as large as it has been.
+- **Two live copies of each record,** what we know and what the store has, though they nearly always agree. The commands alone were 42% of the live heap.
+
+## The choice
+
+Trimming after every load and listing would have passed the check, and left the peak, and a walk of a busy node's heap, on the path of every verdict. We did not build it.
+
+Records now travel **100 at a time:** from etcd, with every page as of the first one's revision, and to the client, which asks for each page and sorts.
+A load tells the other coordinators only what was news to it, where it used to send them everything. The shelf has a second copy only while the store is behind.
+
+| Growth in MiB over 1,000 jobs, three views and a listing through each node | Coordinators | Others |
+|---|---|---|
+| Before | 7.3 to 7.4 | 1.6, 3.5 |
+| After | 1.1 | 0.3, 0.4 |
+
+That is `tests/e2e/test_memory.py`, one run of each. The price is ten calls to etcd in each view instead of one, with 1,000 records. And a listing is no longer of one moment:
+it has every job that was listed throughout, as `vp ps` has every process. Both protocols went to version 2.
+
+*Why the simulator missed it:* it counts entries in tables, and those were right.
