@@ -4,4 +4,4 @@
 bench: all
 	@tools/install-packages tools/packages/bench.txt
 	bench/suite.py --vp $(BUILD)/bin/vp $(BENCH)
-	bench/report.py
+	$(if $(filter --quick,$(BENCH)),,bench/report.py)
