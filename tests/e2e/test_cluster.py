@@ -148,9 +148,9 @@ class Lifecycle(FolderTest):
         self.assert_job_outlives(cluster, 3, stop, node=1)
 
     def test_a_plan_refuses_a_name_that_means_loopback_on_one_machine_of_several(self):
-        done = self.folder("cluster").vp("cluster", "plan", "farm", "192.0.2.1", "localhost", "192.0.2.3")
+        done = self.folder("cluster").vp("cluster", "plan", "farm", "192.0.2.1", "127.0.1.1", "192.0.2.3")
         self.assertEqual(done.returncode, 1)
-        self.assertIn("localhost means", done.stderr)
+        self.assertIn("other machines cannot call", done.stderr)
 
     def test_a_bad_configuration_names_its_line(self):
         config = self.scratch / "node.toml"

@@ -6,7 +6,9 @@ import subprocess
 import urllib.error
 import urllib.request
 
-from harness import VP, ClusterTest, eventually, sleepers
+from selenium import webdriver
+
+from harness import VP, Client, ClusterTest, eventually, sleepers
 
 
 def fetch(url, method="GET"):
@@ -86,6 +88,20 @@ class Web(WatchTest):
         super().setUp()
         self.address = self.start("web").line()
 
+    def open_browser(self):
+        """Selenium would start the driver itself and call it as "localhost", which a bare Debian tree cannot look up."""
+        driver = Client(subprocess.Popen(["chromedriver", "--port=0"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
+        self.addCleanup(driver.close)
+        port = driver.expect(r"started successfully on port (\d+)\.")[1]
+        options = webdriver.ChromeOptions()
+        for argument in ("--headless", "--disable-background-networking", "--no-proxy-server"):
+            options.add_argument(argument)
+        if os.geteuid() == 0:  # Chromium will not start as root otherwise.
+            options.add_argument("--no-sandbox")
+        browser = webdriver.Remote(f"http://127.0.0.1:{port}", options=options)
+        self.addCleanup(browser.quit)
+        return browser
+
     def test_nothing_is_shown_or_done_without_the_token(self):
         site, token = self.address.split("/?token=")
         self.assertRegex(site, r"^http://127\.0\.0\.1:\d+$")
@@ -106,14 +122,7 @@ class Web(WatchTest):
         eventually(lambda: wanted in fetch(self.address.replace("/?", "/farm?"))[1], wanted)
 
     def test_the_page_stops_continues_drains_and_kills(self):
-        from selenium import webdriver
-        options = webdriver.ChromeOptions()
-        for argument in ("--headless", "--disable-background-networking", "--no-proxy-server"):
-            options.add_argument(argument)
-        if os.geteuid() == 0:  # Chromium will not start as root otherwise.
-            options.add_argument("--no-sandbox")
-        browser = webdriver.Chrome(options=options)
-        self.addCleanup(browser.quit)
+        browser = self.open_browser()
         hostile = self.job("echo '<img src=x onerror=\"document.title=1\">'; sleep 1000")
         browser.get(self.address)
         browser.execute_script("confirm = () => true")
