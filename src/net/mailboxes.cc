@@ -107,8 +107,9 @@ Mailboxes::Mailboxes(boost::asio::io_context& loop, NodeId self, std::string nam
 
 Mailboxes::~Mailboxes() { ::munmap(arena_, sizeof(Arena)); }
 
+// Linux hashes these names by a checksum, which would put decimal numbers on a few long chains.
 Mailboxes::Bell::endpoint Mailboxes::bell_of(NodeId node) const {
-  return fmt::format("{}{}/{}", '\0', name_, number_of(node));
+  return '\0' + name_ + static_cast<char>(number_of(node) >> 8) + static_cast<char>(number_of(node));
 }
 
 // Nothing is reset for a new incarnation: a paused writer may still be filling the cells that it took.

@@ -8,6 +8,7 @@
 #include <deque>
 #include <optional>
 
+#include "base/serial_hash.h"
 #include "shell/text.h"
 #include "vproc/signal.h"
 
@@ -65,8 +66,8 @@ class JobTable {
   void insert(Number number, ShellJob job);
   bool is_done(const std::pair<Number, std::uint32_t>& entry);
 
-  absl::flat_hash_map<Number, ShellJob> jobs_;
-  absl::flat_hash_map<std::uint32_t, Number> numbers_;  // By member.
+  absl::flat_hash_map<Number, ShellJob, SerialHash> jobs_;
+  absl::flat_hash_map<std::uint32_t, Number, SerialHash> numbers_;  // By member.
   absl::btree_map<std::uint32_t, Status> retired_;
   // Numbers and first PIDs, in the order that the jobs ended. Those taken since are skipped, not erased.
   std::deque<std::pair<Number, std::uint32_t>> done_;

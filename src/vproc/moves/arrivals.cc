@@ -151,7 +151,7 @@ NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) con
   };
   note(process.pv.pid);
   if (!process.children) return origins;
-  for (const auto& [number, entry] : process.children->entries()) {
+  for (const auto& entry : process.children->entries()) {
     note(entry.child.pid);
     origins |= core_.presences.unconfirmed_origins(std::array{entry.group, entry.session});
   }

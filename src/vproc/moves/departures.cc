@@ -12,7 +12,7 @@ bool is_or_may_fork_in(const Resident& process, Scope scope) {
   if (process.is_in(scope)) return true;
   return scope.kind == Scope::Kind::group && process.children &&
          std::ranges::any_of(process.children->entries(),
-                             [&](const auto& entry) { return entry.second.group->scope == scope; });
+                             [&](const auto& entry) { return entry.group->scope == scope; });
 }
 
 }  // namespace
@@ -68,7 +68,7 @@ move::Parcel Departures::pack(const Resident& process, move::Commit& commit) con
   if (process.signals) parcel.signals.assign(process.signals->all().begin(), process.signals->all().end());
   if (process.children) {
     parcel.children_usage = process.children->usage;
-    for (const auto& [number, entry] : process.children->entries()) {
+    for (const auto& entry : process.children->entries()) {
       parcel.children.push_back(entry.child);
       carry_marks(entry.group);
     }
@@ -79,10 +79,10 @@ move::Parcel Departures::pack(const Resident& process, move::Commit& commit) con
 void Departures::end(std::uint64_t ticket) {
   const Departure departure = std::move(departures_.extract(ticket).mapped());
   for (const auto& copy : departure.copies) {
-    const auto entry = core_.children.find(copy->pv.pid);
-    const bool unreported = entry && entry->child->version == copy->pv.report_version;
-    if (unreported && core_.roster.is_alive(departure.to) && entry->child->where.moving_to == departure.to) {
-      entry->child->where = {departure.to};
+    auto* entry = core_.children.find(copy->pv.pid);
+    const bool unreported = entry != nullptr && entry->child.version == copy->pv.report_version;
+    if (unreported && core_.roster.is_alive(departure.to) && entry->child.where.moving_to == departure.to) {
+      entry->child.where = {departure.to};
     }
     core_.children.let_go(*copy);
     core_.residents.let_go(*copy);

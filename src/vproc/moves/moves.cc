@@ -49,7 +49,7 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
 NodeSet Moves::unconfirmed_origins(const Resident& process) const {
   NodeSet origins = core_.presences.unconfirmed_origins(process.presence);
   if (!process.children) return origins;
-  for (const auto& [number, entry] : process.children->entries()) {
+  for (const auto& entry : process.children->entries()) {
     origins |= core_.presences.unconfirmed_origins(std::array{entry.group});
   }
   return origins;

@@ -56,7 +56,7 @@ NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
 bool Newborns::can_leave(const Resident& child, NodeId to) const {
   const Member* member = core_.roster.find(to);
   if (to == core_.roster.here() || member == nullptr || member->draining || child.is_pinned()) return false;
-  return child.pv.parent.pid == init_pid || core_.children.find(child.pv.pid);
+  return child.pv.parent.pid == init_pid || core_.children.find(child.pv.pid) != nullptr;
 }
 
 bool Newborns::is_hopeless(const NodeSet& origins) const {
@@ -71,9 +71,9 @@ void Newborns::send(NodeId to, const std::vector<Resident*>& batch) {
   Writer out(images);
   for (Resident* child : batch) {
     child->pproc->save(out, to);
-    if (const auto entry = core_.children.find(child->pv.pid)) {
-      entry->child->where.moving_to = destination;
-      entry->child->version = ++child->pv.report_version;  // Outdates any report made before it first ran.
+    if (auto* entry = core_.children.find(child->pv.pid)) {
+      entry->child.where.moving_to = destination;
+      entry->child.version = ++child->pv.report_version;  // Outdates any report made before it first ran.
     }
   }
   core_.departures.send(destination, {.images = images}, batch, nullptr);

@@ -19,43 +19,45 @@ bool has_news_for(const Child& child, const WaitFor& what) {
 
 }  // namespace
 
-ChildTable::Entry* ChildTable::find(std::uint32_t number) {
-  const auto found = entries_.find(number);
-  return found == entries_.end() ? nullptr : &found->second;
+ChildTable::~ChildTable() {
+  with_news_.clear();
+  entries_.clear_and_dispose(std::default_delete<Entry>());
 }
 
 ChildTable::Entry& ChildTable::add(const Entry& entry) {
-  if (entry.child.news) with_news_[entry.child.news_order] = entry.child.pid.number;
-  return entries_.emplace_hint(entries_.end(), entry.child.pid.number, entry)->second;
+  entries_.push_back(*new Entry(entry));
+  if (entry.child.news) with_news_.push_back(entries_.back());
+  return entries_.back();
 }
 
 void ChildTable::remove(Entry& entry) {
-  const std::uint32_t number = entry.child.pid.number;
   set_news(entry, std::nullopt);
-  usage.erase(number);
-  entries_.erase(number);
+  if (!usage.empty()) usage.erase(entry.child.pid.number);
+  entries_.erase_and_dispose(entries_.iterator_to(entry), std::default_delete<Entry>());
 }
 
 void ChildTable::set_news(Entry& entry, std::optional<Status> news) {
   Child& child = entry.child;
-  if (child.news) with_news_.erase(child.news_order);
+  if (child.news) with_news_.erase(with_news_.iterator_to(entry));
   child.news = news;
   if (!news) return;
-  child.news_order = with_news_.empty() ? 0 : with_news_.rbegin()->first + 1;
-  with_news_.emplace_hint(with_news_.end(), child.news_order, child.pid.number);
+  child.news_order = with_news_.empty() ? 0 : with_news_.back().child.news_order + 1;
+  with_news_.push_back(entry);
 }
 
-Result<ChildTable::Entry*> ChildTable::select(const WaitFor& what) {
+void ChildTable::sort_news() {
+  with_news_.sort([](const Entry& a, const Entry& b) { return a.child.news_order < b.child.news_order; });
+}
+
+Result<ChildTable::Entry*> ChildTable::select(const WaitFor& what, Entry* named) {
   if (what.kind == WaitFor::Kind::child) {
-    Entry* entry = find(what.number);
-    if (entry == nullptr || !fits(entry->child, what)) return fail(Error::no_children);
-    return has_news_for(entry->child, what) ? entry : nullptr;
+    if (named == nullptr || !fits(named->child, what)) return fail(Error::no_children);
+    return has_news_for(named->child, what) ? named : nullptr;
   }
-  for (const auto& [order, number] : with_news_) {
-    Entry* entry = find(number);
-    if (entry != nullptr && fits(entry->child, what) && has_news_for(entry->child, what)) return entry;
+  for (Entry& entry : with_news_) {
+    if (fits(entry.child, what) && has_news_for(entry.child, what)) return &entry;
   }
-  if (std::ranges::none_of(entries_, [&](const auto& entry) { return fits(entry.second.child, what); })) {
+  if (std::ranges::none_of(entries_, [&](const Entry& entry) { return fits(entry.child, what); })) {
     return fail(Error::no_children);
   }
   return nullptr;

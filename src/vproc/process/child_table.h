@@ -4,11 +4,14 @@
 
 #include <absl/container/btree_map.h>
 
+#include <boost/intrusive/list.hpp>
+
 #include "vproc/process/pvproc.h"
 
 namespace vproc {
 
 struct Presence;
+class Resident;
 
 struct Child {
   Pid pid;
@@ -23,31 +26,43 @@ struct Child {
   bool is_zombie() const { return news && news->is_final(); }
 };
 
+// Each step takes constant time. To find an entry by its number, ask Children.
 class ChildTable {
  public:
   struct Entry {
     Child child;
+    Resident* parent;
     Presence* group;  // Held, so that no ID that the entry names can be reused.
     Presence* session;
     bool regrouped = false;  // Since the table came to this node.
+    boost::intrusive::list_member_hook<> sibling, with_news;
   };
 
-  Entry* find(std::uint32_t number);
+  ~ChildTable();
+
   Entry& add(const Entry& entry);
   void remove(Entry& entry);
   void set_news(Entry& entry, std::optional<Status> news);
+  // After adding entries that came with news.
+  void sort_news();
 
-  // The child with the oldest news that `what` asks for; null if none has any; an error if none fits.
-  Result<Entry*> select(const WaitFor& what);
+  // The child with news that `what` asks for: the oldest, or `named` if it asks for one by number. Null if
+  // none has any; an error if none fits.
+  Result<Entry*> select(const WaitFor& what, Entry* named);
 
+  // In order of birth.
   auto& entries() { return entries_; }
   const auto& entries() const { return entries_; }
 
   absl::btree_map<std::uint32_t, Usage> usage;  // Of the zombies that used anything.
 
  private:
-  absl::btree_map<std::uint32_t, Entry> entries_;
-  absl::btree_map<std::uint64_t, std::uint32_t> with_news_;
+  using Hook = boost::intrusive::list_member_hook<>;
+  template <Hook Entry::*hook>
+  using List = boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, Hook, hook>>;
+
+  List<&Entry::sibling> entries_;  // Owns them.
+  List<&Entry::with_news> with_news_;
 };
 
 }  // namespace vproc

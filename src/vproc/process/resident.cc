@@ -29,8 +29,9 @@ Pgid Resident::kin_group(std::uint32_t number) const {
     if (group.number == number) return group;
   }
   if (!children) return {number};
-  if (const ChildTable::Entry* leader = children->find(number)) return group_led_by(leader->child.pid);
-  for (const auto& [unused, entry] : children->entries()) {
+  if (const ChildTable::Entry* leader = core.children.entry_of(*this, number))
+    return group_led_by(leader->child.pid);
+  for (const auto& entry : children->entries()) {
     if (entry.child.pgid.number == number) return entry.child.pgid;
   }
   return {number};
@@ -115,7 +116,7 @@ void Resident::setpgid(std::uint32_t pid, std::uint32_t pgid) {
   if (pid == 0 || pid == pv.pid.number) {
     return core.groups.setpgid(*this, pgid, core.calls.finisher(*this));
   }
-  const ChildTable::Entry* entry = children ? children->find(pid) : nullptr;
+  const ChildTable::Entry* entry = core.children.entry_of(*this, pid);
   if (entry == nullptr) return core.calls.finish(*this, {Error::no_such_process});
   core.calls.start(*this, {Call::SetGroup{entry->child.pid, pgid}});
 }

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/serial_hash.h"
 #include "vproc/process/resident.h"
 
 namespace vproc {
@@ -30,7 +31,7 @@ class Residents {
   void delist(Resident& resident, Resident::Circle circle);
 
   Core& core_;
-  absl::flat_hash_map<std::uint32_t, std::unique_ptr<Resident>> table_;
+  absl::flat_hash_map<std::uint32_t, std::unique_ptr<Resident>, SerialHash> table_;
 };
 
 }  // namespace vproc

@@ -57,10 +57,9 @@ Result<Pgid> Children::group_for(Resident& parent, Pid child, const ForkOptions&
     return other.child.pgid.number == options.join && other.child.sid == parent.pv.sid &&
            (!other.regrouped || core_.presences.unconfirmed_origins(std::array{other.group}).none());
   };
-  ChildTable& table = parent.child_table();
-  if (const Entry* leader = table.find(options.join); leader != nullptr && fits(*leader))
+  if (const Entry* leader = entry_of(parent, options.join); leader != nullptr && fits(*leader))
     return leader->child.pgid;
-  for (const auto& [number, entry] : table.entries()) {
+  for (const auto& entry : parent.child_table().entries()) {
     if (fits(entry)) return entry.child.pgid;
   }
   return fail(Error::not_permitted);
@@ -103,21 +102,25 @@ Children::Entry& Children::enter(Resident& parent, const Child& child) {
     return scope == parents->scope ? &Presences::retain(*parents)
                                    : &core_.presences.acquire(scope, parent.shared_job, child.sid);
   };
-  parent_of_[child.pid.number] = &parent;
   core_.claims.hold({child.pid, Role::parent});
-  return parent.child_table().add({child, hold(Scope::of(child.pgid), parent.presence[Resident::in_group]),
-                                   hold(Scope::of(child.sid), parent.presence[Resident::in_session])});
+  Entry& entry = parent.child_table().add(
+      {child, &parent, hold(Scope::of(child.pgid), parent.presence[Resident::in_group]),
+       hold(Scope::of(child.sid), parent.presence[Resident::in_session])});
+  return *(entries_[child.pid.number] = &entry);
 }
 
-std::optional<Children::Found> Children::find(Pid child) const {
-  const auto parent = parent_of_.find(child.number);
-  if (parent == parent_of_.end()) return std::nullopt;
-  Child& record = parent->second->children->find(child.number)->child;
-  return child.matches(record.pid) ? std::optional(Found{parent->second, &record}) : std::nullopt;
+Children::Entry* Children::find(Pid child) const {
+  const auto found = entries_.find(child.number);
+  return found != entries_.end() && child.matches(found->second->child.pid) ? found->second : nullptr;
+}
+
+Children::Entry* Children::entry_of(const Resident& parent, std::uint32_t child) const {
+  Entry* entry = find({child});
+  return entry != nullptr && entry->parent == &parent ? entry : nullptr;
 }
 
 void Children::on_report(Resident& parent, const request::Report& report, ReturnAddress back) {
-  Entry* entry = parent.children ? parent.children->find(report.child.number) : nullptr;
+  Entry* entry = entry_of(parent, report.child.number);
   NodeSet unconfirmed;
   if (entry != nullptr && entry->child.pid == report.child) {
     Child& child = entry->child;
@@ -132,7 +135,7 @@ void Children::on_report(Resident& parent, const request::Report& report, Return
       const bool changed = std::exchange(child.changes, report.changes) != report.changes;
       if (changed || report.status.is_final()) record(parent, *entry, report.status);
       // A report that was sent before a verdict may name the dead node.
-      if (Entry* kept = parent.children->find(report.child.number)) check_alive(parent, *kept);
+      if (!report.status.is_final()) check_alive(parent, *entry);
     } else {
       RARE("stale report is dropped");
     }
@@ -187,7 +190,8 @@ void Children::count_zombie(Resident& parent, const Entry& entry, int change) {
 
 Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& what) {
   if (!parent.children || parent.residency >= Residency::arriving) return fail(Error::no_children);
-  const Result<Entry*> selected = parent.children->select(what);
+  const Result<Entry*> selected = parent.children->select(
+      what, what.kind == WaitFor::Kind::child ? entry_of(parent, what.number) : nullptr);
   if (!selected) return fail(selected.error());
   if (*selected == nullptr) return std::nullopt;
 
@@ -203,7 +207,7 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
 
 void Children::reap(Resident& parent, Entry& entry) {
   count_zombie(parent, entry, -1);
-  parent_of_.erase(entry.child.pid.number);
+  entries_.erase(entry.child.pid.number);
   release(entry, true);
   parent.children->remove(entry);
 }
@@ -219,11 +223,10 @@ void Children::tell_kin(Resident& parent, std::function<void()> done) {
   ++parent.pv.kin_version;
   if (!parent.children) return done();
   const auto& entries = parent.children->entries();
-  const auto is_alive = [](const auto& entry) { return !entry.second.child.is_zombie(); };
+  const auto is_alive = [](const auto& entry) { return !entry.child.is_zombie(); };
   const auto told = after_all(1 + std::ranges::count_if(entries, is_alive), std::move(done));
   for (const auto& entry : entries) {
-    if (is_alive(entry))
-      core_.courier.send(entry.second.child.pid, request::Reparent{parent.as_parent()}, told);
+    if (is_alive(entry)) core_.courier.send(entry.child.pid, request::Reparent{parent.as_parent()}, told);
   }
   told();
 }
@@ -232,7 +235,7 @@ void Children::orphan_all(Resident& parent, std::function<void()> done) {
   if (!parent.children) return done();
   const Pid pid = parent.pv.pid;
   withdraw(parent);
-  for (const auto& [number, entry] : parent.children->entries()) {
+  for (const auto& entry : parent.children->entries()) {
     const Pid child = entry.child.pid;
     if (!entry.child.is_zombie()) {
       parent.pv.left_orphans = true;
@@ -257,34 +260,35 @@ void Children::on_orphaned(Pid parent, Pid child) {
 
 void Children::withdraw(Resident& parent) {
   if (!parent.children) return;
-  for (const auto& [number, entry] : parent.children->entries()) {
-    parent_of_.erase(number);
+  for (const auto& entry : parent.children->entries()) {
+    entries_.erase(entry.child.pid.number);
     if (entry.child.is_zombie()) count_zombie(parent, entry, -1);
   }
 }
 
 void Children::let_go(Resident& parent) {
   if (!parent.children) return;
-  for (const auto& [number, entry] : parent.children->entries()) release(entry, false);
+  for (const auto& entry : parent.children->entries()) release(entry, false);
 }
 
 void Children::adopt(Resident& parent, const std::vector<Child>& table) {
   for (const Child& child : table) {
-    if (parent_of_.contains(child.pid.number)) continue;
+    if (entries_.contains(child.pid.number)) continue;
     const Entry& entry = enter(parent, child);
     if (!child.is_zombie()) continue;
     count_zombie(parent, entry, +1);
     core_.waves.on_zombie(parent, child);
   }
+  if (parent.children) parent.children->sort_news();
   // Its source may not have seen every verdict. Only now, so that a loss is ordered after all the older news.
   check_all_alive(parent);
 }
 
 void Children::check_all_alive(Resident& parent) {
   if (!parent.children) return;
-  std::vector<std::uint32_t> numbers;  // A parent that wants no zombies drops entries as we go.
-  for (const auto& [number, entry] : parent.children->entries()) numbers.push_back(number);
-  for (const std::uint32_t number : numbers) check_alive(parent, *parent.children->find(number));
+  auto& entries = parent.children->entries();
+  // A parent that wants no zombies drops entries as we go.
+  for (auto next = entries.begin(); next != entries.end();) check_alive(parent, *next++);
 }
 
 // Needs no tracker and no settled view, so a second failure cannot delay the report of the first.
@@ -308,16 +312,16 @@ bool Children::has_doubts(const Resident& parent) const {
 void Children::on(Incarnation from, const Fate& fate) {
   doubts_.erase(fate.question.ticket);
   core_.echoes.on_landing();
-  const auto found = find(fate.question.child);
-  if (!found || found->child->is_zombie() || found->child->version != fate.question.version) return;
-  Whereabouts& where = found->child->where;
+  Entry* found = find(fate.question.child);
+  if (found == nullptr || found->child.is_zombie() || found->child.version != fate.question.version) return;
+  Whereabouts& where = found->child.where;
   if (!where.is_moving()) return;
   if (fate.here) {
     where = {from};
     return;
   }
   const NodeId dead = where.at == from ? where.moving_to.node : where.at.node;
-  lose(*found->parent, *found->parent->children->find(found->child->pid.number), dead);
+  lose(*found->parent, *found, dead);
 }
 
 void Children::lose(Resident& parent, Entry& entry, NodeId node) {

@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include "base/serial_hash.h"
 #include "vproc/process/resident.h"
 #include "vproc/routing/courier.h"
 
@@ -28,21 +29,18 @@ class Children {
   void let_go(Resident& parent);
   void adopt(Resident& parent, const std::vector<Child>& table);
 
-  struct Found {
-    Resident* parent;
-    Child* child;
-  };
-  std::optional<Found> find(Pid child) const;
+  using Entry = ChildTable::Entry;
+  Entry* find(Pid child) const;
+  Entry* entry_of(const Resident& parent, std::uint32_t child) const;
   // A child that was moving to or from a dead node may be on no node, and not yet a zombie. Until the other
   // end has said, its parent stays here, and a wave that seeks every member waits.
   bool has_doubts() const { return !doubts_.empty(); }
   bool has_doubts(const Resident& parent) const;
-  std::size_t size() const { return parent_of_.size() + doubts_.size() + farewells_.size(); }
+  std::size_t size() const { return entries_.size() + doubts_.size() + farewells_.size(); }
 
  private:
   struct AskFate;
   struct Fate;
-  using Entry = ChildTable::Entry;
   struct Farewell {
     absl::btree_set<Pid> untold;
     std::function<void()> done;
@@ -62,7 +60,7 @@ class Children {
   void on(Incarnation from, const Fate& fate);
 
   Core& core_;
-  absl::flat_hash_map<std::uint32_t, Resident*> parent_of_;
+  absl::flat_hash_map<std::uint32_t, Entry*, SerialHash> entries_;  // Of all the tables here.
   absl::btree_map<std::uint64_t, Pid> doubts_;  // The parent, for each AskFate that has no answer yet.
   std::uint64_t last_ticket_ = 0;
   absl::btree_map<Pid, Farewell> farewells_;  // Of exiting parents.

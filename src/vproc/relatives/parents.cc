@@ -88,7 +88,7 @@ void Parents::learn(Resident& child, const Kin& parent) {
 void Parents::announce(const Resident& parent) {
   if (!parent.children) return;
   std::vector<NodeId> nodes;
-  for (const auto& [number, entry] : parent.children->entries()) {
+  for (const auto& entry : parent.children->entries()) {
     if (!entry.child.is_zombie()) nodes.push_back(entry.child.where.likeliest());
   }
   for (const NodeId node : nodes_in(set_of(nodes))) core_.post.send(node, ParentMoved{parent.pv.pid});

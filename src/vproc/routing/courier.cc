@@ -87,11 +87,11 @@ void Courier::send(Pid target, request::Any request, Done done, NodeId hint, Bea
 
 NodeId Courier::hint_for(Pid target) const {
   if (core_.residents.find(target) != nullptr) return core_.roster.here();
-  const auto entry = core_.children.find(target);
-  if (entry && entry->child->is_zombie()) return core_.roster.here();
-  if (entry && !entry->child->where.is_moving()) return entry->child->where.at.node;
+  auto* entry = core_.children.find(target);
+  if (entry != nullptr && entry->child.is_zombie()) return core_.roster.here();
+  if (entry != nullptr && !entry->child.where.is_moving()) return entry->child.where.at.node;
   if (const auto hint = hints_.find(target.number); hint != hints_.end()) return hint->second;
-  return entry ? entry->child->where.likeliest() : core_.parents.node_of(target);
+  return entry != nullptr ? entry->child.where.likeliest() : core_.parents.node_of(target);
 }
 
 void Courier::remember(Pid process, NodeId node) {

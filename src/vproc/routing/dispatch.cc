@@ -61,9 +61,9 @@ bool dispatch_request(Core& core, Pid target, const request::Any& request, Retur
     }
     return true;
   }
-  const auto entry = core.children.find(target);
-  if (!entry || !entry->child->is_zombie()) return false;
-  core.courier.answer(back, answer_for_ended(request, row_of(core, *entry->parent, *entry->child)));
+  const auto* entry = core.children.find(target);
+  if (entry == nullptr || !entry->child.is_zombie()) return false;
+  core.courier.answer(back, answer_for_ended(request, row_of(core, *entry->parent, entry->child)));
   return true;
 }
 

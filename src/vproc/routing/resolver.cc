@@ -44,7 +44,7 @@ std::optional<Pid> Resolver::known_here(Scope scope) const {
   using enum Scope::Kind;
   if (!scope.id.is_bare() || scope == Scope::of(init_pid)) return scope.id;
   if (const Resident* process = core_.residents.find(scope.id)) return process->pv.pid;
-  if (const auto entry = core_.children.find(scope.id)) return entry->child->pid;
+  if (auto* entry = core_.children.find(scope.id)) return entry->child.pid;
   for (const Scope::Kind kind : {group, session, job}) {
     if (const Presence* presence = core_.presences.find_populated({kind, scope.id}))
       return presence->scope.id;

@@ -68,8 +68,8 @@ void Seeker::on(const Seek& seek) {
         found.scopes.push_back(presence->scope);
     } else if (const Resident* resident = core_.residents.find(scope.id)) {
       found.scopes.push_back(Scope::of(resident->pv.pid));
-    } else if (const auto entry = core_.children.find(scope.id); entry && entry->child->is_zombie()) {
-      found.scopes.push_back(Scope::of(entry->child->pid));
+    } else if (auto* entry = core_.children.find(scope.id); entry != nullptr && entry->child.is_zombie()) {
+      found.scopes.push_back(Scope::of(entry->child.pid));
     }
   }
   if (!found.scopes.empty()) core_.post.send(seek.asker, found);

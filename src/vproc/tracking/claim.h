@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "base/serial_hash.h"
 #include "vproc/types.h"
 
 namespace vproc {
@@ -32,9 +33,11 @@ struct Claim {
   Pid id;
   Role role = Role::host;
   auto operator<=>(const Claim&) const = default;
-  template <class H>
-  friend H AbslHashValue(H state, const Claim& claim) {
-    return H::combine(std::move(state), claim.id, claim.role);
+};
+
+struct ClaimHash {
+  std::size_t operator()(const Claim& claim) const {
+    return SerialHash()(claim.id.number, static_cast<std::uint8_t>(claim.role));
   }
 };
 

@@ -56,7 +56,7 @@ class Claims {
   Roster& roster_;
   Post& post_;
   Tracker& tracker_;
-  absl::flat_hash_map<Claim, std::uint32_t> counts_;
+  absl::flat_hash_map<Claim, std::uint32_t, ClaimHash> counts_;
   absl::btree_map<NodeId, Account> accounts_;
   ViewNumber last_view_ = 0;
 };

@@ -116,7 +116,7 @@ void Waves::list(Active& active, const Resident& process) {
   const Scope scope = active.wave.scope;
   if (process.is_in(scope)) rows.push_back(row_of(core_, process));
   if (!process.children) return;
-  for (const auto& [number, entry] : process.children->entries()) {
+  for (const auto& entry : process.children->entries()) {
     const Child& child = entry.child;
     if (child.is_zombie() && scope.includes(child.pid, child.pgid, child.sid, process.pv.job)) {
       rows.push_back(row_of(core_, process, child));
