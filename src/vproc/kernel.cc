@@ -34,7 +34,10 @@ KernelHooks& Kernel::hooks() { return core_->hooks; }
 
 void Kernel::add_host(HostKind kind, Host& host) { core_->hosts[kind] = &host; }
 
-void Kernel::run(std::size_t slices) { core_->scheduler.run(slices); }
+void Kernel::run(std::size_t slices) {
+  core_->scheduler.run(slices);
+  core_->exits.send_reports();
+}
 
 void Kernel::place_children() { core_->newborns.send(); }
 

@@ -120,40 +120,48 @@ Children::Entry* Children::entry_of(const Resident& parent, std::uint32_t child)
 }
 
 void Children::on_report(Resident& parent, const request::Report& report, ReturnAddress back) {
-  Entry* entry = entry_of(parent, report.child.number);
   NodeSet unconfirmed;
-  if (entry != nullptr && entry->child.pid == report.child) {
-    Child& child = entry->child;
-    const bool fresh = !child.is_zombie() && report.version > child.version;
-    if (fresh && (child.pgid != report.pgid || child.sid != report.sid)) regroup(parent, *entry, report);
-    unconfirmed = core_.presences.unconfirmed_origins(std::array{entry->group, entry->session});
-    if (fresh) {
-      child.version = report.version;
-      child.where = report.where;
-      parent.pv.left_orphans |= report.left_orphans;
-      if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
-      const bool changed = std::exchange(child.changes, report.changes) != report.changes;
-      if (changed || report.status.is_final()) record(parent, *entry, report.status);
-      // A report that was sent before a verdict may name the dead node.
-      if (!report.status.is_final()) check_alive(parent, *entry);
-    } else {
-      RARE("stale report is dropped");
-    }
-  }
+  take(parent, report, unconfirmed);
+  answer(parent, back, {std::nullopt, parent.as_parent()}, Urgency::prompt, unconfirmed);
+}
 
-  // The child's node lets go of its group and session when it has this answer, so we must have them first.
-  const bool exited = report.status.is_final();
-  const request::Answer answer =
-      exited ? request::Answer{} : request::Answer{std::nullopt, parent.as_parent()};
-  const Urgency urgency =
-      exited && !parent.presence[Resident::in_job]->closing ? Urgency::lazy : Urgency::prompt;
-  if (unconfirmed.none()) {
-    core_.courier.answer(back, answer, urgency, Bearing::of(parent.pv.job));
-  } else {
-    core_.claims.confirm(unconfirmed, [this, back, answer] { core_.courier.answer(back, answer); });
-  }
+void Children::on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back) {
+  NodeSet unconfirmed;
+  for (const request::Report& report : exited.reports) take(parent, report, unconfirmed);
+  answer(parent, back, {}, parent.presence[Resident::in_job]->closing ? Urgency::prompt : Urgency::lazy,
+         unconfirmed);
   // A child that has ended need not be found and told. Last, since this may be the end of the parent.
-  if (exited && parent.finished) on_orphaned(parent.pv.pid, report.child);
+  if (const Pid pid = parent.pv.pid; parent.finished) {
+    for (const request::Report& report : exited.reports) on_orphaned(pid, report.child);
+  }
+}
+
+void Children::take(Resident& parent, const request::Report& report, NodeSet& unconfirmed) {
+  Entry* entry = entry_of(parent, report.child.number);
+  if (entry == nullptr || entry->child.pid != report.child) return;
+  Child& child = entry->child;
+  const bool fresh = !child.is_zombie() && report.version > child.version;
+  if (fresh && (child.pgid != report.pgid || child.sid != report.sid)) regroup(parent, *entry, report);
+  unconfirmed |= core_.presences.unconfirmed_origins(std::array{entry->group, entry->session});
+  if (!fresh) {
+    RARE("stale report is dropped");
+    return;
+  }
+  child.version = report.version;
+  child.where = report.where;
+  parent.pv.left_orphans |= report.left_orphans;
+  if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
+  const bool changed = std::exchange(child.changes, report.changes) != report.changes;
+  if (changed || report.status.is_final()) record(parent, *entry, report.status);
+  // A report that was sent before a verdict may name the dead node.
+  if (!report.status.is_final()) check_alive(parent, *entry);
+}
+
+// The child's node lets go of its group and session when it has this answer, so we must have them first.
+void Children::answer(Resident& parent, ReturnAddress back, const request::Answer& answer, Urgency urgency,
+                      const NodeSet& unconfirmed) {
+  if (unconfirmed.none()) return core_.courier.answer(back, answer, urgency, Bearing::of(parent.pv.job));
+  core_.claims.confirm(unconfirmed, [this, back, answer] { core_.courier.answer(back, answer); });
 }
 
 void Children::regroup(Resident& parent, Entry& entry, const request::Report& report) {

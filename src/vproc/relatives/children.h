@@ -18,6 +18,7 @@ class Children {
   Result<Vproc*> fork(Resident& parent, std::unique_ptr<Pproc> pproc, const ForkOptions& options);
   Result<std::optional<Waited>> wait(Resident& parent, const WaitFor& what);
   void on_report(Resident& parent, const request::Report& report, ReturnAddress back);
+  void on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back);
 
   // Tells its living children that it has changed group or session. `done` may run at once.
   void tell_kin(Resident& parent, std::function<void()> done);
@@ -49,6 +50,9 @@ class Children {
   Result<Pgid> group_for(Resident& parent, Pid child, const ForkOptions& options) const;
   Entry& enter(Resident& parent, const Child& child);
   void on_orphaned(Pid parent, Pid child);
+  void take(Resident& parent, const request::Report& report, NodeSet& unconfirmed);
+  void answer(Resident& parent, ReturnAddress back, const request::Answer& answer, Urgency urgency,
+              const NodeSet& unconfirmed);
   void regroup(Resident& parent, Entry& entry, const request::Report& report);
   void record(Resident& parent, Entry& entry, Status news);
   void count_zombie(Resident& parent, const Entry& entry, int change);

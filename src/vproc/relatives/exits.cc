@@ -46,21 +46,41 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   report.left_orphans = pv.left_orphans;
   if (process.more) report.usage = process.more->usage;
   const std::uint64_t ticket = ++last_ticket_;
+  Unsent unsent{pv.parent.pid, parent_node, ticket, std::move(report)};
   reporting_.emplace_hint(reporting_.end(), ticket, std::move(ended));
-  if (!closes) return send(ticket, report, parent_node);
+  if (!closes) return unsent_.push_back(std::move(unsent));
   // If it has only just arrived, its source holds its descriptors too, until the landing that these bring.
   const NodeSet origins = core_.presences.unconfirmed_origins(process.presence);
-  closes([=, this] { core_.claims.confirm(origins, [=, this] { send(ticket, report, parent_node); }); });
+  closes([=, this] { core_.claims.confirm(origins, [=, this] { unsent_.push_back(unsent); }); });
 }
 
-void Exits::send(std::uint64_t ticket, const request::Report& report, NodeId parent_node) {
-  const auto acknowledged = [this, ticket](const request::Answer& answer, NodeId) {
+void Exits::send_reports() {
+  if (unsent_.empty()) return;
+  std::vector<Unsent> ready = std::exchange(unsent_, {});
+  if (!std::ranges::is_sorted(ready, {}, &Unsent::parent))
+    std::ranges::stable_sort(ready, {}, &Unsent::parent);
+  for (auto first = ready.begin(), last = first; first != ready.end(); first = last) {
+    while (last != ready.end() && last->parent == first->parent) ++last;
+    send({first, last});
+  }
+}
+
+void Exits::send(std::span<Unsent> siblings) {
+  request::Exited exited;
+  exited.reports.reserve(siblings.size());
+  absl::InlinedVector<std::uint64_t, 8> tickets;
+  for (Unsent& each : siblings) {
+    exited.reports.push_back(std::move(each.report));
+    tickets.push_back(each.ticket);
+  }
+  const Unsent& last = siblings.back();
+  const auto acknowledged = [this, tickets](const request::Answer& answer, NodeId) {
     if (answer.error) RARE("exit finds no parent");
-    core_.residents.let_go(*reporting_.extract(ticket).mapped());
+    for (const std::uint64_t ticket : tickets) core_.residents.let_go(*reporting_.extract(ticket).mapped());
     core_.echoes.on_landing();
   };
-  const Pvproc& pv = reporting_.at(ticket)->pv;
-  core_.courier.send(pv.parent.pid, report, acknowledged, parent_node, Bearing::of(pv.job));
+  core_.courier.send(last.parent, std::move(exited), acknowledged, last.parent_node,
+                     Bearing::of(reporting_.at(last.ticket)->pv.job));
 }
 
 bool Exits::is_reporting(Pid pid) const {

@@ -23,6 +23,9 @@ class Exits {
   // Once its pproc has finished, takes it off this node and reports. It may be destroyed by this call.
   void finish(Resident& process);
 
+  // Sends the reports that are ready, siblings together.
+  void send_reports();
+
   bool is_reporting(Pid pid) const;
   std::uint64_t last_ticket() const { return last_ticket_; }
   bool in_flight(Scope scope, std::uint64_t up_to_ticket) const;
@@ -30,10 +33,18 @@ class Exits {
 
  private:
   void leave(Resident& process, const KernelHooks::Confirm& closes);
-  void send(std::uint64_t ticket, const request::Report& report, NodeId parent_node);
+  struct Unsent {
+    Pid parent;
+    NodeId parent_node;
+    std::uint64_t ticket;
+    request::Report report;
+  };
+
+  void send(std::span<Unsent> siblings);
 
   Core& core_;
   absl::btree_map<std::uint64_t, std::unique_ptr<Resident>> reporting_;
+  std::vector<Unsent> unsent_;
   std::uint64_t last_ticket_ = 0;
 };
 

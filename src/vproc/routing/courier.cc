@@ -108,7 +108,7 @@ void Courier::dispatch(std::uint64_t token, Errand& errand, NodeId node) {
   errand.asked.push_back(node);
   core_.post.send(node, Ask{token, errand.target, errand.request}, Urgency::prompt, errand.bearing);
   // A child's node is told where the parent is, so silence there is far more often load than a stale hint.
-  const bool is_report = std::holds_alternative<request::Report>(errand.request);
+  const bool is_report = request::is_from_child(errand.request);
   retry_in(errand, doubled(is_report ? 3 * patience : patience, errand.silences));
 }
 

@@ -21,6 +21,7 @@ void serve(Core& core, Resident& target, const request::Any& request, ReturnAddr
   const auto answer = [&](const request::Answer& reply) { core.courier.answer(back, reply); };
   std::visit(Overloaded{
                  [&](const request::Report& report) { core.children.on_report(target, report, back); },
+                 [&](const request::Exited& exited) { core.children.on_exits(target, exited, back); },
                  [&](const request::Signal& signal) {
                    const auto error = core.signals.receive(target, signal);
                    if (error || signal.info.signal != SIGSTOP) return answer({error});
@@ -52,7 +53,7 @@ bool dispatch_request(Core& core, Pid target, const request::Any& request, Retur
   if (Resident* resident = core.residents.find(target)) {
     // A dying parent still takes reports, so that a child that dies with it is not counted as an orphan.
     // A dying child may still be its group's anchor.
-    if (resident->dying && !std::holds_alternative<request::Report>(request) &&
+    if (resident->dying && !request::is_from_child(request) &&
         !std::holds_alternative<request::Reparent>(request)) {
       RARE("request for a dying process");
       core.courier.answer(back, answer_for_ended(request, row_of(core, *resident)));

@@ -21,6 +21,11 @@ struct Report {
   Marks group_marks;  // While it changes group: its parent may fork into the new one.
 };
 
+// Siblings that ended on one node in one round. A group signal makes most of them end so.
+struct Exited {
+  std::vector<Report> reports;
+};
+
 struct Signal {
   RequestId id;
   SignalInfo info;
@@ -52,7 +57,11 @@ struct CallReturns {
   Vproc::CallResult result;
 };
 
-using Any = std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskKin, CallReturns>;
+using Any = std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskKin, CallReturns, Exited>;
+
+inline bool is_from_child(const Any& request) {
+  return std::holds_alternative<Report>(request) || std::holds_alternative<Exited>(request);
+}
 
 struct Answer {
   std::optional<Error> error;
