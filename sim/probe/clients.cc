@@ -19,7 +19,8 @@ std::string_view describe(std::optional<Error> error) { return error ? vproc::de
 struct Clients::KillInProgress {
   RequestId id;
   KillCall& call;
-  Kill request;  // As a real client does, it resolves the number before its first attempt at the kill.
+  Kill request;      // As a real client does, it resolves the number before its first attempt at the kill.
+  NodeId first_via;  // That attempt goes here, whoever resolved it, so that a slow node has one to sit on.
   Done done;
 };
 
@@ -57,7 +58,9 @@ void Clients::kill(NodeId via, const Kill& request, Duration patience, Done done
   ++id.sequence;
   ++kills_in_progress_;
   KillCall& call = testbed_.model().kills.begin(nullptr, request);
-  try_kill(via, std::make_shared<KillInProgress>(KillInProgress{id, call, call.request, std::move(done)}),
+  if (via == no_node) via = cluster_.any_node();
+  try_kill(via,
+           std::make_shared<KillInProgress>(KillInProgress{id, call, call.request, via, std::move(done)}),
            patience);
 }
 
@@ -66,7 +69,9 @@ void Clients::try_kill(NodeId via, const std::shared_ptr<KillInProgress>& kill, 
   cluster_.after(patience, [=, this] {
     if (kill->call.end != never) return;
     kill->call.retried = true;
-    try_kill(no_node, kill, std::min<Duration>(patience * 2, 8s));
+    NodeId other = via;
+    while (other == via && cluster_.options().nodes > 1) other = cluster_.any_node();
+    try_kill(other, kill, std::min<Duration>(patience * 2, 8s));
   });
 }
 
@@ -74,11 +79,11 @@ void Clients::attempt_kill(NodeId via, const std::shared_ptr<KillInProgress>& ki
   attempt(via, "a kill", [=, this](Node& node, const auto& answered) {
     const Kill& request = kill->request;
     if (request.target.id.is_bare() && request.info.signal != 0) {
-      return node.kernel().resolve(request.target, [=, this, here = node.roster().here()](Pid owner) {
+      return node.kernel().resolve(request.target, [=, this](Pid owner) {
         answered();
         if (!kill->request.target.id.is_bare()) return;
         kill->request.target.id = owner;
-        cluster_.after(0ms, [=, this] { attempt_kill(here, kill); });
+        cluster_.after(0ms, [=, this] { attempt_kill(kill->first_via, kill); });
       });
     }
     cluster_.trace("n{} client: kill #{} -{} {}", number_of(node.roster().here()), kill->call.value,
