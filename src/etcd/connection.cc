@@ -9,38 +9,40 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
 #include <boost/asio/ssl.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
-#include <boost/beast/http.hpp>
+#include <boost/asio/write.hpp>
 #include <regex>
 
 namespace vproc::etcd {
-namespace {
 
 namespace asio = boost::asio;
-namespace http = boost::beast::http;
 using boost::system::error_code;
 using Protocol = asio::generic::stream_protocol;
 
-constexpr std::size_t max_answer = 256 << 20;
-
-class HttpConnection final : public Connection, public std::enable_shared_from_this<HttpConnection> {
+class Connection::Line : public std::enable_shared_from_this<Line> {
  public:
-  HttpConnection(asio::io_context& io, Endpoint endpoint, std::shared_ptr<asio::ssl::context> tls)
-      : endpoint_(std::move(endpoint)), tls_context_(std::move(tls)), resolver_(io), socket_(io) {}
+  Line(asio::io_context& io, Endpoint endpoint, std::shared_ptr<asio::ssl::context> tls)
+      : endpoint_(std::move(endpoint)),
+        tls_context_(std::move(tls)),
+        resolver_(io),
+        socket_(io),
+        session_(endpoint_.kind == Endpoint::Kind::https ? "https" : "http",
+                 endpoint_.kind == Endpoint::Kind::unix_socket ? "etcd" : endpoint_.host) {}
 
-  void post(const Request& request, std::function<void(Outcome)> done) override {
+  bool takes_calls() const { return !closed_ && session_.takes_calls(); }
+
+  void call(const Request& request, std::function<void(Outcome)> done) {
     done_ = std::move(done);
-    request_ = {http::verb::post, request.path, 11, request.body};
-    request_.set(http::field::host, endpoint_.kind == Endpoint::Kind::unix_socket ? "etcd" : endpoint_.host);
-    request_.prepare_payload();
-    socket_.is_open() ? send() : resolve();
+    session_.call(request);
+    socket_.is_open() ? write() : resolve();
   }
 
-  void close() override {
-    done_ = nullptr;
+  // Returns the callback of the call that this cuts short, if any.
+  std::function<void(Outcome)> close() {
+    closed_ = true;
     resolver_.cancel();
     error_code ignored;
     socket_.close(ignored);
+    return std::exchange(done_, nullptr);
   }
 
  private:
@@ -48,8 +50,8 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
   template <class Step>
   auto then(Step step) {
     return [self = shared_from_this(), step](error_code error, const auto&... results) {
-      if (!self->done_) return;
-      error ? self->finish(tl::unexpected(error.message())) : step(results...);
+      if (self->closed_) return;
+      error ? self->fail(error.message()) : step(results...);
     };
   }
 
@@ -76,47 +78,80 @@ class HttpConnection final : public Connection, public std::enable_shared_from_t
                           ::fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
                           error_code not_tcp;
                           socket_.set_option(asio::ip::tcp::no_delay(true), not_tcp);
-                          endpoint_.kind == Endpoint::Kind::https ? shake_hands() : send();
+                          endpoint_.kind == Endpoint::Kind::https ? shake_hands() : converse();
                         }));
   }
 
   void shake_hands() {
     tls_.emplace(socket_, *tls_context_);
     tls_->set_verify_callback(asio::ssl::host_name_verification(endpoint_.host));
-    tls_->async_handshake(asio::ssl::stream_base::client, then([this] { send(); }));
+    static constexpr std::array<unsigned char, 3> only_http2{2, 'h', '2'};
+    SSL_set_alpn_protos(tls_->native_handle(), only_http2.data(), only_http2.size());
+    tls_->async_handshake(asio::ssl::stream_base::client, then([this] { converse(); }));
   }
 
-  void send() { tls_ ? exchange(*tls_) : exchange(socket_); }
-
-  template <class Stream>
-  void exchange(Stream& stream) {
-    answer_.emplace().body_limit(max_answer);
-    http::async_write(stream, request_, then([this, &stream](std::size_t) {
-                        http::async_read(stream, buffer_, *answer_,
-                                         then([this](std::size_t) { conclude(); }));
-                      }));
+  void converse() {
+    write();
+    read();
   }
 
-  void conclude() {
-    auto answer = answer_->release();
-    if (answer.result() == http::status::ok) return finish(std::move(answer.body()));
-    finish(tl::unexpected(std::to_string(answer.result_int()) + " " + answer.body().substr(0, 200)));
+  void write() {
+    if (!output_.empty()) return;
+    output_ = session_.take_output();
+    if (output_.empty()) return;
+    const auto written = then([this](std::size_t) {
+      std::string().swap(output_);
+      write();
+      report();
+    });
+    tls_ ? asio::async_write(*tls_, asio::buffer(output_), written)
+         : asio::async_write(socket_, asio::buffer(output_), written);
   }
 
-  void finish(Outcome outcome) { std::exchange(done_, nullptr)(std::move(outcome)); }
+  void read() {
+    const auto heard = then([this](std::size_t size) {
+      const auto understood = session_.receive({input_.data(), size});
+      if (!understood) return fail(understood.error());
+      write();
+      read();
+      report();
+    });
+    tls_ ? tls_->async_read_some(asio::buffer(input_), heard)
+         : socket_.async_read_some(asio::buffer(input_), heard);
+  }
+
+  void report() {
+    if (auto outcome = session_.take_outcome(); outcome && done_)
+      std::exchange(done_, nullptr)(std::move(*outcome));
+  }
+
+  // A whole answer counts, even if the member's last words follow it.
+  void fail(const std::string& why) {
+    if (const auto done = close()) done(session_.take_outcome().value_or(tl::unexpected(why)));
+  }
 
   Endpoint endpoint_;
   std::shared_ptr<asio::ssl::context> tls_context_;
   asio::ip::tcp::resolver resolver_;
   Protocol::socket socket_;
   std::optional<asio::ssl::stream<Protocol::socket&>> tls_;
-  http::request<http::string_body> request_;
-  boost::beast::flat_buffer buffer_;
-  std::optional<http::response_parser<http::string_body>> answer_;
+  GrpcSession session_;
+  std::array<char, 8192> input_{};
+  std::string output_;  // Empty unless a write is under way.
   std::function<void(Outcome)> done_;
+  bool closed_ = false;
 };
 
-}  // namespace
+Connection::Connection(asio::io_context& io, Endpoint endpoint, std::shared_ptr<asio::ssl::context> tls)
+    : line_(std::make_shared<Line>(io, std::move(endpoint), std::move(tls))) {}
+
+Connection::~Connection() { line_->close(); }
+
+bool Connection::takes_calls() const { return line_->takes_calls(); }
+
+void Connection::call(const Request& request, std::function<void(Outcome)> done) {
+  line_->call(request, std::move(done));
+}
 
 std::optional<Endpoint> Endpoint::parse(const std::string& url) {
   std::smatch parts;
@@ -146,11 +181,6 @@ tl::expected<std::shared_ptr<asio::ssl::context>, std::string> load_credentials(
   if (tls->use_certificate_chain_file(certificate, error)) return complaint(certificate);
   if (tls->use_private_key_file(key, asio::ssl::context::pem, error)) return complaint(key);
   return tls;
-}
-
-std::shared_ptr<Connection> Connection::make(asio::io_context& io, Endpoint endpoint,
-                                             std::shared_ptr<asio::ssl::context> tls) {
-  return std::make_shared<HttpConnection>(io, std::move(endpoint), std::move(tls));
 }
 
 }  // namespace vproc::etcd

@@ -1,10 +1,11 @@
-// One HTTP connection to one member of etcd, over TCP, TLS or a Unix socket.
+// One gRPC connection to one member of etcd, over TCP, TLS or a Unix socket.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
+#include <functional>
 #include <memory>
 
-#include "etcd/gateway.h"
+#include "etcd/grpc_session.h"
 
 namespace boost::asio::ssl {
 class context;
@@ -28,18 +29,20 @@ tl::expected<std::shared_ptr<boost::asio::ssl::context>, std::string> load_crede
 
 class Connection {
  public:
-  // The body of a successful answer, or why there was none.
-  using Outcome = tl::expected<std::string, std::string>;
-
   // `tls` is needed only for https. The member's certificate must name the endpoint's host.
-  static std::shared_ptr<Connection> make(boost::asio::io_context& io, Endpoint endpoint,
-                                          std::shared_ptr<boost::asio::ssl::context> tls);
-  virtual ~Connection() = default;
+  Connection(boost::asio::io_context& io, Endpoint endpoint, std::shared_ptr<boost::asio::ssl::context> tls);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+  ~Connection();  // Drops the pending `done` uncalled.
 
-  // One at a time, and none after a failure. The first connects.
-  virtual void post(const Request& request, std::function<void(Outcome)> done) = 0;
-  // Drops the pending `done` uncalled.
-  virtual void close() = 0;
+  // It listens between calls too, and so knows when the member has closed it.
+  bool takes_calls() const;
+  // One at a time. The first connects.
+  void call(const Request& request, std::function<void(Outcome)> done);
+
+ private:
+  class Line;
+  std::shared_ptr<Line> line_;  // Shared with the operations that are under way.
 };
 
 }  // namespace vproc::etcd

@@ -2,11 +2,13 @@
 
 #include <fmt/core.h>
 
+#include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <list>
 
 #include "base/lifetime.h"
 #include "etcd/connection.h"
+#include "etcd/messages.h"
 
 namespace vproc {
 namespace {
@@ -16,19 +18,21 @@ using namespace etcd;
 
 constexpr std::size_t attempts_per_call = 4;
 constexpr Duration idle_limit = 3s;
+constexpr Duration search_pause = 1s;
 
 // A member that is cut off, paused or without a leader does not refuse: it hangs for seconds. So a call that
 // has had no answer for a moment also goes to the next member, and the first answer counts. Earlier attempts
 // are left open, since a store that is merely slow would otherwise never be heard.
+//
+// Every job's end waits for a commit. So the few daemons that write keep a connection open, and keep it to
+// the leader, to which any other member would only pass the commit on. No answer depends on who we think
+// leads.
 class EtcdStore final : public Store {
  public:
   EtcdStore(asio::io_context& io, EtcdOptions options, const std::vector<Endpoint>& endpoints,
             std::shared_ptr<asio::ssl::context> tls)
       : io_(io), options_(std::move(options)), tls_(std::move(tls)), idle_timer_(io) {
     for (const Endpoint& endpoint : endpoints) members_.push_back({endpoint});
-  }
-  ~EtcdStore() override {
-    for (Call& call : calls_) abandon(call);
   }
 
   void read_page(Range range, std::function<void(Result<Page>)> done) override {
@@ -43,18 +47,25 @@ class EtcdStore final : public Store {
 
   void commit(Transaction transaction, std::function<void(Result<bool>)> done) override {
     start(transaction_request(options_.prefix, transaction),
-          [done](const std::optional<std::string>& body, bool repeated) {
-            const auto made = body ? parse_transaction(*body) : std::nullopt;
+          [this, done](const std::optional<std::string>& body, bool repeated) {
+            const auto commit = body ? parse_transaction(*body) : std::nullopt;
             // What refused one attempt may have been another's success.
-            made && (*made || !repeated) ? done(*made) : done(fail(Error::outcome_unknown));
+            if (!commit || (!commit->made && repeated)) return done(fail(Error::outcome_unknown));
+            if (commit->made) note_write(commit->term);
+            done(commit->made);
           });
   }
 
  private:
   struct EtcdMember {
     Endpoint endpoint;
-    std::shared_ptr<Connection> idle;
-    std::string trouble;  // What was last logged.
+    std::unique_ptr<Connection> idle;
+    std::unique_ptr<Connection> inquiry;  // Whether it leads.
+    std::string trouble;                  // What was last logged.
+  };
+  struct Leader {
+    std::size_t member;
+    std::uint64_t term;
   };
   using Done = std::function<void(const std::optional<std::string>& body, bool repeated)>;
   struct Call {
@@ -63,7 +74,7 @@ class EtcdStore final : public Store {
     Done done;
     std::size_t first_member = 0;
     asio::steady_timer timer;
-    std::vector<std::shared_ptr<Connection>> attempts;  // Null once failed.
+    std::vector<std::unique_ptr<Connection>> attempts;  // Null once failed.
     Lifetime lifetime;
   };
   using CallIterator = std::list<Call>::iterator;
@@ -89,12 +100,13 @@ class EtcdStore final : public Store {
 
     auto& connection = call->attempts.emplace_back();
     if (is_cut()) return;
-    connection = std::exchange(members_[member].idle, nullptr);
-    if (!connection) connection = Connection::make(io_, members_[member].endpoint, tls_);
-    connection->post(call->request, [=, this](Connection::Outcome outcome) {
-      std::shared_ptr<Connection> used = std::exchange(call->attempts[turn], nullptr);
+    connection = connect(member);
+    connection->call(call->request, [=, this](Outcome outcome) {
+      std::unique_ptr<Connection> used = std::move(call->attempts[turn]);
       if (is_cut()) return;
       if (outcome) {
+        // A call that began before the leader was found says nothing against it.
+        if (call->attempts.size() > 1) preferred_ = member;
         keep(member, std::move(used));
         return finish(call, std::move(*outcome));
       }
@@ -107,26 +119,55 @@ class EtcdStore final : public Store {
   void finish(CallIterator call, std::optional<std::string> body) {
     const std::function<void()> answer = [done = std::move(call->done), body = std::move(body),
                                           repeated = call->attempts.size() > 1] { done(body, repeated); };
-    abandon(*call);
     calls_.erase(call);
     options_.deliver ? options_.deliver(answer) : answer();
   }
 
-  static void abandon(Call& call) {
-    for (const auto& connection : call.attempts) {
-      if (connection) connection->close();
-    }
+  std::unique_ptr<Connection> connect(std::size_t member) {
+    std::unique_ptr<Connection> idle = std::move(members_[member].idle);
+    if (idle && idle->takes_calls()) return idle;
+    return std::make_unique<Connection>(io_, members_[member].endpoint, tls_);
   }
 
-  void keep(std::size_t member, std::shared_ptr<Connection> connection) {
-    preferred_ = member;
+  void keep(std::size_t member, std::unique_ptr<Connection> connection) {
     members_[member].trouble.clear();
     members_[member].idle = std::move(connection);
     idle_timer_.expires_after(idle_limit);
     idle_timer_.async_wait(lifetime_.guard([this](boost::system::error_code cancelled) {
-      if (cancelled) return;
-      for (EtcdMember& each : members_) each.idle = nullptr;
+      if (!cancelled) close_idle();
     }));
+  }
+
+  void close_idle() {
+    for (std::size_t member = 0; member < members_.size(); ++member) {
+      members_[member].inquiry = nullptr;
+      if (member != preferred_ || !written_in_) members_[member].idle = nullptr;
+    }
+  }
+
+  void note_write(std::uint64_t term) {
+    written_in_ = term;
+    const auto now = std::chrono::steady_clock::now();
+    const bool is_known = leader_ && leader_->term == term;
+    if ((is_known && leader_->member == preferred_) || members_.size() == 1 || now < next_search_) return;
+    next_search_ = now + search_pause;
+    // Later, since whoever waits for this commit comes first.
+    asio::post(io_, lifetime_.guard([this] {
+      for (std::size_t member = 0; member < members_.size() && !is_cut(); ++member) ask_if_leader(member);
+    }));
+  }
+
+  // A leader that was cut off may not know yet that it has been replaced, but its term gives it away.
+  void ask_if_leader(std::size_t member) {
+    members_[member].inquiry = std::make_unique<Connection>(io_, members_[member].endpoint, tls_);
+    members_[member].inquiry->call(status_request(), [this, member](const Outcome& status) {
+      std::unique_ptr<Connection> used = std::move(members_[member].inquiry);
+      const auto term = status ? parse_leadership(*status) : std::nullopt;
+      if (!term || term < written_in_) return;
+      leader_ = {member, *term};
+      preferred_ = member;
+      keep(member, std::move(used));
+    });
   }
 
   void note_trouble(std::size_t member, const std::string& trouble) {
@@ -143,6 +184,9 @@ class EtcdStore final : public Store {
   std::shared_ptr<asio::ssl::context> tls_;
   std::vector<EtcdMember> members_;
   std::size_t preferred_ = 0;
+  std::optional<std::uint64_t> written_in_;  // The term of our last write.
+  std::optional<Leader> leader_;
+  std::chrono::steady_clock::time_point next_search_;
   std::list<Call> calls_;
   asio::steady_timer idle_timer_;
   Lifetime lifetime_;

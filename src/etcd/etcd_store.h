@@ -1,4 +1,4 @@
-// The Store on etcd 3.4 or later, through its HTTP/JSON gateway.
+// The Store on etcd 3.4 or later, through gRPC.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -22,7 +22,8 @@ struct EtcdOptions {
   std::function<void(std::string_view line)> log;  // Told when a member starts to fail, and why.
 };
 
-// Connects on demand, and closes idle connections. The error is a sentence about a bad option.
+// Connects on demand. Idle connections are closed, except a writer's to etcd's leader.
+// The error is a sentence about a bad option.
 tl::expected<std::unique_ptr<Store>, std::string> open_etcd_store(boost::asio::io_context& io,
                                                                   EtcdOptions options);
 

@@ -157,6 +157,41 @@ TEST_F(EtcdTest, AnyOneMemberMayHangAndNoCommitThatWasMadeIsCalledRefused) {
   }
 }
 
+TEST_F(EtcdTest, AWriterFollowsTheLeaderAndNeedsNoOtherMemberToPassItsCommitsOn) {
+  start_three();
+  options.timeout = 30s;  // So that a commit which went to a hung member would not be rescued in time.
+  open();
+  for (const int leader : {2, 3}) {
+    ASSERT_TRUE(eventually([&] {
+      return shell(
+          fmt::format("ctl() {{ ETCDCTL_API=3 etcdctl --endpoints "
+                      "unix://client:1,unix://client:2,unix://client:3 \"$@\"; }}; "
+                      "ctl move-leader $(ctl member list | grep peer:{} | cut -d, -f1)",
+                      leader));
+    }));
+    put("key", "tells of the new term");
+    io.run_for(2s);
+    kill(members.at(leader - 1), SIGSTOP);
+    std::optional<Result<bool>> made;
+    store->commit({.writes = {{"key", "value"}}}, [&](Result<bool> given) { made = given; });
+    for (io.restart(); !made && io.run_one_for(10s) != 0;) {
+    }
+    ASSERT_EQ(made, Result<bool>(true));
+    kill(members.at(leader - 1), SIGCONT);
+  }
+}
+
+TEST_F(EtcdTest, OnlyAWriterKeepsItsConnection) {
+  start_three();
+  const std::unique_ptr<Store> writer = std::move(store);
+  open();
+  get("ready");
+  io.run_for(5s);
+  ASSERT_TRUE(shell("rm client:1 client:2 client:3"));
+  EXPECT_EQ(read("ready"), fail(Error::unavailable));
+  EXPECT_EQ(await<bool>([&](auto done) { writer->commit({.writes = {{"key", "value"}}}, done); }), true);
+}
+
 TEST_F(EtcdTest, WithoutAQuorumCallsFailRetryablyAndAfterARestartNothingIsLost) {
   start_three();
   stop(1);

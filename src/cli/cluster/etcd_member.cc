@@ -9,6 +9,7 @@
 #include "base/timers.h"
 #include "cli/cluster/plan.h"
 #include "etcd/connection.h"
+#include "etcd/messages.h"
 
 namespace vproc::cli {
 namespace {
@@ -39,39 +40,38 @@ std::vector<std::string> others_of(const Json& config) {
 
 fs::path mark_of(const Folder& folder, Server member) { return folder.secret(member.name() + ".joined"); }
 
-std::optional<Json> call(const std::string& url, const etcd::Request& request) {
+std::optional<std::string> call(const std::string& url, const etcd::Request& request) {
   const auto endpoint = etcd::Endpoint::parse(url);
   if (!endpoint) return std::nullopt;
   const auto tls = etcd::load_credentials("etcd.crt", "etcd.crt", "etcd.key");  // Only a farm has them.
   if (!tls && endpoint->kind == etcd::Endpoint::Kind::https) return std::nullopt;
   boost::asio::io_context loop;
-  Json answer;
-  etcd::Connection::make(loop, *endpoint, tls.value_or(nullptr))->post(request, [&](const auto& body) {
-    answer = Json::parse(body.value_or(""), nullptr, false);
+  std::optional<std::string> answer;
+  etcd::Connection connection(loop, *endpoint, tls.value_or(nullptr));
+  connection.call(request, [&](const etcd::Outcome& body) {
+    if (body) answer = *body;
+    loop.stop();
   });
   loop.run_for(3s);
-  return answer.is_object() ? std::optional(answer) : std::nullopt;
+  return answer;
 }
 
-void change(const std::string& helper, const std::string& verb, const Json& body) {
-  call(helper, {"/v3/cluster/member/" + verb, body.dump()});
-}
+using Listed = std::optional<etcd::Seat>;
 
 // Takes steps until one says that all is done. Each is chosen afresh from what another member has on its
-// list (or null), since an unanswered call may have taken effect.
+// list (if anything), since an unanswered call may have taken effect.
 bool pursue(const Json& config,
-            const std::function<bool(const std::string& helper, const Json& listed)>& step) {
-  const Json peer_urls = Json::array({config.value("listen-peer-urls", "")});
+            const std::function<bool(const std::string& helper, const Listed& listed)>& step) {
   for (const Instant deadline = net::now() + patience; net::now() < deadline;
        std::this_thread::sleep_for(100ms)) {
     for (const std::string& helper : others_of(config)) {
       // A list is the helper's own, and may be old unless it has just caught up.
       if (!call(helper, etcd::range_request("", {"nothing"}))) continue;
-      const auto list = call(helper, {"/v3/cluster/member/list", "{}"});
+      const auto list = etcd::parse_member_list(call(helper, etcd::member_list_request()).value_or(""));
       if (!list) continue;
-      Json listed;
-      for (const Json& member : list->value("members", Json::array())) {
-        if (member.value("peerURLs", Json()) == peer_urls) listed = member;
+      Listed listed;
+      for (const etcd::Seat& seat : *list) {
+        if (seat.peer_url == config.value("listen-peer-urls", "")) listed = seat;
       }
       if (step(helper, listed)) return true;
     }
@@ -97,18 +97,18 @@ Outcome<> replace_etcd_member(const Folder& folder, Server member) {
   Json config = config_of(folder, member);
   if (others_of(config).empty())
     return net::failure(fmt::format("{} has the only copy of the data", member.name()));
-  const auto admit = [&](const std::string& helper, const Json& listed) {
-    if (listed.is_null()) {
-      change(helper, "add", {{"peerURLs", Json::array({config["listen-peer-urls"]})}, {"isLearner", true}});
-    } else if (listed.contains("name")) {  // It has run.
-      change(helper, "remove", {{"ID", listed.value("ID", "")}});
+  const auto admit = [&](const std::string& helper, const Listed& listed) {
+    if (!listed) {
+      call(helper, etcd::add_learner_request(config.value("listen-peer-urls", "")));
+    } else if (listed->has_run) {
+      call(helper, etcd::remove_member_request(listed->id));
     }
-    return !listed.is_null() && !listed.contains("name");
+    return listed && !listed->has_run;
   };
-  const auto promote = [](const std::string& helper, const Json& listed) {
-    if (listed.is_null()) return false;
-    if (!listed.value("isLearner", false)) return true;
-    change(helper, "promote", {{"ID", listed.value("ID", "")}});  // Refused until it has caught up.
+  const auto promote = [](const std::string& helper, const Listed& listed) {
+    if (!listed) return false;
+    if (!listed->is_learner) return true;
+    call(helper, etcd::promote_member_request(listed->id));  // Refused until it has caught up.
     return false;
   };
 

@@ -44,7 +44,6 @@ Json etcd_config(std::size_t index, const std::string& client_url,
           {"listen-peer-urls", peer_urls[index]},
           {"initial-advertise-peer-urls", peer_urls[index]},
           {"initial-cluster", fmt::to_string(fmt::join(members, ","))},
-          {"enable-grpc-gateway", true},
           {"pre-vote", true},  // A member that was cut off does not unseat the leader on its return.
           {"auto-compaction-mode", "revision"},
           {"auto-compaction-retention", "1000"},
