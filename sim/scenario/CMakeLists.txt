@@ -1,1 +1,1 @@
-vproc_library(sim_scenario USES vproc_sim_trial absl::strings)
+vproc_library(sim_scenario USES vproc_sim_trial)

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <cstdlib>
 #include <cstring>
 
 #include "cli/command.h"
@@ -88,10 +89,14 @@ int dispatch(std::vector<std::string> words) {
 }  // namespace vproc::cli
 
 int main(int argc, char** argv) {
-  vproc::cli::fill_standard_descriptors();
+  using namespace vproc::cli;
+  fill_standard_descriptors();
+  int status = final_no;
   try {
-    return vproc::cli::dispatch({argv + 1, argv + argc});
+    status = dispatch({argv + 1, argv + argc});
   } catch (const std::exception& error) {
-    return vproc::cli::complain(vproc::cli::final_no, error.what());
+    complain(final_no, error.what());
   }
+  std::fflush(nullptr);
+  std::_Exit(status);  // The prompt need not wait for libraries to free their memory.
 }

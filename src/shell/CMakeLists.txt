@@ -1,1 +1,1 @@
-vproc_library(shell USES vproc_streams absl::strings absl::str_format xxhash)
+vproc_library(shell USES vproc_streams xxhash)
