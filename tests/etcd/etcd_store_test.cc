@@ -176,7 +176,7 @@ TEST_F(EtcdTest, AWriterFollowsTheLeaderAndNeedsNoOtherMemberToPassItsCommitsOn)
     store->commit({.writes = {{"key", "value"}}}, [&](Result<bool> given) { made = given; });
     for (io.restart(); !made && io.run_one_for(10s) != 0;) {
     }
-    ASSERT_EQ(made, Result<bool>(true));
+    ASSERT_TRUE(made && made->value_or(false));
     kill(members.at(leader - 1), SIGCONT);
   }
 }
