@@ -5,7 +5,7 @@
 namespace vproc {
 
 std::span<const Descriptors::Entry> Descriptors::entries() const {
-  return entries_ ? std::span<const Entry>(*entries_) : std::span<const Entry>();
+  return table_ ? std::span<const Entry>(table_->entries) : std::span<const Entry>();
 }
 
 const Stream& Descriptors::get(int fd) const {
@@ -16,7 +16,7 @@ const Stream& Descriptors::get(int fd) const {
 }
 
 void Descriptors::set(int fd, Stream stream) {
-  if (stream == nullptr && get(fd) == nullptr) return;
+  if (get(fd) == stream) return;
   std::vector<Entry>& all = own_entries();
   auto entry = std::ranges::lower_bound(all, fd, {}, &Entry::fd);
   if (stream == nullptr) {
@@ -27,12 +27,22 @@ void Descriptors::set(int fd, Stream stream) {
   *entry = {fd, std::move(stream)};
 }
 
+void Descriptors::set_like_siblings(int fd, Stream stream) {
+  if (get(fd) == stream) return;
+  const std::shared_ptr<Table> original = table_;
+  set(fd, std::move(stream));
+  if (original == nullptr) return;
+  const std::shared_ptr<Table> variant = original->last_variant.lock();
+  if (variant != nullptr && variant->entries == table_->entries) table_ = variant;
+  original->last_variant = table_;
+}
+
 std::vector<Descriptors::Entry>& Descriptors::own_entries() {
-  if (entries_.use_count() != 1) {
+  if (table_.use_count() != 1) {
     const auto shared = entries();
-    entries_ = std::make_shared<std::vector<Entry>>(shared.begin(), shared.end());
+    table_ = std::make_shared<Table>(Table{{shared.begin(), shared.end()}});
   }
-  return *entries_;
+  return table_->entries;
 }
 
 }  // namespace vproc

@@ -39,19 +39,26 @@ class Descriptors {
   struct Entry {
     int fd = 0;
     Stream stream;
+    bool operator==(const Entry&) const = default;
   };
 
   const Stream& get(int fd) const;  // Null if it is closed.
   void set(int fd, Stream stream);  // A null stream closes it.
+  // Like set, for a copy just made for a child: the siblings that do the same go on sharing one table.
+  void set_like_siblings(int fd, Stream stream);
   void close(int fd) { set(fd, nullptr); }
-  void close_all() { entries_.reset(); }
+  void close_all() { table_.reset(); }
   std::span<const Entry> entries() const;  // In order of fd.
 
  private:
   friend class Streams;
+  struct Table {
+    std::vector<Entry> entries;
+    std::weak_ptr<Table> last_variant;  // Only a guess: either table may have changed since.
+  };
   std::vector<Entry>& own_entries();
 
-  std::shared_ptr<std::vector<Entry>> entries_;
+  std::shared_ptr<Table> table_;
 };
 
 }  // namespace vproc

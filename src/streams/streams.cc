@@ -87,9 +87,9 @@ void Streams::save(Writer& image, const Stream& stream) const { Descriptions::sa
 Stream Streams::restore_stream(Reader& image) { return parts_->descriptions.restore(image); }
 
 void Streams::save(Writer& image, const Descriptors& descriptors) const {
-  image.shared(descriptors.entries_, [&](const auto& entries) {
-    image.varint(entries.size());
-    for (const Descriptors::Entry& entry : entries) {
+  image.shared(descriptors.table_, [&](const Descriptors::Table& table) {
+    image.varint(table.entries.size());
+    for (const Descriptors::Entry& entry : table.entries) {
       image(entry.fd);
       save(image, entry.stream);
     }
@@ -97,18 +97,18 @@ void Streams::save(Writer& image, const Descriptors& descriptors) const {
 }
 
 Descriptors Streams::restore_descriptors(Reader& image) {
-  using Entries = std::vector<Descriptors::Entry>;
   Descriptors descriptors;
-  descriptors.entries_ = image.shared<Entries>([&] {
-    auto entries = std::make_shared<Entries>(image.length());
+  descriptors.table_ = image.shared<Descriptors::Table>([&] {
+    auto table = std::make_shared<Descriptors::Table>();
+    table->entries.resize(image.length());
     int previous = -1;
-    for (Descriptors::Entry& entry : *entries) {
+    for (Descriptors::Entry& entry : table->entries) {
       image(entry.fd);
       entry.stream = restore_stream(image);
       if (entry.stream == nullptr || entry.fd <= std::exchange(previous, entry.fd)) image.reject();
     }
-    if (!image.ok()) entries->clear();
-    return entries;
+    if (!image.ok()) table->entries.clear();
+    return table;
   });
   return descriptors;
 }

@@ -93,7 +93,7 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
     if (lists == ForkSite::Lists::traps) child.traps = traps_for_subshell(parent, true);
     if (lists == ForkSite::Lists::jobs && parent.jobs != nullptr)
       child.jobs = std::make_unique<JobTable>(*parent.jobs);
-    if (input != nullptr) child.descriptors.set(0, std::exchange(input, nullptr));
+    if (input != nullptr) child.descriptors.set_like_siblings(0, std::exchange(input, nullptr));
     if (entry != site.stages.back() || site.kind == Kind::substitution) {
       Streams::Pipe pipe = streams.make_pipe();
       child.descriptors.set(1, std::move(pipe.write_end));
