@@ -15,11 +15,7 @@ constexpr std::size_t max_small = 128;
 bool is_small(const Variable& variable) { return variable.value.size() <= max_small; }
 
 std::shared_ptr<const Environment> intern(std::string_view identity, Interner<Environment>& environments) {
-  return environments.intern(identity, [&]() -> std::shared_ptr<const Environment> {
-    std::optional<VariableTable> table = decode<VariableTable>(identity);
-    if (!table) return nullptr;
-    return std::make_shared<Environment>(Environment{std::string(identity), std::move(*table)});
-  });
+  return environments.intern(identity, [&] { return Environment::from(identity); });
 }
 
 }  // namespace
@@ -76,7 +72,7 @@ void VariableTable::read(Reader& in) {
 }
 
 Variables::Variables(const VariableTable& initial, Interner<Environment>& environments)
-    : environment_(intern(encode(initial), environments)) {}
+    : environment_(intern(Environment::identity_of(initial.entries()), environments)) {}
 
 const Variable* Variables::find(std::string_view name, std::uint32_t hash) const {
   const Variable* variable = own_.find(name, hash);
@@ -85,7 +81,7 @@ const Variable* Variables::find(std::string_view name, std::uint32_t hash) const
 
 const Variable* Variables::find_inherited(std::string_view name, std::uint32_t hash) const {
   const Variable* variable = frozen_ != nullptr ? frozen_->find(name, hash) : nullptr;
-  return variable != nullptr ? variable : environment_->table.find(name, hash);
+  return variable != nullptr ? variable : environment_->find(name, hash);
 }
 
 Variable Variables::copy_of(const Name& name) const {
@@ -114,13 +110,13 @@ void Variables::drop_unset() {
 }
 
 std::vector<const Variable*> Variables::sorted() const {
-  std::vector<const Variable*> visible;
-  for (const VariableTable* layer : {&own_, frozen_.get(), &environment_->table}) {
+  std::vector<const Variable*> visible = environment_->all();
+  for (const VariableTable* layer : {&own_, frozen_.get()}) {
     if (layer == nullptr) continue;
-    for (const Variable& variable : layer->entries()) {
-      if (find(variable.name, variable.hash) == &variable) visible.push_back(&variable);
-    }
+    for (const Variable& variable : layer->entries()) visible.push_back(&variable);
   }
+  std::erase_if(visible,
+                [&](const Variable* variable) { return find(variable->name, variable->hash) != variable; });
   std::ranges::sort(visible, {}, [](const Variable* variable) { return variable->name.view(); });
   return visible;
 }

@@ -3,11 +3,10 @@
 
 #include <memory>
 #include <span>
-#include <string>
 #include <vector>
 
 #include "shell/interner.h"
-#include "shell/text.h"
+#include "shell/state/environment.h"
 
 namespace vproc::shell {
 
@@ -17,18 +16,6 @@ std::size_t share_of(const std::shared_ptr<T>& shared, Measure measure) {
   constexpr long many = 16;
   return shared != nullptr && shared.use_count() < many ? measure(*shared) / shared.use_count() : 0;
 }
-
-struct Variable {
-  bool has_attributes() const { return exported || read_only; }
-
-  Text name;
-  Text value;
-  std::uint32_t hash = 0;  // Of the name.
-  bool is_set = false;
-  bool exported = false;
-  bool read_only = false;
-  bool from_getopts = false;  // No one else has assigned to this OPTIND since.
-};
 
 class VariableTable {
  public:
@@ -49,12 +36,6 @@ class VariableTable {
   std::vector<Variable> entries_;
   // Open addressing over positions counted from 1. A small table has none, and is searched in order.
   std::unique_ptr<std::vector<std::uint32_t>> slots_;
-};
-
-// The variables that a shell starts with.
-struct Environment {
-  std::string identity;  // `table`, encoded.
-  VariableTable table;
 };
 
 // Which of its parent's variables a child could ever read. Those with attributes are always kept.
