@@ -36,6 +36,12 @@ TEST(ShellImage, AChildLeavesBehindWhatItCannotRead) {
   EXPECT_GT(size_of_youngest(grow + "eval worker & wait"), 100'000);
 }
 
+TEST(ShellImage, AChildLeavesBehindArgumentsThatItCannotRead) {
+  const std::string given = "set -- \"$(printf %100000s)\"; worker() { sleep $1; }; ";
+  EXPECT_LT(size_of_youngest(given + "{ worker 999; :; } & wait"), 1000);
+  EXPECT_GT(size_of_youngest(given + "{ worker 999; echo $1; } & wait"), 100'000);
+}
+
 TEST(ShellImage, ExecSleepDropsTheShell) {
   EXPECT_LT(size_of_youngest("x=$(printf %100000s); { : $x; exec sleep 999; } & wait"), 100);
 }

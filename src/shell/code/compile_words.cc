@@ -65,8 +65,10 @@ Code Compiler::compile_prompt(const ast::Word& text) {
 }
 
 std::uint32_t Compiler::read_parameter(std::string_view name) {
+  Parameter parameter = Parameter::named(name);
   mentions_.note_variable(name);
-  return add(code_.parameters, Parameter::named(name));
+  if (parameter.reads_arguments()) mentions_.arguments = true;
+  return add(code_.parameters, std::move(parameter));
 }
 
 void Compiler::word(Parts parts, WordMode mode, Tildes tildes) {

@@ -30,6 +30,7 @@ void Mentions::note_command(const std::vector<ast::Word>& words) {
     return;
   }
   commands.push_back(*name);
+  if (name == "shift" || name == "getopts") arguments = true;
   if (name == "set" && (first + 1 == words.size() || !constant_value(words[first + 1]))) anything = true;
   if (name != "trap" && !is_declaration(*name)) return;
 
@@ -50,6 +51,7 @@ void Mentions::add(const Mentions& other) {
   extend(variables, other.variables);
   extend(commands, other.commands);
   extend(trap_actions, other.trap_actions);
+  arguments = arguments || other.arguments;
   numbers = numbers || other.numbers;
   anything = anything || other.anything;
 }

@@ -1,4 +1,4 @@
-// What a stretch of code could read of the variables that it inherits. It errs towards too much.
+// What a stretch of code could read of what it inherits. It errs towards too much.
 #pragma once
 
 #include <vector>
@@ -17,8 +17,9 @@ struct Mentions {
   std::vector<std::uint32_t> variables;  // The hashes of their names.
   std::vector<std::string> commands;     // Any of them may be a function when it is run.
   std::vector<std::string> trap_actions;
-  bool numbers = false;   // It computes the text of some arithmetic, which may then name any variable.
-  bool anything = false;  // It computes code or names.
+  bool arguments = false;  // It reads $1, $@, $# or the like, itself or by `shift` or `getopts`.
+  bool numbers = false;    // It computes the text of some arithmetic, which may then name any variable.
+  bool anything = false;   // It computes code or names.
 };
 
 // The word's value, if no expansion can change it.

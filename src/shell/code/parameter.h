@@ -22,6 +22,7 @@ struct Parameter {
 
   static Parameter named(std::string_view name);
   bool is_list() const { return kind == Kind::all || kind == Kind::joined; }
+  bool reads_arguments() const { return is_list() || kind == Kind::count || position > 0; }
 
   Kind kind = Kind::variable;
   std::uint32_t position = 0;

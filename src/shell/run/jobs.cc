@@ -131,7 +131,7 @@ bool capture_output(Process& process) {
 State subshell_state(Process& process, const Needs& needs) {
   State& parent = process.state;
   State child{.variables = parent.variables.fork(needs),
-              .arguments = parent.arguments,
+              .arguments = needs.arguments ? parent.arguments : Arguments{},
               .functions = parent.functions,
               .settings = parent.settings,
               .traps = traps_for_subshell(parent, false),

@@ -53,7 +53,8 @@ const Needs& Functions::needs_of(const CodePtr& code, const ForkSite& site, cons
 }
 
 Needs Functions::analyse(std::vector<const Mentions*> unvisited, Library& library) const {
-  Needs needs{.everything = false};
+  // A function has arguments of its own. But a trap that it sets may run after it has returned.
+  Needs needs{.everything = false, .arguments = unvisited.front()->arguments};
   for (const std::string_view name : read_by_the_shell) needs.hashes.push_back(hash_of(name));
   std::vector<CodePtr> trap_code;
 
@@ -72,7 +73,10 @@ Needs Functions::analyse(std::vector<const Mentions*> unvisited, Library& librar
     for (const std::string& action : mentions.trap_actions) {
       if (!compile_all(action, library, trap_code)) return {};
     }
-    for (; fresh < trap_code.size(); ++fresh) unvisited.push_back(&trap_code[fresh]->mentions);
+    for (; fresh < trap_code.size(); ++fresh) {
+      unvisited.push_back(&trap_code[fresh]->mentions);
+      needs.arguments = needs.arguments || trap_code[fresh]->mentions.arguments;
+    }
   }
   std::ranges::sort(needs.hashes);
   needs.hashes.erase(std::unique(needs.hashes.begin(), needs.hashes.end()), needs.hashes.end());

@@ -34,6 +34,7 @@ class Functions {
     CodePtr code;  // Keeps the site's address from being reused.
     Needs needs;
   };
+  // The first of `unvisited` is the fork site's; the others are functions'.
   Needs analyse(std::vector<const Mentions*> unvisited, Library& library) const;
 
   Table table_;

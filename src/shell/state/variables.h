@@ -41,6 +41,7 @@ class VariableTable {
 // Which of its parent's variables a child could ever read. Those with attributes are always kept.
 struct Needs {
   bool everything = true;
+  bool arguments = true;  // $1 and the rest.
   bool numbers = false;
   std::vector<std::uint32_t> hashes;  // Sorted.
 };
