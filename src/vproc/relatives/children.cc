@@ -93,6 +93,7 @@ Result<Vproc*> Children::fork(Resident& parent, std::unique_ptr<Pproc> pproc, co
                   .share = from.share};
   enter(parent, {pv.pid, pv.pgid, pv.sid, {core_.roster.self()}});
   Resident& child = core_.residents.start(pv, parent.shared_job, std::move(pproc));
+  if (options.group == ForkOptions::Group::join) core_.groups.on_forked_into_group(child);
   if (options.place) core_.newborns.add(child, parent, options);
   return &child;
 }

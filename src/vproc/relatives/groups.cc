@@ -87,6 +87,17 @@ void Groups::setsid(Resident& process, Calls::Finisher done) {
   });
 }
 
+// It stays here until a distant tracker has the news, which that of its exit could otherwise overtake.
+void Groups::on_forked_into_group(Resident& child) {
+  if (!child.claims_as(Role::anchor)) return;
+  if (child.pv.pgid.origin() == core_.roster.here())
+    return core_.orphaned_groups.on_born_anchor(child, [] {});
+  child.changing_group = true;
+  core_.orphaned_groups.on_born_anchor(child, [this, pid = child.pv.pid] {
+    end({pid, [](const auto&) {}}, std::nullopt);
+  });
+}
+
 void Groups::wait_turn(const Resident& process, std::function<void(Resident&)> call) {
   waiting_[process.pv.pid] = std::move(call);
 }

@@ -15,6 +15,7 @@ class Groups {
 
   void setpgid(Resident& process, std::uint32_t pgid, Calls::Finisher done);
   void setsid(Resident& process, Calls::Finisher done);
+  void on_forked_into_group(Resident& child);
   void on_request(Resident& child, const request::SetGroup& request, ReturnAddress back);
 
  private:

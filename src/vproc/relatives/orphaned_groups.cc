@@ -46,7 +46,7 @@ void OrphanedGroups::set_claim(Resident& process, Role role, bool wanted) {
 
 void OrphanedGroups::ask(Pgid group, std::function<void(bool)> done) {
   Question& question = next_question(group);
-  question.wants_answer = true;
+  question.reason = review::Reason::question;
   question.askers.push_back(std::move(done));
 }
 
@@ -56,6 +56,13 @@ void OrphanedGroups::follow_up(const Resident& process, std::function<void()> do
   next_question(process.pv.pgid).askers.emplace_back([done = std::move(done)](bool) { done(); });
 }
 
+void OrphanedGroups::on_born_anchor(Resident& child, std::function<void()> done) {
+  child.pv.is_witness = true;
+  Question& news = sent_[++last_ticket_] = {child.pv.pgid, review::Reason::birth};
+  news.askers.emplace_back([done = std::move(done)](bool) { done(); });
+  send(last_ticket_, news);
+}
+
 OrphanedGroups::Question& OrphanedGroups::next_question(Pgid group) {
   timer_.set_within(0ms);
   return unsent_.try_emplace(group, Question{group}).first->second;
@@ -63,7 +70,7 @@ OrphanedGroups::Question& OrphanedGroups::next_question(Pgid group) {
 
 void OrphanedGroups::send(std::uint64_t ticket, const Question& question) {
   core_.post.send(core_.tracker.tracker_of(question.group.origin()),
-                  review::Ask{ticket, core_.roster.view().number, question.group, question.wants_answer});
+                  review::Ask{ticket, core_.roster.view().number, question.group, question.reason});
 }
 
 // An answer from an earlier view may have been overtaken by a review that knew nothing of it.

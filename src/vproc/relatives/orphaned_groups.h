@@ -27,12 +27,14 @@ class OrphanedGroups {
   // The process may have become an anchor, or ceased to be one. `done` runs, perhaps at once, when its
   // group's stopped members have had what follows from that.
   void follow_up(const Resident& process, std::function<void()> done);
+  // Its parent has just forked it into another group. A fork cannot wait, so it is a witness from its birth.
+  void on_born_anchor(Resident& child, std::function<void()> done);
   std::size_t size() const { return unsent_.size() + sent_.size(); }
 
  private:
   struct Question {
     Pgid group;
-    bool wants_answer = false;
+    review::Reason reason = review::Reason::change;
     std::vector<std::function<void(bool)>> askers;
   };
 

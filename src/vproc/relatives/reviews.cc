@@ -42,7 +42,8 @@ void Reviews::on_emptied(const Claim& claim) {
 // A review under way may be hanging the group up, and have continued its stopped members already.
 void Reviews::on(const Asker& asker) {
   const auto& [from, question] = asker;
-  if (question.wants_answer || with_stopped_.contains(question.group) || reviews_.contains(question.group))
+  if (question.reason == review::Reason::question || with_stopped_.contains(question.group) ||
+      reviews_.contains(question.group))
     return begin(question.group, {asker});
   core_.post.send(from, review::Answer{question.ticket, question.view, false});
 }
@@ -51,20 +52,23 @@ void Reviews::begin(Pgid group, std::vector<Asker> askers) {
   const auto [entry, fresh] = reviews_.try_emplace(group, core_.timers, [this, group] { look(group); });
   Review& review = entry->second;
   const bool has_looked = !fresh && (review.retries != 0 || !review.retry.is_set());
+  for (const auto& [from, question] : askers)
+    review.had_anchor |= !has_looked && question.reason == review::Reason::birth;
   std::ranges::move(askers, std::back_inserter(has_looked ? review.latecomers : review.askers));
   review.again |= has_looked;
   if (fresh) review.retry.set(0ms);
 }
 
 void Reviews::look(Pgid group) {
-  if (reviews_.at(group).anchored) return announce_anchor(group);
+  Review& review = reviews_.at(group);
+  if (review.anchored || review.had_anchor) return announce_anchor(group);
   const ViewNumber view = core_.roster.view().number;
   std::vector<NodeId> nodes = core_.tracker.holders(leader_of(group), Role::anchor);
   if (!nodes.empty()) {
     const auto suspects =
         std::ranges::stable_partition(nodes, [&](NodeId n) { return !core_.roster.is_suspect(n); });
     if (suspects.size() != nodes.size()) nodes.erase(suspects.begin(), suspects.end());
-    return core_.post.send(nodes[reviews_.at(group).retries % nodes.size()], review::Vouch{group, view});
+    return core_.post.send(nodes[review.retries % nodes.size()], review::Vouch{group, view});
   }
   core_.sweeps.seek_anchor(group, [this, group, view](const Findings& findings) {
     if (view != core_.roster.view().number) return;
@@ -90,14 +94,14 @@ void Reviews::on(const review::Vouched& reply) {
   }
   review->anchored = true;
   // If the anchor is new, a member may have been told "orphaned" so lately that its claim has yet to come.
-  const bool may_be_new =
-      !std::ranges::all_of(review->askers, [](const Asker& a) { return a.second.wants_answer; });
+  const bool may_be_new = std::ranges::any_of(
+      review->askers, [](const Asker& a) { return a.second.reason != review::Reason::question; });
   may_be_new || is_claimed(group, Role::stranded) ? announce_anchor(group) : end(group, false);
 }
 
 void Reviews::announce_anchor(Pgid group) {
   const std::vector<NodeId> nodes = core_.tracker.holders(leader_of(group), Role::stopped);
-  if (nodes.empty()) return end(group, false);
+  if (nodes.empty()) return on_announced(group);
   reviews_.at(group).unnoted = nodes.size();
   for (const NodeId node : nodes) core_.post.send(node, review::Anchored{group, core_.roster.view().number});
 }
@@ -106,9 +110,15 @@ void Reviews::on(const review::Noted& reply) {
   const Pgid group = reply.news.group;
   Review* review = find(group, reply.news.view);
   if (review == nullptr || review->unnoted == 0 || --review->unnoted != 0) return;
-  if (!is_claimed(group, Role::stranded)) return end(group, false);
+  if (!is_claimed(group, Role::stranded)) return on_announced(group);
   RARE("stopped member moves as its group is anchored");
   retry(*review);
+}
+
+void Reviews::on_announced(Pgid group) {
+  Review& review = reviews_.at(group);
+  review.had_anchor = false;
+  review.anchored ? end(group, false) : look(group);
 }
 
 Reviews::Review* Reviews::find(Pgid group, ViewNumber view) {

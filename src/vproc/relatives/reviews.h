@@ -18,12 +18,17 @@ struct Core;
 
 namespace review {
 
+enum class Reason : std::uint8_t {
+  change,    // The anchors have changed, which matters only if a member is stopped.
+  birth,     // So too, and there surely was an anchor when this was sent.
+  question,  // The answer is wanted.
+};
 struct Ask {
   static constexpr std::string_view name = "AskIfOrphaned";
   std::uint64_t ticket;
   ViewNumber view;
   Pgid group;
-  bool wants_answer;  // If not, the anchors have changed, which matters only if a member is stopped.
+  Reason reason;
 };
 struct Answer {
   static constexpr std::string_view name = "IsOrphaned";
@@ -70,6 +75,7 @@ class Reviews {
     std::vector<Asker> latecomers;  // What this review has seen so far is too old for them.
     bool again = false;
     bool anchored = false;
+    bool had_anchor = false;  // The stopped members have yet to hear that it did, however briefly.
     std::size_t unnoted = 0;  // Nodes that have yet to answer `Anchored`.
     unsigned retries = 0;
     Timer retry;
@@ -82,6 +88,7 @@ class Reviews {
   void on(const review::Vouched& reply);
   void announce_anchor(Pgid group);
   void on(const review::Noted& reply);
+  void on_announced(Pgid group);
   Review* find(Pgid group, ViewNumber view);
   static void retry(Review& review);
   void end(Pgid group, bool orphaned);
