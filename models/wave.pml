@@ -1,14 +1,23 @@
-// A group signal (src/vproc/waves) reaches each member exactly once, and before any of its effects.
+// A signal to a job or a group (src/vproc/waves) reaches each member exactly once, and before any of its effects.
 //
 // One member starts on HOME, moves, and may fork a second. Node 0 is the group's origin, with node 1 as its
 // surrogate, and SENDER sends the signal. Nodes join and leave the node set, and any one may crash at any step.
 // The barrier is taken at its word: a view is settled once every node has it and has had its claim confirmed.
+//
+// Claims, and the traffic of other jobs, do not carry the wave. But a member's trap may signal a stranger, whose job then
+// sends up to HOPS messages of its own before it signals a member in turn. A group's wave is a job's that crosses from the start.
 //
 // check: moves -DMOVES=3 -DFORKS=0 -DCRASHES=0
 // check: from_the_origin -DSENDER=0 -DHOME=0 -DMOVES=2 -DFORKS=0 -DCRASHES=1
 // check: fork -DMOVES=2 -DFORKS=1 -DCRASHES=0
 // check: crash -DMOVES=2 -DFORKS=0 -DCRASHES=1
 // check: fork_and_crash -DMOVES=1 -DFORKS=1 -DCRASHES=1
+// check: through_another_job -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DHOPS=2
+// refute: jobs_kept_apart -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DHOPS=2 -DJOBS_KEPT_APART
+// refute: crossing_not_passed_on -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DHOPS=2 -DCROSSING_NOT_PASSED_ON
+// refute: crossing_not_retold -DMOVES=1 -DFORKS=1 -DCRASHES=0 -DHOPS=2 -DCROSSING_NOT_RETOLD
+// refute: confirmation_unprefaced -DCONFIRMATION_UNPREFACED
+// refute: late_subscriber_ignored -DLATE_SUBSCRIBER_IGNORED
 // refute: marks_stay_behind -DMARKS_STAY_BEHIND
 // refute: arrivals_missed -DARRIVALS_MISSED
 // refute: answer_before_landing -DANSWER_BEFORE_LANDING
@@ -28,21 +37,26 @@
 #define SENDER 1
 #define HOME 2
 #endif
+#ifndef HOPS
+#define HOPS 0
+#endif
 #define MORTAL(n) true
 #define DEPTH 8
 #define MEMBERS (1 + FORKS)
 
-mtype = { Wave, Retire, Adopt, AskNodes, NodeSet, Visit, Visited, Claim, Confirmed, Drop, Commit, Landed, Effect };
+mtype = { Wave, Subscribe, Retire, Adopt, AskNodes, NodeSet, Visit, Visited, Claim, Confirmed, Drop, Commit, Landed,
+          Effect, ToStranger, AmongStrangers };
 #include "post.pml"
 
 byte on[MEMBERS] = NONE;  // NONE before its birth, and between nodes.
 bool had[MEMBERS];
-byte moves, forks;
+byte moves, forks, hops;
+byte stranger = NONE;      // Where another job is acting on the signal.
 bool begun, succeeded, effect_sent;
 
 // Each node's Presence, Departures and Waves.
-bool present[N], confirmed[N], marked[N], is_active[N], retired[N];
-byte told[N], teller[N];       // Bits.
+bool present[N], confirmed[N], marked[N], is_active[N], crosses[N], retired[N];
+byte told[N], subscribers[N];  // Bits.
 byte departures[N * N];        // By source and destination: how many have not landed,
 byte owed[N * N];              // and how many the destination has yet to acknowledge.
 bool visited_by[N * N];        // By node and asker: a Visit that waits for departures.
@@ -57,14 +71,37 @@ bool settled;
 #define IN_FLIGHT (departures[me * N] + departures[me * N + 1] + departures[me * N + 2] > 0)
 #define HOSTS (on[0] == me || on[MEMBERS - 1] == me)
 
-inline send(to, kind, a, b) {
+inline tell(to) {
   if
-  :: is_active[me] && to != me && ((told[me] | teller[me]) & BIT(to)) == 0 ->
+  :: is_active[me] && to != me && (told[me] & BIT(to)) == 0 ->
     told[me] = told[me] | BIT(to);
-    post(to, Wave, 0, 0)
+    post(to, Wave, crosses[me], 0)
+  :: else -> skip
+  fi
+}
+
+// A message that may reveal the doings of our job. One that reveals nobody's is a bare `post`.
+inline send(to, kind, a, b) { tell(to); post(to, kind, a, b) }
+
+inline send_for_strangers(to) {
+  if
+#ifndef JOBS_KEPT_APART
+  :: crosses[me] -> tell(to)
+#endif
   :: else -> skip
   fi;
-  post(to, kind, a, b)
+  post(to, AmongStrangers, 0, 0)
+}
+
+inline let_cross() {
+  if
+  :: is_active[me] && !crosses[me] ->
+#ifndef CROSSING_NOT_RETOLD
+    told[me] = 0;
+#endif
+    crosses[me] = true
+  :: else -> skip
+  fi
 }
 
 inline deliver(member) { assert(!had[member]); had[member] = true }
@@ -84,14 +121,28 @@ inline activate() {
   fi
 }
 
-inline retire() {
+inline learn(crossing) {
+  if
+  :: !is_active[me] && !retired[me] -> activate(); post(from, Subscribe, 0, 0)
+  :: else -> skip
+  fi;
+#ifndef CROSSING_NOT_PASSED_ON
+  if
+  :: crossing -> let_cross()
+  :: else -> skip
+  fi;
+#endif
+  told[me] = told[me] | (is_active[me] && crossing == crosses[me] -> BIT(from) : 0)
+}
+
+inline retire(teller) {
   for (i : 0 .. N - 1) {
     if
-    :: (told[me] & BIT(i)) != 0 -> post(i, Retire, 0, 0)
+    :: i != teller && i != me && (subscribers[me] & BIT(i)) != 0 -> post(i, Retire, 0, 0)
     :: else -> skip
     fi
   }
-  is_active[me] = false; retired[me] = true; told[me] = 0; teller[me] = 0
+  is_active[me] = false; crosses[me] = false; retired[me] = true; told[me] = 0; subscribers[me] = 0
 }
 
 inline sweep() { sweeping[me] = true; pending[me] = 0; send(TRACKER, AskNodes, 0, 0) }
@@ -99,7 +150,7 @@ inline sweep() { sweeping[me] = true; pending[me] = 0; send(TRACKER, AskNodes, 0
 inline finish() {
   sweeping[me] = false;
   succeeded = true;
-  retire();
+  retire(NONE);
   post(TRACKER, Retire, 0, 0)
 }
 
@@ -112,7 +163,7 @@ inline acknowledge_landings() {
   }
 }
 
-inline claim() { present[me] = true; confirmed[me] = false; send(TRACKER, Claim, 0, 0) }
+inline claim() { present[me] = true; confirmed[me] = false; post(TRACKER, Claim, 0, 0) }
 
 inline on_view() {
   for (i : 0 .. N - 1) { visited_by[me * N + i] = false }
@@ -161,12 +212,16 @@ inline arrive(member, had_it) {
 
 inline on_message() {
   if
-  :: kind == Wave -> teller[me] = (is_active[me] || retired[me] -> teller[me] : BIT(from)); activate()
-  :: kind == Retire -> retire()
+  :: kind == Wave -> learn(x)
+  :: kind == Subscribe && !retired[me] -> subscribers[me] = subscribers[me] | BIT(from)
+#ifndef LATE_SUBSCRIBER_IGNORED
+  :: kind == Subscribe && retired[me] -> post(from, Retire, 0, 0)
+#endif
+  :: kind == Retire -> retire(from)
   :: kind == Adopt && retired[me] -> post(from, Retire, 0, 0)
   :: kind == Adopt && !retired[me] ->
     activate();
-    told[me] = told[me] | (BIT(from) & ~BIT(me));
+    subscribers[me] = subscribers[me] | BIT(from);
     if
     :: !sweeping[me] -> sweep()
     :: else -> skip
@@ -192,12 +247,20 @@ inline on_message() {
     :: pending[me] == 0 -> finish()
     :: else -> skip
     fi
-  :: kind == Claim -> holders = holders | BIT(from); send(from, Confirmed, 0, 0)
+  :: kind == Claim ->
+    holders = holders | BIT(from);
+#ifdef CONFIRMATION_UNPREFACED
+    post(from, Confirmed, 0, 0)
+#else
+    send(from, Confirmed, 0, 0)
+#endif
   :: kind == Confirmed && from == TRACKER -> confirmed[me] = true; acknowledge_landings()
   :: kind == Drop -> holders = holders & ~BIT(from)
   :: kind == Commit -> arrive(x, y)
   :: kind == Landed && departures[me * N + from] > 0 -> departures[me * N + from]--
   :: kind == Effect -> assert((on[0] != me || had[0]) && (on[MEMBERS - 1] != me || had[MEMBERS - 1]))
+  :: kind == ToStranger -> let_cross(); stranger = me
+  :: kind == AmongStrangers -> stranger = me
   :: else -> skip
   fi
 }
@@ -224,7 +287,7 @@ inline move(member, to) {
 #endif
 }
 
-inline leave() { present[me] = false; confirmed[me] = false; marked[me] = false; send(TRACKER, Drop, 0, 0) }
+inline leave() { present[me] = false; confirmed[me] = false; marked[me] = false; post(TRACKER, Drop, 0, 0) }
 
 inline cause_effect(to) {
   effect_sent = true;
@@ -251,14 +314,18 @@ inline cause_effect(to) {
 #define MAY_MOVE(m, n) (on[m] == me && moves < MOVES && (n) != me && SEES_UP(n) && confirmed[me])
 #endif
 #define MAY_GIVE_UP(n) (departures[me * N + (n)] > 0 && !SEES_UP(n) && SETTLED)
-#define MAY_AFFECT(n) (FORKS > 0 && CRASHES == 0 && !effect_sent && on[0] == me && had[0] && on[MEMBERS - 1] == (n) && (n) != me)
+#define MAY_ACT (FORKS > 0 && CRASHES == 0 && !effect_sent && on[0] == me && had[0])
+#define MAY_AFFECT(n) (HOPS == 0 && MAY_ACT && on[MEMBERS - 1] == (n) && (n) != me)
 #define FOR_EACH_PEER(n) \
   STEP(MAY_ANSWER(n), answer_asker(n)) \
   STEP(MAY_ECHO(n), answer_visit(n)) \
   STEP(MAY_MOVE(0, n), move(0, n)) \
   STEP(FORKS > 0 && MAY_MOVE(MEMBERS - 1, n), move(MEMBERS - 1, n)) \
   STEP(MAY_GIVE_UP(n), departures[me * N + n] = 0) \
-  STEP(MAY_AFFECT(n), cause_effect(n))
+  STEP(MAY_AFFECT(n), cause_effect(n)) \
+  STEP(HOPS > 0 && MAY_ACT, effect_sent = true; send(n, ToStranger, 0, 0)) \
+  STEP(stranger == me && (n) != me && hops < HOPS, stranger = NONE; hops++; send_for_strangers(n)) \
+  STEP(stranger == me && hops > 0 && on[MEMBERS - 1] == (n), stranger = NONE; send(n, Effect, 0, 0))
 
 proctype Node(byte me) {
   SCRATCH;
