@@ -34,7 +34,7 @@ class Affiliation {
   std::vector<Pid> possible_since(Stamp from) const;
   bool maybe_shared(const Affiliation& other, Stamp from) const;
   Stamp last_answer() const;  // `never` while a call is under way.
-  bool has_changed() const { return tenures_.size() > 1; }
+  bool is_changing() const { return last_answer() == never; }
   Pid latest() const;
 
  private:

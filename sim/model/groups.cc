@@ -17,7 +17,7 @@ Stamp Groups::begin_setpgid(Process& caller, std::uint32_t pid, std::uint32_t pg
     return call;
   }
   const std::uint32_t group = pgid == 0 ? target->pid.number : pgid;
-  regroupings_[call] = {target, group};
+  regroupings_[call] = {target, group, target != &caller && target->has_execed};
   target->group.propose(call, group);
   world_.enrol(*target, group);
   return call;
@@ -60,6 +60,7 @@ bool Groups::surely_allowed(const Process& caller, const Regrouping& change, Sta
 bool Groups::maybe_allowed(const Process& caller, const Regrouping& change, Stamp call) const {
   const Process& target = *change.target;
   const Pid session = caller.session.latest();
+  if (change.had_execed) return false;
   if (target.is_dying()) return true;  // It makes no difference to a zombie.
   if (session == target.pid || !target.session.maybe_in(session, call)) return false;
   if (change.group == target.pid.number) return true;

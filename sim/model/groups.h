@@ -21,6 +21,7 @@ class Groups {
   struct Regrouping {
     Process* target = nullptr;  // Null if it is neither the caller nor its child.
     std::uint32_t group = 0;
+    bool had_execed = false;  // A child that has is beyond its parent's reach.
   };
   bool surely_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
   bool maybe_allowed(const Process& caller, const Regrouping& change, Stamp call) const;

@@ -77,6 +77,9 @@ void Kills::succeed(KillCall& call) {
   for (Process* process : world_.possible_members(call.request.target, call.start)) {
     has_target |= is_permitted(call, *process);
     if (is_due(call, *process)) process->owed.push_back(&call);
+    if (process->stop_or_continue != &call) continue;
+    Stamp& since = call.request.info.signal == SIGSTOP ? process->stopped_since : process->continued_since;
+    since = std::min(since, call.end);
   }
   PROMISE(world_, has_target, "No wrong answers: {} succeeded, with nobody to signal", name_of(call));
 }
@@ -89,7 +92,13 @@ void Kills::arrive(Process& process, const SignalInfo& info) {
   }
   if (process.exit || process.finished != never) return;
   if (info.signal == SIGSTOP && process.inbox.stopped() == Inbox::Stopped::no) process.stop_unreported = true;
-  if (info.signal == SIGCONT || (info.value && at(*info.value).request.interrupt)) {
+  const bool continues = info.signal == SIGCONT || (info.value && at(*info.value).request.interrupt);
+  if (continues || default_action(info.signal) == DefaultAction::stop) {
+    const bool is_certain = info.value && (info.signal == SIGSTOP || info.signal == SIGCONT);
+    process.stop_or_continue = is_certain ? &at(*info.value) : nullptr;
+    (continues ? process.stopped_since : process.continued_since) = never;
+  }
+  if (continues) {
     process.stop_unreported = false;
     process.inbox.arrive({.signal = SIGCONT});
   }

@@ -23,6 +23,9 @@ void check_row(World& world, const Scope& scope, Stamp call, const ProcessRow& r
   }
   if (row.state == RunState::zombie) return world.expect_dead(process, "it was listed as a zombie");
   right(process.reported_at > call, "state");
+  right(process.is_dying() ||
+            (row.state == RunState::stopped ? process.continued_since : process.stopped_since) > call,
+        "state");
   right(was_on(process, row.node, call), "node");
 }
 

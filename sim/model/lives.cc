@@ -52,7 +52,12 @@ void Lives::fail_to_fork(const Process& parent, const ForkOptions& options, Erro
     switch (error) {
       case Error::interrupted:
         return parent.inbox.has_signal() || parent.inbox.stopped() != Inbox::Stopped::no;
-      case Error::not_permitted: return options.group == ForkOptions::Group::join;
+      case Error::not_permitted:
+        return options.group == ForkOptions::Group::join &&
+               (parent.discards_zombies || std::ranges::none_of(parent.children, [&](const Process* child) {
+                  return surely_matches(*child, {WaitFor::Kind::group, options.join}) &&
+                         child->session.sure_since(parent.session.latest()) != never;
+                }));
       case Error::limit_reached:
         return world_.cluster().options().node.kernel.serials < KernelOptions().serials ||
                world_.possible_members(Scope::of(parent.job), 0).size() >= parent.max_processes;
@@ -66,6 +71,7 @@ Process& Lives::add(Process process) {
   PROMISE(world_, process.pid.origin() == process.home.node, "IDs: {} does not encode its origin",
           name_of(process.pid));
   check_reuse(process.pid.number);
+  process.birthplace = process.home;
   return world_.add(std::move(process));
 }
 
@@ -139,8 +145,8 @@ void Lives::exit(Process& process, Status status) {
 }
 
 void Lives::finish(Process& process) {
-  const bool may_be_overtaken = !process.has_handlers || process.has_dawdled || process.exit ||
-                                process.inbox.is_killed() || !world_.is_calm();
+  const bool may_be_overtaken =
+      !process.has_handlers || process.has_dawdled || process.exit || process.inbox.is_killed();
   PROMISE(world_, may_be_overtaken || !process.inbox.has_signal_before_fatal(),
           "Signals: a fatal signal overtook one that {} had caught", name_of(process.pid));
   process.finished = std::min(process.finished, world_.tick());
@@ -182,6 +188,8 @@ void Lives::take_report(Process& parent, const WaitFor& what, const Waited& wait
           name_of(parent.pid), name_of(child.pid));
   if (waited.status.is_final()) {
     report(child, waited.status);
+    PROMISE(world_, child.sigchld_sent || parent.discards_zombies, "Exits: {} got no SIGCHLD for {}",
+            name_of(parent.pid), name_of(child.pid));
     if (what.peek) return;
     child.gone = world_.tick();
     // Order is of no account here, and the youngest are usually taken first or last.
@@ -196,19 +204,21 @@ void Lives::take_report(Process& parent, const WaitFor& what, const Waited& wait
   }
   PROMISE(world_,
           (stopped ? what.stopped : what.continued) &&
+              (!stopped || child.continued_since == never || child.is_dying() || world_.is_at_risk(child)) &&
               child.inbox.stop_signals() >= std::max(child.stops_reported, 1),
           "Exits: {} was wrongly reported as {}", name_of(child.pid), name_of(waited.status));
 }
 
 bool Lives::surely_matches(const Process& child, const WaitFor& what) const {
   if (what.kind != WaitFor::Kind::group) return maybe_matches(child, what);
-  return !child.group.has_changed() && child.group.latest().number == what.number;
+  return !child.group.is_changing() && child.group.sure_since({what.number, 0}) != never;
 }
 
 bool Lives::maybe_matches(const Process& child, const WaitFor& what) const {
   switch (what.kind) {
     case WaitFor::Kind::child: return child.pid.number == what.number;
-    case WaitFor::Kind::group: return child.group.maybe_in({what.number, 0}, 0);
+    case WaitFor::Kind::group:
+      return child.group.maybe_in({what.number, 0}, child.group.is_changing() ? 0 : never);
     case WaitFor::Kind::any: break;
   }
   return true;
@@ -221,7 +231,7 @@ bool Lives::has_news(const Process& parent, const WaitFor& what) const {
     const bool lost = child->reported == Status::node_failure();
     const bool by_group = what.kind == WaitFor::Kind::group;
     if (by_group &&
-        (lost ? child->group.has_changed() : child->group.sure_since({what.number, 0}) == never)) {
+        (lost ? child->group.is_changing() : child->group.sure_since({what.number, 0}) == never)) {
       can_wait |= lost || child->group.maybe_in({what.number, 0}, never);
       continue;
     }

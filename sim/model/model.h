@@ -16,7 +16,8 @@ struct Model {
 
   void end_kill(KillCall& call, const Result<>& answer) {
     kills.end(call, answer);
-    if (answer) orphanings.end_kill(call);
+    if (call.request.info.signal == SIGSTOP && !call.receivers.empty())
+      orphanings.note_debts((*call.receivers.begin())->job);
   }
 
   World world;

@@ -36,8 +36,10 @@ void Moves::succeed(const MoveCall& call) {
 }
 
 void Moves::fail(const MoveCall& call, Error error) {
-  bool has_cause = !world_.is_calm() || error == Error::no_such_process ||
-                   number_of(call.to) > world_.cluster().options().nodes;
+  const bool may_be_down = !world_.is_calm() || number_of(call.to) > world_.cluster().options().nodes;
+  bool has_cause = error == Error::no_such_process || (is_retryable(error) && !world_.is_calm()) ||
+                   (error == Error::no_such_node && may_be_down) ||
+                   (error == Error::refused && drained_.test(number_of(call.to)));
   for (Process* process : world_.possible_members(Scope::of(call.target), call.start)) {
     has_cause |= error == Error::refused && process->refused > call.start;
     has_cause |= error == Error::not_permitted && call.caller != process->uid;
@@ -48,7 +50,7 @@ void Moves::fail(const MoveCall& call, Error error) {
       process->bound.reset();  // From now on it is wrong for it to show there, or to die with that node.
     }
   }
-  PROMISE(world_, has_cause, "the move of {} failed without a fault: {}", name_of(call.target),
+  PROMISE(world_, has_cause, "the move of {} failed without cause: {}", name_of(call.target),
           describe(error));
 }
 

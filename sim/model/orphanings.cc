@@ -7,7 +7,7 @@ namespace {
 
 Scope group_of(const Process& process) { return {Scope::Kind::group, process.group.latest()}; }
 
-bool is_regrouping(const Process* process) { return process->group.last_answer() == never; }
+bool is_regrouping(const Process* process) { return process->group.is_changing(); }
 
 }  // namespace
 
@@ -70,7 +70,7 @@ void Orphanings::arrive(const Process& process, const SignalInfo& info, bool int
     const Stamp now = world_.tick();
     Stop& stop = stops_[process.job].try_emplace(process.pid, Stop{&process, now}).first->second;
     stop.last_signal = now;
-    if (info.signal == SIGSTOP) stop.call = info.value;
+
   } else if ((info.signal == SIGCONT || interrupt) && stops_.contains(process.job)) {
     const auto stop = stops_.at(process.job).extract(process.pid);
     if (!stop) return;
@@ -102,17 +102,6 @@ void Orphanings::check_hang_up(const Process& process) {
   if (groups.size() == 1) hung_up_[{process.pid, groups.front()}] = now;
 }
 
-void Orphanings::end_kill(const KillCall& call) {
-  if (call.request.info.signal != SIGSTOP) return;
-  for (auto& [job, stops] : stops_) {
-    for (auto& [pid, stop] : stops) {
-      if (stop.call != call.value) continue;
-      stop.is_sure = true;
-      note_debt(stop);
-    }
-  }
-}
-
 void Orphanings::note_debts(JobId job) {
   for (auto& [pid, stop] : stops_[job]) note_debt(stop);
 }
@@ -120,12 +109,22 @@ void Orphanings::note_debts(JobId job) {
 // A change of group that has not returned may yet be ordered after an exit.
 void Orphanings::note_debt(Stop& stop) {
   const Scope group = group_of(*stop.process);
-  if (!stop.is_sure || is_owed(stop) || std::ranges::any_of(world_.candidates(group), is_regrouping)) return;
-  if (const Stamp now = world_.tick(); surely_anchored(group, now)) stop.owed_since = now;
+  const bool is_sure = stop.seen_at_rest || stop.process->stopped_since != never;
+  if (!is_sure || is_owed(stop) || std::ranges::any_of(world_.candidates(group), is_regrouping)) return;
+  const Stamp now = world_.tick();
+  if (!surely_anchored(group, now)) return;
+  stop.owed_since = now;
+  stop.forked_on.clear();
+  if (surely_anchored(group, stop.began)) return;
+  for (const Process* member : world_.candidates(group)) {
+    if (member->born > stop.began) stop.forked_on.push_back(member->birthplace);
+  }
 }
 
 bool Orphanings::is_owed(const Stop& stop) const {
   const Process& process = *stop.process;
+  if (std::ranges::any_of(stop.forked_on, [&](Incarnation at) { return world_.cluster().is_dead(at); }))
+    return false;
   return stop.owed_since != never && !process.inbox.is_killed() && process.finished == never &&
          !world_.is_at_risk(process) && world_.member_since(process, group_of(process)) < stop.owed_since;
 }
@@ -156,7 +155,8 @@ void Orphanings::check_at_rest() {
       const bool by_terminal = process.inbox.stopped() == Inbox::Stopped::maybe && member_since < stop.began;
       PROMISE(world_, maybe_anchored(group, now) || !(by_terminal || is_owed(stop)),
               "Signals: {} was left stopped in an orphaned group", name_of(pid));
-      stop.is_sure = true;
+      stop.seen_at_rest = true;
+      stop.forked_on.clear();
       note_debt(stop);
     }
   }

@@ -4,7 +4,8 @@
 
 #include <absl/container/btree_map.h>
 
-#include "sim/model/kills.h"
+#include "sim/model/world.h"
+#include "vproc/vproc.h"
 
 namespace vproc::sim {
 
@@ -15,8 +16,7 @@ class Orphanings {
   void end_ask(const Process& caller, Stamp call, const Vproc::CallResult& answer);
   // Before the signal goes into the inbox.
   void arrive(const Process& process, const SignalInfo& info, bool interrupt);
-  void end_kill(const KillCall& call);  // With success.
-  // Some group of the job may have gained an anchor.
+  // Some process of the job may have stopped, or some group gained an anchor.
   void note_debts(JobId job);
   // Somebody has seen a process of the job end.
   void check_hung_up(JobId job);
@@ -28,9 +28,9 @@ class Orphanings {
     const Process* process;
     Stamp began;
     Stamp last_signal = 0;
-    std::optional<std::uint64_t> call;  // The last kill that sent SIGSTOP.
-    bool is_sure = false;               // It has been seen to be stopped.
-    Stamp owed_since = never;           // When it surely was, in a group that surely had an anchor.
+    bool seen_at_rest = false;
+    Stamp owed_since = never;            // When it surely was, in a group that surely had an anchor.
+    std::vector<Incarnation> forked_on;  // A fork cannot wait, so the anchor that it makes may die untold.
   };
   // A stop that is over, but may have been under way as its group was orphaned.
   struct Cause {

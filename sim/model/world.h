@@ -34,6 +34,7 @@ struct Process {
   Affiliation group, session;
   std::uint64_t steps = 0;  // How often it has run. Its image must agree.
 
+  Incarnation birthplace;
   Incarnation home;                  // Where it last did anything.
   std::optional<Incarnation> bound;  // Where its image has been sent, until it shows there or thaws.
   Stamp revocable_since = 0;         // When the image was sent, unless its move is known to have been made.
@@ -44,6 +45,9 @@ struct Process {
   Inbox inbox;
   bool host_stopped = false;  // What its host was last told.
   bool stop_unreported = false;
+  // The last kill to stop or continue it, while no other signal has since, and when that call succeeded.
+  const KillCall* stop_or_continue = nullptr;
+  Stamp stopped_since = never, continued_since = never;
   int stops_reported = 0;
   bool discards_zombies = false;  // Now, or at some time.
   bool has_execed = false;

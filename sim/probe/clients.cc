@@ -48,6 +48,10 @@ void Clients::start_job(NodeId via, Uid uid, std::function<void(Process&)> start
     answered();
     const auto leader = testbed_.start_job(node, uid);
     if (leader && started) started(**leader);
+    const bool few_pids = cluster_.options().node.kernel.serials < KernelOptions().serials;
+    PROMISE(testbed_.world(),
+            leader || (leader.error() == Error::limit_reached ? few_pids : !node.kernel().is_ready()),
+            "Jobs: one could not start: {}", vproc::describe(leader.error()));
   });
 }
 

@@ -35,6 +35,8 @@ class Vproc {
                               bool signals_deferred = false) = 0;
   // Resets caught signals. A `replacement` takes this pproc's place as soon as its method has returned.
   virtual void exec(std::unique_ptr<Pproc> replacement = nullptr) = 0;
+  // Instead, for a host that resets the signals itself. After either, its parent's setpgid is `refused`.
+  virtual void note_exec() = 0;
   // The first cause of death wins. The pproc is not run again, only finished.
   virtual void exit(Status status) = 0;
   virtual void add_usage(const Usage& usage) = 0;  // Also while finishing.

@@ -71,7 +71,9 @@ Task group_or_session_of(Syscall& call) {
 
 Task setpgid(Syscall& call) {
   if (call.int_arg(0) < 0 || call.int_arg(1) < 0) co_return call.fail(call.int_arg(1) < 0 ? EINVAL : ESRCH);
-  co_await call.ask([&] { call.self.setpgid(call.int_arg(0), call.int_arg(1)); });
+  Vproc::CallResult reply;
+  co_await call.ask([&] { call.self.setpgid(call.int_arg(0), call.int_arg(1)); }, &reply);
+  if (reply.error == Error::refused) call.fail(EACCES);
 }
 
 Task setsid(Syscall& call) {

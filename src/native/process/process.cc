@@ -239,6 +239,7 @@ void Process::on_executed() {
   threads_.front()->awaited_signals = 0;
   traits.command = command_line(procfs::strings_in(real_pid(), "cmdline"));
   traits.is_vsh = procfs::read_link(real_pid(), "exe").ends_with("/vsh");
+  self_->note_exec();
   signals_.reset();
   set_child_handling({.ignored = traits.children.ignored});
 

@@ -5,7 +5,6 @@
 #include <deque>
 #include <optional>
 
-#include "base/timers.h"
 #include "vproc/signal.h"
 
 namespace vproc {
@@ -31,7 +30,7 @@ class PendingSignals {
     const SignalInfo info = *first;
     queue_.erase(first);
     if (--count(info.signal) == 0) mask_ &= ~bit_of(info.signal);
-    fatal_waits_until.reset();
+    ticks_waited = 0;
     return info;
   }
 
@@ -45,8 +44,8 @@ class PendingSignals {
     mask_ &= ~unwanted;
   }
 
-  // While a default action waits for the handlers ahead of it. Taking a signal is progress, and clears it.
-  std::optional<Instant> fatal_waits_until;
+  // How long a default action has waited for the handlers ahead of it. Taking a signal is progress.
+  std::uint8_t ticks_waited = 0;
 
  private:
   std::uint32_t& count(int signal) { return counts_.at(signal - 1); }

@@ -64,6 +64,7 @@ struct Pvproc {
   bool no_stop_signals = false, no_zombies = false;
 
   std::uint16_t share = whole_farm;  // See Birth.
+  bool has_execed = false;           // So its parent may no longer change its group.
   bool left_own_group = false;       // A group with its PID may exist without it.
 
   std::uint8_t stopped_by = 0;  // The signal, or 0 while it runs.

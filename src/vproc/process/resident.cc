@@ -20,7 +20,7 @@ ChildTable& Resident::child_table() {
 bool Resident::is_in(Scope scope) const { return scope.includes(pv.pid, pv.pgid, pv.sid, pv.job); }
 
 bool Resident::is_pinned() const {
-  return changing_group || asking_to_stop || held_back || next_pproc != nullptr ||
+  return changing_group || core.stops.is_changing(pv.pid) || held_back || next_pproc != nullptr ||
          core.children.has_doubts(*this) || core.waves.may_have_refused(*this);
 }
 
@@ -53,6 +53,7 @@ void Resident::exec(std::unique_ptr<Pproc> replacement) {
   // Not by set_disposition, which would discard a pending SIGCHLD: pending signals outlast an exec.
   if ((std::exchange(pv.caught, 0) & pending()) != 0) wake();
   set_child_flags(false, false);
+  note_exec();
   if (!replacement) return;
   next_pproc = std::move(replacement);
   wake();

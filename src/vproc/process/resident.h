@@ -35,6 +35,7 @@ class Resident final : public Vproc, public Runnable {
   Result<Vproc*> fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
                       bool signals_deferred) override;
   void exec(std::unique_ptr<Pproc> replacement) override;
+  void note_exec() override { pv.has_execed = true; }
   void exit(Status status) override;
   void add_usage(const Usage& usage) override;
   Result<std::optional<Waited>> wait(const WaitFor& what) override;

@@ -9,6 +9,7 @@ namespace vproc {
 void Groups::on_request(Resident& child, const request::SetGroup& request, ReturnAddress back) {
   if (child.changing_group) return core_.courier.bounce(back);
   if (child.pv.sid != request.parent_session) return core_.courier.answer(back, {Error::not_permitted});
+  if (child.pv.has_execed) return core_.courier.answer(back, {Error::refused});
   setpgid(child, request.pgid,
           [this, back](const Vproc::CallResult& result) { core_.courier.answer(back, {result.error}); });
 }

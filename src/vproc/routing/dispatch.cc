@@ -24,8 +24,8 @@ void serve(Core& core, Resident& target, const request::Any& request, ReturnAddr
                  [&](const request::Exited& exited) { core.children.on_exits(target, exited, back); },
                  [&](const request::Signal& signal) {
                    const auto error = core.signals.receive(target, signal);
-                   if (error || signal.info.signal != SIGSTOP) return answer({error});
-                   core.stops.once_decided(target, [&core, back] { core.courier.answer(back, {}); });
+                   if (error || !Stops::is_awaited(signal.info.signal)) return answer({error});
+                   core.stops.once_changed(target.pv.pid, [&core, back] { core.courier.answer(back, {}); });
                  },
                  [&](const request::Reparent& news) {
                    core.parents.learn(target, news.parent);

@@ -9,8 +9,10 @@ namespace {
 constexpr SignalMask uncatchable = bit_of(SIGKILL) | bit_of(SIGSTOP);
 
 // Signals arrive in order, so a fatal one lets the handlers ahead of it run. This is how long it waits for a
-// handler that is getting nowhere.
-constexpr Duration handler_patience = 200ms;
+// handler that is getting nowhere. It is counted in ticks of a running node, so that a pause uses up only
+// one.
+constexpr Duration patience_tick = 25ms;
+constexpr std::uint8_t handler_patience = 9;
 
 bool would_ignore(const Pvproc& pv, int signal) {
   const SignalMask bit = bit_of(signal);
@@ -27,7 +29,10 @@ int as_delivered(const Resident& target, int signal, bool interrupt) {
 Signals::Signals(Core& core)
     : core_(core), timer_(core.timers, [this] {
         for (const Pid pid : std::exchange(waiting_for_handlers_, {})) {
-          if (Resident* process = core_.residents.find(pid)) process->wake();
+          Resident* process = core_.residents.find(pid);
+          if (process == nullptr || !process->signals) continue;
+          if (process->residency == Residency::settled) ++process->signals->ticks_waited;
+          process->wake();
         }
       }) {}
 
@@ -164,14 +169,12 @@ void Signals::take_default_actions(Resident& process) {
 
 bool Signals::must_wait_for_handlers(Resident& process) {
   if (!process.pproc->is_handling_signals()) return false;
-  std::optional<Instant>& deadline = process.signals->fatal_waits_until;
-  if (!deadline || process.residency != Residency::settled) deadline = core_.timers.now() + handler_patience;
-  if (core_.timers.now() >= *deadline) {
+  if (process.signals->ticks_waited >= handler_patience) {
     RARE("fatal signal overtakes a stuck handler");
     return false;
   }
   waiting_for_handlers_.insert(process.pv.pid);
-  timer_.set_within(*deadline - core_.timers.now());
+  timer_.set_within(patience_tick);
   return true;
 }
 

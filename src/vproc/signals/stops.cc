@@ -12,7 +12,7 @@ constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of
 
 void Stops::begin(Resident& process, int signal) {
   if (process.pv.stopped_by != 0 || process.dying) return;
-  if (std::exchange(undecided_[process.pv.pid].unconditional, signal == SIGSTOP)) return;
+  if (std::exchange(changes_[process.pv.pid].unconditional, signal == SIGSTOP)) return;
   process.asking_to_stop = true;
   process.wake();
   core_.orphaned_groups.update_claims(process);
@@ -21,16 +21,16 @@ void Stops::begin(Resident& process, int signal) {
 
 void Stops::ask(Resident& process) {
   const Pvproc& pv = process.pv;
-  undecided_.at(pv.pid).ticket = ++last_ticket_;
-  core_.orphaned_groups.ask(pv.pgid, [this, pid = pv.pid, group = pv.pgid, ticket = last_ticket_](
-                                         bool orphaned) { decide(pid, group, ticket, orphaned); });
+  changes_.at(pv.pid).question = ++last_question_;
+  core_.orphaned_groups.ask(pv.pgid, [this, pid = pv.pid, group = pv.pgid, question = last_question_](
+                                         bool orphaned) { decide(pid, group, question, orphaned); });
 }
 
-void Stops::decide(Pid pid, Pgid group, std::uint64_t ticket, bool orphaned) {
-  const auto stop = undecided_.find(pid);
-  if (stop == undecided_.end() || stop->second.ticket != ticket) return;
+void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
+  const auto stop = changes_.find(pid);
+  if (stop == changes_.end() || stop->second.question != question) return;
   Resident* process = core_.residents.find(pid);
-  if (process == nullptr || process->dying) return forget(pid);
+  if (process == nullptr || process->dying) return drop_question(pid);
   Pvproc& pv = process->pv;
   if (pv.pgid != group) return ask(*process);
 
@@ -49,37 +49,50 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t ticket, bool orphaned) {
     ++pv.changes;
     core_.parents.report(*process);
   }
-  forget(pid);
+  drop_question(pid);
 }
 
 void Stops::resume(Resident& process) {
   if (process.signals) {
     process.signals->discard(terminal_stops);
-    process.signals->fatal_waits_until.reset();  // Its handlers could not run while it was stopped.
+    process.signals->ticks_waited = 0;  // Its handlers could not run while it was stopped.
   }
   if (!process.must_yield()) return;
-  if (std::exchange(process.asking_to_stop, false)) forget(process.pv.pid);  // The tracker may be slow.
+  const Pid pid = process.pv.pid;
+  if (std::exchange(process.asking_to_stop, false)) drop_question(pid);  // The tracker may be slow.
   const bool was_stopped = std::exchange(process.pv.stopped_by, 0) != 0;
   process.pv.owed_hang_up = false;
   process.wake();
   core_.orphaned_groups.update_claims(process);
   if (!was_stopped) return;
   ++process.pv.changes;
-  core_.parents.report(process);
+  ++changes_[pid].reports;
+  core_.parents.report(process, [this, pid] {
+    --changes_.at(pid).reports;
+    end_if_done(pid);
+  });
 }
 
-void Stops::forget(Pid pid) {
-  const auto stop = undecided_.extract(pid);
-  for (const auto& done : stop.mapped().waiters) done();
+void Stops::drop_question(Pid pid) {
+  Change& change = changes_.at(pid);
+  change.question = 0;
+  change.unconditional = false;
+  end_if_done(pid);
+}
+
+void Stops::end_if_done(Pid pid) {
+  if (const Change& change = changes_.at(pid); change.question != 0 || change.reports != 0) return;
+  const auto ended = changes_.extract(pid);
+  for (const auto& done : ended.mapped().waiters) done();
   core_.echoes.on_landing();
 }
 
-void Stops::once_decided(const Resident& process, std::function<void()> done) {
-  process.asking_to_stop ? undecided_.at(process.pv.pid).waiters.push_back(std::move(done)) : done();
+void Stops::once_changed(Pid pid, std::function<void()> done) {
+  is_changing(pid) ? changes_.at(pid).waiters.push_back(std::move(done)) : done();
 }
 
-bool Stops::has_undecided(Scope scope) const {
-  return std::ranges::any_of(undecided_, [&](const auto& entry) {
+bool Stops::has_changes(Scope scope) const {
+  return std::ranges::any_of(changes_, [&](const auto& entry) {
     const Resident* process = core_.residents.find(entry.first);
     return process != nullptr && process->is_in(scope);
   });

@@ -3,6 +3,7 @@
 // A process that is to stop is held at once, but counts as stopped only when we know whether its group is
 // orphaned: a terminal stop is discarded if so, and any stop is owed a hang-up if not. A kill that sends
 // SIGSTOP waits for that, so a parent that stops its child and then exits has done so in that order.
+// One that sends SIGCONT waits until the parent knows, so that no wait can report the stop afterwards.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -19,25 +20,29 @@ class Stops {
   void begin(Resident& process, int signal);
   void resume(Resident& process);
 
-  // `done` may run at once.
-  void once_decided(const Resident& process, std::function<void()> done);
-  bool has_undecided(Scope scope) const;
-  std::size_t size() const { return undecided_.size(); }
+  // A change is under way until a stop has been decided, or the parent has heard that one is over.
+  static bool is_awaited(int signal) { return signal == SIGSTOP || signal == SIGCONT; }
+  bool is_changing(Pid pid) const { return changes_.contains(pid); }
+  bool has_changes(Scope scope) const;
+  void once_changed(Pid pid, std::function<void()> done);  // `done` may run at once.
+  std::size_t size() const { return changes_.size(); }
 
  private:
-  struct Undecided {
-    std::uint64_t ticket = 0;  // Of the question whose answer counts.
+  struct Change {
+    std::uint64_t question = 0;  // The one whose answer counts, if a stop is being decided.
     bool unconditional = false;
+    unsigned reports = 0;  // Unacknowledged, that it has been continued.
     std::vector<std::function<void()>> waiters;
   };
 
   void ask(Resident& process);
-  void decide(Pid pid, Pgid group, std::uint64_t ticket, bool orphaned);
-  void forget(Pid pid);
+  void decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned);
+  void drop_question(Pid pid);
+  void end_if_done(Pid pid);
 
   Core& core_;
-  absl::btree_map<Pid, Undecided> undecided_;
-  std::uint64_t last_ticket_ = 0;
+  absl::btree_map<Pid, Change> changes_;
+  std::uint64_t last_question_ = 0;
 };
 
 }  // namespace vproc

@@ -94,7 +94,7 @@ bool Echoes::try_answer(const Waiting& waiting) {
     return false;
   if (flush && core_.exits.in_flight(visit.scope, last_exit)) return false;
   if (visit.round != Round::deliver && core_.children.has_doubts()) return false;
-  if (visit.round == Round::halt && core_.stops.has_undecided(visit.scope)) return false;
+  if (visit.round == Round::linger && core_.stops.has_changes(visit.scope)) return false;
   const bool with_rows = visit.round == Round::collect;
   core_.post.send(asker,
                   Visited{visit.token, {core_.roster.here()}, core_.waves.findings(visit.wave, with_rows)},

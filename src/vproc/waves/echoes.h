@@ -22,7 +22,7 @@ class Echoes {
     deliver,  // Wait for members in flight.
     flush,    // And for zombies in flight: afterwards, every member has been seen by some node.
     collect,  // Wait only for children in doubt, and bring back the rows.
-    halt,     // After SIGSTOP: wait until the members have stopped.
+    linger,   // After SIGSTOP or SIGCONT: wait until it has taken effect. See Stops.
   };
   using Token = std::uint64_t;
   using Progress = std::function<void(Findings&& findings, bool complete)>;
@@ -35,7 +35,7 @@ class Echoes {
   void cancel(Token token) { echoes_.erase(token); }
   NodeSet unanswered(Token token) const;
 
-  // Something that we had sent away has landed, or a stop has been decided.
+  // Something that we had sent away has landed, or a stop or a continue has taken effect.
   void on_landing();
   std::size_t size() const { return echoes_.size() + waiting_.size(); }
 

@@ -213,9 +213,9 @@ void Sweeps::end_round(Key key, Sweep& sweep) {
                          : purpose != Wave::Purpose::list && sweep.findings.outcome.is_known();
   if (!known && sweep.round != Round::collect) {
     sweep.round = sweep.round == Round::deliver ? Round::flush : Round::collect;
-  } else if (sweep.wave.info.signal == SIGSTOP && sweep.findings.outcome.reached &&
-             sweep.round != Round::halt) {
-    sweep.round = Round::halt;
+  } else if (Stops::is_awaited(sweep.wave.info.signal) && sweep.findings.outcome.reached &&
+             sweep.round != Round::linger) {
+    sweep.round = Round::linger;
   } else {
     return finish(key);
   }
