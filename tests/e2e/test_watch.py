@@ -89,12 +89,12 @@ class Web(WatchTest):
         self.address = self.start("web").line()
 
     def open_browser(self):
-        """Selenium would start the driver itself and call it as "localhost", which a bare Debian tree cannot look up."""
+        """Left alone, Selenium and the driver both call "localhost", which a bare Debian tree cannot look up."""
         driver = Client(subprocess.Popen(["chromedriver", "--port=0"], stdin=subprocess.PIPE, stdout=subprocess.PIPE))
         self.addCleanup(driver.close)
         port = driver.expect(r"started successfully on port (\d+)\.")[1]
         options = webdriver.ChromeOptions()
-        for argument in ("--headless", "--disable-background-networking", "--no-proxy-server"):
+        for argument in ("--headless", "--remote-debugging-pipe", "--disable-background-networking", "--no-proxy-server"):
             options.add_argument(argument)
         if os.geteuid() == 0:  # Chromium will not start as root otherwise.
             options.add_argument("--no-sandbox")
