@@ -28,7 +28,9 @@ bool Orphanings::maybe_anchored(const Scope& group, Stamp from, bool until_seen)
     return is_regrouping(&process) || process.reported == Status::node_failure();
   };
   const auto has_ended = [&](const Process& process) {
-    return std::min(until_seen ? never : process.finished, process.reported_at) < from;
+    if (until_seen)
+      return process.parent != nullptr && process.reported_at < from;  // By a parent, not the ledger.
+    return std::min(process.finished, process.reported_at) < from;
   };
   return std::ranges::any_of(world_.candidates(group), [&](const Process* member) {
     const Process* parent = member->parent;

@@ -70,10 +70,12 @@ struct Process {
     return inbox.stopped() == Inbox::Stopped::yes ||
            (inbox.stopped() == Inbox::Stopped::maybe && host_stopped);
   }
-  // At some time since `from`. Children hear that their parent's node has failed only after its verdict.
+  // At some time since `from`. A node failure is reported at its verdict, and a job's leader to the ledger,
+  // before the children have heard.
   bool may_be_child_of(std::uint32_t number, Stamp from) const {
     return parent != nullptr && parent->pid.number == number &&
-           (parent->reported_at > from || parent->reported == Status::node_failure());
+           (parent->reported_at > from || parent->reported == Status::node_failure() ||
+            parent->parent == nullptr);
   }
   bool is_dying() const { return exit || inbox.fatal() != 0 || finished != never; }
 };

@@ -30,7 +30,9 @@ Setting read_setting(const Scenario& scenario, std::uint64_t seed, bool trace) {
       if (words.skip("queue")) setting.cluster.node.kernel.signal_queue = words.number();
       if (words.skip("limit")) setting.quirks.max_processes = words.number();
       if (words.skip("refusals")) setting.quirks.refuse_percent = words.number();
-      if (!words.empty()) words.reject("nodes, pids, fanout, queue, limit or refusals, in that order");
+      if (words.skip("handlers")) setting.quirks.slow_handler_percent = words.number();
+      if (!words.empty())
+        words.reject("nodes, pids, fanout, queue, limit, refusals or handlers, in that order");
     }
   }
   return setting;

@@ -181,6 +181,33 @@ TEST_F(LedgerTest, RecordsAndTheirIdsSurviveARestartOfEverything) {
   EXPECT_EQ(list(others[0]).size(), 7U);
 }
 
+TEST_F(LedgerTest, AListedJobsNumberStaysReservedWhileAllTheCoordinatorsChange) {
+  ClusterOptions tiny{.nodes = 7};
+  tiny.node.kernel.serials = 1;
+  form(tiny);
+  // Whichever node is left out of the new coordinators has a job, and hears from them last.
+  for (const NodeId origin : others) wait(origin, start(origin, {}));
+  for (const NodeId from : others) {
+    for (const NodeId to : others) cluster->network().slow(from, to, 300ms);
+  }
+  for (const NodeId node : coordinators)
+    cluster->on(node, [=, this](Node&) { cluster->membership(node).set_draining(true); });
+  const auto has_free_number = [&](NodeId origin) {
+    return cluster->node(origin)->kernel().census().at("records") == 0;
+  };
+  EXPECT_FALSE(cluster->run_until([&] { return std::ranges::any_of(others, has_free_number); }, 20s));
+  EXPECT_EQ(std::ranges::find_first_of(coordinators, cluster->view().coordinators), coordinators.end());
+}
+
+TEST_F(LedgerTest, AListingShowsNoStatusThatTheStoreCouldLack) {
+  form();
+  const JobId job = start(others[0], {.leader_lives = 1s, .code = 4});
+  cluster->stall_store(3s);
+  cluster->run_for(2s);
+  EXPECT_FALSE(list(others[1]).at(0).status.has_value());
+  EXPECT_EQ(wait(others[1], job), Status::exited(4));
+}
+
 TEST_F(LedgerTest, PagesHoldEveryJobOnceThoughTheCoordinatorsHaveHeardOfDifferentOnes) {
   options.page_size = 3;
   form();

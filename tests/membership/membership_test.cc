@@ -250,6 +250,13 @@ TEST_F(MembershipTest, ASettingIsMadeOnceAndSurvivesARestartOfEverything) {
   EXPECT_EQ(fleet->view().settings.at("pace"), "5");
 }
 
+TEST_F(MembershipTest, OnlyTheWorstEighthOfTheNodesAreCalledCrowded) {
+  form({.nodes = 40});  // A node's load rises with its number.
+  const NodeSet crowded = fleet->membership(fleet->any_bystander()).load_hints().crowded.unpack();
+  EXPECT_LE(crowded.count(), 6U);
+  EXPECT_TRUE(crowded.test(40));
+}
+
 TEST_F(MembershipTest, LoadsReachTheCoordinatorsAndTheirMeanReachesEveryone) {
   form({});
   EXPECT_EQ(fleet->membership(coordinators()[1]).table()[3].load.processes, 40U);

@@ -35,6 +35,10 @@ for call in (lambda: os.kill(pid, 9), lambda: os.killpg({os.getpgrp()}, 0), lamb
         self.assertRan(self.cluster.vp("run", PYTHON, "-c", script), 0, "")
         self.assertIsNone(victim.poll())
 
+    def test_a_program_does_not_inherit_its_daemons_scheduling_policy(self):
+        policy = "import os; print(os.sched_getscheduler(0) == os.SCHED_OTHER)"
+        self.assertRan(self.cluster.vp("run", PYTHON, "-c", policy), 0, "True\n")
+
     def test_a_status_says_whether_a_core_was_dumped(self):
         command = [PYTHON, "-c", "import os\nfor size in ('0', '$(ulimit -Hc)'):\n"
                    "    print(os.system(f'ulimit -c {size}; exec sh -c \"kill -QUIT $$\"'))"]

@@ -19,14 +19,19 @@ void Exits::finish(Resident& process) {
   const auto closes = core_.hooks.watch_holdings([&] { process.finished = process.pproc->finish(); });
   if (!process.finished) return;
   core_.orphaned_groups.drop_claims(process);
-  if (!process.children && !process.pv.is_witness) return leave(process, closes);
+  if (!process.children && !process.pv.is_witness) {
+    announce(process);
+    return leave(process, closes);
+  }
   const auto told = after_all(3, [this, &process, closes] { leave(process, closes); });
   core_.children.orphan_all(process, told);
   core_.orphaned_groups.follow_up(process, told);
+  announce(process);
   told();
 }
 
-void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
+// A job's status does not wait for the leader's children to hear: it could be lost with this node meanwhile.
+void Exits::announce(const Resident& process) {
   const Pvproc& pv = process.pv;
   if (pv.pid == leader_of(pv.job)) {
     if (core_.hooks.leader_exited)
@@ -34,7 +39,10 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   } else if (pv.pid == leader_of(pv.sid) && core_.hooks.session_leader_exited) {
     core_.hooks.session_leader_exited(pv.sid);
   }
+}
 
+void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
+  const Pvproc& pv = process.pv;
   const NodeId parent_node = core_.parents.node_of(pv.parent.pid);
   std::unique_ptr<Resident> ended = core_.residents.withdraw(process);
   process.next_pproc.reset();

@@ -2,7 +2,7 @@
 //
 // Invariant: we hold a child's status until its parent acknowledges that it holds a copy. Releasing it on
 // sending would lose the status whenever the report reaches a node that the parent has just left.
-// Nobody hears of an exit before its children are init's, and any group that it orphans has been hung up.
+// No parent hears of an exit before its children are init's, and any group that it orphans has been hung up.
 // Init is PID 1 on every node: an orphan is reaped where it ends.
 #pragma once
 
@@ -32,6 +32,7 @@ class Exits {
   std::size_t size() const { return reporting_.size(); }
 
  private:
+  void announce(const Resident& process);
   void leave(Resident& process, const KernelHooks::Confirm& closes);
   struct Unsent {
     Pid parent;

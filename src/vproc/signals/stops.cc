@@ -12,7 +12,7 @@ constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of
 
 void Stops::begin(Resident& process, int signal) {
   if (process.pv.stopped_by != 0 || process.dying) return;
-  if (std::exchange(changes_[process.pv.pid].unconditional, signal == SIGSTOP)) return;
+  if (std::exchange(change_of(process).unconditional, signal == SIGSTOP)) return;
   process.asking_to_stop = true;
   process.wake();
   core_.orphaned_groups.update_claims(process);
@@ -66,11 +66,16 @@ void Stops::resume(Resident& process) {
   core_.orphaned_groups.update_claims(process);
   if (!was_stopped) return;
   ++process.pv.changes;
-  ++changes_[pid].reports;
+  ++change_of(process).reports;
   core_.parents.report(process, [this, pid] {
     --changes_.at(pid).reports;
     end_if_done(pid);
   });
+}
+
+Stops::Change& Stops::change_of(const Resident& process) {
+  const Pvproc& pv = process.pv;
+  return changes_.try_emplace(pv.pid, Change{.group = pv.pgid, .session = pv.sid}).first->second;
 }
 
 void Stops::drop_question(Pid pid) {
@@ -93,8 +98,10 @@ void Stops::once_changed(Pid pid, std::function<void()> done) {
 
 bool Stops::has_changes(Scope scope) const {
   return std::ranges::any_of(changes_, [&](const auto& entry) {
-    const Resident* process = core_.residents.find(entry.first);
-    return process != nullptr && process->is_in(scope);
+    const auto& [pid, change] = entry;
+    const Resident* process = core_.residents.find(pid);
+    return process != nullptr &&
+           (process->is_in(scope) || scope.includes(pid, change.group, change.session, process->pv.job));
   });
 }
 

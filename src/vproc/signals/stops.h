@@ -31,10 +31,13 @@ class Stops {
   struct Change {
     std::uint64_t question = 0;  // The one whose answer counts, if a stop is being decided.
     bool unconditional = false;
+    Pgid group;  // As the stop began: a setpgid or setsid may be under way.
+    Sid session;
     unsigned reports = 0;  // Unacknowledged, that it has been continued.
     std::vector<std::function<void()>> waiters;
   };
 
+  Change& change_of(const Resident& process);
   void ask(Resident& process);
   void decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned);
   void drop_question(Pid pid);

@@ -6,6 +6,8 @@ namespace vproc {
 namespace {
 
 RunState state_of(const Resident& process) {
+  // While it waits for its children to hear of its end, only a job's leader has been reported.
+  if (process.finished && process.pv.pid == leader_of(process.pv.job)) return RunState::zombie;
   if (process.pv.stopped_by != 0) return RunState::stopped;
   return process.is_linked() || process.pproc->is_busy() ? RunState::running : RunState::sleeping;
 }

@@ -1,10 +1,12 @@
 // fork, exec, wait, kill, groups and sessions. With an argument, it is the program that the others execute.
+#include <linux/capability.h>
 #include <pthread.h>
 #include <sched.h>
 #include <setjmp.h>
 #include <signal.h>
 #include <spawn.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -75,6 +77,20 @@ static void groups_are_signalled_together(void) {
   CHECK(killpg(children[0], SIGKILL) == 0);
   for (int i = 0, status; i < 3; ++i) CHECK(waitpid(-children[0], &status, 0) > 0 && status == SIGKILL);
   CHECK(status_of(start("session"), 0) == 0);
+}
+
+static void a_child_that_has_executed_keeps_its_group(void) {
+  const pid_t child = start("pause");
+  // The spawn returns a moment before the kernel counts the exec.
+  for (int tries = 0; tries < 5000 && setpgid(child, getpgrp()) == 0; ++tries) usleep(1000);
+  FAILS(setpgid(child, child), EACCES);
+  CHECK(kill(child, SIGKILL) == 0 && status_of(child, 0) == SIGKILL);
+}
+
+static void capabilities_go_by_our_pid(void) {
+  struct __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3, getpid()};
+  struct __user_cap_data_struct data[2];
+  CHECK(syscall(SYS_capget, &header, data) == 0 && syscall(SYS_capset, &header, data) == 0);
 }
 
 static void sigchld_names_the_child(void) {
@@ -160,6 +176,8 @@ int main(int count, char** arguments) {
   vfork_waits_for_its_child();
   stops_are_reported();
   groups_are_signalled_together();
+  a_child_that_has_executed_keeps_its_group();
+  capabilities_go_by_our_pid();
   sigchld_names_the_child();
   a_handler_may_kill_its_process();
   signals_still_come_after_a_handler_that_never_returned();
