@@ -21,6 +21,7 @@ Only the named subcommand's options are built. Static linking was tried, timing 
 | And OpenSSL | 4.3 |
 
 A millisecond of a launch, and nothing of Ctrl-C, is not worth cutting `vp` off from OpenSSL's security updates.
+The middle rows misled us, since the shared libstdc++ was still loaded. [Without it](fixed-tail.md) the gain is real, and `vp` is now linked that way.
 
 `vp ps --json` on 16 nodes at load 130: 20,000 rows in 45 to 60 ms, and 804,000 in 2.1 s with 213 MiB. Rows are formatted
 straight to text; the JSON library is used only to escape a string that needs it.
