@@ -1,8 +1,8 @@
 # A reading of the tree, and a newcomer's first hour
 
 The C++ of `src/` and most of `sim/` was read by someone who had written none of it, for oversized files, dependencies that point the
-wrong way, repeated logic, dead code and hand-written things that a library does. Tests, benchmarks and documents were only
-searched: for repeated runs of lines, dead links and names that no longer exist. Times are from a 32-core machine at a load of 50 to 400.
+wrong way, repeated logic, dead code and hand-written things that a library does. Tests, benchmarks and documents were at first only
+searched, and [read later](#the-rest-of-the-tree), by another. Times are from a 32-core machine at a load of 50 to 400.
 
 ## What `make test` did not test
 
@@ -102,3 +102,54 @@ Each was read against the contract by someone who had not written it. Where an e
 | The fence test with 40 threads | Stricter than the one with 3, though its threads write every 20 ms and not 3. It failed when we made the sentinel signal each process once. But it would have passed had the writers frozen earlier, when their sentinel was killed | They must be writing just before the pause |
 | The fault benchmark, extended to whole machines | Every check survived. It never held the prompt to the promised 10 s | It does |
 | Its status check failed in 2 of 10 real cuts | The cut had not taken hold, so the test's premise was false. Accepting either status would also pass a lost worker that was reported as ending normally | None. Those two trials count as void, not as passed |
+
+## The rest of the tree
+
+A second reader went through `tests/`, `bench/`, `sim/`, `docs/`, `tools/`, `python/` and `packaging/`. The Spin models, half of the scenarios and the
+journal were not read. The shell's cases were only searched, for any whose oracle prints nothing or complains; each of those was meant to.
+
+| A test that could pass for nothing | Now |
+|---|---|
+| The bad-input tests wrote the protocol's version as 1. When it became 2, two of them failed, and the others went on passing: their requests were refused for the version and never decoded | They ask the node. A request that is cut short must get no answer to its call, and a caller who claims root must be welcomed and then refused |
+| "A detached job outlives its client" attached again within the second that any job is given | It waits two |
+| The test of replay compared two checksums, so a simulator that crashed at once passed | Both runs must succeed |
+| A scenario's line could end in words that nothing read, and an `after` could name a message that never came | Both are errors. No scenario had either |
+| The check of the streams' rare branches passed if it found none | It must find some |
+| Five tests skipped themselves for want of a tool, which ctest shows as a pass | They fail |
+
+One plant no longer matched its code, which stops `make plants`; nothing in `make test` notices that. Two tests of real programs stopped their client before it had
+answered the first write, and one of them failed for it on a busy machine. `make bench BENCH=--quick` overwrote the recorded figures.
+
+| Repeated, or written by hand | Copies | Now |
+|---|---|---|
+| A loop over seeds, with two sets of variables | 4 | `tests/support/seeds.h` |
+| Choosing a node; running until a violation; moving some process | 7, 3, 2 | `Cluster` and `Testbed`. Thirty traces were the same before and after |
+| A pseudo-terminal for tests | 2 | The harness's |
+| Taking choices from a fuzzer's bytes | 1 | `FuzzedDataProvider` |
+
+A search of the whole tree for repeated runs gave 33 pairs. One was logic, the loop over seeds; those in `src/` are declarations and tables.
+The longest file had 330 lines. Left as they are: `tests/faults` repeats constants and the shot's arithmetic, since it must not trust the code that it judges; it runs
+`bench/shot.sh`, and `bench/native` uses the tests' harness. A campaign in which a check had no case says so, but passes.
+
+## A newcomer again, and the package under systemd
+
+In a tree made by `debootstrap --variant=minbase`, with `make` and `git`, at 4ee635d: `make demo` worked, in 5 and 6 minutes on a busy machine, and `make test` passed
+91 tests of 92. The page's test needed `/etc/hosts`, which that tree lacks. It now looks no name up, and passes there. The README's script did what it says. The others did not:
+
+- `pip install` is refused by Debian's Python. The instructions now name the package and a virtual environment.
+- The Python example ran a script that was not there, and the render example happened to kill the script's own node.
+- The manual pages ran their examples together on one line, and had none of the options of `vp cluster`.
+
+Five containers under `systemd-nspawn`, each with systemd 252 and a network of its own, then followed [operations.md](../docs/operations.md): install, a user's job with real
+programs, drain, upgrade (to the same build), restart, power off and boot, add a node, replace an etcd member, SIGKILL to a daemon, replace all the coordinators, change the secret, remove.
+Jobs ran through all but the last three steps, and lost a process only to the SIGKILL. A restart with shells to move took 0.4 s.
+
+| Found | Now |
+|---|---|
+| Debian resolves a machine's own name to 127.0.1.1, so a plan made on one of its machines gave that address to all the others | `plan` refuses, and says why |
+| If its address was not there yet, as may happen at boot, systemd gave `vpd` up within seconds and for good | It tries each second for ever. With the address 14 s late, it joined |
+| With the service stopped, `vp` advised `vp cluster up`, with a final status | It names the service, with status 75 |
+| The guide did not say how to pass `--replace-coordinators` to a service | It does |
+
+These containers could make no time namespace, and they shared one clock under different boot IDs. So a real program's move was at times refused, because its clock might have run
+backward by the error of our estimate. One `vp drain` failed for that, and two stops took 11 and 15 s, probably in trying again. That is documented, and not mended.

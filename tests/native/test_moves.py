@@ -1,5 +1,6 @@
 """A real program that is moved does what it would have done anyway."""
 import itertools
+import os
 import signal
 import subprocess
 
@@ -165,7 +166,7 @@ print("ok" if hashlib.md5(heap).digest() == before else "changed")""")
             "a lock on .*/locked": "open('locked', 'w'); fcntl.flock(held, fcntl.LOCK_EX)",
             "the device /dev/ptmx": "os.openpty()",
             "eventpoll": "select.epoll()",
-            **({"its user or group": f"os.setgid({NOBODY})"} if IS_ROOT else {}),
+            **({"its user or group": f"os.setgid({NOBODY})"} if os.geteuid() == 0 else {}),
         }.items():
             with self.subTest(reason):
                 client = self.launch(PYTHON, "-uc", "import fcntl, mmap, os, select, socket, sys\n"
