@@ -61,6 +61,8 @@ struct SignalInfo {
   Uid uid{};
   std::optional<Status> child;         // For a SIGCHLD that a child caused.
   std::optional<std::uint64_t> value;  // From sigqueue.
+  // For SIGSTOP: the sender's node, if a child of the sender's anchored the target's group.
+  Incarnation anchored_from;
 };
 
 // Resources used by a process and the children it has waited for.

@@ -10,9 +10,11 @@ constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of
 
 }  // namespace
 
-void Stops::begin(Resident& process, int signal) {
+void Stops::begin(Resident& process, int signal, Incarnation anchored_from) {
   if (process.pv.stopped_by != 0 || process.dying) return;
-  if (std::exchange(change_of(process).unconditional, signal == SIGSTOP)) return;
+  Change& change = change_of(process);
+  if (anchored_from.node != no_node) change.anchored_from = anchored_from;
+  if (std::exchange(change.unconditional, signal == SIGSTOP)) return;
   process.asking_to_stop = true;
   process.wake();
   core_.orphaned_groups.update_claims(process);
@@ -41,10 +43,17 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
     if (orphaned) RARE("terminal stop of an orphaned group is discarded");
     if (!orphaned) pv.stopped_by = info->signal;
   }
-  pv.owed_hang_up = pv.stopped_by != 0 && !orphaned;
+  // A sender that has orphaned the group by dying with its node sent the signal first.
+  const Incarnation from = stop->second.anchored_from;
+  const bool is_overdue = orphaned && from.node != no_node && !core_.roster.is_alive(from);
+  pv.owed_hang_up = pv.stopped_by != 0 && (!orphaned || is_overdue);
   process->asking_to_stop = false;
   process->wake();
   core_.orphaned_groups.update_claims(*process);
+  if (is_overdue) {
+    RARE("a failure orphans a group as it is being stopped");
+    core_.orphaned_groups.ask(group, [](bool) {});
+  }
   if (pv.stopped_by != 0) {
     ++pv.changes;
     core_.parents.report(*process);
@@ -82,6 +91,7 @@ void Stops::drop_question(Pid pid) {
   Change& change = changes_.at(pid);
   change.question = 0;
   change.unconditional = false;
+  change.anchored_from = {};
   end_if_done(pid);
 }
 

@@ -17,7 +17,7 @@ class Stops {
   explicit Stops(Core& core) : core_(core) {}
 
   // With SIGSTOP, or with a terminal stop, which stays in its queue meanwhile.
-  void begin(Resident& process, int signal);
+  void begin(Resident& process, int signal, Incarnation anchored_from = {});
   void resume(Resident& process);
 
   // A change is under way until a stop has been decided, or the parent has heard that one is over.
@@ -31,7 +31,8 @@ class Stops {
   struct Change {
     std::uint64_t question = 0;  // The one whose answer counts, if a stop is being decided.
     bool unconditional = false;
-    Pgid group;  // As the stop began: a setpgid or setsid may be under way.
+    Incarnation anchored_from;  // As in SignalInfo.
+    Pgid group;                 // As the stop began: a setpgid or setsid may be under way.
     Sid session;
     unsigned reports = 0;  // Unacknowledged, that it has been continued.
     std::vector<std::function<void()>> waiters;
