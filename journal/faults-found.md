@@ -91,6 +91,37 @@ stops with a panic, and `vp cluster up` says to wipe it. With the leader down as
 
 *Why the simulator missed it:* its store is a map that never forgets.
 
+## What other workloads found
+
+The campaigns kept passing ([with new seeds too](promise-check.md#new-seeds)), so we changed the load instead of the seed: 25 short scripts with known output,
+run side by side under moves, stops, crashes, and drains followed by a kill; and one-line scripts compared with bash. Each test below failed before its fix.
+
+**A drain that returned 0 too soon.** One job of 1,028 lost a child on 24 machines with 0.5% packet loss, where only drained nodes were killed. A drain waited for every
+node to *know* of it, and then 150 ms for stragglers; but a child placed just before can be on the wire for longer, as one TCP resend takes 200 ms. We inferred that
+from the code, and the simulator then showed it. A view now settles only when what was sent to a draining node has landed, and such a node adopts no stream. Tests:
+`Drain.*` in `tests/streams`. *Why the simulator missed it:* it drained nodes and crashed nodes, but never asked whether a crash after a *complete* drain was harmless.
+
+**A group left stopped for ever.** 11 of some 65,000 jobs that stop and continue their children never ended, under crashes. The shell's node died inside its `kill -STOP`. The
+stop was then decided after the verdict, in a group that was already orphaned, and so was owed no hang-up. But a signal comes before its sender's death. A stop now
+names the sender's node if the sender anchors the group, and is owed the hang-up if that node has died. With a first form of this fix, none of some 72,000 hung. Test: the scenario
+`stopper-dies`. *Why the simulator missed it:* its model dates a stop from its arrival, and owes nothing for a kill that never returned. Still open: a sender that is
+killed by a *signal* inside that call, or that names several PIDs at once, or is not the parent of an anchor.
+
+**A writer that never ended.** In `while :; do echo y; done | head`, with the pipe's home lost, `echo` got `EIO` for ever. Such writers count on SIGPIPE, and now get it.
+Test: `Failures.AWriterGetsSigpipeWhenTheHomeOfItsPipeDies`. *Why the simulator missed it:* all its writers checked each status.
+
+**Locks that locked nothing.** `flock 9` on a file opened on another node locked the pipe that stands in for it, and succeeded. The file's home now takes the lock, a waiter asks
+again every 10 ms, and record locks, which a home cannot hold for a process, give `ENOLCK`. A drain also reopened a locked file elsewhere, without its lock; it now
+names it. Tests: e2e `streams`. The simulator has no real programs.
+
+**Input that was read and thrown away.** `{ vp run -c 'read x'; cat; } <file` printed nothing more, since the client read 64 KiB for one line, or for a poll. Only a terminal
+is read ahead now. Test: e2e `run`. *Why the simulator missed it:* it never looked at what a job had left of its input.
+
+**SIGTERM in spite of `trap '' INT`,** for a real bash's `&` commands, because bash ignores SIGINT once more in the child. Test: `native/test_hosting.py`.
+
+One client, early on, hung for 80 s while `vp jobs` and `vp ps` showed nothing of its job. It ran the script that stops its children, on the code before
+[orphaned groups were reworked](orphaned-groups.md). We did not see that again, and cannot explain it.
+
 ## Where the checker was wrong
 
 One worker in twenty says "up" and then exits. If Ctrl-C comes between the two it rightly dies of SIGTERM, and the first checker called that a wrong

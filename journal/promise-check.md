@@ -69,3 +69,16 @@ The 1,000 nodes ran as documented, with no larger share of the processors, since
 and its load average went from 17 to 192. On the real machines the full disk was seen to kill its etcd member, as had been supposed of the 12.9 s.
 
 `make faults-silent-origin` (59d2eb8, load 37) took at worst 0.31 s for a process and 0.35 s for a group. The soak was not part of this repeat.
+
+## New seeds
+
+| Code | Where | Result |
+|---|---|---|
+| 4ee635d to bdfc315 | 83 local campaigns of 10 to 100 nodes, 9,700 faults, both transports; most on 8-core machines beside other load | Nothing broken |
+| Just after 4ee635d | 24 machines, a new schedule, 79 faults | Nothing broken; worst crash report 4.3 s |
+| bdfc315 | 24 machines, another schedule, 60 faults | **`crashes_are_reported_in_time` failed;** the other checks held |
+
+That schedule cut off three machines that held two members of etcd and one coordinator. Their 15 nodes could commit a view and the other 105 could not, so
+after 14 s the 15 declared the 105 dead. The canaries' parent was among them, and a campaign needs it to be spared: nobody was left to report. Every status was true,
+and it is as designed, but the documents had not said that the side with etcd wins however small it is. They do now. The run counts as void, and was not repeated.
+[Other workloads](faults-found.md#what-other-workloads-found) found six wrong answers in the same hour.
