@@ -9,7 +9,9 @@ target_compile_definitions(vp PRIVATE VPROC_VERSION="${PROJECT_VERSION}")
 # Whoever runs vp waits while each shared library is loaded, and again while it is unmapped. Only the C library
 # and OpenSSL are worth that, for their security updates. journal/fixed-tail.md has the figures.
 target_link_libraries(vp PRIVATE libedit.a libncurses.a libtinfo.a libbsd.a libmd.a libnghttp2.a)
-target_link_options(vp PRIVATE -static-libstdc++ -static-libgcc LINKER:--as-needed,--gc-sections)
+if(NOT VPROC_SANITIZE)  # The sanitizers intercept calls to the shared libstdc++.
+  target_link_options(vp PRIVATE -static-libstdc++ -static-libgcc LINKER:--as-needed,--gc-sections)
+endif()
 
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS watch/page.html)
 file(READ watch/page.html web_page)
