@@ -38,7 +38,7 @@ grown from about 2.5 MiB to about 3.2. The other four had grown to between 5.2 a
 In a second soak they reached 10 MiB within four minutes, so this looks like a high-water mark and not a leak: a coordinator reads all 1,000 job records again in
 each view, and nothing trims its heap afterwards. **That guess was wrong, or not enough.** At `1adccce`, which trims after any burst, a third soak (seed 11, worst report
 7.0 s) held every other check, and the three coordinators still went from 2.3-3.0 to 9.3-9.7 MiB. The other seven passed. All three soaks ended at about the same size,
-so it seemed bounded. [A profile found the cause](coordinator-memory.md).
+so it seemed bounded. [A profile found the cause](coordinator-memory.md), and the soak now passes.
 
 The core also remembers signals for ten minutes, so that repeats are harmless: 3 million entries at the end of the run on 1,000 nodes. On a small cluster
 that was left alone for eleven minutes, 1,339 entries fell to 168, which is four for each listed job.
