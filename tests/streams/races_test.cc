@@ -94,6 +94,17 @@ TEST_F(Races, ADeadNodeCountsAsAWriterUntilTheOneItSentAwayIsKnown) {
   EXPECT_EQ(ask(2, in, Read{9})->task.stage, Task::Stage::done);
 }
 
+TEST_F(Races, ADamagedImageMayNameAnEndThatIsYetToBeMade) {
+  Reference next = static_cast<Holding&>(*node(2).descriptions.make_pipe().second).reference;
+  ++next.end.stream.serial;
+  Stream impostor = node(2).holdings.share(next);
+  const auto [in, out] = node(2).descriptions.make_pipe();
+  ASSERT_EQ(static_cast<Holding&>(*out).reference.end, next.end);
+  impostor.reset();
+  ask(2, out, Write{"data"});
+  EXPECT_EQ(ask(2, in, Read{9})->result.data, "data");
+}
+
 TEST_F(Races, ASilentHomeHoldsUpOnlyTheArrivalsThatUseIt) {
   const auto [silent, unused] = node(1).descriptions.make_pipe();
   const auto [sound, spare] = node(2).descriptions.make_pipe();
