@@ -101,8 +101,7 @@ TEST_F(Races, ADamagedImageMayNameAnEndThatIsYetToBeMade) {
   const auto [in, out] = node(2).descriptions.make_pipe();
   ASSERT_EQ(static_cast<Holding&>(*out).reference.end, next.end);
   impostor.reset();
-  ask(2, out, Write{"data"});
-  EXPECT_EQ(ask(2, in, Read{9})->result.data, "data");
+  EXPECT_EQ(ask(2, in, Read{9})->task.stage, Task::Stage::blocked) << "the true end is still open";
 }
 
 TEST_F(Races, ASilentHomeHoldsUpOnlyTheArrivalsThatUseIt) {
