@@ -22,13 +22,13 @@ std::optional<Duration> time_left(Syscall& call, Duration length) {
   return std::nullopt;
 }
 
-// The same, for a call that takes a timespec. True if it has been given what is left instead.
-bool shorten_timeout(Syscall& call, int index) {
+// The same, for a call that takes a timespec. It is given what is left instead.
+void shorten_timeout(Syscall& call, int index) {
   const timespec length = call.tracee.load<timespec>(call.arg(index)).value_or(timespec{});
   const auto left = time_left(call, std::clamp<std::int64_t>(length.tv_sec, 0, longest_sleep_s) * 1s +
                                         std::clamp<Duration>(length.tv_nsec * 1ns, 0s, 1s));
-  if (left) call.rewritten.set_arg(index, call.stash(timespec{*left / 1s, (*left % 1s).count()}));
-  return left.has_value();
+  if (left && call.arg(index) != 0)
+    call.rewritten.set_arg(index, call.stash(timespec{*left / 1s, (*left % 1s).count()}));
 }
 
 // Has an interrupted call made again, with the same deadline.
@@ -125,13 +125,15 @@ void watch_all(const Syscall& call, Watches& watches) {
 
 }  // namespace
 
+// We wait for its end so that the sleeper stays in hand, and a fatal signal need not wake it twice.
 Task sleep(Syscall& call) {
-  if (shorten_timeout(call, call.number() == SYS_nanosleep ? 0 : 2)) co_await call.run();
+  shorten_timeout(call, call.number() == SYS_nanosleep ? 0 : 2);
+  co_await call.run();
 }
 
 Task sigtimedwait(Syscall& call) {
   call.thread.awaited_signals = call.tracee.load<SignalMask>(call.arg(0)).value_or(0);
-  call.arg(2) != 0 ? void(shorten_timeout(call, 2)) : void(call.thread.progress.resumes_before = 0);
+  shorten_timeout(call, 2);
   co_await call.run();
   call.thread.awaited_signals = 0;
   if (call.result() == -EINTR) resume_unless_handled(call);

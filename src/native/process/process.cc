@@ -89,6 +89,7 @@ void Process::advance() {
     placing_ = false;
   }
   signals_.deliver();
+  if (is_killed_) return;
   for (std::size_t i = 0; i < threads_.size(); ++i) threads_[i]->advance();  // A clone adds to them.
   signals_.deliver();
 }
@@ -119,6 +120,12 @@ void Process::stop_by(int signal) {
   self_->raise({.signal = static_cast<std::uint8_t>(signal), .uid = self_->job().uid});
 }
 
+void Process::kill_by(int signal) {
+  is_killed_ = true;
+  kill_real();
+  self_->exit(Status::killed(signal));
+}
+
 bool Process::finish() {
   if (is_running()) {
     kill_real();
@@ -143,7 +150,7 @@ Pproc::Freeze Process::freeze(NodeId to) {
   if (!freezing_) {
     advance();
     // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
-    if (departure_ || lineage.borrows_memory) return {not_yet};
+    if (departure_ || lineage.borrows_memory || is_killed_) return {not_yet};
     freezing_ = true;
     hold_threads();
   }

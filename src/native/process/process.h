@@ -87,6 +87,8 @@ class Process final : public Pproc {
   void on_executed();
   void set_child_handling(const ChildHandling& handling);
   void stop_by(int signal);
+  // Ends it as `signal` would, but saves it a stop.
+  void kill_by(int signal);
 
   // The core takes one call at a time from a process, and calls on a terminal make some of their own.
   using Reply = std::shared_ptr<std::optional<Vproc::CallResult>>;
@@ -113,6 +115,7 @@ class Process final : public Pproc {
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;
   Instant last_advance_;
+  bool is_killed_ = false;
   bool stopped_ = false;
   bool freezing_ = false;
   bool placing_ = false;  // Has executed a program, which has not begun, and has asked to move.

@@ -9,6 +9,9 @@ namespace {
 
 constexpr int packed_mark = 0x7670;  // In the upper half of si_errno, above the true si_code.
 constexpr SignalMask stop_signals = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of(SIGTTOU);
+constexpr SignalMask core_signals = bit_of(SIGQUIT) | bit_of(SIGILL) | bit_of(SIGTRAP) | bit_of(SIGABRT) |
+                                    bit_of(SIGBUS) | bit_of(SIGFPE) | bit_of(SIGSEGV) | bit_of(SIGXCPU) |
+                                    bit_of(SIGXFSZ) | bit_of(SIGSYS);
 
 // A handler may leave by longjmp, or wait for another signal, and neither shows.
 constexpr Duration asleep_outside_handler = 20ms;
@@ -78,6 +81,7 @@ void SignalGate::deliver() {
       const Duration waited = process_.services().node.timers().now() - since_;
       return process_.wake_within(std::clamp<Duration>(waited / 2, 1ms, longest_poll));
     }
+    if (is_surely_fatal(next->signal, status)) return process_.kill_by(next->signal);
     send(*next, status);
   }
 }
@@ -140,6 +144,13 @@ bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
   if (age < (has_left ? asleep_outside_handler : longest_handler)) return true;
   state_.depth = 0;
   return false;
+}
+
+// What /proc said still holds only if no thread can run the program's code without our leave.
+bool SignalGate::is_surely_fatal(int signal, const procfs::ThreadStatus& status) const {
+  return default_action(signal) == DefaultAction::terminate &&
+         ((status.blocked | status.ignored | status.caught | core_signals) & bit_of(signal)) == 0 &&
+         std::ranges::all_of(process_.threads(), &Thread::is_in_hand);
 }
 
 void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status) {

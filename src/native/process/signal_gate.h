@@ -59,6 +59,7 @@ class SignalGate {
   Duration count_wait(const procfs::ThreadStatus& status);
   void restart_wait();
   bool must_wait(const procfs::ThreadStatus& status);
+  bool is_surely_fatal(int signal, const procfs::ThreadStatus& status) const;
   void send(const SignalInfo& info, const procfs::ThreadStatus& status);
   void unpack(siginfo_t& info) const;
   void stop_by_default(int signal);

@@ -25,6 +25,8 @@ class Thread {
   void advance();
   void hold() const;
   bool is_parked() const { return parked_; }
+  // It is stopped, or is in a call that stops when it returns.
+  bool is_in_hand() const { return parked_ || unhandled_ || call_; }
   // For a thread that a task has left stopped.
   void mark_parked() { parked_ = true; }
   // After an exec, which may have been made by another thread in this one's place.

@@ -31,6 +31,8 @@ class Rules {
   Rules() {
     // The calls of other ABIs have other numbers, and would pass unseen.
     seccomp_attr_set(rules_.get(), SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_ERRNO(ENOSYS));
+    // A tree, not a list: whenever a filter is loaded, the kernel runs it once for every call that exists.
+    seccomp_attr_set(rules_.get(), SCMP_FLTATR_CTL_OPTIMIZE, 2);
   }
 
   void trap(std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
