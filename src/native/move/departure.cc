@@ -35,6 +35,25 @@ void add_flushes(CallTable& table, const DescriptorImage& descriptors, int spare
   }
 }
 
+// What only a thread itself can find out.
+class ThreadQuestions {
+ public:
+  explicit ThreadQuestions(CallTable& table)
+      : stack_(table.put(stack_t{})), cleared_(table.put(Address{})), used_(table.put(rusage{})) {
+    table.add("sigaltstack", SYS_sigaltstack, 0, stack_);
+    table.add("this kernel cannot save threads", SYS_prctl, PR_GET_TID_ADDRESS, cleared_);
+    table.add("getrusage", SYS_getrusage, RUSAGE_THREAD, used_);
+  }
+  void note(const CallTable& table, ThreadImage& image) const {
+    image.signal_stack = {table.get<stack_t>(stack_)};
+    image.cleared_at_exit = table.get<Address>(cleared_);
+    image.used.add(usage_in(table.get<rusage>(used_)));
+  }
+
+ private:
+  Address stack_, cleared_, used_;
+};
+
 Clocks read_clocks(pid_t pid) {
   return {read_clock(CLOCK_REALTIME), read_clock(CLOCK_MONOTONIC), procfs::clock_offset(procfs::self),
           procfs::clock_offset(pid)};
@@ -96,7 +115,7 @@ Task Departure::capture_state(Snapshot& snapshot) {
   std::exception_ptr failure;
   try {
     co_await injector.map_scratch(leader_, 0);
-    co_await ask_threads(injector, snapshot);
+    co_await ask_other_threads(injector, snapshot);
     co_await ask_process(injector, snapshot);
   } catch (const Refusal&) {
     failure = std::current_exception();
@@ -118,23 +137,19 @@ Task Departure::capture_state(Snapshot& snapshot) {
   snapshot.page_offer = offer_.emplace(process_.services().pages, to_, std::move(pages)).number();
 }
 
-Task Departure::ask_threads(Injector& injector, Snapshot& snapshot) {
-  for (std::size_t i = 0; i < snapshot.threads.size(); ++i) {
+Task Departure::ask_other_threads(Injector& injector, Snapshot& snapshot) {
+  for (std::size_t i = 1; i < snapshot.threads.size(); ++i) {
     CallTable table = injector.new_table();
-    const Address stack = table.put(stack_t{}), cleared = table.put(Address{}), used = table.put(rusage{});
-    table.add("getrusage", SYS_getrusage, RUSAGE_THREAD, used);
-    table.add("sigaltstack", SYS_sigaltstack, 0, stack);
-    table.add("this kernel cannot save threads", SYS_prctl, PR_GET_TID_ADDRESS, cleared);
+    const ThreadQuestions questions(table);
     co_await injector.run(process_.threads()[i]->tracee, table);
-    snapshot.threads[i].signal_stack = {table.get<stack_t>(stack)};
-    snapshot.threads[i].cleared_at_exit = table.get<Address>(cleared);
-    snapshot.threads[i].used.add(usage_in(table.get<rusage>(used)));
+    questions.note(table, snapshot.threads[i]);
   }
 }
 
 // For what only the process itself can find out. It also looks at the files, since that may block.
 Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   CallTable table = injector.new_table();
+  const ThreadQuestions questions(table);
   add_flushes(table, blueprint_.descriptors, procfs::lowest_free_descriptor(leader_.tid()));
   const std::map<std::string, Address> files = add_file_checks(table, snapshot.mappings);
   const Address actions = table.put(snapshot.actions), used = table.put(rusage{});
@@ -151,6 +166,7 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   }
   co_await injector.run(leader_, table);
 
+  questions.note(table, snapshot.threads.front());
   for (const auto& [path, at] : files) snapshot.mapped_files[path] = version_in(table, at);
   snapshot.actions = table.get<decltype(snapshot.actions)>(actions);
   snapshot.timers = table.get<decltype(snapshot.timers)>(timers);

@@ -21,7 +21,7 @@ class Departure {
  private:
   Task capture(bool has_just_executed);
   Task capture_state(Snapshot& snapshot);
-  Task ask_threads(Injector& injector, Snapshot& snapshot);
+  Task ask_other_threads(Injector& injector, Snapshot& snapshot);
   Task ask_process(Injector& injector, Snapshot& snapshot);
   Task find_own_pages(Snapshot& snapshot);
 

@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -78,9 +79,10 @@ class Restoration {
       co_await injector_.run(tracee, table);
     }
     co_await injector_.unmap_scratch(leader_);
-    co_await Injector::park(leader_);
-    for (std::size_t i = 0; i < snapshot_.threads.size(); ++i)
+    for (std::size_t i = 0; i < snapshot_.threads.size(); ++i) {
+      co_await Injector::park(process_.threads()[i]->tracee);
       set_registers(*process_.threads()[i], snapshot_.threads[i]);
+    }
     process_.signals().carry_on(snapshot_.gate);
   }
 
@@ -151,6 +153,8 @@ class Restoration {
     table.add("sigaltstack", SYS_sigaltstack, table.put(stack), 0);
     table.add("naming a thread", SYS_prctl, PR_SET_NAME, table.put_bytes(image.name));
     table.add("set_tid_address", SYS_set_tid_address, image.cleared_at_exit);
+    table.add("setpriority", SYS_setpriority, PRIO_PROCESS, 0,
+              std::max(blueprint_.setting.niceness, getpriority(PRIO_PROCESS, 0)));
     if (image.robust_list.start != 0)
       table.add("set_robust_list", SYS_set_robust_list, image.robust_list.start, image.robust_list.size);
     if (image.rseq.start != 0)

@@ -68,8 +68,9 @@ Task Startup::bring_up() {
 void Startup::spawn() {
   Services& services = process_.services();
   const Vproc& self = process_.self();
-  SpawnRequest request{.setting = blueprint_->setting};
-  if (services.options.fenced) request.setting.niceness = std::max(request.setting.niceness, fenced_niceness);
+  Setting& setting = blueprint_->setting;
+  if (services.options.fenced) setting.niceness = std::max(setting.niceness, fenced_niceness);
+  SpawnRequest request{.setting = setting};
   if (blueprint_->stage == Blueprint::Stage::unstarted) {
     request.setting.ignored = ignored_by(self);
     request.setting.blocked = self.blocked();
@@ -77,6 +78,8 @@ void Startup::spawn() {
   }
   if (const auto& snapshot = blueprint_->snapshot) {
     Platform::here().require_all_of(snapshot->platform);
+    request.setting.niceness = 0;  // Until it has been restored, for the original is frozen meanwhile.
+    request.is_hurried = true;
     request.clock_lead = clock_lead_for(*snapshot);
     const auto is_in_write = [](const ThreadImage& thread) { return thread.progress.written != 0; };
     if (std::ranges::any_of(snapshot->threads, is_in_write)) request.traps.level = TrapLevel::streams;

@@ -60,6 +60,7 @@ void Process::run() {
   if (startup_ && !take_over_from_startup()) return;
   if (end_) return self_->exit(end_->status);
   advance();
+  hurry(false);
   if (traits.is_vsh && !stopped_ && !departure_ && can_ask()) {
     traits.is_vsh = false;
     if (!become_shell(*this)) self_->wake();
@@ -104,12 +105,19 @@ bool Process::is_busy() const {
 
 void Process::stop() {
   stopped_ = true;
+  hurry(false);
   hold_threads();
 }
 
 void Process::hold_threads() {
   if (startup_) return;
   for (const auto& thread : threads_) thread->hold();
+}
+
+void Process::hurry(bool hurried) {
+  if (hurried == haste_.has_value()) return;
+  hurried ? void(haste_.emplace()) : haste_.reset();
+  for (const auto& thread : threads_) set_hurried(thread->tracee.tid(), hurried);
 }
 
 // The core knows whether the group is orphaned, and tells the parent. `run` follows when it is over.
@@ -152,6 +160,7 @@ Pproc::Freeze Process::freeze(NodeId to) {
     // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
     if (departure_ || lineage.borrows_memory || is_killed_) return {not_yet};
     freezing_ = true;
+    hurry(!placing_);
     hold_threads();
   }
   if (!departure_) {
@@ -183,11 +192,13 @@ void Process::save(Writer& image, NodeId /*to*/) {
 
 void Process::thaw() {
   freezing_ = false;
+  hurry(false);
   signals_.carry_on(signals_.state());
 }
 
 Pproc::Freeze Process::prepare() {
   if (startup_->blueprint().stage == Blueprint::Stage::unstarted) return {};
+  hurry(startup_->blueprint().snapshot.has_value());
   startup_->begin();
   if (!startup_->is_done()) return {not_yet};
   return startup_->failure().empty() ? Freeze{} : Freeze{Freeze::State::refused, startup_->failure()};

@@ -9,6 +9,7 @@
 #include "native/process/signal_gate.h"
 #include "native/process/thread.h"
 #include "native/trace/filter.h"
+#include "native/trace/haste.h"
 #include "vproc/pproc.h"
 
 namespace vproc::native {
@@ -100,6 +101,7 @@ class Process final : public Pproc {
   void advance();
   bool take_over_from_startup();
   void hold_threads();
+  void hurry(bool hurried);
   Freeze await_parking();
   void retire(Thread& thread);
   void kill_real() const;
@@ -111,6 +113,7 @@ class Process final : public Pproc {
   std::vector<std::unique_ptr<Thread>> threads_;
   std::unique_ptr<Startup> startup_;
   std::unique_ptr<Departure> departure_;
+  std::optional<Haste> haste_;  // While it is frozen for a move, at either end.
   Reply awaited_reply_;
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;

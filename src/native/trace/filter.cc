@@ -25,6 +25,7 @@ constexpr scmp_arg_cmp int_is(unsigned arg, std::uint32_t value) {
 }
 constexpr scmp_arg_cmp is_set(unsigned arg) { return {arg, SCMP_CMP_NE, 0, 0}; }
 constexpr scmp_arg_cmp is_negative(unsigned arg) { return {arg, SCMP_CMP_MASKED_EQ, 1U << 31, 1U << 31}; }
+constexpr scmp_arg_cmp has_no_pass{5, SCMP_CMP_NE, free_pass, 0};
 
 class Rules {
  public:
@@ -67,37 +68,15 @@ class Rules {
 };
 
 void trap_processes(Rules& rules) {
-  rules.trap({SYS_getpid,
-              SYS_getppid,
-              SYS_gettid,
-              SYS_set_tid_address,
-              SYS_getpgrp,
-              SYS_getpgid,
-              SYS_setpgid,
-              SYS_getsid,
-              SYS_setsid,
-              SYS_fork,
-              SYS_vfork,
-              SYS_clone,
-              SYS_wait4,
-              SYS_waitid,
-              SYS_getrusage,
-              SYS_times,
-              SYS_kill,
-              SYS_tkill,
-              SYS_tgkill,
-              SYS_rt_sigqueueinfo,
-              SYS_rt_tgsigqueueinfo,
-              SYS_rt_sigreturn,
-              SYS_rt_sigtimedwait,
-              SYS_getpriority,
-              SYS_setpriority,
-              SYS_ioprio_get,
-              SYS_ioprio_set,
-              SYS_nanosleep,
-              SYS_alarm,
-              SYS_setitimer,
-              SYS_timer_create});
+  rules.trap(
+      {SYS_getpid,          SYS_getppid,     SYS_gettid,     SYS_getpgrp,    SYS_getpgid,   SYS_setpgid,
+       SYS_getsid,          SYS_setsid,      SYS_fork,       SYS_vfork,      SYS_clone,     SYS_wait4,
+       SYS_waitid,          SYS_times,       SYS_kill,       SYS_tkill,      SYS_tgkill,    SYS_rt_sigreturn,
+       SYS_rt_sigtimedwait, SYS_getpriority, SYS_ioprio_get, SYS_ioprio_set, SYS_nanosleep, SYS_alarm,
+       SYS_timer_create});
+  rules.trap({SYS_set_tid_address, SYS_getrusage, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_setpriority,
+              SYS_setitimer},
+             {has_no_pass});
   rules.trap({SYS_sched_setparam, SYS_sched_getparam, SYS_sched_setscheduler, SYS_sched_getscheduler,
               SYS_sched_rr_get_interval, SYS_sched_setaffinity, SYS_sched_getaffinity, SYS_sched_setattr,
               SYS_sched_getattr, SYS_prlimit64, SYS_get_robust_list, SYS_migrate_pages, SYS_move_pages,
@@ -107,7 +86,8 @@ void trap_processes(Rules& rules) {
   rules.trap({SYS_perf_event_open}, {is_set(1)});
   rules.trap({SYS_clock_gettime, SYS_clock_getres}, {is_negative(0)});  // The CPU clock of a PID.
   rules.trap({SYS_clock_nanosleep}, {int_is(1, 0)});                    // Not until a given time.
-  for (const int signal : {SIGINT, SIGCHLD}) rules.trap({SYS_rt_sigaction}, {int_is(0, signal), is_set(1)});
+  for (const int signal : {SIGINT, SIGCHLD})
+    rules.trap({SYS_rt_sigaction}, {int_is(0, signal), is_set(1), has_no_pass});
   for (const int command : {F_SETOWN, F_SETOWN_EX, F_GETOWN, F_GETOWN_EX}) {
     rules.trap({SYS_fcntl}, {int_is(1, command)});
   }

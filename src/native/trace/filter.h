@@ -18,6 +18,9 @@ enum class TrapLevel : std::uint8_t {
   terminal,   // Opens, for the sake of /dev/tty.
 };
 
+// As the sixth argument of a call that takes fewer, it lets a call that we have injected go by untrapped.
+inline constexpr std::uint64_t free_pass = 0x7670'726f'6321'5aa5;
+
 inline constexpr std::array record_lock_commands{F_GETLK,     F_SETLK,     F_SETLKW,
                                                  F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW};
 

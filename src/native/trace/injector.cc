@@ -7,7 +7,7 @@
 
 #include <algorithm>
 
-// Runs the RemoteCalls at %rbx until one fails or is getpid. The filter traps getpid, which so ends the run;
+// Runs the RemoteCalls at %rbx until one fails or is getpgrp. The filter traps that, which so ends the run;
 // an int3 would reset the program's handler for SIGTRAP.
 asm(R"(
   .pushsection .rodata
@@ -25,7 +25,7 @@ vproc_call_loop:
   add $64, %rbx
   cmp $-4096, %rax
   jbe vproc_call_loop
-  mov $39, %eax
+  mov $111, %eax
   syscall
 vproc_call_loop_end:
   .popsection
@@ -35,7 +35,7 @@ extern "C" const char vproc_call_loop[], vproc_call_loop_end[];
 namespace vproc::native {
 namespace {
 
-static_assert(sizeof(RemoteCall) == 64 && SYS_getpid == 39, "the loop relies on these");
+static_assert(sizeof(RemoteCall) == 64 && SYS_getpgrp == 111, "the loop relies on these");
 
 bool is_error(long result) { return result < 0 && result > -4096; }
 
@@ -80,13 +80,21 @@ Task Injector::map_scratch(Tracee& tracee, Address where) {
 }
 
 Task Injector::unmap_scratch(Tracee& tracee) {
-  if (scratch_ == 0) co_return;
-  auto unmap = RemoteCall::to(SYS_munmap, std::exchange(scratch_, 0), scratch_size);
-  co_await call(tracee, unmap);
+  auto unmap = RemoteCall::to(SYS_munmap, scratch_, scratch_size);
+  if (scratch_ != 0 && tracee.last_stop().kind == Stop::Kind::trapped) {
+    Registers registers = tracee.registers();  // The call that ended a run becomes this one.
+    registers.set_call(unmap.number);
+    for (const int i : {0, 1}) registers.set_arg(i, unmap.arguments.at(i));
+    tracee.set_registers(registers);
+  } else if (scratch_ != 0) {
+    co_await call(tracee, unmap);
+  }
+  scratch_ = 0;
+  co_await park(tracee);
 }
 
 Task Injector::run(Tracee& tracee, CallTable& table) const {
-  table.add("", SYS_getpid);
+  table.add("", SYS_getpgrp);
   const Address calls_at = table.base_ + table.data_.size();
   const std::span calls(reinterpret_cast<char*>(table.calls_.data()),
                         table.calls_.size() * sizeof(RemoteCall));
@@ -103,8 +111,7 @@ Task Injector::run(Tracee& tracee, CallTable& table) const {
     tracee.resume();
     co_await tracee.next_stop();
     refuse_if_faulted(tracee);
-  } while (tracee.last_stop().kind != Stop::Kind::trapped || tracee.registers().call() != SYS_getpid);
-  co_await park(tracee);
+  } while (tracee.last_stop().kind != Stop::Kind::trapped || tracee.registers().call() != SYS_getpgrp);
 
   tracee.read(table.base_, table.data_);
   tracee.read(calls_at, calls);

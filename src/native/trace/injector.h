@@ -1,5 +1,6 @@
 // Makes a stopped tracee run system calls for us. It must have every signal blocked, and its registers are
-// not preserved. Many calls go in one table, which a small loop in a scratch mapping runs without a stop.
+// not preserved. Many calls go in one table, which a small loop in a scratch mapping runs without a stop:
+// on a busy machine, each stop may wait for a tick of the scheduler.
 #pragma once
 
 #include <array>
@@ -7,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "native/trace/filter.h"
 #include "native/trace/procfs.h"
 #include "native/trace/tracee.h"
 
@@ -19,7 +21,9 @@ struct RemoteCall {
 
   template <class... Arguments>
   static RemoteCall to(long number, Arguments... arguments) {
-    return {number, {static_cast<std::uint64_t>(arguments)...}};
+    RemoteCall call{number, {static_cast<std::uint64_t>(arguments)...}};
+    if (sizeof...(arguments) < call.arguments.size()) call.arguments.back() = free_pass;
+    return call;
   }
 };
 
@@ -70,9 +74,10 @@ class Injector {
 
   // At `where`, or anywhere if that is 0.
   Task map_scratch(Tracee& tracee, Address where);
+  // Leaves the tracee parked.
   Task unmap_scratch(Tracee& tracee);
   CallTable new_table() const { return CallTable(scratch_ + page_size); }
-  // Stops at the first call that fails, and refuses.
+  // Stops at the first call that fails, and refuses. The tracee is not left parked.
   Task run(Tracee& tracee, CallTable& table) const;
 
   // Leaves the tracee at the call's exit, or at its `cloned` stop.

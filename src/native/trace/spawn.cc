@@ -15,6 +15,7 @@
 #include <cstring>
 
 #include "base/wire.h"
+#include "native/trace/haste.h"
 #include "native/trace/procfs.h"
 
 namespace vproc::native {
@@ -89,10 +90,11 @@ class Child {
   }
 
   // Its terminal and its scheduling policy are no business of the job's.
-  static void leave_daemons_ways() {
+  void leave_daemons_ways() const {
     ioctl(RealFd::open("/dev/tty", O_RDONLY | O_NONBLOCK).get(), TIOCNOTTY);
     const sched_param no_priority{};
     sched_setscheduler(0, SCHED_OTHER, &no_priority);
+    set_hurried(0, request_.is_hurried);
   }
 
   // A time namespace, which execve enters. Its offsets count from the machine's clocks, not from ours.

@@ -41,6 +41,7 @@ struct SpawnRequest {
   Setting setting;
   std::vector<Open> opens;
   Traps traps;
+  bool is_hurried = false;
   // How far its monotonic clocks are to be ahead of the daemon's. Without the privilege for that, they may
   // still jump forward, but never back.
   Duration clock_lead{};
