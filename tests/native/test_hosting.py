@@ -45,6 +45,10 @@ for call in (lambda: os.kill(pid, 9), lambda: os.killpg({os.getpgrp()}, 0), lamb
         on_linux = subprocess.check_output(command, cwd=self.cluster.files, text=True)
         self.assertRan(self.cluster.vp("run", "--place", "random", *command), 0, on_linux)
 
+    def test_a_signal_interrupts_only_a_call_that_waits(self):
+        client = self.start("run", self.program("ticking"))
+        self.assertEqual(client.finish(), (0, "ab" * 10_000 + "ok\n"))
+
     def test_nothing_is_read_ahead(self):
         done = self.bash("/bin/true; sh -c 'read a; echo 1$a'; head -c 2; read c; echo 3$c; cat", input="a\nb\nc\nd\n")
         self.assertRan(done, 0, "1a\nb\n3c\nd\n")

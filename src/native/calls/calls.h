@@ -49,6 +49,8 @@ Task flock(Syscall& call);
 bool is_record_lock(const Syscall& call);
 Task lock_record(Syscall& call);
 Task splice(Syscall& call, std::array<int, 2> descriptor_arguments);
+// Of a thread at a signal: its call shows as interrupted, though on Linux it would not have waited.
+bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers);
 bool is_short_write(const Tracee& tracee, const Registers& registers);
 
 // terminal.cc

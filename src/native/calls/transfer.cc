@@ -1,4 +1,5 @@
 // Reads and writes on a proxy are made on its stream. Those on any other descriptor are left to the kernel.
+#include <poll.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -139,6 +140,24 @@ Task write(Syscall& call) {
   }
   if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
+}
+
+bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers) {
+  const long number = registers.call();
+  if (registers.result() != restart_if_asked) return false;
+  if (std::ranges::count(identity_questions, number) != 0 || number == SYS_lseek) return true;
+  if (std::ranges::count(stream_questions, number) == 0) return false;
+
+  const auto inode = procfs::inode_behind(tracee.tid(), registers.int_arg(0));
+  const auto proxy = inode ? process.services().proxies.find(*inode) : nullptr;
+  const std::uint32_t type = proxy   ? process.services().streams.type_of(proxy->stream())
+                             : inode ? inode->type
+                                     : S_IFREG;
+  if (type == S_IFREG || type == S_IFDIR || type == S_IFBLK) return true;
+  const RealFd copy = RealFd::borrow(process.real_pid(), registers.int_arg(0));
+  const bool reads = number == SYS_read || number == SYS_readv;
+  pollfd ready{.fd = copy.get(), .events = static_cast<short>(reads ? POLLIN : POLLOUT)};
+  return copy && ((fcntl(copy.get(), F_GETFL) & O_NONBLOCK) != 0 || ::poll(&ready, 1, 0) == 1);
 }
 
 bool is_short_write(const Tracee& tracee, const Registers& registers) {

@@ -194,8 +194,7 @@ class Capture {
 
   Stream export_description(const Held& held) {
     if (held.stream != nullptr) return held.stream;
-    const RealFd process(static_cast<int>(syscall(SYS_pidfd_open, pid_, 0)));
-    return adopt(RealFd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), held.fd(), 0))), held);
+    return adopt(RealFd::borrow(pid_, held.fd()), held);
   }
 
   // The real pipe stays the pipe, and goes on serving those who stay.

@@ -49,6 +49,8 @@ Task Startup::bring_up() {
       leader.tracee.resume();
       co_await leader.tracee.next_stop();
     }
+    if (RealFd listener = spawned_->take_listener())
+      process_.services().tracer().listen_to(std::move(listener));
     spawned_.reset();
     leader.mark_parked();
     if (!leader.tracee.load<Address>(leader.tracee.registers().rsp)) {
@@ -89,7 +91,7 @@ void Startup::spawn() {
   open_descriptors(services, self.job(), blueprint_->descriptors, blueprint_->streams, request);
   process_.traits.traps = request.traps.level;
 
-  auto spawned = Spawned::start(request, self.job(), group);
+  auto spawned = Spawned::start(std::move(request), self.job(), group);
   if (!spawned) throw Refusal(spawned.error().message);
   spawned_ = std::move(*spawned);
 }

@@ -5,6 +5,12 @@
 #include "native/process/process.h"
 
 namespace vproc::native {
+namespace {
+
+// A thread that has asked feels no signal, so one that must wait longer does so in a trapped call.
+constexpr Duration longest_question = 2ms;
+
+}  // namespace
 
 int errno_for(Error error) {
   switch (error) {
@@ -19,13 +25,14 @@ int errno_for(Error error) {
   }
 }
 
-Syscall::Syscall(Process& process, Thread& thread, const Registers& at_entry)
+Syscall::Syscall(Process& process, Thread& thread, const Registers& at_entry, bool is_asked)
     : process(process),
       thread(thread),
       tracee(thread.tracee),
       self(process.self()),
       entry(at_entry),
-      rewritten(at_entry) {}
+      rewritten(at_entry),
+      state_(is_asked ? State::asked : State::trapped) {}
 
 void Syscall::start() {
   if (state_ == State::trapped) tracee.set_registers(rewritten);
@@ -58,20 +65,27 @@ Task Syscall::ask(std::function<void()> start_call, Vproc::CallResult* reply) {
 Task Syscall::perform(Io io, bool on_terminal, IoResult& result) {
   if (!thread.io) thread.io = std::move(io);
   thread.io.forget_interrupt();
-  for (;; co_await changed()) {
+  for (const Instant began = process.services().node.timers().now();; co_await changed()) {
     if (was_interrupted()) thread.io.interrupt();
     if (auto ended =
             on_terminal ? process.poll_terminal(thread) : process.services().streams.poll(thread.io, self)) {
       result = std::move(*ended);
       co_return;
     }
-    if (thread.io.is_stalled() && process.is_freezing() && !is_running()) {
+    if (must_set_aside(began)) {
       thread.unanswered = std::move(thread.io);
       result = {.error = EINTR};
       co_return;
     }
     if (!thread.io.in_flight()) doze();
+    if (state_ == State::asked && !thread.io.holds_up()) process.wake_within(longest_question);
   }
+}
+
+bool Syscall::must_set_aside(Instant began) const {
+  if (state_ != State::asked) return thread.io.is_stalled() && process.is_freezing() && !is_running();
+  return !thread.io.holds_up() && !thread.io.awaits_core() &&
+         (process.is_held() || process.services().node.timers().now() - began >= longest_question);
 }
 
 void Syscall::on_stop(Stop::Kind kind) {
@@ -84,8 +98,8 @@ bool Syscall::conclude() {
     if (!std::exchange(was_roused_, true)) tracee.interrupt();
     return false;
   }
-  if (!result_ || keeps_registers_) return true;
-  const bool restarts = *result_ <= restart_if_asked && *result_ >= restart_where_left;
+  if (!result_ || keeps_registers_ || state_ == State::asked) return true;
+  const bool restarts = is_restart(*result_);
   Registers registers = entry;
   registers.set_result(*result_);
   if (state_ == State::trapped) {

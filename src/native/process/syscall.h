@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "base/timers.h"
 #include "native/trace/tracee.h"
 #include "streams/io.h"
 #include "vproc/vproc.h"
@@ -17,7 +18,7 @@ int errno_for(Error error);
 
 class Syscall {
  public:
-  Syscall(Process& process, Thread& thread, const Registers& at_entry);
+  Syscall(Process& process, Thread& thread, const Registers& at_entry, bool is_asked);
 
   Process& process;
   Thread& thread;
@@ -54,6 +55,7 @@ class Syscall {
   // Something may have happened: the thread has stopped, or the process was woken.
   Rendezvous::Wait changed() { return changed_.wait(); }
 
+  // Not for a call that was asked.
   // Lets the kernel run `rewritten`. It then is running until the call returns, or has cloned.
   void start();
   bool is_running() const { return state_ == State::running; }
@@ -76,13 +78,14 @@ class Syscall {
  private:
   friend class Thread;
   static constexpr Address red_zone = 128;
-  enum class State : std::uint8_t { trapped, running, cloned, returned };
+  enum class State : std::uint8_t { asked, trapped, running, cloned, returned };
 
+  bool must_set_aside(Instant began) const;
   void on_stop(Stop::Kind kind);
   // Sets the registers that the program is to go on with. False until the thread has stopped.
   bool conclude();
 
-  State state_ = State::trapped;
+  State state_;
   std::optional<long> result_;
   bool keeps_registers_ = false;
   bool has_dozed_ = false, was_roused_ = false;

@@ -29,17 +29,24 @@ Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
 void Thread::advance() {
   if (unhandled_) handle(*std::exchange(unhandled_, std::nullopt));
   if (handler_ && !handler_->is_done()) call_->changed_.notify();
-  if (handler_ && handler_->is_done() && call_->conclude()) {
-    forget_call();
-    io = {};  // One that was set aside, if another thread has closed its descriptor since.
-    process_.signals().deliver();  // A signal that the call caused arrives before the call returns.
-    resume();
-  }
+  if (handler_ && handler_->is_done() && call_->conclude()) end_call();
   if (parked_ && !process_.is_held()) {
     // Where writes are not trapped, one that was cut short stays short.
     if (progress.written != 0 && process_.traits.traps == TrapLevel::processes) abandon_progress();
     resume();
   }
+}
+
+void Thread::end_call() {
+  const std::optional<Question> question = question_;
+  const std::optional<long> result = call_->result_;
+  progress.has_waited = result == restart_if_asked;
+  forget_call();
+  io = {};                       // One that was set aside, if another thread has closed its descriptor since.
+  process_.signals().deliver();  // A signal that the call caused arrives before the call returns.
+  if (!question) return resume();
+  if (process_.is_held() || is_restart(result.value_or(0))) tracee.interrupt();
+  question->answer(result);
 }
 
 void Thread::hold() const {
@@ -49,6 +56,7 @@ void Thread::hold() const {
 void Thread::forget_call() {
   handler_.reset();
   call_.reset();
+  question_.reset();
 }
 
 void Thread::handle(const Stop& stop) {
@@ -56,7 +64,8 @@ void Thread::handle(const Stop& stop) {
   if (own_mask_ && stop.kind != Stop::Kind::executed) tracee.set_blocked(*own_mask_);
   own_mask_.reset();
   switch (stop.kind) {
-    case Stop::Kind::trapped: return on_trap();
+    case Stop::Kind::asked:
+    case Stop::Kind::trapped: return on_trap(stop);
     case Stop::Kind::signalled: return on_signal(stop.signal);
     case Stop::Kind::parked: return on_parked();
     case Stop::Kind::executed:
@@ -64,7 +73,7 @@ void Thread::handle(const Stop& stop) {
       progress = {};
       parked_ = true;
       return process_.on_executed();
-    default: return call_ ? call_->on_stop(stop.kind) : resume();
+    default: return on_boundary(stop.kind);
   }
 }
 
@@ -78,16 +87,34 @@ void Thread::complete_birth() {
   birth.reset();
 }
 
-void Thread::on_trap() {
-  call_.emplace(process_, *this, tracee.registers());
+// A call that is taken up again is caught at its entry, ahead of the filter, which might only ask about it.
+void Thread::on_boundary(Stop::Kind kind) {
+  if (call_) return call_->on_stop(kind);
+  const Registers registers = tracee.registers();
+  const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
+  is_entry ? on_trap({Stop::Kind::trapped}) : resume();
+}
+
+void Thread::on_trap(const Stop& stop) {
+  const bool is_asked = stop.kind == Stop::Kind::asked;
+  if (call_)
+    return is_asked ? stop.question.answer({}) : tracee.resume_to_call_boundary();  // We are running it.
+  if (is_asked) question_ = stop.question;
+  call_.emplace(process_, *this, is_asked ? stop.question.registers : tracee.registers(), is_asked);
   if (!process_.is_held()) io = std::move(unanswered);
   handler_.emplace(process_.is_held() ? calls::put_off(*call_) : calls::handle(*call_));
   handler_->start();
 }
 
 void Thread::on_signal(int signal) {
-  note_restartable(tracee.registers());
+  Registers registers = tracee.registers();
+  note_restartable(registers);
   const SignalGate::Fate fate = process_.signals().on_delivery(*this, signal);
+  if (fate == SignalGate::Fate::handled && !std::exchange(progress.has_waited, false) &&
+      calls::was_only_asking(process_, tracee, registers)) {
+    registers.set_result(restart_always);
+    tracee.set_registers(registers);
+  }
   if (fate == SignalGate::Fate::handled && progress.resumes_before != 0) abandon_progress();
   resume(fate == SignalGate::Fate::dropped ? 0 : signal);
 }
@@ -129,7 +156,7 @@ void Thread::resume(int signal) {
     tracee.set_blocked(~SignalMask{0});
   }
   if (process_.is_held()) tracee.interrupt();
-  tracee.resume(signal);
+  unanswered || progress.written != 0 ? tracee.resume_to_call_boundary(signal) : tracee.resume(signal);
 }
 
 }  // namespace vproc::native

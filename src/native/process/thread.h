@@ -15,6 +15,7 @@ struct CallProgress {
   std::uint64_t written = 0;              // By a write that a stop cut short.
   // Set while the thread is about to make that sleep or write again: the address after the call.
   Address resumes_before = 0;
+  bool has_waited = false;  // We have interrupted its last call ourselves, so EINTR is no accident.
 };
 
 class Thread {
@@ -39,8 +40,10 @@ class Thread {
   Usage before_moves;
   SignalMask awaited_signals = 0;  // In sigwait.
   Io io;
-  // A request to a silent client can be neither finished nor taken back. So a freeze sets it aside, and winds
-  // the thread back to the call that made it, which takes it up again. No handler may run in between.
+  // A request that is set aside while the thread is wound back to the call that made it, which is then
+  // trapped and takes it up again. No handler may run in between. That is how a call that was asked gets to
+  // sleep, and how a freeze gets past a request to a silent client, which can be neither finished nor taken
+  // back.
   Io unanswered;
 
   // A new thread has the arguments of its parent's rewritten clone, and may have been told its real ID.
@@ -53,7 +56,9 @@ class Thread {
  private:
   void handle(const Stop& stop);
   void complete_birth();
-  void on_trap();
+  void on_boundary(Stop::Kind kind);
+  void on_trap(const Stop& stop);
+  void end_call();
   void on_signal(int signal);
   void on_parked();
   void note_restartable(const Registers& registers);
@@ -64,6 +69,7 @@ class Thread {
   std::optional<Stop> unhandled_;
   bool parked_ = false;
   std::optional<SignalMask> own_mask_;  // While we block every signal, for the sake of `unanswered`.
+  std::optional<Question> question_;    // That `call_` came from.
   std::optional<Syscall> call_;
   std::optional<Task> handler_;
 };

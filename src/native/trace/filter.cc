@@ -13,6 +13,7 @@
 #include <array>
 #include <map>
 #include <memory>
+#include <span>
 
 #include "native/trace/real_fd.h"
 
@@ -29,7 +30,7 @@ constexpr scmp_arg_cmp has_no_pass{5, SCMP_CMP_NE, free_pass, 0};
 
 class Rules {
  public:
-  Rules() {
+  explicit Rules(bool has_listener) : question_(has_listener ? SCMP_ACT_NOTIFY : SCMP_ACT_TRACE(0)) {
     // The calls of other ABIs have other numbers, and would pass unseen.
     seccomp_attr_set(rules_.get(), SCMP_FLTATR_ACT_BADARCH, SCMP_ACT_ERRNO(ENOSYS));
     // A tree, not a list: whenever a filter is loaded, the kernel runs it once for every call that exists.
@@ -38,6 +39,9 @@ class Rules {
 
   void trap(std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
     add(SCMP_ACT_TRACE(0), calls, only_if);
+  }
+  void ask(std::span<const int> calls) {
+    for (const int call : calls) add(question_, {call}, {});
   }
   void deny(int error, std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
     add(SCMP_ACT_ERRNO(error), calls, only_if);
@@ -64,16 +68,17 @@ class Rules {
   }
 
   std::unique_ptr<void, decltype(&seccomp_release)> rules_{seccomp_init(SCMP_ACT_ALLOW), seccomp_release};
+  std::uint32_t question_;
   bool failed_ = false;
 };
 
 void trap_processes(Rules& rules) {
+  rules.ask(identity_questions);
   rules.trap(
-      {SYS_getpid,          SYS_getppid,     SYS_gettid,     SYS_getpgrp,    SYS_getpgid,   SYS_setpgid,
-       SYS_getsid,          SYS_setsid,      SYS_fork,       SYS_vfork,      SYS_clone,     SYS_wait4,
-       SYS_waitid,          SYS_times,       SYS_kill,       SYS_tkill,      SYS_tgkill,    SYS_rt_sigreturn,
-       SYS_rt_sigtimedwait, SYS_getpriority, SYS_ioprio_get, SYS_ioprio_set, SYS_nanosleep, SYS_alarm,
-       SYS_timer_create});
+      {SYS_getppid,    SYS_getpgrp,    SYS_getpgid,   SYS_setpgid,      SYS_getsid,          SYS_setsid,
+       SYS_fork,       SYS_vfork,      SYS_clone,     SYS_wait4,        SYS_waitid,          SYS_times,
+       SYS_kill,       SYS_tkill,      SYS_tgkill,    SYS_rt_sigreturn, SYS_rt_sigtimedwait, SYS_getpriority,
+       SYS_ioprio_get, SYS_ioprio_set, SYS_nanosleep, SYS_alarm,        SYS_timer_create});
   rules.trap({SYS_set_tid_address, SYS_getrusage, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_setpriority,
               SYS_setitimer},
              {has_no_pass});
@@ -102,9 +107,9 @@ void trap_processes(Rules& rules) {
 }
 
 void trap_streams(Rules& rules) {
-  rules.trap({SYS_read, SYS_readv, SYS_preadv2, SYS_write, SYS_writev, SYS_pwritev2, SYS_lseek, SYS_sendfile,
-              SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6,
-              SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_flock});
+  rules.ask(stream_questions);
+  rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
+              SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_flock});
   for (const int command : record_lock_commands) rules.trap({SYS_fcntl}, {int_is(1, command)});
 }
 
@@ -117,7 +122,7 @@ void trap_terminal(Rules& rules) {
 
 std::vector<sock_filter> compile(const Traps& traps) {
   const TrapLevel level = traps.level;
-  Rules rules;
+  Rules rules(traps.has_listener);
   trap_processes(rules);
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});

@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <linux/filter.h>
+#include <sys/syscall.h>
 
 #include <array>
 #include <compare>
@@ -24,9 +25,14 @@ inline constexpr std::uint64_t free_pass = 0x7670'726f'6321'5aa5;
 inline constexpr std::array record_lock_commands{F_GETLK,     F_SETLK,     F_SETLKW,
                                                  F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW};
 
+// The commonest trapped calls. With a listener they are *asked* of the daemon, and need no ptrace stop.
+inline constexpr std::array identity_questions{SYS_getpid, SYS_gettid};
+inline constexpr std::array stream_questions{SYS_read, SYS_readv, SYS_write, SYS_writev, SYS_lseek};
+
 struct Traps {
   TrapLevel level = TrapLevel::processes;
   bool cpu_clocks = false;  // For a program that has moved, whose real ones have begun again.
+  bool has_listener = false;
   auto operator<=>(const Traps&) const = default;
 };
 

@@ -3,6 +3,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <utility>
@@ -27,6 +28,11 @@ class RealFd {
   // Another open description of the same pipe, with flags of its own. Either end may be had from the other.
   static RealFd reopen(int fd, int flags) { return open(fmt::format("/proc/self/fd/{}", fd), flags); }
   static RealFd duplicate(int fd) { return RealFd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); }
+  // The same open description as another process's descriptor.
+  static RealFd borrow(pid_t pid, int fd) {
+    const RealFd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
+    return RealFd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), fd, 0)));
+  }
 
   explicit operator bool() const { return fd_ >= 0; }
   int get() const { return fd_; }

@@ -39,6 +39,36 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
   return pointers;
 }
 
+// This is no sandbox, so the program is spared the mitigation that would slow it down.
+int load_filter(const Traps& traps) {
+  constexpr unsigned listening = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+  const std::vector<sock_filter>& filter = filter_for(traps);
+  const sock_fprog program{static_cast<unsigned short>(filter.size()),
+                           const_cast<sock_filter*>(filter.data())};
+  return static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                                  SECCOMP_FILTER_FLAG_SPEC_ALLOW | (traps.has_listener ? listening : 0),
+                                  &program));
+}
+
+// One byte, and one descriptor.
+struct DescriptorMessage {
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
+  msghdr header{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+
+  void attach(int fd) {
+    const cmsghdr rights{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS};
+    std::memcpy(control, &rights, sizeof rights);
+    std::memcpy(control + CMSG_LEN(0), &fd, sizeof fd);
+  }
+  RealFd detach() const {
+    int fd = -1;
+    if (header.msg_controllen >= CMSG_LEN(sizeof fd)) std::memcpy(&fd, control + CMSG_LEN(0), sizeof fd);
+    return RealFd(fd);
+  }
+};
+
 // The forked child, up to its execve. glibc keeps malloc usable there.
 class Child {
  public:
@@ -57,9 +87,9 @@ class Child {
     number_descriptors();
     const std::vector<char*> arguments = pointers_to(setting_.arguments);
     const std::vector<char*> environment = pointers_to(setting_.environment);
-    set_limits();
     set_signals();
-    load_filter();
+    set_filter();
+    set_limits();
     execve(setting_.path.c_str(), arguments.data(), environment.data());
     give_up(last_error(""));
   }
@@ -180,20 +210,28 @@ class Child {
     syscall(SYS_rt_sigprocmask, SIG_SETMASK, &setting_.blocked, nullptr, sizeof(SignalMask));
   }
 
-  // This is no sandbox, so the program is spared the mitigation that would slow it down.
-  void load_filter() const {
-    const std::vector<sock_filter>& filter = filter_for(request_.traps);
-    const sock_fprog program{static_cast<unsigned short>(filter.size()),
-                             const_cast<sock_filter*>(filter.data())};
-    require(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0 &&
-                syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &program) == 0,
-            "real programs need seccomp filters, which this machine forbids");
+  // A process can have only one listener, and a container's runtime may have taken that.
+  void set_filter() const {
+    require(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0, "cannot give up privileges");
+    Traps traps = request_.traps;
+    if (const RealFd listener(traps.has_listener ? load_filter(traps) : -1); listener) {
+      DescriptorMessage message;
+      message.attach(listener.get());
+      return require(sendmsg(channel_, &message.header, MSG_NOSIGNAL) >= 0, "cannot pass on its listener");
+    }
+    traps.has_listener = false;
+    require(load_filter(traps) == 0, "real programs need seccomp filters, which this machine forbids");
   }
 
   const SpawnRequest& request_;
   const Setting& setting_;
   int channel_;
 };
+
+bool has_descriptors_to_spare(int lowest_free) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && std::cmp_less(lowest_free, limit.rlim_cur / 2);
+}
 
 // The child starts with every signal blocked, so that none of the daemon's handlers runs in it.
 pid_t fork_quietly() {
@@ -207,8 +245,7 @@ pid_t fork_quietly() {
 
 }  // namespace
 
-tl::expected<Spawned, SpawnError> Spawned::start(const SpawnRequest& request, const Job& job, pid_t group) {
-  filter_for(request.traps);  // Compiled here, once, and not in every child.
+tl::expected<Spawned, SpawnError> Spawned::start(SpawnRequest request, const Job& job, pid_t group) {
   int ends[2];
   if (socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends) != 0) {
     return tl::unexpected(last_error("cannot start a process"));
@@ -216,6 +253,8 @@ tl::expected<Spawned, SpawnError> Spawned::start(const SpawnRequest& request, co
   Spawned spawned;
   spawned.channel_ = RealFd(ends[0]);
   const RealFd childs_end(ends[1]);
+  request.traps.has_listener = Listener::is_supported() && has_descriptors_to_spare(ends[1]);
+  filter_for(request.traps);  // Compiled here, once, and not in every child.
   const bool own_group = group == getpgrp();
   const pid_t pid = spawned.pid_ = fork_quietly();
   if (pid < 0) return tl::unexpected(last_error("cannot start a process"));
@@ -238,9 +277,18 @@ tl::expected<Spawned, SpawnError> Spawned::start(const SpawnRequest& request, co
   return spawned;
 }
 
+RealFd Spawned::take_listener() const {
+  DescriptorMessage message;
+  if (recvmsg(channel_.get(), &message.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) <= 0) return RealFd();
+  RealFd listener = message.detach();
+  if (!listener) throw Refusal("the daemon is out of descriptors");
+  return listener;
+}
+
 std::optional<SpawnError> Spawned::failure() const {
   char report[8 << 10];
-  const ssize_t size = recv(channel_.get(), report, sizeof report, MSG_DONTWAIT);
+  ssize_t size = 1;
+  while (size == 1) size = recv(channel_.get(), report, sizeof report, MSG_DONTWAIT);  // Past its listener.
   return size > 0 ? decode<SpawnError>({report, static_cast<std::size_t>(size)}) : std::nullopt;
 }
 

@@ -55,9 +55,11 @@ struct SpawnError {
 class Spawned {
  public:
   // The child joins the real process `group`. Its next stop, apart from traps, is `executed` or `ended`.
-  static tl::expected<Spawned, SpawnError> start(const SpawnRequest& request, const Job& job, pid_t group);
+  static tl::expected<Spawned, SpawnError> start(SpawnRequest request, const Job& job, pid_t group);
 
   pid_t pid() const { return pid_; }
+  // Once it has executed the program. Invalid if its filter has no listener. Throws Refusal.
+  RealFd take_listener() const;
   // Once it has ended without executing the program. Empty if something else killed it.
   std::optional<SpawnError> failure() const;
 

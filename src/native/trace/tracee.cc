@@ -31,7 +31,9 @@ Tracee::Tracee(Tracer& tracer, pid_t tid, std::function<void(const Stop&)> on_st
 Tracee::~Tracee() { tracer_.remove(*this); }
 
 void Tracee::resume(int signal) const { ptrace(PTRACE_CONT, tid_, nullptr, static_cast<long>(signal)); }
-void Tracee::resume_to_call_boundary() const { ptrace(PTRACE_SYSCALL, tid_, nullptr, nullptr); }
+void Tracee::resume_to_call_boundary(int signal) const {
+  ptrace(PTRACE_SYSCALL, tid_, nullptr, static_cast<long>(signal));
+}
 void Tracee::interrupt() const { ptrace(PTRACE_INTERRUPT, tid_, nullptr, nullptr); }
 
 void Tracee::report(const Stop& stop) {

@@ -5,7 +5,6 @@
 #include <signal.h>
 #include <sys/resource.h>
 #include <sys/types.h>
-#include <sys/user.h>
 
 #include <cstdint>
 #include <functional>
@@ -14,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "native/trace/listener.h"
 #include "native/trace/task.h"
 #include "vproc/signal.h"
 
@@ -21,37 +21,12 @@ namespace vproc::native {
 
 class Tracer;
 
-using Address = std::uint64_t;  // In a tracee's memory.
-inline constexpr Address page_size = 4096;
-
-// What an interrupted call returns inside the kernel, which then restarts it or turns it into EINTR.
-inline constexpr long restart_if_asked = -512;        // ERESTARTSYS
-inline constexpr long restart_always = -513;          // ERESTARTNOINTR
-inline constexpr long restart_unless_handled = -514;  // ERESTARTNOHAND
-inline constexpr long restart_where_left = -516;      // ERESTART_RESTARTBLOCK
-
-struct Registers : user_regs_struct {
-  static constexpr long no_call = -1;
-  static constexpr Address call_size = 2;  // Of the `syscall` instruction.
-
-  long call() const { return static_cast<long>(orig_rax); }
-  long result() const { return static_cast<long>(rax); }
-  void set_call(long number) { orig_rax = number; }
-  void set_result(long value) { rax = value; }
-  Address arg(int index) const { return this->*arguments[index]; }
-  int int_arg(int index) const { return static_cast<int>(arg(index)); }
-  void set_arg(int index, std::uint64_t value) { this->*arguments[index] = value; }
-
- private:
-  static constexpr unsigned long long user_regs_struct::*arguments[] = {
-      &Registers::rdi, &Registers::rsi, &Registers::rdx, &Registers::r10, &Registers::r8, &Registers::r9};
-};
-
-// A wait status, decoded.
+// A wait status, decoded, or a question.
 struct Stop {
   enum class Kind : std::uint8_t {
     ended,
     trapped,  // The filter caught a call, which has not run yet.
+    asked,    // The same, but it is no ptrace stop: all that we have of the thread is its memory.
     call_boundary,
     signalled,
     parked,  // In the kernel's signal path, so a call that it was in is restarted when it resumes.
@@ -59,9 +34,10 @@ struct Stop {
     executed,
   };
   Kind kind = Kind::parked;
-  int signal = 0;  // signalled
-  Status status;   // ended
-  Usage usage;     // ended
+  int signal = 0;     // signalled
+  Status status;      // ended
+  Usage usage;        // ended
+  Question question;  // asked
 };
 
 Usage usage_in(const rusage& used);
@@ -76,7 +52,7 @@ class Tracee {
   pid_t tid() const { return tid_; }
 
   void resume(int signal = 0) const;
-  void resume_to_call_boundary() const;
+  void resume_to_call_boundary(int signal = 0) const;
   // Parks it soon, unless another stop comes first: any stop uses the request up.
   void interrupt() const;
 

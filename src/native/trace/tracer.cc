@@ -39,9 +39,15 @@ Stop decode_stop(int status, const rusage& used) {
 }  // namespace
 
 Tracer::Tracer(boost::asio::io_context& io, pid_t group, std::function<void()> on_ready)
-    : group_(group),
+    : loop_(io),
+      group_(group),
       on_ready_(std::move(on_ready)),
       children_changed_(io, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  listener_hooks_.asked = [this](pid_t tid, Question question) {
+    stops_.emplace_back(tid, Stop{.kind = Stop::Kind::asked, .question = std::move(question)});
+    on_ready_();
+  };
+  listener_hooks_.deserted = [this](const auto& listener) { listeners_.erase(listener); };
   sigchld_event = children_changed_.native_handle();
   // Not Asio's signal_set, which lacks SA_RESTART and so would fail other threads' calls.
   struct sigaction action {};
@@ -66,6 +72,7 @@ void Tracer::await_children() {
     if (error) return;
     eventfd_t count = 0;
     eventfd_read(children_changed_.native_handle(), &count);
+    has_child_news_ = true;
     await_children();
     on_ready_();
   });
@@ -74,19 +81,26 @@ void Tracer::await_children() {
 void Tracer::dispatch() {
   int status = 0;
   rusage used{};
-  for (pid_t tid = 0; (tid = wait4(-group_, &status, __WALL | WNOHANG, &used)) > 0;) {
-    stops_.emplace_back(tid, decode_stop(status, used));
+  while (has_child_news_) {
+    const pid_t tid = wait4(-group_, &status, __WALL | WNOHANG, &used);
+    has_child_news_ = tid > 0;
+    if (tid > 0) stops_.emplace_back(tid, decode_stop(status, used));
   }
   while (!stops_.empty()) {
     const auto [tid, stop] = stops_.front();
     stops_.pop_front();
     if (const auto known = tracees_.find(tid); known != tracees_.end()) {
       known->second->report(stop);
-    } else {
+    } else if (stop.kind != Stop::Kind::asked) {  // If it is, we have killed it since.
       strangers_[tid] = {stop, next_birth_};
     }
   }
   dismiss_strangers();
+}
+
+void Tracer::listen_to(RealFd listener) {
+  (*listeners_.insert(std::make_shared<Listener>(loop_, std::move(listener), listener_hooks_)).first)
+      ->listen();
 }
 
 void Tracer::add(Tracee& tracee) {
