@@ -50,7 +50,7 @@ Task Startup::bring_up() {
       co_await leader.tracee.next_stop();
     }
     if (RealFd listener = spawned_->take_listener())
-      process_.services().tracer().listen_to(std::move(listener));
+      process_.services().tracer().listeners().add(std::move(listener));
     spawned_.reset();
     leader.mark_parked();
     if (!leader.tracee.load<Address>(leader.tracee.registers().rsp)) {

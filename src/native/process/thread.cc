@@ -38,15 +38,15 @@ void Thread::advance() {
 }
 
 void Thread::end_call() {
-  const std::optional<Question> question = question_;
+  const bool is_asked = call_->state_ == Syscall::State::asked;
   const std::optional<long> result = call_->result_;
   progress.has_waited = result == restart_if_asked;
   forget_call();
   io = {};                       // One that was set aside, if another thread has closed its descriptor since.
   process_.signals().deliver();  // A signal that the call caused arrives before the call returns.
-  if (!question) return resume();
+  if (!is_asked) return resume();
   if (process_.is_held() || is_restart(result.value_or(0))) tracee.interrupt();
-  question->answer(result);
+  tracee.answer(result);
 }
 
 void Thread::hold() const {
@@ -56,7 +56,6 @@ void Thread::hold() const {
 void Thread::forget_call() {
   handler_.reset();
   call_.reset();
-  question_.reset();
 }
 
 void Thread::handle(const Stop& stop) {
@@ -65,7 +64,7 @@ void Thread::handle(const Stop& stop) {
   own_mask_.reset();
   switch (stop.kind) {
     case Stop::Kind::asked:
-    case Stop::Kind::trapped: return on_trap(stop);
+    case Stop::Kind::trapped: return on_trap(stop.kind == Stop::Kind::asked);
     case Stop::Kind::signalled: return on_signal(stop.signal);
     case Stop::Kind::parked: return on_parked();
     case Stop::Kind::executed:
@@ -92,15 +91,12 @@ void Thread::on_boundary(Stop::Kind kind) {
   if (call_) return call_->on_stop(kind);
   const Registers registers = tracee.registers();
   const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
-  is_entry ? on_trap({Stop::Kind::trapped}) : resume();
+  is_entry ? on_trap(false) : resume();
 }
 
-void Thread::on_trap(const Stop& stop) {
-  const bool is_asked = stop.kind == Stop::Kind::asked;
-  if (call_)
-    return is_asked ? stop.question.answer({}) : tracee.resume_to_call_boundary();  // We are running it.
-  if (is_asked) question_ = stop.question;
-  call_.emplace(process_, *this, is_asked ? stop.question.registers : tracee.registers(), is_asked);
+void Thread::on_trap(bool is_asked) {
+  if (call_) return is_asked ? tracee.answer({}) : tracee.resume_to_call_boundary();  // We are running it.
+  call_.emplace(process_, *this, tracee.registers(), is_asked);
   if (!process_.is_held()) io = std::move(unanswered);
   handler_.emplace(process_.is_held() ? calls::put_off(*call_) : calls::handle(*call_));
   handler_->start();

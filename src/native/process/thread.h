@@ -57,7 +57,7 @@ class Thread {
   void handle(const Stop& stop);
   void complete_birth();
   void on_boundary(Stop::Kind kind);
-  void on_trap(const Stop& stop);
+  void on_trap(bool is_asked);
   void end_call();
   void on_signal(int signal);
   void on_parked();
@@ -69,7 +69,6 @@ class Thread {
   std::optional<Stop> unhandled_;
   bool parked_ = false;
   std::optional<SignalMask> own_mask_;  // While we block every signal, for the sake of `unanswered`.
-  std::optional<Question> question_;    // That `call_` came from.
   std::optional<Syscall> call_;
   std::optional<Task> handler_;
 };

@@ -1,49 +1,57 @@
 // Seccomp's user notification: a thread *asks* about a call, and waits for the answer without a ptrace stop.
-// The kernel then hands one processor to and fro, where ptrace would wake an idle one each way.
 //
 // Once we have heard a question, only our answer or SIGKILL ends the wait. Until then a signal withdraws it,
 // and the call looks as if it had waited and been interrupted.
+//
+// Waking an idle processor costs far more than a call does. So while a thread asks in quick succession, it
+// and the daemon take turns on one processor. The kernel arranges that only if we wait in poll, not in epoll.
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 
+#include "base/lifetime.h"
+#include "base/timers.h"
 #include "native/trace/real_fd.h"
 #include "native/trace/registers.h"
 
 namespace vproc::native {
 
-class Listener;
+struct Listener;  // Hears one filter, and so a program and all that it forks.
 
 struct Question {
   std::shared_ptr<Listener> listener;
   std::uint64_t id = 0;
   Registers registers{};  // Only the call, its arguments and its address.
-
-  // Without a result, the kernel runs the call.
-  void answer(std::optional<long> result) const;
 };
 
-// Hears one filter, and so a program and all that it forks.
-class Listener : public std::enable_shared_from_this<Listener> {
+class Listeners {
  public:
-  static bool is_supported();
+  // From an answer to the next question, and so the longest that the event loop is held up for one.
+  static constexpr Duration quick = 150us;
+  static bool are_supported();
 
-  struct Hooks {
-    std::function<void(pid_t tid, Question question)> asked;
-    std::function<void(const std::shared_ptr<Listener>&)> deserted;
-  };
-  Listener(boost::asio::io_context& loop, RealFd fd, const Hooks& hooks);
-  void listen();
+  Listeners(boost::asio::io_context& loop, std::function<void(pid_t tid, Question)> on_question)
+      : loop_(loop), on_question_(std::move(on_question)) {}
+
+  // Until no process has its filter.
+  void add(RealFd listener);
+  // Without a result, the kernel runs the call.
+  void answer(const Question& question, std::optional<long> result, bool expects_another);
 
  private:
-  friend struct Question;
-  void hear();
+  void listen(const std::shared_ptr<Listener>& listener);
+  void hear(const std::shared_ptr<Listener>& listener);
+  void await_expected();
 
-  boost::asio::posix::stream_descriptor fd_;
-  const Hooks& hooks_;
+  boost::asio::io_context& loop_;
+  std::function<void(pid_t, Question)> on_question_;
+  std::set<std::shared_ptr<Listener>> all_;
+  std::vector<std::shared_ptr<Listener>> expected_;
+  Lifetime lifetime_;
 };
 
 }  // namespace vproc::native

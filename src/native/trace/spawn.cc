@@ -253,7 +253,7 @@ tl::expected<Spawned, SpawnError> Spawned::start(SpawnRequest request, const Job
   Spawned spawned;
   spawned.channel_ = RealFd(ends[0]);
   const RealFd childs_end(ends[1]);
-  request.traps.has_listener = Listener::is_supported() && has_descriptors_to_spare(ends[1]);
+  request.traps.has_listener = Listeners::are_supported() && has_descriptors_to_spare(ends[1]);
   filter_for(request.traps);  // Compiled here, once, and not in every child.
   const bool own_group = group == getpgrp();
   const pid_t pid = spawned.pid_ = fork_quietly();

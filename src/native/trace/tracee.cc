@@ -10,6 +10,8 @@ namespace vproc::native {
 namespace {
 
 constexpr std::size_t most_extended_state = 16 << 10;
+// A thread that computes between its calls is better off on a processor of its own.
+constexpr unsigned quick_questions_to_share = 8;
 
 iovec remote(Address at, std::size_t size) { return {reinterpret_cast<void*>(at), size}; }
 
@@ -36,7 +38,17 @@ void Tracee::resume_to_call_boundary(int signal) const {
 }
 void Tracee::interrupt() const { ptrace(PTRACE_INTERRUPT, tid_, nullptr, nullptr); }
 
+void Tracee::answer(std::optional<long> result) {
+  answered_at_ = std::chrono::steady_clock::now();
+  tracer_.listeners().answer(std::exchange(last_stop_.question, {}), result,
+                             quick_questions_ >= quick_questions_to_share);
+}
+
 void Tracee::report(const Stop& stop) {
+  if (stop.kind == Stop::Kind::asked) {
+    const bool is_quick = std::chrono::steady_clock::now() - answered_at_ < Listeners::quick;
+    quick_questions_ = is_quick ? quick_questions_ + 1 : 0;
+  }
   last_stop_ = stop;
   if (stop.kind != Stop::Kind::ended && stopped_.notify()) return;
   const auto on_stop = on_stop_;  // It may destroy this object.
@@ -44,6 +56,7 @@ void Tracee::report(const Stop& stop) {
 }
 
 Registers Tracee::registers() const {
+  if (last_stop_.kind == Stop::Kind::asked) return last_stop_.question.registers;
   Registers registers{};
   registers.set_call(Registers::no_call);
   ptrace(PTRACE_GETREGS, tid_, nullptr, &registers);

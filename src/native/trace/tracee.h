@@ -55,12 +55,14 @@ class Tracee {
   void resume_to_call_boundary(int signal = 0) const;
   // Parks it soon, unless another stop comes first: any stop uses the request up.
   void interrupt() const;
+  // Its last stop was `asked`. Without a result, the kernel runs the call.
+  void answer(std::optional<long> result);
 
   Rendezvous::Wait next_stop() { return stopped_.wait(); }
   const Stop& last_stop() const { return last_stop_; }
   void report(const Stop& stop);
 
-  // While it is stopped.
+  // While it is stopped. The first also after a question.
   Registers registers() const;
   void set_registers(const Registers& registers) const;
   std::string extended_state() const;
@@ -90,6 +92,8 @@ class Tracee {
   std::function<void(const Stop&)> on_stop_;
   Stop last_stop_;
   Rendezvous stopped_;
+  Instant answered_at_;
+  unsigned quick_questions_ = 0;  // In a row.
 };
 
 }  // namespace vproc::native

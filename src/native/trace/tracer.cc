@@ -39,15 +39,13 @@ Stop decode_stop(int status, const rusage& used) {
 }  // namespace
 
 Tracer::Tracer(boost::asio::io_context& io, pid_t group, std::function<void()> on_ready)
-    : loop_(io),
-      group_(group),
+    : group_(group),
       on_ready_(std::move(on_ready)),
-      children_changed_(io, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  listener_hooks_.asked = [this](pid_t tid, Question question) {
-    stops_.emplace_back(tid, Stop{.kind = Stop::Kind::asked, .question = std::move(question)});
-    on_ready_();
-  };
-  listener_hooks_.deserted = [this](const auto& listener) { listeners_.erase(listener); };
+      children_changed_(io, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      listeners_(io, [this](pid_t tid, Question question) {
+        stops_.emplace_back(tid, Stop{.kind = Stop::Kind::asked, .question = std::move(question)});
+        on_ready_();
+      }) {
   sigchld_event = children_changed_.native_handle();
   // Not Asio's signal_set, which lacks SA_RESTART and so would fail other threads' calls.
   struct sigaction action {};
@@ -96,11 +94,6 @@ void Tracer::dispatch() {
     }
   }
   dismiss_strangers();
-}
-
-void Tracer::listen_to(RealFd listener) {
-  (*listeners_.insert(std::make_shared<Listener>(loop_, std::move(listener), listener_hooks_)).first)
-      ->listen();
 }
 
 void Tracer::add(Tracee& tracee) {

@@ -24,8 +24,7 @@ class Tracer {
   void set_group(pid_t group) { group_ = group; }
   // Reports the stops that are ready. Each tracee gets at most one, so none can starve the rest.
   void dispatch();
-  // For as long as any process has the filter that `listener` came from.
-  void listen_to(RealFd listener);
+  Listeners& listeners() { return listeners_; }
 
   // Held while a clone is under way, because its child may stop before its parent names it. A child that is
   // never named, as its parent was killed, is killed too.
@@ -52,13 +51,11 @@ class Tracer {
   void await_children();
   void dismiss_strangers();
 
-  boost::asio::io_context& loop_;
   pid_t group_;
   std::function<void()> on_ready_;
   boost::asio::posix::stream_descriptor children_changed_;
   bool has_child_news_ = false;
-  Listener::Hooks listener_hooks_;
-  std::set<std::shared_ptr<Listener>> listeners_;
+  Listeners listeners_;
   absl::flat_hash_map<pid_t, Tracee*> tracees_;
   std::deque<std::pair<pid_t, Stop>> stops_;
   std::map<pid_t, Stranger> strangers_;
