@@ -1,4 +1,5 @@
 """Real programs are members of the cluster: IDs, descriptors, placement and job control."""
+import ctypes
 import os
 import shutil
 import signal
@@ -175,3 +176,13 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
         enter("echo status=$?; stty size </dev/tty\n", r"status=130\n\d+ \d+\n")
         terminal.type("exit 3\n")
         self.assertEqual(terminal.status(), 3)
+
+
+class HostingOnAnOlderKernel(Hosting):
+    """The daemons are told that this is Linux 2.6, and so trap with ptrace alone."""
+
+    @classmethod
+    def setUpClass(cls):
+        personality, uname_26 = ctypes.CDLL(None).personality, 0x20000
+        cls.addClassCleanup(personality, personality(uname_26))
+        super().setUpClass()

@@ -5,6 +5,7 @@
 #include <setjmp.h>
 #include <signal.h>
 #include <spawn.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
@@ -161,6 +162,24 @@ static void any_thread_may_execute(void) {
   CHECK(status_of(child, 0) == W_EXITCODE(5, 0));
 }
 
+// The child is killed while it blocks and unblocks the signal, and sleeps now with it blocked and now not.
+static void a_fatal_signal_waits_while_it_is_blocked(void) {
+  sigset_t term;
+  sigemptyset(&term), sigaddset(&term, SIGTERM);
+  volatile int* guarded = mmap(NULL, sizeof *guarded, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  for (int round = 0; round < 200; ++round) {
+    const pid_t child = fork();
+    for (int sleeps = round % 2; child == 0; sigprocmask(SIG_UNBLOCK, &term, NULL), sleeps && usleep(100)) {
+      sigprocmask(SIG_BLOCK, &term, NULL);
+      *guarded = 1;
+      if (sleeps) usleep(100);
+      *guarded = 0;
+    }
+    usleep(round * 10);
+    CHECK(kill(child, SIGTERM) == 0 && status_of(child, 0) == W_EXITCODE(0, SIGTERM) && !*guarded);
+  }
+}
+
 static int play(const char* role) {
   if (strcmp(role, "pause") == 0) return pause();
   if (strcmp(role, "session") == 0) return !(setsid() == getpid() && getpgrp() == getpid() && setsid() == -1);
@@ -181,6 +200,7 @@ int main(int count, char** arguments) {
   sigchld_names_the_child();
   a_handler_may_kill_its_process();
   signals_still_come_after_a_handler_that_never_returned();
+  a_fatal_signal_waits_while_it_is_blocked();
   any_thread_may_execute();
   puts("ok");
 }
