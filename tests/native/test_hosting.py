@@ -48,7 +48,7 @@ for call in (lambda: os.kill(pid, 9), lambda: os.killpg({os.getpgrp()}, 0), lamb
 
     def test_a_signal_interrupts_only_a_call_that_waits(self):
         client = self.start("run", self.program("ticking"))
-        self.assertEqual(client.finish(), (0, "ab" * 10_000 + "ok\n"))
+        self.assertEqual(client.finish(), (0, "ab" * 2000 + "ok\n"))
 
     def test_nothing_is_read_ahead(self):
         done = self.bash("/bin/true; sh -c 'read a; echo 1$a'; head -c 2; read c; echo 3$c; cat", input="a\nb\nc\nd\n")

@@ -117,6 +117,22 @@ print(heard)""")
         client.signal(signal.SIGCONT)
         self.assertEndsWell(client, r"\A(first\nhandler|handler\nfirst)\nok\n\Z")
 
+    def test_a_pipeline_at_full_speed_loses_nothing_while_its_stages_move_and_stop(self):
+        self.write("numbers.py", """
+import itertools, os
+for n in itertools.takewhile(lambda _: not os.path.exists("enough"), itertools.count()):
+    line = b"%d\\n" % n * (n % 7 * 500 + 1)
+    assert os.write(1, line) == len(line)""")
+        check = '$1 != $2 % 7 * 500 + 1 || $2 != NR - 1 { print "bad", $0 } END { if (NR > 100) print "ok" }'
+        client = self.job(f"{PYTHON} -I numbers.py | cat | uniq -c | awk '{check}'")
+        for _ in range(30):
+            rows = self.cluster.ask("ps", "--job", client.job)
+            self.cluster.vp("migrate", "-", input="".join(f"{r['pid']} {r['node'] % self.nodes + 1}\n" for r in rows))
+            for name in ("STOP", "CONT"):
+                self.cluster.must("kill", "-s", name, "--job", client.job)
+        self.write("enough", "")
+        self.assertEndsWell(client)
+
     def test_sleeps_end_neither_early_nor_never(self):
         client = self.launch(self.program("sleeps"))
         nodes = itertools.cycle(range(1, self.nodes + 1))

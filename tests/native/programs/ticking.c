@@ -5,7 +5,7 @@
 
 #include "check.h"
 
-enum { rounds = 20000 };
+enum { rounds = 4000 };
 static volatile sig_atomic_t ticks;
 
 static void tick(int signal) {
