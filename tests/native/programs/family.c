@@ -162,6 +162,11 @@ static void any_thread_may_execute(void) {
   CHECK(status_of(child, 0) == W_EXITCODE(5, 0));
 }
 
+static void pass_time(int asleep) {
+  if (asleep) usleep(100);
+  for (volatile int i = 0; i < 10000; ++i) continue;
+}
+
 // The child is killed while it blocks and unblocks the signal, and sleeps now with it blocked and now not.
 static void a_fatal_signal_waits_while_it_is_blocked(void) {
   sigset_t term;
@@ -169,11 +174,13 @@ static void a_fatal_signal_waits_while_it_is_blocked(void) {
   volatile int* guarded = mmap(NULL, sizeof *guarded, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   for (int round = 0; round < 200; ++round) {
     const pid_t child = fork();
-    for (int sleeps = round % 2; child == 0; sigprocmask(SIG_UNBLOCK, &term, NULL), sleeps && usleep(100)) {
+    while (child == 0) {
       sigprocmask(SIG_BLOCK, &term, NULL);
       *guarded = 1;
-      if (sleeps) usleep(100);
+      pass_time(round % 2);
       *guarded = 0;
+      sigprocmask(SIG_UNBLOCK, &term, NULL);
+      pass_time(round % 2);
     }
     usleep(round * 10);
     CHECK(kill(child, SIGTERM) == 0 && status_of(child, 0) == W_EXITCODE(0, SIGTERM) && !*guarded);
