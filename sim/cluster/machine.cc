@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::int64_t million = 1'000'000;
 constexpr Duration shortest_turn = 2us;
+constexpr Duration connection_life = 100ms;  // When idle. Short, so that pairs keep changing their way.
 
 }  // namespace
 
@@ -67,7 +68,9 @@ void Machine::admit(Incarnation self) {
   driver.set_draining = [this](bool draining) { membership_->set_draining(draining); };
   driver.transmit = [this](NodeId to, std::string_view packet) {
     outbox_.push_back({to, false, std::string(packet)});
+    connected_until_[to] = cluster_.now() + connection_life;
   };
+  driver.links.is_connected = [this](NodeId to) { return cluster_.now() < connected_until_[to]; };
   driver.links.catch_up = [this](ViewNumber view, NodeId peer) { membership_->catch_up(view, peer); };
   node_ = std::make_unique<Node>(self, options, std::move(driver));
   if (cluster_.options().trace || !cluster_.observers_.empty()) {

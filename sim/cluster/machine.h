@@ -60,6 +60,7 @@ class Machine {
   Duration wake_at_ = Duration::max();
   std::vector<std::function<void()>> inputs_;
   std::vector<Outgoing> outbox_;
+  absl::flat_hash_map<NodeId, Duration> connected_until_;
 
   Timers timers_;  // Membership's.
   std::unique_ptr<Store> store_;

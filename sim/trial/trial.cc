@@ -30,6 +30,8 @@ ClusterOptions draw_options(Random& random, Climate climate) {
   if (climate == Climate::chaos) options.weather.loss_percent = random.one_of({0, 0, 0, 1, 5});
   options.node.slices_per_turn = random.one_of({1, 4, 256});
   options.node.links.piece_size = random.one_of({48, 60'000, 60'000});
+  if (options.seed % 2 == 0)
+    options.node.links.grid = {.width = 2 + options.seed / 2 % 2, .least_members = 0};
   options.node.kernel.fanout = random.one_of({2, 2, 32});
   if (random.percent(35)) options.node.kernel.serials = random.between(3, 10);
   if (random.percent(10)) options.node.kernel.signal_queue = random.between(1, 4);

@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::size_t most_clients = 8192;  // Leaves descriptors for peers and files.
 constexpr std::size_t most_early_bytes = 1 << 20;
+// Of reading sockets, or of running processes. On a starved machine either could outlast the lease.
+constexpr Duration longest_spell = 50ms;
 
 std::uint64_t random_seed() {
   std::random_device random;
@@ -163,6 +165,7 @@ void Daemon::step() {
   if (mailboxes_) mailboxes_->receive([this](std::string_view packet) { receive(packet); });
   if (life_ && is_due(life_->node().next_deadline())) life_->node().turn(net::now());
   if (mailboxes_) mailboxes_->flush();
+  peers_.flush();
 }
 
 void Daemon::wait() {
@@ -171,7 +174,8 @@ void Daemon::wait() {
                (life_ ? life_->node().next_deadline() : std::nullopt).value_or(Instant::max()));
   const Instant now = net::now();
   if (deadline <= now) {
-    for (int handlers = 0; handlers < 16 && loop_.poll_one() != 0;) ++handlers;
+    for (int handlers = 0; handlers < 16 && loop_.poll_one() != 0 && net::now() < now + longest_spell;)
+      ++handlers;
     return;
   }
   // An alarm that is too early stays: one idle wake-up costs less than moving it after every message.
@@ -202,6 +206,7 @@ void Daemon::begin_life(Incarnation self) {
                           weather_.carry(to, packet,
                                          [this, to](std::string_view bytes) { transmit(to, bytes); });
                         }};
+  driver.is_overdue = [this] { return net::now() > timers_.now() + longest_spell; };
   driver.set_draining = [this](bool draining) {
     timers_.set_now(net::now());
     membership_->set_draining(draining || phase_ != Phase::serving);
@@ -209,6 +214,7 @@ void Daemon::begin_life(Incarnation self) {
   driver.links.reaches = [this](NodeId node) {
     return !weather_.is_broken(node) && (with_mailbox(node) || peers_.reaches(node));
   };
+  driver.links.is_connected = [this](NodeId node) { return with_mailbox(node) || peers_.is_connected(node); };
   driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
   life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed());
   life_->extend_lease(membership_->lease_end());

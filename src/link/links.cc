@@ -10,6 +10,8 @@ namespace vproc {
 namespace {
 
 constexpr std::size_t most_held = 32 << 20;  // Beyond it packets are dropped, and so sent again later.
+constexpr std::size_t small_piece = 2 << 10;
+constexpr std::uint32_t patient_probes = 9;  // They take about 10 s.
 
 struct Piece {
   PacketKind kind;
@@ -33,14 +35,18 @@ struct Links::Peer {
   std::vector<Piece> queue;
   std::uint64_t acknowledged = 0;
   std::size_t in_flight = 0, bytes_in_flight = 0;
-  NodeId via = no_node;
-  Timer probe_timer;  // Set while anything is in flight.
+  NodeId via = no_node;  // A relay that answered when the usual way did not.
+  Timer probe_timer;     // Set while anything is in flight.
   std::uint32_t silent_probes = 0;
   std::uint64_t round = 0;        // Of the latest probe.
   std::uint64_t first_open = 1;   // Answers to earlier rounds are stale.
   std::uint64_t sent_before = 0;  // How many pieces had been sent before round `first_open`.
   Instant retry_direct{};
   Instant wary_until{};
+  NodeId corner = no_node;   // Taken by the first piece in flight, or by the latest probe.
+  NodeId doubted = no_node;  // The corner that last kept us waiting.
+  std::size_t toll = 0;      // What the corners have cost, in small pieces, in the span that ends then.
+  Instant toll_ends{};
 
   // Receiving.
   std::uint64_t received = 0;
@@ -89,6 +95,7 @@ void Links::set_loosely(Timer& timer, Duration from_now) const {
 }
 
 Duration Links::patience_with(const Peer& peer) const {
+  if (peer.corner != no_node && peer.silent_probes == 0) return options_.corner_patience;
   return timers_.now() < peer.wary_until ? options_.wary_patience : options_.patience;
 }
 
@@ -117,12 +124,38 @@ void Links::enqueue(Peer& peer, std::string batch) {
 
 void Links::fill_window(Peer& peer) {
   for (; peer.in_flight < peer.queue.size() && peer.bytes_in_flight < options_.window; ++peer.in_flight) {
-    const Piece& piece = peer.queue[peer.in_flight];
-    emit(peer, piece.kind, peer.via, peer.acknowledged + peer.in_flight, piece.bytes);
-    peer.bytes_in_flight += cost_of(piece.bytes);
+    const NodeId corner = peer.bytes_in_flight < options_.most_by_corner ? corner_to(peer) : no_node;
+    send_piece(peer, peer.in_flight, corner);
+    peer.bytes_in_flight += cost_of(peer.queue[peer.in_flight].bytes);
     ++counters_.pieces_sent;
   }
   if (peer.in_flight != 0 && !peer.probe_timer.is_set()) set_loosely(peer.probe_timer, patience_with(peer));
+}
+
+NodeId Links::corner_to(const Peer& peer) const {
+  if (peer.via != no_node || hooks_.is_connected(peer.who.node)) return no_node;
+  return options_.grid.corner(roster_, peer.who.node, peer.doubted);
+}
+
+void Links::send_piece(Peer& peer, std::size_t index, NodeId corner) {
+  const Piece& piece = peer.queue[index];
+  emit(peer, piece.kind, corner != no_node ? corner : peer.via, peer.acknowledged + index, piece.bytes);
+  if (index == 0) peer.corner = corner;
+  if (corner == no_node) return;
+  RARE("link: piece goes by a corner");
+  pay_toll(peer, piece.bytes.size());
+}
+
+// The probe makes the transport connect. Pieces keep to the corner until it has.
+void Links::pay_toll(Peer& peer, std::size_t bytes) {
+  if (timers_.now() >= peer.toll_ends) {
+    peer.toll = 0;
+    peer.toll_ends = timers_.now() + options_.toll_span;
+  }
+  const std::size_t before = std::exchange(peer.toll, peer.toll + 1 + bytes / small_piece);
+  if (before >= options_.worth_a_connection || peer.toll < options_.worth_a_connection) return;
+  RARE("link: a busy pair connects");
+  emit(peer, PacketKind::probe, no_node, 0);
 }
 
 void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
@@ -139,9 +172,11 @@ void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
 }
 
 void Links::connection_lost(NodeId node) {
-  Peer* peer = number_of(node) < peers_.size() ? peers_[number_of(node)].get() : nullptr;
-  // Only the first probe is hastened, or a refused connection would make us spin.
-  if (peer != nullptr && peer->in_flight != 0 && peer->silent_probes == 0) peer->probe_timer.set(0s);
+  for (const auto& peer : peers_) {
+    if (peer == nullptr || (peer->who.node != node && peer->corner != node)) continue;
+    // Only the first probe is hastened, or a refused connection would make us spin.
+    if (peer->in_flight != 0 && peer->silent_probes == 0) peer->probe_timer.set(0s);
+  }
 }
 
 void Links::probe(Peer& peer) {
@@ -151,14 +186,31 @@ void Links::probe(Peer& peer) {
   }
   ++peer.round;
   ++counters_.probes_sent;
-  emit(peer, PacketKind::probe, no_node, peer.round);
-  const std::uint32_t direct_only = peer.silent_probes != 0 && hooks_.reaches(peer.who.node) ? 9 : 1;
-  const NodeId relay = peer.silent_probes < direct_only ? peer.via : choose_relay(peer);
-  if (relay != no_node) emit(peer, PacketKind::probe, relay, peer.round);
+  if (peer.corner != no_node) change_corner(peer);
+  emit(peer, PacketKind::probe, peer.corner, peer.round);
+  if (peer.corner == no_node) {
+    const bool patient = peer.silent_probes == 0 || is_only_slow(peer, peer.who.node);
+    const NodeId relay = patient ? peer.via : choose_relay(peer);
+    if (relay != no_node) emit(peer, PacketKind::probe, relay, peer.round);
+  }
 
   const int doublings = static_cast<int>(std::min(peer.silent_probes++ / 2, 8U));
   set_loosely(peer.probe_timer,
               std::min(patience_with(peer) / 2 * (1 << doublings), options_.longest_back_off));
+}
+
+bool Links::is_only_slow(const Peer& peer, NodeId hop) const {
+  return peer.silent_probes < patient_probes && hooks_.reaches(hop);
+}
+
+// Probes keep to the corners while those can be reached, or all the callers of a node that is merely busy
+// would connect to it at once.
+void Links::change_corner(Peer& peer) {
+  RARE("link: probing round a silent corner");
+  const bool patient =
+      peer.silent_probes == 0 || (is_only_slow(peer, peer.corner) && is_only_slow(peer, peer.doubted));
+  peer.doubted = peer.corner;
+  peer.corner = patient ? corner_to(peer) : no_node;
 }
 
 // Depends on the peer and not on us, so that a silent node's many callers open few new connections.
@@ -183,8 +235,12 @@ NodeId Links::choose_relay(const Peer& peer) const {
 
 void Links::take_answer(Peer& peer, const PacketHeader& answer) {
   const bool fresh = answer.sequence >= peer.first_open && answer.sequence <= peer.round;
-  if (answer.via == no_node || (fresh && roster_.is_up(answer.via))) peer.via = answer.via;
+  const NodeId corner = corner_to(peer);
+  const bool by_corner = corner != no_node && answer.via != no_node &&
+                         (answer.via == corner || answer.via == peer.doubted) && roster_.is_up(answer.via);
+  if (answer.via == no_node || (fresh && !by_corner && roster_.is_up(answer.via))) peer.via = answer.via;
   if (!fresh) return;
+  if (by_corner && answer.via != corner) peer.doubted = corner;
   peer.first_open = peer.round + 1;
   peer.silent_probes = 0;
   if (peer.via != no_node) {
@@ -194,10 +250,10 @@ void Links::take_answer(Peer& peer, const PacketHeader& answer) {
   peer.probe_timer.cancel();
   if (peer.acknowledged < peer.sent_before) {
     RARE("link: resending lost pieces");
-    for (std::size_t i = 0; i < peer.in_flight; ++i)
-      emit(peer, peer.queue[i].kind, peer.via, peer.acknowledged + i, peer.queue[i].bytes);
+    for (std::size_t i = 0; i < peer.in_flight; ++i) send_piece(peer, i, by_corner ? answer.via : no_node);
     counters_.pieces_resent += peer.in_flight;
-    peer.wary_until = timers_.now() + options_.wary_span;
+    // By another corner, the probe may only have overtaken them.
+    if (!by_corner) peer.wary_until = timers_.now() + options_.wary_span;
   }
   fill_window(peer);
 }
@@ -250,7 +306,8 @@ void Links::release_held() {
 
 void Links::take_piece(Peer& peer, const PacketHeader& header, std::string_view piece) {
   peer.came_via = header.via;
-  if (!peer.ack_timer.is_set()) set_loosely(peer.ack_timer, options_.ack_delay);
+  if (!peer.ack_timer.is_set())
+    set_loosely(peer.ack_timer, header.via == no_node ? options_.ack_delay : options_.relayed_ack_delay);
   if (header.sequence < peer.received) return;
   if (header.sequence > peer.received) {
     RARE("link: piece out of order");

@@ -3,6 +3,9 @@
 // Silence usually means a busy peer, so it never causes a resend: it causes a probe, which is tiny, and only
 // an answer that shows a loss causes one. Later probes also go through other nodes, and data then takes the
 // way that answered, so a broken link between two healthy nodes costs under a second.
+//
+// A connection costs as much as dozens of packets. So a peer to which we have none is reached by a corner of
+// the grid, until it has been sent enough to be worth one.
 #pragma once
 
 #include <functional>
@@ -10,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "link/grid.h"
 #include "link/packet.h"
 #include "link/post.h"
 
@@ -24,6 +28,14 @@ struct LinkOptions {
   Duration wary_patience = 30ms;  // The same, on a link that has lost a piece
   Duration wary_span = 5s;        // within this long.
   Duration longest_back_off = 2s;
+
+  Grid grid;
+  // A silent corner must not hold up a healthy pair for long, so these two are shorter than those above.
+  Duration relayed_ack_delay = 50ms;
+  Duration corner_patience = 125ms;
+  std::size_t most_by_corner = 256 << 10;  // Bytes in flight. The rest wait for a connection.
+  std::size_t worth_a_connection = 32;     // So many small pieces
+  Duration toll_span = 2s;                 // within this long.
 };
 
 struct LinkCounters {
@@ -37,6 +49,8 @@ struct LinkHooks {
   // Whether the transport sees its bytes arrive at the peer's machine. Silence then means that the peer is
   // slow, and relays, whose connections would only add to the load, are tried late.
   std::function<bool(NodeId peer)> reaches = [](NodeId) { return false; };
+  // Whether a packet for the peer would leave at once, with no connection to make first.
+  std::function<bool(NodeId peer)> is_connected = [](NodeId) { return true; };
 };
 
 class Links {
@@ -69,8 +83,13 @@ class Links {
 
   void enqueue(Peer& peer, std::string batch);
   void fill_window(Peer& peer);
+  NodeId corner_to(const Peer& peer) const;
+  void send_piece(Peer& peer, std::size_t index, NodeId corner);
+  void pay_toll(Peer& peer, std::size_t bytes);
   void take_ack(Peer& peer, std::uint64_t acknowledged);
   void probe(Peer& peer);
+  bool is_only_slow(const Peer& peer, NodeId hop) const;
+  void change_corner(Peer& peer);
   void take_answer(Peer& peer, const PacketHeader& answer);
   NodeId choose_relay(const Peer& peer) const;
 

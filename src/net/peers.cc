@@ -65,9 +65,15 @@ void Peers::send(NodeId to, std::string_view packet) {
   if (line == nullptr) line = dial(to);
   if (line == nullptr) return hooks_.lost(to);
   line->touch();
-  if (std::exchange(line->owes_welcome, false))
-    line->connection->channel().queue(encode(Reception(Welcome{self_})));
-  if (line->connection->channel().unsent() < longest_backlog) line->connection->send(packet);
+  Channel& channel = line->connection->channel();
+  if (!channel.wants_write()) unflushed_.push_back(line->connection);  // Else it is listed, or awaits room.
+  if (std::exchange(line->owes_welcome, false)) channel.queue(encode(Reception(Welcome{self_})));
+  if (channel.unsent() < longest_backlog) channel.queue(packet);
+}
+
+void Peers::flush() {
+  for (const auto& connection : unflushed_) connection->flush();
+  unflushed_.clear();
 }
 
 Peers::Line* Peers::dial(NodeId to) {
@@ -94,6 +100,7 @@ Peers::Line* Peers::dial(NodeId to) {
       line);
   line.connection->channel().limit_frames(longest_packet);
   line.connection->channel().queue(encode(Hello{.caller = NodeHello{self_, to, cluster_}}));
+  unflushed_.push_back(line.connection);
   return chosen_[number_of(to)] = &line;
 }
 
@@ -109,6 +116,11 @@ void Peers::adopt(std::shared_ptr<Connection> connection, NodeId from) {
   Line*& chosen = chosen_[number_of(from)];
   const bool crossed = chosen != nullptr && chosen->dialed && line.used - *chosen->dialed < 1s;
   if (!crossed || from < self_) chosen = &line;
+}
+
+bool Peers::is_connected(NodeId node) const {
+  const Line* line = chosen_[number_of(node)];
+  return line != nullptr && !line->connection->channel().is_shaking_hands();
 }
 
 bool Peers::reaches(NodeId node) const {

@@ -36,10 +36,12 @@ class Peers {
         const PeerOptions& options = {});
   ~Peers();
 
-  // Writes at once, without waiting for the loop.
+  // Packets wait for `flush`, so that all that a turn sends and relays to a node is one write.
   void send(NodeId to, std::string_view packet);
+  void flush();
   void adopt(std::shared_ptr<Connection> connection, NodeId from);
   void disconnect_if(const std::function<bool(NodeId)>& condition);
+  bool is_connected(NodeId node) const;
   // Whether what we send arrives at its machine, as far as the kernel knows.
   bool reaches(NodeId node) const;
   std::size_t connection_count() const { return lines_.size(); }
@@ -59,6 +61,7 @@ class Peers {
   PeerOptions options_;
   std::list<Line> lines_;      // The least recently used first.
   std::vector<Line*> chosen_;  // By node: the one we send on. Two nodes that dial at once have a spare.
+  std::vector<std::shared_ptr<Connection>> unflushed_;
   Timer idle_timer_;
 };
 

@@ -63,7 +63,7 @@ void Node::work() {
   for (std::size_t round = 0; round < std::min(rounds_per_turn, slices_per_turn_); ++round) {
     post_.deliver_local();
     kernel_.run(slices);
-    if (!post_.has_local() && !kernel_.has_work()) break;
+    if ((!post_.has_local() && !kernel_.has_work()) || driver_.is_overdue()) break;
   }
   kernel_.place_children();
 }

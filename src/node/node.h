@@ -25,6 +25,8 @@ struct NodeOptions {
 struct NodeDriver {
   // Must read the clock afresh: the machine may have stalled since the turn began.
   std::function<bool()> has_lease = [] { return true; };
+  // Whether the turn has taken so long, on a starved machine, that processes must wait for the next.
+  std::function<bool()> is_overdue = [] { return false; };
   // May lose the packet. Must not call back into the node, except for its inputs.
   std::function<void(NodeId to, std::string_view packet)> transmit = [](NodeId, std::string_view) {};
   LinkHooks links;

@@ -53,6 +53,11 @@ struct Station {
                   },
               .turned_away = [this](std::string_view why) { turned_away = why; }}) {}
 
+  void send(NodeId to, std::string_view packet) {
+    peers.send(to, packet);
+    peers.flush();
+  }
+
   Credentials credentials;
   std::string dialing, turned_away;
   std::vector<std::string> packets;
