@@ -43,5 +43,8 @@ In the first 100,000 schedules, one bug in the new code: a member that had stopp
 never learnt that it was owed a hang-up after all. The review now repeats that news until no such claim is left. The other five failures
 were the model's: it took a `setpgid` that had not returned, or an orphaning by node failure, as ordered before some exit.
 
-**What is left.** When a *node failure* orphans a group, the hang-up follows the cluster's recovery, while the parent is told at the verdict. A SIGCONT
+Later runs found two more. A child forked into an orphaned group, and ended before its claim had come, anchored it unseen (`anchored-by-a-fork`). And a
+job's leader that waited for a child on a silent node could lose its status with its own node, which the ledger's random test caught: a job's status no longer waits.
+
+**What is left.** A fork cannot wait, so if its node dies before the news is out, the anchor that it made never counted. When a *node failure* orphans a group, the hang-up follows the cluster's recovery, while the parent is told at the verdict. A SIGCONT
 or SIGKILL to the last stopped member in between cancels it.

@@ -96,7 +96,7 @@ Each was read against the contract by someone who had not written it. Where an e
 | What | Verdict | Change |
 |---|---|---|
 | An abandoned attempt at a kill by bare number may reach a successor | **A real gap, and wider than we had said.** With the excuse kept for single processes only, 4 of 170,000 schedules failed: groups get such a signal too, and in another run a job did. All five had at most 7 PIDs a node. It needs a client's retry and the number's reuse during the call, but a retried call can then deliver twice, or after "no such process" | [Closed later](bare-numbers.md), and the excuse removed |
-| "Not orphaned" may lag until rest | Enough. "Orphaned" is never excused, and at rest both answers must be exact. The hang-up of a stopped, orphaned group is checked only by scenarios | None |
+| "Not orphaned" may lag until rest | Enough. "Orphaned" is never excused, and at rest both answers must be exact. The hang-up of a stopped, orphaned group is checked only by scenarios | None then. The verdict was [wrong](orphaned-groups.md) |
 | A failed setpgid may have taken effect, if its answer died with a node | Too wide: it covered every error | Only "no such process" is excused |
 | A probe accepted a retryable error from fork | **Too weak.** Any such error passed once faults were allowed, and the probe went on, so nothing checked that the parent is woken | Allowed only on a node that is still recovering. The probe then waits, as real hosts do. New plant: `fork-never-woken` |
 | The fence test with 40 threads | Stricter than the one with 3, though its threads write every 20 ms and not 3. It failed when we made the sentinel signal each process once. But it would have passed had the writers frozen earlier, when their sentinel was killed | They must be writing just before the pause |

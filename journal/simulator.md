@@ -58,7 +58,7 @@ One fix was wrong at first. For a child in doubt we made up a row for `ps`; five
 Waiting for the answer was also less code.
 
 The model was loosened twice. A group may still be called *not* orphaned just after its last anchor has gone, which only lets a terminal stop come first; at
-rest the answer must be exact. And one case is excused: an abandoned attempt at a kill by bare number can reach a successor, if the number is reused before the attempt moves on.
+rest the answer must be exact. (That was [wrong](orphaned-groups.md), and is mended.) And one case is excused: an abandoned attempt at a kill by bare number can reach a successor, if the number is reused before the attempt moves on.
 It showed in about one run in 5,000, all with at most 10 PIDs a node; a real node has a million to get through first. It has since been [closed](bare-numbers.md), and the excuse removed.
 
 ## Whether the checkers work
@@ -93,12 +93,14 @@ Messages between nodes, with all the housekeeping but without link acknowledgeme
 | Exit on another node; wait for it | 6; 0 |
 | Signal a group on 20 nodes, of 20 members; of 2,020 | 95; 95 |
 
-The Spin models have three nodes. They found nothing that the simulator had not, but they cover every order of their few steps. Each of 21 searches with one rule taken out finds an error.
+The Spin models have three nodes. They found nothing that the simulator had not, but they cover every order of their few steps. Each of 26 searches with one rule taken out finds an error.
 
 | Model | Searches | States |
 |---|---|---|
 | `migration` | 3 moves, 2 crashes | 176,323 |
 | `exit` | 3 moves between parent and child, with 1 crash; with 2 | 87,475; 942,625 |
-| `wave` | five, with up to 3 moves, a fork and a crash, though not all at once | 99,082 to 901,644 |
+| `wave` | six, with up to 3 moves, a fork, a crash and two hops through another job, though not all at once | 120,716 to 1,007,907 |
 
 The wave model takes the barrier at its word, and has one wave, no relays and no setpgid. Those are left to the simulator.
+It has the rules of [many waves](many-waves.md): retirement by subscription, claims that carry no wave, and a wave that enters another job's traffic only once a
+signal has linked the two. Five searches take out one of these each, and all five find an error.

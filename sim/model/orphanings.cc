@@ -25,7 +25,9 @@ bool Orphanings::surely_anchored(const Scope& group, Stamp since) const {
 
 bool Orphanings::maybe_anchored(const Scope& group, Stamp from, bool until_seen) const {
   const auto is_unsettled = [&](const Process& process) {
-    return is_regrouping(&process) || process.reported == Status::node_failure();
+    const bool may_be_lost =
+        process.reported ? process.reported == Status::node_failure() : world_.is_at_risk(process);
+    return may_be_lost || is_regrouping(&process);
   };
   const auto has_ended = [&](const Process& process) {
     if (until_seen)
@@ -54,7 +56,7 @@ void Orphanings::end_ask(const Process& caller, Stamp call, const Vproc::CallRes
           "{} was wrongly said {}to be orphaned", name_of(group_of(caller)), answer.orphaned ? "" : "not ");
 }
 
-void Orphanings::arrive(const Process& process, const SignalInfo& info, bool interrupt) {
+void Orphanings::arrive(const Process& process, const SignalInfo& info, const KillCall* call) {
   const bool from_core = !info.value && info.signal != SIGCHLD;
   const Process* hung_up = std::exchange(awaiting_continue_, nullptr);
   if (hung_up != nullptr) {
@@ -72,8 +74,12 @@ void Orphanings::arrive(const Process& process, const SignalInfo& info, bool int
     const Stamp now = world_.tick();
     Stop& stop = stops_[process.job].try_emplace(process.pid, Stop{&process, now}).first->second;
     stop.last_signal = now;
+    // A sender that has died since sent it while it lived.
+    if (call != nullptr && info.anchored_from.node != no_node && world_.cluster().is_dead(info.anchored_from))
+      stop.began = std::min(stop.began, call->start);
 
-  } else if ((info.signal == SIGCONT || interrupt) && stops_.contains(process.job)) {
+  } else if ((info.signal == SIGCONT || (call != nullptr && call->request.interrupt)) &&
+             stops_.contains(process.job)) {
     const auto stop = stops_.at(process.job).extract(process.pid);
     if (!stop) return;
     const Stamp began = stop.mapped().began;

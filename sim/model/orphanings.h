@@ -4,8 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "sim/model/world.h"
-#include "vproc/vproc.h"
+#include "sim/model/kills.h"
 
 namespace vproc::sim {
 
@@ -15,7 +14,7 @@ class Orphanings {
 
   void end_ask(const Process& caller, Stamp call, const Vproc::CallResult& answer);
   // Before the signal goes into the inbox.
-  void arrive(const Process& process, const SignalInfo& info, bool interrupt);
+  void arrive(const Process& process, const SignalInfo& info, const KillCall* call);
   // Some process of the job may have stopped, or some group gained an anchor.
   void note_debts(JobId job);
   // Somebody has seen a process of the job end.

@@ -66,7 +66,7 @@ void Testbed::signalled(const Vproc& self, const SignalInfo& info, Incarnation a
                  info.value ? fmt::format(" #{}", *info.value) : "");
   Process& process = world().at(self.pid());
   model_.lives.see(process, self, at);
-  model_.orphanings.arrive(process, info, info.value && model_.kills.at(*info.value).request.interrupt);
+  model_.orphanings.arrive(process, info, info.value ? &model_.kills.at(*info.value) : nullptr);
   model_.kills.arrive(process, info);
   if (info.child && info.child->is_final()) model_.orphanings.check_hung_up(process.job);
 }
