@@ -8,7 +8,7 @@ could do, and ran the simulator on the unchanged system to see what fell out.
 
 | The model accepted | Failures once narrowed | What we did |
 |---|---|---|
-| A parent's `setpgid` on a child that had executed a program | 471 in 30,000 | **A wrong answer.** It now fails, with `EACCES` for a real program. `setpgid-after-exec` |
+| A parent's `setpgid` on a child that had executed a program | 471 in 30,000 | **A wrong answer.** It now fails, with `EACCES` for a real program. `setpgid-after-exec`. That mend broke a call that was made again after a crash, once in 400,000 runs; a repeat is now recognised (`setpgid-repeated`) |
 | Any report of a stop, if the child had ever had a stop signal | 1 in 30,000 | **A wrong answer:** `wait` reported a stop after `kill -CONT` had returned. That kill now waits until the parent knows. `continued-at-once` |
 | A fatal signal overtaking handlers, in any run with faults | 1 in 150,000 | **A wrong answer:** a pause of the node used up the handlers' 200 ms. They are now counted in ticks. `paused-handlers` |
 | Any state but "zombie" in a listing, until rest | 4 in 150,000 | **A wrong answer** in the new code: a group's STOP returned before a member that was leaving the group had stopped. `stop-while-leaving` |

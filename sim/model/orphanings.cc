@@ -74,8 +74,8 @@ void Orphanings::arrive(const Process& process, const SignalInfo& info, const Ki
     const Stamp now = world_.tick();
     Stop& stop = stops_[process.job].try_emplace(process.pid, Stop{&process, now}).first->second;
     stop.last_signal = now;
-    // A sender that has died since sent it while it lived.
-    if (call != nullptr && info.anchored_from.node != no_node && world_.cluster().is_dead(info.anchored_from))
+    // If the sender dies meanwhile, it sent the signal while it lived.
+    if (call != nullptr && info.anchored_from.node != no_node)
       stop.began = std::min(stop.began, call->start);
 
   } else if ((info.signal == SIGCONT || (call != nullptr && call->request.interrupt)) &&
@@ -97,10 +97,12 @@ void Orphanings::check_hang_up(const Process& process) {
   const auto has_cause = [&](Pid leader) {
     const Scope group{Scope::Kind::group, leader};
     const auto last = hung_up_.find({process.pid, leader});
-    if (last != hung_up_.end() && !maybe_anchored(group, last->second)) return false;
+    // The exit of an anchor that was forked in may be ordered as late as its report, which waits for its fork's news.
+    const bool until_seen = std::ranges::any_of(world_.candidates(group), &Process::forked_into_group);
+    if (last != hung_up_.end() && !maybe_anchored(group, last->second, until_seen)) return false;
     return std::ranges::any_of(causes, [&](const Cause& cause) {
       return cause.process->group.maybe_in(leader, cause.began, cause.ended) &&
-             maybe_anchored(group, cause.began) && !surely_anchored(group, cause.began);
+             maybe_anchored(group, cause.began, until_seen) && !surely_anchored(group, cause.began);
     });
   };
   const Stamp now = world_.tick();
@@ -125,7 +127,7 @@ void Orphanings::note_debt(Stop& stop) {
   stop.forked_on.clear();
   if (surely_anchored(group, stop.began)) return;
   for (const Process* member : world_.candidates(group)) {
-    if (member->born > stop.began) stop.forked_on.push_back(member->birthplace);
+    if (member->forked_into_group && member->born > stop.began) stop.forked_on.push_back(member->birthplace);
   }
 }
 

@@ -101,7 +101,7 @@ void Calls::run(Resident& caller) {
           },
           [&](const Call::SignalEach& kill) { signal_each(id, kill, done); },
           [&](const Call::SetGroup& change) {
-            core_.courier.send(change.child, request::SetGroup{pv.sid, change.pgid},
+            core_.courier.send(change.child, request::SetGroup{id, pv.sid, change.pgid},
                                [done](const request::Answer& answer, NodeId) { done({answer.error}); });
           },
           [&](const Call::Migrate& move) {

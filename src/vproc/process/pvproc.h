@@ -77,7 +77,7 @@ struct Pvproc {
 
 // The parts of a pvproc that most processes never have.
 struct PvprocExtras {
-  Marks marks;  // Of signals addressed to this process alone.
+  Marks marks;  // Of signals and setpgids addressed to this process alone.
   Usage usage;
   std::optional<Call> call;
   std::optional<Vproc::CallResult> result;

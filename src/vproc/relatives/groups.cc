@@ -8,10 +8,17 @@ namespace vproc {
 
 void Groups::on_request(Resident& child, const request::SetGroup& request, ReturnAddress back) {
   if (child.changing_group) return core_.courier.bounce(back);
+  // The call is made again if its node dies, and by then the child may have gone beyond its parent's reach.
+  if (child.more && child.more->marks.covers(request.id)) return core_.courier.answer(back, {});
   if (child.pv.sid != request.parent_session) return core_.courier.answer(back, {Error::not_permitted});
   if (child.pv.has_execed) return core_.courier.answer(back, {Error::refused});
   setpgid(child, request.pgid,
-          [this, back](const Vproc::CallResult& result) { core_.courier.answer(back, {result.error}); });
+          [this, back, id = request.id, pid = child.pv.pid](const Vproc::CallResult& result) {
+  if (Resident* changed = core_.residents.find(pid); changed != nullptr && !result.error) {
+    changed->extras().marks.add(id);
+    core_.waves.age_marks_later();
+  }
+  core_.courier.answer(back, {result.error}); });
 }
 
 void Groups::setpgid(Resident& process, std::uint32_t pgid, Calls::Finisher done) {

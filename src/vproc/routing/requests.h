@@ -43,6 +43,7 @@ struct Move {
 };
 
 struct SetGroup {
+ RequestId id;
   Sid parent_session;
   std::uint32_t pgid = 0;
 };
