@@ -42,7 +42,7 @@ Process& Lives::fork(Process& parent, const Vproc& child, const ForkOptions& opt
   inherit(process.session, parent.session, parent.session.latest(), now);
   process.home = parent.home;
   process.placeable = options.place;
- process.forked_into_group = options.group == ForkOptions::Group::join;
+  process.forked_into_group = options.group == ForkOptions::Group::join;
   process.inbox = parent.inbox.forked();
   process.discards_zombies = parent.discards_zombies;
   return *parent.children.emplace_back(&add(std::move(process)));

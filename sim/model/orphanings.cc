@@ -75,8 +75,7 @@ void Orphanings::arrive(const Process& process, const SignalInfo& info, const Ki
     Stop& stop = stops_[process.job].try_emplace(process.pid, Stop{&process, now}).first->second;
     stop.last_signal = now;
     // If the sender dies meanwhile, it sent the signal while it lived.
-    if (call != nullptr && info.anchored_from.node != no_node)
-      stop.began = std::min(stop.began, call->start);
+    if (call != nullptr && info.anchored_from.node != no_node) stop.began = std::min(stop.began, call->start);
 
   } else if ((info.signal == SIGCONT || (call != nullptr && call->request.interrupt)) &&
              stops_.contains(process.job)) {
@@ -97,7 +96,8 @@ void Orphanings::check_hang_up(const Process& process) {
   const auto has_cause = [&](Pid leader) {
     const Scope group{Scope::Kind::group, leader};
     const auto last = hung_up_.find({process.pid, leader});
-    // The exit of an anchor that was forked in may be ordered as late as its report, which waits for its fork's news.
+    // The exit of an anchor that was forked in may be ordered as late as its report, which waits for its
+    // fork's news.
     const bool until_seen = std::ranges::any_of(world_.candidates(group), &Process::forked_into_group);
     if (last != hung_up_.end() && !maybe_anchored(group, last->second, until_seen)) return false;
     return std::ranges::any_of(causes, [&](const Cause& cause) {

@@ -51,7 +51,7 @@ struct Process {
   int stops_reported = 0;
   bool discards_zombies = false;  // Now, or at some time.
   bool has_execed = false;
- bool forked_into_group = false;
+  bool forked_into_group = false;
   bool has_handlers = false;  // Its host has said that a fatal signal should wait for them.
   bool has_dawdled = false;   // In a handler, for so long that a fatal signal need not.
   KillCalls owed;             // These have succeeded, so it must have had them before it does anything more.

@@ -14,11 +14,12 @@ void Groups::on_request(Resident& child, const request::SetGroup& request, Retur
   if (child.pv.has_execed) return core_.courier.answer(back, {Error::refused});
   setpgid(child, request.pgid,
           [this, back, id = request.id, pid = child.pv.pid](const Vproc::CallResult& result) {
-  if (Resident* changed = core_.residents.find(pid); changed != nullptr && !result.error) {
-    changed->extras().marks.add(id);
-    core_.waves.age_marks_later();
-  }
-  core_.courier.answer(back, {result.error}); });
+            if (Resident* changed = core_.residents.find(pid); changed != nullptr && !result.error) {
+              changed->extras().marks.add(id);
+              core_.waves.age_marks_later();
+            }
+            core_.courier.answer(back, {result.error});
+          });
 }
 
 void Groups::setpgid(Resident& process, std::uint32_t pgid, Calls::Finisher done) {

@@ -43,7 +43,7 @@ struct Move {
 };
 
 struct SetGroup {
- RequestId id;
+  RequestId id;
   Sid parent_session;
   std::uint32_t pgid = 0;
 };
