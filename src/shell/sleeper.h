@@ -3,11 +3,12 @@
 
 #include <span>
 
+#include "base/pool.h"
 #include "shell/image.h"
 
 namespace vproc::shell {
 
-class Sleeper final : public Pproc {
+class Sleeper final : public Pproc, public Pooled<Sleeper> {
  public:
   Sleeper(Services& services, SleepState state);
 

@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 
+#include "base/pool.h"
 #include "vproc/process/child_table.h"
 #include "vproc/process/pending_signals.h"
 #include "vproc/process/presences.h"
@@ -19,7 +20,7 @@ enum class Residency : std::uint8_t {
   departed,  // Another node's now. Kept only for what it holds.
 };
 
-class Resident final : public Vproc, public Runnable {
+class Resident final : public Vproc, public Runnable, public Pooled<Resident> {
  public:
   Resident(Core& core, const Pvproc& record, std::shared_ptr<const Job> job);
 
