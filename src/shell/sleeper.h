@@ -3,12 +3,11 @@
 
 #include <span>
 
-#include "base/pool.h"
 #include "shell/image.h"
 
 namespace vproc::shell {
 
-class Sleeper final : public Pproc, public Pooled<Sleeper> {
+class Sleeper final : public Pproc {
  public:
   Sleeper(Services& services, SleepState state);
 

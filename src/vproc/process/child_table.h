@@ -6,7 +6,6 @@
 
 #include <boost/intrusive/list.hpp>
 
-#include "base/pool.h"
 #include "vproc/process/pvproc.h"
 
 namespace vproc {
@@ -30,7 +29,7 @@ struct Child {
 // Each step takes constant time. To find an entry by its number, ask Children.
 class ChildTable {
  public:
-  struct Entry final : Pooled<Entry> {
+  struct Entry {
     Child child;
     Resident* parent;
     Presence* group;  // Held, so that no ID that the entry names can be reused.

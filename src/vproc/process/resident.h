@@ -5,7 +5,6 @@
 #include <array>
 #include <memory>
 
-#include "base/pool.h"
 #include "vproc/process/child_table.h"
 #include "vproc/process/pending_signals.h"
 #include "vproc/process/presences.h"
@@ -20,7 +19,7 @@ enum class Residency : std::uint8_t {
   departed,  // Another node's now. Kept only for what it holds.
 };
 
-class Resident final : public Vproc, public Runnable, public Pooled<Resident> {
+class Resident final : public Vproc, public Runnable {
  public:
   Resident(Core& core, const Pvproc& record, std::shared_ptr<const Job> job);
 

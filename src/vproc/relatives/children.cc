@@ -104,12 +104,9 @@ Children::Entry& Children::enter(Resident& parent, const Child& child) {
                                    : &core_.presences.acquire(scope, parent.shared_job, child.sid);
   };
   core_.claims.hold({child.pid, Role::parent});
-  Entry& entry =
-      parent.child_table().add({{},
-                                child,
-                                &parent,
-                                hold(Scope::of(child.pgid), parent.presence[Resident::in_group]),
-                                hold(Scope::of(child.sid), parent.presence[Resident::in_session])});
+  Entry& entry = parent.child_table().add(
+      {child, &parent, hold(Scope::of(child.pgid), parent.presence[Resident::in_group]),
+       hold(Scope::of(child.sid), parent.presence[Resident::in_session])});
   return *(entries_[child.pid.number] = &entry);
 }
 
