@@ -17,6 +17,7 @@ endif()
 set(VPROC_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 if(VPROC_SANITIZE)
   add_compile_options(-fsanitize=${VPROC_SANITIZE} -fno-sanitize-recover=all -g)
+  add_compile_definitions(VPROC_SANITIZED)
   add_link_options(-fsanitize=${VPROC_SANITIZE})
 endif()
 

@@ -8,6 +8,7 @@
 
 #include "daemon/daemon.h"
 #include "daemon/log.h"
+#include "daemon/small_objects.h"
 
 namespace {
 
@@ -27,6 +28,27 @@ int give_up(int status, std::string_view why) {
 }
 
 }  // namespace
+
+// A sanitizer must see each object by itself.
+#ifndef VPROC_SANITIZED
+using vproc::SmallObjects;
+
+void* operator new(std::size_t size) {
+  SmallObjects* const heap = SmallObjects::for_new_here;
+  void* object = heap != nullptr ? heap->allocate(size) : nullptr;
+  if (object == nullptr) object = std::malloc(size);
+  if (object == nullptr) throw std::bad_alloc();
+  return object;
+}
+
+void operator delete(void* object) noexcept {
+  SmallObjects* const heap = SmallObjects::for_new;
+  if (heap == nullptr || !heap->owns(object)) return std::free(object);
+  heap == SmallObjects::for_new_here ? heap->release(object) : heap->release_later(object);
+}
+
+void operator delete(void* object, std::size_t /*size*/) noexcept { operator delete(object); }
+#endif
 
 int main(int argc, char** argv) {
   constexpr int usage_error = 2;
@@ -49,6 +71,7 @@ int main(int argc, char** argv) {
   if (!config) return give_up(usage_error, config.error());
 
   prepare_process();
+  vproc::SmallObjects::adopt_for_new();
   vproc::open_log(*config);
   const auto daemon = vproc::Daemon::open(std::move(*config), replace_coordinators);
   if (!daemon) return give_up(1, daemon.error());

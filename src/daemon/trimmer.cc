@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "daemon/small_objects.h"
+
 namespace vproc {
 namespace {
 
@@ -35,6 +37,9 @@ std::size_t Trimmer::pages_touched() {
   return usage.ru_minflt;
 }
 
-void Trimmer::trim() { malloc_trim(0); }
+void Trimmer::trim() {
+  if (SmallObjects::for_new_here != nullptr) SmallObjects::for_new_here->trim();
+  malloc_trim(0);
+}
 
 }  // namespace vproc
