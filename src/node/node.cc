@@ -36,6 +36,12 @@ Load Node::heartbeat(const LoadHints& hints) {
   return load;
 }
 
+void Node::shrink_to_fit() {
+  inbound_.shrink_to_fit();
+  links_.outgoing().shrink_to_fit();
+  kernel_.shrink_to_fit();
+}
+
 void Node::turn(Instant now) {
   if (!has_lease() || (roster_.view().number == 0 && !next_view_)) return;
   timers_.set_now(now);

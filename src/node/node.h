@@ -47,6 +47,9 @@ class Node {
   // The load to send with a heartbeat, given what the last one brought back.
   Load heartbeat(const LoadHints& hints);
 
+  // Frees the spare room that a burst has left in queues and tables. For a quiet moment, between turns.
+  void shrink_to_fit();
+
   // Takes the inputs and due timers, runs processes for a bounded time, and sends one batch to each peer.
   void turn(Instant now);
   // When the next turn is due, which may be in the past. Empty if only an input, or the return of the

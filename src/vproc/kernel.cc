@@ -115,6 +115,12 @@ Pproc& Kernel::pproc_of(Vproc& resident) const { return *static_cast<Resident&>(
 
 std::size_t Kernel::resident_count() const { return core_->residents.size(); }
 
+void Kernel::shrink_to_fit() {
+  core_->residents.shrink_to_fit();
+  core_->claims.shrink_to_fit();
+  for (const auto& [scope, presence] : core_->presences.all()) presence->residents.shrink_to_fit();
+}
+
 bool Kernel::is_dispensable() const {
   const Core& core = *core_;
   return core.residents.size() + core.arrivals.size() + core.departures.size() + core.courier.errands() +

@@ -104,6 +104,7 @@ class Kernel {
   std::vector<Vproc*> running() const;
   Pproc& pproc_of(Vproc& resident) const;
   std::size_t resident_count() const;
+  void shrink_to_fit();  // Of the tables that grow while children wait here to be placed.
   // True if stopping this node would lose no process, status or call.
   bool is_dispensable() const;
   // The size of every table, by name. All reach 0 some time after the last job has ended.

@@ -24,6 +24,7 @@ class Residents {
 
   std::vector<Resident*> in_order() const;
   std::size_t size() const { return table_.size(); }
+  void shrink_to_fit() { table_.rehash(0); }
   void destroy_pprocs();
 
  private:

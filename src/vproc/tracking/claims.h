@@ -33,6 +33,7 @@ class Claims {
   void confirm(NodeId origin, std::function<void()> done);
 
   std::size_t size() const { return counts_.size(); }
+  void shrink_to_fit() { counts_.rehash(0); }
 
  private:
   struct Confirm;
