@@ -39,10 +39,11 @@ it has every job that was listed throughout, as `vp ps` has every process. Both 
 
 ## The soak again
 
-With the same check, limits and seed (11), on 16 cores of a shared machine at load averages near 170. Memory is in MiB, of the daemons that lived through it.
+With the same check, limits and seed (11), on 16 cores of a shared machine at load averages from 39 to 421. Memory is in MiB, of the daemons that lived through it.
 
 | Commit | Faults | Jobs | Worst report (without a majority) | Coordinators | The other seven | Broken |
 |---|---|---|---|---|---|---|
 | 4919238 | 620 | 5,480 | 6.9 s (13.4 s) | 2.1-2.6 to 3.7-3.9 | 2.0-2.7 to 3.0-3.1 | None |
+| e6e8a31 | 620 | 5,359 | 8.1 s (14.6 s) | 2.4-2.9 to 3.5-4.1 | 2.3-2.7 to 2.4-3.3 | None |
 
 Two earlier starts were stopped unjudged: they ran from a copy of the tree that lacked `bench/shot.sh`, so their load had died at once.
