@@ -51,6 +51,17 @@ class Fencing(ProgramTest):
         time.sleep(0.2)
         return [a != b for a, b in zip(before, self.counters.read_bytes())]
 
+    def test_no_program_sees_a_call_fail_while_its_daemon_dies(self):
+        self.cluster.await_all_up()
+        readers = f"for i in $(seq 40); do {self.program('endless_read')} & done"
+        client = self.job(f"(migrate 2; {readers}; wait) & wait $!; echo $WAIT_REASON", "--place", "here", node=1)
+        client.expect(r"(\d+\n){40}")
+        self.cluster.admin("pause", 2)  # So that each is waiting for an answer.
+        self.cluster.admin("kill", 2)
+        self.addCleanup(self.cluster.admin, "restart", 2)
+        client.expect("killed by node failure")
+        self.assertFalse((self.cluster.files / "failed").exists())
+
     def test_programs_die_with_their_daemon(self):
         client, real_pids = self.start_writers(4)
         self.cluster.admin("kill", 4)

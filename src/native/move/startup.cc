@@ -49,8 +49,7 @@ Task Startup::bring_up() {
       leader.tracee.resume();
       co_await leader.tracee.next_stop();
     }
-    if (RealFd listener = spawned_->take_listener())
-      process_.services().tracer().listeners().add(std::move(listener));
+    if (auto listener = spawned_->take_listener()) process_.services().listen_to(std::move(*listener));
     spawned_.reset();
     leader.mark_parked();
     if (!leader.tracee.load<Address>(leader.tracee.registers().rsp)) {
@@ -73,6 +72,7 @@ void Startup::spawn() {
   Setting& setting = blueprint_->setting;
   if (services.options.fenced) setting.niceness = std::max(setting.niceness, fenced_niceness);
   SpawnRequest request{.setting = setting};
+  request.traps.has_listener = services.options.fenced && Listeners::are_supported();
   if (blueprint_->stage == Blueprint::Stage::unstarted) {
     request.setting.ignored = ignored_by(self);
     request.setting.blocked = self.blocked();

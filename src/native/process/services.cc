@@ -36,6 +36,12 @@ void Services::watch_sentinel() {
   });
 }
 
+void Services::listen_to(RealFd listener) {
+  if (!listener) throw Refusal("the daemon is out of descriptors");
+  fence_->keep_open(listener);
+  tracer_->listeners().add(std::move(listener));
+}
+
 void Services::renew_lease(Duration deadline) {
   lease_deadline_ = deadline;
   if (fence_) fence_->renew(deadline);

@@ -23,6 +23,7 @@ struct Services {
 
   // Made for the first program. Throws std::system_error.
   Tracer& tracer();
+  void listen_to(RealFd listener);  // Only when fenced. Throws Refusal.
   void renew_lease(Duration deadline);
   // How the event loop reaches a process: `task` runs inside a turn.
   void submit(std::function<void()> task);

@@ -19,6 +19,10 @@ class Fence {
   ~Fence();  // Kills and reaps the whole group.
 
   void renew(Duration deadline) const;
+  // A dying daemon closes its descriptors before it kills its tracees, and without a listener their calls
+  // would fail meanwhile. The sentinel dies after them, so it holds each one too, until no process has its
+  // filter.
+  void keep_open(const RealFd& listener) const { listener.send_over(to_sentinel_.get()); }
   // The real process group that tracees must join.
   pid_t group() const { return group_; }
   pid_t sentinel() const { return sentinel_; }
@@ -26,7 +30,7 @@ class Fence {
   void post_sentinel();
 
  private:
-  RealFd timer_;
+  RealFd timer_, to_sentinel_;
   pid_t sentinel_ = 0, group_ = 0;
 };
 

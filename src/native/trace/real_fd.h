@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <optional>
 #include <utility>
 
 namespace vproc::native {
@@ -33,6 +34,9 @@ class RealFd {
     const RealFd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
     return RealFd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), fd, 0)));
   }
+  // From a Unix socket, without waiting. Empty if nothing has come, and invalid if we have no room for it.
+  static std::optional<RealFd> receive(int socket);
+  bool send_over(int socket) const;
 
   explicit operator bool() const { return fd_ >= 0; }
   int get() const { return fd_; }

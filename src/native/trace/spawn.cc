@@ -50,25 +50,6 @@ int load_filter(const Traps& traps) {
                                   &program));
 }
 
-// One byte, and one descriptor.
-struct DescriptorMessage {
-  char byte = 0;
-  iovec data{&byte, 1};
-  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
-  msghdr header{.msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
-
-  void attach(int fd) {
-    const cmsghdr rights{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS};
-    std::memcpy(control, &rights, sizeof rights);
-    std::memcpy(control + CMSG_LEN(0), &fd, sizeof fd);
-  }
-  RealFd detach() const {
-    int fd = -1;
-    if (header.msg_controllen >= CMSG_LEN(sizeof fd)) std::memcpy(&fd, control + CMSG_LEN(0), sizeof fd);
-    return RealFd(fd);
-  }
-};
-
 // The forked child, up to its execve. glibc keeps malloc usable there.
 class Child {
  public:
@@ -215,9 +196,7 @@ class Child {
     require(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0, "cannot give up privileges");
     Traps traps = request_.traps;
     if (const RealFd listener(traps.has_listener ? load_filter(traps) : -1); listener) {
-      DescriptorMessage message;
-      message.attach(listener.get());
-      return require(sendmsg(channel_, &message.header, MSG_NOSIGNAL) >= 0, "cannot pass on its listener");
+      return require(listener.send_over(channel_), "cannot pass on its listener");
     }
     traps.has_listener = false;
     require(load_filter(traps) == 0, "real programs need seccomp filters, which this machine forbids");
@@ -253,7 +232,7 @@ tl::expected<Spawned, SpawnError> Spawned::start(SpawnRequest request, const Job
   Spawned spawned;
   spawned.channel_ = RealFd(ends[0]);
   const RealFd childs_end(ends[1]);
-  request.traps.has_listener = Listeners::are_supported() && has_descriptors_to_spare(ends[1]);
+  request.traps.has_listener &= has_descriptors_to_spare(ends[1]);
   filter_for(request.traps);  // Compiled here, once, and not in every child.
   const bool own_group = group == getpgrp();
   const pid_t pid = spawned.pid_ = fork_quietly();
@@ -275,14 +254,6 @@ tl::expected<Spawned, SpawnError> Spawned::start(SpawnRequest request, const Job
   }
   send(spawned.channel_.get(), "", 1, MSG_NOSIGNAL);
   return spawned;
-}
-
-RealFd Spawned::take_listener() const {
-  DescriptorMessage message;
-  if (recvmsg(channel_.get(), &message.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) <= 0) return RealFd();
-  RealFd listener = message.detach();
-  if (!listener) throw Refusal("the daemon is out of descriptors");
-  return listener;
 }
 
 std::optional<SpawnError> Spawned::failure() const {

@@ -58,8 +58,8 @@ class Spawned {
   static tl::expected<Spawned, SpawnError> start(SpawnRequest request, const Job& job, pid_t group);
 
   pid_t pid() const { return pid_; }
-  // Once it has executed the program. Invalid if its filter has no listener. Throws Refusal.
-  RealFd take_listener() const;
+  // Once it has executed the program. Empty if it has had to do without.
+  std::optional<RealFd> take_listener() const { return RealFd::receive(channel_.get()); }
   // Once it has ended without executing the program. Empty if something else killed it.
   std::optional<SpawnError> failure() const;
 
