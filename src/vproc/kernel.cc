@@ -41,7 +41,7 @@ void Kernel::run(std::size_t slices) {
 
 void Kernel::place_children() { core_->newborns.send(); }
 
-bool Kernel::has_work() const { return core_->scheduler.runnable() != 0; }
+bool Kernel::has_work() const { return core_->scheduler.runnable() != 0 || core_->newborns.has_news(); }
 
 bool Kernel::is_ready() const { return core_->tracker.can_allocate(); }
 

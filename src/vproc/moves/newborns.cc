@@ -17,9 +17,11 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
                     static_cast<std::uint32_t>(parent.children->entries().size()), parent.pv.share};
   waiting_.push_back({child.pv.pid, birth, options.node});
   has_news_ = true;
+  ++added_;
 }
 
 void Newborns::send() {
+  if (std::exchange(added_, 0) >= burst && waiting_.size() < most_held) return;
   if (!std::exchange(has_news_, false)) return;
   absl::btree_map<NodeId, std::vector<Resident*>> batches;
   NodeSet awaited;

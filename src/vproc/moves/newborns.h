@@ -14,9 +14,15 @@ class Newborns {
 
   void add(Resident& child, const Resident& parent, const ForkOptions& options);
   void send();
+  // A long burst of forks ends the turn, and its children wait here for the rest of it. A signal that has
+  // come meanwhile is then taken before they are sent away, and stops the burst.
+  bool is_bursting() const { return added_ >= burst; }
+  bool has_news() const { return has_news_; }
   std::size_t size() const { return waiting_.size(); }
 
  private:
+  static constexpr std::size_t burst = 128, most_held = 4096;
+
   struct Newborn {
     Pid pid;
     Birth birth;
@@ -33,6 +39,7 @@ class Newborns {
   std::vector<Newborn> waiting_;
   bool has_news_ = false;  // Since `send` last looked at them.
   NodeSet confirming_;
+  std::size_t added_ = 0;  // In this turn.
   Timer retry_;
 };
 

@@ -40,7 +40,7 @@ std::vector<Vproc*> Scheduler::running() const {
 }
 
 void Scheduler::run(std::size_t slices) {
-  for (; slices > 0 && !jobs_.empty(); --slices) {
+  for (; slices > 0 && !jobs_.empty() && !core_.newborns.is_bursting(); --slices) {
     Presence& job = jobs_.front();
     job.unlink();
     jobs_.push_back(job);
