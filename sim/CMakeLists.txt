@@ -13,3 +13,4 @@ foreach(file costs large)  # An odd seed adds no fault.
   add_test(NAME sim.${file} COMMAND vpsim scenarios ${CMAKE_CURRENT_SOURCE_DIR}/scenarios/${file}.txt --runs 1 --from 1)
 endforeach()
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replays-exactly $<TARGET_FILE:vpsim>)
+add_test(NAME sim.plants_fit COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/plants/run --check)
