@@ -23,7 +23,7 @@ std::shared_ptr<const Environment> Environment::from(std::string_view identity) 
   const std::size_t count = in.length();
   auto environment = std::make_shared<Environment>();
   std::vector<Slot>& slots = environment->slots_;
-  slots.resize(count + count / 2 + 1);
+  slots.resize(2 * count + 1);
   for (std::size_t left = count; left > 0; --left) {
     const auto offset = static_cast<std::uint32_t>(identity.size() - in.rest().size());
     const std::uint32_t hash = hash_of(in.take<Encoded>().name);

@@ -29,7 +29,8 @@ class Environment {
     std::uint32_t offset = 0;  // In `identity`. 0 if the slot is free.
     mutable std::unique_ptr<const Variable> decoded;
   };
-  std::size_t first_slot(std::uint32_t hash) const { return std::uint64_t{hash} * slots_.size() >> 32; }
+  // The product scatters names that differ only at their end, whose hashes begin alike.
+  std::size_t first_slot(std::uint32_t hash) const { return slots_.size() * (hash * 2654435769U) >> 32; }
   std::size_t next_slot(std::size_t slot) const { return slot + 1 == slots_.size() ? 0 : slot + 1; }
   const Variable& decode(const Slot& slot) const;
 
