@@ -51,6 +51,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Silence causes a probe, never a resend](links.md)
 - [Sockets, keys and the event loop](transport.md)
 - [Giving memory back](trimming.md)
+- [Two KiB a process](memory.md)
 - [What the coordinators' memory held](coordinator-memory.md)
 
 ## Checking

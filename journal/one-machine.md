@@ -69,8 +69,8 @@ in a rare failure, and [we kept it](job-status.md).
 
 ## Memory
 
-The aim is 2 KiB a process above the idle daemons, and a full farm takes 2.34. A heap profile of one node with about 860 processes showed 1.5 MB
+The aim is 2 KiB a process above the idle daemons, and a full farm took 2.34. A heap profile of one node with about 860 processes showed 1.5 MB
 live. About 0.5 MB of that is paid by the job and not by the process, since every node has a few workers of all 40 shots: each shot's variables and
 environment (0.3 MB), its descriptors (0.1 MB), and its groups' presences. Another 0.15 MB is links and their buffers. The rest of the resident size
-is holes in the heap. Trimming the nodes of large parents after a launch gave 2.26 in one run, but failed the test that ordinary nodes are left alone, so we left it out. The [trimming](trimming.md) that we kept gives 2.33. Sharing
-the strings of environments that differ in one variable is the next thing to try.
+is holes in the heap. Trimming the nodes of large parents after a launch gave 2.26 in one run, but failed the test that ordinary nodes are left alone, so we left it out. The [trimming](trimming.md) that we kept gives 2.33.
+[Later work](memory.md) brought it under 2.
