@@ -46,5 +46,9 @@ were the model's: it took a `setpgid` that had not returned, or an orphaning by 
 Later runs found two more. A child forked into an orphaned group, and ended before its claim had come, anchored it unseen (`anchored-by-a-fork`). And a
 job's leader that waited for a child on a silent node could lose its status with its own node, which the ledger's random test caught: a job's status no longer waits.
 
+The checker itself was loosened after some of those runs, each time where a call or an exit that had not yet returned could be ordered either way. Five runs in 400,000 had a "hang-up
+without cause". Now a parent's SIGSTOP counts from the start of its kill, and in a group that a child was forked into, an anchor counts until its exit is reported. Nor is a
+hang-up owed because of a fork whose node has died.
+
 **What is left.** A fork cannot wait, so if its node dies before the news is out, the anchor that it made never counted. When a *node failure* orphans a group, the hang-up follows the cluster's recovery, while the parent is told at the verdict. A SIGCONT
 or SIGKILL to the last stopped member in between cancels it.

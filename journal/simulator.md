@@ -66,6 +66,9 @@ It showed in about one run in 5,000, all with at most 10 PIDs a node; a real nod
 `make plants` puts bugs into the code, one at a time; nine are bugs from the table above. At `c143d0d` there were 42, and all were caught. Random schedules alone caught 38:
 24 within 100 runs, and the slowest at run 16,033. The other four need a race so narrow that 10,000 runs missed it, and only their scenarios catch them.
 
+At `fac9fbb` there were 64, and all were caught: 49 by random schedules, the slowest at run 8,035, and 15 only by their scenarios. The run before it, at `0c639b5`, had
+missed one in 50,000 schedules, `stale-report-wins`. It has a scenario now, `reports-cross`.
+
 Plants also showed the simulator's blind spots. Clients never started a job on a node that was still recovering, so a PID given out too soon went
 unseen. Races that need news to go round one slow wire in several hops almost never came by chance, so some wires are now slower for a whole run, and
 those races have scenarios of their own. And the first table of catches was false in two rows, because the sound code failed on that seed too;
@@ -77,6 +80,7 @@ the runner now checks the sound code first.
 |---|---|---|
 | 1,000,000 schedules, seeds from 6,000,000 | `cc2815e` | None failed. 81 minutes of CPU. Each of the 54 rare branches in the simulator's program was reached, the rarest 3,284 times |
 | 1,000,000 more, from 8,000,000, once waves were kept out of other jobs' traffic | `7b1ec29` | None failed. 86 minutes of CPU. All 55 rare branches were reached |
+| 300,000, from 30,000,000, with [fewer excuses](excuses.md) | `37ab6ca` | None failed |
 | 1,000 nodes and 808,040 processes: Ctrl-C on one shot of 40, with moves and a crash | `7b1ec29` | Passed, in 83 s of CPU and 2.3 GB |
 | 5,000 schedules under the address and undefined-behaviour sanitizers | before the last fixes | None failed |
 
