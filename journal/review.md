@@ -103,6 +103,27 @@ Each was read against the contract by someone who had not written it. Where an e
 | The fault benchmark, extended to whole machines | Every check survived. It never held the prompt to the promised 10 s | It does |
 | Its status check failed in 2 of 10 real cuts | The cut had not taken hold, so the test's premise was false. Accepting either status would also pass a lost worker that was reported as ending normally | None. Those two trials count as void, not as passed |
 
+## A third reading
+
+The tightenings in the last two tables were made by their reader, so another has read them (65614d8, efc8435). **Each accepts a subset of what it replaced.** Two remarks: the retry of
+"cannot tell" takes its weaker branch whenever the child cannot be moved, and nothing demands that the stronger is ever taken; and the benchmark's 10 s run from Ctrl-C, just after the fault.
+
+The same reader then went through every change that others made to a test of faults, from 4ee635d to 73f70ff. `bench/modes/faults.py` and the campaigns' checks, faults and loads had none.
+
+| Change | Verdict |
+|---|---|
+| The excuse for a kill by bare number is gone; the simulator's client resolves the number first | Stricter, and the client does what `vp kill` does |
+| `Orphanings` replaces the old checks of orphaned groups | Stricter. The old ones let any hang-up pass in a job that had had a stop. At rest the answer is still exact |
+| The model's other excuses, [narrowed](excuses.md) | Stricter, each of them |
+| Three later loosenings of `Orphanings`, after it failed: an anchor that is lost and never reported; a stop dated from its call; a forked-in anchor whose exit counts until its report | Accepted, as all are far inside what 4ee635d allowed, and the first is the documented lag after a failure. **Two are wider than their reasons.** The second trusts a field that the system sets, and applies though the sender lives. The third applies to the whole group once any member was forked into it, and there a lost member excuses any hang-up that follows a stop |
+| The ledger's random test knows each leader's fate | Stricter, with the same number of jobs and faults |
+| The bad-input tests | Stricter |
+| One loop over seeds; one way to choose a node | The same counts, and fresh seeds are still fresh |
+| Half of the random schedules use the grid | More cover; the direct way has half the runs that it had |
+| Scenarios, plants and `wave.pml` | No scenario lost a line, and no plant was dropped. The model follows the code, and gained five refutations |
+| Two tests of real programs stop their client only after its first answer | The same assertions. Before, the program might never reach the call under test |
+| Replacing an etcd member, in e2e `operations` | As strict: it follows the new procedure, and still needs the new member's vote |
+
 ## The rest of the tree
 
 A second reader went through `tests/`, `bench/`, `sim/`, `docs/`, `tools/`, `python/` and `packaging/`. The Spin models, half of the scenarios and the
