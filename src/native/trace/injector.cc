@@ -123,7 +123,8 @@ Task Injector::run(Tracee& tracee, CallTable& table) const {
 }
 
 Task Injector::call(Tracee& tracee, RemoteCall& call) const {
-  if (tracee.last_stop().kind == Stop::Kind::trapped) co_await park(tracee);  // Or we would see that call's exit.
+  if (tracee.last_stop().kind == Stop::Kind::trapped)
+    co_await park(tracee);  // Or we would see that call's exit.
   Registers registers = tracee.registers();
   registers.rip = vdso_ + instruction_offset_;
   registers.set_call(Registers::no_call);

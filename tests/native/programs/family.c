@@ -171,7 +171,8 @@ static void pass_time(int asleep) {
 static void a_fatal_signal_waits_while_it_is_blocked(void) {
   sigset_t term;
   sigemptyset(&term), sigaddset(&term, SIGTERM);
-  volatile int* guarded = mmap(NULL, sizeof *guarded, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  volatile int* guarded =
+      mmap(NULL, sizeof *guarded, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   for (int round = 0; round < 200; ++round) {
     const pid_t child = fork();
     while (child == 0) {
