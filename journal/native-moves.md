@@ -33,6 +33,21 @@ skipped, but a sparse one is read whole; `PAGEMAP_SCAN` would mend that on Linux
 
 The program is frozen for the whole copy. Copying ahead while it runs would need soft-dirty bits, and is not built.
 
+## The freeze on a busy machine
+
+Idle, the freeze was well inside its 20 ms. So the benchmark now also runs a spinning program on every core. By count, a move was some thirty
+stops, and at each the daemon or the tracee could wait for the scheduler's next tick, 4 ms away. Three changes went in together:
+
+- **Half as many stops.** Injected calls carry a pass that the filter lets by, a table's closing trap is turned into the `munmap` that used to follow it, and nothing is parked in between.
+- **Short slices.** While a program is frozen, it and both daemons ask the scheduler for 0.1 ms, which lets them preempt when they wake. A local cluster's daemons are batch threads, which never do, and are not for that time.
+- **The copy is niced last,** when it has been restored.
+
+**This has not been timed on a machine of its own,** so there is no figure, and we do not claim the 20 ms at p99 on a busy one. `make bench-native BENCH='--only move'`
+measures it; a99edf6 is the commit before.
+
+Starting the copy before the freeze would take the `fork` and the `exec` out of it. But its descriptors are set up before the `exec` and known only after the freeze, so
+they would have to be injected. That is not built.
+
 ## Placement
 
 A child is placed after its `execve` has succeeded where it was forked, and before its first instruction. The destination then does the exec again. That wastes

@@ -35,8 +35,26 @@ at a load of 200 to 450, where being niced counts against us:
 | Launch | 1.57 s | 3.01 s | 1.92 | 0.97 |
 | Stop | 0.29 s | 0.68 s | 2.34 | 2.47 |
 
-The aim is 2, so the stop misses it; 1,000 over 20 nodes, at a load of 55, gave 1.59 and 0.86. Each sleeper must be scheduled twice, to report its signal and then to
-die. Killing it outright when /proc shows a fatal default would save one, but the program could block the signal between the look and the kill, so that is not done.
+The aim is 2, so the stop missed it; 1,000 over 20 nodes, at a load of 55, gave 1.59 and 0.86. Each sleeper must be scheduled twice, to report its signal and then to
+die. Killing it outright when /proc shows a fatal default would save one, but the program could block the signal between the look and the kill.
+
+It cannot if each of its threads is stopped, or is in a call whose return stops for us. Waits and reads of streams already were, and now sleeps are. Such a program is killed
+outright, and is reported as killed by the signal. Any other, and any signal that dumps core, takes the old way. With that condition taken out, `family.c` fails.
+
+The profile of the launch had a surprise: a quarter of the daemons' time was in loading the seccomp filter, with interrupts off. The kernel runs a new filter once for every
+call that exists, to cache the answers, and ours was a list. It is now a tree. What is left is mostly the `fork` of the daemon. Sharing its memory instead was not built: the child's peak
+memory would then begin at the daemon's.
+
+**Neither change shows on an idle machine.** On a 32-core virtual machine, a99edf6 and 0c639b5 in turn; three runs each, of three rounds beside bash:
+
+| | Before, s | Over bash | After, s | Over bash |
+|---|---|---|---|---|
+| Launch | 1.51, 1.58, 2.18 | 1.70, 1.76, 2.06 | 1.60, 1.54, 1.53 | 1.86, 1.64, 1.71 |
+| Stop | 0.33, 0.33, 0.51 | 1.19, 1.20, 1.38 | 0.33, 0.31, 0.31 | 1.22, 1.10, 1.24 |
+
+The stop meets its aim, but there it already did before, so the second stop was not what had made it 2.3; we have not found what did. A listener for each program, which came in between, may have
+eaten what the filter saved. The price is one more stop for each sleep: `usleep(100)` went from 235 µs (230-238) to 281 (275-295). The outright kill stays because it is also the only way in which SIGTERM
+can end a program that is waiting for a stopped client.
 
 ## The fence
 

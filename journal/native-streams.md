@@ -35,8 +35,8 @@ niced, so load hurts them more than it does plain Linux.
 | The same through a pipe of vsh's | | 1.7 s |
 | The same under bash, placed at random | | 4.6 s |
 
-So a renderer pays nothing, and a filter that streams data pays six to thirty times. That is the weak point. Seccomp's user notification could serve
-reads and writes in a few microseconds, and is the next thing to try.
+So a renderer pays nothing, and a filter that streams data pays six to thirty times. That is the weak point, and on an idle machine it proved far worse:
+[What a trapped read costs](native-traps.md) has the sequel.
 
 The last row began at 200 s for 1 GiB, at twice that load. A real pipe was served by a file thread, and 4 KiB at a time, since a pipe reopened through /proc
 does not take `RWF_NOWAIT`. It also showed that placing the second stage of a pipeline is a mistake, so that now stays unless placement is random.

@@ -47,6 +47,15 @@ class Moves(ProgramTest):
         announced.unlink()
         client.signal(signal.SIGSTOP)
 
+    def launch_unanswered_write(self):
+        client = self.launch(self.program("late_write"))
+        self.stop(client)
+        self.cluster.must("kill", "-s", "USR2", client.pid)
+        writing = self.cluster.files / "writing"
+        eventually(lambda: writing.exists() and self.cluster.states(client.pid) == {"sleeping"}, "it to write")
+        writing.unlink()
+        return client
+
     def test_dash(self):
         self.assertSameAfterMoves("dash", "-c", SHELL)
 
@@ -107,15 +116,19 @@ print(heard)""")
         self.assertEqual(client.finish(), (0, f"{numbers}{len(numbers)}\n[b'typed']\n"))
 
     def test_a_handler_does_not_take_over_an_unanswered_write(self):
-        client = self.launch(self.program("late_write"))
-        self.stop(client)
-        self.cluster.must("kill", "-s", "USR2", client.pid)
-        eventually(lambda: (self.cluster.files / "writing").exists(), "it to write")
+        client = self.launch_unanswered_write()
         self.move(client.pid)
         self.cluster.must("kill", "-s", "USR1", client.pid)
         self.move(client.pid, 2)
         client.signal(signal.SIGCONT)
         self.assertEndsWell(client, r"\A(first\nhandler|handler\nfirst)\nok\n\Z")
+
+    def test_sigterm_ends_a_program_whose_write_is_unanswered(self):
+        client = self.launch_unanswered_write()
+        self.cluster.must("kill", client.pid)
+        eventually(lambda: self.cluster.process(client.pid) is None, "it to end")
+        client.signal(signal.SIGCONT)
+        self.assertEqual(client.status(), 128 + signal.SIGTERM)
 
     def test_a_pipeline_at_full_speed_loses_nothing_while_its_stages_move_and_stop(self):
         self.write("numbers.py", """
