@@ -46,6 +46,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [A thousand nodes on one machine: where the time went](one-machine.md)
 - [What every job pays: the commit, and vp's start and exit](fixed-tail.md)
 - [Scripts that are not the main job](other-shapes.md)
+- [A grid, so that a job meets no cold connection](grid.md)
 - [On fifty machines](real-machines.md)
 - [Placement: how long a run?](placement.md)
 - [The balancer and the drain](balancer.md)

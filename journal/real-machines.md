@@ -24,7 +24,38 @@ machines, so it waits for any that stalls. The other four (118 to 147 ms) are un
 
 **The median is not set by the machines' total work:** the two that we looked at were over 90% idle. Shared memory gained nothing, since 98% of
 pairs of nodes are on different machines. One machine made 16,000 TLS connections in 150 shots. We suspect those handshakes for the
-launch, and for the stop in mid-launch, but did not profile them.
+launch, and for the stop in mid-launch, and [later found that to be so](grid.md).
+
+### With the grid
+
+Fifty fresh machines, whose round trip was 2 ms, ran the builds before and with [the grid](grid.md) in this order, 60 trials each. Every answer was right.
+
+| Build | Ctrl-C p50 | max | In mid-launch p50 | max | Launch p50 | max |
+|---|---|---|---|---|---|---|
+| Before | 88 | 271 | 233 | 401 | 462 | 861 |
+| Grid | 80 | 150 | 120 | 170 | 143 | 218 |
+| Before | 73 | 329 | 246 | 404 | 430 | 1,192 |
+| Grid | **121** | 230 | 135 | 229 | 170 | 365 |
+| Before | 105 | 223 | 226 | 488 | 452 | 762 |
+| Grid | **157** | 307 | 156 | 465 | 198 | 568 |
+
+**The launch is 2.3 to 3.2 times as fast, but Ctrl-C is not faster, and its median may be worse.** The machines slowed as we went, which favours the build that ran first.
+So we then switched one build's options every 38 s, twice round, for 14 shots each with no other load. By then everything took twice as long.
+
+| | Ctrl-C, median | TCP segments that one machine sent in it | Launch, median |
+|---|---|---|---|
+| No grid | 212, 160 | 2,613, 2,423 | 669, 711 |
+| Grid | 201, 191 | 3,501, 3,560 | 345, 313 |
+| Grid, acknowledging after 250 ms | 214, 208 | 2,754, 2,825 | 356, 436 |
+
+What is left is not handshakes: in the median Ctrl-C that machine made one or none. The two machines that we watched were over 85% idle, and their busiest processes were the tunnel's.
+An idle round trip stayed at 2 ms throughout, so we suspect how many packets the tunnel carries in a burst, but did not prove it. If so, the grid's extra packets cost something here.
+
+`throughput` with 30 and 120 parents a machine gave 408 and 1,366 thousand a second before, and 398 and 1,318 with the grid (one run each, of two windows).
+
+With the grid, a machine lost power at Ctrl-C three times. Every status was right, no reachable worker ran at 500 ms, and the groups with nobody there had reported within 233 ms.
+But **the prompt took 5.2 s at the median and 7.5 s at worst**, against the 4.1 s below, though the verdicts came within 4 s. We did not run the old build in that
+weather, so we do not know whether the grid or the slow network is to blame.
 
 ## A machine fails at Ctrl-C
 
@@ -126,7 +157,7 @@ One start of the old build hung and was repeated. It reused the plan of the clus
 | Every node sends each coordinator a heartbeat twice a second | 2,000 a second, under a tenth of a core | Most of a core, on the thread that also runs processes | Coordinators that do nothing else, or heartbeats gathered by machine |
 | The view is one record in etcd, and each change goes to every node | 1,000 datagrams a change | Ten times as many, ten times as large a record, and ten times as many failures | Store differences; spread them by the tree |
 | Waves have one layer of relays | 32 by 32 | 313 messages from the sender | A second layer |
-| A flood, or a question to all nodes, makes a connection to each | 1,000 | 10,000 handshakes of about 0.5 ms, and 14 KiB each | Always go through relays |
+| The grid is 32 wide | 62 connections a node | 343 | A grid 100 wide, for 198 |
 | Ctrl-C waits for the slowest machine of the job | Seen above, with 50 | Worse with every machine that a job touches | Place a job on fewer machines |
 
 A small job's signals and exits involve only its own nodes, so they would cost what they do now.

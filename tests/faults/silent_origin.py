@@ -60,8 +60,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=100)
     parser.add_argument("--trials", type=int, default=3)
+    parser.add_argument("--transport", default="auto", choices=("auto", "tls"))
     options, results = parser.parse_args(), []
-    cluster = Cluster(options.nodes)
+    cluster = Cluster(options.nodes, "--transport", options.transport)
     try:
         cluster.must("balance", "off")
         for seed in range(options.trials):
