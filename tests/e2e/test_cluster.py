@@ -198,6 +198,17 @@ class Farm(FolderTest):
     def test_a_client_outlives_the_only_node_of_its_machine(self):
         self.assert_job_outlives(self.first, 2, lambda: self.first.admin("kill", 1, "etcd1"))
 
+    def test_an_old_disk_is_named_with_no_leader_to_remember_the_member(self):
+        data, backup = self.first.folder / "private/etcd1.data", self.scratch / "backup"
+        self.first.admin("kill", "etcd1")
+        shutil.copytree(data, backup)
+        self.first.admin("up")
+        self.first.admin("kill", "etcd1")
+        self.folder(self.first.folder.with_suffix(".2")).admin("kill", "etcd2")
+        shutil.rmtree(data)
+        backup.rename(data)
+        self.assertIn("restart --wipe etcd1", self.first.vp("cluster", "up").stderr)
+
     def test_an_etcd_member_with_an_old_disk_is_named_and_replaced(self):
         data, backup = self.first.folder / "private/etcd1.data", self.scratch / "backup"
         second = self.folder(self.first.folder.with_suffix(".2"))

@@ -1,8 +1,10 @@
 #include "cli/cluster/etcd_member.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <boost/algorithm/string/split.hpp>
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -39,6 +41,25 @@ std::vector<std::string> others_of(const Json& config) {
 }
 
 fs::path mark_of(const Folder& folder, Server member) { return folder.secret(member.name() + ".joined"); }
+
+// A member's starts are counted twice, in its data and beside it. A copy that is put back has fewer.
+fs::path count_beside(const Folder& folder, Server member) {
+  return folder.secret(member.name() + ".starts");
+}
+fs::path count_within(const Json& config) { return fs::path(config.value("data-dir", "")) / "starts"; }
+
+std::uint64_t read_count(const fs::path& path) {
+  return std::strtoull(net::read_file(path).value_or("").c_str(), nullptr, 10);
+}
+
+Outcome<> count_and_start(const Folder& folder, Server member, const Json& config) {
+  const fs::path within = count_within(config), beside = count_beside(folder, member);
+  ::mkdir(within.parent_path().c_str(), 0700);
+  const std::string count = fmt::format("{}\n", read_count(beside) + 1);
+  return net::write_file(within, count, 0600)
+      .and_then([&] { return net::write_file(beside, count, 0600); })
+      .and_then([&] { return folder.start(member); });
+}
 
 std::optional<std::string> call(const std::string& url, const etcd::Request& request) {
   const auto endpoint = etcd::Endpoint::parse(url);
@@ -93,6 +114,19 @@ bool has_lost_disk(const Folder& folder, Server member) {
          !exists(fs::path(config.value("data-dir", "")) / "member/wal", ignored);
 }
 
+Outcome<> start_etcd_member(const Folder& folder, Server member) {
+  if (has_lost_disk(folder, member)) return replace_etcd_member(folder, member);
+  const Json config = config_of(folder, member);
+  const std::uint64_t starts = read_count(count_within(config));  // None in what etcd's own tools restore.
+  if (!others_of(config).empty() && starts != 0 && starts < read_count(count_beside(folder, member))) {
+    return net::failure(
+        fmt::format("{0}'s disk is an old copy: run `vp cluster restart --wipe {0}` while the other members "
+                    "run. If all were put back together, delete {1} instead",
+                    member.name(), count_beside(folder, member).native()));
+  }
+  return count_and_start(folder, member, config);
+}
+
 Outcome<> replace_etcd_member(const Folder& folder, Server member) {
   Json config = config_of(folder, member);
   if (others_of(config).empty())
@@ -120,7 +154,7 @@ Outcome<> replace_etcd_member(const Folder& folder, Server member) {
   fs::remove_all(config.value("data-dir", ""), ignored);
   config["initial-cluster-state"] = "existing";
   auto started = net::write_file(member.config_name(), config.dump(2), 0600).and_then([&] {
-    return folder.start(member);
+    return count_and_start(folder, member, config);
   });
   if (!started || pursue(config, promote)) return started;
   return net::failure(fmt::format(

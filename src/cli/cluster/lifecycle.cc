@@ -67,7 +67,7 @@ Outcome<> start_missing(const Folder& folder, std::vector<Server> servers,
   const auto is_empty = [&](Server server) { return !server.is_node() && has_lost_disk(folder, server); };
   std::ranges::stable_partition(servers, std::not_fn(is_empty));
   return start_in_sessions(servers, [&](Server server) {
-    if (is_empty(server)) return replace_etcd_member(folder, server);
+    if (!server.is_node()) return start_etcd_member(folder, server);
     return folder.start(server,
                         std::vector<std::string>(server == usurper ? 1 : 0, "--replace-coordinators"));
   });
@@ -122,7 +122,7 @@ Outcome<> await_ready(const Folder& folder, const std::vector<Server>& servers, 
   return {};
 }
 
-// etcd stops a member that has less than its leader remembers, so this also finds most disks that are old.
+// etcd stops a member that has less than its leader remembers, so this finds more disks that are old.
 Outcome<> await_etcd(const Folder& folder, Server member, Duration patience,
                      const Interruption& interruption) {
   for (const Instant deadline = net::now() + patience; !has_caught_up(folder, member);
