@@ -22,7 +22,7 @@ We pass **1,532 of those (98.1%)**. That counts a case as passed if we give eith
 | `builtin-meta` 2, `builtin-getopts` 6, 22, `redirect` 8, `bool-parse` 1, `glob` 19 | Unspecified or erroneous use, where we chose otherwise |
 | `builtin-cd` 14, 26, 27 | An inner `vsh` keeps the logical directory; `strace` sees two processes; no `chdir` |
 | `builtin-trap` 27 | A background `vsh` may trap SIGINT |
-| `bugs` 28 | A `vsh` started by a real program is itself traced, and cannot start programs of its own |
+| `bugs` 28 | A `vsh` started by a real program could not start programs of its own. It now [can](native-moves.md); the case has not been run again |
 
 **Random scripts.** A throwaway generator made 12,000 scripts of nested expansions and control flow. 11 differed from dash. In 7 of those we agree with bash (dash
 crashes on `test 2 -a`, for one). In the 3 where both oracles agree against us, a trimming pattern assigns to the very variable being trimmed, as in `${u%%${u=x}}`:
