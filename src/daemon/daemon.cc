@@ -195,10 +195,8 @@ bool Daemon::has_lease() const { return net::now() < membership_->lease_end(); }
 Load Daemon::heartbeat() {
   if (!life_) return {};
   const Kernel& kernel = life_->node().kernel();
-  if (trimmer_.observe(kernel.resident_count(), Trimmer::pages_touched(), kernel.has_work())) {
-    life_->node().shrink_to_fit();
-    Trimmer::trim();
-  }
+  if (trimmer_.observe(kernel.resident_count(), Trimmer::pages_touched(), kernel.has_work()))
+    life_->node().shrink_to_fit(Trimmer::trim);
   return life_->node().heartbeat(membership_->load_hints());
 }
 

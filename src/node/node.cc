@@ -36,10 +36,13 @@ Load Node::heartbeat(const LoadHints& hints) {
   return load;
 }
 
-void Node::shrink_to_fit() {
-  inbound_.shrink_to_fit();
-  links_.outgoing().shrink_to_fit();
-  kernel_.shrink_to_fit();
+void Node::shrink_to_fit(std::function<void()> done) {
+  submit([this, done = std::move(done)] {
+    inbound_.shrink_to_fit();
+    links_.outgoing().shrink_to_fit();
+    kernel_.shrink_to_fit();
+    done();
+  });
 }
 
 void Node::turn(Instant now) {

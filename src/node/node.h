@@ -47,8 +47,9 @@ class Node {
   // The load to send with a heartbeat, given what the last one brought back.
   Load heartbeat(const LoadHints& hints);
 
-  // Frees the spare room that a burst has left in queues and tables. For a quiet moment, between turns.
-  void shrink_to_fit();
+  // Frees the spare room that a burst has left in queues and tables. That is done as a task, since a
+  // drain order causes a heartbeat while they are being read.
+  void shrink_to_fit(std::function<void()> done);
 
   // Takes the inputs and due timers, runs processes for a bounded time, and sends one batch to each peer.
   void turn(Instant now);

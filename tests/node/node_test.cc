@@ -12,6 +12,11 @@ struct Knock {
   int times = 0;
 };
 
+struct Shrink {
+  static constexpr std::string_view name = "Shrink";
+  int unused = 0;
+};
+
 class NodeTest : public testing::Test {
  protected:
   NodeTest() {
@@ -34,6 +39,21 @@ TEST_F(NodeTest, ATurnSendsOnePacketToEachPeer) {
   trio.run(1, 1ms);
   EXPECT_EQ(knocks, 100);
   EXPECT_EQ(packets, 1);
+}
+
+TEST_F(NodeTest, AHandlerMayAskForTheQueuesToShrinkWhilePacketsWaitInThem) {
+  int shrunk = 0;
+  one.post().on<Shrink>([&](Incarnation, Shrink) { one.shrink_to_fit([&] { shrunk = knocks; }); });
+  leased = false;
+  two.submit([&] { two.post().send(n1, Shrink{}); });
+  for (int i = 0; i < 5; ++i) {
+    trio.run(1, 1ms);
+    two.submit([&] { two.post().send(n1, Knock{1}); });
+  }
+  trio.run(1, 1ms);
+  leased = true;
+  trio.run(2, 1ms);
+  EXPECT_EQ(shrunk, 5);
 }
 
 TEST_F(NodeTest, WithoutALeaseNothingHappensAndNothingIsLost) {
