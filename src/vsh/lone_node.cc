@@ -41,7 +41,7 @@ void LoneNode::run(Inheritance inheritance) {
   blank_descriptor(STDERR_FILENO);
   front_.release(*status_);
   for (; !has_job_ended_ || !terminal_.is_flushed(); turn()) wait_for_work();
-  _exit(0);
+  front_.end_both(*status_);  // A front that is slow hears of our end before it reads of its release.
 }
 
 void LoneNode::turn() { node_.turn(std::chrono::steady_clock::now()); }

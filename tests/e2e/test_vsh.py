@@ -4,8 +4,9 @@ import signal
 import subprocess
 import tempfile
 import unittest
+from pathlib import Path
 
-from harness import PATIENCE, VSH, Terminal
+from harness import PATIENCE, VSH, Terminal, eventually
 
 
 def run(script, **options):
@@ -73,6 +74,16 @@ class Process(unittest.TestCase):
         shell = self.start("exec 3<&0; { read x <&3; echo $x; } & echo up; exit 3")
         self.assertEqual(shell.wait(PATIENCE), 3)
         self.assertEqual(shell.communicate(b"later\n", PATIENCE)[0], b"later\n")
+
+    def test_its_status_survives_a_background_command_that_ends_before_it_is_heard(self):
+        shell = self.start("echo up; read x; sleep 0.1 & exit 3")
+        shell.send_signal(signal.SIGSTOP)
+        shell.stdin.write(b"go\n")
+        shell.stdin.flush()
+        back = Path(f"/proc/{shell.pid}/task/{shell.pid}/children").read_text().strip()
+        eventually(lambda: ") Z " in Path(f"/proc/{back}/stat").read_text(), "the node to end")
+        shell.send_signal(signal.SIGCONT)
+        self.assertEqual(shell.wait(PATIENCE), 3)
 
     def test_killing_it_leaves_nothing_running(self):
         shell = self.start("echo up; sleep 999")
