@@ -45,6 +45,8 @@ The runs also took a third less CPU. [On fifty machines](real-machines.md#with-t
 
 With a node killed, paused or cut off at Ctrl-C (1,000 nodes, TLS, 6, 8 and 6 trials), no reachable worker ran at 500 ms, and the groups with nobody there had reported
 within 77, 180 and 164 ms. `silent_origin.py --nodes 1000 --transport tls` took 0.69 s at worst. A campaign of 120 faults on 160 nodes with TLS broke no promise.
+*Recovery may be slower, and we have not found why.* In seven kills for each build, the prompt came 0.1 s after the last node had the verdict, except for 0.25, 0.32 and 0.59 s before,
+and 0.77 and 0.92 s with the grid.
 Half of the simulator's random runs use a grid 2 or 3 wide.
 
 ## What failed: a cold start on a starved machine
