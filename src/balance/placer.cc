@@ -136,10 +136,7 @@ std::uint32_t Placer::run_length(const Birth& birth) const {
   const auto to_cover = static_cast<std::uint32_t>(std::lround(birth.family / std::max(nodes, 1.0)));
   // No parent knows how large its job is, and a small one must not be left with one node that holds much of
   // it.
-  const std::uint32_t alone = std::clamp(to_cover, 1U, std::min(longest_run, 7 + birth.family / 64));
-  // Unless it has been told. Runs of this length still give the launch a run for every node.
-  const auto for_each_node = static_cast<std::uint32_t>(birth.launch / (open_peers_.size() + 1));
-  return std::max(alone, std::min(longest_run, for_each_node));
+  return std::clamp(to_cover, 1U, std::min(longest_run, 7 + birth.family / 64));
 }
 
 }  // namespace vproc::balance

@@ -82,7 +82,6 @@ struct Birth {
   bool leads_group = false;
   std::uint32_t family = 1;  // The parent's unreaped children, this one included.
   std::uint16_t parent_share = whole_farm;
-  std::uint32_t launch = 0;  // The job is starting at least so many processes.
 };
 
 struct WaitFor {

@@ -21,7 +21,6 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
 }
 
 void Newborns::send() {
-  foretell();
   if (std::exchange(added_, 0) >= burst && waiting_.size() < most_held) return;
   if (!std::exchange(has_news_, false)) return;
   absl::btree_map<NodeId, std::vector<Resident*>> batches;
@@ -46,24 +45,11 @@ void Newborns::send() {
   if (awaited.any()) await_confirmation(awaited);
 }
 
-// Only while we wait for the job's tracker anyway, so that it costs no packet and no time.
-void Newborns::foretell() {
-  absl::btree_map<JobId, std::uint32_t> broods;
-  for (const Newborn& newborn : std::span(waiting_).last(added_)) {
-    const Resident* child = core_.residents.find(newborn.pid);
-    if (child != nullptr &&
-        core_.presences.unconfirmed_origins(std::array{child->presence[Resident::in_job]}).any())
-      ++broods[child->pv.job];
-  }
-  for (const auto& [job, children] : broods) core_.job_sizes.foretell(job, children);
-}
-
 NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
   Birth& birth = newborn.birth;
   if (const Resident* parent = core_.residents.find(birth.parent); parent != nullptr && parent->children) {
     birth.family = std::max(birth.family, static_cast<std::uint32_t>(parent->children->entries().size()));
   }
-  birth.launch = child.presence[Resident::in_job]->foreseen;
   child.pv.share = static_cast<std::uint16_t>(birth.parent_share / birth.family);
   return newborn.to != no_node ? newborn.to : core_.hooks.place(child, birth);
 }

@@ -29,7 +29,6 @@ class Newborns {
     NodeId to;  // no_node until chosen.
   };
 
-  void foretell();
   NodeId choose_node(Resident& child, Newborn& newborn);
   bool can_leave(const Resident& child, NodeId to) const;
   bool is_hopeless(const NodeSet& origins) const;

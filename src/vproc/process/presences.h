@@ -39,9 +39,8 @@ struct Presence : QueueHook {
   // For a job only.
   Queue<Runnable> runnable;
   std::uint32_t reported_members = 0;
-  std::uint32_t foreseen = 0;  // How many processes its launch has at least, as its tracker last said.
-  bool full = false;           // Its tracker says that it has all the processes it may.
-  bool closing = false;        // Somebody is waiting for it to end.
+  bool full = false;     // Its tracker says that it has all the processes it may.
+  bool closing = false;  // Somebody is waiting for it to end.
 
   std::size_t members() const { return residents.size() + zombies; }
 };

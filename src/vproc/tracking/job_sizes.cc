@@ -6,7 +6,6 @@ namespace vproc {
 namespace {
 
 constexpr std::uint32_t step = 64;
-constexpr Duration launch_gap = 1s;  // Broods further apart than this are not of one launch.
 
 }  // namespace
 
@@ -23,22 +22,7 @@ struct JobSizes::Full {
   ViewNumber view;
 };
 
-struct JobSizes::Brood {
-  static constexpr std::string_view name = "JobBrood";
-  JobId job;
-  std::uint32_t children;
-};
-struct JobSizes::Foreseen {
-  static constexpr std::string_view name = "JobForeseen";
-  JobId job;
-  std::uint32_t children;
-};
-
 JobSizes::JobSizes(Core& core) : core_(core) {
-  core.post.on<Brood>([this](Incarnation from, const Brood& brood) { on(from.node, brood); });
-  core.post.on<Foreseen>([this](Incarnation, const Foreseen& news) {
-    if (Presence* job = core_.presences.find(Scope::of(news.job))) job->foreseen = news.children;
-  });
   core.post.on<Share>([this](Incarnation from, const Share& share) { on(from.node, share); });
   core.post.on<Full>([this](Incarnation, const Full& news) {
     Presence* job = core_.presences.find(Scope::of(news.job));
@@ -75,20 +59,6 @@ void JobSizes::on(NodeId from, const Share& share) {
   for (const NodeId node : core_.tracker.holders(leader_of(share.job), Role::job)) {
     core_.post.send(node, Full{share.job, full, share.view});
   }
-}
-
-void JobSizes::foretell(JobId job, std::uint32_t children) {
-  core_.post.send(core_.tracker.tracker_of(job.origin()), Brood{job, children}, Urgency::lazy,
-                  Bearing::none());
-}
-
-void JobSizes::on(NodeId from, const Brood& brood) {
-  if (!core_.tracker.resolve(leader_of(brood.job), Role::job)) return;
-  Tally& tally = tallies_[brood.job];
-  if (core_.timers.now() - std::exchange(tally.last_brood, core_.timers.now()) > launch_gap)
-    tally.foreseen = 0;
-  tally.foreseen += brood.children;
-  core_.post.send(from, Foreseen{brood.job, tally.foreseen}, Urgency::lazy, Bearing::none());
 }
 
 void JobSizes::on_joined(JobId job, NodeId node) {

@@ -13,8 +13,6 @@ class JobSizes {
   explicit JobSizes(Core& core);
 
   void changed(Presence& job);
-  // These children are about to be placed. The tracker answers with the job's sum of such, in `foreseen`.
-  void foretell(JobId job, std::uint32_t children);
 
   // At the tracker.
   void on_joined(JobId job, NodeId node);
@@ -24,17 +22,12 @@ class JobSizes {
  private:
   struct Share;
   struct Full;
-  struct Brood;
-  struct Foreseen;
   struct Tally {
     absl::btree_map<NodeId, std::uint32_t> shares;
     std::uint64_t total = 0;
     bool full = false;
-    std::uint32_t foreseen = 0;
-    Instant last_brood;
   };
   void on(NodeId from, const Share& share);
-  void on(NodeId from, const Brood& brood);
 
   Core& core_;
   absl::btree_map<JobId, Tally> tallies_;  // At the tracker, for this view.
