@@ -25,22 +25,30 @@ void Newborns::send() {
   if (!std::exchange(has_news_, false)) return;
   absl::btree_map<NodeId, std::vector<Resident*>> batches;
   NodeSet awaited;
-  for (Newborn& newborn : std::exchange(waiting_, {})) {
+  // A turn must stay short, or on a starved machine our heartbeats would wait for it.
+  std::vector<Newborn> unsent;
+  auto next = waiting_.begin();
+  for (std::size_t placed = 0; next != waiting_.end() && placed < most_placed; ++next) {
+    Newborn& newborn = *next;
     Resident* child = core_.residents.find(newborn.pid);
     if (child == nullptr || child->residency != Residency::newborn) continue;
     // Waves must find this node before it sends members on, or they could outrun one hop after another.
     const NodeSet unconfirmed = core_.presences.unconfirmed_origins(child->presence);
     if (unconfirmed.any() && !is_hopeless(unconfirmed)) {
       awaited |= unconfirmed;
-      waiting_.push_back(newborn);
+      unsent.push_back(newborn);
     } else if (const NodeId to = choose_node(*child, newborn); unconfirmed.none() && can_leave(*child, to)) {
       batches[to].push_back(child);
+      ++placed;
     } else {
       if (to != core_.roster.here()) RARE("child starts beside its parent after all");
       child->residency = Residency::settled;
       child->wake();
     }
   }
+  has_news_ = next != waiting_.end();
+  unsent.insert(unsent.end(), next, waiting_.end());
+  waiting_ = std::move(unsent);
   for (const auto& [to, batch] : batches) send(to, batch);
   if (awaited.any()) await_confirmation(awaited);
 }

@@ -21,7 +21,7 @@ class Newborns {
   std::size_t size() const { return waiting_.size(); }
 
  private:
-  static constexpr std::size_t burst = 128, most_held = 4096;
+  static constexpr std::size_t burst = 128, most_held = 4096, most_placed = 512;
 
   struct Newborn {
     Pid pid;
