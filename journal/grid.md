@@ -58,7 +58,7 @@ Our first version probed a silent peer directly after 375 ms, and made 66,000 co
 while TCP reaches them. That left 42,000 to 50,000, *and nodes died in all four runs.* So we logged every slow round of the loop. Rounds of 50 to 90 ms of CPU took 4 s, with no heartbeat.
 Some polled the sockets 16 times, since they were always ready again; others ran processes. Both now stop after 50 ms by the clock.
 
-**Not solved.** On 16 cores, one of the next three cold starts still lost a node, in a turn that sent to 999 nodes. We take that for a large family being placed all at once.
+**Not solved.** On 16 cores, one of the next three cold starts still lost a node, in a turn that sent to 999 nodes. We take that for a large family being placed all at once, which [has since been bounded](cold-wakeups.md).
 On 32 cores the three runs above passed, as did the old build's, so we cannot say that it is rarer there.
 
 A client's own handshake was left alone: it makes one, before its job starts.

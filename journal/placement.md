@@ -43,7 +43,7 @@ long as it takes for the family to cover that share. The cap is still needed. Th
 **How tightly to place a group.** We meant to go further, by having the tracker tell each leader how large the job is, so that large jobs
 could drop the cap. To see what that could win, we ran with no cap and half the share, which spreads small shots badly. On an idle 32-core
 machine, medians of 15 trials: launch fell from 93-99 to 77 ms, and Ctrl-C stayed at 23 to 24 ms. Once packets went by
-[shared memory](one-machine.md), a Ctrl-C cost by the process and by the node woken, and hardly by the pair. So we did not build it.
+[shared memory](one-machine.md), a Ctrl-C cost by the process and by the node woken, and hardly by the pair. So we did not build it then. [Later we did](cold-wakeups.md), and removed it.
 
 **A bug found by a benchmark.** A shot on 60 nodes used only 26. Our reading: heartbeats that straddle a launch make half the farm look
 crowded, and tours pass those nodes over. Now only the worst eighth can be called crowded.
