@@ -126,6 +126,9 @@ is read ahead now. Test: e2e `run`. *Why the simulator missed it:* it never look
 **Daemons that crashed as they were drained,** five in three minutes, within an hour of the change that caused it. A heartbeat may shrink the node's queues, and a drain order causes a heartbeat
 while the queue of packets is being read. The shrinking is now a task of its own. Test: `NodeTest.AHandlerMayAsk...`. *Why the simulator missed it:* only the daemon trims, and no campaign drains.
 
+**A real program that never ran again.** A vfork's child was stopped, asked to move, and continued. The move waited for its exec, and the continue for the end of the move.
+Such a move is refused now. One job in some 2,500 under stops and moves; test: `native/test_moves.py`.
+
 Four times a `vp run` called a drained node in the instant that it was killed, and gave 75 with "it may have begun". That is true and documented, but a client could avoid such a node.
 One client, early on, hung for 80 s while `vp jobs` and `vp ps` showed nothing of its job. It ran the script that stops its children, on the code before
 [orphaned groups were reworked](orphaned-groups.md). We did not see that again, and cannot explain it.

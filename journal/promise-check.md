@@ -81,4 +81,4 @@ and its load average went from 17 to 192. On the real machines the full disk was
 That schedule cut off three machines that held two members of etcd and one coordinator. Their 15 nodes could commit a view and the other 105 could not, so
 after 14 s the 15 declared the 105 dead. The canaries' parent was among them, and a campaign needs it to be spared: nobody was left to report. Every status was true,
 and it is as designed, but the documents had not said that the side with etcd wins however small it is. They do now. The run counts as void, and was not repeated.
-[Other workloads](faults-found.md#what-other-workloads-found) found six wrong answers in the same hour.
+[Other workloads](faults-found.md#what-other-workloads-found) found six wrong answers, a crash and a hang.

@@ -3,6 +3,7 @@ import itertools
 import os
 import signal
 import subprocess
+import time
 
 from program_test import NOBODY, PATIENCE, PYTHON, ProgramTest, eventually, needs_root
 
@@ -145,6 +146,16 @@ for n in itertools.takewhile(lambda _: not os.path.exists("enough"), itertools.c
                 self.cluster.must("kill", "-s", name, "--job", client.job)
         self.write("enough", "")
         self.assertEndsWell(client)
+
+    def test_a_vforks_child_that_is_stopped_stays_and_can_be_continued(self):
+        client = self.launch(self.program("slow_vfork"))
+        self.cluster.must("kill", "-s", "STOP", client.pid)
+        move = self.start("migrate", client.pid, self.cluster.process(client.pid)["node"] % self.nodes + 1)
+        time.sleep(0.5)
+        self.cluster.must("kill", "-s", "CONT", client.pid)
+        self.write("go", "")
+        self.assertEqual(client.expect(".*\n", patience=10)[0], "ok\n")
+        self.assertEqual(move.status(), 1)
 
     def test_sleeps_end_neither_early_nor_never(self):
         client = self.launch(self.program("sleeps"))

@@ -154,6 +154,9 @@ Pproc::Freeze Process::freeze(NodeId to) {
   if (startup_) take_over_from_startup();
   if (lineage.shares_state)
     return {Freeze::State::refused, "it shares memory or descriptors with another process"};
+  // Only `run` ends a stop, and that is not called until the freeze is over.
+  if (lineage.borrows_memory && stopped_)
+    return {Freeze::State::refused, "it is stopped between vfork and exec"};
 
   if (!freezing_) {
     advance();
