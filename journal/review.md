@@ -108,7 +108,7 @@ Each was read against the contract by someone who had not written it. Where an e
 The tightenings in the last two tables were made by their reader, so another has read them (65614d8, efc8435). **Each accepts a subset of what it replaced.** Two remarks: the retry of
 "cannot tell" takes its weaker branch whenever the child cannot be moved, and nothing demands that the stronger is ever taken; and the benchmark's 10 s run from Ctrl-C, just after the fault.
 
-The same reader then went through every change that others made to a test of faults, from 4ee635d to 73f70ff. `bench/modes/faults.py` and the campaigns' checks, faults and loads had none.
+The same reader then went through every change that others made to a test of faults, from 4ee635d to 1c379e8. `bench/modes/faults.py` and the campaigns' checks, faults and loads had none.
 
 | Change | Verdict |
 |---|---|
@@ -121,7 +121,8 @@ The same reader then went through every change that others made to a test of fau
 | One loop over seeds; one way to choose a node | The same counts, and fresh seeds are still fresh |
 | Half of the random schedules use the grid | More cover; the direct way has half the runs that it had |
 | Scenarios, plants and `wave.pml` | No scenario lost a line, and no plant was dropped. The model follows the code, and gained five refutations |
-| Two tests of real programs stop their client only after its first answer | The same assertions. Before, the program might never reach the call under test |
+| Two tests of real programs stop their client only after its first answer, and one waits until its write has begun | The same assertions. Before, the program might never reach the call under test |
+| `silent_origin.py` can use TLS | The default and the limit are as they were |
 | Replacing an etcd member, in e2e `operations` | As strict: it follows the new procedure, and still needs the new member's vote |
 
 ## The rest of the tree

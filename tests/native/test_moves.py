@@ -3,7 +3,6 @@ import itertools
 import os
 import signal
 import subprocess
-import time
 
 from program_test import NOBODY, PATIENCE, PYTHON, ProgramTest, eventually, needs_root
 
@@ -151,11 +150,10 @@ for n in itertools.takewhile(lambda _: not os.path.exists("enough"), itertools.c
         client = self.launch(self.program("slow_vfork"))
         self.cluster.must("kill", "-s", "STOP", client.pid)
         move = self.start("migrate", client.pid, self.cluster.process(client.pid)["node"] % self.nodes + 1)
-        time.sleep(0.5)
+        self.assertEqual(move.status(), 1)
         self.cluster.must("kill", "-s", "CONT", client.pid)
         self.write("go", "")
-        self.assertEqual(client.expect(".*\n", patience=10)[0], "ok\n")
-        self.assertEqual(move.status(), 1)
+        self.assertEndsWell(client)
 
     def test_sleeps_end_neither_early_nor_never(self):
         client = self.launch(self.program("sleeps"))
