@@ -132,7 +132,7 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
         script = f"""
             umask 027; ulimit -n 99
             {{ echo first; printf 'a\\nb\\n' | V=v ./inner arg 5>&1; echo $?; }} >nested; cat nested
-            make -j 3 -f nested.mk | sort
+            make --no-print-directory -j 3 -f nested.mk | sort
             flock nested {vsh} -c 'flock -n nested true; echo locked $?'
             {vsh} -c 'echo $$ >pid; kill $$' & wait $!; echo $? $(($! - $(cat pid)))
             trap '' TERM; {vsh} -c 'kill $$; /bin/echo ignored'"""
