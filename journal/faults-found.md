@@ -108,8 +108,8 @@ from the code, and the simulator then showed it. A view now settles only when wh
 **A group left stopped for ever.** 11 of some 65,000 jobs that stop and continue their children never ended, under crashes. The shell's node died inside its `kill -STOP`. The
 stop was then decided after the verdict, in a group that was already orphaned, and so was owed no hang-up. But a signal comes before its sender's death. A stop now
 names the sender's node if the sender anchors the group, and is owed the hang-up if that node has died. With a first form of this fix, none of some 72,000 hung. Test: the scenario
-`stopper-dies`. *Why the simulator missed it:* its model dates a stop from its arrival, and owes nothing for a kill that never returned. Still open: a sender that is
-killed by a *signal* inside that call, or that names several PIDs at once, or is not the parent of an anchor.
+`stopper-dies`. *Why the simulator missed it:* its model dates a stop from its arrival, and owes nothing for a kill that never returned. A sender that was killed by a *signal* inside that call did the same, and now exits only once its stop is decided (`stopper-is-killed`). Our first try at that failed, since
+a dying parent already told its children that it was gone. A kill of several PIDs now marks each; that has no test. Still open: a sender that is not the anchor's parent, and dies with the same node.
 
 **A writer that never ended.** In `while :; do echo y; done | head`, with the pipe's home lost, `echo` got `EIO` for ever. Such writers count on SIGPIPE, and now get it.
 Test: `Failures.AWriterGetsSigpipeWhenTheHomeOfItsPipeDies`. *Why the simulator missed it:* all its writers checked each status.

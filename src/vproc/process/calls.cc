@@ -21,6 +21,11 @@ std::vector<std::pair<Scope::Kind, Pid*>> bare_targets(Call& call) {
   return bare;
 }
 
+bool is_anchor_in(const Resident& parent, const Child& child, Scope target) {
+  return target.id.matches(target.kind == Scope::Kind::group ? leader_of(child.pgid) : child.pid) &&
+         !child.is_zombie() && child.sid == parent.pv.sid && child.pgid != parent.pv.pgid;
+}
+
 }  // namespace
 
 Calls::Calls(Core& core) : core_(core) {
@@ -95,11 +100,12 @@ void Calls::run(Resident& caller) {
   std::visit(
       Overloaded{
           [&](const Call::Signal& kill) {
-            core_.signals.kill(id, kill.request, [done](Result<> result) {
-              done({result ? std::nullopt : std::optional(result.error())});
-            });
+            const auto& [target, info, interrupt] = kill.request;
+            core_.signals.kill(
+                id, {target, as_sent(caller, target, info), interrupt},
+                [done](Result<> result) { done({result ? std::nullopt : std::optional(result.error())}); });
           },
-          [&](const Call::SignalEach& kill) { signal_each(id, kill, done); },
+          [&](const Call::SignalEach& kill) { signal_each(caller, id, kill, done); },
           [&](const Call::SetGroup& change) {
             core_.courier.send(change.child, request::SetGroup{id, pv.sid, change.pgid},
                                [done](const request::Answer& answer, NodeId) { done({answer.error}); });
@@ -121,15 +127,38 @@ void Calls::run(Resident& caller) {
       call.what);
 }
 
+SignalInfo Calls::as_sent(const Resident& sender, Scope target, SignalInfo info) const {
+  if (info.signal != SIGSTOP || !sender.children || target.kind > Scope::Kind::group) return info;
+  const auto anchors = [&](const ChildTable::Entry& entry) {
+    return is_anchor_in(sender, entry.child, target);
+  };
+  const ChildTable::Entry* named = core_.children.entry_of(sender, target.id.number);
+  if ((named != nullptr && anchors(*named)) ||
+      (target.kind == Scope::Kind::group && std::ranges::any_of(sender.children->entries(), anchors))) {
+    info.anchored_from = core_.roster.self();
+  }
+  return info;
+}
+
+bool Calls::is_sending_stop(const Resident& caller) {
+  if (!caller.more || !caller.more->call) return false;
+  const auto* one = std::get_if<Call::Signal>(&caller.more->call->what);
+  const auto* each = std::get_if<Call::SignalEach>(&caller.more->call->what);
+  return (one != nullptr && one->request.info.signal == SIGSTOP) ||
+         (each != nullptr && each->info.signal == SIGSTOP);
+}
+
 // One ID serves them all, since each process keeps its own marks.
-void Calls::signal_each(RequestId id, const Call::SignalEach& kill, const Finisher& done) {
+void Calls::signal_each(const Resident& caller, RequestId id, const Call::SignalEach& kill,
+                        const Finisher& done) {
   const auto result = std::make_shared<Vproc::CallResult>();
   const auto one_less = after_all(kill.pids.size() + 1, [result, done] { done(*result); });
   for (const Pid pid : kill.pids) {
-    core_.signals.kill(id, {Scope::of(pid), kill.info}, [result, one_less, pid](Result<> sent) {
-      if (!sent) result->failures[pid.number] = sent.error();
-      one_less();
-    });
+    core_.signals.kill(id, {Scope::of(pid), as_sent(caller, Scope::of(pid), kill.info)},
+                       [result, one_less, pid](Result<> sent) {
+                         if (!sent) result->failures[pid.number] = sent.error();
+                         one_less();
+                       });
   }
   one_less();
 }

@@ -21,6 +21,7 @@ class Calls {
   static void finish(Resident& caller, const Vproc::CallResult& result);
   static void on_return(Resident& caller, const request::CallReturns& returned);
   void restart_if_lost(Resident& caller);
+  static bool is_sending_stop(const Resident& caller);
 
   void migrate(Uid caller, Pid process, NodeId to, std::function<void(MoveResult)> done);
   void inspect(Pid process, std::function<void(Result<ProcessRow>)> done);
@@ -29,7 +30,8 @@ class Calls {
   Finisher finisher_for(Pid caller, std::uint64_t call);
   void resolve_and_run(Resident& caller);
   void run(Resident& caller);
-  void signal_each(RequestId id, const Call::SignalEach& kill, const Finisher& done);
+  SignalInfo as_sent(const Resident& sender, Scope target, SignalInfo info) const;
+  void signal_each(const Resident& caller, RequestId id, const Call::SignalEach& kill, const Finisher& done);
 
   Core& core_;
 };

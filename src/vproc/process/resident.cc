@@ -3,18 +3,6 @@
 #include "vproc/core.h"
 
 namespace vproc {
-namespace {
-
-bool has_anchor_in(const Resident& parent, Scope target) {
-  if (!parent.children || target.kind > Scope::Kind::group) return false;
-  return std::ranges::any_of(parent.children->entries(), [&](const ChildTable::Entry& entry) {
-    const Child& child = entry.child;
-    return target.id.matches(target.kind == Scope::Kind::group ? leader_of(child.pgid) : child.pid) &&
-           !child.is_zombie() && child.sid == parent.pv.sid && child.pgid != parent.pv.pgid;
-  });
-}
-
-}  // namespace
 
 Resident::Resident(Core& core, const Pvproc& record, std::shared_ptr<const Job> job)
     : core(core), pv(record), shared_job(std::move(job)) {}
@@ -113,8 +101,7 @@ void Resident::raise(const SignalInfo& info) { core.signals.raise(*this, info); 
 
 void Resident::kill(Scope target, int signal, std::optional<std::uint64_t> value) {
   if (signal != 0 && !is_signal(signal)) return core.calls.finish(*this, {Error::invalid});
-  SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, job().uid, std::nullopt, value};
-  if (signal == SIGSTOP && has_anchor_in(*this, target)) info.anchored_from = core.roster.self();
+  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, job().uid, std::nullopt, value};
   core.calls.start(*this, {Call::Signal{{target, info}}});
 }
 

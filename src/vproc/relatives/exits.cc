@@ -16,6 +16,11 @@ void Exits::begin(Resident& process, Status status) {
 
 void Exits::finish(Resident& process) {
   if (process.finished) return;
+  // Its exit may orphan the group that it is stopping, which is owed a hang-up only if the stop came first.
+  if (process.children && Calls::is_sending_stop(process)) {
+    RARE("exit waits for its stop to be decided");
+    return;
+  }
   const auto closes = core_.hooks.watch_holdings([&] { process.finished = process.pproc->finish(); });
   if (!process.finished) return;
   core_.orphaned_groups.drop_claims(process);

@@ -17,6 +17,16 @@ request::Answer answer_for_ended(const request::Any& request, const ProcessRow& 
   return {};
 }
 
+// A dying parent still takes reports, so that a child that dies with it is not counted as an orphan, and is
+// still their parent until it has finished, for which it may need its call's result. A dying child may still
+// be its group's anchor.
+bool concerns_the_dying(const Resident& process, const request::Any& request) {
+  if (std::holds_alternative<request::AskKin>(request) ||
+      std::holds_alternative<request::CallReturns>(request))
+    return !process.finished;
+  return request::is_from_child(request) || std::holds_alternative<request::Reparent>(request);
+}
+
 void serve(Core& core, Resident& target, const request::Any& request, ReturnAddress back) {
   const auto answer = [&](const request::Answer& reply) { core.courier.answer(back, reply); };
   std::visit(Overloaded{
@@ -51,10 +61,7 @@ void serve(Core& core, Resident& target, const request::Any& request, ReturnAddr
 
 bool dispatch_request(Core& core, Pid target, const request::Any& request, ReturnAddress back) {
   if (Resident* resident = core.residents.find(target)) {
-    // A dying parent still takes reports, so that a child that dies with it is not counted as an orphan.
-    // A dying child may still be its group's anchor.
-    if (resident->dying && !request::is_from_child(request) &&
-        !std::holds_alternative<request::Reparent>(request)) {
+    if (resident->dying && !concerns_the_dying(*resident, request)) {
       RARE("request for a dying process");
       core.courier.answer(back, answer_for_ended(request, row_of(core, *resident)));
     } else {
