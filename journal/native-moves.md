@@ -42,8 +42,21 @@ stops, and at each the daemon or the tracee could wait for the scheduler's next 
 - **Short slices.** While a program is frozen, it and both daemons ask the scheduler for 0.1 ms, which lets them preempt when they wake. A local cluster's daemons are batch threads, which never do, and are not for that time.
 - **The copy is niced last,** when it has been restored.
 
-**This has not been timed on a machine of its own,** so there is no figure, and we do not claim the 20 ms at p99 on a busy one. `make bench-native BENCH='--only move'`
-measures it; a99edf6 is the commit before.
+The commit before them, a99edf6, and 60a3a34 took turns on an otherwise idle 32-core virtual machine, with `bench/native/compare.py --nodes 20 --only move`.
+Here is every run, in order. Each figure is the median and the p99 of 300 freezes, in ms.
+
+| Commit | Idle | A hosted hog on every core | An outside hog on every core |
+|---|---|---|---|
+| a99edf6 | 5.3 / 8.2 | 12.3 / 133.3 | 11.7 / 124.1 |
+| 60a3a34 | 5.0 / 6.2 | 9.1 / 28.7 | 6.7 / 17.8 |
+| a99edf6 | 5.5 / 7.2 | 16.1 / 132.2 | 9.8 / 124.2 |
+| 60a3a34 | 5.3 / 7.7 | 12.1 / 40.6 | 8.3 / 36.8 |
+| a99edf6 | 5.7 / 8.0 | 15.3 / 140.2 | 13.7 / 124.2 |
+| 60a3a34 | 5.2 / 7.1 | 8.2 / 29.2 | 6.7 / 15.5 |
+
+On a busy machine the p99 fell to between an eighth and a third. The 20 ms holds when idle, and at the median when busy. **It is still missed at p99 when busy:** in all three
+runs with hosted hogs, and in one of three with outside ones. In the worst new run, the virtual CPUs waited 15 s in all for their host, against 1 to 5 s in the others.
+We did not time the three changes apart.
 
 Starting the copy before the freeze would take the `fork` and the `exec` out of it. But its descriptors are set up before the `exec` and known only after the freeze, so
 they would have to be injected. That is not built.
