@@ -109,7 +109,14 @@ from the code, and the simulator then showed it. A view now settles only when wh
 stop was then decided after the verdict, in a group that was already orphaned, and so was owed no hang-up. But a signal comes before its sender's death. A stop now
 names the sender's node if the sender anchors the group, and is owed the hang-up if that node has died. With a first form of this fix, none of some 72,000 hung. Test: the scenario
 `stopper-dies`. *Why the simulator missed it:* its model dates a stop from its arrival, and owes nothing for a kill that never returned. A sender that was killed by a *signal* inside that call did the same, and now exits only once its stop is decided (`stopper-is-killed`). Our first try at that failed, since
-a dying parent already told its children that it was gone. A kill of several PIDs now marks each; that has no test. Still open: a sender that is not the anchor's parent, and dies with the same node.
+a dying parent already told its children that it was gone. A kill of several PIDs now marks each; that has no test. 
+
+**That fix was itself wrong,** in one schedule of a million. The sender judged "I anchor this group" from its own table, which may not have a child's exit yet, and we took its node's death for its own. So a
+group that had long been orphaned was hung up. Now the sender only names the child, and the child decides: if it is alive to get the stop, it anchored the group when the stop was sent. No
+node's death comes into it. Test: `stale-anchor`. Still open: a group is left stopped if the sender dies with its node inside the call, together with the anchor or with another process that is the anchor's parent.
+
+**`vsh` exited 0 whatever its script's status,** if the last child ended before the front process had read that status. Under load that was 20 to 40% of Ctrl-Cs at the start of a `sleep`. The simulator has no
+front process. Test: in `tests/e2e/test_vsh.py`.
 
 **A writer that never ended.** In `while :; do echo y; done | head`, with the pipe's home lost, `echo` got `EIO` for ever. Such writers count on SIGPIPE, and now get it.
 Test: `Failures.AWriterGetsSigpipeWhenTheHomeOfItsPipeDies`. *Why the simulator missed it:* all its writers checked each status.

@@ -75,7 +75,7 @@ void Orphanings::arrive(const Process& process, const SignalInfo& info, const Ki
     Stop& stop = stops_[process.job].try_emplace(process.pid, Stop{&process, now}).first->second;
     stop.last_signal = now;
     // If the sender dies meanwhile, it sent the signal while it lived.
-    if (call != nullptr && info.anchored_from.node != no_node) stop.began = std::min(stop.began, call->start);
+    if (call != nullptr && info.anchor == process.pid) stop.began = std::min(stop.began, call->start);
 
   } else if ((info.signal == SIGCONT || (call != nullptr && call->request.interrupt)) &&
              stops_.contains(process.job)) {

@@ -129,13 +129,16 @@ void Calls::run(Resident& caller) {
 
 SignalInfo Calls::as_sent(const Resident& sender, Scope target, SignalInfo info) const {
   if (info.signal != SIGSTOP || !sender.children || target.kind > Scope::Kind::group) return info;
-  const auto anchors = [&](const ChildTable::Entry& entry) {
-    return is_anchor_in(sender, entry.child, target);
+  // One on another node is best, as it may outlive the sender.
+  const auto settles_it = [&](const ChildTable::Entry& entry) {
+    if (!is_anchor_in(sender, entry.child, target)) return false;
+    info.anchor = entry.child.pid;
+    return entry.child.where.likeliest() != core_.roster.here();
   };
   const ChildTable::Entry* named = core_.children.entry_of(sender, target.id.number);
-  if ((named != nullptr && anchors(*named)) ||
-      (target.kind == Scope::Kind::group && std::ranges::any_of(sender.children->entries(), anchors))) {
-    info.anchored_from = core_.roster.self();
+  if ((named != nullptr && settles_it(*named)) || target.kind == Scope::Kind::process) return info;
+  for (const auto& entry : sender.children->entries()) {
+    if (settles_it(entry)) break;
   }
   return info;
 }

@@ -91,7 +91,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (info.signal == SIGKILL) {
     core_.exits.begin(target, Status::killed(SIGKILL));
   } else if (info.signal == SIGSTOP) {
-    core_.stops.begin(target, SIGSTOP, info.anchored_from);
+    core_.stops.begin(target, SIGSTOP, info.anchor == target.pv.pid);
   } else {
     if (info.signal == SIGCONT || interrupt) core_.stops.resume(target);
     // Ctrl-C does not wait for a move: the process takes it here, and whoever asked for the move tries again.

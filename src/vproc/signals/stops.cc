@@ -10,10 +10,14 @@ constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of
 
 }  // namespace
 
-void Stops::begin(Resident& process, int signal, Incarnation anchored_from) {
+void Stops::begin(Resident& process, int signal, bool as_anchor) {
   if (process.pv.stopped_by != 0 || process.dying) return;
   Change& change = change_of(process);
-  if (anchored_from.node != no_node) change.anchored_from = anchored_from;
+  // Its parent lived to send the signal, and we to get it. Only our own change of group could have come
+  // first.
+  const Pvproc& pv = process.pv;
+  const bool lost_parent = pv.parent.pid == init_pid && pv.sid != session_led_by(pv.pid);
+  change.sent_while_anchored |= as_anchor && (process.claims_as(Role::anchor) || lost_parent);
   if (std::exchange(change.unconditional, signal == SIGSTOP)) return;
   process.asking_to_stop = true;
   process.wake();
@@ -34,7 +38,7 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
   Resident* process = core_.residents.find(pid);
   if (process == nullptr || process->dying) return drop_question(pid);
   Pvproc& pv = process->pv;
-  if (pv.pgid != group) return ask(*process);
+  if (pv.pgid != group) return stop->second.sent_while_anchored = false, ask(*process);
 
   if (stop->second.unconditional) {
     pv.stopped_by = SIGSTOP;
@@ -44,8 +48,7 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
     if (!orphaned) pv.stopped_by = info->signal;
   }
   // A sender that has orphaned the group by dying with its node sent the signal first.
-  const Incarnation from = stop->second.anchored_from;
-  const bool is_overdue = orphaned && from.node != no_node && !core_.roster.is_alive(from);
+  const bool is_overdue = orphaned && stop->second.sent_while_anchored;
   pv.owed_hang_up = pv.stopped_by != 0 && (!orphaned || is_overdue);
   process->asking_to_stop = false;
   process->wake();
@@ -91,7 +94,7 @@ void Stops::drop_question(Pid pid) {
   Change& change = changes_.at(pid);
   change.question = 0;
   change.unconditional = false;
-  change.anchored_from = {};
+  change.sent_while_anchored = false;
   end_if_done(pid);
 }
 

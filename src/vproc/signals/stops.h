@@ -16,8 +16,8 @@ class Stops {
  public:
   explicit Stops(Core& core) : core_(core) {}
 
-  // With SIGSTOP, or with a terminal stop, which stays in its queue meanwhile.
-  void begin(Resident& process, int signal, Incarnation anchored_from = {});
+  // With SIGSTOP, or with a terminal stop, which stays in its queue meanwhile. `as_anchor`: see SignalInfo.
+  void begin(Resident& process, int signal, bool as_anchor = false);
   void resume(Resident& process);
 
   // A change is under way until a stop has been decided, or the parent has heard that one is over.
@@ -31,8 +31,8 @@ class Stops {
   struct Change {
     std::uint64_t question = 0;  // The one whose answer counts, if a stop is being decided.
     bool unconditional = false;
-    Incarnation anchored_from;  // As in SignalInfo.
-    Pgid group;                 // As the stop began: a setpgid or setsid may be under way.
+    bool sent_while_anchored = false;
+    Pgid group;  // As the stop began: a setpgid or setsid may be under way.
     Sid session;
     unsigned reports = 0;  // Unacknowledged, that it has been continued.
     std::vector<std::function<void()>> waiters;
