@@ -49,3 +49,15 @@ where now about 8% is, which a real renderer would feel. We removed it (`60a3a34
 
 Of a Ctrl-C of 19 ms, 1 goes on reaching the nodes, and 11 on about 2,500 wake-ups of cold processes, on all cores. The last leaders and the root take 2.5, and the commit with the exit of `vp` the rest.
 The largest leader now ends with the others. The busy part is a cost of having 1,000 nodes on 32 cores. On a farm each machine wakes only its own.
+
+## Other shapes, after all of this
+
+On 500 nodes and a shared machine, two alternating runs; the range over all trials, in ms. "After" also has the exact rules for [orphaned groups](orphaned-groups.md), which we feared would slow the first row.
+
+| | Before (`50b7957`) | After (`250a0f7`) |
+|---|---|---|
+| Ctrl-C to 300 parents that do not trap it, with 19,800 children | 40 to 63 | 18 to 23 |
+| `vp kill -s STOP` to that job | 15 to 31 | **33 to 43** |
+| `vp kill -s CONT` | 23 to 28 | 23 to 28 |
+
+A stop is slower because it now returns only once each member knows whether its group is orphaned.

@@ -149,3 +149,6 @@ alone, and only if they had less than the main job's half second, or a fault was
 A daemon under libfaketime once "died by itself". The library had failed at start-up, because its semaphore went with the `vp` that started the
 daemon. That `vp` now waits. And on real machines a report came after 12.9 s. The schedule had failed to restart the etcd member that a full disk had
 killed, so the next power loss took etcd's quorum, which the record did not say.
+
+These scripts are now `make faults-scripts`. Two runs of 90 s at `59ace32` gave 1,346 right answers and no wrong one, with 105 nodes drained and killed. On a build from before the crash in a drain was mended,
+none of three runs passed: two hung until we ended them, and one of those had wrong answers first.

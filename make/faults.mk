@@ -1,4 +1,4 @@
-.PHONY: faults faults-farm faults-soak faults-silent-origin faults-programs
+.PHONY: faults faults-farm faults-soak faults-silent-origin faults-scripts faults-programs
 
 # For example: make faults FAULTS='--seed 7 --transport tls'. See docs/promises.md.
 faults: SIZE = default
@@ -9,6 +9,9 @@ faults faults-farm faults-soak: faults-programs
 
 faults-silent-origin: all
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/silent_origin.py $(FAULTS)
+
+faults-scripts: faults-programs
+	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/known_answers.py $(FAULTS)
 
 faults-programs: all
 	@tools/install-packages tools/packages/test.txt
