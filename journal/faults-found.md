@@ -151,4 +151,4 @@ daemon. That `vp` now waits. And on real machines a report came after 12.9 s. Th
 killed, so the next power loss took etcd's quorum, which the record did not say.
 
 These scripts are now `make faults-scripts`. Two runs of 90 s at `59ace32` gave 1,346 right answers and no wrong one, with 105 nodes drained and killed. On a build from before the crash in a drain was mended,
-none of three runs passed: two hung until we ended them, and one of those had wrong answers first.
+all of three runs hung, and one had seven wrong answers first.

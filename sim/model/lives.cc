@@ -236,7 +236,7 @@ bool Lives::has_news(const Process& parent, const WaitFor& what) const {
       can_wait |= lost || child->group.maybe_in({what.number, 0}, never);
       continue;
     }
-    if (child->finished == never) {
+    if (child->finished == never && !lost) {
       if (what.stopped && child->stop_unreported) return true;
       can_wait = true;
     } else if (!parent.discards_zombies) {

@@ -59,9 +59,10 @@ struct SignalInfo {
   std::uint8_t signal = 0;
   std::uint32_t sender = 0;  // A PID's number: the child's for SIGCHLD, and 0 from outside any job.
   Uid uid{};
-  std::optional<Status> child;  // For a SIGCHLD that a child caused.
-  std::optional<std::uint64_t>
-      value;  // For SIGSTOP: a child of the sender's that anchors the target's group, if it is still alive.
+  std::optional<Status> child;         // For a SIGCHLD that a child caused.
+  std::optional<std::uint64_t> value;  // From sigqueue.
+
+  // For SIGSTOP: a child of the sender's that anchors the target's group, if it is still alive.
   Pid anchor;
 };
 
