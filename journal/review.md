@@ -131,8 +131,8 @@ The changes from 1c379e8 to dcbf770 were read in the same way. `bench/modes` had
 |---|---|
 | `Lives::has_news` takes a child that was reported lost as ended, after seed 1911001200652 failed | **The model was wrong.** The parent ignored SIGCHLD, and began to wait 11 s after its two stopped children were lost. A third child lived, so neither a stop nor `ECHILD` was due. Linux, tried with the children killed, does the same. The seed now passes, with the same trace up to where it failed. Stricter too: a lost child no longer excuses a wait. One gap, which ordinary exits had already: a parent that *once* ignored SIGCHLD is taken to ignore it still |
 | `Orphanings` dates a stop from its call only for the anchor that it names | Narrower: before, it did so for the whole group. It still trusts a field that the system sets |
-| The vfork test awaits the refusal before it continues the child | Stricter in that, and it checks the exit status. **But its limit for the last line rose from 10 s to the usual 60.** The hang that it guards against had no end, so it would still fail |
-| Two scenarios, `known_answers.py`, and a flag to `make` in a hosting test | Nothing was taken away. `known_answers.py` excuses any number of runs that give status 75 and no output, without checking that a node was killed just then |
+| The vfork test awaits the refusal before it continues the child | Stricter in that, and it checks the exit status. **But its limit for the last line rose from 10 s to the usual 60.** The hang that it guards against had no end, so it would still fail. The 10 s is back |
+| Two scenarios, `known_answers.py`, and a flag to `make` in a hosting test | Nothing was taken away. `known_answers.py` excuses any number of runs that give status 75 and no output, without checking that a node was killed just then. It now checks |
 
 ## The rest of the tree
 

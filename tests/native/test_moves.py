@@ -153,6 +153,7 @@ for n in itertools.takewhile(lambda _: not os.path.exists("enough"), itertools.c
         self.assertEqual(move.status(), 1)
         self.cluster.must("kill", "-s", "CONT", client.pid)
         self.write("go", "")
+        client.expect(r"\A(?=ok\n)", patience=10)
         self.assertEndsWell(client)
 
     def test_sleeps_end_neither_early_nor_never(self):
