@@ -39,6 +39,10 @@ void Reviews::on_emptied(const Claim& claim) {
   if (claim.role == Role::stopped) with_stopped_.erase(group_led_by(claim.id));
 }
 
+void Reviews::on_hang_up(Pgid group) {
+  if (const auto review = reviews_.find(group); review != reviews_.end()) review->second.met_hang_up = true;
+}
+
 // A review under way may be hanging the group up, and have continued its stopped members already.
 void Reviews::on(const Asker& asker) {
   const auto& [from, question] = asker;
@@ -70,6 +74,7 @@ void Reviews::look(Pgid group) {
     if (suspects.size() != nodes.size()) nodes.erase(suspects.begin(), suspects.end());
     return core_.post.send(nodes[review.retries % nodes.size()], review::Vouch{group, view});
   }
+  review.met_hang_up = core_.waves.is_hanging_up(group);
   core_.sweeps.seek_anchor(group, [this, group, view](const Findings& findings) {
     if (view != core_.roster.view().number) return;
     if (findings.anchored) {
@@ -77,6 +82,10 @@ void Reviews::look(Pgid group) {
       return look(group);
     }
     if (!findings.owed_hang_up) return end(group, true);
+    if (Review& looking = reviews_.at(group); looking.met_hang_up) {
+      RARE("review waits for an earlier hang-up");
+      return retry(looking);
+    }
     RARE("orphaned group with a stopped member is hung up");
     core_.sweeps.hang_up(group, [this, group, view] {
       if (view == core_.roster.view().number) end(group, true);

@@ -65,6 +65,7 @@ class Reviews {
 
   void on_claimed(const Claim& claim);
   void on_emptied(const Claim& claim);
+  void on_hang_up(Pgid group);  // Its wave has reached this node.
   std::size_t size() const { return reviews_.size() + with_stopped_.size(); }
 
  private:
@@ -74,6 +75,7 @@ class Reviews {
     std::vector<Asker> askers;
     std::vector<Asker> latecomers;  // What this review has seen so far is too old for them.
     bool again = false;
+    bool met_hang_up = false;  // Of an earlier view, which may pay the debt that this look has seen.
     bool anchored = false;
     bool had_anchor = false;  // The stopped members have yet to hear that it did, however briefly.
     std::size_t unnoted = 0;  // Nodes that have yet to answer `Anchored`.

@@ -82,6 +82,7 @@ void Waves::activate(const Wave& wave) {
   if (signals ? !is_signal(wave.info.signal) : wave.view != core_.roster.view().number) return;
   if (active_.empty()) core_.post.set_preface([this](NodeId peer, Bearing bearing) { tell(peer, bearing); });
   if (signals && wave.info.sender != 0) on_signal_from_process();
+  if (wave.then_continue) core_.reviews.on_hang_up(group_led_by(wave.scope.id));
   order_of_[wave.id] = ++last_order_;
   age_marks_later();
   apply(active_.emplace_hint(active_.end(), last_order_, Active{wave})->second);
@@ -300,6 +301,12 @@ std::optional<Outcome> Waves::retired(RequestId id) const {
   const auto mark = retired_.find(id.caller);
   if (mark == retired_.end() || mark->second.sequence < id.sequence) return std::nullopt;
   return mark->second.sequence == id.sequence ? mark->second.outcome : Outcome{.reached = true};
+}
+
+bool Waves::is_hanging_up(Pgid group) const {
+  return std::ranges::any_of(active_, [&](const auto& entry) {
+    return entry.second.wave.then_continue && entry.second.wave.scope == Scope::of(group);
+  });
 }
 
 Marks Waves::retired_signals() const {

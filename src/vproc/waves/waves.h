@@ -27,6 +27,7 @@ class Waves {
   void tell_retired(NodeId node, RequestId id, Outcome outcome);
   std::optional<Outcome> retired(RequestId id) const;
   Marks retired_signals() const;
+  bool is_hanging_up(Pgid group) const;
   // Rows are large, so they are given only once asked for.
   Findings findings(RequestId id, bool with_rows) const;
 
