@@ -52,3 +52,9 @@ hang-up owed because of a fork whose node has died.
 
 **What is left.** A fork cannot wait, so if its node dies before the news is out, the anchor that it made never counted. When a *node failure* orphans a group, the hang-up follows the cluster's recovery, while the parent is told at the verdict. A SIGCONT
 or SIGKILL to the last stopped member in between cancels it.
+
+## Hung up twice, in one schedule of a million
+
+A hang-up was on its way to a stopped member that was moving to a node which had been cut off. A view change ended the review, but rightly not its wave. The new view's review still saw the
+debt, and sent a second. Now a review that has met an earlier hang-up looks again once that is over (`8ab00e3`). The new branch was taken in none of 30,000 other schedules, which is why the
+smaller campaigns missed it. We have not written it as a scenario, so its only test is the seed, 1928000649289, and that will stop reaching it when the schedules change.
