@@ -45,9 +45,9 @@ On each of these, the worst new run beats the best baseline run. Two cautions:
 
 [Where the time went](one-machine.md) has the changes; [docs/performance.md](../docs/performance.md) has the targets.
 
-## The final code
+## A later check
 
-At `217cd1a`, after the last change to the system, on an otherwise idle 32-core virtual machine: one run of 100 trials, every answer right.
+At `217cd1a`, on an otherwise idle 32-core virtual machine: one run of 100 trials, every answer right.
 
 | ms | p50 | p99 | Worst |
 |---|---|---|---|
@@ -57,3 +57,24 @@ At `217cd1a`, after the last change to the system, on an otherwise idle 32-core 
 
 We do not know what the one slow Ctrl-C was waiting for. Ten rounds of churn gave a median of 174,684 a second, and 140,878 in the slowest. From the second
 round to the tenth, the daemons' memory rose from 1,579 to 1,615 MiB in all, by less each round.
+
+## The grid, leaner memory and orphaned groups
+
+4ee635d is from before those changes, and 59ace32 after. They took turns just as above, with new seeds. Here is every run, in order; all passed.
+
+| commit | stop p50 / p99 / max | launch p50 / p99 / max | mid-launch p50 / max | CPU, s | seed | orphans, median / max |
+|---|---|---|---|---|---|---|
+| 4ee635d | 24.0 / 30.4 / 34.0 | 83.2 / 94.1 / 95.7 | 48.0 / 67.4 | 943 | 135249711 | 41 / 54 |
+| 59ace32 | 20.3 / 23.9 / **198.5** | 62.9 / **176.6 / 423.5** | 38.0 / 50.7 | 849 | 413787205 | 16 / 18 |
+| 4ee635d | 24.6 / 30.9 / 47.1 | 85.8 / 97.6 / 100.8 | 49.6 / 69.3 | 957 | 290330691 | 45 / 58 |
+| 59ace32 | 20.8 / 25.7 / 26.0 | 64.2 / 78.0 / 107.6 | 38.9 / 50.6 | 867 | 173681037 | 16 / 17 |
+| 4ee635d | 24.6 / 30.5 / 53.8 | 82.4 / 94.8 / 96.1 | 50.8 / 61.7 | 927 | 14666391 | 41 / 50 |
+| 59ace32 | 20.7 / 24.2 / 27.0 | 64.9 / 75.0 / 75.8 | 39.1 / 49.6 | 876 | 832026 | 16 / 18 |
+
+By the medians of the three, the stop's p99 is 0.79 of what it was, its p50 0.84, the launch's p50 0.77, and the p50 in mid-launch 0.78. On each of these, the worst
+new run beats the best old one. **The first new run had a slow Ctrl-C and slow launches, in bold, which we cannot explain.** The virtual CPUs waited under 3 s for
+their host in every run, so we cannot blame that.
+
+An exit now waits for the children to hear of it ([orphaned groups](orphaned-groups.md)), and we feared for a job in which nobody waits. So each run ended with
+ten Ctrl-Cs, on the emptied cluster, to 300 groups of a parent and 66 `sleep 1000 &`, with no traps. That is the last column, in ms. It got 2.6 times as fast.
+This is the net of all the changes; we did not time the wait alone. Each trial had 20,101 processes before, status 130, and none after.
