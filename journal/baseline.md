@@ -78,3 +78,11 @@ their host in every run, so we cannot blame that.
 An exit now waits for the children to hear of it ([orphaned groups](orphaned-groups.md)), and we feared for a job in which nobody waits. So each run ended with
 ten Ctrl-Cs, on the emptied cluster, to 300 groups of a parent and 66 `sleep 1000 &`, with no traps. That is the last column, in ms. It got 2.6 times as fast.
 This is the net of all the changes; we did not time the wait alone. Each trial had 20,101 processes before, status 130, and none after.
+
+One more fix to orphaned groups followed, 8ab00e3. It had three runs of its own, on another such machine; all passed.
+
+| stop p50 / p99 / max | launch p50 / p99 / max | mid-launch p50 / max | waited for the host, s | seed |
+|---|---|---|---|---|
+| 21.2 / 26.1 / 26.2 | 66.5 / 87.3 / 92.4 | 47.5 / 68.3 | 32 | 185586331 |
+| 21.1 / 25.0 / 25.4 | 64.9 / 79.8 / 83.0 | 39.0 / 51.8 | 11 | 523550697 |
+| 20.0 / 22.4 / 22.6 | 62.1 / 74.0 / 75.6 | 38.4 / 53.9 | 1 | 820212053 |
