@@ -85,42 +85,53 @@ and it is as designed, but the documents had not said that the side with etcd wi
 
 ## The last check
 
-Again by someone who had written none of it, with new seeds. Each run was made once. It began on 72a0ce4, where the simulator found a wrong hang-up, and began again
-on 59ace32, which mends that. At cecc466 only tests, documents and a comment differ: `vp`, `vpd` and `vsh` are the same byte for byte, once stripped.
+Again by someone who had written none of it, with new seeds. Each run was made once. It began on 72a0ce4, and began again on 59ace32 and on 8ab00e3, each of which mends a wrong hang-up
+that the simulator found. **8ab00e3 is the final code.** Everything but the soak was repeated on it; no campaign broke a promise, and **three schedules in three million still fail.**
+cecc466 has the same `vp`, `vpd` and `vsh` as 59ace32, byte for byte once stripped.
 
 | Run | Commit | Seed | Faults | Jobs | Report | Broken |
 |---|---|---|---|---|---|---|
 | `make faults-farm`: 1,000 nodes | 72a0ce4 | 191101 | 500 | 2,191 | 6.3 s (17.2 s) | None |
 | | cecc466 | 193501 | 501 | 2,474 | 5.5 s (11.5 s) | None |
+| | **8ab00e3** | 194801 | 500 | 2,313 | 6.3 s (13.5 s) | None |
 | 28 machines of 5 nodes | 72a0ce4 | 191102 | 78 | 1,901 | 4.4 s (4.0 s) | None |
 | | 59ace32 | 192802 | 78 | 2,241 | 4.5 s | None |
+| | **8ab00e3** | 194802 | 78 | 2,055 | 4.3 s | None |
 | 200 nodes over TLS, on 8 cores | 72a0ce4 | 191104 | 120 | 670 | 4.0 s (11.3 s) | None |
 | | 59ace32 | 192804 | 122 | 527 | 4.0 s (11.6 s) | None |
+| | **8ab00e3** | 194804 | 120 | 675 | 5.5 s (9.5 s) | None |
 | The soak, on 8 cores | 72a0ce4 | 191103 | 620 | 6,395 | 5.5 s (10.4 s) | None |
+| | 59ace32 | 192803 | 620 | 6,043 | 6.0 s (13.7 s) | None |
 
-Every check had cases in every run, but for `nothing_leaks`, which judges only a soak. There, ten daemons went from 2.3-2.9 MiB to 2.2-4.0, with the same number of files.
+Every check had cases in every run, but for `nothing_leaks`, which judges only a soak. There, ten daemons went from 2.2-2.9 MiB to 2.2-4.3 in each, with the same number of files.
+The machine that ran the 1,000 nodes was not quite idle: its load average was 5 to 18 beforehand, and other work ran for some 15 s of the last run.
 
 We took 28 machines, not 24, because the grid begins at 129 nodes. These virtual machines lost power six times, once for good with a coordinator on it, and had four partitions (one took etcd's
-quorum), a one-way partition, delay, loss, a full disk under etcd, two clock jumps, a pause of one and a pause of all. Six also struck their own daemons. The runs had one schedule for the machines' faults, aimed afresh at the coordinators.
+quorum), a one-way partition, delay, loss, a full disk under etcd, two clock jumps, a pause of one and a pause of all. Six also struck their own daemons. The runs had one schedule for the machines' faults, with its first power loss and the lost machine aimed at the coordinators of the moment.
 
-**The simulator found what the campaigns could not,** since they stop no group. A million schedules are too few for faults this rare: the first million showed only one of the four below.
+**The simulator found what the campaigns could not,** since they stop no group and race no `setsid`. It failed seven times in seven million schedules, so one clean million, as at cecc466, shows little.
 
 | Commit | First seed | Schedules | Failed | Why |
 |---|---|---|---|---|
 | 72a0ce4 | 1911000000000 | 2,000,000 | 1911000366529 | [A group orphaned long before was hung up](faults-found.md#what-other-workloads-found). Mended in 59ace32 |
 | | | | 1911001111075 | The same complaint. Not traced; it passes at 59ace32 |
 | | | | 1911001200652 | The model's fault: it expected `wait` to report the stop of a lost child, whose parent ignored SIGCHLD. Mended in dcbf770 |
-| 59ace32 | 1928000000000 | 1,000,000 | 1928000649289 | **A group was hung up twice.** It fails at 72a0ce4 and cecc466 too |
+| 59ace32 | 1928000000000 | 1,000,000 | 1928000649289 | [A group was hung up twice](orphaned-groups.md#hung-up-twice-in-one-schedule-of-a-million). Mended in 8ab00e3 |
 | cecc466 | 1935000000000 | 1,000,000 | None | |
+| **8ab00e3** | 1948000000000 | 3,000,000 | 1948000144518, 1948001656073 | **Open.** A `setsid` races with a `setpgid` |
+| | | | 1948002142544 | **Open.** An exit was reported before the hang-up that it caused |
 
-In that last failure a rightful hang-up is on its way to a stopped member, which is moving to a node that has been cut off. A new view drops the review, but its wave goes on.
-The next review still finds the member owed a hang-up, and sends another.
+The four earlier seeds pass at 8ab00e3. The three open ones need no fault, and fail at 72a0ce4 too, so the mends did not cause them. What follows is read from their traces, and no mend has confirmed it.
 
-**A silent origin.** `make faults-silent-origin` took at worst 0.13 s for a process, and for a group 0.42 s (72a0ce4) and 0.48 s (cecc466).
+- A process leaves the group that it led and calls `setsid`, while another joins that group. Both calls succeed, which Linux never allows, so one group spans two sessions. A third process is then refused entry.
+- A member is stopped as its group's anchor exits. A child is then forked into the group, anchors it, and exits at once. Its parent hears of that before the stopped member has any hang-up.
+  We have not settled whether the system or the model is wrong.
+
+**A silent origin.** `make faults-silent-origin` took at worst 0.13 s for a process, and for a group 0.42 s (72a0ce4), 0.48 s (cecc466) and 0.39 s (8ab00e3).
 **With `--nodes 200 --transport tls` on 8 cores it failed** (72a0ce4): 0.17 s for a process, but 0.8 to 1.28 s for a group. We suspected the grid, wrongly: 128 nodes, which have none, took up to 1.10 s.
 The test's parent prints a line for each of 1,000 exits, and each write is a round trip: with no fault at all, 1,000 lines took 0.23 to 0.63 s there. In a copy that printed
-every twentieth exit, the worst was 0.34 s. So the time is that of the test's output, and not of signals or `wait`. The test is unchanged.
+every twentieth exit, the worst was 0.34 s. So the time is that of the test's output, and not of signals or `wait`. The test is unchanged, and this run was not repeated.
 
-**Drains and stops.** `make faults-scripts` (cecc466, seed 193705) had 979 right answers and no wrong one, over 83 drains. Its longer forerunner, which is not in the tree, ran 6,500 scripts at 72a0ce4 and 2,212 at cecc466.
+**Drains and stops.** `make faults-scripts` had no wrong answer in 979 (cecc466, seed 193705) and 958 (8ab00e3, seed 194805), over 176 drains. Its longer forerunner, which is not in the tree, ran 6,500 scripts at 72a0ce4 and 2,212 at cecc466.
 One `vp run` gave 75, when a drained node was killed as it was asked to start the job; the promises now say so. Another 197 differed only by a "no such process" from one script, which stops its children, sends TERM, and
 later CONT. A CONT from outside lets them die early. dash and bash then say the same, and 1,349 runs with no outside CONT were all right.
