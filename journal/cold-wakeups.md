@@ -19,6 +19,9 @@ differed by about 1.3 ms for Ctrl-C, so no smaller step is proved. [baseline.md]
 | And gRPC, with [less to copy for each child](memory.md) | 68, 65 | 20.1, 19.5 | 39, 38 |
 | And bursts of forks that end the turn (`1d1dd4a`) | 61, 65 | 19.5, 19.7 | 38, 38 |
 
+The second row was timed again against its predecessor (`bdfc315`), alternately, in three runs of 30 trials with plain builds. Ctrl-C went from 28.3, 26.2 and 26.8 to 24.3, 24.1 and 24.7, and the launch from 92, 90 and 90
+to 88, 84 and 84. The older build's runs waited longer for the host's processors, which may flatter the gain. The bursts were not timed in that way.
+
 - **Children in lists.** An entry is one object, on a list by birth and a list by news, and a node has one index for all its parents. Tables keyed by PID give eight
   neighbouring numbers neighbouring slots, since siblings are born and reaped together.
 - **Direct or merged exit reports.** Each exit used to be its own request, with its own retry state and answer. Siblings that end in one round now share one. Nothing waits
