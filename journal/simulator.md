@@ -108,3 +108,5 @@ The Spin models have three nodes. They found nothing that the simulator had not,
 The wave model takes the barrier at its word, and has one wave, no relays and no setpgid. Those are left to the simulator.
 It has the rules of [many waves](many-waves.md): retirement by subscription, claims that carry no wave, and a wave that enters another job's traffic only once a
 signal has linked the two. Five searches take out one of these each, and all five find an error.
+
+On the code of `8ab00e3` there are 64 plants, and `make plants` caught them all.
