@@ -63,6 +63,8 @@ It showed in about one run in 5,000, all with at most 10 PIDs a node; a real nod
 
 ## Whether the checkers work
 
+On the code of `8ab00e3` there are 64 plants, and `make plants` caught them all.
+
 `make plants` puts bugs into the code, one at a time; nine are bugs from the table above. At `c143d0d` there were 42, and all were caught. Random schedules alone caught 38:
 24 within 100 runs, and the slowest at run 16,033. The other four need a race so narrow that 10,000 runs missed it, and only their scenarios catch them.
 
@@ -108,5 +110,3 @@ The Spin models have three nodes. They found nothing that the simulator had not,
 The wave model takes the barrier at its word, and has one wave, no relays and no setpgid. Those are left to the simulator.
 It has the rules of [many waves](many-waves.md): retirement by subscription, claims that carry no wave, and a wave that enters another job's traffic only once a
 signal has linked the two. Five searches take out one of these each, and all five find an error.
-
-On the code of `8ab00e3` there are 64 plants, and `make plants` caught them all.
