@@ -56,11 +56,14 @@ The largest leader now ends with the others. The busy part is a cost of having 1
 ## Other shapes, after all of this
 
 On 500 nodes and a shared machine, two alternating runs; the range over all trials, in ms. "After" also has the exact rules for [orphaned groups](orphaned-groups.md), which we feared would slow the first row.
+"Before" was built with frame pointers and the logging of turns compiled in, and "After" without.
 
 | | Before (`50b7957`) | After (`250a0f7`) |
 |---|---|---|
 | Ctrl-C to 300 parents that do not trap it, with 19,800 children | 40 to 63 | 18 to 23 |
 | `vp kill -s STOP` to that job | 15 to 31 | **33 to 43** |
 | `vp kill -s CONT` | 23 to 28 | 23 to 28 |
+| A script that sends 2,000 signals to a sibling | 500 to 679 | 459 to 636 |
+| 3,000 children, one after another | 426 to 632 | 338 to 550 |
 
-A stop is slower because it now returns only once each member knows whether its group is orphaned.
+A stop is slower, presumably because it now returns only once each member knows whether its group is orphaned.
