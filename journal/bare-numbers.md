@@ -5,14 +5,15 @@ kill used to stay bare until it reached a tracker or the process. The simulator 
 owner, in about one run in 5,000 with tiny ID spaces. We excused it in the checker, as "what Unix does". That was wrong: on Unix no signal
 arrives after `kill` has returned.
 
-**It was wider than we knew.** Reading the code for the fix turned up three more ways, none of which needs a client. We reproduced only the first, and the last has no test:
+**It was wider than we knew.** Reading the code for the fix turned up three more ways, none of which needs a client. We reproduced the first and the last:
 
 - A script's `kill` went to a cached node with the bare number. If that node was slow, a second copy went round it, and the first could arrive
   after the call. Scenario `late-copy` shows this on the old code with each seed that we tried. Presumably the random schedules never had a slow link, a stale cache
   and a reuse on the cached node all at once.
 - A call that is made again after its node died looked the number up again, so two owners could each get it. The checker counted "twice" for
   each process and not for each call. For a kill of one process it now does both.
-- A terminal kept its foreground group as a bare number, which could outlast the group.
+- A terminal kept its foreground group as a bare number, which could outlast the group. With the fix taken out, the number's next owner
+  is hung up in `Client.AGroupIsNotHungUpForHavingTheNumberOfOneThatDiedInTheForeground`.
 
 **Options.**
 

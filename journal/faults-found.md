@@ -109,7 +109,7 @@ from the code, and the simulator then showed it. A view now settles only when wh
 stop was then decided after the verdict, in a group that was already orphaned, and so was owed no hang-up. But a signal comes before its sender's death. A stop now
 names the sender's node if the sender anchors the group, and is owed the hang-up if that node has died. With a first form of this fix, none of some 72,000 hung. Test: the scenario
 `stopper-dies`. *Why the simulator missed it:* its model dates a stop from its arrival, and owes nothing for a kill that never returned. A sender that was killed by a *signal* inside that call did the same, and now exits only once its stop is decided (`stopper-is-killed`). Our first try at that failed, since
-a dying parent already told its children that it was gone. A kill of several PIDs now marks each; that has no test. 
+a dying parent already told its children that it was gone. A kill of several PIDs does both, and each of the two `DyingStopper` tests fails without its half.
 
 **That fix was itself wrong,** in one schedule of a million. The sender judged "I anchor this group" from its own table, which may not have a child's exit yet, and we took its node's death for its own. So a
 group that had long been orphaned was hung up. Now the sender only names the child, and the child decides: if it is alive to get the stop, it anchored the group when the stop was sent. No

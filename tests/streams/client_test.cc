@@ -93,6 +93,22 @@ TEST(Client, DamagedFramesAreRefused) {
   }
 }
 
+TEST(Client, AGroupIsNotHungUpForHavingTheNumberOfOneThatDiedInTheForeground) {
+  ShellCluster farm({.nodes = 1, .node = {.kernel = {.serials = 8}}});
+  farm.devices.on_terminal = true;
+  farm.start(R"(
+    old=$(set -m; vsh -i -c 'echo $$; kill -KILL $$'; :)
+    until [ "$!" = $old ]; do
+      wait
+      setsid vsh -c 'trap "echo hung up" HUP; sleep 2; [ $$ != $0 ] || echo spared' $old &
+    done
+    echo $old; sleep 1)");
+  ASSERT_TRUE(await_output(farm, "\n"));
+  EXPECT_EQ(farm.client().foreground()->number, std::stoul(std::exchange(farm.devices.output, {})));
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "spared\n");
+}
+
 // An interactive shell, which takes charge of the terminal.
 class Terminal : public testing::Test {
  protected:

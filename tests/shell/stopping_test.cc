@@ -1,0 +1,51 @@
+// A shell dies inside a `kill -STOP` of several PIDs, and so orphans their groups. The signal came first.
+#include <gtest/gtest.h>
+
+#include "sim/shells/shell_cluster.h"
+
+namespace vproc {
+namespace {
+
+class DyingStopper : public testing::Test {
+ protected:
+  static constexpr NodeId shell_node{4};
+
+  // `start` makes a group on node $1, and leaves in $pid the member to stop. Returns when both stops have
+  // arrived, and neither can have been decided.
+  void begin_to_stop(std::string_view start) {
+    farm.start(fmt::format(R"(
+      member() {{ migrate $1; trap 'echo hung up; exit' HUP; while :; do sleep 0.1; done; }}
+      start() {{ {}; }}
+      (migrate 4; set -m; start 2; first=$pid; start 3; sleep 1; echo $VPID; sleep 1; kill -STOP $first $pid)
+      exit)",
+                           start));
+    ASSERT_TRUE(farm.cluster().run_until([&] { return !farm.devices.output.empty(); }, 10s));
+    shell.number = std::stoul(std::exchange(farm.devices.output, {}));
+    farm.cluster().run_for(900ms);
+    for (const NodeId node : {NodeId{2}, NodeId{3}}) farm.cluster().network().slow(shell_node, node, 100ms);
+    farm.cluster().run_for(250ms);
+  }
+
+  void expect_hang_ups() {
+    EXPECT_TRUE(farm.finish(60s));
+    EXPECT_EQ(farm.devices.output, "hung up\nhung up\n");
+  }
+
+  sim::ShellCluster farm{{.nodes = 5, .balancing = false}};
+  Pid shell;
+};
+
+TEST_F(DyingStopper, ItsChildrenAreHungUpIfItDiesWithItsNode) {
+  begin_to_stop("member $1 & pid=$!");
+  farm.cluster().crash(shell_node);
+  expect_hang_ups();
+}
+
+TEST_F(DyingStopper, ItsGrandchildrenAreHungUpIfItIsKilled) {
+  begin_to_stop("{ migrate 4; member $1 & echo $! >pid; migrate $1; wait; } & sleep 1; read pid <pid");
+  farm.signal(Scope::of(shell), SIGKILL);
+  expect_hang_ups();
+}
+
+}  // namespace
+}  // namespace vproc
