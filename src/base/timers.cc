@@ -4,12 +4,13 @@
 
 namespace vproc {
 
-void Timers::fire_due() {
+void Timers::fire_due(const std::function<bool()>& enough) {
   const std::uint64_t first_new = next_order_;
   while (!heap_.empty() && heap_.front().at <= now_ && heap_.front().order < first_new) {
     const auto action = heap_.front().timer->action_;  // A copy, since it may destroy its timer.
     remove(0);
     action();
+    if (enough()) return;
   }
 }
 

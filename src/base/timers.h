@@ -20,8 +20,9 @@ class Timers {
  public:
   Instant now() const { return now_; }
   void set_now(Instant now) { now_ = now; }
-  // Runs the timers that are due, earliest first. One that is set meanwhile waits for the next call.
-  void fire_due();
+  // Runs the timers that are due, earliest first. One that is set meanwhile waits for the next call, and so
+  // do the rest once `enough` says so.
+  void fire_due(const std::function<bool()>& enough = [] { return false; });
   std::optional<Instant> next_deadline() const;
 
  private:

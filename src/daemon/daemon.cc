@@ -13,7 +13,8 @@ namespace {
 
 constexpr std::size_t most_clients = 8192;  // Leaves descriptors for peers and files.
 constexpr std::size_t most_early_bytes = 1 << 20;
-// Of reading sockets, or of running processes. On a starved machine either could outlast the lease.
+// Of reading sockets, or of one step of a turn. In a flood, or on a starved machine, any could outlast the
+// lease.
 constexpr Duration longest_spell = 50ms;
 
 std::uint64_t random_seed() {
@@ -163,7 +164,7 @@ void Daemon::step() {
   timers_.set_now(net::now());
   timers_.fire_due();
   if (mailboxes_) mailboxes_->receive([this](std::string_view packet) { receive(packet); });
-  if (life_ && is_due(life_->node().next_deadline())) life_->node().turn(net::now());
+  if (life_ && is_due(life_->node().next_deadline())) life_->node().turn(spell_began_ = net::now());
   if (mailboxes_) mailboxes_->flush();
   peers_.flush();
 }
@@ -207,7 +208,12 @@ void Daemon::begin_life(Incarnation self) {
                           weather_.carry(to, packet,
                                          [this, to](std::string_view bytes) { transmit(to, bytes); });
                         }};
-  driver.is_overdue = [this] { return net::now() > timers_.now() + longest_spell; };
+  driver.spell_ends = [this] {
+    const Instant now = net::now();
+    const bool is_over = now > spell_began_ + longest_spell;
+    if (is_over) spell_began_ = now;
+    return is_over;
+  };
   driver.set_draining = [this](bool draining) {
     timers_.set_now(net::now());
     membership_->set_draining(draining || phase_ != Phase::serving);

@@ -59,6 +59,7 @@ class Daemon {
   boost::asio::io_context loop_{1};
   boost::asio::steady_timer alarm_{loop_};
   std::optional<Instant> alarm_at_;
+  Instant spell_began_{};
   boost::asio::signal_set stop_signals_;
 
   Timers timers_;  // They run with or without a lease, unlike the node's.

@@ -4,7 +4,8 @@
 
 namespace vproc {
 
-Post::Post(Roster& roster, Timers& timers) : roster_(roster), lazy_timer_(timers, [this] { hurry(); }) {
+Post::Post(Roster& roster, Timers& timers, std::function<bool()> must_pause)
+    : roster_(roster), must_pause_(std::move(must_pause)), lazy_timer_(timers, [this] { hurry(); }) {
   roster.on_change([this](const ViewChange& change) {
     absl::erase_if(outboxes_, [&](const auto& box) { return change.has_died(box.first); });
   });
@@ -38,14 +39,32 @@ void Post::add_handler(std::uint16_t tag, std::string_view name, Handler handler
   INVARIANT(fresh, "message {} has the tag of another: rename it", name);
 }
 
-bool Post::deliver(Incarnation from, std::string_view batch) {
-  Reader in(batch);
+// Leaves in `batch` what has yet to be handled. False if it was damaged.
+bool Post::handle(Incarnation from, std::string_view& batch) {
+  Reader in(std::exchange(batch, {}));
   while (!in.rest().empty()) {
     const auto handler = handlers_.find(in.take<std::uint16_t>());
     if (handler == handlers_.end()) return false;
     handler->second(from, in);
+    if (!in.rest().empty() && must_pause_()) break;
   }
+  batch = in.rest();
   return in.ok();
+}
+
+bool Post::deliver(Incarnation from, std::string_view batch) {
+  if (!is_paused() && !handle(from, batch)) return false;
+  if (!batch.empty()) unfinished_.push_back({from, std::string(batch)});
+  return true;
+}
+
+void Post::resume() {
+  if (!is_paused()) return;
+  auto& [from, batch, handled] = unfinished_.front();
+  std::string_view rest = std::string_view(batch).substr(handled);
+  handle(from, rest);
+  handled = batch.size() - rest.size();
+  if (rest.empty()) unfinished_.pop_front();
 }
 
 bool Post::deliver_local() {

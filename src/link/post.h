@@ -10,6 +10,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <list>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -46,7 +47,9 @@ class Post {
   static constexpr Duration lazy_delay = 40ms;
   using Transmit = std::function<void(NodeId to, std::string batch)>;
 
-  Post(Roster& roster, Timers& timers);
+  // `must_pause` is asked between the messages of a batch: see `is_paused`.
+  Post(
+      Roster& roster, Timers& timers, std::function<bool()> must_pause = [] { return false; });
 
   // To the node's current incarnation, or to nobody if it is down. A node may send to itself; the
   // message is handled later, never inside this call.
@@ -86,6 +89,10 @@ class Post {
   // Handles what this node has sent to itself. False if there was nothing.
   bool deliver_local();
   bool has_local() const { return !local_.empty(); }
+  // A batch is handled as if in one step. So while one is paused, the layers above may be given no view,
+  // timer or other event: only `resume`, until that has finished.
+  bool is_paused() const { return !unfinished_.empty(); }
+  void resume();
   // Makes what is waiting lazily leave at the end of this turn.
   void hurry();
   // Hands over every batch that is due.
@@ -96,13 +103,21 @@ class Post {
     std::string batch;
     bool due = false;
   };
+  struct Unfinished {
+    Incarnation from;
+    std::string batch;
+    std::size_t handled = 0;
+  };
   using Handler = std::function<void(Incarnation, Reader&)>;
 
+  bool handle(Incarnation from, std::string_view& batch);
   std::string& outbox(NodeId to, Urgency urgency);
   void add_handler(std::uint16_t tag, std::string_view name, Handler handler);
   void mark_due(NodeId to, Outbox& box);
 
   Roster& roster_;
+  std::function<bool()> must_pause_;
+  std::list<Unfinished> unfinished_;
   absl::flat_hash_map<std::uint16_t, Handler> handlers_;
   absl::flat_hash_map<NodeId, Outbox> outboxes_;
   std::vector<NodeId> due_, waiting_;

@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/invariant.h"
 
@@ -16,7 +17,7 @@ Node::Node(Incarnation self, const NodeOptions& options, NodeDriver driver)
     : driver_(std::move(driver)),
       slices_per_turn_(options.slices_per_turn),
       roster_(self),
-      post_(roster_, timers_),
+      post_(roster_, timers_, driver_.spell_ends),
       links_(roster_, timers_, post_, options.links, driver_.links),
       barrier_(roster_, post_),
       kernel_(roster_, timers_, post_, barrier_, options.kernel),
@@ -48,33 +49,46 @@ void Node::shrink_to_fit(std::function<void()> done) {
 void Node::turn(Instant now) {
   if (!has_lease() || (roster_.view().number == 0 && !next_view_)) return;
   timers_.set_now(now);
-  take_inputs();
-  timers_.fire_due();  // After the inputs, which may be the very answers that a timer is waiting for.
-  work();
-  flush();
+  // Timers come after the inputs, which may be the very answers that they are waiting for.
+  static constexpr std::array steps{&Node::take_packets,  &Node::run_tasks, &Node::fire_timers,
+                                    &Node::deliver_local, &Node::work,      &Node::place_children,
+                                    &Node::flush};
+  post_.resume();
+  while (!post_.is_paused() && next_step_ < steps.size()) (this->*steps[next_step_++])();
+  next_step_ %= steps.size();
 }
 
-void Node::take_inputs() {
+void Node::take_packets() {
   if (next_view_) {
     roster_.install(*std::exchange(next_view_, std::nullopt));
     links_.release_held();
   }
-  inbound_.drain([this](NodeId, std::string_view packet) {
+  bool enough = false;
+  inbound_.drain([&](NodeId, std::string_view packet) {
+    if (enough || post_.is_paused()) return false;
     links_.receive(packet);
+    enough = driver_.spell_ends();
     return true;
   });
-  for (const auto& task : std::exchange(tasks_, {})) task();
 }
+
+void Node::run_tasks() {
+  auto due = std::exchange(tasks_, {});
+  auto next = due.begin();
+  for (bool enough = false; next != due.end() && !enough; enough = driver_.spell_ends()) (*next++)();
+  tasks_.insert(tasks_.begin(), std::move_iterator(next), std::move_iterator(due.end()));
+}
+
+void Node::fire_timers() { timers_.fire_due(driver_.spell_ends); }
 
 // Goes round several times, so that a short chain of local steps ends in this turn and shares its batches.
 void Node::work() {
   const std::size_t slices = std::max<std::size_t>(slices_per_turn_ / rounds_per_turn, 1);
-  for (std::size_t round = 0; round < std::min(rounds_per_turn, slices_per_turn_); ++round) {
-    post_.deliver_local();
+  for (std::size_t rounds_left = std::min(rounds_per_turn, slices_per_turn_); !post_.is_paused();) {
     kernel_.run(slices);
-    if ((!post_.has_local() && !kernel_.has_work()) || driver_.is_overdue()) break;
+    if (rounds_left-- <= 1 || (!post_.has_local() && !kernel_.has_work()) || driver_.spell_ends()) return;
+    post_.deliver_local();
   }
-  kernel_.place_children();
 }
 
 void Node::flush() {
@@ -96,8 +110,8 @@ std::optional<Instant> Node::next_deadline() const {
   if (!has_lease()) return std::nullopt;
   if (next_view_) return timers_.now();
   if (roster_.view().number == 0) return std::nullopt;
-  const bool busy =
-      !inbound_.empty() || !tasks_.empty() || flush_owed_ || post_.has_local() || kernel_.has_work();
+  const bool busy = next_step_ != 0 || !inbound_.empty() || !tasks_.empty() || flush_owed_ ||
+                    post_.has_local() || kernel_.has_work();
   return busy ? timers_.now() : timers_.next_deadline();
 }
 

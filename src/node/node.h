@@ -25,8 +25,9 @@ struct NodeOptions {
 struct NodeDriver {
   // Must read the clock afresh: the machine may have stalled since the turn began.
   std::function<bool()> has_lease = [] { return true; };
-  // Whether the turn has taken so long, on a starved machine, that processes must wait for the next.
-  std::function<bool()> is_overdue = [] { return false; };
+  // Says yes once for each spell that a turn has lasted. The step under way then leaves the rest of its work
+  // for later, so that no flood keeps the driver from renewing the lease.
+  std::function<bool()> spell_ends = [] { return false; };
   // May lose the packet. Must not call back into the node, except for its inputs.
   std::function<void(NodeId to, std::string_view packet)> transmit = [](NodeId, std::string_view) {};
   LinkHooks links;
@@ -51,7 +52,8 @@ class Node {
   // drain order causes a heartbeat while they are being read.
   void shrink_to_fit(std::function<void()> done);
 
-  // Takes the inputs and due timers, runs processes for a bounded time, and sends one batch to each peer.
+  // Takes the inputs and due timers, runs processes, each for a spell at most, and sends one batch to each
+  // peer. If a spell ends inside a peer's batch it returns at once, and the next call goes on from there.
   void turn(Instant now);
   // When the next turn is due, which may be in the past. Empty if only an input, or the return of the
   // lease, can give it work.
@@ -71,8 +73,12 @@ class Node {
   balance::Balance& balance() { return balance_; }
 
  private:
-  void take_inputs();
+  void take_packets();
+  void run_tasks();
+  void fire_timers();
+  void deliver_local() { post_.deliver_local(); }
   void work();
+  void place_children() { kernel_.place_children(); }
   void flush();
 
   NodeDriver driver_;
@@ -81,7 +87,8 @@ class Node {
   std::optional<View> next_view_;
   PacketQueue inbound_;
   std::vector<std::function<void()>> tasks_, on_flush_;
-  bool flush_owed_ = false;  // The lease lapsed in the middle of a turn.
+  std::size_t next_step_ = 0;  // Of a turn that is paused.
+  bool flush_owed_ = false;    // The lease lapsed in the middle of a turn.
 
   Timers timers_;
   Roster roster_;

@@ -1,7 +1,7 @@
 """The sizes that the default limits must allow, each reached on a real cluster."""
 import signal
 
-from harness import ClusterTest
+from harness import ClusterTest, sleepers
 
 
 class Limits(ClusterTest):
@@ -18,6 +18,14 @@ class Limits(ClusterTest):
         self.assertEqual(len(self.cluster.ask("ps", "--job", client.job)), 200000)
         client.signal(signal.SIGINT)
         self.assertEqual(client.finish(), (130, ""))
+
+    def test_a_node_that_is_sent_a_lease_of_work_at_once_is_not_taken_for_dead(self):
+        crowd = self.job(sleepers(100000), "--place", "here", "--grace", "60", node=1)
+        self.assertEqual(crowd.line(), "ready")
+        flood = f"i=0; while [ $((i += 1)) -le 800 ]; do {{ sleep 1; kill -WINCH -{crowd.job}; }} & done; wait"
+        self.assertRan(self.cluster.vp("run", "-c", flood, node=2), 0, "", "^$")
+        crowd.signal(signal.SIGINT)
+        self.assertEqual(crowd.finish(), (130, ""))
 
     def test_a_queue_holds_65536_signals_and_then_refuses_and_none_is_lost(self):
         client = self.job("""

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <list>
+
 #include "trio.h"
 
 namespace vproc {
@@ -90,6 +92,39 @@ TEST_F(NodeTest, NothingLeavesATurnInWhichTheLeaseLapsed) {
   trio.run(1, 1ms);
   EXPECT_EQ(knocks, 1);
   EXPECT_EQ(flushes, 1);
+}
+
+TEST_F(NodeTest, ATurnLeavesPacketsTasksAndTimersOnceTheirSpellHasEnded) {
+  leased = false;
+  int tasks = 0, alarms = 0;
+  std::list<Timer> timers;
+  for (int i = 0; i < 5; ++i) {
+    two.submit([&] { two.post().send(n1, Knock{1}); });
+    trio.run(1, 1ms);
+    one.submit([&, i] { EXPECT_EQ(tasks++, i); });
+    timers.emplace_back(one.timers(), [&] { ++alarms; }).set(0s);
+  }
+  leased = true;
+  trio.spell_ends = [] { return true; };
+  for (int turns = 1; turns <= 5; ++turns) {
+    trio.run(1, 1ms);
+    EXPECT_EQ(std::tuple(knocks, tasks, alarms), std::tuple(turns, turns, turns));
+  }
+}
+
+TEST_F(NodeTest, ALongBatchTakesSeveralTurnsAndNothingComesBetweenItsMessages) {
+  for (int i = 0; i < 5; ++i) two.submit([&] { two.post().send(n1, Knock{1}); });
+  trio.run(1, 1ms);
+  trio.spell_ends = [] { return true; };
+  trio.run(1, 1ms);
+  EXPECT_EQ(knocks, 1);
+
+  std::vector<int> knocks_seen;
+  one.submit([&] { knocks_seen.push_back(knocks); });
+  one.roster().on_change([&](const ViewChange&) { knocks_seen.push_back(knocks); });
+  one.install({2, {trio.view.members.front()}});
+  trio.run(5, 1ms);
+  EXPECT_EQ(knocks_seen, (std::vector{5, 5}));
 }
 
 TEST_F(NodeTest, AnEndlessLoopHoldsUpNoTurn) {

@@ -31,6 +31,7 @@ class Trio {
       view.members.push_back({id, 1});
       stations_[i] =
           std::make_unique<Station>(id, NodeDriver{.has_lease = [this, id] { return has_lease(id); },
+                                                   .spell_ends = [this] { return spell_ends(); },
                                                    .transmit =
                                                        [this](NodeId to, std::string_view packet) {
                                                          at(to).node.receive(tamper(std::string(packet)));
@@ -62,6 +63,7 @@ class Trio {
 
   View view{.number = 1};
   std::function<bool(NodeId)> has_lease = [](NodeId) { return true; };
+  std::function<bool()> spell_ends = [] { return false; };
   std::function<std::string(std::string packet)> tamper = std::identity();
 
  private:
