@@ -10,7 +10,8 @@ thread, and changes in `sigsuspend`, in `ppoll` and around every handler.
 | Trap `sigaction` and `sigprocmask`, and mirror them in the core | bash makes these calls around every command, at 10 to 20 µs each when trapped. The mirror is still wrong inside `sigsuspend` and for threads | Reasoned only |
 | **Tell the core that everything is caught, and let the real kernel decide** | A fatal signal costs one more stop | Built |
 
-Only SIGINT and SIGCHLD have their `sigaction` trapped, for Ctrl-C's rule on background commands and for zombies. A default stop is caught at its delivery
+At first only SIGINT and SIGCHLD had their `sigaction` trapped, for Ctrl-C's rule on background commands and for zombies. But the kernel holds just one of each blocked signal, and the
+core the rest, so ignoring it discarded one. Now every `sigaction` that sets an action is trapped; a filter cannot see which action. A default stop is caught at its delivery
 and handed to the core, which knows whether the group is orphaned.
 
 The kernel merges and reorders signals. A prototype had shown that of 3,000 sent at once 2,110 were handled, and that all were, in order, if each waited for
@@ -55,6 +56,43 @@ memory would then begin at the daemon's.
 The stop meets its aim, but there it already did before, so the second stop was not what had made it 2.3; we have not found what did. A listener for each program, which came in between, may have
 eaten what the filter saved. The price is one more stop for each sleep: `usleep(100)` went from 235 µs (230-238) to 281 (275-295). The outright kill stays because it is also the only way in which SIGTERM
 can end a program that is waiting for a stopped client.
+
+## A signalfd
+
+The kernel lets us queue a signal only as `SI_QUEUE`, and we put the true code back when a handler or `sigwait` gets it. A signalfd showed the disguise, so
+`script` never saw `CLD_EXITED`, and hung.
+
+| Option | Trouble | |
+|---|---|---|
+| Have the program queue the signal to itself, which may give any code | A stop and an injected call for every blocked signal, since the signalfd may be made later | Reasoned only |
+| Trap the reads of every program | The toll falls on all those that now pay none | Reasoned only |
+| **Mend what is read; a program whose reads are not trapped adds a filter for them at its first `signalfd`** | A filter cannot be taken off again | Built |
+
+## Why a real shell ignores SIGINT
+
+**The problem.** Ctrl-C sends SIGTERM to what ignores SIGINT only for `&`, and leaves its grace to what said `trap '' INT`. We knew the first only at an `exec`, so
+`( ... ) &` always waited out the grace. We traced bash 5.2.15 and dash 0.5.12 with `strace -ff`. These are a subshell's actions for SIGINT; a star means that SIGCHLD was blocked.
+
+| Script | bash | dash |
+|---|---|---|
+| `(sleep 1; :) &` | default, ignore, handler\*, ignore\*, ignore\* | ignore |
+| `(trap '' INT; sleep 1; :) &` | default, ignore, **ignore**, handler\*, ignore\*, ignore\* | ignore |
+| `(trap '' INT QUIT; sleep 1; :)` | default, **handler**, ignore, handler\*, ignore\*, ignore\* | ignore, **not asking for the old action** |
+
+**bash can be told apart.** If a new subshell's first action other than the default is to ignore, that is `&`. The starred calls are its wait for a child. Any other call may be a `trap`, and gives the
+grace back. So does the one that bash makes for a trap on `EXIT` or for `read -t`: that errs toward waiting. We know of one script that errs the other way, which says `trap '' INT` inside a trap on SIGCHLD.
+
+**dash cannot.** It remembers that the signal is ignored, and makes no call for the `trap`. With addresses, PIDs and the folder's name masked, the *whole* traces of these pairs are the same, call for call:
+
+| Is owed SIGTERM | Is owed its grace | What both get |
+|---|---|---|
+| `(sleep 0.1; :) & wait` | `(trap '' INT; sleep 0.1; :) & wait` | The grace |
+| `sleep 0.1 & wait` | `(trap '' INT; sleep 0.1) & wait` | SIGTERM |
+
+So no rule over system calls is right for both of a pair. They differ only in the script's text, which `eval` and `.` can hide, and in a table that a stripped binary does not name. For a subshell we
+take the error that costs two seconds. For the second pair we take the other, or no `command &` of dash's would stop at once. In `vsh`, which is what `#!/bin/sh` gets under `vp run`, nothing is guessed.
+
+The third row of the first table showed a mistake in the old rule: dash's `(trap '' INT QUIT; exec program)`, in the foreground, was taken for `&`.
 
 ## The fence
 

@@ -1,9 +1,11 @@
 """Real programs are members of the cluster: IDs, descriptors, placement and job control."""
 import ctypes
+import itertools
 import os
 import shutil
 import signal
 import subprocess
+import time
 
 from program_test import NOBODY, PYTHON, VP, VSH, ProgramTest, eventually, needs_root
 
@@ -18,6 +20,17 @@ class Hosting(ProgramTest):
         self.assertRan(subprocess.run([VSH, "-c", family], capture_output=True, text=True), 0, "ok\n")
         for place in ("here", "random"):
             self.assertRan(self.cluster.vp("run", "--place", place, family), 0, "ok\n")
+
+    def test_blocked_signals_are_read_and_discarded_as_on_linux(self):
+        blocked = self.program("blocked")
+        self.assertRan(subprocess.run([blocked], capture_output=True, text=True), 0, "ok\n")
+        # With no stream of the cluster's, its reads are not trapped to begin with.
+        for script in (blocked, f"{blocked} </dev/null >said 2>&1; cat said"):
+            self.assertRan(self.cluster.vp("run", "--place", "here", "-c", script), 0, "ok\n")
+
+    def test_script_sees_its_child_end(self):
+        for rest in ("", "</dev/null >/dev/null 2>&1"):
+            self.assertRan(self.cluster.vp("run", "-c", f"script -qec 'exit 3' /dev/null {rest}"), 3)
 
     def test_a_program_cannot_act_on_a_process_of_the_host(self):
         victim = subprocess.Popen(["sleep", "600"])
@@ -73,6 +86,23 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
         self.move(client.pid)
         self.assertEndsWell(client)
 
+    def test_fionread_tells_whether_there_is_input(self):
+        client = self.launch(PYTHON, "-uc", """
+import fcntl, os, termios, time
+waiting = lambda: any(fcntl.ioctl(0, termios.FIONREAD, bytes(4)))
+assert not waiting()
+print(os.getpid())
+while not waiting():
+    time.sleep(0.01)
+assert os.read(0, 9) == b"x" and os.read(0, 9) == b"" and not waiting()
+print("ok")""")
+        client.send("x")
+        self.assertEndsWell(client)
+
+    def test_a_program_is_told_that_it_cannot_adopt_orphans(self):
+        subreaper = "import ctypes; print(ctypes.CDLL(None).prctl(36, 1))"
+        self.assertRan(self.cluster.vp("run", PYTHON, "-c", subreaper), 0, "-1\n")
+
     def test_a_poll_that_was_stopped_still_sees_input(self):
         client = self.launch(PYTHON, "-uc", "import os, select\nwaiter = select.poll(); waiter.register(0)\n"
                              "print(os.getpid()); waiter.poll(); print('ok')")
@@ -115,6 +145,34 @@ print("ok" if cat.communicate(data)[0] == data else "different")""")
         client = self.launch("--grace", "600", "bash", "-c", "trap '' INT; sh -c 'echo $$; sleep 1; echo done' & wait")
         client.signal(signal.SIGINT)
         self.assertEqual(client.finish(), (0, "done\n"))
+
+    def test_ctrl_c_ends_the_background_subshells_of_bash_at_once(self):
+        loop = "echo $$; while :; do sleep 600; done"
+        for script in (f"({loop}) &", "{ echo $$; while :; do :; done; } &", f"true | ({loop}) &",
+                       f"( ({loop}) & {loop}) &", f"trap : INT; (x=$(/bin/true); true | cat; {loop}) &"):
+            with self.subTest(script):
+                client = self.launch("--grace", "600", "bash", "-c", f"{script} wait; exit 130")
+                self.move(client.pid)
+                client.signal(signal.SIGINT)
+                self.assertEqual(client.status(), 130)
+
+    def test_a_subshell_that_ignores_ctrl_c_keeps_its_grace(self):
+        work = "echo $$; until [ -e go ]; do sleep 0.1; done; echo done"
+        either = (f"(trap '' INT; {work}) & wait", f"trap '' INT; ({work}) & wait",
+                  f"(/bin/true; trap '' INT; {work}) & wait", f"(trap : INT; trap '' INT; {work}) & wait",
+                  f"(trap : EXIT; trap '' INT; {work}) & wait", f"(trap '' INT; ({work}) & wait) & wait",
+                  f"( (trap '' INT; {work}); :) & wait", f"f() {{ trap '' INT; {work}; }}; f & wait",
+                  f"(trap '' INT QUIT; {work}); :", f"(trap '' INT QUIT; exec sh -c '{work}'); :",
+                  f"true | {{ trap '' INT QUIT; {work}; }}", f"{{ x=$(trap '' INT QUIT; exec >&3; {work}); }} 3>&1")
+        cases = [*itertools.product(("bash", "dash"), either), ("bash", f"(trap '' INT; exec sh -c '{work}') & wait")]
+        clients = [self.start("run", "--grace", "600", shell, "-c", script) for shell, script in cases]
+        for client in clients:
+            client.line()
+            client.signal(signal.SIGINT)
+        time.sleep(0.5)  # For a SIGTERM, if one were on its way.
+        self.write("go", "")
+        for case, client in zip(cases, clients):
+            self.assertEqual(client.finish()[1].strip(), "done", case)
 
     def test_a_program_that_cannot_be_executed_says_why(self):
         self.write("orphan", "#!/no/such/interpreter\n", 0o755)

@@ -87,9 +87,26 @@ class Moves(ProgramTest):
         self.assertEndsWell(client)
 
     def test_a_write_is_not_cut_short(self):
-        client = self.launch(self.program("long_write"))
-        self.move(client.pid, 7)
-        self.assertEndsWell(client)
+        for call, moves in itertools.product(("write", "writev"), (7, self.nodes)):  # The second ends at the pipe.
+            client = self.launch(self.program("long_write"), call)
+            self.move(client.pid, moves)
+            self.assertEndsWell(client)
+
+    def test_a_write_is_not_cut_short_by_a_move_that_is_refused(self):
+        for fifo in ("in", "out"):
+            os.mkfifo(self.cluster.files / fifo)
+        untrapped = "exec 3<&0; cat <&3 >in & cat out & exec 3<&- <in >out 2>&1;"  # It holds no stream of the cluster's.
+        for call, before in itertools.product(("write", "writev"), ("", untrapped)):
+            client = self.launch("-c", f"{before} {self.program('long_write')} {call} pinned")
+            for _ in range(2):
+                self.assertRan(self.cluster.vp("migrate", client.pid, next(self.other_nodes(client.pid))), 1, "", "socket")
+            self.assertEndsWell(client)
+
+    def test_scheduling_goes_with_a_program_that_is_placed(self):
+        show = f"{PYTHON} -c 'import os; print(os.sched_getscheduler(0), os.sched_getaffinity(0))'"
+        command = ["chrt", "--batch", 0, "taskset", "-c", min(os.sched_getaffinity(0)), "sh", "-c", f"{show}; " * 8]
+        self.assertRan(self.cluster.vp("run", "--place", "random", *command), 0,
+                       subprocess.check_output(map(str, command), text=True))
 
     def test_calls_that_a_stopped_client_has_not_answered_go_along_and_happen_once(self):
         client = self.launch(PYTHON, "-c", """

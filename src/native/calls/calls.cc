@@ -1,5 +1,6 @@
 #include "native/calls/calls.h"
 
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -58,6 +59,8 @@ Task handle(Syscall& call) {
     case SYS_tgkill:
     case SYS_rt_tgsigqueueinfo: return kill_thread(call);
     case SYS_rt_sigaction: return sigaction(call);
+    case SYS_signalfd:
+    case SYS_signalfd4: return signalfd(call);
     case SYS_rt_sigreturn: return sigreturn(call);
     case SYS_rt_sigtimedwait: return sigtimedwait(call);
 
@@ -87,7 +90,7 @@ Task handle(Syscall& call) {
     case SYS_tee: return splice(call, {0, 1});
     case SYS_splice: return splice(call, {0, 2});
 
-    case SYS_ioctl: return ioctl(call);
+    case SYS_ioctl: return call.int_arg(1) == FIONREAD ? count_input(call) : ioctl(call);
     case SYS_open: return open(call, 0);
     case SYS_openat: return open(call, 1);
 

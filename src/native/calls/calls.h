@@ -34,6 +34,7 @@ Task owner_of_file(Syscall& call);
 Task kill(Syscall& call);
 Task kill_thread(Syscall& call);
 Task sigaction(Syscall& call);
+Task signalfd(Syscall& call);
 Task sigreturn(Syscall& call);
 
 // waiting.cc
@@ -45,6 +46,7 @@ Task poll(Syscall& call);
 Task read(Syscall& call);
 Task write(Syscall& call);
 Task lseek(Syscall& call);
+Task count_input(Syscall& call);
 Task flock(Syscall& call);
 bool is_record_lock(const Syscall& call);
 Task lock_record(Syscall& call);

@@ -1,4 +1,5 @@
 // The kill family, and the few calls that tell the signal gate or the core something they need.
+#include <linux/seccomp.h>
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
@@ -10,13 +11,32 @@ namespace {
 struct KernelSigaction {
   Address handler, flags;
 };
-constexpr Address ignoring_handler = 1;  // SIG_IGN
+constexpr Address default_handler = 0, ignoring_handler = 1;  // SIG_DFL, SIG_IGN
 
 bool is_signal_or_probe(int signal) { return signal == 0 || is_signal(signal); }
 
 std::optional<std::uint64_t> value_in(const Syscall& call, Address info) {
   const auto queued = call.tracee.load<siginfo_t>(info);
   return queued ? std::optional(std::bit_cast<std::uint64_t>(queued->si_value)) : std::nullopt;
+}
+
+// Works out whether SIGINT is ignored only for `&`. journal/native-signals.md has the shells' habits.
+void follow_interrupts(const Syscall& call, Address handler) {
+  const procfs::ThreadStatus before = procfs::status(call.tracee.tid());
+  const bool is_bash = procfs::read_link(call.tracee.tid(), "exe").ends_with("/bash");
+  if (is_bash && (before.blocked & bit_of(SIGCHLD)) != 0) return;  // Only until its wait for a child is over.
+
+  Lineage& lineage = call.process.lineage;
+  const bool ignores = handler == ignoring_handler;
+  // For `&`, both shells ask for the old action. dash's `trap` does not.
+  lineage.began_to_ignore_interrupts = ignores && (before.ignored & bit_of(SIGINT)) == 0 && call.arg(2) != 0;
+  // Every subshell of bash's sets an action before it runs any of the script, and only `&` makes it this one.
+  if (is_bash && lineage.is_forked && !lineage.has_set_interrupts && lineage.began_to_ignore_interrupts) {
+    call.self.set_disposition(SIGINT, Disposition::ignored_in_background);
+  } else if (is_bash || !ignores) {
+    call.self.set_disposition(SIGINT, Disposition::caught);
+  }
+  lineage.has_set_interrupts |= handler != default_handler;
 }
 
 }  // namespace
@@ -63,19 +83,35 @@ Task kill_thread(Syscall& call) {
 }
 
 Task sigaction(Syscall& call) {
+  const int signal = call.int_arg(0);
   const auto action = call.tracee.load<KernelSigaction>(call.arg(1));
-  if (!action) co_return;
+  if (!action || !is_signal(signal) || call.arg(3) != sizeof(SignalMask)) co_return;
   const bool ignores = action->handler == ignoring_handler;
-  if (call.int_arg(0) == SIGCHLD) {
-    call.process.set_child_handling({.ignored = ignores,
-                                     .no_stop_signals = (action->flags & SA_NOCLDSTOP) != 0,
-                                     .no_zombies = (action->flags & SA_NOCLDWAIT) != 0});
-    co_return;
+  if (ignores || (action->handler == default_handler && default_action(signal) == DefaultAction::ignore))
+    call.process.signals().discard(signal);
+  if (signal == SIGINT) follow_interrupts(call, action->handler);
+  if (signal != SIGCHLD) co_return;
+  call.process.set_child_handling({.ignored = ignores,
+                                   .no_stop_signals = (action->flags & SA_NOCLDSTOP) != 0,
+                                   .no_zombies = (action->flags & SA_NOCLDWAIT) != 0});
+}
+
+// We must see what is read from it. A program whose reads are not trapped first adds a filter for them.
+Task signalfd(Syscall& call) {
+  Traits& traits = call.process.traits;
+  if (!traits.uses_signalfd && traits.traps == TrapLevel::processes) {
+    const Address filter = call.stash(filter_for_reads);
+    const Address program = filter - sizeof(sock_fprog);
+    call.tracee.store(program, sock_fprog{filter_for_reads.size(), std::bit_cast<sock_filter*>(filter)});
+    call.rewritten.set_call(SYS_seccomp);
+    call.rewritten.set_arg(0, SECCOMP_SET_MODE_FILTER);
+    call.rewritten.set_arg(1, SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW);
+    call.rewritten.set_arg(2, program);
+    co_await call.run();
+    if (call.result() != 0) co_return call.fail(ENOSYS);
+    call.restart();
   }
-  // bash ignores it again for `&` even after `trap '' INT`, which is then the reason.
-  call.process.lineage.began_to_ignore_interrupts =
-      ignores && (procfs::status(call.tracee.tid()).ignored & bit_of(SIGINT)) == 0;
-  if (!ignores) call.self.set_disposition(SIGINT, Disposition::caught);
+  traits.uses_signalfd = true;
 }
 
 // The next signal waits until the old mask is back, or it would look blocked.

@@ -18,6 +18,11 @@ constexpr std::uint64_t largest_transfer = 0x7ffff000;  // As in Linux.
 // The buffer of a read or write, or the buffers of a readv or writev, as one range.
 class Buffers {
  public:
+  struct Part {
+    Address at = 0;
+    std::uint64_t size = 0;
+  };
+
   Buffers(const Tracee& tracee, const Registers& call) : tracee_(tracee) {
     if (call.call() == SYS_read || call.call() == SYS_write) {
       parts_ = {{call.arg(1), call.arg(2)}};
@@ -32,6 +37,14 @@ class Buffers {
 
   bool is_valid() const { return valid_; }
   std::uint64_t size() const { return size_; }
+
+  Part part_from(std::uint64_t from) const {
+    for (const Part& part : parts_) {
+      if (from < part.size) return {part.at + from, part.size - from};
+      from -= part.size;
+    }
+    return {};
+  }
 
   bool gather(std::uint64_t from, std::span<char> into) const {
     for (const Part& part : parts_) {
@@ -53,10 +66,6 @@ class Buffers {
   }
 
  private:
-  struct Part {
-    Address at;
-    std::uint64_t size;
-  };
   const Tracee& tracee_;
   std::vector<Part> parts_;
   std::uint64_t size_ = 0;
@@ -86,18 +95,46 @@ Io as_opened(const Syscall& call, const Stream& stream, Io io) {
 
 long failure(int error) { return error == EINTR ? restart_if_asked : -error; }
 
+// One buffer at a time: the call is made again for each that follows.
 Task write_rest_in_kernel(Syscall& call, std::uint64_t written) {
-  if (call.number() == SYS_write) {
-    call.rewritten.set_arg(1, call.arg(1) + written);
-    call.rewritten.set_arg(2, call.arg(2) - written);
-    co_await call.run();
+  const Buffers buffers(call.tracee, call.entry);
+  const auto [at, size] = buffers.part_from(written);
+  call.rewritten.set_call(SYS_write);
+  call.rewritten.set_arg(1, at);
+  call.rewritten.set_arg(2, size);
+  co_await call.run();
+  written += std::max(call.result(), 0L);
+  if (size == 0 || std::cmp_not_equal(call.result(), size) || written >= buffers.size())
+    co_return call.answer(static_cast<long>(written));
+  call.thread.progress.written = written;
+  call.thread.progress.resumes_before = call.entry.rip;
+  call.restart();
+}
+
+bool is_on_signalfd(const Syscall& call) {
+  return call.process.traits.uses_signalfd &&
+         procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0))) ==
+             "anon_inode:[signalfd]";
+}
+
+Task read_signals(Syscall& call) {
+  if (call.was_asked()) {
+    call.thread.wants_trap = true;
+    co_return call.restart();
   }
-  call.answer(static_cast<long>(written) + std::max(call.result(), 0L));
+  co_await call.run();
+  std::vector<signalfd_siginfo> signals(std::max(call.result(), 0L) / sizeof(signalfd_siginfo));
+  const std::span bytes(reinterpret_cast<char*>(signals.data()), signals.size() * sizeof(signalfd_siginfo));
+  const Buffers buffers(call.tracee, call.entry);
+  if (!buffers.gather(0, bytes)) co_return;
+  for (signalfd_siginfo& signal : signals) call.process.signals().on_taken(signal);
+  buffers.scatter({bytes.data(), bytes.size()});
 }
 
 }  // namespace
 
 Task read(Syscall& call) {
+  if (is_on_signalfd(call)) co_return co_await read_signals(call);
   const auto proxy = proxy_in(call);
   if (proxy == nullptr || has_offset(call)) co_return;
   const Buffers buffers(call.tracee, call.entry);
@@ -142,10 +179,22 @@ Task write(Syscall& call) {
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
 }
 
+// FIONREAD. A home says only whether there is anything to read, so the count is the least that it could be.
+Task count_input(Syscall& call) {
+  const auto proxy = proxy_in(call);
+  if (proxy == nullptr || !proxy->stream()->is_readable()) co_return;
+  IoResult result;
+  co_await call.perform(Io::await(proxy->stream(), Direction::in).without_waiting(), false, result);
+  if (result.error != 0 && result.error != EAGAIN) co_return call.answer(failure(result.error));
+  call.answer_with(call.arg(2), result.error == 0 && result.count == 0 ? 1 : 0);
+}
+
 bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers) {
   const long number = registers.call();
   if (registers.result() != restart_if_asked) return false;
-  if (std::ranges::count(identity_questions, number) != 0 || number == SYS_lseek) return true;
+  if (std::ranges::count(identity_questions, number) != 0 || number == SYS_lseek ||
+      number == SYS_rt_sigaction)
+    return true;
   if (std::ranges::count(stream_questions, number) == 0) return false;
 
   const auto inode = procfs::inode_behind(tracee.tid(), registers.int_arg(0));

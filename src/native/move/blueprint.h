@@ -41,6 +41,7 @@ struct ThreadImage {
   std::uint32_t rseq_signature = 0;
   CallProgress progress;
   Usage used;
+  Scheduling scheduling;
 };
 
 // Copies of a file on two machines are taken to be the same if these are.

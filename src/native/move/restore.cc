@@ -45,6 +45,14 @@ std::vector<std::pair<std::string, Address>> kernel_layout(const Mappings& mappi
   return layout;
 }
 
+void add_advice(CallTable& table, const Mapping& mapping) {
+  for (const int advice : mapping.advice)
+    table.add("madvise", SYS_madvise, mapping.start, mapping.size(), advice);
+  // Only what may be read can be brought in at once.
+  const int how = mapping.locks_on_fault || (mapping.protection & PROT_READ) == 0 ? MLOCK_ONFAULT : 0;
+  if (mapping.is_locked) table.add("locking its memory", SYS_mlock2, mapping.start, mapping.size(), how);
+}
+
 class Restoration {
  public:
   Restoration(Process& process, const Blueprint& blueprint)
@@ -155,6 +163,11 @@ class Restoration {
     table.add("set_tid_address", SYS_set_tid_address, image.cleared_at_exit);
     table.add("setpriority", SYS_setpriority, PRIO_PROCESS, 0,
               std::max(blueprint_.setting.niceness, getpriority(PRIO_PROCESS, 0)));
+    const auto& [policy, priority, processors] = image.scheduling;
+    if (policy != SCHED_OTHER)
+      table.add("its scheduling policy", SYS_sched_setscheduler, 0, policy, table.put(sched_param{priority}));
+    if (!processors.empty())
+      table.add("its processors", SYS_sched_setaffinity, 0, processors.size(), table.put_bytes(processors));
     if (image.robust_list.start != 0)
       table.add("set_robust_list", SYS_set_robust_list, image.robust_list.start, image.robust_list.size);
     if (image.rseq.start != 0)
@@ -168,6 +181,9 @@ class Restoration {
   void add_process_state(CallTable& table) const {
     for (const auto& [info] : snapshot_.pending) {
       table.add("a pending signal", SYS_rt_sigqueueinfo, leader_.tid(), info.si_signo, table.put(info));
+    }
+    for (const Mapping& mapping : snapshot_.mappings) {
+      if (!mapping.is_kernels()) add_advice(table, mapping);
     }
     prctl_mm_map layout = snapshot_.layout.value;
     layout.auxv = std::bit_cast<__u64*>(table.put_bytes(snapshot_.auxiliary_vector));

@@ -21,7 +21,8 @@ bool has_only_id(std::string_view status, std::string_view kind, std::uint32_t i
 }
 
 // A copy must not get back what the program has given up.
-void check_rights(const Job& job, std::string_view status) {
+void check_rights(const Process& process, std::string_view status) {
+  const Job& job = process.self().job();
   static const std::string daemons = procfs::read(procfs::self, "status");
   const auto uid = static_cast<std::uint32_t>(job.uid);
   const bool is_daemons_user = uid == geteuid();
@@ -31,7 +32,9 @@ void check_rights(const Job& job, std::string_view status) {
     return procfs::field(status, key, 16) != procfs::field(daemons, key, 16);
   };
   if (differs("CapBnd:") || (uid == 0 && differs("CapEff:"))) throw Refusal("it has given up capabilities");
-  if (procfs::field(status, "Seccomp_filters:") > procfs::field(daemons, "Seccomp_filters:") + 1)
+  const int our_filters =
+      process.traits.uses_signalfd && process.traits.traps == TrapLevel::processes ? 2 : 1;
+  if (procfs::field(status, "Seccomp_filters:") > procfs::field(daemons, "Seccomp_filters:") + our_filters)
     throw Refusal("it has a seccomp filter of its own");
 }
 
@@ -49,7 +52,7 @@ void check_surroundings(pid_t pid) {
 Setting capture_setting(const Process& process, bool with_arguments) {
   const pid_t pid = process.real_pid();
   const std::string status = procfs::read(pid, "status");
-  check_rights(process.self().job(), status);
+  check_rights(process, status);
   check_surroundings(pid);
   Setting setting;
   setting.path = procfs::read_link(pid, "exe");
@@ -63,6 +66,7 @@ Setting capture_setting(const Process& process, bool with_arguments) {
   if (with_arguments) {
     setting.arguments = procfs::strings_in(pid, "cmdline");
     setting.environment = procfs::strings_in(pid, "environ");
+    setting.scheduling = Scheduling::of(pid);
     setting.ignored = procfs::field(status, "\nSigIgn:", 16);
     setting.blocked = process.threads().front()->tracee.blocked();
   } else {

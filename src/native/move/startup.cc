@@ -83,13 +83,12 @@ void Startup::spawn() {
     request.setting.niceness = 0;  // Until it has been restored, for the original is frozen meanwhile.
     request.is_hurried = true;
     request.clock_lead = clock_lead_for(*snapshot);
-    const auto is_in_write = [](const ThreadImage& thread) { return thread.progress.written != 0; };
-    if (std::ranges::any_of(snapshot->threads, is_in_write)) request.traps.level = TrapLevel::streams;
     request.traps.cpu_clocks = true;
   }
   const pid_t group = services.tracer().group();
   open_descriptors(services, self.job(), blueprint_->descriptors, blueprint_->streams, request);
   process_.traits.traps = request.traps.level;
+  process_.traits.uses_signalfd = false;  // One that holds any cannot move.
 
   auto spawned = Spawned::start(std::move(request), self.job(), group);
   if (!spawned) throw Refusal(spawned.error().message);

@@ -27,7 +27,8 @@ ThreadImage look_at(const Thread& thread) {
                     .extended_state = tracee.extended_state(),
                     .blocked = tracee.blocked(),
                     .progress = thread.progress,
-                    .used = thread.before_moves};
+                    .used = thread.before_moves,
+                    .scheduling = Scheduling::of(tracee.tid())};
   if (image.name.ends_with('\n')) image.name.pop_back();
   syscall(SYS_get_robust_list, tracee.tid(), &image.robust_list.start, &image.robust_list.size);
   __ptrace_rseq_configuration area{};

@@ -257,6 +257,7 @@ void Process::on_executed() {
   while (threads_.size() > 1) retire(*threads_.back());
   threads_.front()->io = {};
   threads_.front()->unanswered = {};
+  threads_.front()->wants_trap = false;
   threads_.front()->awaited_signals = 0;
   traits.command = command_line(procfs::strings_in(real_pid(), "cmdline"));
   traits.is_vsh = procfs::read_link(real_pid(), "exe").ends_with("/vsh");

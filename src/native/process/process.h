@@ -27,7 +27,8 @@ struct Traits {
   TrapLevel traps = TrapLevel::processes;
   ChildHandling children;
   std::string command;
-  bool is_vsh = false;  // It has executed vsh, and has run none of it.
+  bool is_vsh = false;         // It has executed vsh, and has run none of it.
+  bool uses_signalfd = false;  // Or its ancestor did. Its reads are then trapped at any level.
 };
 
 // What the real kernel has not counted.
@@ -42,6 +43,7 @@ std::string command_line(const std::vector<std::string>& arguments);
 struct Lineage {
   NodeId place = no_node;  // Where to run the program.
   bool is_forked = false;
+  bool has_set_interrupts = false;  // To other than the default.
   bool began_to_ignore_interrupts = false;
   bool borrows_memory = false;  // After vfork.
   bool shares_state = false;    // After a clone that shares memory or tables with another process.

@@ -66,8 +66,8 @@ void SignalGate::take_over() {
 
 // A thread on its way back into a call has a mask that is not its own.
 bool SignalGate::is_shut() const {
-  const auto is_masked = [](const auto& thread) { return static_cast<bool>(thread->unanswered); };
-  return forks_under_way > 0 || process_.is_held() || std::ranges::any_of(process_.threads(), is_masked);
+  return forks_under_way > 0 || process_.is_held() ||
+         std::ranges::any_of(process_.threads(), &Thread::is_wound_back);
 }
 
 void SignalGate::deliver() {
@@ -215,6 +215,26 @@ void SignalGate::on_handler_returned() {
 void SignalGate::on_taken(siginfo_t& info) {
   if (info.si_signo == state_.sent) state_.sent = 0;
   unpack(info);
+}
+
+// A signalfd gives only the fields that go with the code, and so a child's status comes as a value.
+void SignalGate::on_taken(signalfd_siginfo& read) {
+  siginfo_t info{};
+  info.si_signo = static_cast<int>(read.ssi_signo);
+  info.si_errno = read.ssi_errno;
+  info.si_code = read.ssi_code;
+  info.si_pid = static_cast<pid_t>(read.ssi_pid);
+  on_taken(info);
+  read.ssi_errno = info.si_errno;
+  read.ssi_pid = info.si_pid;
+  if (std::exchange(read.ssi_code, info.si_code) == info.si_code) return;
+  read.ssi_status = std::exchange(read.ssi_int, 0);
+  read.ssi_ptr = 0;
+}
+
+void SignalGate::discard(int signal) {
+  while (process_.self().take_signal_in(bit_of(signal))) continue;
+  if (state_.sent == signal) state_.sent = 0;
 }
 
 void SignalGate::unpack(siginfo_t& info) const {

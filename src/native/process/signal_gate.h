@@ -1,11 +1,12 @@
 // Passes signals from the core's queue to the real process, one at a time.
 //
 // The core is told that every signal is caught, and the real kernel applies the real mask and dispositions.
-// So sigprocmask, sigsuspend and most of sigaction need no trap. The kernel would merge and reorder signals,
+// So sigprocmask and sigsuspend need no trap. The kernel would merge and reorder signals,
 // so the next one is sent only when the last one's handler has returned, or when that one is blocked.
 #pragma once
 
 #include <signal.h>
+#include <sys/signalfd.h>
 
 #include "base/timers.h"
 #include "native/trace/procfs.h"
@@ -38,6 +39,9 @@ class SignalGate {
   Fate on_delivery(Thread& thread, int signal);
   void on_handler_returned();
   void on_taken(siginfo_t& info);  // By sigwait.
+  void on_taken(signalfd_siginfo& read);
+  // It is about to be ignored. The kernel discards the one that it has, and we the rest.
+  void discard(int signal);
   // No handler is running in a new program.
   void reset() { state_ = {}; }
 

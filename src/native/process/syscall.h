@@ -35,7 +35,7 @@ class Syscall {
   // Puts a small value below the program's stack, for a rewritten argument to point to.
   template <class T>
   Address stash(const T& value) const {
-    static_assert(sizeof value <= 32);
+    static_assert(sizeof value <= 48);
     const Address at = (entry.rsp - red_zone - sizeof value) & ~Address{15};
     tracee.store(at, value);
     return at;
@@ -55,6 +55,7 @@ class Syscall {
   // Something may have happened: the thread has stopped, or the process was woken.
   Rendezvous::Wait changed() { return changed_.wait(); }
 
+  bool was_asked() const { return state_ == State::asked; }
   // Not for a call that was asked.
   // Lets the kernel run `rewritten`. It then is running until the call returns, or has cloned.
   void start();

@@ -30,11 +30,7 @@ void Thread::advance() {
   if (unhandled_) handle(*std::exchange(unhandled_, std::nullopt));
   if (handler_ && !handler_->is_done()) call_->changed_.notify();
   if (handler_ && handler_->is_done() && call_->conclude()) end_call();
-  if (parked_ && !process_.is_held()) {
-    // Where writes are not trapped, one that was cut short stays short.
-    if (progress.written != 0 && process_.traits.traps == TrapLevel::processes) abandon_progress();
-    resume();
-  }
+  if (parked_ && !process_.is_held()) resume();
 }
 
 void Thread::end_call() {
@@ -97,6 +93,7 @@ void Thread::on_boundary(Stop::Kind kind) {
 void Thread::on_trap(bool is_asked) {
   if (call_) return is_asked ? tracee.answer({}) : tracee.resume_to_call_boundary();  // We are running it.
   call_.emplace(process_, *this, tracee.registers(), is_asked);
+  wants_trap = false;
   if (!process_.is_held()) io = std::move(unanswered);
   handler_.emplace(process_.is_held() ? calls::put_off(*call_) : calls::handle(*call_));
   handler_->start();
@@ -147,12 +144,12 @@ void Thread::abandon_progress() {
 
 void Thread::resume(int signal) {
   parked_ = false;
-  if (unanswered) {
+  if (is_wound_back()) {
     own_mask_ = tracee.blocked();
     tracee.set_blocked(~SignalMask{0});
   }
   if (process_.is_held()) tracee.interrupt();
-  unanswered || progress.written != 0 ? tracee.resume_to_call_boundary(signal) : tracee.resume(signal);
+  is_wound_back() || progress.written != 0 ? tracee.resume_to_call_boundary(signal) : tracee.resume(signal);
 }
 
 }  // namespace vproc::native

@@ -45,6 +45,9 @@ class Thread {
   // sleep, and how a freeze gets past a request to a silent client, which can be neither finished nor taken
   // back.
   Io unanswered;
+  // It is wound back in the same way, since only a trapped call can be run and then looked at.
+  bool wants_trap = false;
+  bool is_wound_back() const { return unanswered || wants_trap; }
 
   // A new thread has the arguments of its parent's rewritten clone, and may have been told its real ID.
   struct Birth {
@@ -68,7 +71,7 @@ class Thread {
   Process& process_;
   std::optional<Stop> unhandled_;
   bool parked_ = false;
-  std::optional<SignalMask> own_mask_;  // While we block every signal, for the sake of `unanswered`.
+  std::optional<SignalMask> own_mask_;  // While we block every signal, since it is wound back.
   std::optional<Syscall> call_;
   std::optional<Task> handler_;
 };

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <linux/sockios.h>
 #include <seccomp.h>
-#include <signal.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -40,8 +39,8 @@ class Rules {
   void trap(std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
     add(SCMP_ACT_TRACE(0), calls, only_if);
   }
-  void ask(std::span<const int> calls) {
-    for (const int call : calls) add(question_, {call}, {});
+  void ask(std::span<const int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
+    for (const int call : calls) add(question_, {call}, only_if);
   }
   void deny(int error, std::initializer_list<int> calls, std::initializer_list<scmp_arg_cmp> only_if = {}) {
     add(SCMP_ACT_ERRNO(error), calls, only_if);
@@ -91,8 +90,8 @@ void trap_processes(Rules& rules) {
   rules.trap({SYS_perf_event_open}, {is_set(1)});
   rules.trap({SYS_clock_gettime, SYS_clock_getres}, {is_negative(0)});  // The CPU clock of a PID.
   rules.trap({SYS_clock_nanosleep}, {int_is(1, 0)});                    // Not until a given time.
-  for (const int signal : {SIGINT, SIGCHLD})
-    rules.trap({SYS_rt_sigaction}, {int_is(0, signal), is_set(1), has_no_pass});
+  rules.ask(std::array{SYS_rt_sigaction}, {is_set(1), has_no_pass});
+  rules.trap({SYS_signalfd, SYS_signalfd4});
   for (const int command : {F_SETOWN, F_SETOWN_EX, F_GETOWN, F_GETOWN_EX}) {
     rules.trap({SYS_fcntl}, {int_is(1, command)});
   }
@@ -102,6 +101,7 @@ void trap_processes(Rules& rules) {
   // Libraries fall back on older calls when these are missing.
   rules.deny(ENOSYS, {SYS_clone3, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_kcmp, SYS_io_uring_setup});
   rules.deny(EPERM, {SYS_ptrace});
+  rules.deny(EINVAL, {SYS_prctl}, {int_is(0, PR_SET_CHILD_SUBREAPER), is_set(1)});  // Orphans go to init.
   // Only root could still see the process's memory and descriptors.
   if (geteuid() != 0) rules.deny(EPERM, {SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
 }
@@ -110,6 +110,7 @@ void trap_streams(Rules& rules) {
   rules.ask(stream_questions);
   rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
               SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_flock});
+  rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
   for (const int command : record_lock_commands) rules.trap({SYS_fcntl}, {int_is(1, command)});
 }
 

@@ -3,10 +3,12 @@
 
 #include <fcntl.h>
 #include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/syscall.h>
 
 #include <array>
 #include <compare>
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 
@@ -35,6 +37,16 @@ struct Traps {
   bool has_listener = false;
   auto operator<=>(const Traps&) const = default;
 };
+
+// Goes on top of one for TrapLevel::processes. It is written by hand, to fit below a program's stack.
+inline constexpr std::array<sock_filter, 6> filter_for_reads{{
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_read, 3, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_readv, 2, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 1, 0),
+    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
+}};
 
 // Empty if libseccomp fails.
 const std::vector<sock_filter>& filter_for(const Traps& traps);

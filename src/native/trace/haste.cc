@@ -11,8 +11,8 @@ namespace {
 
 constexpr std::uint64_t shortest_slice_ns = 100'000;
 
-struct Scheduling {  // The kernel's sched_attr, whose header clashes with glibc's.
-  std::uint32_t size = sizeof(Scheduling), policy = SCHED_OTHER;
+struct Attributes {  // The kernel's sched_attr, whose header clashes with glibc's.
+  std::uint32_t size = sizeof(Attributes), policy = SCHED_OTHER;
   std::uint64_t flags = 0;
   std::int32_t niceness = 0;
   std::uint32_t priority = 0;
@@ -30,12 +30,12 @@ void switch_policy(int policy) {
 }  // namespace
 
 void set_hurried(pid_t tid, bool hurried) {
-  Scheduling scheduling;
-  if (syscall(SYS_sched_getattr, tid, &scheduling, sizeof scheduling, 0) != 0 ||
-      scheduling.policy != SCHED_OTHER)
+  Attributes attributes;
+  if (syscall(SYS_sched_getattr, tid, &attributes, sizeof attributes, 0) != 0 ||
+      attributes.policy != SCHED_OTHER)
     return;
-  scheduling.slice_ns = hurried ? shortest_slice_ns : 0;
-  syscall(SYS_sched_setattr, tid, &scheduling, 0);
+  attributes.slice_ns = hurried ? shortest_slice_ns : 0;
+  syscall(SYS_sched_setattr, tid, &attributes, 0);
 }
 
 Haste::Haste() {

@@ -42,6 +42,17 @@ Mapping parse_mapping(std::string_view line) {
   };
 }
 
+// "VmFlags: rd wr mr mw me gd ac"
+void parse_flags(std::string_view line, Mapping& mapping) {
+  const auto has = [line](std::string_view flag) { return line.find(flag) != line.npos; };
+  mapping.grows_down = has(" gd");
+  mapping.is_locked = has(" lo");
+  mapping.locks_on_fault = has(" lf");
+  if (has(" wf")) mapping.advice.push_back(MADV_WIPEONFORK);
+  if (has(" dc")) mapping.advice.push_back(MADV_DONTFORK);
+  if (has(" dd")) mapping.advice.push_back(MADV_DONTDUMP);
+}
+
 }  // namespace
 
 std::string path(pid_t tid, std::string_view name) {
@@ -148,7 +159,7 @@ std::vector<Mapping> mappings(pid_t tid) {
     } else if (line.starts_with("Anonymous:") || line.starts_with("Swap:")) {
       all.back().has_own_pages |= field(line, ":") != 0;
     } else if (line.starts_with("VmFlags:")) {
-      all.back().grows_down = line.find(" gd") != line.npos;
+      parse_flags(line, all.back());
     }
   }
   std::erase_if(all, [](const Mapping& mapping) { return mapping.name == "[vsyscall]"; });

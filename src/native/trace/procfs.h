@@ -54,6 +54,8 @@ struct Mapping {
   int protection = 0;
   bool shared = false;
   bool grows_down = false;
+  bool is_locked = false, locks_on_fault = false;
+  std::vector<int> advice;     // To madvise, of the kinds that are more than hints.
   bool has_own_pages = false;  // Some differ from the file, or from zero.
   std::string name;            // A path, a name in brackets, or nothing.
 

@@ -63,6 +63,7 @@ class Child {
     if (request_.clock_lead != Duration::zero()) shift_clocks();
     setpriority(PRIO_PROCESS, 0, std::max(setting_.niceness, getpriority(PRIO_PROCESS, 0)));
     become_user(job);
+    require(setting_.scheduling.apply(), "its scheduling policy or processors");
     require(chdir(setting_.directory.c_str()) == 0, setting_.directory);
     umask(setting_.umask);
     number_descriptors();

@@ -9,6 +9,7 @@
 #include "base/timers.h"
 #include "native/trace/filter.h"
 #include "native/trace/real_fd.h"
+#include "native/trace/scheduling.h"
 #include "streams/launcher.h"
 #include "vproc/types.h"
 
@@ -31,6 +32,7 @@ struct Setting {
   std::vector<ResourceLimit> limits;
   SignalMask ignored = 0, blocked = 0;
   int niceness = 0;  // The least: it is never below the daemon's own.
+  Scheduling scheduling;
 };
 
 struct SpawnRequest {

@@ -1,5 +1,7 @@
 // Makes one write, much larger than a pipe, and is moved in the middle of it. The reader waits for stdin to
-// end.
+// end. usage: long_write write|writev [pinned]
+#include <sys/socket.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 
 #include "check.h"
@@ -7,13 +9,17 @@
 enum { size = 1 << 20 };
 static unsigned char data[size];
 
-int main(void) {
+int main(int count, char** arguments) {
   int ends[2], status;
   CHECK(pipe(ends) == 0);
   const pid_t writer = fork();
   if (writer == 0) {
     for (int i = 0; i < size; ++i) data[i] = i % 251;
-    CHECK(write(ends[1], data, size) == size);
+    if (count > 2) CHECK(socket(AF_UNIX, SOCK_STREAM, 0) >= 0);
+    const struct iovec parts[] = {
+        {data, 9}, {data + 9, size / 2 - 9}, {NULL, 0}, {data + size / 2, size / 2}};
+    CHECK((strcmp(arguments[1], "writev") == 0 ? writev(ends[1], parts, 4) : write(ends[1], data, size)) ==
+          size);
     return 0;
   }
   close(ends[1]);

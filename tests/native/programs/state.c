@@ -7,6 +7,7 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/time.h>
+#include <sys/wait.h>
 #include <time.h>
 
 #include "check.h"
@@ -35,9 +36,16 @@ static void* compute(void* unused) {
 }
 
 static void* wait_on_condition(void* unused) {
+  cpu_set_t one, now;
+  CPU_ZERO(&one);
+  CPU_SET(sched_getcpu(), &one);
+  CHECK(sched_setaffinity(0, sizeof one, &one) == 0);
+  CHECK(sched_setscheduler(0, SCHED_BATCH, &(struct sched_param){0}) == 0);
   CHECK(pthread_mutex_lock(&lock) == 0);
   while (!finishing) pthread_cond_wait(&finished, &lock);
   CHECK(pthread_mutex_unlock(&lock) == 0);
+  CHECK(sched_getaffinity(0, sizeof now, &now) == 0 && CPU_EQUAL(&one, &now));
+  CHECK(sched_getscheduler(0) == SCHED_BATCH);
   return unused;
 }
 
@@ -75,6 +83,10 @@ int main(void) {
   char* hidden = mmap(NULL, page, PROT_READ | PROT_WRITE, MAP_PRIVATE, file, 0);
   hidden[0] = 'X';
   CHECK(mprotect(hidden, page, PROT_NONE) == 0);
+
+  char* secret = mmap(NULL, page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  *secret = 1;
+  CHECK(madvise(secret, page, MADV_WIPEONFORK) == 0 && mlock(secret, page) == 0);
 
   sigset_t blocked, awaited, pending;
   sigemptyset(&awaited), sigaddset(&awaited, SIGRTMIN);
@@ -115,6 +127,11 @@ int main(void) {
   CHECK(sbrk(0) == brk && sbrk(page) == brk && deepen_stack(1000) == 1000);
   for (int i = 0; i < heap_size; ++i) CHECK(heap[i] == i % 251);
   CHECK(mprotect(hidden, page, PROT_READ) == 0 && strcmp(hidden, "Xbcdef") == 0);
+
+  FAILS(madvise(secret, page, MADV_DONTNEED), EINVAL);  // Since it is locked.
+  int status;
+  if (fork() == 0) _exit(*secret);
+  CHECK(*secret == 1 && wait(&status) > 0 && status == 0 && sched_getscheduler(0) == SCHED_OTHER);
 
   CHECK(read(file, text, 2) == 2 && read(twin, text + 2, 2) == 2 && strcmp(text, "cdef") == 0);
   CHECK(fcntl(file, F_GETFD) == FD_CLOEXEC && fcntl(twin, F_GETFD) == 0);

@@ -1,0 +1,19 @@
+// How a thread has asked to be scheduled.
+#pragma once
+
+#include <sched.h>
+
+#include <string>
+
+namespace vproc::native {
+
+struct Scheduling {
+  int policy = SCHED_OTHER, priority = 0;
+  std::string processors;  // A cpu_set_t. Empty if they are the daemon's, and so will be the next daemon's.
+
+  static Scheduling of(pid_t tid);
+  // To the calling thread. If false, errno says why.
+  bool apply() const;
+};
+
+}  // namespace vproc::native
