@@ -35,7 +35,7 @@ void Groups::end_setpgid(Process& caller, Stamp call, std::optional<Error> error
             name_of(Pid{change.group}));
     const Process* leader = change.group == target.pid.number ? &target : world_.latest_owner(change.group);
     if (leader != nullptr) target.group.accept(call, leader->pid, world_.tick());
-    return;
+    return check_one_session({change.group});
   }
   // A child that has died may have changed first, if the answer was lost with a node.
   const bool may_be_lost = world_.is_at_risk(target) || (!world_.is_calm() && target.is_dying());
@@ -94,6 +94,18 @@ void Groups::end_setsid(Process& caller, Stamp call, std::optional<Error> error)
   }
   caller.group.accept(call, caller.pid, world_.tick());
   caller.session.accept(call, caller.pid, world_.tick());
+  check_one_session(caller.pid);
+}
+
+void Groups::check_one_session(Pid leader) const {
+  const Scope group = Scope::of(group_led_by(leader));
+  const Process* first = nullptr;
+  for (const Process* member : world_.candidates(group)) {
+    if (!world_.surely_exists(*member) || world_.member_since(*member, group) == never) continue;
+    if (first == nullptr) first = member;
+    PROMISE(world_, member->session.maybe_shared(first->session, never), "{} and {} share a group, but no session",
+            name_of(first->pid), name_of(member->pid));
+  }
 }
 
 void Groups::end_inspect(std::uint32_t pid, Stamp call, const Vproc::CallResult& answer) {

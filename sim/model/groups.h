@@ -15,6 +15,7 @@ class Groups {
   void end_setpgid(Process& caller, Stamp call, std::optional<Error> error);
   Stamp begin_setsid(Process& caller);
   void end_setsid(Process& caller, Stamp call, std::optional<Error> error);
+  void forked_into_group(const Process& child) const { check_one_session(child.group.latest()); }
   void end_inspect(std::uint32_t pid, Stamp call, const Vproc::CallResult& answer);
 
  private:
@@ -23,6 +24,7 @@ class Groups {
     std::uint32_t group = 0;
     bool had_execed = false;  // A child that has is beyond its parent's reach.
   };
+  void check_one_session(Pid leader) const;
   bool surely_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
   bool maybe_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
 

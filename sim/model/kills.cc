@@ -78,7 +78,10 @@ void Kills::succeed(KillCall& call) {
     has_target |= is_permitted(call, *process);
     if (is_due(call, *process)) process->owed.push_back(&call);
     if (process->stop_or_continue != &call) continue;
-    Stamp& since = call.request.info.signal == SIGSTOP ? process->stopped_since : process->continued_since;
+    const bool stops = call.request.info.signal == SIGSTOP;
+    // A fatal signal that came during the call may have come first, and a process that is dying does not stop.
+    if (stops && process->is_dying()) continue;
+    Stamp& since = stops ? process->stopped_since : process->continued_since;
     since = std::min(since, call.end);
   }
   PROMISE(world_, has_target, "No wrong answers: {} succeeded, with nobody to signal", name_of(call));

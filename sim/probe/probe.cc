@@ -167,7 +167,10 @@ std::optional<Outcome> Probe::fork(Process& process, const act::Fork& fork) {
     model().kills.fork(process, model().lives.fork(process, born, fork.options));
   };
   const auto forked = self_->fork(std::move(child), fork.options);
-  if (forked && fork.options.group == ForkOptions::Group::join) model().orphanings.note_debts(process.job);
+  if (forked && fork.options.group == ForkOptions::Group::join) {
+    model().groups.forked_into_group(model().world.at((*forked)->pid()));
+    model().orphanings.note_debts(process.job);
+  }
   if (forked) return Outcome{.child = (*forked)->pid()};
   model().lives.fail_to_fork(process, fork.options, forked.error());
   if (!is_retryable(forked.error())) return Outcome{.call = {forked.error()}};
