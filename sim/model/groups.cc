@@ -37,8 +37,8 @@ void Groups::end_setpgid(Process& caller, Stamp call, std::optional<Error> error
     if (leader != nullptr) target.group.accept(call, leader->pid, world_.tick());
     return check_one_session({change.group});
   }
-  // A child that has died may have changed first, if the answer was lost with a node.
-  const bool may_be_lost = world_.is_at_risk(target) || (!world_.is_calm() && target.is_dying());
+  // A child that has left no record may have changed first, if the answer was lost with a node.
+  const bool may_be_lost = world_.is_at_risk(target) || (!world_.is_calm() && !world_.surely_exists(target));
   if (*error != Error::no_such_process || !may_be_lost) target.group.reject(call);
   PROMISE(world_, !surely_allowed(caller, change, call), "{} was kept out of group {}: {}",
           name_of(target.pid), name_of(Pid{change.group}), describe(*error));
@@ -47,12 +47,13 @@ void Groups::end_setpgid(Process& caller, Stamp call, std::optional<Error> error
 bool Groups::surely_allowed(const Process& caller, const Regrouping& change, Stamp call) const {
   const Process& target = *change.target;
   const Pid session = caller.session.latest();
-  if (!world_.surely_lives(target) || (&target != &caller && target.has_execed)) return false;
+  if (!world_.surely_exists(target) || world_.is_at_risk(target)) return false;
+  if (&target != &caller && target.has_execed) return false;
   if (session == target.pid || target.session.sure_since(session) > call) return false;
   if (change.group == target.pid.number) return true;
   const Scope group = group_numbered(change.group);
   return std::ranges::any_of(world_.candidates(group), [&](const Process* member) {
-    return world_.surely_lives(*member) && member->born < call &&
+    return world_.surely_exists(*member) && member->born < call &&
            world_.member_since(*member, group) < call && member->session.sure_since(session) < call;
   });
 }
@@ -61,7 +62,6 @@ bool Groups::maybe_allowed(const Process& caller, const Regrouping& change, Stam
   const Process& target = *change.target;
   const Pid session = caller.session.latest();
   if (change.had_execed) return false;
-  if (target.is_dying()) return true;  // It makes no difference to a zombie.
   if (session == target.pid || !target.session.maybe_in(session, call)) return false;
   if (change.group == target.pid.number) return true;
   return std::ranges::any_of(
@@ -88,7 +88,7 @@ void Groups::end_setsid(Process& caller, Stamp call, std::optional<Error> error)
     return;
   }
   for (const Process* member : world_.candidates(group)) {
-    const bool in_the_way = world_.member_since(*member, group) < call && world_.surely_lives(*member);
+    const bool in_the_way = world_.member_since(*member, group) < call && world_.surely_exists(*member);
     PROMISE(world_, !in_the_way, "{} started a session while its group had {} in it", name_of(caller.pid),
             name_of(member->pid));
   }
@@ -103,8 +103,8 @@ void Groups::check_one_session(Pid leader) const {
   for (const Process* member : world_.candidates(group)) {
     if (!world_.surely_exists(*member) || world_.member_since(*member, group) == never) continue;
     if (first == nullptr) first = member;
-    PROMISE(world_, member->session.maybe_shared(first->session, never), "{} and {} share a group, but no session",
-            name_of(first->pid), name_of(member->pid));
+    PROMISE(world_, member->session.maybe_shared(first->session, never),
+            "{} and {} share a group, but no session", name_of(first->pid), name_of(member->pid));
   }
 }
 

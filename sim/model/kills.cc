@@ -79,7 +79,8 @@ void Kills::succeed(KillCall& call) {
     if (is_due(call, *process)) process->owed.push_back(&call);
     if (process->stop_or_continue != &call) continue;
     const bool stops = call.request.info.signal == SIGSTOP;
-    // A fatal signal that came during the call may have come first, and a process that is dying does not stop.
+    // A fatal signal that came during the call may have come first, and a process that is dying does not
+    // stop.
     if (stops && process->is_dying()) continue;
     Stamp& since = stops ? process->stopped_since : process->continued_since;
     since = std::min(since, call.end);

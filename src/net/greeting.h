@@ -13,7 +13,7 @@
 namespace vproc::net {
 
 // Rises whenever a message between nodes, or one of those below, changes.
-inline constexpr std::uint32_t wire_version = 2;
+inline constexpr std::uint32_t wire_version = 3;
 
 struct ClientHello {
   std::optional<Claims> claims;  // Over TLS: those of the ticket whose key opened the connection.

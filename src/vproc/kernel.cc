@@ -139,6 +139,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"echoes", core.echoes.size()},
           {"errands", core.courier.errands()},
           {"exits", core.exits.size()},
+          {"groups", core.groups.size()},
           {"hints", core.courier.hints()},
           {"job_ends", core.job_ends.size()},
           {"job_sizes", core.job_sizes.size()},

@@ -21,6 +21,10 @@ std::vector<std::pair<Scope::Kind, Pid*>> bare_targets(Call& call) {
   return bare;
 }
 
+const Call::SetGroup* setpgid_of(const Resident& caller) {
+  return caller.more && caller.more->call ? std::get_if<Call::SetGroup>(&caller.more->call->what) : nullptr;
+}
+
 bool is_anchor_in(const Resident& parent, const Child& child, Scope target) {
   return target.id.matches(target.kind == Scope::Kind::group ? leader_of(child.pgid) : child.pid) &&
          !child.is_zombie() && child.sid == parent.pv.sid && child.pgid != parent.pv.pgid;
@@ -63,7 +67,30 @@ void Calls::finish(Resident& caller, const Vproc::CallResult& result) {
 }
 
 void Calls::on_return(Resident& caller, const request::CallReturns& returned) {
-  if (returned.call == caller.pv.calls) finish(caller, returned.result);
+  if (returned.call != caller.pv.calls) return;
+  if (returned.result.error != Error::no_such_process || setpgid_of(caller) == nullptr)
+    return finish(caller, returned.result);
+  caller.more->call->runs_at = {};
+  set_group_if_ended(caller);
+}
+
+void Calls::on_child_ended(Resident& parent, Pid child) {
+  const Call::SetGroup* change = setpgid_of(parent);
+  if (change != nullptr && change->child == child && parent.more->call->runs_at == Incarnation{})
+    set_group_if_ended(parent);
+}
+
+// The child has turned its parent's setpgid away, as it is ending. The call runs nowhere until it is a
+// zombie.
+void Calls::set_group_if_ended(Resident& parent) {
+  const auto [child, pgid] = *setpgid_of(parent);
+  if (const auto* entry = core_.children.find(child); entry != nullptr && !entry->child.is_zombie()) {
+    RARE("setpgid waits for its child's status");
+    return;
+  }
+  const std::uint64_t call = parent.pv.calls;
+  parent.more->call.reset();
+  core_.groups.set_zombies_group(parent, child, pgid, call, finisher(parent));
 }
 
 void Calls::restart_if_lost(Resident& caller) {
@@ -107,7 +134,7 @@ void Calls::run(Resident& caller) {
           },
           [&](const Call::SignalEach& kill) { signal_each(caller, id, kill, done); },
           [&](const Call::SetGroup& change) {
-            core_.courier.send(change.child, request::SetGroup{id, pv.sid, change.pgid},
+            core_.courier.send(change.child, request::SetGroup{pv.calls, pv.sid, change.pgid},
                                [done](const request::Answer& answer, NodeId) { done({answer.error}); });
           },
           [&](const Call::Migrate& move) {

@@ -19,7 +19,8 @@ class Calls {
   // Begins a call that the caller's node sees to by itself. The result ends it, wherever the caller then is.
   Finisher finisher(Resident& caller);
   static void finish(Resident& caller, const Vproc::CallResult& result);
-  static void on_return(Resident& caller, const request::CallReturns& returned);
+  void on_return(Resident& caller, const request::CallReturns& returned);
+  void on_child_ended(Resident& parent, Pid child);
   void restart_if_lost(Resident& caller);
   static bool is_sending_stop(const Resident& caller);
 
@@ -30,6 +31,7 @@ class Calls {
   Finisher finisher_for(Pid caller, std::uint64_t call);
   void resolve_and_run(Resident& caller);
   void run(Resident& caller);
+  void set_group_if_ended(Resident& parent);
   SignalInfo as_sent(const Resident& sender, Scope target, SignalInfo info) const;
   void signal_each(const Resident& caller, RequestId id, const Call::SignalEach& kill, const Finisher& done);
 

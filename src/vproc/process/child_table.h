@@ -22,6 +22,8 @@ struct Child {
   std::uint32_t changes = 0;
   std::optional<Status> news;  // What wait has yet to return.
   std::uint64_t news_order = 0;
+  std::uint64_t regrouped_by = 0;  // These two are as in its pvproc, once it is a zombie.
+  bool has_execed = false;
 
   bool is_zombie() const { return news && news->is_final(); }
 };

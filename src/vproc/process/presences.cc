@@ -27,8 +27,8 @@ Presence* Presences::find_populated(Scope scope) const {
 
 Presence& Presences::acquire(Scope scope, const std::shared_ptr<const Job>& job, Sid session) {
   if (Presence* existing = find(scope)) {
-    // A leader may found its group again in a session of its own, once the old group is empty.
-    if (existing->members() == 0) existing->session = session;
+    // A leader may found its group again in a session of its own. No other change of session can be.
+    if (session == session_led_by(scope.id)) existing->session = session;
     return retain(*existing);
   }
   Presence& presence = *presences_.emplace(scope, std::make_unique<Presence>()).first->second;

@@ -67,17 +67,18 @@ struct Pvproc {
   bool has_execed = false;           // So its parent may no longer change its group.
   bool left_own_group = false;       // A group with its PID may exist without it.
 
-  std::uint8_t stopped_by = 0;  // The signal, or 0 while it runs.
-  bool owed_hang_up = false;    // Should its group be orphaned before it is continued.
-  bool is_witness = false;      // It has been relied on as its group's anchor.
-  std::uint32_t changes = 0;    // How often it has stopped or continued.
-  bool left_orphans = false;    // Some descendant may have outlived its parent.
-  std::uint64_t calls = 0;      // The sequence number of its last call.
+  std::uint8_t stopped_by = 0;     // The signal, or 0 while it runs.
+  bool owed_hang_up = false;       // Should its group be orphaned before it is continued.
+  bool is_witness = false;         // It has been relied on as its group's anchor.
+  std::uint32_t changes = 0;       // How often it has stopped or continued.
+  bool left_orphans = false;       // Some descendant may have outlived its parent.
+  std::uint64_t calls = 0;         // The sequence number of its last call.
+  std::uint64_t regrouped_by = 0;  // That of its parent's last setpgid on it that succeeded.
 };
 
 // The parts of a pvproc that most processes never have.
 struct PvprocExtras {
-  Marks marks;  // Of signals and setpgids addressed to this process alone.
+  Marks marks;  // Of signals addressed to this process alone.
   Usage usage;
   std::optional<Call> call;
   std::optional<Vproc::CallResult> result;

@@ -150,6 +150,8 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   }
   child.version = report.version;
   child.where = report.where;
+  child.has_execed = report.has_execed;
+  child.regrouped_by = report.regrouped_by;
   parent.pv.left_orphans |= report.left_orphans;
   if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
   const bool changed = std::exchange(child.changes, report.changes) != report.changes;
@@ -178,6 +180,16 @@ void Children::regroup(Resident& parent, Entry& entry, const request::Report& re
   parent.wake();  // It may be waiting for the group that the child has left.
 }
 
+std::optional<Error> Children::regroup_zombie(Pid zombie, Presence& group) {
+  Entry* entry = find(zombie);
+  if (entry == nullptr) return Error::no_such_process;
+  --entry->group->zombies;
+  core_.presences.release(*std::exchange(entry->group, &Presences::retain(group)));
+  ++group.zombies;
+  entry->child.pgid = group_led_by(group.scope.id);
+  return std::nullopt;
+}
+
 void Children::record(Resident& parent, Entry& entry, Status news) {
   const SignalInfo signal{SIGCHLD, entry.child.pid.number, parent.job().uid, news};
   const bool ignores = (parent.pv.ignored & bit_of(SIGCHLD)) != 0;
@@ -185,7 +197,9 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
   if (news.is_final()) {
     count_zombie(parent, entry, +1);
     core_.waves.on_zombie(parent, entry.child);
+    const Pid child = entry.child.pid;
     if (ignores || parent.pv.no_zombies) reap(parent, entry);
+    core_.calls.on_child_ended(parent, child);
   }
   if (!ignores && (news.is_final() || !parent.pv.no_stop_signals)) core_.signals.deliver(parent, signal);
   parent.wake();

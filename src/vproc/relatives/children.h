@@ -20,6 +20,8 @@ class Children {
   void on_report(Resident& parent, const request::Report& report, ReturnAddress back);
   void on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back);
 
+  std::optional<Error> regroup_zombie(Pid zombie, Presence& group);
+
   // Tells its living children that it has changed group or session. `done` may run at once.
   void tell_kin(Resident& parent, std::function<void()> done);
   // The parent is exiting: init takes its children, and reaps its zombies. `done` runs once they know.

@@ -57,6 +57,8 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   request::Report report = core_.parents.describe(process);
   report.status = *process.dying;
   report.left_orphans = pv.left_orphans;
+  report.has_execed = pv.has_execed;
+  report.regrouped_by = pv.regrouped_by;
   if (process.more) report.usage = process.more->usage;
   const std::uint64_t ticket = ++last_ticket_;
   Unsent unsent{pv.parent.pid, parent_node, ticket, std::move(report)};

@@ -5,44 +5,73 @@
 #include "vproc/core.h"
 
 namespace vproc {
+namespace {
 
-void Groups::on_request(Resident& child, const request::SetGroup& request, ReturnAddress back) {
-  if (child.changing_group) return core_.courier.bounce(back);
-  // The call is made again if its node dies, and by then the child may have gone beyond its parent's reach.
-  if (child.more && child.more->marks.covers(request.id)) return core_.courier.answer(back, {});
-  if (child.pv.sid != request.parent_session) return core_.courier.answer(back, {Error::not_permitted});
-  if (child.pv.has_execed) return core_.courier.answer(back, {Error::refused});
-  setpgid(child, request.pgid,
-          [this, back, id = request.id, pid = child.pv.pid](const Vproc::CallResult& result) {
-            if (Resident* changed = core_.residents.find(pid); changed != nullptr && !result.error) {
-              changed->extras().marks.add(id);
-              core_.waves.age_marks_later();
-            }
-            core_.courier.answer(back, {result.error});
-          });
-}
+constexpr Duration retry_interval = 10ms;
+
+}  // namespace
+
+Groups::Groups(Core& core)
+    : core_(core), retry_(core.timers, [this] {
+        for (const Change& change : std::exchange(awaiting_empty_, {})) await_empty_group(change);
+      }) {}
 
 void Groups::setpgid(Resident& process, std::uint32_t pgid, Calls::Finisher done) {
   if (process.changing_group) {  // Shells call it from parent and child at once.
     RARE("setpgid waits for another");
     return wait_turn(process, [this, pgid, done](Resident& same) { setpgid(same, pgid, done); });
   }
+  if (process.pv.pid == leader_of(process.pv.sid)) return done({Error::not_permitted});
+  join(process, {process.pv.pid, std::move(done)}, pgid);
+}
+
+void Groups::on_request(Resident& child, const request::SetGroup& request, ReturnAddress back) {
+  if (child.changing_group) return core_.courier.bounce(back);
+  const auto done = [this, back](const Vproc::CallResult& result) {
+    core_.courier.answer(back, {result.error});
+  };
+  // The call is made again if its node dies, and by then the child may have gone beyond its parent's reach.
+  if (child.pv.regrouped_by >= request.call) return done({});
+  if (child.pv.sid != request.parent_session) return done({Error::not_permitted});
+  if (child.pv.has_execed) return done({Error::refused});
+  join(child, {.pid = child.pv.pid, .done = done, .parents_call = request.call}, request.pgid);
+}
+
+void Groups::set_zombies_group(Resident& parent, Pid zombie, std::uint32_t pgid, std::uint64_t call,
+                               Calls::Finisher done) {
+  if (parent.changing_group) {
+    return wait_turn(parent,
+                     [=, this](Resident& same) { set_zombies_group(same, zombie, pgid, call, done); });
+  }
+  const ChildTable::Entry* entry = core_.children.find(zombie);
+  // Nobody knows whether a child that was lost with its node had executed a program.
+  if (entry == nullptr || entry->child.news == Status::node_failure()) return done({Error::no_such_process});
+  const Child& child = entry->child;
+  if (child.regrouped_by >= call) return done({});
+  if (child.sid != parent.pv.sid) return done({Error::not_permitted});
+  if (child.has_execed) return done({Error::refused});
+  RARE("setpgid on a zombie");
+  join(parent, {.pid = parent.pv.pid, .done = std::move(done), .zombie = zombie}, pgid);
+}
+
+void Groups::join(Resident& process, Change change, std::uint32_t pgid) {
   const Pvproc& pv = process.pv;
-  if (pgid == 0) pgid = pv.pid.number;
-  if (pv.pid == leader_of(pv.sid)) return done({Error::not_permitted});
-  if (pgid == pv.pgid.number) return done({});
+  const Pid joiner = change.zombie.value_or(pv.pid);
+  if (pgid == 0) pgid = joiner.number;
+  if (!change.zombie && pgid == pv.pgid.number) {
+    process.pv.regrouped_by = std::max(pv.regrouped_by, change.parents_call);
+    return change.done({});
+  }
 
   process.changing_group = true;
-  Change change{pv.pid, std::move(done)};
-
   if (Presence* local = core_.presences.find_populated(Scope::of(Pgid{pgid}))) {
     if (local->session != pv.sid) return end(change, Error::not_permitted);
     change.group = &Presences::retain(*local);
     return once_confirmed(change, [this](Resident& same, Change& ready) { enter(same, ready); });
   }
-  if (pgid != pv.pid.number) return join_distant(change, pgid);
+  if (pgid != joiner.number) return join_distant(change, pgid);
 
-  change.group = &core_.presences.acquire(Scope::of(group_led_by(pv.pid)), process.shared_job, pv.sid);
+  change.group = &core_.presences.acquire(Scope::of(group_led_by(joiner)), process.shared_job, pv.sid);
   catch_up_and_enter(change, false);
 }
 
@@ -82,18 +111,29 @@ void Groups::setsid(Resident& process, Calls::Finisher done) {
 
   process.changing_group = true;
   Change change{pv.pid, std::move(done)};
-  const Step found = [this](Resident& leader, Change& founding) {
-    const Sid session = session_led_by(founding.pid);
-    founding.group =
-        &core_.presences.acquire(Scope::of(group_led_by(founding.pid)), leader.shared_job, session);
-    founding.session = &core_.presences.acquire(Scope::of(session), leader.shared_job);
-    catch_up_and_enter(founding, false);
-  };
-  if (!pv.left_own_group) return found(process, change);
-  // POSIX: it fails if any process is still in the group that this one once led.
-  core_.sweeps.probe_group(group_led_by(pv.pid), [this, change, found](Pgid, const Findings& findings) {
-    findings.outcome.reached ? end(change, Error::not_permitted) : proceed(change, found);
+  pv.left_own_group ? await_empty_group(change) : found_session(process, change);
+}
+
+// POSIX: setsid fails if any process is in the group that its caller once led. One that is on its way in, or
+// a parent that could still fork into it, is no member but holds the group, so we wait to see which it is.
+// A newcomer takes its hold while a member has one, so a group that nothing holds stays empty.
+void Groups::await_empty_group(const Change& change) {
+  core_.sweeps.probe_group(group_led_by(change.pid), [this, change](Pgid, const Findings& findings) {
+    proceed(change, [&](Resident& leader, Change& founding) {
+      if (findings.outcome.reached) return end(founding, Error::not_permitted);
+      if (!findings.held) return found_session(leader, founding);
+      RARE("setsid waits for a group that is empty, but held");
+      awaiting_empty_.push_back(founding);
+      retry_.set_within(retry_interval);
+    });
   });
+}
+
+void Groups::found_session(Resident& leader, Change& change) {
+  const Pid pid = leader.pv.pid;
+  change.group = &core_.presences.acquire(Scope::of(group_led_by(pid)), leader.shared_job, leader.pv.sid);
+  change.session = &core_.presences.acquire(Scope::of(session_led_by(pid)), leader.shared_job);
+  catch_up_and_enter(change, false);
 }
 
 // It stays here until a distant tracker has the news, which that of its exit could otherwise overtake.
@@ -124,7 +164,9 @@ void Groups::once_confirmed(Change change, Step step) {
 
 // By the time the call returns, its kin know, and so do the groups that have gained or lost an anchor.
 void Groups::enter(Resident& process, Change& change) {
+  if (change.zombie) return end(change, core_.children.regroup_zombie(*change.zombie, *change.group));
   Pvproc& pv = process.pv;
+  pv.regrouped_by = std::max(pv.regrouped_by, change.parents_call);
   Change left = change;
   left.group = process.presence[Resident::in_group];
   if (change.session != nullptr) left.session = process.presence[Resident::in_session];

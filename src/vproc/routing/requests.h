@@ -17,6 +17,8 @@ struct Report {
   std::uint32_t changes = 0;
   Status status;  // Final once it has exited; until then, stopped or continued.
   bool left_orphans = false;
+  bool has_execed = false;
+  std::uint64_t regrouped_by = 0;
   Usage usage;
   Marks group_marks;  // While it changes group: its parent may fork into the new one.
 };
@@ -43,7 +45,7 @@ struct Move {
 };
 
 struct SetGroup {
-  RequestId id;
+  std::uint64_t call = 0;  // The parent's.
   Sid parent_session;
   std::uint32_t pgid = 0;
 };

@@ -33,7 +33,8 @@ struct Outcome {
 struct Findings {
   Outcome outcome;
   std::optional<Sid> session;  // join: the group's session,
-  Marks marks;                 // and the signals that are over for it.
+  Marks marks;                 // the signals that are over for it,
+  bool held = false;           // and whether anything, member or not, has had a stake in it meanwhile.
   bool anchored = false;       // anchor: some member keeps the group from being orphaned;
   bool owed_hang_up = false;   // some stopped member is owed a hang-up if none does.
   std::vector<ProcessRow> rows;
@@ -42,6 +43,7 @@ struct Findings {
     outcome.merge(other.outcome);
     if (other.session) session = other.session;
     marks.merge(other.marks);
+    held |= other.held;
     anchored |= other.anchored;
     owed_hang_up |= other.owed_hang_up;
     std::ranges::move(other.rows, std::back_inserter(rows));

@@ -85,7 +85,7 @@ void Waves::activate(const Wave& wave) {
   if (wave.then_continue) core_.reviews.on_hang_up(group_led_by(wave.scope.id));
   order_of_[wave.id] = ++last_order_;
   age_marks_later();
-  apply(active_.emplace_hint(active_.end(), last_order_, Active{wave})->second);
+  apply(active_.emplace_hint(active_.end(), last_order_, Active{wave, core_.timers.now()})->second);
 }
 
 void Waves::apply(Active& active) {
@@ -216,7 +216,9 @@ Findings Waves::findings(RequestId id, bool with_rows) const {
                     .owed_hang_up = active.findings.owed_hang_up};
   if (with_rows) findings.rows = active.findings.rows;
   const Presence* group = core_.presences.find(active.wave.scope);
-  if (active.wave.purpose == Wave::Purpose::join && findings.outcome.reached && group != nullptr) {
+  if (active.wave.purpose != Wave::Purpose::join || group == nullptr) return findings;
+  findings.held = group->references != 0 || group->idle_since >= active.since;
+  if (findings.outcome.reached) {
     findings.session = group->session;
     findings.marks = group->marks;
   }

@@ -60,6 +60,7 @@ class Waves {
   struct Bequeath;
   struct Active {
     Wave wave;
+    Instant since;
     bool crosses_jobs = false;  // Its effects may have reached another job.
     NodeSet told;
     std::vector<NodeId> subscribers;
