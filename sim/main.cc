@@ -66,7 +66,10 @@ int run(int argc, char** argv) {
   CLI::App* random =
       app.add_subcommand("random", "Run random schedules, fresh ones unless told where to start");
   add_campaign_options(*random, campaign);
+  bool job_control = false;
+  random->add_flag("--job-control", job_control, "Dwell on groups, sessions and stops");
   random->callback([&] {
+    if (job_control && campaign.first_seed < job_control_seeds) campaign.first_seed += job_control_seeds;
     fmt::print("{} runs from seed {}\n", campaign.runs, campaign.first_seed);
     const auto failures =
         run_campaign(campaign, [](std::uint64_t next) { return run_random_trial(next, false); });

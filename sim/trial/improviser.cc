@@ -11,9 +11,6 @@ constexpr std::array catchable{SIGUSR1, SIGUSR2, SIGINT, SIGTERM, SIGHUP, SIGCHL
 void Improviser::take_charge(Testbed& testbed, Clients& clients) {
   testbed_ = &testbed;
   clients_ = &clients;
-  const auto weigh = [&](auto& choices, auto choice, int usual) {
-    choices.insert(choices.end(), usual * random().one_of({0, 1, 1, 1, 4}), choice);
-  };
   choices_ = {&Improviser::sleep, &Improviser::sleep, &Improviser::fork, &Improviser::fork};
   weigh(choices_, &Improviser::sleep, 4);
   weigh(choices_, &Improviser::fork, 4);
@@ -33,6 +30,21 @@ void Improviser::take_charge(Testbed& testbed, Clients& clients) {
   population_ = random().one_of({3, 6, 12, 30});
   pace_ = random().one_of<Duration>({1ms, 5ms, 100ms});
   bursts_on_view_change_ = 6;
+}
+
+void Improviser::dwell_on_job_control() {
+  choices_.resize(std::min<std::size_t>(choices_.size(), 4));
+  for (const Choice often : {&Improviser::fork_into_group, &Improviser::switch_groups, &Improviser::signal})
+    weigh(choices_, often, 5);
+  for (const Choice seldom : {&Improviser::sleep, &Improviser::regroup, &Improviser::exit, &Improviser::wait,
+                              &Improviser::move, &Improviser::inquire}) {
+    weigh(choices_, seldom, 2);
+  }
+  for (const Choice rare : {&Improviser::exec, &Improviser::handle}) weigh(choices_, rare, 1);
+  signals_ = {SIGUSR1, SIGSTOP, SIGCONT};
+  for (const int signal : {SIGSTOP, SIGTSTP, SIGCONT}) weigh(signals_, signal, 3);
+  for (const int signal : {0, SIGTERM, SIGKILL}) weigh(signals_, signal, 1);
+  population_ = random().one_of({4, 6, 10});
 }
 
 void Improviser::burst() {
@@ -143,6 +155,30 @@ Action Improviser::regroup(const Process& process) {
   const bool of_child = !process.children.empty() && random().percent(40);
   return act::SetGroup{of_child ? random().pick(process.children)->pid.number : 0,
                        random().percent(40) ? 0 : anyone(&process).group.latest().number};
+}
+
+Action Improviser::fork_into_group(const Process& process) {
+  Action action = fork(process);
+  auto* born = std::get_if<act::Fork>(&action);
+  if (born == nullptr) return action;
+  const bool joins = !process.children.empty() && random().percent(60);
+  born->options.group = joins ? ForkOptions::Group::join : ForkOptions::Group::lead;
+  if (joins) born->options.join = random().pick(process.children)->group.latest().number;
+  return action;
+}
+
+// Into a group that a relative leads or once led, and out of one's own to start a session.
+Action Improviser::switch_groups(const Process& process) {
+  if (process.group.latest() != process.pid && random().percent(25)) return act::NewSession{};
+  const Process* relative = &process;
+  for (int steps = random().between(0, 2); steps > 0; --steps) {
+    const bool up = relative->parent != nullptr && (relative->children.empty() || random().percent(50));
+    if (up || !relative->children.empty())
+      relative = up ? relative->parent : random().pick(relative->children);
+  }
+  const bool of_child = !process.children.empty() && random().percent(30);
+  return act::SetGroup{of_child ? random().pick(process.children)->pid.number : 0,
+                       (random().percent(50) ? relative->pid : relative->group.latest()).number};
 }
 
 Action Improviser::move(const Process& process) {

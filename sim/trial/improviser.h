@@ -9,6 +9,8 @@ class Improviser final : public Director {
  public:
   // Each run favours its own few kinds of call.
   void take_charge(Testbed& testbed, Clients& clients);
+  // Makes most calls ones that change groups and sessions, or stop, continue and orphan them.
+  void dwell_on_job_control();
 
   void burst();
   void fall_silent();
@@ -32,10 +34,16 @@ class Improviser final : public Director {
   Action handle(const Process& process);
   Action block(const Process& process);
   Action regroup(const Process& process);
+  Action fork_into_group(const Process& process);
+  Action switch_groups(const Process& process);
   Action move(const Process& process);
   Action inquire(const Process& process);
   void call_from_outside();
 
+  template <class T>
+  void weigh(std::vector<T>& choices, T choice, int usual) {
+    choices.insert(choices.end(), usual * random().one_of({0, 1, 1, 1, 4}), choice);
+  }
   Random& random() const { return testbed_->cluster().random(); }
   std::vector<Process*> living() const;
   const Process& anyone(const Process* near = nullptr) const;

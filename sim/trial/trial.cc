@@ -43,10 +43,11 @@ class RandomTrial {
   RandomTrial(const ClusterOptions& options, Climate climate, const Quirks& quirks)
       : climate_(climate), testbed_(options, improviser_, quirks) {}
 
-  Violation run() {
+  Violation run(bool job_control) {
     if (!cluster_.await_ready()) return "Liveness: the cluster did not start";
     const View first_view = cluster_.view();
     improviser_.take_charge(testbed_, clients_);
+    if (job_control) improviser_.dwell_on_job_control();
     const Duration span = random_.one_of<Duration>({20ms, 300ms, 3s, 10s});
     improviser_.burst();
     for (int bursts = random_.between(1, 6); bursts > 0; --bursts) {
@@ -159,7 +160,7 @@ Violation run_random_trial(std::uint64_t seed, bool trace) {
                       .refuse_percent = random.one_of({0, 0, 15}),
                       .slow_handler_percent = random.one_of({0, 0, 30}),
                       .with_ledger = random.percent(50)};
-  return RandomTrial(options, climate, quirks).run();
+  return RandomTrial(options, climate, quirks).run(seed >= job_control_seeds);
 }
 
 }  // namespace vproc::sim

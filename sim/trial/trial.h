@@ -9,6 +9,9 @@ namespace vproc::sim {
 
 using Violation = std::optional<std::string>;  // Empty if every promise held.
 
+// From this seed up, the workload dwells on job control, whose races are otherwise one in a million.
+inline constexpr std::uint64_t job_control_seeds = 1'000'000'000'000'000;
+
 // A random cluster, workload and schedule of faults, all drawn from `seed`.
 Violation run_random_trial(std::uint64_t seed, bool trace);
 
