@@ -139,16 +139,7 @@ void Kills::arrive_from_kill(Process& process, const SignalInfo& info) {
 
 void Kills::arrive_from_core(Process& process, const SignalInfo& info) {
   if (info.signal != SIGCHLD) return;  // See Orphanings.
-  // The child's number may have passed to another process only if this one discards zombies.
-  const auto is_sender = [&](const Process* child) {
-    return child->pid.number == info.sender && !child->sigchld_sent;
-  };
   Process* child = world_.latest_owner(info.sender);
-  if (process.discards_zombies) {
-    if (std::ranges::count_if(process.children, is_sender) > 1) return;
-    const auto found = std::ranges::find_if(process.children, is_sender);
-    child = found == process.children.end() ? nullptr : *found;
-  }
   if (child == nullptr || child->parent != &process || child->sigchld_sent || !info.child) {
     return world_.violate("Exits: {} got a stray SIGCHLD from {}", sim::name_of(process.pid),
                           sim::name_of(Pid{info.sender}));

@@ -44,7 +44,7 @@ Process& Lives::fork(Process& parent, const Vproc& child, const ForkOptions& opt
   process.placeable = options.place;
   process.forked_into_group = options.group == ForkOptions::Group::join;
   process.inbox = parent.inbox.forked();
-  process.discards_zombies = parent.discards_zombies;
+  if (parent.keeps_zombies_since == never) process.keeps_zombies_since = never;
   return *parent.children.emplace_back(&add(std::move(process)));
 }
 
@@ -55,10 +55,11 @@ void Lives::fail_to_fork(const Process& parent, const ForkOptions& options, Erro
         return parent.inbox.has_signal() || parent.inbox.stopped() != Inbox::Stopped::no;
       case Error::not_permitted:
         return options.group == ForkOptions::Group::join &&
-               (parent.discards_zombies || std::ranges::none_of(parent.children, [&](const Process* child) {
-                  return surely_matches(*child, {WaitFor::Kind::group, options.join}) &&
-                         child->session.sure_since(parent.session.latest()) != never;
-                }));
+               std::ranges::none_of(parent.children, [&](const Process* child) {
+                 return !child->may_be_discarded() &&
+                        surely_matches(*child, {WaitFor::Kind::group, options.join}) &&
+                        child->session.sure_since(parent.session.latest()) != never;
+               });
       case Error::limit_reached:
         return world_.cluster().options().node.kernel.serials < KernelOptions().serials ||
                world_.possible_members(Scope::of(parent.job), 0).size() >= parent.max_processes;
@@ -141,6 +142,13 @@ void Lives::stop(Process& process) {
   process.host_stopped = true;
 }
 
+void Lives::set_disposition(Process& process, int signal, Disposition disposition) {
+  process.inbox.set_disposition(signal, disposition);
+  if (signal != SIGCHLD) return;
+  Stamp& since = process.keeps_zombies_since;
+  since = disposition == Disposition::ignored ? never : std::min(since, world_.tick());
+}
+
 void Lives::exit(Process& process, Status status) {
   if (!process.is_dying()) process.exit = status;
 }
@@ -189,8 +197,8 @@ void Lives::take_report(Process& parent, const WaitFor& what, const Waited& wait
           name_of(parent.pid), name_of(child.pid));
   if (waited.status.is_final()) {
     report(child, waited.status);
-    PROMISE(world_, child.sigchld_sent || parent.discards_zombies, "Exits: {} got no SIGCHLD for {}",
-            name_of(parent.pid), name_of(child.pid));
+    PROMISE(world_, child.sigchld_sent, "Exits: {} got no SIGCHLD for {}", name_of(parent.pid),
+            name_of(child.pid));
     if (what.peek) return;
     child.gone = world_.tick();
     // Order is of no account here, and the youngest are usually taken first or last.
@@ -239,7 +247,7 @@ bool Lives::has_news(const Process& parent, const WaitFor& what) const {
     if (child->finished == never && !lost) {
       if (what.stopped && child->stop_unreported) return true;
       can_wait = true;
-    } else if (!parent.discards_zombies) {
+    } else if (!child->may_be_discarded()) {
       return true;
     }
   }

@@ -19,6 +19,7 @@ class Lives {
   void see(Process& process, const Vproc& self, Incarnation at);
   void run(Process& process, std::uint64_t steps_in_image);
   void stop(Process& process);
+  void set_disposition(Process& process, int signal, Disposition disposition);
   void exit(Process& process, Status status);
   void finish(Process& process);
 

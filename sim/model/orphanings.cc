@@ -23,13 +23,13 @@ bool Orphanings::surely_anchored(const Scope& group, Stamp since) const {
   });
 }
 
-bool Orphanings::maybe_anchored(const Scope& group, Stamp from, bool until_seen) const {
+bool Orphanings::maybe_anchored(const Scope& group, Stamp from, Late late) const {
   const auto is_unsettled = [&](const Process& process) {
     const bool may_be_lost =
         process.reported ? process.reported == Status::node_failure() : world_.is_at_risk(process);
     return may_be_lost || is_regrouping(&process);
   };
-  const auto has_ended = [&](const Process& process) {
+  const auto has_ended = [&](const Process& process, bool until_seen) {
     if (until_seen)
       return process.parent != nullptr && process.reported_at < from;  // By a parent, not the ledger.
     return std::min(process.finished, process.reported_at) < from;
@@ -37,8 +37,9 @@ bool Orphanings::maybe_anchored(const Scope& group, Stamp from, bool until_seen)
   return std::ranges::any_of(world_.candidates(group), [&](const Process* member) {
     const Process* parent = member->parent;
     if (parent == nullptr) return false;
-    if (until_seen && (is_unsettled(*member) || is_unsettled(*parent))) return true;
-    if (has_ended(*member) || has_ended(*parent)) return false;
+    if (late == Late::everybody && (is_unsettled(*member) || is_unsettled(*parent))) return true;
+    const bool until_seen = late == Late::everybody || (late == Late::forked_in && member->forked_into_group);
+    if (has_ended(*member, until_seen) || has_ended(*parent, until_seen)) return false;
     const Stamp first = std::max(from, member->born);
     return member->group.maybe_in(group.id, from) && parent->group.sure_since(group.id) > first &&
            member->session.maybe_shared(parent->session, first);
@@ -98,11 +99,10 @@ void Orphanings::check_hang_up(const Process& process) {
     const auto last = hung_up_.find({process.pid, leader});
     // The exit of an anchor that was forked in may be ordered as late as its report, which waits for its
     // fork's news.
-    const bool until_seen = std::ranges::any_of(world_.candidates(group), &Process::forked_into_group);
-    if (last != hung_up_.end() && !maybe_anchored(group, last->second, until_seen)) return false;
+    if (last != hung_up_.end() && !maybe_anchored(group, last->second, Late::forked_in)) return false;
     return std::ranges::any_of(causes, [&](const Cause& cause) {
       return cause.process->group.maybe_in(leader, cause.began, cause.ended) &&
-             maybe_anchored(group, cause.began, until_seen) && !surely_anchored(group, cause.began);
+             maybe_anchored(group, cause.began, Late::forked_in) && !surely_anchored(group, cause.began);
     });
   };
   const Stamp now = world_.tick();
@@ -144,7 +144,7 @@ void Orphanings::check_hung_up(JobId job) {
   const auto stops = stops_.find(job);
   if (stops == stops_.end()) return;
   for (const auto& [pid, stop] : stops->second) {
-    PROMISE(world_, !is_owed(stop) || maybe_anchored(group_of(*stop.process), world_.tick(), true),
+    PROMISE(world_, !is_owed(stop) || maybe_anchored(group_of(*stop.process), world_.tick(), Late::everybody),
             "Signals: the exit that orphaned {} was reported before its hang-up", name_of(pid));
   }
 }

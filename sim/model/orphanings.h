@@ -38,9 +38,10 @@ class Orphanings {
   };
 
   bool surely_anchored(const Scope& group, Stamp since) const;
-  // At some time since `from`. An exit or a change of group counts once it is made or, if `until_seen`,
-  // reported.
-  bool maybe_anchored(const Scope& group, Stamp from, bool until_seen = false) const;
+  // Whose exit or change of group counts only once it is reported, rather than once it is made.
+  enum class Late : std::uint8_t { nobody, forked_in, everybody };
+  // At some time since `from`.
+  bool maybe_anchored(const Scope& group, Stamp from, Late late = Late::nobody) const;
   bool is_owed(const Stop& stop) const;
   void note_debt(Stop& stop);
   void check_hang_up(const Process& process);

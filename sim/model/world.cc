@@ -86,7 +86,7 @@ bool World::is_at_risk(const Process& process) const {
 bool World::surely_exists(const Process& process) const {
   if (surely_lives(process)) return true;
   const Process* parent = process.parent;
-  return process.gone == never && parent != nullptr && surely_lives(*parent) && !parent->discards_zombies;
+  return process.gone == never && parent != nullptr && surely_lives(*parent) && !process.may_be_discarded();
 }
 
 std::vector<Process*> World::possible_members(const Scope& scope, Stamp from) const {

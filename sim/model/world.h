@@ -49,7 +49,7 @@ struct Process {
   const KillCall* stop_or_continue = nullptr;
   Stamp stopped_since = never, continued_since = never;
   int stops_reported = 0;
-  bool discards_zombies = false;  // Now, or at some time.
+  Stamp keeps_zombies_since = 0;  // `never` while it ignores SIGCHLD.
   bool has_execed = false;
   bool forked_into_group = false;
   bool has_handlers = false;  // Its host has said that a fatal signal should wait for them.
@@ -77,6 +77,10 @@ struct Process {
     return parent != nullptr && parent->pid.number == number &&
            (parent->reported_at > from || parent->reported == Status::node_failure() ||
             parent->parent == nullptr);
+  }
+  // Its parent has ignored SIGCHLD at some time since it ended, so it may have left no zombie.
+  bool may_be_discarded() const {
+    return !sigchld_sent && parent->keeps_zombies_since > std::min(finished, reported_at);
   }
   bool is_dying() const { return exit || inbox.fatal() != 0 || finished != never; }
 };

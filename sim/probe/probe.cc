@@ -145,9 +145,7 @@ std::optional<Outcome> Probe::advance(Process& process, const Action& action) {
                           return Outcome{};
                         },
                         [&](const act::Handle& handle) -> Progress {
-                          process.inbox.set_disposition(handle.signal, handle.disposition);
-                          process.discards_zombies |=
-                              handle.signal == SIGCHLD && handle.disposition == Disposition::ignored;
+                          model().lives.set_disposition(process, handle.signal, handle.disposition);
                           self_->set_disposition(handle.signal, handle.disposition);
                           return Outcome{};
                         },
