@@ -44,6 +44,12 @@ void Groups::end_setpgid(Process& caller, Stamp call, std::optional<Error> error
           name_of(target.pid), name_of(Pid{change.group}), describe(*error));
 }
 
+// Zombies count, but one that was lost with its node while it changed group may be in either.
+Stamp Groups::surely_in_since(const Process& process, const Scope& group) const {
+  const bool is_in_doubt = world_.is_at_risk(process) && process.group.is_changing();
+  return world_.surely_exists(process) && !is_in_doubt ? world_.member_since(process, group) : never;
+}
+
 bool Groups::surely_allowed(const Process& caller, const Regrouping& change, Stamp call) const {
   const Process& target = *change.target;
   const Pid session = caller.session.latest();
@@ -53,8 +59,8 @@ bool Groups::surely_allowed(const Process& caller, const Regrouping& change, Sta
   if (change.group == target.pid.number) return true;
   const Scope group = group_numbered(change.group);
   return std::ranges::any_of(world_.candidates(group), [&](const Process* member) {
-    return world_.surely_exists(*member) && member->born < call &&
-           world_.member_since(*member, group) < call && member->session.sure_since(session) < call;
+    return member->born < call && surely_in_since(*member, group) < call &&
+           member->session.sure_since(session) < call;
   });
 }
 
@@ -88,9 +94,8 @@ void Groups::end_setsid(Process& caller, Stamp call, std::optional<Error> error)
     return;
   }
   for (const Process* member : world_.candidates(group)) {
-    const bool in_the_way = world_.member_since(*member, group) < call && world_.surely_exists(*member);
-    PROMISE(world_, !in_the_way, "{} started a session while its group had {} in it", name_of(caller.pid),
-            name_of(member->pid));
+    PROMISE(world_, surely_in_since(*member, group) >= call,
+            "{} started a session while its group had {} in it", name_of(caller.pid), name_of(member->pid));
   }
   caller.group.accept(call, caller.pid, world_.tick());
   caller.session.accept(call, caller.pid, world_.tick());
@@ -101,7 +106,7 @@ void Groups::check_one_session(Pid leader) const {
   const Scope group = Scope::of(group_led_by(leader));
   const Process* first = nullptr;
   for (const Process* member : world_.candidates(group)) {
-    if (!world_.surely_exists(*member) || world_.member_since(*member, group) == never) continue;
+    if (surely_in_since(*member, group) == never) continue;
     if (first == nullptr) first = member;
     PROMISE(world_, member->session.maybe_shared(first->session, never),
             "{} and {} share a group, but no session", name_of(first->pid), name_of(member->pid));

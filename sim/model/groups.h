@@ -25,6 +25,7 @@ class Groups {
     bool had_execed = false;  // A child that has is beyond its parent's reach.
   };
   void check_one_session(Pid leader) const;
+  Stamp surely_in_since(const Process& process, const Scope& group) const;
   bool surely_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
   bool maybe_allowed(const Process& caller, const Regrouping& change, Stamp call) const;
 
