@@ -15,5 +15,3 @@ foreach(file costs large)  # An odd seed adds no fault.
 endforeach()
 add_test(NAME sim.replay COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/replays-exactly $<TARGET_FILE:vpsim>)
 add_test(NAME sim.plants_fit COMMAND ${PYTHON} ${CMAKE_CURRENT_SOURCE_DIR}/plants/run --check)
-# A race that no scenario can stage. It is reached only while the random schedules are drawn as they are now.
-add_test(NAME sim.second_hang_up COMMAND vpsim trace 1928000649289)

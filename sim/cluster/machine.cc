@@ -65,6 +65,8 @@ void Machine::admit(Incarnation self) {
   options.kernel.seed = cluster_.random().next();
   NodeDriver driver;
   driver.has_lease = [this] { return !lapsed_ && membership_->holds_lease(); };
+  const int spell_percent = std::array{0, 5, 40}.at(cluster_.options().seed % 3);
+  driver.spell_ends = [=, this] { return spell_percent != 0 && cluster_.random().percent(spell_percent); };
   driver.set_draining = [this](bool draining) { membership_->set_draining(draining); };
   driver.transmit = [this](NodeId to, std::string_view packet) {
     outbox_.push_back({to, false, std::string(packet)});
