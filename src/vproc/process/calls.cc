@@ -102,10 +102,10 @@ void Calls::restart_if_lost(Resident& caller) {
 // Invariant: a kill begins only once the caller's own record names whole IDs, so that a repeat means the same
 // targets. Until then the call runs nowhere, and a caller that moves asks afresh at its destination.
 void Calls::resolve_and_run(Resident& caller) {
+  if (bare_targets(*caller.more->call).empty()) return run(caller);
+
   const auto call = std::make_shared<Call>(*caller.more->call);
   const auto bare = bare_targets(*call);
-  if (bare.empty()) return run(caller);
-
   const auto one_less = after_all(bare.size(), [this, call, pid = caller.pv.pid, number = caller.pv.calls] {
     Resident* waiting = core_.residents.find(pid);
     if (waiting == nullptr || waiting->pv.calls != number) return;

@@ -70,7 +70,7 @@ Courier::Courier(Core& core)
   post.on<Answered>(
       [this](Incarnation from, const Answered& reply) { finish(reply.token, reply.answer, from.node); });
   post.on<NotHere>([this](Incarnation from, const NotHere& reply) { on(from, reply); });
-  post.on<Locate>([this](Incarnation from, const Locate& query) { on(from, query, false); });
+  post.on<Locate>([this](Incarnation from, const Locate& query) { on(from, query); });
   post.on<Located>([this](Incarnation, const Located& reply) { on(reply); });
   core.roster.on_change([this](const ViewChange& change) { on(change); });
 }
@@ -193,16 +193,10 @@ void Courier::on(Incarnation from, const NotHere& reply) {
   retry_in(errand, doubled(2ms, errand.bounces / eager_bounces));
 }
 
-void Courier::on(Incarnation from, const Locate& query, bool certain) {
-  Located reply{query.token, query.target};
-  for (const Role role : {Role::host, Role::parent}) {
-    const std::optional<Pid> pid = core_.tracker.resolve(reply.target, role);
-    if (!pid) continue;
-    reply.target = *pid;
-    std::ranges::copy(core_.tracker.holders(*pid, role), std::back_inserter(reply.nodes));
-  }
-  if (certain || !reply.nodes.empty()) return core_.post.send(from, reply);
-  core_.tracker.when_settled(query.view, [this, from, query] { on(from, query, true); });
+void Courier::on(Incarnation from, const Locate& query) {
+  core_.tracker.locate(Scope::of(query.target), query.view, [=, this](Tracker::Location found) {
+    core_.post.send(from, Located{query.token, found.id, std::move(found.nodes)});
+  });
 }
 
 void Courier::on(const Located& reply) {

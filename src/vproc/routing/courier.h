@@ -67,7 +67,7 @@ class Courier {
   void finish(std::uint64_t token, const request::Answer& answer, NodeId from);
   void on(Incarnation from, const Ask& ask);
   void on(Incarnation from, const NotHere& reply);
-  void on(Incarnation from, const Locate& query, bool certain);
+  void on(Incarnation from, const Locate& query);
   void on(const Located& reply);
   void on(const ViewChange& change);
 

@@ -25,7 +25,7 @@ struct Resolver::Owner {
 };
 
 Resolver::Resolver(Core& core) : core_(core), seek_timer_(core.timers, [this] { seek_due(); }) {
-  core.post.on<WhoHas>([this](Incarnation from, const WhoHas& query) { on(from, query, false); });
+  core.post.on<WhoHas>([this](Incarnation from, const WhoHas& query) { on(from, query); });
   core.post.on<Owner>([this](Incarnation, const Owner& answer) { on(answer); });
   // The tracker may have changed, and drops the questions that it had put off.
   core.roster.on_change([this](const ViewChange&) {
@@ -61,20 +61,11 @@ void Resolver::ask(std::uint64_t token, Question& question) {
   seek_timer_.set_within(delay);
 }
 
-void Resolver::on(Incarnation from, const WhoHas& query, bool certain) {
-  const bool is_process = query.scope.kind == Scope::Kind::process;
-  Role role = role_of(query.scope.kind);
-  std::optional<Pid> owner = core_.tracker.resolve(query.scope.id, role);
-  if (!owner && is_process) owner = core_.tracker.resolve(query.scope.id, role = Role::parent);
-  if (!owner && !certain) {
-    return core_.tracker.when_settled(query.view, [this, from, query] { on(from, query, true); });
-  }
-  Owner answer{query.token, owner.value_or(Pid{query.scope.id.number, never_born})};
-  if (const auto nodes = is_process ? core_.tracker.holders(answer.id, role) : std::vector<NodeId>();
-      !nodes.empty()) {
-    answer.node = nodes.front();
-  }
-  core_.post.send(from, answer, Urgency::prompt, Bearing::none());
+void Resolver::on(Incarnation from, const WhoHas& query) {
+  core_.tracker.locate(query.scope, query.view, [=, this](const Tracker::Location& found) {
+    const Owner answer{query.token, found.id, found.nodes.empty() ? no_node : found.nodes.front()};
+    core_.post.send(from, answer, Urgency::prompt, Bearing::none());
+  });
 }
 
 void Resolver::on(const Owner& answer) {

@@ -38,7 +38,7 @@ class Resolver {
 
   std::optional<Pid> known_here(Scope scope) const;
   void ask(std::uint64_t token, Question& question);
-  void on(Incarnation from, const WhoHas& query, bool certain);
+  void on(Incarnation from, const WhoHas& query);
   void on(const Owner& answer);
   void seek_due();
 

@@ -120,6 +120,26 @@ std::vector<NodeId> Tracker::holders(Pid id, Role role) const {
   return nodes;
 }
 
+std::optional<Tracker::Location> Tracker::find(Scope scope) const {
+  if (scope.kind != Scope::Kind::process) {
+    const std::optional<Pid> id = resolve(scope.id, role_of(scope.kind));
+    return id ? std::optional(Location{*id}) : std::nullopt;
+  }
+  Location found{scope.id};
+  for (const Role role : {Role::host, Role::parent}) {
+    const std::optional<Pid> pid = resolve(found.id, role);
+    if (!pid) continue;
+    found.id = *pid;
+    std::ranges::copy(holders(*pid, role), std::back_inserter(found.nodes));
+  }
+  return found.nodes.empty() ? std::nullopt : std::optional(std::move(found));
+}
+
+void Tracker::locate(Scope scope, ViewNumber view, const std::function<void(Location)>& answer) {
+  if (auto found = find(scope)) return answer(std::move(*found));
+  when_settled(view, [=, this] { answer(find(scope).value_or(Location{{scope.id.number, never_born}})); });
+}
+
 void Tracker::when_settled(ViewNumber view, std::function<void()> answer) {
   if (view != roster_.view().number) return;
   if (barrier_.is_settled()) return answer();

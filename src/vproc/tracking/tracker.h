@@ -35,6 +35,14 @@ class Tracker {
   std::optional<Pid> resolve(Pid id, Role role) const;
   // The live nodes that do.
   std::vector<NodeId> holders(Pid id, Role role) const;
+  // Who has the scope's number, and for a process, the nodes that may have it or its status.
+  struct Location {
+    Pid id;
+    std::vector<NodeId> nodes;
+  };
+  // Calls `answer` at once if it is found. If not, once that is certain, in `view`; its birth is then
+  // `never_born`.
+  void locate(Scope scope, ViewNumber view, const std::function<void(Location)>& answer);
   // Runs `answer` once this view is settled, if it is `view`. An asker asks again in each new view.
   void when_settled(ViewNumber view, std::function<void()> answer);
 
@@ -56,6 +64,7 @@ class Tracker {
     bool has(Role role) const;
   };
 
+  std::optional<Location> find(Scope scope) const;
   NodeId choose_surrogate(NodeId origin) const;
   void on_view(const ViewChange& change);
   void on_settled();

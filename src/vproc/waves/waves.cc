@@ -103,7 +103,8 @@ void Waves::apply(Active& active) {
   // Now, since the claim of a member that has been sent away goes when it lands.
   active.findings.anchored =
       wave.purpose == Wave::Purpose::anchor && core_.claims.holds({wave.scope.id, Role::anchor});
-  if (presence->zombies != 0) note_member(active, *presence->job);
+  if (presence->members() != 0) note_member(active, *presence->job);
+  if (wave.purpose == Wave::Purpose::probe || wave.purpose == Wave::Purpose::join) return;
   const bool had = presence->marks.covers(wave.id);
   if (wave.purpose == Wave::Purpose::signal) presence->marks.add(wave.id);
   // A full queue may refuse only where the sender will hear of it: on a node that is in the node set and has
