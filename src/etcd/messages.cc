@@ -1,15 +1,13 @@
 #include "etcd/messages.h"
 
 #include <protozero/pbf_builder.hpp>
-#include <protozero/pbf_message.hpp>
+
+#include "etcd/fields.h"
 
 namespace vproc::etcd {
 namespace {
 
 using protozero::pbf_builder;
-using protozero::pbf_message;
-using protozero::pbf_wire_type;
-using Tag = protozero::pbf_tag_type;
 
 // The numbers of the fields, by message, as etcd's API defines them.
 enum class RangeRequest : Tag { key = 1, range_end = 2, limit = 3, revision = 4, serializable = 7 };
@@ -24,9 +22,9 @@ enum class KeyValue : Tag { key = 1, value = 5 };
 enum class TxnResponse : Tag { succeeded = 2 };
 enum class StatusResponse : Tag { leader = 4 };
 enum class MemberAddRequest : Tag { peer_urls = 1, is_learner = 2 };
-enum class MemberRequest : Tag { id = 1 };  // MemberRemoveRequest and MemberPromoteRequest.
+enum class MemberRequest : Tag { id = 1 };  // To remove it, promote it or make it the leader.
 enum class MemberListResponse : Tag { members = 2 };
-enum class Member : Tag { id = 1, name = 2, peer_urls = 3, is_learner = 5 };
+enum class Member : Tag { id = 1, peer_urls = 3, client_urls = 4, is_learner = 5 };
 
 constexpr int compare_creation = 1, compare_value = 3;
 
@@ -50,30 +48,6 @@ std::string naming_member(std::uint64_t id) {
   std::string body;
   pbf_builder<MemberRequest>(body).add_uint64(MemberRequest::id, id);
   return body;
-}
-
-// A field that is left out is zero or empty.
-template <class Field>
-std::uint64_t number_in(std::string_view message, Field field) {
-  pbf_message<Field> reader(message.data(), message.size());
-  return reader.next(field, pbf_wire_type::varint) ? reader.get_uint64() : 0;
-}
-
-template <class Field>
-std::vector<std::string_view> all_in(std::string_view message, Field field) {
-  std::vector<std::string_view> found;
-  for (pbf_message<Field> reader(message.data(), message.size());
-       reader.next(field, pbf_wire_type::length_delimited);) {
-    const auto bytes = reader.get_view();
-    found.emplace_back(bytes.data(), bytes.size());
-  }
-  return found;
-}
-
-template <class Field>
-std::string_view bytes_in(std::string_view message, Field field) {
-  const auto found = all_in(message, field);
-  return found.empty() ? std::string_view() : found.back();
 }
 
 // `extract` is given the header, which every answer has.
@@ -131,6 +105,10 @@ Request promote_member_request(std::uint64_t id) {
   return {"/etcdserverpb.Cluster/MemberPromote", naming_member(id)};
 }
 
+Request move_leader_request(std::uint64_t id) {
+  return {"/etcdserverpb.Maintenance/MoveLeader", naming_member(id)};
+}
+
 std::optional<Store::Page> parse_range(const std::string& root, std::string_view body) {
   return parse_answer<Store::Page>(body, [&](std::string_view header) {
     Store::Page page;
@@ -157,7 +135,7 @@ std::optional<std::vector<Seat>> parse_member_list(std::string_view body) {
     for (const std::string_view member : all_in(body, MemberListResponse::members)) {
       seats.push_back({.id = number_in(member, Member::id),
                        .peer_url = std::string(bytes_in(member, Member::peer_urls)),
-                       .has_run = !bytes_in(member, Member::name).empty(),
+                       .has_run = !bytes_in(member, Member::client_urls).empty(),
                        .is_learner = number_in(member, Member::is_learner) != 0});
     }
     return seats;

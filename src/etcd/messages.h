@@ -14,6 +14,7 @@ Request member_list_request();
 Request add_learner_request(const std::string& peer_url);
 Request remove_member_request(std::uint64_t id);
 Request promote_member_request(std::uint64_t id);
+Request move_leader_request(std::uint64_t id);  // Only the leader takes it.
 
 struct Seat {
   std::uint64_t id = 0;

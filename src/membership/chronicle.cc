@@ -8,6 +8,8 @@ namespace {
 
 constexpr const char* record_key = "view/record";
 constexpr std::size_t piece_size = 1050;  // Leaves room for the longest address.
+constexpr ViewNumber leap =
+    5000;  // More than a node is likely to have missed. A PID's birth has room for 500,000.
 
 }  // namespace
 
@@ -40,9 +42,25 @@ void Chronicle::take_record(const Store::Entries& entries) {
     return context_.log("the store's {} is damaged, or was written by another version", record_key);
   }
   if (context_.charter.number != 0 && stored->cluster != context_.charter.cluster) {
-    return context_.log("the store has lost this cluster's record: restart every daemon");
+    return context_.log("the store has lost this cluster's record: stop every daemon, then start them");
   }
+  if (stored->number < context_.charter.number) return disown(stored->number);
   if (!std::exchange(loaded_, true) || stored->number > context_.charter.number) adopt(std::move(*stored));
+}
+
+// A store that has gone back would let a restarted coordinator make other views under the numbers of those
+// that were lost. Putting ours back is no cure, since it may not be the last. So the store gets a record that
+// no running daemon can use. If it was only our read that was old, the fence refuses this.
+void Chronicle::disown(ViewNumber stored) {
+  Charter fresh = context_.charter;
+  fresh.cluster = context_.random();
+  fresh.number += leap;
+  Store::Transaction swap{.expected = {view_fence(stored)},
+                          .writes = {view_fence(fresh.number), {record_key, encode(fresh)}}};
+  context_.store.commit(std::move(swap), lifetime_.guard([this, stored](Result<bool> made) {
+    if (made && *made)
+      context_.log("the store has gone back from view {} to {}", context_.charter.number, stored);
+  }));
 }
 
 void Chronicle::commit(Charter next) {

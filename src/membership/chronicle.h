@@ -32,6 +32,7 @@ class Chronicle {
 
   void read_record();
   void take_record(const Store::Entries& entries);
+  void disown(ViewNumber stored);
   void announce();
   void adopt(Charter charter);
   std::vector<Piece> pieces_since(ViewNumber base) const;

@@ -61,7 +61,7 @@ class Lifecycle(FolderTest):
                          [(node, "up") for node in range(1, 6)])
         self.assertEqual([row["node"] for row in cluster.ask("nodes") if row["role"] == "coordinator"], [1, 3, 5])
         self.assertEqual(cluster.must("run", "-c", "migrate 4; whereami", node=2), "4\n")
-        self.assertEqual(len(processes_in(cluster.folder)), 5 + 3)
+        self.assertEqual(len(processes_in(cluster.folder)), 5 + 2 * 3)  # Each etcd member has a witness.
         self.assertIn("already running", cluster.vp("cluster", "up").stderr)
 
         program = cluster.start("run", "--place", "here", "cat", node=2)
@@ -143,7 +143,7 @@ class Lifecycle(FolderTest):
 
         def stop():
             cluster.admin("stop", 3)
-            eventually(lambda: len(processes_in(cluster.folder)) == 3 + 3, "the daemon to end")
+            eventually(lambda: len(processes_in(cluster.folder)) == 3 + 2 * 3, "the daemon to end")
             eventually(lambda: cluster.ask("nodes")[2]["state"] == "down", "the node to be down")
         self.assert_job_outlives(cluster, 3, stop, node=1)
 
@@ -198,7 +198,7 @@ class Farm(FolderTest):
     def test_a_client_outlives_the_only_node_of_its_machine(self):
         self.assert_job_outlives(self.first, 2, lambda: self.first.admin("kill", 1, "etcd1"))
 
-    def test_an_old_disk_is_named_with_no_leader_to_remember_the_member(self):
+    def test_an_old_disk_gets_no_vote_with_no_leader_to_remember_the_member(self):
         data, backup = self.first.folder / "private/etcd1.data", self.scratch / "backup"
         self.first.admin("kill", "etcd1")
         shutil.copytree(data, backup)
@@ -207,9 +207,9 @@ class Farm(FolderTest):
         self.folder(self.first.folder.with_suffix(".2")).admin("kill", "etcd2")
         shutil.rmtree(data)
         backup.rename(data)
-        self.assertIn("restart --wipe etcd1", self.first.vp("cluster", "up").stderr)
+        self.assertIn("etcd1 cannot tell that its disk is no old copy", self.first.vp("cluster", "up", "--timeout", 8).stderr)
 
-    def test_an_etcd_member_with_an_old_disk_is_named_and_replaced(self):
+    def test_an_etcd_member_with_an_old_disk_catches_up(self):
         data, backup = self.first.folder / "private/etcd1.data", self.scratch / "backup"
         second = self.folder(self.first.folder.with_suffix(".2"))
         self.first.admin("kill", "etcd1")
@@ -219,8 +219,7 @@ class Farm(FolderTest):
         self.first.admin("kill", "etcd1")
         shutil.rmtree(data)
         backup.rename(data)
-        self.assertIn("restart --wipe etcd1", self.first.vp("cluster", "up").stderr)
-        self.first.admin("restart", "--wipe", "etcd1")
+        self.assertEqual(self.first.admin("up"), "etcd1 is up again\n")
         second.admin("kill", "etcd2")
         self.assertEqual(self.first.vp("run", "-c", "exit 8").returncode, 8)  # Which needs the new member's vote.
         self.assertEqual([job["status"] for job in self.first.ask("jobs")], [7, 8])

@@ -26,9 +26,9 @@ class Machine(Cluster):
 
     def start_service(self, name):
         command = {"vpd": [VPD, "--config", self.etc / "vpd.toml"],
-                   "etcd": ["etcd", "--config-file", "etcd.json"]}[name]
+                   "etcd": [VP, "cluster", "etcd", self.etc / "etcd.json"]}[name]
         with open(self.root / f"{name}.log", "a") as log:
-            service = self.services[name] = subprocess.Popen(command, cwd=self.etc, stdout=log, stderr=log)
+            service = self.services[name] = subprocess.Popen(command, stdout=log, stderr=log)
         self.test.addCleanup(service.wait)
         self.test.addCleanup(service.kill)
 
@@ -91,17 +91,10 @@ class Operations(unittest.TestCase):
         old, witness = self.first_three[2], self.first_three[1]
         old.stop_service("vpd")
         old.stop_service("etcd")
-
-        def must(*words):  # etcd refuses changes for a few seconds after a member comes or goes.
-            return eventually(lambda: old.etcdctl(*words, through=self.first).stdout, f"etcdctl {words}")
-        must("member", "remove", re.search(r"^(\w+), \w+, etcd3,", must("member", "list"), re.M)[1])
-        learner = must("member", "add", "etcd3", "--learner", f"--peer-urls=https://{old.host}:7401").split()[1]
         shutil.rmtree(old.root / "var/lib/vproc/etcd")
-        (old.root / "var/lib/vproc/etcd").mkdir(0o700)
-        old.edit("etcd.json", "^{$", '{"initial-cluster-state": "existing",')
         old.start_service("etcd")
         old.start_service("vpd")
-        must("member", "promote", learner)
+        eventually(lambda: old.etcdctl("endpoint", "health", through=old).returncode == 0, "the new member's vote")
         old.await_up(3)
         witness.stop_service("etcd")  # So that the next change needs the new member's vote.
         old.must("drain", 2)

@@ -8,7 +8,10 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <filesystem>
+#include <fstream>
 #include <thread>
+
+#include "etcd/wal.h"
 
 namespace vproc {
 namespace {
@@ -116,6 +119,39 @@ TEST_F(EtcdTest, TransactionsCompareAndSwapAnyBytes) {
   options.prefix = "/another/";
   open();
   EXPECT_TRUE(get("").empty());
+}
+
+TEST_F(EtcdTest, TheEndOfALogIsFoundInAnyFileAndBeforeATornRecord) {
+  start(1,
+        "--listen-client-urls unix://client:1 --advertise-client-urls unix://client:1 "
+        "--initial-cluster m1=unix://peer:1");
+  options.endpoints = {fmt::format("unix:{}/client:1", folder)};
+  options.timeout = 30s;
+  open();
+  const auto log = [&] { return etcd::read_log_end(folder + "/m1"); };
+  const auto etcd_reports = [&](etcd::LogPosition end) {
+    return shell(fmt::format(R"(etcdctl --endpoints unix://client:1 endpoint status -w json |
+                                grep '"raftIndex":{},"raftTerm":{},')",
+                             end.index, end.term));
+  };
+  put("small", "");
+  for (const auto first = log().file;;) {  // Until a new file has been begun, with no entry in it yet.
+    std::filesystem::directory_iterator files(first.parent_path());
+    if (std::ranges::count_if(files, [](const auto& file) { return file.path().extension() == ".wal"; }) > 1)
+      break;
+    put("large", std::string(1'000'000, 'x'));
+  }
+  const etcd::LogPosition before = log().position;
+  EXPECT_TRUE(etcd_reports(before));
+  put("last", "words");
+  EXPECT_TRUE(etcd_reports(log().position));
+  stop(1);
+
+  std::fstream file(log().file, std::ios::in | std::ios::out | std::ios::binary);
+  std::string beginning(4096, '\0');
+  file.read(beginning.data(), std::ssize(beginning));
+  file.seekp(static_cast<std::streamoff>(beginning.find("words"))).put('\0').flush();
+  EXPECT_EQ(log().position, before);
 }
 
 TEST_F(EtcdTest, AllPagesAreAsOfTheFirst) {

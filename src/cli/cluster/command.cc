@@ -9,6 +9,8 @@
 #include "cli/cluster/lifecycle.h"
 #include "cli/cluster/network.h"
 #include "cli/cluster/plan.h"
+#include "cli/guard/guard.h"
+#include "cli/guard/testimony.h"
 #include "net/dialer.h"
 
 namespace vproc::cli {
@@ -127,6 +129,13 @@ Action credentials(CLI::App& app) {
   return [file] { return status_of(net::Credentials::create(file->as<std::string>())); };
 }
 
+template <Outcome<> (*act)(const guard::Member&)>
+Action on_member(CLI::App& app) {
+  const auto* config =
+      app.add_option("CONFIG", "The member's file, such as /etc/vproc/etcd.json")->required();
+  return [config] { return status_of(guard::Member::load(config->as<std::string>()).and_then(act)); };
+}
+
 Action ticket(CLI::App& app) {
   const auto* file =
       app.add_option("FILE", "Name it in VP_TICKET. Whoever reads it can act as you for a week")->required();
@@ -162,6 +171,10 @@ const Command cluster(
       add("degrade", "Delay or lose what nodes send", degrade);
       add("heal", "Undo every partition and degrade", heal);
       add("plan", "Write the configuration and credentials for several machines", plan);
+      add("etcd", "Run an etcd member in the foreground, as soon as its vote can lose no data",
+          on_member<guard::become_etcd>);
+      add("vouch", "Give your word that a waiting etcd member's disk is no old copy, so that it starts",
+          on_member<guard::Testimony::vouch>);
       add("credentials", "Make the secret that a cluster's daemons share", credentials);
       add("ticket", "Save your proof of identity, to use the cluster from a machine with no node", ticket);
       app.require_subcommand(1);

@@ -12,6 +12,7 @@
 #include <boost/algorithm/string/split.hpp>
 #include <csignal>
 
+#include "cli/guard/testimony.h"
 #include "net/directory.h"
 
 namespace vproc::cli {
@@ -40,10 +41,10 @@ Outcome<> check_ours(const fs::path& path, mode_t forbidden) {
 }
 
 std::vector<std::string> command_of(Server server) {
-  if (!server.is_node()) return {"etcd", "--config-file", server.config_name()};
   std::error_code ignored;
-  return {fs::read_symlink("/proc/self/exe", ignored).replace_filename("vpd"), "--config",
-          server.config_name()};
+  fs::path program = fs::read_symlink("/proc/self/exe", ignored);
+  if (!server.is_node()) return {program, "cluster", "etcd", server.config_name()};
+  return {program.replace_filename("vpd"), "--config", server.config_name()};
 }
 
 // In the child. Returns only on failure.
@@ -63,10 +64,7 @@ void become(Server server, const Folder& folder, const Fd& locks, std::vector<st
   if (::fcntl(locks.get(), F_SETLK, &lock) != 0 || ::dup2(input.get(), 0) < 0 || ::dup2(log.get(), 1) < 0 ||
       ::dup2(log.get(), 2) < 0 || ::chdir(folder.secret("").c_str()) != 0)
     return;
-  if (!server.is_node()) {
-    ::unlink(server.socket_name().c_str());  // etcd will not replace the one that a crash left.
-    ::setenv("GOMAXPROCS", "4", 0);          // Fewer threads, and less spinning when idle.
-  }
+  if (!server.is_node()) ::setenv("GOMAXPROCS", "4", 0);  // Fewer threads, and less spinning when idle.
   std::vector<char*> arguments(command.size() + 1);
   std::ranges::transform(command, arguments.begin(), [](std::string& word) { return word.data(); });
   ::execvp(arguments[0], arguments.data());
@@ -138,6 +136,10 @@ Outcome<Folder> Folder::open(const fs::path& path) {
 
 fs::path Folder::log_of(Server server) const { return secret("logs") / (server.name() + ".log"); }
 
+Outcome<guard::Member> Folder::member(Server server) const {
+  return guard::Member::load(secret(server.config_name()));
+}
+
 std::vector<Server> Folder::planned() const {
   std::vector<Server> servers;
   for (const auto kind : {Server::Kind::etcd, Server::Kind::node}) {
@@ -175,8 +177,6 @@ Outcome<> Folder::start(Server server, const std::vector<std::string>& extra_arg
   }
   int error = 0;
   if (::read(report.get(), &error, sizeof error) <= 0) return {};
-  if (error == ENOENT && !server.is_node())
-    return failure("etcd is not on PATH; install the package etcd-server");
   errno = error;
   return system_failure(fmt::format("cannot start {} as {}", command[0], server.name()));
 }
@@ -191,6 +191,9 @@ Outcome<> Folder::kill(const std::vector<Server>& servers) const {
     pollfd ended{process.get(), POLLIN};
     if (process && ::poll(&ended, 1, 60'000) == 0)
       return failure(fmt::format("{} will not end", server.name()));
+  }
+  for (const Server server : servers) {  // An etcd member's witness ends just after it.
+    if (!server.is_node()) member(server).map([](const guard::Member& ended) { guard::Testimony{ended}; });
   }
   return {};
 }

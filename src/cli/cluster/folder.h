@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "cli/guard/member.h"
 #include "net/system.h"
 
 namespace vproc::cli {
@@ -49,6 +50,7 @@ class Folder {
   const std::filesystem::path& path() const { return path_; }
   std::filesystem::path secret(std::string_view name) const { return path_ / "private" / name; }
   std::filesystem::path log_of(Server server) const;
+  Outcome<guard::Member> member(Server server) const;
   // Those that have a configuration here, etcd members first.
   std::vector<Server> planned() const;
 

@@ -7,8 +7,8 @@
 #include <csignal>
 #include <thread>
 
-#include "cli/cluster/etcd_member.h"
 #include "cli/cluster/plan.h"
+#include "cli/guard/testimony.h"
 #include "cli/report.h"
 #include "cli/table.h"
 #include "net/dialer.h"
@@ -60,14 +60,11 @@ Outcome<> start_in_sessions(const std::vector<Server>& servers,
   return {};
 }
 
-// Those that are not running. An etcd member with no disk comes after the others, since it needs them.
+// Those that are not running.
 Outcome<> start_missing(const Folder& folder, std::vector<Server> servers,
                         std::optional<Server> usurper = {}) {
   std::erase_if(servers, [&](Server server) { return folder.pid_of(server).has_value(); });
-  const auto is_empty = [&](Server server) { return !server.is_node() && has_lost_disk(folder, server); };
-  std::ranges::stable_partition(servers, std::not_fn(is_empty));
   return start_in_sessions(servers, [&](Server server) {
-    if (!server.is_node()) return start_etcd_member(folder, server);
     return folder.start(server,
                         std::vector<std::string>(server == usurper ? 1 : 0, "--replace-coordinators"));
   });
@@ -122,20 +119,37 @@ Outcome<> await_ready(const Folder& folder, const std::vector<Server>& servers, 
   return {};
 }
 
-// etcd stops a member that has less than its leader remembers, so this finds more disks that are old.
-Outcome<> await_etcd(const Folder& folder, Server member, Duration patience,
+// Its guard has become etcd, and that is no learner.
+bool has_vote(const guard::Member& member, pid_t pid) {
+  std::error_code has_ended;
+  const bool is_guard =
+      std::filesystem::equivalent(fmt::format("/proc/{}/exe", pid), "/proc/self/exe", has_ended);
+  return !is_guard && !has_ended && !member.is_joining();
+}
+
+enum class Until : std::uint8_t { voting, caught_up };
+
+Outcome<> await_etcd(const Folder& folder, const std::vector<Server>& servers, Until until, Duration patience,
                      const Interruption& interruption) {
-  for (const Instant deadline = net::now() + patience; !has_caught_up(folder, member);
-       std::this_thread::sleep_for(100ms)) {
-    if (interruption.happened()) return failure("interrupted");
-    if (!folder.pid_of(member)) {
-      return failure(
-          fmt::format("{0} has stopped again: see {1}. If its disk is old or damaged, run `vp cluster "
-                      "restart --wipe {0}`",
-                      member.name(), folder.log_of(member).native()));
+  const Instant deadline = net::now() + patience;
+  for (const Server server : servers) {
+    if (server.is_node()) continue;
+    const auto member = folder.member(server);
+    if (!member) return failure(member.error());
+    for (;; std::this_thread::sleep_for(10ms)) {
+      const auto pid = folder.pid_of(server);
+      if (!pid) {
+        return failure(
+            fmt::format("{0} has stopped. If its disk is damaged, run `vp cluster restart --wipe {0}`{1}",
+                        server.name(), last_words(folder, server)));
+      }
+      if (has_vote(*member, *pid) && (until == Until::voting || member->has_caught_up())) break;
+      if (interruption.happened()) return failure("interrupted");
+      if (net::now() > deadline) {
+        return failure(fmt::format("{} still waits for other members after {} s{}", server.name(),
+                                   patience / 1s, last_words(folder, server)));
+      }
     }
-    if (net::now() > deadline)
-      return failure(fmt::format("{} finds no majority of etcd after {} s", member.name(), patience / 1s));
   }
   return {};
 }
@@ -175,13 +189,10 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
     if (interruption.happened()) return failure("interrupted");
     return await_ready(folder, wave, nodes_among(wave).size(), options.patience(), interruption);
   };
-  auto started = start(earlier.empty() ? founders(servers, node_count) : servers).and_then([&] {
-    return start(servers);
-  });
-  for (const Server server : servers) {
-    if (started && !server.is_node()) started = note_joined(folder, server);
-  }
-  return started;
+  return start(earlier.empty() ? founders(servers, node_count) : servers)
+      .and_then([&] { return start(servers); })
+      .and_then(
+          [&] { return await_etcd(folder, servers, Until::caught_up, options.patience(), interruption); });
 }
 
 // For a cluster that runs in part. Whatever comes of it, nothing is stopped.
@@ -199,10 +210,13 @@ int start_the_rest(const Folder& folder, const UpOptions& options, const Interru
   auto ready = start_missing(folder, servers);
   for (const Server server : servers) {
     if (!ready) break;
-    ready = server.is_node() ? await_ready(folder, {server}, 0, options.patience(), interruption)
-                             : await_etcd(folder, server, options.patience(), interruption);
+    ready = server.is_node()
+                ? await_ready(folder, {server}, 0, options.patience(), interruption)
+                : await_etcd(folder, {server}, Until::caught_up, options.patience(), interruption);
     if (ready) fmt::print("{} is up again\n", server.name());
   }
+  // A member may have been waiting for these.
+  if (ready) ready = await_etcd(folder, folder.planned(), Until::voting, options.patience(), interruption);
   return ready ? success : complain(final_no, ready.error());
 }
 
@@ -211,6 +225,10 @@ Outcome<> stop_all(const Folder& folder, bool keep) {
   std::error_code ignored;
   std::filesystem::remove_all(folder.path() / "nodes", ignored);
   net::Credentials::load(folder.secret("credentials")).map(net::Mailboxes::remove);
+  for (const Server server : folder.planned()) {
+    if (server.is_node()) continue;
+    folder.member(server).map([](const guard::Member& member) { guard::Testimony(member).discard(); });
+  }
   if (!keep) folder.remove();
   return {};
 }
@@ -248,14 +266,17 @@ int cluster_down(bool keep) {
 
 int cluster_restart(const Folder& folder, const std::vector<Server>& servers, const RestartOptions& options) {
   const Interruption interruption;
-  if (const auto killed = folder.kill(servers); !killed) return complain(final_no, killed.error());
   // A daemon keeps nothing on its disk, so every start of one is as if wiped.
-  auto started = start_missing(folder, options.wipe ? nodes_among(servers) : servers);
-  for (const Server server : servers) {
-    if (started && options.wipe && !server.is_node()) started = replace_etcd_member(folder, server);
-  }
+  std::vector<Server> wiped = servers;
+  std::erase_if(wiped, [&](Server server) { return !options.wipe || server.is_node(); });
+  if (wiped.size() > 1)
+    return complain(final_no, "wipe one etcd member at a time: it needs both others to get its data back");
+  auto started = folder.kill(servers);
+  if (started && !wiped.empty()) started = folder.member(wiped[0]).and_then(&guard::Member::begin_joining);
+  if (started) started = start_missing(folder, servers);
   if (!started) return complain(final_no, started.error());
-  const auto ready = options.no_wait ? Outcome<>() : await_ready(folder, servers, 0, 30s, interruption);
+  auto ready = await_etcd(folder, options.no_wait ? wiped : servers, Until::voting, 30s, interruption);
+  if (ready && !options.no_wait) ready = await_ready(folder, servers, 0, 30s, interruption);
   return ready ? success : complain(try_again, ready.error());
 }
 

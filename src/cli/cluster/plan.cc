@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <nlohmann/json.hpp>
 #include <random>
 
@@ -117,13 +116,6 @@ Files machine_files(const FarmPlan& plan, const std::vector<std::string>& hosts,
 }
 
 }  // namespace
-
-std::string client_url_beside(const std::string& peer_url) {
-  const std::size_t digits = peer_url.rfind(':') + 1;
-  int port = 0;
-  std::from_chars(peer_url.data() + digits, peer_url.data() + peer_url.size(), port);
-  return peer_url.substr(0, digits) + std::to_string(port - 1);
-}
 
 Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
   const auto host = choose_host(folder);

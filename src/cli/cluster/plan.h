@@ -23,7 +23,4 @@ struct FarmPlan {
 // A folder for each machine, below `parent`.
 Outcome<> write_plan(const std::filesystem::path& parent, const FarmPlan& plan);
 
-// In either plan, an etcd member takes calls on the port below the one for its peers.
-std::string client_url_beside(const std::string& peer_url);
-
 }  // namespace vproc::cli

@@ -45,8 +45,16 @@ void Archive::on(const Stored& stored) {
   changed_.empty() ? write_timer_.cancel() : write_timer_.set(deference_);
 }
 
+// Only the first coordinator deletes records, so only it can tell one that was lost from one that has
+// expired.
+void Archive::begin_loading() {
+  last_write_.reset();
+  if (deference_ != 0s) return;
+  for (const auto& [job, entry] : shelf_.entries()) unseen_.insert(unseen_.end(), job);
+}
+
 void Archive::load(std::optional<Store::Bookmark> from) {
-  if (!from) last_write_.reset();
+  if (!from) begin_loading();
   context_.store.read_page({folder, context_.options.page_size, std::move(from)},
                            lifetime_.guard([this](const Result<Store::Page>& page) {
                              if (!page) return retry(retry_delay);
@@ -60,8 +68,9 @@ void Archive::take(const Store::Entries& entries) {
   for (const auto& [key, value] : entries) {
     if (key == last_write_key) {
       last_write_ = value;
-    } else if (auto record = decode<JobRecord>(value); record && note_stored(*record) && loaded_) {
-      news.records.push_back(std::move(*record));  // The write that seemed to fail was made.
+    } else if (const auto record = decode<JobRecord>(value)) {
+      if (note_stored(*record) && loaded_) news.records.push_back(*record);  // A write that seemed to fail.
+      if (shelf_.entries().at(record->id).stored == *record) unseen_.erase(record->id);
     }
   }
   if (!news.records.empty()) context_.tell_coordinators(news);
@@ -71,6 +80,7 @@ void Archive::finish_loading() {
   for (const auto& [job, entry] : shelf_.entries()) {
     if (!entry.is_stored()) note_change(job);
   }
+  changed_.merge(std::exchange(unseen_, {}));  // In case the store has gone back.
   loaded_ = true;
   busy_ = false;
   if (!write_timer_.is_set()) write();

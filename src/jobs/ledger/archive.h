@@ -24,6 +24,7 @@ class Archive {
   void on(const Stored& stored);
 
  private:
+  void begin_loading();
   void load(std::optional<Store::Bookmark> from = std::nullopt);
   void take(const Store::Entries& entries);
   void finish_loading();
@@ -39,6 +40,7 @@ class Archive {
   bool busy_ = true;
   std::optional<std::string> last_write_;  // Its number, as the store has it.
   std::set<JobId> changed_;
+  std::set<JobId> unseen_;  // Known before this load began, and not yet found in it whole.
   Timer write_timer_;
   Timer retry_timer_;
   Lifetime lifetime_;

@@ -1,0 +1,99 @@
+#include "cli/guard/guard.h"
+
+#include <fmt/core.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "cli/guard/roll_call.h"
+#include "cli/guard/seat.h"
+#include "cli/guard/testimony.h"
+#include "cli/report.h"
+#include "etcd/connection.h"
+
+namespace vproc::guard {
+namespace {
+
+constexpr Duration silent_wait = 2s;
+
+// etcd will not replace those that a crash left.
+void remove_sockets(const Member& member) {
+  for (const std::string& url : {member.peer_url, client_url_beside(member.peer_url)}) {
+    const auto endpoint = etcd::Endpoint::parse(url);
+    if (endpoint && endpoint->kind == etcd::Endpoint::Kind::unix_socket) ::unlink(endpoint->host.c_str());
+  }
+}
+
+void explain_wait(const Member& member, bool has_data) {
+  cli::warn(
+      has_data ? fmt::format("{} cannot tell that its disk is no old copy, and waits for both other members. "
+                             "If one is gone for good and this disk is no copy, run: vp cluster vouch {}",
+                             member.name, member.config.native())
+               : fmt::format("{} can start with an empty disk only while both other members run, and waits "
+                             "for them",
+                             member.name));
+}
+
+Outcome<> await_others(const Member& member, const Testimony& testimony) {
+  const etcd::LogEnd log = etcd::read_log_end(member.data);
+  // A learner cannot vote, so it must be the one that stays out.
+  const etcd::LogPosition position = member.is_joining() ? etcd::LogPosition{} : log.position;
+  const auto roll = RollCall::open(member, position);
+  if (!roll) return net::failure(roll.error());
+  const Instant began = net::now();
+  for (bool explained = false; !testimony.take();) {
+    bool others_may_run = true;
+    for (const std::string& other : member.others) {
+      const auto theirs = (*roll)->ask(other);
+      if (!theirs) continue;
+      if (!member.is_joining() && std::tie(*theirs, other) < std::tie(position, member.peer_url)) return {};
+      others_may_run = false;
+    }
+    if (others_may_run) {
+      const auto prepared = prepare_seat(member, log);
+      if (!prepared) return net::failure(prepared.error());
+      if (*prepared) return {};
+    }
+    const Duration waited = net::now() - began;
+    if (waited > silent_wait && !std::exchange(explained, true)) explain_wait(member, position.index != 0);
+    std::this_thread::sleep_for(std::clamp<Duration>(waited / 20, 20ms, 1s));
+  }
+  return {};
+}
+
+// In the child. A service manager signals it together with etcd, which it has to outlive.
+[[noreturn]] void witness(const Member& member, const Testimony& testimony, const net::Fd& etcd) {
+  for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGPIPE}) ::signal(signal, SIG_IGN);
+  pollfd ended{etcd.get(), POLLIN};
+  while (::poll(&ended, 1, member.is_joining() ? 100 : -1) <= 0) {
+    if (member.is_joining() && win_vote(member)) member.end_joining();
+  }
+  testimony.give();
+  ::_exit(cli::success);
+}
+
+}  // namespace
+
+Outcome<> become_etcd(const Member& member) {
+  ::mkdir(member.data.c_str(), 0700);
+  const Testimony testimony(member);
+  remove_sockets(member);
+  if (!member.others.empty() && !testimony.take()) {
+    if (auto proved = await_others(member, testimony); !proved) return proved;
+    remove_sockets(member);
+  }
+  const auto config = member.is_joining() ? member.joining_config() : member.config;
+  const net::Fd self(static_cast<int>(::syscall(SYS_pidfd_open, ::getpid(), 0)));
+  const pid_t child = self ? ::fork() : -1;
+  if (child < 0) return net::system_failure("cannot start a witness");
+  if (child == 0) witness(member, testimony, self);
+  ::execlp("etcd", "etcd", "--config-file", config.c_str(), nullptr);
+  return errno == ENOENT ? net::failure("etcd is not on PATH; install the package etcd-server")
+                         : net::system_failure("cannot start etcd");
+}
+
+}  // namespace vproc::guard

@@ -1,0 +1,110 @@
+#include "cli/guard/roll_call.h"
+
+#include <fmt/core.h>
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/local/stream_protocol.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
+#include <random>
+
+#include "base/wire.h"
+#include "etcd/connection.h"
+
+namespace vproc::guard {
+namespace {
+
+namespace asio = boost::asio;
+using boost::system::error_code;
+
+// A question is a line that is never the same twice. A running etcd takes it for bad HTTP, and hangs up.
+constexpr std::string_view greeting = "vproc-roll-call-";
+constexpr std::size_t question_size = greeting.size() + 18;
+constexpr std::size_t max_answer = 256;
+
+std::string new_question() {
+  std::random_device random;
+  return fmt::format("{}{:08x}{:08x}\r\n", greeting, random(), random());
+}
+
+struct Answer {
+  etcd::LogPosition position;
+  std::string signature;
+};
+
+std::string sign(const net::Key& key, std::string_view question, std::string_view peer_url,
+                 etcd::LogPosition position) {
+  const net::Key signature =
+      net::Signer(key).sign(fmt::format("{} {} {} {}", question, peer_url, position.term, position.index));
+  return {signature.begin(), signature.end()};
+}
+
+std::optional<asio::generic::stream_protocol::endpoint> place_of(const std::string& peer_url) {
+  const auto endpoint = etcd::Endpoint::parse(peer_url);
+  if (!endpoint) return std::nullopt;
+  if (endpoint->kind == etcd::Endpoint::Kind::unix_socket)
+    return asio::local::stream_protocol::endpoint(endpoint->host);
+  const auto address = net::Address::resolve(peer_url.substr(peer_url.find("//") + 2));
+  if (!address) return std::nullopt;
+  return asio::generic::stream_protocol::endpoint(address->data(), address->size());
+}
+
+}  // namespace
+
+Outcome<std::unique_ptr<RollCall>> RollCall::open(const Member& member, etcd::LogPosition position) {
+  const auto place = place_of(member.peer_url);
+  if (!place) return net::failure(fmt::format("'{}' is no URL to listen at", member.peer_url));
+  std::unique_ptr<RollCall> roll(new RollCall(member, position));
+  try {
+    roll->listener_ = {roll->thread_, *place};
+  } catch (const boost::system::system_error& error) {
+    return net::failure(fmt::format("cannot listen at {}: {}", member.peer_url, error.code().message()));
+  }
+  roll->accept();
+  return roll;
+}
+
+RollCall::~RollCall() {
+  thread_.stop();
+  thread_.join();
+}
+
+void RollCall::accept() {
+  listener_.async_accept([this](error_code error, Protocol::socket socket) {
+    if (!error) answer(std::move(socket));
+    accept();
+  });
+}
+
+// The other members' etcd calls here too, and is hung up on.
+void RollCall::answer(Protocol::socket socket) const {
+  const auto caller = std::make_shared<Protocol::socket>(std::move(socket));
+  const auto question = std::make_shared<std::string>(question_size, '\0');
+  asio::async_read(*caller, asio::buffer(*question), [=, this](error_code error, std::size_t) {
+    if (error || !question->starts_with(greeting)) return;
+    const std::string reply =
+        encode(Answer{position_, sign(member_.key, *question, member_.peer_url, position_)});
+    asio::write(*caller, asio::buffer(reply), error);
+  });
+}
+
+std::optional<etcd::LogPosition> RollCall::ask(const std::string& peer_url) const {
+  const auto place = place_of(peer_url);
+  if (!place) return std::nullopt;
+  const std::string question = new_question();
+  std::string reply;
+  asio::io_context loop;
+  Protocol::socket socket(loop);
+  socket.async_connect(*place, [&](error_code error) {
+    if (!error) asio::write(socket, asio::buffer(question), error);
+    if (!error) asio::async_read(socket, asio::dynamic_buffer(reply, max_answer), [](auto...) {});
+  });
+  loop.run_for(1s);
+  const auto answer = loop.stopped() ? decode<Answer>(reply) : std::nullopt;
+  if (!answer || answer->signature != sign(member_.key, question, peer_url, answer->position))
+    return std::nullopt;
+  return answer->position;
+}
+
+}  // namespace vproc::guard

@@ -1,0 +1,38 @@
+// Members that wait to start tell each other how far their logs go. Each answers where its etcd will listen
+// for peers, so no port is added, and nobody can say that it waits while its etcd runs.
+#pragma once
+
+#include <boost/asio/basic_socket_acceptor.hpp>
+#include <boost/asio/generic/stream_protocol.hpp>
+#include <boost/asio/thread_pool.hpp>
+
+#include "cli/guard/member.h"
+#include "etcd/wal.h"
+
+namespace vproc::guard {
+
+class RollCall {
+ public:
+  // Answers from a thread of its own, until it is destroyed.
+  static Outcome<std::unique_ptr<RollCall>> open(const Member& member, etcd::LogPosition position);
+  RollCall(const RollCall&) = delete;
+  RollCall& operator=(const RollCall&) = delete;
+  ~RollCall();
+
+  // Empty unless the member with that URL is waiting just now.
+  std::optional<etcd::LogPosition> ask(const std::string& peer_url) const;
+
+ private:
+  using Protocol = boost::asio::generic::stream_protocol;
+
+  RollCall(const Member& member, etcd::LogPosition position) : member_(member), position_(position) {}
+  void accept();
+  void answer(Protocol::socket socket) const;
+
+  const Member& member_;
+  etcd::LogPosition position_;
+  boost::asio::thread_pool thread_{1};
+  boost::asio::basic_socket_acceptor<Protocol> listener_{thread_};
+};
+
+}  // namespace vproc::guard

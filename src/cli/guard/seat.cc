@@ -1,0 +1,72 @@
+#include "cli/guard/seat.h"
+
+#include <algorithm>
+
+#include "etcd/messages.h"
+
+namespace vproc::guard {
+namespace {
+
+using Seats = std::vector<etcd::Seat>;
+
+// A member answers a write once it has applied it, and so all that was committed before. A read would not do:
+// a member of etcd 3.4 that was paused can answer one from the past.
+bool brings_up_to_date(const std::string& helper) {
+  return call(helper, etcd::transaction_request("", {.writes = {{"/vproc-guard", ""}}})).has_value();
+}
+
+std::optional<Seats> list_seats(const std::string& helper) {
+  return etcd::parse_member_list(call(helper, etcd::member_list_request()).value_or(""));
+}
+
+const etcd::Seat* find(const Seats& seats, const std::string& peer_url) {
+  const auto found = std::ranges::find(seats, peer_url, &etcd::Seat::peer_url);
+  return found == seats.end() ? nullptr : &*found;
+}
+
+// A leader remembers how far each log went, and etcd aborts if it is told of more than it has. A new leader
+// asks.
+bool change_leader(const Member& member, const Seats& seats) {
+  const auto hand_over = [&](const std::string& from, const std::string& to) {
+    const etcd::Seat* heir = find(seats, to);
+    return heir != nullptr && call(from, etcd::move_leader_request(heir->id));
+  };
+  return hand_over(member.others[0], member.others[1]) || hand_over(member.others[1], member.others[0]);
+}
+
+Outcome<bool> become_learner(const Member& member, const etcd::LogEnd& log, const etcd::Seat* seat) {
+  if (auto begun = member.begin_joining(); !begun) return net::failure(begun.error());
+  if (seat == nullptr || !seat->is_learner || seat->has_run || seat->id == log.member) {
+    call(member.others[0], seat == nullptr ? etcd::add_learner_request(member.peer_url)
+                                           : etcd::remove_member_request(seat->id));
+    return false;
+  }
+  std::error_code error;
+  remove_all(member.data / "member", error);
+  if (error) return net::failure(member.data.native() + ": " + error.message());
+  return true;
+}
+
+}  // namespace
+
+Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log) {
+  if (!std::ranges::all_of(member.others, brings_up_to_date)) return false;
+  const auto seats = list_seats(member.others[0]);
+  if (!seats) return false;
+  const etcd::Seat* seat = find(*seats, member.peer_url);
+  if (seat != nullptr && !seat->is_learner && !member.is_joining()) {
+    if (seat->id == log.member) return change_leader(member, *seats);
+    if (log.member == 0 && !seat->has_run) return true;  // The last of the founders.
+  }
+  return become_learner(member, log, seat);
+}
+
+bool win_vote(const Member& member) {
+  return std::ranges::any_of(member.others, [&](const std::string& helper) {
+    const auto seats = brings_up_to_date(helper) ? list_seats(helper) : std::nullopt;
+    const etcd::Seat* seat = seats ? find(*seats, member.peer_url) : nullptr;
+    return seat != nullptr && (!seat->is_learner || call(helper, etcd::promote_member_request(seat->id)));
+  });
+}
+
+}  // namespace vproc::guard

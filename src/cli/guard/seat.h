@@ -1,0 +1,17 @@
+// What a member that cannot prove its disk asks of the other two, while they run. Each function takes one
+// step, chosen afresh from their list, since an unanswered call may have taken effect. It gives true when
+// done.
+#pragma once
+
+#include "cli/guard/member.h"
+#include "etcd/wal.h"
+
+namespace vproc::guard {
+
+// Makes it safe to start. If the log is not that of a voter, it is deleted and the member joins as a learner.
+Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log);
+
+// For a learner that runs. The others refuse until it has caught up.
+bool win_vote(const Member& member);
+
+}  // namespace vproc::guard

@@ -1,0 +1,34 @@
+// Where a member's log ended when its etcd last stopped, kept in the machine's memory, which no copy of a
+// disk brings back. A log that still ends there has forgotten nothing: it is as if etcd had only been paused.
+//
+// Invariant: it is read once and then gone, so it never speaks for a disk that has run, or has told the
+// others that it waits, since it was given.
+#pragma once
+
+#include "cli/guard/member.h"
+
+namespace vproc::guard {
+
+class Testimony {
+ public:
+  // Waits for whoever is to give it, and then keeps others waiting, in this process and its forks.
+  // If the memory cannot be used, there is never any.
+  explicit Testimony(const Member& member);
+
+  // Whether there was any, and it is true of the disk.
+  bool take() const;
+  // Of the folder that was the member's when this was constructed, wherever that is now.
+  void give() const;
+  // As a loss of power would.
+  void discard() const;
+
+  // The operator's word in its place. It waits for nobody, and a member that is waiting will find it.
+  static Outcome<> vouch(const Member& member);
+
+ private:
+  const Member& member_;
+  net::Fd memory_;
+  net::Fd data_;
+};
+
+}  // namespace vproc::guard
