@@ -57,6 +57,14 @@ The stop meets its aim, but there it already did before, so the second stop was 
 eaten what the filter saved. The price is one more stop for each sleep: `usleep(100)` went from 235 µs (230-238) to 281 (275-295). The outright kill stays because it is also the only way in which SIGTERM
 can end a program that is waiting for a stopped client.
 
+## An end of file that overtook its signal
+
+The core queues a group's signal for all its members on a node at once, but they are then run one by one. If a writer was killed first, a reader of the same *kernel* pipe saw the end of the file and
+exited with 0, with no trapped call to stop it. We found it by asking what it would take to leave more pipes to the kernel. With one writer and 20 readers, 330 of 600 readers did so; with one reader, 3 of 30; on Linux, none.
+
+Now each thread that could run the program's code is interrupted as the signal is queued, before anyone is run: none of 6,630. A blocked or ignored signal interrupts nobody,
+since that would start the timeout of an `epoll_wait` again.
+
 ## A signalfd
 
 The kernel lets us queue a signal only as `SI_QUEUE`, and we put the true code back when a handler or `sigwait` gets it. A signalfd showed the disguise, so

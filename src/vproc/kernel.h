@@ -51,7 +51,7 @@ struct KernelHooks {
     action();
     return Confirm();
   };
-  // A signal has reached a process here, whatever then becomes of it. For checkers.
+  // A signal has reached a process here, whatever then becomes of it. It must change nothing in the core.
   std::function<void(const Vproc& process, const SignalInfo&)> signalled;
 };
 

@@ -13,8 +13,8 @@ namespace {
 // The real thread behind a thread of the caller's or a real program on this node, or else 0.
 pid_t real_id(const Syscall& call, int id) {
   if (const Thread* thread = call.process.find_thread(id)) return thread->tracee.tid();
-  for (const Process* process : call.process.services().processes) {
-    if (std::cmp_equal(process->self().pid().number, id) && process->is_running()) return process->real_pid();
+  for (const auto& [self, process] : call.process.services().processes) {
+    if (std::cmp_equal(self->pid().number, id) && process->is_running()) return process->real_pid();
   }
   return 0;
 }

@@ -138,10 +138,9 @@ class Capture {
 
   // Only the job can share them. A process that is forking holds all that its unseen child does.
   void find_sharers() {
-    for (const Process* other : services_.processes) {
+    for (const auto& [self, other] : services_.processes) {
       if (is_settled()) break;
-      if (other == &process_ || !other->is_running() || other->self().job().id != process_.self().job().id)
-        continue;
+      if (other == &process_ || !other->is_running() || self->job().id != process_.self().job().id) continue;
       compare_with(other->threads().back()->tracee.tid());
     }
     for (Held& held : held_) {

@@ -41,12 +41,12 @@ Process::Process(std::shared_ptr<Services> services, std::unique_ptr<Blueprint> 
 
 Process::~Process() {
   kill_real();
-  services_->processes.erase(this);
+  services_->processes.erase(self_);
 }
 
 void Process::bind(Vproc& self) {
   self_ = &self;
-  services_->processes.insert(this);
+  services_->processes[self_] = this;
 }
 
 void Process::kill_real() const {
@@ -112,6 +112,15 @@ void Process::stop() {
 void Process::hold_threads() {
   if (startup_) return;
   for (const auto& thread : threads_) thread->hold();
+}
+
+// The others of its group may be run first, and it must not see their ends through a pipe of the kernel's.
+void Process::on_signalled(int signal) {
+  if (startup_ || std::ranges::all_of(threads_, &Thread::is_in_hand) || !signals_.would_disturb(signal))
+    return;
+  for (const auto& thread : threads_) {
+    if (!thread->is_in_hand()) thread->hold();
+  }
 }
 
 void Process::hurry(bool hurried) {

@@ -88,6 +88,8 @@ class Process final : public Pproc {
 
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();
+  // At once, and before it is run.
+  void on_signalled(int signal);
   void set_child_handling(const ChildHandling& handling);
   void stop_by(int signal);
   // Ends it as `signal` would, but saves it a stop.

@@ -1,5 +1,7 @@
 #include "native/process/services.h"
 
+#include "native/process/process.h"
+
 namespace vproc::native {
 
 Duration read_clock(clockid_t clock) {
@@ -19,7 +21,13 @@ Services::Services(boost::asio::io_context& loop, Node& node, Streams& streams, 
       pages(node.post()) {}
 
 Tracer& Services::tracer() {
-  if (!tracer_) tracer_.emplace(loop, getpgrp(), [this] { submit([this] { tracer_->dispatch(); }); });
+  if (!tracer_) {
+    tracer_.emplace(loop, getpgrp(), [this] { submit([this] { tracer_->dispatch(); }); });
+    node.kernel().hooks().signalled = lifetime_.guard([this](const Vproc& target, const SignalInfo& info) {
+      const auto found = processes.find(&target);
+      if (found != processes.end() && !info.child) found->second->on_signalled(info.signal);
+    });
+  }
   if (options.fenced && !fence_) {
     fence_.emplace(lease_deadline_);
     watch_sentinel();

@@ -1,8 +1,8 @@
 // What the real programs of one node share. Each of them keeps it alive, since the core may outlast the host.
 #pragma once
 
+#include <map>
 #include <optional>
-#include <set>
 
 #include "base/lifetime.h"
 #include "native/move/pages.h"
@@ -35,7 +35,7 @@ struct Services {
   const NativeOptions options;
   Proxies proxies;
   PageExchange pages;
-  std::set<const Process*> processes;
+  std::map<const Vproc*, Process*> processes;
 
  private:
   void watch_sentinel();

@@ -25,6 +25,11 @@ Duration processor_time(pid_t process) {
   return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
 }
 
+bool is_ignored(int signal, const procfs::ThreadStatus& status) {
+  return (status.ignored & bit_of(signal)) != 0 ||
+         ((status.caught & bit_of(signal)) == 0 && default_action(signal) == DefaultAction::ignore);
+}
+
 }  // namespace
 
 std::pair<int, int> describe_child(Status status) {
@@ -84,6 +89,12 @@ void SignalGate::deliver() {
     if (is_surely_fatal(next->signal, status)) return process_.kill_by(next->signal);
     send(*next, status);
   }
+}
+
+bool SignalGate::would_disturb(int signal) const {
+  if ((process_.self().pending() & bit_of(signal)) != 0) return false;  // It waits behind another.
+  const procfs::ThreadStatus status = read_status();
+  return (status.blocked & bit_of(signal)) == 0 && !is_ignored(signal, status);
 }
 
 void SignalGate::deliver_at_once(const Thread& sender, int signal) {
@@ -156,8 +167,7 @@ bool SignalGate::is_surely_fatal(int signal, const procfs::ThreadStatus& status)
 void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status) {
   const SignalMask bit = bit_of(info.signal);
   const bool blocked = (status.blocked & bit) != 0;
-  const bool ignored = (status.ignored & bit) != 0 ||
-                       ((status.caught & bit) == 0 && default_action(info.signal) == DefaultAction::ignore);
+  const bool ignored = is_ignored(info.signal, status);
   const bool cancels_a_stop = info.signal == SIGCONT && (status.pending_for_process & stop_signals) != 0;
   if (ignored && !blocked && !cancels_a_stop) return;  // The kernel would wake a tracee even for this.
   siginfo_t packed = pack_signal(info, SI_USER);

@@ -80,6 +80,25 @@ static void groups_are_signalled_together(void) {
   CHECK(status_of(start("session"), 0) == 0);
 }
 
+// The writer is the first to be signalled, and the readers would exit as soon as it has gone.
+static void no_end_of_file_overtakes_a_groups_signal(void) {
+  for (int round = 0; round < 5; ++round) {
+    int ends[2], status;
+    char none;
+    CHECK(pipe(ends) == 0);
+    const pid_t writer = fork();
+    while (writer == 0) sleep(100);
+    CHECK(setpgid(writer, writer) == 0 && close(ends[1]) == 0);
+    for (int i = 0; i < 30; ++i) {
+      const pid_t reader = fork();
+      if (reader == 0) _exit(read(ends[0], &none, 1));
+      CHECK(setpgid(reader, writer) == 0);
+    }
+    CHECK(close(ends[0]) == 0 && killpg(writer, SIGTERM) == 0);
+    for (int i = 0; i <= 30; ++i) CHECK(waitpid(-writer, &status, 0) > 0 && status == SIGTERM);
+  }
+}
+
 static void a_child_that_has_executed_keeps_its_group(void) {
   const pid_t child = start("pause");
   // The spawn returns a moment before the kernel counts the exec.
@@ -203,6 +222,7 @@ int main(int count, char** arguments) {
   vfork_waits_for_its_child();
   stops_are_reported();
   groups_are_signalled_together();
+  no_end_of_file_overtakes_a_groups_signal();
   a_child_that_has_executed_keeps_its_group();
   capabilities_go_by_our_pid();
   sigchld_names_the_child();
