@@ -47,6 +47,8 @@ does not take `RWF_NOWAIT`. It also showed that placing the second stage of a pi
 - A poll that a stop had interrupted came back through `restart_syscall`, which is not trapped, so nobody would have watched the stream. Found by reading.
 - Each process that left with a shared file made a stream of its own from it. That is right while the kernel holds the one offset, but a drain then reopened
   each elsewhere, and parent and child overwrote each other. Found by reading the drain; the test failed first. A description now has one home.
+- A long write that a move had set aside knew how much of it the pipe had taken. If the move led back to the pipe's own node, the program got the real pipe, and the kernel wrote that part again.
+  Found by reading; 1 MB writes at full speed then showed it within seconds. Such a program now keeps its proxy.
 - g++ 12 compiled `co_await (a ? f() : g())` into a crash.
 
 ## Left undone

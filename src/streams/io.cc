@@ -89,6 +89,8 @@ Io Io::without_sigpipe() && {
   return std::move(*this);
 }
 
+bool Io::is_on(const Stream& stream) const { return call_ != nullptr && call_->stream == stream; }
+
 bool Io::in_flight() const { return call_ != nullptr && call_->task.stage == Task::Stage::in_flight; }
 
 bool Io::holds_up() const { return in_flight() && !call_->stalled; }

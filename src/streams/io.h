@@ -78,6 +78,7 @@ class Io {
   Io without_sigpipe() &&;
 
   explicit operator bool() const { return call_ != nullptr; }
+  bool is_on(const Stream& stream) const;
   bool in_flight() const;
   // In flight, and not to a client that has fallen silent. While true, Pproc::freeze and Pproc::finish must
   // say "not yet". The process is woken when it changes.

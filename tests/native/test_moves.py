@@ -163,6 +163,20 @@ for n in itertools.takewhile(lambda _: not os.path.exists("enough"), itertools.c
         self.write("enough", "")
         self.assertEndsWell(client)
 
+    def test_long_writes_at_full_speed_are_not_repeated_by_a_writer_that_comes_back_to_its_pipe(self):
+        counting, enough = self.program("counting"), self.cluster.files / "enough"
+        for shell in (["bash"], []):
+            enough.unlink(missing_ok=True)
+            client = self.start("run", "--place", "here", *shell, "-c",
+                                f"exec 3>&1; {counting} write 1000000 2>&3 | {counting} read")
+            writer = int(client.line())
+            home, away = self.cluster.process(writer)["node"], next(self.other_nodes(writer))
+            for node in (away, home) * MOVES:
+                self.cluster.must("migrate", writer, node)
+            enough.touch()
+            self.assertEndsWell(client)
+        enough.unlink()
+
     def test_a_vforks_child_that_is_stopped_stays_and_can_be_continued(self):
         client = self.launch(self.program("slow_vfork"))
         self.cluster.must("kill", "-s", "STOP", client.pid)

@@ -4,7 +4,7 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
-#include "native/move/descriptors.h"
+#include "native/move/blueprint.h"
 #include "native/process/services.h"
 
 namespace vproc::native {
@@ -68,8 +68,12 @@ DescriptorImage describe(const Descriptors& descriptors, std::vector<Stream>& st
   return image;
 }
 
-void open_descriptors(Services& services, const Job& job, const DescriptorImage& image,
-                      const std::vector<Stream>& streams, SpawnRequest& request) {
+void open_descriptors(Services& services, const Job& job, const Blueprint& blueprint, SpawnRequest& request) {
+  const DescriptorImage& image = blueprint.descriptors;
+  // A write that was set aside alone knows how far it has got, and must be taken up on its stream.
+  const auto is_in_use = [&](const Stream& stream) {
+    return std::ranges::any_of(blueprint.unanswered, [&](const Io& io) { return io.is_on(stream); });
+  };
   std::vector<RealFd> pipes;
   pipes.reserve(image.pipes.size());
   for (const auto& pipe : image.pipes) pipes.push_back(make_pipe(pipe, job.uid));
@@ -78,11 +82,11 @@ void open_descriptors(Services& services, const Job& job, const DescriptorImage&
       return checked(RealFd::reopen(item(pipes, end.pipe).get(), end.flags & (O_ACCMODE | O_NONBLOCK)));
     };
     const auto open_stream = [&](const DescriptorImage::StreamEnd& end) -> Source {
-      const Stream& stream = item(streams, end.stream);
+      const Stream& stream = item(blueprint.streams, end.stream);
       const int flags = end.flags & O_NONBLOCK;
       if (stream == nullptr) throw Refusal("its image is damaged");
       if (stream->kind() == Description::Kind::null) return FileAtPath{"/dev/null", access_mode(*stream)};
-      if (RealFd real = lend(services, stream, flags)) return real;
+      if (RealFd real = is_in_use(stream) ? RealFd() : lend(services, stream, flags)) return real;
       request.traps.level =
           std::max(request.traps.level, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
       const bool is_input =

@@ -86,7 +86,7 @@ void Startup::spawn() {
     request.traps.cpu_clocks = true;
   }
   const pid_t group = services.tracer().group();
-  open_descriptors(services, self.job(), blueprint_->descriptors, blueprint_->streams, request);
+  open_descriptors(services, self.job(), *blueprint_, request);
   process_.traits.traps = request.traps.level;
   process_.traits.uses_signalfd = false;  // One that holds any cannot move.
 
