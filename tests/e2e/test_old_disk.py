@@ -4,7 +4,7 @@ import shutil
 import time
 import unittest
 
-from harness import Cluster, eventually
+from harness import PATIENCE, Cluster, eventually
 
 ELECTION = 4  # Seconds in which two members that are free to vote elect a leader.
 
@@ -42,34 +42,31 @@ class OldDisk(unittest.TestCase):
         self.finish_job(7)
         self.cluster.admin("kill", holder, "1-3")
 
-    def start_without(self, holder):
+    def assert_status_outlives(self, holder):
+        """The other two start first. It is stopped again at the end, or it could answer from its own copy."""
         self.cluster.admin("restart", "--no-wait", *{"etcd1", "etcd2", "etcd3"} - {holder})
         time.sleep(ELECTION)
+        self.cluster.admin("up", "--timeout", PATIENCE)
+        self.cluster.admin("kill", holder)
+        self.assert_statuses(7)
 
     def test_it_elects_nobody_while_the_member_with_the_status_is_down(self):
         self.leave_a_status_to("etcd1", old="etcd3", behind="etcd2")
         self.cluster.admin("kill", "etcd3")
         self.restore("etcd3")
-        self.start_without("etcd1")
-        self.cluster.admin("up")
-        self.cluster.admin("kill", "etcd1")
-        self.assert_statuses(7)
+        self.assert_status_outlives("etcd1")
 
     def test_nor_if_the_copy_was_put_back_before_it_stopped(self):
         self.leave_a_status_to("etcd1", old="etcd3", behind="etcd2")
         self.cluster.admin("pause", "etcd3")
         shutil.copytree(self.backup, self.private, dirs_exist_ok=True)
-        self.start_without("etcd1")
-        self.cluster.admin("up")
-        self.assert_statuses(7)
+        self.assert_status_outlives("etcd1")
 
     def test_after_a_loss_of_power_everywhere_the_most_complete_log_wins(self):
         self.leave_a_status_to("etcd1", old="etcd2", behind="etcd3")
         self.cluster.admin("down", "--keep")
         self.restore("etcd2")
-        self.start_without("etcd1")
-        self.cluster.admin("up")
-        self.assert_statuses(7)
+        self.assert_status_outlives("etcd1")
 
     def test_it_catches_up_though_the_leader_remembers_that_it_had_more(self):
         self.cluster.admin("kill", "etcd3")
@@ -92,6 +89,13 @@ class OldDisk(unittest.TestCase):
         self.restore("etcd3")
         self.cluster.admin("restart", "etcd3")
         self.cluster.admin("kill", "etcd1")
+        self.assert_statuses(7)
+
+    def test_all_can_stop_just_after_one_was_replaced(self):
+        self.finish_job(7)
+        self.cluster.admin("restart", "--wipe", "etcd2")
+        self.cluster.admin("down", "--keep")
+        self.cluster.admin("up", "--timeout", PATIENCE)
         self.assert_statuses(7)
 
     def test_members_that_only_crashed_need_no_third(self):

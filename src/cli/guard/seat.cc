@@ -61,12 +61,15 @@ Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log) {
   return become_learner(member, log, seat);
 }
 
+// A learner takes no write. And one that follows the promotion makes every log that has it record that the
+// promotion was committed: if all stopped without that, the two that start first could elect nobody.
 bool win_vote(const Member& member) {
-  return std::ranges::any_of(member.others, [&](const std::string& helper) {
-    const auto seats = brings_up_to_date(helper) ? list_seats(helper) : std::nullopt;
+  for (const std::string& helper : member.others) {
+    const auto seats = list_seats(helper);
     const etcd::Seat* seat = seats ? find(*seats, member.peer_url) : nullptr;
-    return seat != nullptr && (!seat->is_learner || call(helper, etcd::promote_member_request(seat->id)));
-  });
+    if (seat != nullptr && seat->is_learner) call(helper, etcd::promote_member_request(seat->id));
+  }
+  return brings_up_to_date(member.peer_url);
 }
 
 }  // namespace vproc::guard
