@@ -86,12 +86,12 @@ etcd refuses a member with an empty disk only if a peer is there to say that it 
 can come back only as a learner, under a new ID. The systemd unit asserts that the data folder exists; we have not run that under systemd. `--wipe` and the operator's guide
 had both admitted the new member with a vote, and now use a learner. Test: `test_an_etcd_member_with_an_empty_disk_elects_no_leader_that_lacks_a_status`.
 
-**An old disk loses the job in the same way, and still does.** Nothing on a disk says that it is old. While the leader lives it remembers how far the member had got, the member
+**An old disk lost the job in the same way.** Nothing on a disk says that it is old. While the leader lives it remembers how far the member had got, the member
 stops with a panic, and `vp cluster up` says to wipe it. With the leader down as well, two of the three members have failed, and the operator has to know.
 
 That panic proved a poor alarm: on a busy machine, `vp cluster up` named nobody in 4 of 30 runs of its test. A leader elected since the member stopped remembers nothing of it, and just catches it up.
 So `vp cluster` now counts a member's starts both in its data folder and beside it, and refuses a folder that has fewer, whoever leads and whoever is down: 30 of 30.
-A copy made since the last start, or of the whole machine, still passes.
+A copy made since the last start, or of the whole machine, still passed. The mark, the count and the unit's assertion have since given way to [a guard](old-disks.md).
 
 *Why the simulator missed it:* its store is a map that never forgets.
 
