@@ -26,18 +26,25 @@ struct StandardDevices::State {
   Device& device(Channel channel) {
     const int number = static_cast<int>(channel);
     auto& slot = devices[number];
-    if (!slot)
-      slot.emplace(channel == Channel::terminal ? open_terminal() : fcntl(number, F_DUPFD_CLOEXEC, 3));
+    if (!slot) slot.emplace(channel == Channel::terminal ? open_terminal() : open_again(number));
     return *slot;
+  }
+
+  // A terminal that polls ready may still block: Ctrl-C discards its input, and its room may be one byte. We
+  // could relay no signal meanwhile, so we use a description of our own, which may have O_NONBLOCK.
+  static int open_again(int fd) {
+    const int flags = (fcntl(fd, F_GETFL) & O_ACCMODE) | O_NONBLOCK | O_CLOEXEC;
+    const int own = tcgetsid(fd) == getsid(0) ? open("/dev/tty", flags) : -1;
+    return own >= 0 ? own : fcntl(fd, F_DUPFD_CLOEXEC, 3);
   }
 
   // The standard streams may be on a terminal that does not control this process.
   static int open_terminal() {
     for (int fd = 0; fd < 3; ++fd) {
       const bool usable = isatty(fd) != 0 && (fcntl(fd, F_GETFL) & O_ACCMODE) == O_RDWR;
-      if (usable) return fcntl(fd, F_DUPFD_CLOEXEC, 3);
+      if (usable) return open_again(fd);
     }
-    return open("/dev/tty", O_RDWR | O_CLOEXEC);
+    return open("/dev/tty", O_RDWR | O_NONBLOCK | O_CLOEXEC);
   }
 
   int terminal() { return device(Channel::terminal).descriptor.fd(); }
@@ -63,6 +70,8 @@ StandardDevices::~StandardDevices() { restore_terminal(); }
 
 OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, Until until) {
   auto& device = state_->device(channel);
+  // With VMIN at 0, an empty terminal would read as the end of the file.
+  if (device.is_terminal && !probe(channel)) return tl::unexpected(EAGAIN);
   return state_->watch_if_blocked(device, Direction::in, device.descriptor.read(limit, until));
 }
 

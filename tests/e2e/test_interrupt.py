@@ -69,6 +69,13 @@ class Interrupt(ClusterTest):
         eventually((self.cluster.files / "interrupted").exists, "the trap")
         self.assertEqual(client.finish()[0], 9)
 
+    def test_a_signal_gets_through_while_nobody_reads_the_terminal(self):
+        terminal = self.terminal(VP, "run", "-c", "echo job $$; while :; do printf '%03000d' 0; done")
+        job = int(terminal.expect(r"job (\d+)\n")[1])
+        time.sleep(0.5)
+        os.kill(terminal.pid, signal.SIGTERM)
+        eventually(lambda: self.cluster.job(job)["status"] == 143, "the job to end")
+
     def test_a_job_whose_client_vanishes_is_hung_up(self):
         client = self.job("trap 'echo unheard; exit 6' HUP; echo up; sleep 1000 & wait", *LONG)
         client.expect("up")
