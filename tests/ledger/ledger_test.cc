@@ -254,6 +254,21 @@ TEST_F(LedgerTest, AJobThatEndsAfterAJumpOfTheClockIsStillTheLatest) {
   }
 }
 
+TEST_F(LedgerTest, AWaitIsAnsweredThoughTheJobHasExpiredOnSomeCoordinatorsOnly) {
+  options.max_finished = 1;
+  form();
+  const JobId old = start(others[0], {});
+  cluster->run_for(3s);
+  for (const NodeId node : {others[0], coordinators[0]})
+    cluster->network().slow(node, coordinators[2], 500ms);
+  start(others[0], {});
+  int unanswered = 0;
+  for (int i = 0; i < 30; ++i, ++unanswered, cluster->run_for(100ms))
+    at(others[1], [&](Office& office) { office.ledger.await_end(old, [&](const auto&) { --unanswered; }); });
+  EXPECT_EQ(unanswered, 0);
+  EXPECT_FALSE(get(others[1], old));
+}
+
 TEST_F(LedgerTest, OnlyAJobWhoseClientIsLostAndDoesNotComeBackIsAbandoned) {
   form();
   const JobId lost = start(others[0], {.leader_lives = 1h});

@@ -39,17 +39,15 @@ void Inquirer::on_reply(NodeId from, const Reply& reply) {
   const auto found = open_.find(reply.ticket);
   if (found == open_.end()) return;
   Inquiry& inquiry = found->second;
-  if (reply.page.records.empty() && inquiry.question.kind != Question::Kind::list) {
-    if (context_.is_everyone(inquiry.denied.set(number_of(from))))
-      finish(reply.ticket, fail(Error::no_such_process));
-    return;
-  }
+  const bool is_list = inquiry.question.kind == Question::Kind::list;
+  (is_list || !reply.page.records.empty() ? inquiry.answered : inquiry.denied).set(number_of(from));
   for (const JobRecord& record : reply.page.records)
     inquiry.records.try_emplace(record.id, JobRecord{.id = record.id}).first->second.merge(record);
   if (const auto next = reply.page.next) inquiry.next = std::min(*next, inquiry.next.value_or(*next));
-  inquiry.answered.set(number_of(from));
-  const bool is_list = inquiry.question.kind == Question::Kind::list;
-  if (!(is_list ? context_.is_everyone(inquiry.answered) : context_.is_majority(inquiry.answered))) return;
+  // Each coordinator expires records by itself, so a job may be known to a minority for good.
+  const bool all_spoke = context_.is_everyone(inquiry.answered | inquiry.denied);
+  if (!all_spoke && (is_list || !context_.is_majority(inquiry.answered))) return;
+  if (inquiry.answered.none()) return finish(reply.ticket, fail(Error::no_such_process));
 
   JobPage page{.next = inquiry.next};
   for (auto& [job, record] : inquiry.records) {
