@@ -63,9 +63,11 @@ void Clients::kill(NodeId via, const Kill& request, Duration patience, Done done
   ++kills_in_progress_;
   KillCall& call = testbed_.model().kills.begin(nullptr, request);
   if (via == no_node) via = cluster_.any_node();
-  try_kill(via,
-           std::make_shared<KillInProgress>(KillInProgress{id, call, call.request, via, std::move(done)}),
-           patience);
+  const auto kill =
+      std::make_shared<KillInProgress>(KillInProgress{id, call, call.request, via, std::move(done)});
+  if (!request.target.id.is_bare())
+    kill->request.begun_in = cluster_.view().number;  // As if it had just asked.
+  try_kill(via, kill, patience);
 }
 
 void Clients::try_kill(NodeId via, const std::shared_ptr<KillInProgress>& kill, Duration patience) {
@@ -83,10 +85,11 @@ void Clients::attempt_kill(NodeId via, const std::shared_ptr<KillInProgress>& ki
   attempt(via, "a kill", [=, this](Node& node, const auto& answered) {
     const Kill& request = kill->request;
     if (request.target.id.is_bare() && request.info.signal != 0) {
-      return node.kernel().resolve(request.target, [=, this](Pid owner) {
+      return node.kernel().resolve(request.target, [=, this](Pid owner, ViewNumber view) {
         answered();
         if (!kill->request.target.id.is_bare()) return;
         kill->request.target.id = owner;
+        kill->request.begun_in = view;
         cluster_.after(0ms, [=, this] { attempt_kill(kill->first_via, kill); });
       });
     }

@@ -23,7 +23,10 @@ struct ListProcesses {
 // The whole ID of whoever has this number now, or else one that matches nobody.
 struct Resolve {
   static constexpr std::string_view name = "resolve";
-  using Reply = Pid;
+  struct Reply {
+    Pid owner;
+    ViewNumber view = 0;
+  };
   Scope scope;
 };
 
@@ -34,6 +37,7 @@ struct SendSignal {
   RequestId id;
   Scope target;
   std::uint8_t signal = 0;
+  ViewNumber begun_in = 0;  // As `Resolve` gave it.
 };
 
 struct Migrate {

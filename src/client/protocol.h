@@ -14,7 +14,7 @@
 namespace vproc::client {
 
 // Rises when an existing message changes. A new request needs no new version.
-inline constexpr std::uint32_t protocol_version = 2;
+inline constexpr std::uint32_t protocol_version = 3;
 
 inline constexpr std::size_t longest_request = 8 << 20;  // Bytes. Answers may be longer.
 

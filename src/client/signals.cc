@@ -5,12 +5,13 @@ namespace vproc::client {
 void send_signal(Client& cluster, SendSignal request, Client::OnAnswer<SendSignal> on_answer) {
   if (!request.target.id.is_bare() || request.signal == 0)
     return void(cluster.start(request, std::move(on_answer)));
-  cluster.start(Resolve{request.target},
-                [&cluster, request, on_answer = std::move(on_answer)](const Answer<Pid>& owner) mutable {
-                  if (!owner) return on_answer(tl::unexpected(owner.error()));
-                  request.target.id = *owner;
-                  cluster.start(request, std::move(on_answer));
-                });
+  cluster.start(Resolve{request.target}, [&cluster, request, on_answer = std::move(on_answer)](
+                                             const Answer<Resolve::Reply>& found) mutable {
+    if (!found) return on_answer(tl::unexpected(found.error()));
+    request.target.id = found->owner;
+    request.begun_in = found->view;
+    cluster.start(request, std::move(on_answer));
+  });
 }
 
 }  // namespace vproc::client

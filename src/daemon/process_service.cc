@@ -32,7 +32,7 @@ void list(Kernel& kernel, const ListProcesses& request, const ClientCall<ListPro
 
 void resolve(Kernel& kernel, const Resolve& request, const ClientCall<Resolve>& call) {
   if (request.scope.kind >= Scope::Kind::cluster) return call.fail(Error::invalid);
-  kernel.resolve(request.scope, [call](Pid owner) { call.reply(owner); });
+  kernel.resolve(request.scope, [call](Pid owner, ViewNumber view) { call.reply({owner, view}); });
 }
 
 void kill(Kernel& kernel, const Caller& caller, const SendSignal& request,
@@ -41,7 +41,9 @@ void kill(Kernel& kernel, const Caller& caller, const SendSignal& request,
       request.id.sequence == 0) {
     return call.fail(Error::invalid);
   }
-  kernel.kill(owned_by(caller, request.id), {request.target, {.signal = request.signal, .uid = caller.uid}},
+  const SignalInfo info{.signal = request.signal, .uid = caller.uid};
+  kernel.kill(owned_by(caller, request.id),
+              {.target = request.target, .info = info, .begun_in = request.begun_in},
               [call](Result<> result) { result ? call.reply() : call.fail(result.error()); });
 }
 

@@ -70,8 +70,9 @@ void Kernel::await_job_end(JobId job, bool leader_gone, std::function<void()> do
   core_->job_ends.await(job, leader_gone, std::move(done));
 }
 
-void Kernel::resolve(Scope scope, std::function<void(Pid)> done) {
-  core_->resolver.resolve(scope, std::move(done));
+void Kernel::resolve(Scope scope, std::function<void(Pid, ViewNumber)> done) {
+  core_->resolver.resolve(
+      scope, [this, done = std::move(done)](Pid owner) { done(owner, core_->roster.view().number); });
 }
 
 void Kernel::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {

@@ -89,8 +89,8 @@ class Kernel {
   void await_job_end(JobId job, bool leader_gone, std::function<void()> done);
 
   // The ID of whoever has this number now, or else one that matches nobody. A caller that may repeat a kill
-  // must ask this first, so that all its attempts mean the same target.
-  void resolve(Scope scope, std::function<void(Pid)> done);
+  // must ask this first, so that all its attempts mean the same target. The view is for Kill::begun_in.
+  void resolve(Scope scope, std::function<void(Pid, ViewNumber)> done);
   // Sees the call through: it waits for a silent node's verdict, and reachable members get the signal
   // meanwhile. So it never fails retryably; a caller that stops waiting does not know the outcome.
   void kill(RequestId id, const Kill& request, std::function<void(Result<>)> done);

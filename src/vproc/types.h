@@ -63,6 +63,8 @@ struct Kill {
   // As a terminal sends it to a job: stopped members are continued, and one that ignores the signal only
   // because it is in the background gets SIGTERM instead.
   bool interrupt = false;
+  ViewNumber begun_in =
+      0;  // A view from the start of the call, the same in all its attempts. 0 for this one.
 };
 
 struct ForkOptions {

@@ -60,7 +60,7 @@ move::Parcel Departures::pack(const Resident& process, move::Commit& commit) con
   move::Parcel parcel{pv, parent_is_here ? core_.roster.here() : core_.parents.node_of(pv.parent.pid),
                       process.pproc->kind()};
   const auto carry_marks = [&](const Presence* presence) {
-    if (presence->marks.size() != 0) commit.marks.try_emplace(presence->scope, presence->marks);
+    if (!presence->marks.empty()) commit.marks.try_emplace(presence->scope, presence->marks);
   };
   commit.jobs.try_emplace(pv.job, process.job());
   std::ranges::for_each(process.presence, carry_marks);

@@ -90,7 +90,9 @@ void Moves::on(const move::Verdict& verdict) {
   if (verdict.refusal) return abandon(*process, {Error::refused, *verdict.refusal});
   const Move::Stage stage = moves_.at(process->pv.pid).stage;
   if (stage == Move::Stage::asking) return consent(process->pv.pid, verdict.attempt);
-  if (stage == Move::Stage::preparing) process->is_pinned() ? postpone(*process) : commit(*process);
+  if (stage != Move::Stage::preparing) return;
+  // A child may have changed group since the move began.
+  process->is_pinned() || unconfirmed_origins(*process).any() ? postpone(*process) : commit(*process);
 }
 
 void Moves::commit(Resident& process) {

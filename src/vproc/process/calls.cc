@@ -127,10 +127,11 @@ void Calls::run(Resident& caller) {
   std::visit(
       Overloaded{
           [&](const Call::Signal& kill) {
-            const auto& [target, info, interrupt] = kill.request;
-            core_.signals.kill(
-                id, {target, as_sent(caller, target, info), interrupt},
-                [done](Result<> result) { done({result ? std::nullopt : std::optional(result.error())}); });
+            Kill request = kill.request;
+            request.info = as_sent(caller, request.target, request.info);
+            core_.signals.kill(id, request, [done](Result<> result) {
+              done({result ? std::nullopt : std::optional(result.error())});
+            });
           },
           [&](const Call::SignalEach& kill) { signal_each(caller, id, kill, done); },
           [&](const Call::SetGroup& change) {

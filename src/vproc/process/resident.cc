@@ -102,7 +102,8 @@ void Resident::raise(const SignalInfo& info) { core.signals.raise(*this, info); 
 void Resident::kill(Scope target, int signal, std::optional<std::uint64_t> value) {
   if (signal != 0 && !is_signal(signal)) return core.calls.finish(*this, {Error::invalid});
   const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, job().uid, std::nullopt, value};
-  core.calls.start(*this, {Call::Signal{{target, info}}});
+  core.calls.start(*this,
+                   {Call::Signal{{.target = target, .info = info, .begun_in = core.roster.view().number}}});
 }
 
 void Resident::kill_each(std::vector<std::uint32_t> pids, int signal) {

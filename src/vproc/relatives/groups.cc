@@ -179,12 +179,23 @@ void Groups::enter(Resident& process, Change& change) {
   pv.pgid = group_led_by(change.group->scope.id);
   if (change.session != nullptr) pv.sid = session_led_by(pv.pid);
   change.group->session = pv.sid;
+  change.group->marks.merge_calls(left.group->marks);  // It may come back to a group, and a call be repeated.
   core_.residents.transfer(process, Resident::in_group, *change.group);
   if (change.session != nullptr) core_.residents.transfer(process, Resident::in_session, *change.session);
   core_.orphaned_groups.update_claims(process);
   core_.orphaned_groups.follow_up(process, told);
   core_.children.tell_kin(process, told);
-  core_.parents.report(process, told);
+  unreported_[++last_ticket_] = pv.pgid;
+  core_.parents.report(process, [this, ticket = last_ticket_, told] {
+    unreported_.erase(ticket);
+    core_.echoes.on_landing();
+    told();
+  });
+}
+
+bool Groups::in_flight(Scope scope, std::uint64_t up_to_ticket) const {
+  return std::any_of(unreported_.begin(), unreported_.upper_bound(up_to_ticket),
+                     [&](const auto& entry) { return Scope::of(entry.second) == scope; });
 }
 
 void Groups::end(const Change& change, std::optional<Error> error) {

@@ -20,7 +20,12 @@ class Groups {
   // The parent's node does it all, since the zombie is only an entry in its table.
   void set_zombies_group(Resident& parent, Pid zombie, std::uint32_t pgid, std::uint64_t call,
                          Calls::Finisher done);
-  std::size_t size() const { return waiting_.size() + awaiting_empty_.size(); }
+
+  // Whether a newcomer's parent has yet to take its place in the group's node set. It may fork into the group
+  // with the marks that it was sent, so no signal that those lack may end before then.
+  std::uint64_t last_ticket() const { return last_ticket_; }
+  bool in_flight(Scope scope, std::uint64_t up_to_ticket) const;
+  std::size_t size() const { return waiting_.size() + awaiting_empty_.size() + unreported_.size(); }
 
  private:
   // One call under way. The process may die at any step, so each step looks it up again.
@@ -49,6 +54,8 @@ class Groups {
   // A process's own call, behind its parent's.
   absl::btree_map<Pid, std::function<void(Resident&)>> waiting_;
   std::vector<Change> awaiting_empty_;
+  absl::btree_map<std::uint64_t, Pgid> unreported_;
+  std::uint64_t last_ticket_ = 0;
   Timer retry_;
 };
 

@@ -37,7 +37,7 @@ Signals::Signals(Core& core)
       }) {}
 
 void Signals::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
-  const auto& [target, info, interrupt] = request;
+  const auto& [target, info, interrupt, begun_in] = request;
   if (info.signal > max_signal || target.kind >= Scope::Kind::cluster) return done(fail(Error::invalid));
   if (target == Scope::of(init_pid)) {  // As on Linux, init has no default actions.
     return done(info.uid == root_uid ? Result<>() : fail(Error::not_permitted));

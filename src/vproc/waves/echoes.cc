@@ -28,7 +28,8 @@ Echoes::Echoes(Core& core)
   core.post.on<Visit>([this](Incarnation from, const Visit& visit) {
     if (visit.view != core_.roster.view().number) return;
     if (!visit.relay_to.empty()) return relay(from, visit);
-    const Waiting waiting{from, visit, core_.departures.last_ticket(), core_.exits.last_ticket()};
+    const Waiting waiting{from, visit, core_.departures.last_ticket(), core_.exits.last_ticket(),
+                          core_.groups.last_ticket()};
     if (try_answer(waiting)) return;
     RARE("wave waits for what is in flight");
     waiting_.push_back(waiting);
@@ -88,10 +89,11 @@ void Echoes::relay(Incarnation asker, const Visit& visit) {
 }
 
 bool Echoes::try_answer(const Waiting& waiting) {
-  const auto& [asker, visit, last_departure, last_exit] = waiting;
+  const auto& [asker, visit, last_departure, last_exit, last_join] = waiting;
   const bool flush = visit.round == Round::flush;
   if (visit.round != Round::collect && core_.departures.in_flight(visit.scope, flush, last_departure))
     return false;
+  if (visit.round == Round::deliver && core_.groups.in_flight(visit.scope, last_join)) return false;
   if (flush && core_.exits.in_flight(visit.scope, last_exit)) return false;
   if (visit.round != Round::deliver && core_.children.has_doubts()) return false;
   if (visit.round == Round::linger && core_.stops.has_changes(visit.scope)) return false;

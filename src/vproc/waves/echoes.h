@@ -60,7 +60,7 @@ class Echoes {
   struct Waiting {
     Incarnation asker;
     Visit visit;
-    std::uint64_t last_departure, last_exit;
+    std::uint64_t last_departure, last_exit, last_join;
   };
 
   Echo& open(Visit visit, const NodeSet& targets, Progress progress);

@@ -21,8 +21,17 @@ class Marks {
     const auto mark = std::ranges::lower_bound(marks_, id.caller, {}, &Mark::caller);
     return mark != marks_.end() && mark->caller == id.caller && mark->sequence >= id.sequence;
   }
+  bool covers(RequestId id, ViewNumber begun_in) const { return begun_in < founded_in_ || covers(id); }
+  // The group was empty at some time in this view, once that had settled. So no member has been one
+  // throughout a call that began earlier, of which a new tracker may know nothing.
+  void found_in(ViewNumber view) { founded_in_ = std::max(founded_in_, view); }
   void add(RequestId id) { put({id.caller, id.sequence, lifetime}); }
   void merge(const Marks& other) {
+    found_in(other.founded_in_);
+    merge_calls(other);
+  }
+  // All that holds for another group too.
+  void merge_calls(const Marks& other) {
     for (const Mark& mark : other.marks_) {
       if (!covers({mark.caller, mark.sequence})) put(mark);
     }
@@ -32,10 +41,11 @@ class Marks {
     std::erase_if(marks_, [](const Mark& mark) { return mark.ticks_left == 0; });
   }
   std::size_t size() const { return marks_.size(); }
+  bool empty() const { return marks_.empty() && founded_in_ == 0; }
 
-  void write(Writer& out) const { out(marks_); }
+  void write(Writer& out) const { out(marks_, founded_in_); }
   void read(Reader& in) {
-    in(marks_);
+    in(marks_, founded_in_);
     if (!std::ranges::is_sorted(marks_, {}, &Mark::caller)) in.reject();
   }
 
@@ -56,6 +66,7 @@ class Marks {
   }
 
   std::vector<Mark> marks_;  // In order of caller.
+  ViewNumber founded_in_ = 0;
 };
 
 }  // namespace vproc

@@ -69,13 +69,18 @@ void Sweeps::signal(RequestId id, const Kill& request, std::function<void(Result
     RARE("repeated wave is answered from memory");
     return done(result_of(*outcome));
   }
-  start({id, request.target, purpose, request.info, request.interrupt},
+  start({id, request.target, purpose, request.info, request.interrupt, request.begun_in},
         [done = std::move(done)](Sweep& sweep) { done(result_of(sweep.findings.outcome)); });
 }
 
 void Sweeps::probe_group(Pgid group, std::function<void(Pgid, const Findings&)> done) {
-  start({{}, Scope::of(group), Wave::Purpose::join},
-        [done = std::move(done)](Sweep& sweep) { done(group_led_by(sweep.wave.scope.id), sweep.findings); });
+  start({{}, Scope::of(group), Wave::Purpose::join}, [this, done = std::move(done)](Sweep& sweep) {
+    Findings& findings = sweep.findings;
+    // We ignore a wave that we know to be over, so the tracker cannot have told us of it as an active one.
+    findings.marks.merge(core_.waves.retired_signals());
+    if (!findings.outcome.reached) findings.marks.found_in(sweep.wave.view);
+    done(group_led_by(sweep.wave.scope.id), findings);
+  });
 }
 
 void Sweeps::seek_anchor(Pgid group, std::function<void(const Findings&)> done) {
@@ -118,6 +123,7 @@ Sweeps::Key Sweeps::start(const Wave& wave, std::function<void(Sweep&)> done) {
   Sweep& sweep =
       sweeps_.try_emplace(key, core_.timers, [this, key] { flood(key, sweeps_.at(key)); }).first->second;
   sweep.wave = wave;
+  if (wave.begun_in == 0) sweep.wave.begun_in = core_.roster.view().number;
   sweep.done = std::move(done);
   if (const Presence* known = core_.presences.find_populated(wave.scope)) sweep.wave.scope = known->scope;
   restart(key, sweep);

@@ -16,6 +16,7 @@ struct Wave {
   Purpose purpose = Purpose::signal;
   SignalInfo info;
   bool interrupt = false;
+  ViewNumber begun_in = 0;  // See Kill.
   ViewNumber view = 0;
   bool then_continue = false;  // SIGCONT follows, in the same step, so that no failure can part the two.
 };

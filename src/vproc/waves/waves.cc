@@ -105,7 +105,7 @@ void Waves::apply(Active& active) {
       wave.purpose == Wave::Purpose::anchor && core_.claims.holds({wave.scope.id, Role::anchor});
   if (presence->members() != 0) note_member(active, *presence->job);
   if (wave.purpose == Wave::Purpose::probe || wave.purpose == Wave::Purpose::join) return;
-  const bool had = presence->marks.covers(wave.id);
+  const bool had = presence->marks.covers(wave.id, wave.begun_in);
   if (wave.purpose == Wave::Purpose::signal) presence->marks.add(wave.id);
   // A full queue may refuse only where the sender will hear of it: on a node that is in the node set and has
   // yet to answer. A member that the wave meets anywhere else takes one signal too many.
@@ -170,7 +170,7 @@ void Waves::on_arrival(Resident& process, const std::function<const Marks&(Scope
     if (active.wave.purpose == Wave::Purpose::list) {
       list(active, process);
     } else if (process.is_in(active.wave.scope)) {
-      const bool covered = had(active.wave.scope).covers(active.wave.id);
+      const bool covered = had(active.wave.scope).covers(active.wave.id, active.wave.begun_in);
       if (!covered) RARE("wave reaches a member on arrival");
       reach(active, process, covered, false);
     }
