@@ -7,7 +7,7 @@
 namespace vproc::sim {
 namespace {
 
-void check_row(World& world, const Scope& scope, Stamp call, const ProcessRow& row) {
+void check_row(World& world, const Scope& scope, Stamp call, const ProcessRow& row, ViewNumber view) {
   Process& process = world.at(row.pid);
   const auto right = [&](bool holds, const char* field) {
     PROMISE(world, holds, "Listing of {}: wrong {} for {}", name_of(scope), field, name_of(row.pid));
@@ -17,7 +17,7 @@ void check_row(World& world, const Scope& scope, Stamp call, const ProcessRow& r
   right(world.maybe_member(process, Scope::of(Pgid{row.pgid, 0}), call), "group");
   right(world.maybe_member(process, Scope::of(Sid{row.sid, 0}), call), "session");
   if (row.ppid != init_pid.number) {
-    right(process.may_be_child_of(row.ppid, call), "parent");
+    right(process.may_be_child_of(row.ppid, call, view), "parent");
   } else if (process.parent != nullptr) {
     world.expect_dead(*process.parent, "Exits: its child was listed under init");
   }
@@ -31,7 +31,8 @@ void check_row(World& world, const Scope& scope, Stamp call, const ProcessRow& r
 
 }  // namespace
 
-void check_listing(World& world, const Scope& scope, Stamp call, const Result<Listing>& answer) {
+void check_listing(World& world, const Scope& scope, Stamp call, ViewNumber view,
+                   const Result<Listing>& answer) {
   if (!answer) {
     PROMISE(world, is_retryable(answer.error()) && !world.is_calm(), "Listing of {} failed: {}",
             name_of(scope), describe(answer.error()));
@@ -41,7 +42,7 @@ void check_listing(World& world, const Scope& scope, Stamp call, const Result<Li
   for (const ProcessRow& row : answer->rows) {
     const bool first = listed.insert(row.pid).second;
     PROMISE(world, first, "Listing of {}: {} is there twice", name_of(scope), name_of(row.pid));
-    check_row(world, scope, call, row);
+    check_row(world, scope, call, row, answer->gaps.empty() ? view : 0);
   }
   PROMISE(world, answer->gaps.empty() || !world.is_calm(), "Listing of {}: gaps without a fault",
           name_of(scope));

@@ -5,7 +5,9 @@
 
 namespace vproc::sim {
 
-void check_listing(World& world, const Scope& scope, Stamp call, const Result<Listing>& answer);
+// `view` is that of the node that was asked, as the call began.
+void check_listing(World& world, const Scope& scope, Stamp call, ViewNumber view,
+                   const Result<Listing>& answer);
 // For a listing taken while all was quiet, which must match the model in every field.
 void check_exact_listing(World& world, const Listing& listing);
 

@@ -113,8 +113,14 @@ void Lives::check_attributes(Process& process, const Vproc& self) {
   for (const int signal : {SIGHUP, SIGINT, SIGUSR1, SIGUSR2, SIGTERM, SIGCHLD}) {
     same(self.disposition(signal) == process.inbox.disposition(signal), "disposition");
   }
-  if (self.ppid() != init_pid) {
-    same(process.may_be_child_of(self.ppid().number, now), "parent");
+  const ViewNumber view = world_.cluster().node(self.node())->roster().view().number;
+  check_parent(process, self.ppid().number, now, self.is_sure_of_ppid() ? view : 0);
+}
+
+void Lives::check_parent(Process& process, std::uint32_t ppid, Stamp from, ViewNumber view) {
+  if (ppid != init_pid.number) {
+    PROMISE(world_, process.may_be_child_of(ppid, from, view), "{} has the wrong parent",
+            name_of(process.pid));
   } else if (process.parent != nullptr) {
     world_.expect_dead(*process.parent, "Exits: its child was given to init");
   }

@@ -17,6 +17,7 @@ class Lives {
 
   // Its host was called on `at`: the process is there, and must have kept all its attributes.
   void see(Process& process, const Vproc& self, Incarnation at);
+  void check_parent(Process& process, std::uint32_t ppid, Stamp from, ViewNumber view);
   void run(Process& process, std::uint64_t steps_in_image);
   void stop(Process& process);
   void set_disposition(Process& process, int signal, Disposition disposition);

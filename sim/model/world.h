@@ -62,6 +62,7 @@ struct Process {
   Stamp finished = never;          // When its host had finished, or it was known to be lost.
   std::optional<Status> reported;  // The first final status that anyone was told.
   Stamp reported_at = never;
+  ViewNumber lost_in = 0;  // The view in which its parent was told of its node's failure.
   bool sigchld_sent = false;
   Stamp listed = never;          // Since when the ledger must know the job that it leads.
   Stamp gone = never;            // When it was surely no longer even a zombie.
@@ -71,12 +72,11 @@ struct Process {
     return inbox.stopped() == Inbox::Stopped::yes ||
            (inbox.stopped() == Inbox::Stopped::maybe && host_stopped);
   }
-  // At some time since `from`. A node failure is reported at its verdict, and a job's leader to the ledger,
-  // before the children have heard.
-  bool may_be_child_of(std::uint32_t number, Stamp from) const {
+  // At some time since `from`, for an observer that knows of the failures up to `view`. A job's leader is
+  // reported to the ledger before its children have heard.
+  bool may_be_child_of(std::uint32_t number, Stamp from, ViewNumber view) const {
     return parent != nullptr && parent->pid.number == number &&
-           (parent->reported_at > from || parent->reported == Status::node_failure() ||
-            parent->parent == nullptr);
+           (parent->reported_at > from || parent->lost_in > view || parent->parent == nullptr);
   }
   // Its parent has ignored SIGCHLD at some time since it ended, so it may have left no zombie.
   bool may_be_discarded() const {

@@ -59,6 +59,7 @@ std::string describe(const Action& action) {
                         },
                         [](const Inspect& inspect) { return "getpgid " + name_or_self(inspect.pid); },
                         [](const AskIfOrphaned&) -> Text { return "ask if orphaned"; },
+                        [](const GetPpid&) -> Text { return "getppid"; },
                     },
                     action);
 }

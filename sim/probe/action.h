@@ -50,12 +50,13 @@ struct Inspect {
   std::uint32_t pid = 0;
 };
 struct AskIfOrphaned {};
+struct GetPpid {};
 
 }  // namespace act
 
-using Action =
-    std::variant<act::Idle, act::Sleep, act::Fork, act::Exec, act::Exit, act::Wait, act::Signal, act::Handle,
-                 act::Block, act::SetGroup, act::NewSession, act::Move, act::Inspect, act::AskIfOrphaned>;
+using Action = std::variant<act::Idle, act::Sleep, act::Fork, act::Exec, act::Exit, act::Wait, act::Signal,
+                            act::Handle, act::Block, act::SetGroup, act::NewSession, act::Move, act::Inspect,
+                            act::AskIfOrphaned, act::GetPpid>;
 
 struct Outcome {
   Vproc::CallResult call;

@@ -126,11 +126,12 @@ void Clients::list(NodeId via, Scope scope, bool partial, std::function<void(con
   attempt(via, "a listing", [=, this](Node& node, const auto& answered) {
     cluster_.trace("n{} client: list {}", number_of(node.roster().here()), name_of(scope));
     const Stamp call = testbed_.world().tick();
+    const ViewNumber view = node.roster().view().number;
     node.kernel().list(scope, 5s, partial, [=, this](const Result<Listing>& answer) {
       answered();
       cluster_.trace("client: list {} = {}", name_of(scope), describe(error_of(answer)));
       PROMISE(testbed_.world(), partial || !answer || answer->gaps.empty(), "a full listing has gaps");
-      check_listing(testbed_.world(), scope, call, answer);
+      check_listing(testbed_.world(), scope, call, view, answer);
       if (done) done(answer);
     });
   });

@@ -123,6 +123,11 @@ void Probe::start(Process& process, const Action& action) {
                    image_.call = model().world.tick();
                    self_->inspect(inspect.pid);
                  },
+                 [&](const act::GetPpid&) {
+                   image_.call = model().world.tick();
+                   image_.view = node_.roster().view().number;
+                   self_->ask_for_ppid();
+                 },
                  [&](const act::AskIfOrphaned&) {
                    image_.call = model().world.tick();
                    self_->ask_if_orphaned();
@@ -204,21 +209,23 @@ std::optional<Outcome> Probe::take_result(Process& process, const Action& action
   const std::optional<Error> error = result->error;
   const std::uint64_t call = image_.call;
   Model& checks = model();
-  std::visit(Overloaded{
-                 [&](const act::Signal&) {
-                   checks.end_kill(checks.kills.at(call), error ? fail(*error) : Result<>());
-                 },
-                 [&](const act::SetGroup&) {
-                   checks.groups.end_setpgid(process, call, error);
-                   checks.orphanings.note_debts(process.job);
-                 },
-                 [&](const act::NewSession&) { checks.groups.end_setsid(process, call, error); },
-                 [&](const act::Move&) { checks.moves.end(checks.moves.at(call), error); },
-                 [&](const act::Inspect& inspect) { checks.groups.end_inspect(inspect.pid, call, *result); },
-                 [&](const act::AskIfOrphaned&) { checks.orphanings.end_ask(process, call, *result); },
-                 [](const auto&) {},
-             },
-             action);
+  std::visit(
+      Overloaded{
+          [&](const act::Signal&) {
+            checks.end_kill(checks.kills.at(call), error ? fail(*error) : Result<>());
+          },
+          [&](const act::SetGroup&) {
+            checks.groups.end_setpgid(process, call, error);
+            checks.orphanings.note_debts(process.job);
+          },
+          [&](const act::NewSession&) { checks.groups.end_setsid(process, call, error); },
+          [&](const act::Move&) { checks.moves.end(checks.moves.at(call), error); },
+          [&](const act::Inspect& inspect) { checks.groups.end_inspect(inspect.pid, call, *result); },
+          [&](const act::GetPpid&) { checks.lives.check_parent(process, result->ppid, call, image_.view); },
+          [&](const act::AskIfOrphaned&) { checks.orphanings.end_ask(process, call, *result); },
+          [](const auto&) {},
+      },
+      action);
   return Outcome{.call = *result};
 }
 

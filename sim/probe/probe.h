@@ -12,6 +12,7 @@ class Probe final : public Pproc {
     std::uint64_t steps = 0;
     std::optional<Action> action;  // Under way.
     std::uint64_t call = 0;        // The model's name for that action.
+    ViewNumber view = 0;           // As that call began.
   };
 
   Probe(Testbed& testbed, Node& node, Image image);

@@ -34,7 +34,8 @@ std::shared_ptr<void> Testbed::equip(Node& node) {
   hooks.moved = [=, this](const Vproc& self, NodeId) {
     model_.lives.see(world().at(self.pid()), self, here);
   };
-  hooks.lost = [this](Pid pid, JobId, NodeId) {
+  hooks.lost = [this, &node](Pid pid, JobId, NodeId) {
+    world().at(pid).lost_in = node.roster().view().number;
     cluster_.trace("{} is reported lost", name_of(pid));
     model_.lives.report(world().at(pid), Status::node_failure());
   };

@@ -128,6 +128,7 @@ Action Cast::take_deed(Role& role, Words& words) {
   if (words.skip("unblock")) return act::Block{};
   if (words.skip("setsid")) return act::NewSession{};
   if (words.skip("orphaned")) return act::AskIfOrphaned{};
+  if (words.skip("getppid")) return act::GetPpid{};
   if (words.skip("getpgid")) return act::Inspect{take_process(words).pid.number};
   if (words.skip("setpgid"))
     return act::SetGroup{take_process(words).pid.number, take_process(words).pid.number};

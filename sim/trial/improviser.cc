@@ -187,7 +187,8 @@ Action Improviser::move(const Process& process) {
 
 Action Improviser::inquire(const Process& process) {
   if (random().percent(40)) return act::AskIfOrphaned{};
-  return act::Inspect{anyone(&process).pid.number};
+  const Process& whom = anyone(&process);
+  return &whom == &process ? Action(act::GetPpid{}) : act::Inspect{whom.pid.number};
 }
 
 void Improviser::call_from_outside() {

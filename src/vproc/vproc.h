@@ -15,6 +15,8 @@ class Vproc {
  public:
   virtual Pid pid() const = 0;
   virtual Pid ppid() const = 0;
+  // After a node failure `ppid` may be out of date for a while. Then `ask_for_ppid` has the truth.
+  virtual bool is_sure_of_ppid() const = 0;
   virtual Pgid pgid() const = 0;
   virtual Sid sid() const = 0;
   virtual const Job& job() const = 0;
@@ -68,10 +70,12 @@ class Vproc {
   virtual void migrate(std::uint32_t pid, NodeId to) = 0;  // 0 is the caller.
   virtual void inspect(std::uint32_t pid) = 0;             // getpgid and getsid of another process.
   virtual void ask_if_orphaned() = 0;                      // About the caller's group.
+  virtual void ask_for_ppid() = 0;
   struct CallResult {
     std::optional<Error> error;
     std::string reason;                       // migrate
     std::uint32_t pgid = 0, sid = 0;          // inspect
+    std::uint32_t ppid = 0;                   // ask_for_ppid
     bool orphaned = false;                    // ask_if_orphaned
     std::map<std::uint32_t, Error> failures;  // kill_each, by PID
   };

@@ -26,6 +26,12 @@ Task fail_out_of_reach(Syscall& call, int pid) {
   if (call.result() == 0) call.fail(EPERM);
 }
 
+Task parent_id(Syscall& call) {
+  Vproc::CallResult found{.ppid = call.self.ppid().number};
+  if (!call.self.is_sure_of_ppid()) co_await call.ask([&] { call.self.ask_for_ppid(); }, &found);
+  call.answer(found.ppid);
+}
+
 // The ID of a CPU clock is negative, and holds a PID or a thread's ID above three bits of kind.
 constexpr int clock_kind_bits = 3;
 constexpr int clock_of_user_time = 1, clock_of_descriptor = 3, clock_of_thread = 4;
@@ -48,7 +54,7 @@ Task run_on_cpu_clock(Syscall& call, const Thread& thread, std::uint32_t kind) {
 Task own_id(Syscall& call) {
   switch (call.number()) {
     case SYS_getpid: co_return call.answer(call.self.pid().number);
-    case SYS_getppid: co_return call.answer(call.self.ppid().number);
+    case SYS_getppid: co_return co_await parent_id(call);
     case SYS_getpgrp: co_return call.answer(call.self.pgid().number);
     default: co_return call.answer(call.thread.id);
   }

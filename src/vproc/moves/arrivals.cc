@@ -116,14 +116,14 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     std::unique_ptr<Resident> copy = copy_for(from, commit, parcel, images, holdings);
     if (holdings) unconfirmed.push_back(std::move(holdings));
     if (copy == nullptr) continue;  // No correct peer sends such a thing.
-    Resident& process = core_.residents.admit(std::move(copy), parcel.parent_node);
+    Resident& process = core_.residents.admit(std::move(copy), parcel.parent);
     unpack(process, parcel, commit);
     origins |= origins_to_confirm(process, from.node);
     if (!placement || process.pv.changes != 0) core_.parents.report(process);
     if (!placement) {
       core_.parents.announce(process);
       if (core_.hooks.moved) core_.hooks.moved(process, from.node);
-    } else if (commit.view != core_.roster.view().number) {
+    } else if (core_.parents.is_in_doubt(process.pv.parent.pid)) {
       RARE("child is placed across a view change");
       core_.parents.check_alive(process.pv.parent.pid);
     }

@@ -43,7 +43,6 @@ Departures::Departures(Core& core) : core_(core) {
 void Departures::send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,
                       std::function<void()> landed) {
   commit.ticket = ++last_ticket_;
-  commit.view = core_.roster.view().number;
   commit.parcels.reserve(processes.size());
   Departure& departure = departures_[commit.ticket] = {to, {}, std::move(landed)};
   for (Resident* process : processes) {
@@ -56,9 +55,7 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
 
 move::Parcel Departures::pack(const Resident& process, move::Commit& commit) const {
   const Pvproc& pv = process.pv;
-  const bool parent_is_here = core_.residents.find(pv.parent.pid) != nullptr;
-  move::Parcel parcel{pv, parent_is_here ? core_.roster.here() : core_.parents.node_of(pv.parent.pid),
-                      process.pproc->kind()};
+  move::Parcel parcel{pv, core_.parents.last_seen(pv.parent.pid), process.pproc->kind()};
   const auto carry_marks = [&](const Presence* presence) {
     if (!presence->marks.empty()) commit.marks.try_emplace(presence->scope, presence->marks);
   };

@@ -40,7 +40,7 @@ struct Abort {
 // A pvproc as it stood at the commit, with everything that it accepted while it was frozen.
 struct Parcel {
   Pvproc pv;
-  NodeId parent_node;
+  Sighting parent;
   HostKind host;
   std::optional<PvprocExtras> more;
   std::vector<SignalInfo> signals;
@@ -51,7 +51,6 @@ struct Parcel {
 struct Commit {
   static constexpr std::string_view name = "CommitMove";
   std::uint64_t ticket;
-  ViewNumber view;
   Attempt attempt;  // 0 for placement.
   absl::btree_map<JobId, Job> jobs;
   absl::btree_map<Scope, Marks> marks;  // Of every group, session and job that the parcels name.

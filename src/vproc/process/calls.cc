@@ -148,6 +148,11 @@ void Calls::run(Resident& caller) {
               row ? done({.pgid = row->pgid, .sid = row->sid}) : done({row.error()});
             });
           },
+          [&](const Call::AskForPpid&) {
+            core_.parents.check_alive(pv.parent.pid, [done, parent = pv.parent.pid](bool alive) {
+              done({.ppid = (alive ? parent : init_pid).number});
+            });
+          },
           [&](const Call::AskIfOrphaned&) {
             core_.orphaned_groups.ask(pv.pgid, [done](bool orphaned) { done({.orphaned = orphaned}); });
           },

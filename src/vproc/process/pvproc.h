@@ -17,6 +17,14 @@ struct Kin {
   std::uint32_t version = 0;
 };
 
+// A process was on this node, as a hint, and surely alive in this view.
+struct Sighting {
+  NodeId node = no_node;
+  ViewNumber view = 0;
+
+  void update(Sighting news) { *this = {news.node != no_node ? news.node : node, std::max(view, news.view)}; }
+};
+
 // Where a process may be. It tells its parent before it moves, so the parent always has both ends.
 struct Whereabouts {
   Incarnation at;
@@ -46,8 +54,9 @@ struct Call {
     Pid process;
   };
   struct AskIfOrphaned {};
+  struct AskForPpid {};
 
-  std::variant<Signal, SetGroup, Migrate, Inspect, AskIfOrphaned, SignalEach> what;
+  std::variant<Signal, SetGroup, Migrate, Inspect, AskIfOrphaned, SignalEach, AskForPpid> what;
   Incarnation runs_at;  // If that is not alive, the caller's node starts the call again.
 };
 

@@ -24,6 +24,8 @@ bool Resident::is_pinned() const {
          core.children.has_doubts(*this) || core.waves.may_have_refused(*this);
 }
 
+bool Resident::is_sure_of_ppid() const { return !core.parents.is_in_doubt(pv.parent.pid); }
+
 Pgid Resident::kin_group(std::uint32_t number) const {
   for (const Pgid group : {pv.pgid, group_led_by(pv.pid), pv.parent.pgid}) {
     if (group.number == number) return group;
@@ -134,6 +136,8 @@ void Resident::inspect(std::uint32_t pid) {
 }
 
 void Resident::ask_if_orphaned() { core.calls.start(*this, {Call::AskIfOrphaned{}}); }
+
+void Resident::ask_for_ppid() { core.calls.start(*this, {Call::AskForPpid{}}); }
 
 std::optional<Vproc::CallResult> Resident::take_result() {
   return more ? std::exchange(more->result, std::nullopt) : std::nullopt;

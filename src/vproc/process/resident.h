@@ -25,6 +25,7 @@ class Resident final : public Vproc, public Runnable {
 
   Pid pid() const override { return pv.pid; }
   Pid ppid() const override { return pv.parent.pid; }
+  bool is_sure_of_ppid() const override;
   Pgid pgid() const override { return pv.pgid; }
   Sid sid() const override { return pv.sid; }
   const Job& job() const override { return *shared_job; }
@@ -56,6 +57,7 @@ class Resident final : public Vproc, public Runnable {
   void migrate(std::uint32_t pid, NodeId to) override;
   void inspect(std::uint32_t pid) override;
   void ask_if_orphaned() override;
+  void ask_for_ppid() override;
   std::optional<CallResult> take_result() override;
 
   PvprocExtras& extras();

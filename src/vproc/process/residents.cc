@@ -16,13 +16,14 @@ Resident* Residents::find(Pid pid) const {
 }
 
 Resident& Residents::start(const Pvproc& pv, std::shared_ptr<const Job> job, std::unique_ptr<Pproc> pproc) {
-  Resident& process = admit(std::make_unique<Resident>(core_, pv, std::move(job)), core_.roster.here());
+  Resident& process = admit(std::make_unique<Resident>(core_, pv, std::move(job)),
+                            {core_.roster.here(), core_.roster.view().number});
   process.pproc = std::move(pproc);
   process.pproc->bind(process);
   return process;
 }
 
-Resident& Residents::admit(std::unique_ptr<Resident> resident, NodeId parent_node) {
+Resident& Residents::admit(std::unique_ptr<Resident> resident, Sighting parent) {
   Resident& process = *resident;
   const Pvproc& pv = process.pv;
   const bool fresh = table_.emplace(pv.pid.number, std::move(resident)).second;
@@ -33,7 +34,7 @@ Resident& Residents::admit(std::unique_ptr<Resident> resident, NodeId parent_nod
   process.presence = {&core_.presences.acquire(Scope::of(pv.pgid), job.job, pv.sid),
                       &core_.presences.acquire(Scope::of(pv.sid), job.job), &job};
   for (const auto circle : circles) enlist(process, circle);
-  core_.parents.link(pv.parent.pid, parent_node);
+  core_.parents.link(pv.parent.pid, parent);
   core_.orphaned_groups.update_claims(process);
   core_.job_sizes.changed(job);
   process.residency = Residency::settled;

@@ -15,7 +15,7 @@ class Residents {
   Resident* find(Pid pid) const;
   Resident& start(const Pvproc& pv, std::shared_ptr<const Job> job, std::unique_ptr<Pproc> pproc);
   // Makes it ours: claims it, and enters it in its group, session and job.
-  Resident& admit(std::unique_ptr<Resident> resident, NodeId parent_node);
+  Resident& admit(std::unique_ptr<Resident> resident, Sighting parent);
   // It is no longer a member here, but keeps its claims and presences until `let_go`.
   std::unique_ptr<Resident> withdraw(Resident& resident);
   void let_go(Resident& withdrawn, bool reaped = false);

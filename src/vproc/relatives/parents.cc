@@ -19,15 +19,15 @@ struct Parents::ParentMoved {
 
 Parents::Parents(Core& core) : core_(core), timer_(core.timers, [this] { check_some(); }) {
   core.post.on<ParentMoved>(
-      [this](Incarnation from, const ParentMoved& news) { saw(news.parent, from.node); });
+      [this](Incarnation from, const ParentMoved& news) { saw(news.parent, {from.node}); });
   core.roster.on_change([this](const ViewChange& change) { on(change); });
 }
 
-void Parents::link(Pid parent, NodeId node) {
+void Parents::link(Pid parent, Sighting seen) {
   if (parent == init_pid) return;
   Link& link = parents_[parent];
   ++link.children;
-  if (node != no_node) link.node = node;
+  link.seen.update(seen);
 }
 
 void Parents::unlink(Pid parent) {
@@ -35,13 +35,23 @@ void Parents::unlink(Pid parent) {
   if (link != parents_.end() && --link->second.children == 0) parents_.erase(link);
 }
 
-NodeId Parents::node_of(Pid parent) const {
+Sighting Parents::last_seen(Pid parent) const {
+  if (core_.residents.find(parent) != nullptr) return {core_.roster.here(), core_.roster.view().number};
   const auto link = parents_.find(parent);
-  return link == parents_.end() ? no_node : link->second.node;
+  return link == parents_.end() ? Sighting{} : link->second.seen;
 }
 
-void Parents::saw(Pid parent, NodeId node) {
-  if (const auto link = parents_.find(parent); link != parents_.end()) link->second.node = node;
+NodeId Parents::node_of(Pid parent) const {
+  const auto link = parents_.find(parent);
+  return link == parents_.end() ? no_node : link->second.seen.node;
+}
+
+bool Parents::is_in_doubt(Pid parent) const {
+  return parent != init_pid && last_seen(parent).view < last_loss_;
+}
+
+void Parents::saw(Pid parent, Sighting seen) {
+  if (const auto link = parents_.find(parent); link != parents_.end()) link->second.seen.update(seen);
 }
 
 request::Report Parents::describe(Resident& child) const {
@@ -61,14 +71,15 @@ request::Report Parents::describe(Resident& child) const {
 void Parents::report(Resident& child, std::function<void()> done) {
   const Pid parent = child.pv.parent.pid;
   if (parent == init_pid) return done ? done() : void();
-  core_.courier.send(
-      parent, describe(child),
-      [this, parent, pid = child.pv.pid, done = std::move(done)](const request::Answer& answer, NodeId from) {
-        const Kin* kin = std::get_if<Kin>(&answer.detail);
-        if (kin != nullptr) saw(parent, from);
-        if (Resident* process = core_.residents.find(pid)) learn(*process, kin != nullptr ? *kin : Kin{});
-        if (done) done();
-      });
+  core_.courier.send(parent, describe(child),
+                     [this, parent, pid = child.pv.pid, view = last_view_, done = std::move(done)](
+                         const request::Answer& answer, NodeId from) {
+                       const Kin* kin = std::get_if<Kin>(&answer.detail);
+                       if (kin != nullptr) saw(parent, {from, view});
+                       if (Resident* process = core_.residents.find(pid))
+                         learn(*process, kin != nullptr ? *kin : Kin{});
+                       if (done) done();
+                     });
 }
 
 void Parents::learn(Resident& child, const Kin& parent) {
@@ -94,23 +105,33 @@ void Parents::announce(const Resident& parent) {
   for (const NodeId node : nodes_in(set_of(nodes))) core_.post.send(node, ParentMoved{parent.pv.pid});
 }
 
-void Parents::check_alive(Pid parent) {
-  if (!parents_.contains(parent) || core_.residents.find(parent) != nullptr) return;
-  core_.courier.send(parent, request::AskKin{}, [this, parent](const request::Answer& answer, NodeId from) {
+void Parents::check_alive(Pid parent, std::function<void(bool)> done) {
+  if (parent == init_pid || core_.residents.find(parent) != nullptr) return done(parent != init_pid);
+  const auto heard = [this, parent, view = last_view_, done = std::move(done)](const request::Answer& answer,
+                                                                               NodeId from) {
     const Kin* kin = std::get_if<Kin>(&answer.detail);
-    if (kin != nullptr) saw(parent, from);
-    if (!parents_.contains(parent) || (kin != nullptr && kin->version == 0)) return;
-    if (kin == nullptr) RARE("children find that their parent is gone");
-    for (Resident* child : core_.residents.in_order()) {
-      if (child->pv.parent.pid == parent) learn(*child, kin != nullptr ? *kin : Kin{});
-    }
-  });
+    if (kin != nullptr) saw(parent, {from, view});
+    if (parents_.contains(parent) && (kin == nullptr || kin->version != 0))
+      tell_children(parent, kin != nullptr ? *kin : Kin{});
+    done(kin != nullptr);
+  };
+  core_.courier.send(parent, request::AskKin{}, heard);
+}
+
+void Parents::tell_children(Pid parent, const Kin& news) {
+  if (news.pid == init_pid) RARE("children find that their parent is gone");
+  for (Resident* child : core_.residents.in_order()) {
+    if (child->pv.parent.pid == parent) learn(*child, news);
+  }
 }
 
 // Parents last seen on a dead node are asked after at once. A hint can be stale, and a parent's last word to
 // its children may have died with its node, so all the others are asked too, but a few at a time.
 void Parents::on(const ViewChange& change) {
-  if (change.died.none()) return;
+  // A node may have come and gone in views that this one skipped.
+  const ViewNumber previous = std::exchange(last_view_, core_.roster.view().number);
+  if (change.died.none() && last_view_ == previous + 1) return;
+  last_loss_ = last_view_;
   unchecked_.clear();
   for (const auto& [parent, link] : parents_) unchecked_.push_back(parent);
   std::ranges::sort(unchecked_);
@@ -124,7 +145,7 @@ void Parents::on(const ViewChange& change) {
 
 void Parents::check_some() {
   for (std::size_t i = 0; i < checks_at_a_time && !unchecked_.empty(); ++i) {
-    check_alive(unchecked_.back());
+    if (parents_.contains(unchecked_.back())) check_alive(unchecked_.back());
     unchecked_.pop_back();
   }
   if (!unchecked_.empty()) timer_.set(check_interval);

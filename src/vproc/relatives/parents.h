@@ -14,10 +14,13 @@ class Parents {
  public:
   explicit Parents(Core& core);
 
-  // Counts the residents that have this parent, and keeps one hint of its node for them all.
-  void link(Pid parent, NodeId node);
+  // Counts the residents that have this parent, and keeps one sighting of it for them all.
+  void link(Pid parent, Sighting seen);
   void unlink(Pid parent);
+  Sighting last_seen(Pid parent) const;
   NodeId node_of(Pid parent) const;
+  // Nodes have died since it was last seen, so it may have been reported dead, unknown to its children.
+  bool is_in_doubt(Pid parent) const;
 
   // `done` runs once the parent has the report or is known to be gone, which may be at once.
   void report(Resident& child, std::function<void()> done = nullptr);
@@ -26,22 +29,26 @@ class Parents {
 
   // A parent has moved here. Its children's nodes are told, so that exits need no look-up.
   void announce(const Resident& parent);
-  void check_alive(Pid parent);
+  // Its children here are told if it is gone. `done` may run at once.
+  void check_alive(
+      Pid parent, std::function<void(bool alive)> done = [](bool) {});
   std::size_t size() const { return parents_.size(); }
 
  private:
   struct ParentMoved;
   struct Link {
-    NodeId node = no_node;
+    Sighting seen;
     std::uint32_t children = 0;
   };
-  void saw(Pid parent, NodeId node);
+  void saw(Pid parent, Sighting seen);
+  void tell_children(Pid parent, const Kin& news);
   void on(const ViewChange& change);
   void check_some();
 
   Core& core_;
   absl::flat_hash_map<Pid, Link> parents_;
   std::vector<Pid> unchecked_;
+  ViewNumber last_view_ = 0, last_loss_ = 0;
   Timer timer_;
 };
 

@@ -24,7 +24,17 @@ bool concerns_the_dying(const Resident& process, const request::Any& request) {
   if (std::holds_alternative<request::AskKin>(request) ||
       std::holds_alternative<request::CallReturns>(request))
     return !process.finished;
-  return request::is_from_child(request) || std::holds_alternative<request::Reparent>(request);
+  return request::is_from_child(request) || std::holds_alternative<request::Reparent>(request) ||
+         std::holds_alternative<request::Inspect>(request);
+}
+
+void inspect(Core& core, const Resident& target, ReturnAddress back) {
+  ProcessRow row = row_of(core, target);
+  if (target.is_sure_of_ppid()) return core.courier.answer(back, {std::nullopt, row});
+  core.parents.check_alive(target.ppid(), [&core, back, row](bool alive) mutable {
+    if (!alive) row.ppid = init_pid.number;
+    core.courier.answer(back, {std::nullopt, row});
+  });
 }
 
 void serve(Core& core, Resident& target, const request::Any& request, ReturnAddress back) {
@@ -43,9 +53,7 @@ void serve(Core& core, Resident& target, const request::Any& request, ReturnAddr
                  },
                  [&](const request::Move& move) { core.moves.begin(target, move, back); },
                  [&](const request::SetGroup& change) { core.groups.on_request(target, change, back); },
-                 [&](const request::Inspect&) {
-                   answer({std::nullopt, row_of(core, target)});
-                 },
+                 [&](const request::Inspect&) { inspect(core, target, back); },
                  [&](const request::AskKin&) {
                    answer({std::nullopt, target.as_parent()});
                  },

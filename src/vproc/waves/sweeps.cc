@@ -1,5 +1,6 @@
 #include "vproc/waves/sweeps.h"
 
+#include "base/callbacks.h"
 #include "base/invariant.h"
 #include "vproc/core.h"
 #include "vproc/routing/relays.h"
@@ -23,6 +24,20 @@ std::vector<ProcessRow> once_each(std::vector<ProcessRow> rows) {
   const auto repeats = std::ranges::unique(rows, {}, [](const ProcessRow& row) { return row.pid.number; });
   rows.erase(repeats.begin(), repeats.end());
   return rows;
+}
+
+// The row of a process that has not ended, among rows that are in order.
+ProcessRow* find_living(std::vector<ProcessRow>& rows, Pid pid) {
+  const auto row =
+      std::ranges::lower_bound(rows, pid.number, {}, [](const ProcessRow& each) { return each.pid.number; });
+  return row != rows.end() && row->pid == pid && row->state != RunState::zombie ? &*row : nullptr;
+}
+
+void give_to_init(std::vector<ProcessRow>& rows, const std::vector<Pid>& children) {
+  RARE("listing finds that a parent is gone");
+  for (const Pid child : children) {
+    if (ProcessRow* row = find_living(rows, child)) row->ppid = init_pid.number;
+  }
 }
 
 }  // namespace
@@ -104,7 +119,8 @@ void Sweeps::adopt(const Wave& wave) {
 void Sweeps::list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done) {
   const Key key = start({{}, scope, Wave::Purpose::list}, [partial, done = std::move(done)](Sweep& sweep) {
     if (!sweep.gaps.empty() && !partial) return done(fail(Error::unavailable));
-    done(Listing{once_each(std::move(sweep.findings.rows)), std::move(sweep.gaps)});
+    std::vector<ProcessRow>& rows = sweep.findings.rows;
+    done(Listing{sweep.gaps.empty() ? std::move(rows) : once_each(std::move(rows)), std::move(sweep.gaps)});
   });
   Sweep& sweep = sweeps_.at(key);
   sweep.deadline = std::make_unique<Timer>(core_.timers, [this, key, &sweep, partial] {
@@ -223,9 +239,34 @@ void Sweeps::end_round(Key key, Sweep& sweep) {
              sweep.round != Round::linger) {
     sweep.round = Round::linger;
   } else {
-    return finish(key);
+    return purpose == Wave::Purpose::list ? settle_doubts(key, sweep) : finish(key);
   }
   ask_nodes(key, sweep);
+}
+
+// A lost process is reported before its children hear of it. So a parent that is in doubt, and is not itself
+// listed, is asked after.
+void Sweeps::settle_doubts(Key key, Sweep& sweep) {
+  std::vector<ProcessRow>& rows = sweep.findings.rows = once_each(std::move(sweep.findings.rows));
+  absl::btree_map<Pid, std::vector<Pid>> families;
+  for (const auto& [child, parent] : std::exchange(sweep.findings.doubts, {})) {
+    if (find_living(rows, parent) == nullptr) families[parent].push_back(child);
+  }
+  const auto current = [this, key, question = sweep.question = ++last_number_]() -> Sweep* {
+    const auto found = sweeps_.find(key);
+    return found != sweeps_.end() && found->second.question == question ? &found->second : nullptr;
+  };
+  const auto one_less = after_all(families.size() + 1, [this, key, current] {
+    if (current() != nullptr) finish(key);
+  });
+  for (const auto& [parent, children] : families) {
+    core_.parents.check_alive(parent, [current, one_less, children = children](bool alive) {
+      if (Sweep* listing = current(); listing != nullptr && !alive)
+        give_to_init(listing->findings.rows, children);
+      one_less();
+    });
+  }
+  one_less();
 }
 
 // The tracker is silent or recovering. The call must wait for it, but reachable members need not.

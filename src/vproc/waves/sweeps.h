@@ -55,6 +55,7 @@ class Sweeps {
   void on(Incarnation from, const AskNodes& question);
   void on(const Nodes& answer);
   void end_round(Key key, Sweep& sweep);
+  void settle_doubts(Key key, Sweep& sweep);
   void flood(Key key, Sweep& sweep);
   void glance(Key key, Sweep& sweep);
   void finish(Key key);

@@ -39,6 +39,10 @@ struct Findings {
   bool anchored = false;       // anchor: some member keeps the group from being orphaned;
   bool owed_hang_up = false;   // some stopped member is owed a hang-up if none does.
   std::vector<ProcessRow> rows;
+  struct Doubt {
+    Pid child, parent;
+  };
+  std::vector<Doubt> doubts;  // Rows whose parent may have been lost with its node.
 
   void merge(Findings&& other) {
     outcome.merge(other.outcome);
@@ -48,6 +52,7 @@ struct Findings {
     anchored |= other.anchored;
     owed_hang_up |= other.owed_hang_up;
     std::ranges::move(other.rows, std::back_inserter(rows));
+    std::ranges::copy(other.doubts, std::back_inserter(doubts));
   }
 };
 

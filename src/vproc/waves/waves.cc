@@ -116,7 +116,10 @@ void Waves::apply(Active& active) {
 void Waves::list(Active& active, const Resident& process) {
   std::vector<ProcessRow>& rows = active.findings.rows;
   const Scope scope = active.wave.scope;
-  if (process.is_in(scope)) rows.push_back(row_of(core_, process));
+  if (process.is_in(scope)) {
+    rows.push_back(row_of(core_, process));
+    if (!process.is_sure_of_ppid()) active.findings.doubts.push_back({process.pid(), process.ppid()});
+  }
   if (!process.children) return;
   for (const auto& entry : process.children->entries()) {
     const Child& child = entry.child;
@@ -215,7 +218,7 @@ Findings Waves::findings(RequestId id, bool with_rows) const {
   Findings findings{.outcome = active.findings.outcome,
                     .anchored = active.findings.anchored,
                     .owed_hang_up = active.findings.owed_hang_up};
-  if (with_rows) findings.rows = active.findings.rows;
+  if (with_rows) findings.rows = active.findings.rows, findings.doubts = active.findings.doubts;
   const Presence* group = core_.presences.find(active.wave.scope);
   if (active.wave.purpose != Wave::Purpose::join || group == nullptr) return findings;
   findings.held = group->references != 0 || group->idle_since >= active.since;
