@@ -64,19 +64,22 @@ void Arrivals::on(Incarnation from, const move::Image& message) {
   copy->pproc = std::move(pproc);
   copy->pproc->bind(*copy);
   arriving_[{from, message.attempt}] = {std::move(copy), std::move(holdings)};
+  unprepared_.insert({from, message.attempt});
   prepare_all();
 }
 
 void Arrivals::prepare_all() {
-  absl::erase_if(arriving_, [this](auto& entry) {
-    auto& [key, arriving] = entry;
-    if (arriving.ready) return false;
-    const Pproc::Freeze state = arriving.copy->pproc->prepare();
+  absl::erase_if(unprepared_, [this](const Key& key) {
+    const auto arriving = arriving_.find(key);
+    if (arriving == arriving_.end()) return true;
+    const Resident& copy = *arriving->second.copy;
+    const Pproc::Freeze state = copy.pproc->prepare();
     if (state.state == Pproc::Freeze::State::not_yet) return false;
-    arriving.ready = state.state == Pproc::Freeze::State::frozen;
-    const auto refused = arriving.ready ? std::nullopt : std::optional(state.reason);
-    core_.post.send(key.first, move::Verdict{arriving.copy->pv.pid, key.second, refused});
-    return !arriving.ready;
+    const auto refused =
+        state.state == Pproc::Freeze::State::frozen ? std::nullopt : std::optional(state.reason);
+    core_.post.send(key.first, move::Verdict{copy.pv.pid, key.second, refused});
+    if (refused) arriving_.erase(arriving);
+    return true;
   });
 }
 

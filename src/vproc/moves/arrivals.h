@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "vproc/kernel.h"
 #include "vproc/moves/messages.h"
@@ -23,7 +24,6 @@ class Arrivals {
   struct Arriving {
     std::unique_ptr<Resident> copy;
     KernelHooks::Confirm holdings;
-    bool ready = false;
   };
 
   std::optional<std::string> refusal() const;
@@ -38,6 +38,7 @@ class Arrivals {
 
   Core& core_;
   absl::btree_map<Key, Arriving> arriving_;
+  absl::btree_set<Key> unprepared_;  // May name some that have since been given up.
   Timer timer_;
 };
 

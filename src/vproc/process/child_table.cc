@@ -10,23 +10,24 @@ bool fits(const Child& child, const WaitFor& what) {
   return what.kind != WaitFor::Kind::group || child.pgid.number == what.number;
 }
 
+std::size_t kind_of(Status news) {
+  return news.kind == Status::Kind::stopped ? 1 : news.kind == Status::Kind::continued ? 2 : 0;
+}
+
 bool has_news_for(const Child& child, const WaitFor& what) {
-  if (!child.news) return false;
-  if (child.news->kind == Status::Kind::stopped) return what.stopped;
-  if (child.news->kind == Status::Kind::continued) return what.continued;
-  return what.exited;
+  return child.news && std::array{what.exited, what.stopped, what.continued}[kind_of(*child.news)];
 }
 
 }  // namespace
 
 ChildTable::~ChildTable() {
-  with_news_.clear();
+  for (auto& list : with_news_) list.clear();
   entries_.clear_and_dispose(std::default_delete<Entry>());
 }
 
 ChildTable::Entry& ChildTable::add(const Entry& entry) {
   entries_.push_back(*new Entry(entry));
-  if (entry.child.news) with_news_.push_back(entries_.back());
+  if (entry.child.news) with_news_[kind_of(*entry.child.news)].push_back(entries_.back());
   return entries_.back();
 }
 
@@ -38,15 +39,19 @@ void ChildTable::remove(Entry& entry) {
 
 void ChildTable::set_news(Entry& entry, std::optional<Status> news) {
   Child& child = entry.child;
-  if (child.news) with_news_.erase(with_news_.iterator_to(entry));
+  if (child.news) with_news_[kind_of(*child.news)].erase(List<&Entry::with_news>::s_iterator_to(entry));
   child.news = news;
   if (!news) return;
-  child.news_order = with_news_.empty() ? 0 : with_news_.back().child.news_order + 1;
-  with_news_.push_back(entry);
+  child.news_order = 0;
+  for (const auto& list : with_news_) {
+    if (!list.empty()) child.news_order = std::max(child.news_order, list.back().child.news_order + 1);
+  }
+  with_news_[kind_of(*news)].push_back(entry);
 }
 
 void ChildTable::sort_news() {
-  with_news_.sort([](const Entry& a, const Entry& b) { return a.child.news_order < b.child.news_order; });
+  for (auto& list : with_news_)
+    list.sort([](const Entry& a, const Entry& b) { return a.child.news_order < b.child.news_order; });
 }
 
 Result<ChildTable::Entry*> ChildTable::select(const WaitFor& what, Entry* named) {
@@ -54,13 +59,16 @@ Result<ChildTable::Entry*> ChildTable::select(const WaitFor& what, Entry* named)
     if (named == nullptr || !fits(named->child, what)) return fail(Error::no_children);
     return has_news_for(named->child, what) ? named : nullptr;
   }
-  for (Entry& entry : with_news_) {
-    if (fits(entry.child, what) && has_news_for(entry.child, what)) return &entry;
+  const auto is_meant = [&](const Entry& entry) { return fits(entry.child, what); };
+  Entry* oldest = nullptr;
+  for (auto& list : with_news_) {
+    if (list.empty() || !has_news_for(list.front().child, what)) continue;
+    const auto first = std::ranges::find_if(list, is_meant);
+    if (first != list.end() && (oldest == nullptr || first->child.news_order < oldest->child.news_order))
+      oldest = &*first;
   }
-  if (std::ranges::none_of(entries_, [&](const Entry& entry) { return fits(entry.child, what); })) {
-    return fail(Error::no_children);
-  }
-  return nullptr;
+  if (oldest == nullptr && std::ranges::none_of(entries_, is_meant)) return fail(Error::no_children);
+  return oldest;
 }
 
 }  // namespace vproc

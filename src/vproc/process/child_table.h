@@ -4,6 +4,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <array>
 #include <boost/intrusive/list.hpp>
 
 #include "vproc/process/pvproc.h"
@@ -64,7 +65,8 @@ class ChildTable {
   using List = boost::intrusive::list<Entry, boost::intrusive::member_hook<Entry, Hook, hook>>;
 
   List<&Entry::sibling> entries_;  // Owns them.
-  List<&Entry::with_news> with_news_;
+  // Exits, stops and continues, so that a wait passes over no news of a kind that it does not want.
+  std::array<List<&Entry::with_news>, 3> with_news_;
 };
 
 }  // namespace vproc

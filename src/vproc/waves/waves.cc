@@ -58,6 +58,11 @@ Waves::Active* Waves::find(RequestId id) {
   return order == order_of_.end() ? nullptr : &active_.at(order->second);
 }
 
+ScopeIndex::Orders Waves::near(const Resident& process) const {
+  const Pvproc& pv = process.pv;
+  return index_.near(pv.pid, pv.pgid, pv.sid, pv.job);
+}
+
 void Waves::on(Incarnation from, const Learn& news) {
   Active* active = find(news.wave.id);
   if (active == nullptr) {
@@ -84,6 +89,7 @@ void Waves::activate(const Wave& wave) {
   if (signals && wave.info.sender != 0) on_signal_from_process();
   if (wave.then_continue) core_.reviews.on_hang_up(group_led_by(wave.scope.id));
   order_of_[wave.id] = ++last_order_;
+  index_.add(wave, last_order_);
   age_marks_later();
   apply(active_.emplace_hint(active_.end(), last_order_, Active{wave, core_.timers.now()})->second);
 }
@@ -143,8 +149,8 @@ void Waves::note_standing(Active& active, const Resident& member) {
 
 void Waves::on_standing(const Resident& process) {
   if (process.group_roles == 0) return;
-  for (auto& [order, active] : active_) {
-    if (process.is_in(active.wave.scope)) note_standing(active, process);
+  for (const std::uint64_t order : near(process)) {
+    if (Active& active = active_.at(order); process.is_in(active.wave.scope)) note_standing(active, process);
   }
 }
 
@@ -163,13 +169,15 @@ void Waves::reach(Active& active, Resident& member, bool had, bool may_refuse) {
 }
 
 bool Waves::may_have_refused(const Resident& process) const {
-  return std::ranges::any_of(active_, [&](const auto& entry) {
-    return entry.second.findings.outcome.full && process.is_in(entry.second.wave.scope);
+  return std::ranges::any_of(near(process), [&](std::uint64_t order) {
+    const Active& active = active_.at(order);
+    return active.findings.outcome.full && process.is_in(active.wave.scope);
   });
 }
 
 void Waves::on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had) {
-  for (auto& [order, active] : active_) {
+  for (const std::uint64_t order : near(process)) {
+    Active& active = active_.at(order);
     if (active.wave.purpose == Wave::Purpose::list) {
       list(active, process);
     } else if (process.is_in(active.wave.scope)) {
@@ -181,7 +189,8 @@ void Waves::on_arrival(Resident& process, const std::function<const Marks&(Scope
 }
 
 void Waves::on_zombie(const Resident& parent, const Child& child) {
-  for (auto& [order, active] : active_) {
+  for (const std::uint64_t order : index_.near(child.pid, child.pgid, child.sid, parent.pv.job)) {
+    Active& active = active_.at(order);
     if (!active.wave.scope.includes(child.pid, child.pgid, child.sid, parent.pv.job)) continue;
     note_member(active, parent.job());
     if (active.wave.purpose == Wave::Purpose::list)
@@ -190,21 +199,22 @@ void Waves::on_zombie(const Resident& parent, const Child& child) {
 }
 
 void Waves::mark_active(Presence& presence) const {
-  for (const auto& [order, active] : active_) {
-    const Wave& wave = active.wave;
+  for (const std::uint64_t order : index_.near(presence.scope)) {
+    const Wave& wave = active_.at(order).wave;
     if (wave.purpose == Wave::Purpose::signal && wave.scope == presence.scope) presence.marks.add(wave.id);
   }
 }
 
 bool Waves::needs(const Presence& presence) const {
-  return std::ranges::any_of(active_, [&](const auto& entry) {
-    const Wave& wave = entry.second.wave;
+  return std::ranges::any_of(index_.near(presence.scope), [&](std::uint64_t order) {
+    const Wave& wave = active_.at(order).wave;
     return wave.scope == presence.scope && (!presence.closing || wave.purpose == Wave::Purpose::list);
   });
 }
 
 void Waves::on_leaving(const Presence& presence) {
-  for (const auto& [order, active] : active_) {
+  for (const std::uint64_t order : index_.near(presence.scope)) {
+    const Active& active = active_.at(order);
     if (active.wave.scope != presence.scope || !active.findings.outcome.is_known()) continue;
     const NodeId tracker = core_.tracker.tracker_of(presence.scope.id.origin());
     core_.post.send(tracker, Bequeath{active.wave.id, active.findings.outcome});
@@ -294,8 +304,10 @@ void Waves::retire(RequestId id, Outcome outcome, NodeId teller) {
     forget(id);
   }
   Retired& mark = retired_[id.caller];
-  if (mark.sequence < id.sequence)
-    mark = {id.sequence, outcome, lifetime, mark.signalled || lifetime == Marks::lifetime};
+  if (mark.sequence < id.sequence) {
+    mark = {id.sequence, outcome, lifetime};
+    if (lifetime == Marks::lifetime) signallers_.insert(id.caller);
+  }
   age_marks_later();
 }
 
@@ -310,21 +322,22 @@ std::optional<Outcome> Waves::retired(RequestId id) const {
 }
 
 bool Waves::is_hanging_up(Pgid group) const {
-  return std::ranges::any_of(active_, [&](const auto& entry) {
-    return entry.second.wave.then_continue && entry.second.wave.scope == Scope::of(group);
+  return std::ranges::any_of(index_.near(Scope::of(group)), [&](std::uint64_t order) {
+    const Wave& wave = active_.at(order).wave;
+    return wave.then_continue && wave.scope == Scope::of(group);
   });
 }
 
 Marks Waves::retired_signals() const {
   Marks marks;
-  for (const auto& [caller, mark] : retired_) {
-    if (mark.signalled) marks.add({caller, mark.sequence});
-  }
+  for (const std::uint64_t caller : signallers_) marks.add({caller, retired_.at(caller).sequence});
   return marks;
 }
 
 void Waves::forget(RequestId id) {
-  active_.erase(order_of_.extract(id).mapped());
+  const auto active = active_.find(order_of_.extract(id).mapped());
+  index_.remove(active->second.wave, active->first);
+  active_.erase(active);
   if (active_.empty()) core_.post.set_preface(nullptr);
 }
 
@@ -346,6 +359,7 @@ void Waves::on(const ViewChange& change) {
 void Waves::age_marks() {
   std::size_t left = active_.size();
   absl::erase_if(retired_, [](auto& mark) { return --mark.second.ticks_left == 0; });
+  absl::erase_if(signallers_, [this](std::uint64_t caller) { return !retired_.contains(caller); });
   for (const auto& [scope, presence] : core_.presences.all()) {
     presence->marks.age();
     mark_active(*presence);

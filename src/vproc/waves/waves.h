@@ -8,8 +8,10 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "vproc/process/resident.h"
+#include "vproc/waves/scope_index.h"
 #include "vproc/waves/wave.h"
 
 namespace vproc {
@@ -75,7 +77,6 @@ class Waves {
     std::uint64_t sequence = 0;
     Outcome outcome;
     std::uint8_t ticks_left = 0;
-    bool signalled = false;
   };
 
   void apply(Active& active);
@@ -84,6 +85,7 @@ class Waves {
   static void note_standing(Active& active, const Resident& member);
   static bool note_member(Active& active, const Job& job);
   Active* find(RequestId id);
+  ScopeIndex::Orders near(const Resident& process) const;
   void on(Incarnation from, const Learn& news);
   Listener& listener_at(NodeId peer);
   void tell(NodeId peer, Bearing bearing);
@@ -95,9 +97,11 @@ class Waves {
   Core& core_;
   absl::btree_map<std::uint64_t, Active> active_;  // In the order learnt, which is the order told.
   absl::btree_map<RequestId, std::uint64_t> order_of_;
+  ScopeIndex index_;
   std::uint64_t last_order_ = 0, crossed_up_to_ = 0;
   std::vector<Listener> listeners_;                  // By node.
   absl::btree_map<std::uint64_t, Retired> retired_;  // By caller.
+  absl::btree_set<std::uint64_t> signallers_;        // Those of them that may have sent a signal.
   Timer ageing_;
 };
 
