@@ -27,6 +27,13 @@ class Limits(ClusterTest):
         crowd.signal(signal.SIGINT)
         self.assertEqual(crowd.finish(), (130, ""))
 
+    def test_80000_stopped_groups_are_hung_up_at_once_and_cost_no_node_its_lease(self):
+        witness = self.job("for n in 1 2 3 4; do sleep 1000 & migrate $! $n; done; echo ready; wait")
+        witness.expect("ready")
+        script = 'set -m; while [ $((i += 1)) -le 80000 ]; do sleep 1000 & pids="$pids $!"; done; kill -STOP $pids'
+        self.assertRan(self.cluster.vp("run", "-c", script), 0, "", "^$")
+        self.assertEqual([row["state"] for row in self.cluster.ask("ps", "--job", witness.job)], ["sleeping"] * 5)
+
     def test_a_queue_holds_65536_signals_and_then_refuses_and_none_is_lost(self):
         client = self.job("""
             trap 'echo $((got += 1))' USR1; trap 'echo end; exit 0' USR2

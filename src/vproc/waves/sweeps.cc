@@ -92,7 +92,7 @@ void Sweeps::probe_group(Pgid group, std::function<void(Pgid, const Findings&)> 
   start({{}, Scope::of(group), Wave::Purpose::join}, [this, done = std::move(done)](Sweep& sweep) {
     Findings& findings = sweep.findings;
     // We ignore a wave that we know to be over, so the tracker cannot have told us of it as an active one.
-    findings.marks.merge(core_.waves.retired_signals());
+    findings.marks.merge(core_.waves.retired_signals(sweep.wave.scope.id.number));
     if (!findings.outcome.reached) findings.marks.found_in(sweep.wave.view);
     done(group_led_by(sweep.wave.scope.id), findings);
   });
@@ -188,7 +188,7 @@ void Sweeps::on(Incarnation from, const AskNodes& question) {
     core_.waves.retire(wave.id, core_.waves.findings(wave.id, false).outcome);
   }
   answer.outcome = core_.waves.findings(wave.id, false).outcome;
-  if (wave.purpose == Wave::Purpose::join) answer.over = core_.waves.retired_signals();
+  if (wave.purpose == Wave::Purpose::join) answer.over = core_.waves.retired_signals(wave.scope.id.number);
   core_.post.send(from, answer);
 }
 

@@ -295,9 +295,11 @@ void Waves::retire(RequestId id, Outcome outcome, NodeId teller) {
     retire(earliest->first, {.reached = true});
   }
   std::uint8_t lifetime = Marks::lifetime;
+  std::uint32_t target = 0;
   if (const auto order = order_of_.find(id); order != order_of_.end()) {
     const Active& active = active_.at(order->second);
     if (active.wave.purpose != Wave::Purpose::signal) lifetime = 2;  // A late copy would only look.
+    if (id.sequence == 1) target = active.wave.scope.id.number;      // Its mark stands for no earlier wave.
     for (const NodeId node : active.subscribers) {
       if (node != teller) tell_retired(node, id, outcome);
     }
@@ -306,7 +308,7 @@ void Waves::retire(RequestId id, Outcome outcome, NodeId teller) {
   Retired& mark = retired_[id.caller];
   if (mark.sequence < id.sequence) {
     mark = {id.sequence, outcome, lifetime};
-    if (lifetime == Marks::lifetime) signallers_.insert(id.caller);
+    if (lifetime == Marks::lifetime) signallers_.emplace(target, id.caller);
   }
   age_marks_later();
 }
@@ -328,9 +330,12 @@ bool Waves::is_hanging_up(Pgid group) const {
   });
 }
 
-Marks Waves::retired_signals() const {
+Marks Waves::retired_signals(std::uint32_t number) const {
   Marks marks;
-  for (const std::uint64_t caller : signallers_) marks.add({caller, retired_.at(caller).sequence});
+  for (const std::uint32_t target : {0U, number}) {
+    for (auto at = signallers_.lower_bound({target, 0}); at != signallers_.end() && at->first == target; ++at)
+      marks.add({at->second, retired_.at(at->second).sequence});
+  }
   return marks;
 }
 
@@ -359,7 +364,7 @@ void Waves::on(const ViewChange& change) {
 void Waves::age_marks() {
   std::size_t left = active_.size();
   absl::erase_if(retired_, [](auto& mark) { return --mark.second.ticks_left == 0; });
-  absl::erase_if(signallers_, [this](std::uint64_t caller) { return !retired_.contains(caller); });
+  absl::erase_if(signallers_, [this](const auto& entry) { return !retired_.contains(entry.second); });
   for (const auto& [scope, presence] : core_.presences.all()) {
     presence->marks.age();
     mark_active(*presence);

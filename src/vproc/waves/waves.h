@@ -28,7 +28,8 @@ class Waves {
   void retire(RequestId id, Outcome outcome, NodeId teller = no_node);
   void tell_retired(NodeId node, RequestId id, Outcome outcome);
   std::optional<Outcome> retired(RequestId id) const;
-  Marks retired_signals() const;
+  // Those that may have been for the group or session that has this number.
+  Marks retired_signals(std::uint32_t number) const;
   bool is_hanging_up(Pgid group) const;
   // Rows are large, so they are given only once asked for.
   Findings findings(RequestId id, bool with_rows) const;
@@ -101,7 +102,8 @@ class Waves {
   std::uint64_t last_order_ = 0, crossed_up_to_ = 0;
   std::vector<Listener> listeners_;                  // By node.
   absl::btree_map<std::uint64_t, Retired> retired_;  // By caller.
-  absl::btree_set<std::uint64_t> signallers_;        // Those of them that may have sent a signal.
+  // Those of them that may have sent a signal, each under the number of its target, or 0 if that may be any.
+  absl::btree_set<std::pair<std::uint32_t, std::uint64_t>> signallers_;
   Timer ageing_;
 };
 
