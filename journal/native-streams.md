@@ -51,6 +51,8 @@ does not take `RWF_NOWAIT`. It also showed that placing the second stage of a pi
   Found by reading; 1 MB writes at full speed then showed it within seconds. Such a program now keeps its proxy.
 - g++ 12 compiled `co_await (a ? f() : g())` into a crash.
 
-## Left undone
+## A real program's own pipe
 
-A pipe that a real program made is a kernel pipe, and stays the home for those who leave. It cannot follow them, so it holds up a drain.
+It is a kernel pipe, and stays the home for those who leave. At first each end that left was served like an open FIFO, with a home of its own, so nothing could put the pipe together
+again, and it held up a drain. Now both ends have one home, which keeps each open while it has holders. When the job's last real program has left, those are all that there are, and the drain
+empties the pipe into an ordinary one.

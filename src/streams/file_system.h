@@ -42,6 +42,7 @@ template <class T>
 using FileCallback = std::function<void(OrErrno<T>)>;
 
 // An open file description. Its calls take effect in the order made. Destroying it closes it once they have.
+// A FIFO's reads and writes are done before they return.
 class File {
  public:
   virtual ~File() = default;

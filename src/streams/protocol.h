@@ -65,6 +65,20 @@ struct Answer {
   bool is_wait() const { return error == EAGAIN || background; }
 };
 
+// From what a File has given.
+template <class T>
+Answer answer_for(OrErrno<T> result) {
+  Answer answer;
+  if (!result) {
+    answer.error = result.error();
+  } else if constexpr (std::is_integral_v<T>) {
+    answer.count = *result;
+  } else if constexpr (!std::is_void_v<T>) {
+    answer.data = std::move(*result);
+  }
+  return answer;
+}
+
 // ---- Pipes and files, whose home is a node.
 
 struct StreamId {

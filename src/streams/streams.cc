@@ -59,7 +59,7 @@ Stream Streams::make_text(std::string text) { return parts_->descriptions.make_t
 Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
-  const char* name = file->type() == S_IFIFO ? "a real program's pipe" : "a descriptor";
+  const char* name = file->type() == S_IFIFO ? "a FIFO" : "a descriptor";
   return parts_->descriptions.adopt({std::move(file), job, name}, flags);
 }
 
@@ -77,6 +77,15 @@ int Streams::kernel_descriptor(const Stream& stream) const {
 
 Stream Streams::find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted) {
   return parts_->descriptions.find_file(job, flags, wanted);
+}
+
+Stream Streams::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side,
+                           const std::function<bool(int fd)>& is_same) {
+  return parts_->descriptions.adopt_pipe(job, std::move(end), side, is_same);
+}
+
+bool Streams::has_pipe(const std::function<bool(int fd)>& is_same) const {
+  return parts_->homes.find_in_kernel(is_same) != nullptr;
 }
 
 std::uint32_t Streams::type_of(const Stream& stream) const {
@@ -159,7 +168,8 @@ void Streams::leader_exited(const LeaderExit& exit) {
   parts_->clients.ask(call, exit.job, Channel::terminal, std::nullopt);
 }
 
-// A real program that is still here may be using the kernel's own offset in a file of its job's.
+// A real program that is still here may be using a kernel pipe of its job's, or the kernel's own offset in a
+// file.
 void Streams::evacuate(const std::function<NodeId()>& choose) {
   absl::btree_set<JobId> pinned;
   for (Vproc* resident : parts_->kernel.residents()) {

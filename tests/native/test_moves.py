@@ -164,18 +164,12 @@ for n in itertools.takewhile(lambda _: not os.path.exists("enough"), itertools.c
         self.assertEndsWell(client)
 
     def test_long_writes_at_full_speed_are_not_repeated_by_a_writer_that_comes_back_to_its_pipe(self):
-        counting, enough = self.program("counting"), self.cluster.files / "enough"
         for shell in (["bash"], []):
-            enough.unlink(missing_ok=True)
-            client = self.start("run", "--place", "here", *shell, "-c",
-                                f"exec 3>&1; {counting} write 1000000 2>&3 | {counting} read")
-            writer = int(client.line())
+            client, writer = self.start_counting(*shell)
             home, away = self.cluster.process(writer)["node"], next(self.other_nodes(writer))
             for node in (away, home) * MOVES:
                 self.cluster.must("migrate", writer, node)
-            enough.touch()
-            self.assertEndsWell(client)
-        enough.unlink()
+            self.finish_counting(client)
 
     def test_a_vforks_child_that_is_stopped_stays_and_can_be_continued(self):
         client = self.launch(self.program("slow_vfork"))
@@ -264,6 +258,30 @@ if child:
         self.addCleanup(self.cluster.must, "undrain", node)
         self.cluster.must("drain", node)
         self.assertEndsWell(client, "child parent")
+
+    def start_counting(self, *shell, **how):
+        """Gives the client and the writer's PID."""
+        counting = self.program("counting")
+        (self.cluster.files / "enough").unlink(missing_ok=True)
+        client = self.start("run", "--place", "here", *shell, "-c",
+                            f"exec 3>&1; {counting} write 1000000 2>&3 | cat | {counting} read", **how)
+        return client, int(client.line())
+
+    def finish_counting(self, client):
+        enough = self.write("enough", "")
+        self.assertEndsWell(client)
+        enough.unlink()
+
+    def test_a_drain_takes_pipes_out_of_the_kernel_at_full_speed(self):
+        for shell in (["bash"], []) * 2:
+            self.cluster.await_all_up()
+            client, writer = self.start_counting(*shell, node=4)
+            node = self.cluster.process(writer)["node"]
+            self.cluster.must("drain", node)
+            self.cluster.admin("kill", node)
+            self.finish_counting(client)
+            self.cluster.admin("restart", node)
+            self.cluster.must("undrain", node)
 
     def test_drain_names_a_program_that_cannot_move(self):
         client = self.launch(PYTHON, "-uc", "import os, socket, sys\nheld = socket.socket()\n"

@@ -24,6 +24,10 @@ struct Held {
   Stream stream;  // Whose home is here, and shares it.
 
   int fd() const { return numbers.front(); }
+  bool is_pipe() const { return inode.type == S_IFIFO && !name.starts_with('/'); }
+  auto has_its_inode() const {
+    return [this](int ours) { return procfs::inode_behind(procfs::self, ours) == inode; };
+  }
   bool is_deleted() const { return name.ends_with(" (deleted)"); }
 };
 
@@ -131,8 +135,7 @@ class Capture {
 
   Stream stream_that_shares(const Held& held) const {
     return services_.streams.find_file(process_.self().job().id, held.flags, [&](int ours) {
-      return held.inode.type == S_IFREG ? compare_descriptions(pid_, held.fd(), getpid(), ours) == 0
-                                        : procfs::inode_behind(procfs::self, ours) == held.inode;
+      return compare_descriptions(pid_, held.fd(), getpid(), ours) == 0;
     });
   }
 
@@ -144,8 +147,9 @@ class Capture {
       compare_with(other->threads().back()->tracee.tid());
     }
     for (Held& held : held_) {
-      if (held.inode.type == S_IFREG || may_be_private(held)) held.stream = stream_that_shares(held);
-      held.is_shared |= held.stream != nullptr;
+      if (held.inode.type == S_IFREG) held.stream = stream_that_shares(held);
+      held.is_shared |= held.stream != nullptr || (held.is_pipe() && may_be_private(held) &&
+                                                   services_.streams.has_pipe(held.has_its_inode()));
     }
   }
 
@@ -156,8 +160,7 @@ class Capture {
     if (const auto proxy = services_.proxies.find(held.inode)) return stream_end(proxy->stream(), held);
     switch (held.inode.type) {
       case S_IFIFO:
-        return held.is_shared || held.name.starts_with('/') ? stream_end(export_pipe(held), held)
-                                                            : private_pipe(held);
+        return held.is_shared || !held.is_pipe() ? stream_end(export_pipe(held), held) : private_pipe(held);
       case S_IFREG:
         if (is_reading_kernel_setting(held)) return reopened(held);
         if (!held.name.starts_with('/') || held.name.starts_with("/proc/") || held.name.starts_with("/sys/"))
@@ -198,13 +201,23 @@ class Capture {
 
   // The real pipe stays the pipe, and goes on serving those who stay.
   Stream export_pipe(const Held& held) {
-    return adopt(RealFd::open(link_to(held), (held.flags & O_ACCMODE) | O_NONBLOCK), held);
+    const int access = held.flags & O_ACCMODE;
+    RealFd own = RealFd::open(link_to(held), access | O_NONBLOCK);
+    if (!held.is_pipe()) return adopt(std::move(own), held);
+    if (access == O_RDWR) throw Refusal(fmt::format("descriptor {} is both ends of a pipe", held.fd()));
+    return services_.streams.adopt_pipe(process_.self().job().id, take_over(std::move(own), held),
+                                        access == O_RDONLY ? Direction::in : Direction::out,
+                                        held.has_its_inode());
   }
 
   Stream adopt(RealFd fd, const Held& held) {
+    return services_.streams.adopt(process_.self().job(), take_over(std::move(fd), held),
+                                   held.flags & O_ACCMODE);
+  }
+
+  std::shared_ptr<File> take_over(RealFd fd, const Held& held) {
     if (!fd) throw Refusal(fmt::format("cannot take over {}: {}", held.name, std::strerror(errno)));
-    const Job& job = process_.self().job();
-    return services_.streams.adopt(job, services_.files.adopt(job, fd.release()), held.flags & O_ACCMODE);
+    return services_.files.adopt(process_.self().job(), fd.release());
   }
 
   Source stream_end(Stream stream, const Held& held) {

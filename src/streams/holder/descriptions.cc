@@ -21,6 +21,13 @@ Reference file_reference(const StreamId& id, std::uint32_t type, int flags) {
           .writable = allows_writing(flags)};
 }
 
+Reference pipe_reference(const StreamId& id, Direction side) {
+  return {.end = {id, side},
+          .type = S_IFIFO,
+          .readable = side == Direction::in,
+          .writable = side == Direction::out};
+}
+
 const Reference& reference_of(const Description& stream) {
   return static_cast<const Holding&>(stream).reference;
 }
@@ -28,10 +35,7 @@ const Reference& reference_of(const Description& stream) {
 }  // namespace
 
 Stream Descriptions::pipe_end(const StreamId& id, Direction side) {
-  return holdings_.add({.end = {id, side},
-                        .type = S_IFIFO,
-                        .readable = side == Direction::in,
-                        .writable = side == Direction::out});
+  return holdings_.add(pipe_reference(id, side));
 }
 
 std::pair<Stream, Stream> Descriptions::make_pipe() {
@@ -47,6 +51,12 @@ Stream Descriptions::make_text(std::string_view text) {
 Stream Descriptions::adopt(OpenFile file, int flags) {
   const std::uint32_t type = file.file->type();
   return holdings_.add(file_reference(homes_.add_file(std::move(file)), type, flags));
+}
+
+Stream Descriptions::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side,
+                                const std::function<bool(int fd)>& is_same) {
+  const Home& pipe = homes_.hold_in_kernel(homes_.find_in_kernel(is_same), job, side, std::move(end));
+  return holdings_.share_here(pipe_reference(pipe.id, side), pipe.moves);
 }
 
 Stream Descriptions::find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted) {
@@ -78,9 +88,12 @@ std::uint32_t Descriptions::type_of(const Description& stream) {
 }
 
 int Descriptions::kernel_descriptor(const Description& stream) const {
-  if (stream.kind() != Description::Kind::file) return -1;
-  const auto home = homes_.find(reference_of(stream).end.stream);
-  return home != nullptr && home->open && !home->moving_to ? home->open->file->kernel_descriptor() : -1;
+  if (as_plain(stream) != nullptr) return -1;
+  const End& end = reference_of(stream).end;
+  const auto home = homes_.find(end.stream);
+  if (home == nullptr || home->moving_to) return -1;
+  if (home->in_kernel) return home->in_kernel->descriptor(end.side);
+  return home->open ? home->open->file->kernel_descriptor() : -1;
 }
 
 void Descriptions::save(Writer& image, const Stream& stream) {

@@ -30,6 +30,8 @@ class Descriptions {
   std::pair<Stream, Stream> make_pipe();
   Stream make_text(std::string_view text);
   Stream adopt(OpenFile file, int flags);
+  Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side,
+                    const std::function<bool(int fd)>& is_same);
   Stream find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted);
   Stream null(int flags);
   Stream client(Channel channel, bool is_terminal);

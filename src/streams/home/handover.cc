@@ -35,6 +35,8 @@ void Handover::evacuate(const std::function<NodeId()>& choose, const absl::btree
   for (const auto& [id, home] : Homes::Table(homes_.all())) {
     if (home->moving_to || home->is_held_by(roster_.self())) continue;
     if (home->open && keep_files_of.contains(home->open->job.id)) continue;
+    if (home->in_kernel && keep_files_of.contains(home->in_kernel->job)) continue;
+    if (home->in_kernel) homes_.take_from_kernel(*home);
     if (const Member* to = destination(*home, choose)) offer(home, {to->node, to->since});
   }
 }

@@ -3,24 +3,13 @@
 
 #include <absl/container/btree_set.h>
 
-#include <array>
 #include <functional>
 #include <memory>
 #include <vector>
 
-#include "streams/byte_queue.h"
-#include "streams/protocol.h"
+#include "streams/home/kernel_pipe.h"
 
 namespace vproc::streams {
-
-// One for each Direction.
-template <class T>
-struct BySide {
-  T in{}, out{};
-  T& operator[](Direction side) { return side == Direction::in ? in : out; }
-  const T& operator[](Direction side) const { return side == Direction::in ? in : out; }
-};
-inline constexpr std::array both_sides{Direction::in, Direction::out};
 
 using Holders = BySide<absl::btree_set<Incarnation>>;
 
@@ -41,11 +30,12 @@ struct Home {
   StreamId id;
   std::uint32_t moves = 0;
   // Invariant: every node with a process that holds an end is listed, or the node that the process came
-  // from still is. So an end with no holder is closed for good.
+  // from still is. So an end with no holder is closed for good, unless the kernel has it.
   Holders holders;
   BySide<Watchers> watchers;
-  ByteQueue bytes;                 // A pipe's.
-  std::unique_ptr<OpenFile> open;  // Null for a pipe.
+  ByteQueue bytes;                        // A pipe's.
+  std::unique_ptr<KernelPipe> in_kernel;  // If that is where they are instead.
+  std::unique_ptr<OpenFile> open;         // Null for a pipe.
 
   // While the home is moving, messages about it wait here, to be handled by whichever node has it then.
   std::optional<Incarnation> moving_to;

@@ -76,6 +76,34 @@ StreamId Homes::add_pipe(std::string_view contents, bool has_writer) {
   return pipe.id;
 }
 
+Home* Homes::find_in_kernel(const std::function<bool(int fd)>& wanted) const {
+  for (const auto& [id, home] : homes_) {
+    if (home->in_kernel && std::ranges::any_of(both_sides, [&](Direction side) {
+          return wanted(home->in_kernel->descriptor(side));
+        }))
+      return home.get();
+  }
+  return nullptr;
+}
+
+Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_ptr<File> end) {
+  Home& pipe = known != nullptr ? *known : add();
+  if (known == nullptr) {
+    pipe.holders = {};
+    pipe.in_kernel = std::make_unique<KernelPipe>(KernelPipe{job});
+  }
+  if (!pipe.in_kernel->ends[side]) pipe.in_kernel->ends[side] = std::move(end);
+  pipe.holders[side].insert(roster_.self());
+  return pipe;
+}
+
+void Homes::take_from_kernel(Home& pipe) {
+  buffered_ -= pipe.bytes.size();
+  std::exchange(pipe.in_kernel, nullptr)->empty_into(pipe.bytes);
+  buffered_ += pipe.bytes.size();
+  wake_for_pipe(pipe, true);
+}
+
 StreamId Homes::add_file(OpenFile file) {
   Home& home = add();
   home.open = std::make_unique<OpenFile>(std::move(file));
@@ -107,6 +135,7 @@ std::size_t Homes::pipe_capacity() const { return is_short_of_memory() ? PIPE_BU
 
 Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
   const Direction side = side_of(operation);
+  if (pipe.in_kernel) return pipe.in_kernel->perform(side, operation);
   const bool is_usable = side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() < pipe_capacity();
   const bool is_over = pipe.is_closed(opposite(side));
   const Answer wait{.error = EAGAIN};
@@ -133,17 +162,8 @@ Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
 void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request) {
   const auto done = [this, from, ticket = request.ticket, side = side_of(request.operation),
                      weak = std::weak_ptr(home)]<class T>(OrErrno<T> result) {
-    const auto still_open = weak.lock();
-    if (still_open == nullptr) return;
-    Answer answer;
-    if (!result) {
-      answer.error = result.error();
-    } else if constexpr (std::is_integral_v<T>) {
-      answer.count = *result;
-    } else if constexpr (!std::is_void_v<T>) {
-      answer.data = std::move(*result);
-    }
-    answer_from_file(*still_open, side, from, ticket, std::move(answer));
+    if (const auto still_open = weak.lock())
+      answer_from_file(*still_open, side, from, ticket, answer_for(std::move(result)));
   };
   File& file = *home->open->file;
   std::visit(
@@ -183,6 +203,16 @@ void Homes::wake_all(Home& home, Direction side) {
   for (const Incarnation node : std::exchange(home.watchers[side], {}).queue) post_.send(node, Ready{end});
 }
 
+bool Homes::is_ready_or_watched(const Home& pipe, Direction side) {
+  if (!pipe.in_kernel)
+    return side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() + PIPE_BUF <= pipe_capacity();
+  if (pipe.in_kernel->is_ready(side)) return true;
+  pipe.in_kernel->ends[side]->watch(side, [this, weak = std::weak_ptr(find(pipe.id))] {
+    if (const auto still_open = weak.lock()) wake_for_pipe(*still_open);
+  });
+  return false;
+}
+
 // Waking hundreds of nodes for room that one will take makes them all send their data again. So many
 // watchers take turns, each passing the turn on when it asks. One that never does costs `turn_patience`.
 void Homes::wake_for_pipe(Home& pipe, bool everyone) {
@@ -190,10 +220,8 @@ void Homes::wake_for_pipe(Home& pipe, bool everyone) {
     Watchers& watchers = pipe.watchers[side];
     if (everyone) watchers.woken.reset();
     if (watchers.queue.empty()) continue;
-    const bool is_over = pipe.is_closed(opposite(side));
-    const bool is_ready =
-        side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() + PIPE_BUF <= pipe_capacity();
-    if (!is_over && !is_ready) continue;
+    const bool is_over = !pipe.in_kernel && pipe.is_closed(opposite(side));
+    if (!is_over && !is_ready_or_watched(pipe, side)) continue;
     if (is_over || everyone || watchers.queue.size() <= few_watchers) {
       wake_all(pipe, side);
     } else if (!watchers.woken) {
@@ -210,8 +238,10 @@ void Homes::hold(Incarnation from, const Hold& message) {
   const auto home = find(message.end.stream);
   if (home == nullptr && redirect(from, message.ticket, message.end.stream)) return;
   if (home != nullptr && home->moving_to) return home->deferred.push_back([=, this] { hold(from, message); });
-  // Only a copy whose move was given up can come too late, and it never runs.
-  if (home != nullptr && !home->is_closed(message.end.side)) home->holders[message.end.side].insert(from);
+  // Only a copy whose move was given up can come too late, and it never runs. But the kernel's end may
+  // be held again, and another process then shares that copy's holding.
+  if (home != nullptr && (home->in_kernel || !home->is_closed(message.end.side)))
+    home->holders[message.end.side].insert(from);
   post_.send(from, Held{message.ticket});
 }
 
@@ -225,6 +255,9 @@ void Homes::release(Incarnation from, const End& end) {
 }
 
 void Homes::after_release(Home& home) {
+  for (const Direction side : both_sides) {
+    if (home.in_kernel && home.is_closed(side)) home.in_kernel->ends[side].reset();
+  }
   if (home.is_closed(Direction::in) && home.is_closed(Direction::out)) {
     remove(home);
   } else if (!home.open) {

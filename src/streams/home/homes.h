@@ -24,6 +24,11 @@ class Homes {
   StreamId add_pipe(std::string_view contents, bool has_writer);
   StreamId add_file(OpenFile file);
 
+  Home* find_in_kernel(const std::function<bool(int fd)>& wanted) const;
+  // For an end that a real program here has open. `known` is that pipe's home, if it has one.
+  Home& hold_in_kernel(Home* known, JobId job, Direction side, std::shared_ptr<File> end);
+  void take_from_kernel(Home& pipe);  // Once no real program can have it open.
+
   void serve(Incarnation from, Request request);
   void hold(Incarnation from, const Hold& message);
   void release(Incarnation from, const End& end);
@@ -52,6 +57,7 @@ class Homes {
   void answer_from_file(Home& home, Direction side, Incarnation to, Ticket ticket, Answer answer);
   static void add_watcher(Home& home, Direction side, Incarnation node);
   void wake_all(Home& home, Direction side);
+  bool is_ready_or_watched(const Home& pipe, Direction side);
   void wake_for_pipe(Home& pipe, bool everyone = false);
   void after_release(Home& home);
   void drop_dead_holders(Home& home);

@@ -1,0 +1,24 @@
+// A pipe whose bytes are in this node's kernel, where real programs read and write them unseen.
+//
+// Those programs are not counted as holders. Instead we keep each end open for as long as it has a holder, so
+// the kernel knows when it is closed.
+#pragma once
+
+#include "streams/byte_queue.h"
+#include "streams/home/by_side.h"
+#include "streams/protocol.h"
+
+namespace vproc::streams {
+
+struct KernelPipe {
+  JobId job;
+  BySide<std::shared_ptr<File>> ends;
+
+  Answer perform(Direction side, const Operation& operation) const;
+  bool is_ready(Direction side) const;
+  int descriptor(Direction side) const;  // Or -1.
+  // Only when no real program can have it open.
+  void empty_into(ByteQueue& bytes) const;
+};
+
+}  // namespace vproc::streams
