@@ -62,6 +62,10 @@ def compare_streams(cluster, rounds):
     for name, options, script in (
         ("bash's pipe", (*here, "bash"), pipeline),
         ("vsh's pipe", here, pipeline),
+        ("stdin to stdout", here, "head -c 128M </dev/zero | cat | wc -c"),
+        ("to a shell", here, "seq 200000 | while read -r n; do :; done"),
+        ("200 short ones", here, "for i in $(seq 200); do /bin/echo $i | cat | wc -c; done"),
+        ("after a >&2", here, f"bash -c 'echo -n >&2; {pipeline}' | cat"),
         ("across nodes", ("--place", "random", "bash"), pipeline),
         ("to the client", here, "head -c 128M /dev/zero"),
         ("gzip a core", (*here, "bash"), f"for i in $(seq {CORES}); do gzip <noise >/dev/null & done; wait"),

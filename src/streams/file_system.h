@@ -66,6 +66,9 @@ class File {
   virtual int kernel_descriptor() const { return -1; }
 };
 
+// Gives the read end and the write end of a new kernel pipe, neither of which blocks; or two nulls.
+using MakePipe = std::function<std::pair<std::shared_ptr<File>, std::shared_ptr<File>>()>;
+
 // Paths are absolute. Everything is done with the user and groups of `job`.
 class FileSystem {
  public:

@@ -75,6 +75,10 @@ int Streams::kernel_descriptor(const Stream& stream) const {
   return stream == nullptr ? -1 : parts_->descriptions.kernel_descriptor(*stream);
 }
 
+void Streams::put_in_kernel(JobId job, const Stream& stream, const MakePipe& make) {
+  parts_->descriptions.put_in_kernel(job, *stream, make);
+}
+
 Stream Streams::find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted) {
   return parts_->descriptions.find_file(job, flags, wanted);
 }

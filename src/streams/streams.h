@@ -41,6 +41,8 @@ class Streams {
 
   // For real programs. The kernel's descriptor of a stream whose home is this node, or -1. It stays ours.
   int kernel_descriptor(const Stream& stream) const;
+  // Tries to give a pipe whose home is this node such a descriptor.
+  void put_in_kernel(JobId job, const Stream& stream, const MakePipe& make);
   // The job's open file, with its home here, whose kernel descriptor is `wanted`; or null. One description
   // must have one home, or a drain would part its offsets.
   Stream find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted);

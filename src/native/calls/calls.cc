@@ -51,7 +51,9 @@ Task handle(Syscall& call) {
     case SYS_capset: return with_capability_header(call);
     case SYS_clock_gettime:
     case SYS_clock_getres: return with_cpu_clock(call);
-    case SYS_fcntl: return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
+    case SYS_fcntl:
+      if (call.int_arg(1) == F_SETFD) return guard_direct(call);
+      return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
     case SYS_kill:
     case SYS_rt_sigqueueinfo: return kill(call);
@@ -90,7 +92,16 @@ Task handle(Syscall& call) {
     case SYS_tee: return splice(call, {0, 1});
     case SYS_splice: return splice(call, {0, 2});
 
-    case SYS_ioctl: return call.int_arg(1) == FIONREAD ? count_input(call) : ioctl(call);
+    case SYS_close:
+    case SYS_close_range:
+    case SYS_dup2:
+    case SYS_dup3:
+    case SYS_seccomp:
+    case SYS_prctl: return guard_direct(call);
+
+    case SYS_ioctl:
+      if (call.int_arg(1) == FIOCLEX) return guard_direct(call);
+      return call.int_arg(1) == FIONREAD ? count_input(call) : ioctl(call);
     case SYS_open: return open(call, 0);
     case SYS_openat: return open(call, 1);
 

@@ -55,6 +55,10 @@ Task splice(Syscall& call, std::array<int, 2> descriptor_arguments);
 bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers);
 bool is_short_write(const Tracee& tracee, const Registers& registers);
 
+// direct.cc
+Task trap_all_transfers(Syscall& call);  // And then has the call made again.
+Task guard_direct(Syscall& call);
+
 // terminal.cc
 Task ioctl(Syscall& call);
 Task open(Syscall& call, int path_index);

@@ -22,9 +22,10 @@ class Counted {
 };
 
 // The real child exists, but has not run. If the core will not have it, it is killed unseen.
-long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth) {
+long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth, Untrapped untrapped) {
   auto child = call.process.make_child(flags);
   Process& process = *child;
+  process.traits.untrapped = untrapped;
   const pid_t tid = call.tracee.cloned_tid();
   const bool deferred =
       call.process.signals().state().depth > 0 || (call.self.pending() & ~call.tracee.blocked()) == 0;
@@ -102,6 +103,11 @@ Task clone(Syscall& call) {
   }
   const bool is_thread = (flags & CLONE_THREAD) != 0;
   if ((flags & CLONE_PIDFD) != 0 || (!is_thread && (flags & CLONE_PARENT) != 0)) co_return call.fail(EINVAL);
+  // Another thread may add the second filter too late for the child. Nor would one reach a process that
+  // shares our table.
+  const Untrapped untrapped = call.process.traits.untrapped;
+  if (untrapped == Untrapped::direct && !is_thread && (flags & CLONE_FILES) != 0)
+    co_return co_await trap_all_transfers(call);
   // Every real process is the daemon's child, and none may slip out of its sight.
   call.rewritten.set_arg(0, (flags | (is_thread ? 0 : CLONE_PARENT)) & ~std::uint64_t{CLONE_UNTRACED});
 
@@ -112,7 +118,7 @@ Task clone(Syscall& call) {
     co_await call.run();
     if (!call.has_cloned()) co_return;
     const Thread::Birth birth{call.arg(0), call.arg(1), (flags & CLONE_CHILD_SETTID) != 0 ? call.arg(3) : 0};
-    id = is_thread ? adopt_thread(call, birth) : adopt_child(call, flags, birth);
+    id = is_thread ? adopt_thread(call, birth) : adopt_child(call, flags, birth, untrapped);
   }
   if (id > 0 && (flags & CLONE_PARENT_SETTID) != 0) call.tracee.store(call.arg(2), static_cast<pid_t>(id));
   co_await call.run();  // After vfork, until the child has executed a program.

@@ -1,5 +1,4 @@
 // The kill family, and the few calls that tell the signal gate or the core something they need.
-#include <linux/seccomp.h>
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
@@ -96,22 +95,12 @@ Task sigaction(Syscall& call) {
                                    .no_zombies = (action->flags & SA_NOCLDWAIT) != 0});
 }
 
-// We must see what is read from it. A program whose reads are not trapped first adds a filter for them.
+// We must see what is read from it, under any number.
 Task signalfd(Syscall& call) {
   Traits& traits = call.process.traits;
-  if (!traits.uses_signalfd && traits.traps == TrapLevel::processes) {
-    const Address filter = call.stash(filter_for_reads);
-    const Address program = filter - sizeof(sock_fprog);
-    call.tracee.store(program, sock_fprog{filter_for_reads.size(), std::bit_cast<sock_filter*>(filter)});
-    call.rewritten.set_call(SYS_seccomp);
-    call.rewritten.set_arg(0, SECCOMP_SET_MODE_FILTER);
-    call.rewritten.set_arg(1, SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW);
-    call.rewritten.set_arg(2, program);
-    co_await call.run();
-    if (call.result() != 0) co_return call.fail(ENOSYS);
-    call.restart();
-  }
   traits.uses_signalfd = true;
+  if (traits.untrapped == Untrapped::all || traits.untrapped == Untrapped::direct)
+    co_await trap_all_transfers(call);
 }
 
 // The next signal waits until the old mask is back, or it would look blocked.

@@ -27,13 +27,17 @@ const T& item(const std::vector<T>& items, std::size_t index) {
   return items[index];
 }
 
+std::pair<RealFd, RealFd> open_pipe(Uid owner) {
+  int ends[2] = {-1, -1};
+  if (pipe2(ends, O_CLOEXEC | O_NONBLOCK) == 0) std::ignore = fchown(ends[0], static_cast<uid_t>(owner), -1);
+  return {RealFd(ends[0]), RealFd(ends[1])};
+}
+
 // The read end, which keeps the contents until the program's own ends are open.
 RealFd make_pipe(const DescriptorImage::PrivatePipe& pipe, Uid owner) {
-  int ends[2] = {-1, -1};
-  std::ignore = pipe2(ends, O_CLOEXEC | O_NONBLOCK);
-  RealFd reader = checked(RealFd(ends[0]));
-  const RealFd writer(ends[1]);
-  std::ignore = fchown(reader.get(), static_cast<uid_t>(owner), -1);
+  auto ends = open_pipe(owner);
+  RealFd reader = checked(std::move(ends.first));
+  const RealFd writer = std::move(ends.second);
   fcntl(writer.get(), F_SETPIPE_SZ, pipe.capacity);
   if (write(writer.get(), pipe.contents.data(), pipe.contents.size()) != std::ssize(pipe.contents)) {
     throw Refusal("a pipe of its own holds more than one may there");
@@ -42,7 +46,12 @@ RealFd make_pipe(const DescriptorImage::PrivatePipe& pipe, Uid owner) {
 }
 
 // At a stream's home the program gets the real thing, if there is one.
-RealFd lend(Services& services, const Stream& stream, int flags) {
+RealFd lend(Services& services, const Job& job, const Stream& stream, int flags) {
+  services.streams.put_in_kernel(job.id, stream, [&]() -> MakePipe::result_type {
+    auto [reader, writer] = open_pipe(job.uid);
+    if (!writer || !writer.leaves_plenty()) return {};
+    return {services.files.adopt(job, reader.release()), services.files.adopt(job, writer.release())};
+  });
   const int real = services.streams.kernel_descriptor(stream);
   if (real < 0) return RealFd();
   const bool is_ours_alone =
@@ -78,7 +87,7 @@ void open_descriptors(Services& services, const Job& job, const Blueprint& bluep
   pipes.reserve(image.pipes.size());
   for (const auto& pipe : image.pipes) pipes.push_back(make_pipe(pipe, job.uid));
   for (const DescriptorImage::Open& open : image.opens) {
-    const auto open_pipe = [&](const DescriptorImage::PipeEnd& end) -> Source {
+    const auto open_end = [&](const DescriptorImage::PipeEnd& end) -> Source {
       return checked(RealFd::reopen(item(pipes, end.pipe).get(), end.flags & (O_ACCMODE | O_NONBLOCK)));
     };
     const auto open_stream = [&](const DescriptorImage::StreamEnd& end) -> Source {
@@ -86,7 +95,13 @@ void open_descriptors(Services& services, const Job& job, const Blueprint& bluep
       const int flags = end.flags & O_NONBLOCK;
       if (stream == nullptr) throw Refusal("its image is damaged");
       if (stream->kind() == Description::Kind::null) return FileAtPath{"/dev/null", access_mode(*stream)};
-      if (RealFd real = is_in_use(stream) ? RealFd() : lend(services, stream, flags)) return real;
+      if (RealFd real = is_in_use(stream) ? RealFd() : lend(services, job, stream, flags)) {
+        for (const int fd : open.numbers) {
+          if ((fd == STDIN_FILENO || fd == STDOUT_FILENO) && std::ranges::count(image.close_on_exec, fd) == 0)
+            request.traps.direct.at(fd) = true;
+        }
+        return real;
+      }
       request.traps.level =
           std::max(request.traps.level, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
       const bool is_input =
@@ -95,8 +110,9 @@ void open_descriptors(Services& services, const Job& job, const Blueprint& bluep
     };
     const auto open_file = [](const FileAtPath& file) -> Source { return file; };
     request.opens.push_back(
-        {std::visit(Overloaded{open_file, open_pipe, open_stream}, open.source), open.numbers});
+        {std::visit(Overloaded{open_file, open_end, open_stream}, open.source), open.numbers});
   }
+  if (request.traps.level == TrapLevel::processes) request.traps.direct = {};
 }
 
 }  // namespace vproc::native

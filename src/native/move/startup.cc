@@ -51,6 +51,8 @@ Task Startup::bring_up() {
     }
     if (auto listener = spawned_->take_listener()) process_.services().listen_to(std::move(*listener));
     spawned_.reset();
+    process_.traits.given_input =
+        procfs::inode_behind(leader.tracee.tid(), STDIN_FILENO).value_or(procfs::Inode{}).number;
     leader.mark_parked();
     if (!leader.tracee.load<Address>(leader.tracee.registers().rsp)) {
       throw Refusal(
@@ -88,6 +90,9 @@ void Startup::spawn() {
   const pid_t group = services.tracer().group();
   open_descriptors(services, self.job(), *blueprint_, request);
   process_.traits.traps = request.traps.level;
+  process_.traits.untrapped = request.traps.level == TrapLevel::processes ? Untrapped::all
+                              : request.traps.direct == Traps{}.direct    ? Untrapped::none
+                                                                          : Untrapped::direct;
   process_.traits.uses_signalfd = false;  // One that holds any cannot move.
 
   auto spawned = Spawned::start(std::move(request), self.job(), group);

@@ -20,7 +20,9 @@ constexpr Pproc::Freeze::State not_yet = Pproc::Freeze::State::not_yet;
 // As in vsh, a later stage stays beside the one that feeds it. make hands its children a pipe that has ended.
 bool is_in_pipeline(const Process& process) {
   const auto input = procfs::inode_behind(process.real_pid(), STDIN_FILENO);
-  if (!input || input->type != S_IFIFO || process.services().proxies.find(*input) != nullptr) return false;
+  if (!input || input->type != S_IFIFO || process.services().proxies.find(*input) != nullptr ||
+      input->number == process.traits.given_input)
+    return false;
   const RealFd pipe = RealFd::open(procfs::path(process.real_pid(), "fd/0"), O_RDONLY | O_NONBLOCK);
   pollfd state{.fd = pipe.get(), .events = POLLIN};
   return poll(&state, 1, 0) == 0 || state.revents != POLLHUP;

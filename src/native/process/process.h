@@ -22,13 +22,23 @@ struct ChildHandling {
   bool ignored = false, no_stop_signals = false, no_zombies = false;
 };
 
+// Which reads and writes go by without a trap.
+enum class Untrapped : std::uint8_t {
+  all,
+  direct,
+  none,
+  no_longer,  // It has added the second filter.
+};
+
 // What a child inherits.
 struct Traits {
   TrapLevel traps = TrapLevel::processes;
   ChildHandling children;
   std::string command;
   bool is_vsh = false;         // It has executed vsh, and has run none of it.
-  bool uses_signalfd = false;  // Or its ancestor did. Its reads are then trapped at any level.
+  bool uses_signalfd = false;  // Or its ancestor did.
+  Untrapped untrapped = Untrapped::all;
+  std::uint64_t given_input = 0;  // The inode of the stdin that it, or its ancestor, began with on this node.
 };
 
 // What the real kernel has not counted.

@@ -106,8 +106,23 @@ void trap_processes(Rules& rules) {
   if (geteuid() != 0) rules.deny(EPERM, {SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
 }
 
-void trap_streams(Rules& rules) {
-  rules.ask(stream_questions);
+// Whatever could free its number or put a proxy there, and what could keep us from adding a filter later.
+void guard_direct(Rules& rules, int fd) {
+  rules.trap({SYS_close}, {int_is(0, fd), has_no_pass});
+  rules.trap({SYS_dup2, SYS_dup3}, {int_is(1, fd), has_no_pass});
+  rules.trap({SYS_fcntl},
+             {int_is(0, fd), int_is(1, F_SETFD), {2, SCMP_CMP_MASKED_EQ, FD_CLOEXEC, FD_CLOEXEC}});
+  rules.trap({SYS_ioctl}, {int_is(0, fd), int_is(1, FIOCLEX)});
+  for (int first = 0; first <= fd; ++first) rules.trap({SYS_close_range}, {int_is(0, first)});
+  rules.trap({SYS_seccomp});
+  rules.trap({SYS_prctl}, {int_is(0, PR_SET_SECCOMP)});
+}
+
+void trap_streams(Rules& rules, const Traps& traps) {
+  rules.ask(stream_questions, {{0, SCMP_CMP_GE, traps.direct.size(), 0}});
+  for (int fd = 0; fd < std::ssize(traps.direct); ++fd) {
+    traps.direct.at(fd) ? guard_direct(rules, fd) : rules.ask(stream_questions, {int_is(0, fd)});
+  }
   rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
               SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_flock});
   rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
@@ -129,7 +144,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }
   if (level == TrapLevel::processes) rules.trap({SYS_poll}, {is_set(2)});  // For its timeout.
-  if (level >= TrapLevel::streams) trap_streams(rules);
+  if (level >= TrapLevel::streams) trap_streams(rules, traps);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   return rules.compile();
 }

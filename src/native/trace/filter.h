@@ -35,15 +35,22 @@ struct Traps {
   TrapLevel level = TrapLevel::processes;
   bool cpu_clocks = false;  // For a program that has moved, whose real ones have begun again.
   bool has_listener = false;
+  // Whether stdin and stdout are *direct*: real, and read and written with no trap. calls/direct.cc guards
+  // them.
+  std::array<bool, 2> direct{};
   auto operator<=>(const Traps&) const = default;
 };
 
-// Goes on top of one for TrapLevel::processes. It is written by hand, to fit below a program's stack.
-inline constexpr std::array<sock_filter, 6> filter_for_reads{{
+// Traps every read, write and seek that the first one lets by. Written by hand, to fit below a program's
+// stack.
+inline constexpr std::array<sock_filter, 9> second_filter{{
     BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_read, 3, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_readv, 2, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 1, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_read, 6, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_readv, 5, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 4, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_write, 3, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_writev, 2, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_lseek, 1, 0),
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
 }};

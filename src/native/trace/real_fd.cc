@@ -1,5 +1,6 @@
 #include "native/trace/real_fd.h"
 
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <cstring>
@@ -16,6 +17,11 @@ struct Message {
 };
 
 }  // namespace
+
+bool RealFd::leaves_plenty() const {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && std::cmp_less(fd_, limit.rlim_cur / 2);
+}
 
 bool RealFd::send_over(int socket) const {
   Message message;

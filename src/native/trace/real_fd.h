@@ -38,6 +38,9 @@ class RealFd {
   static std::optional<RealFd> receive(int socket);
   bool send_over(int socket) const;
 
+  // Of one that is new, and so was the lowest free: we have descriptors to spare.
+  bool leaves_plenty() const;
+
   explicit operator bool() const { return fd_ >= 0; }
   int get() const { return fd_; }
   int release() { return std::exchange(fd_, -1); }

@@ -208,11 +208,6 @@ class Child {
   int channel_;
 };
 
-bool has_descriptors_to_spare(int lowest_free) {
-  rlimit limit{};
-  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && std::cmp_less(lowest_free, limit.rlim_cur / 2);
-}
-
 // The child starts with every signal blocked, so that none of the daemon's handlers runs in it.
 pid_t fork_quietly() {
   sigset_t all, before;
@@ -233,7 +228,7 @@ tl::expected<Spawned, SpawnError> Spawned::start(SpawnRequest request, const Job
   Spawned spawned;
   spawned.channel_ = RealFd(ends[0]);
   const RealFd childs_end(ends[1]);
-  request.traps.has_listener &= has_descriptors_to_spare(ends[1]);
+  request.traps.has_listener &= childs_end.leaves_plenty();
   filter_for(request.traps);  // Compiled here, once, and not in every child.
   const bool own_group = group == getpgrp();
   const pid_t pid = spawned.pid_ = fork_quietly();

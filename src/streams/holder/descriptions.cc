@@ -87,12 +87,17 @@ std::uint32_t Descriptions::type_of(const Description& stream) {
   return stream.kind() == Description::Kind::null || stream.is_terminal() ? S_IFCHR : S_IFIFO;
 }
 
+void Descriptions::put_in_kernel(JobId job, const Description& stream, const MakePipe& make) {
+  if (stream.kind() == Description::Kind::pipe) homes_.put_in_kernel(job, reference_of(stream).end, make);
+}
+
 int Descriptions::kernel_descriptor(const Description& stream) const {
   if (as_plain(stream) != nullptr) return -1;
   const End& end = reference_of(stream).end;
   const auto home = homes_.find(end.stream);
   if (home == nullptr || home->moving_to) return -1;
-  if (home->in_kernel) return home->in_kernel->descriptor(end.side);
+  if (const KernelPipe* pipe = home->in_kernel.get())
+    return end.side == Direction::out || pipe->has_real_reader ? pipe->descriptor(end.side) : -1;
   return home->open ? home->open->file->kernel_descriptor() : -1;
 }
 

@@ -37,6 +37,7 @@ class Descriptions {
   Stream client(Channel channel, bool is_terminal);
 
   static std::uint32_t type_of(const Description& stream);
+  void put_in_kernel(JobId job, const Description& stream, const MakePipe& make);
   int kernel_descriptor(const Description& stream) const;
 
   static void save(Writer& image, const Stream& stream);

@@ -34,7 +34,7 @@ struct Home {
   Holders holders;
   BySide<Watchers> watchers;
   ByteQueue bytes;                        // A pipe's.
-  std::unique_ptr<KernelPipe> in_kernel;  // If that is where they are instead.
+  std::unique_ptr<KernelPipe> in_kernel;  // Those that follow, if any.
   std::unique_ptr<OpenFile> open;         // Null for a pipe.
 
   // While the home is moving, messages about it wait here, to be handled by whichever node has it then.

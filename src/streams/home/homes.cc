@@ -97,6 +97,21 @@ Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_
   return pipe;
 }
 
+void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
+  const auto pipe = find(end.stream);
+  if (pipe == nullptr || pipe->moving_to) return;
+  if (!pipe->in_kernel) {
+    if (pipe->bytes.size() > PIPE_BUF) return;  // All that any kernel pipe is sure to take.
+    auto [in, out] = make();
+    KernelPipe made{job, {std::move(in), std::move(out)}, false};
+    if (made.perform(Direction::out, Write{std::string(pipe->bytes.view())}).error != 0) return;
+    buffered_ -= std::exchange(pipe->bytes, {}).size();
+    pipe->in_kernel = std::make_unique<KernelPipe>(std::move(made));
+    after_release(*pipe);
+  }
+  pipe->in_kernel->has_real_reader |= end.side == Direction::in && pipe->bytes.empty();
+}
+
 void Homes::take_from_kernel(Home& pipe) {
   buffered_ -= pipe.bytes.size();
   std::exchange(pipe.in_kernel, nullptr)->empty_into(pipe.bytes);
@@ -135,7 +150,12 @@ std::size_t Homes::pipe_capacity() const { return is_short_of_memory() ? PIPE_BU
 
 Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
   const Direction side = side_of(operation);
-  if (pipe.in_kernel) return pipe.in_kernel->perform(side, operation);
+  if (const KernelPipe* rest = pipe.in_kernel.get()) {
+    const auto* read = std::get_if<Read>(&operation);
+    if (read != nullptr && read->until == Until::newline && pipe.bytes.empty() && !rest->has_real_reader)
+      pipe.bytes.push(rest->perform(side, Read{chunk_size}).data);
+    if (side == Direction::out || pipe.bytes.empty()) return rest->perform(side, operation);
+  }
   const bool is_usable = side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() < pipe_capacity();
   const bool is_over = pipe.is_closed(opposite(side));
   const Answer wait{.error = EAGAIN};
@@ -206,7 +226,7 @@ void Homes::wake_all(Home& home, Direction side) {
 bool Homes::is_ready_or_watched(const Home& pipe, Direction side) {
   if (!pipe.in_kernel)
     return side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() + PIPE_BUF <= pipe_capacity();
-  if (pipe.in_kernel->is_ready(side)) return true;
+  if ((side == Direction::in && !pipe.bytes.empty()) || pipe.in_kernel->is_ready(side)) return true;
   pipe.in_kernel->ends[side]->watch(side, [this, weak = std::weak_ptr(find(pipe.id))] {
     if (const auto still_open = weak.lock()) wake_for_pipe(*still_open);
   });

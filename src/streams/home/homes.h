@@ -27,6 +27,8 @@ class Homes {
   Home* find_in_kernel(const std::function<bool(int fd)>& wanted) const;
   // For an end that a real program here has open. `known` is that pipe's home, if it has one.
   Home& hold_in_kernel(Home* known, JobId job, Direction side, std::shared_ptr<File> end);
+  // For a real program that is to have that end. `make` gives a new kernel pipe, or nothing.
+  void put_in_kernel(JobId job, const End& end, const MakePipe& make);
   void take_from_kernel(Home& pipe);  // Once no real program can have it open.
 
   void serve(Incarnation from, Request request);

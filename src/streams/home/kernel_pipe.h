@@ -13,6 +13,8 @@ namespace vproc::streams {
 struct KernelPipe {
   JobId job;
   BySide<std::shared_ptr<File>> ends;
+  // Until there may be one, the home can read ahead, and so spare a shell's `read` a call for each byte.
+  bool has_real_reader = true;
 
   Answer perform(Direction side, const Operation& operation) const;
   bool is_ready(Direction side) const;

@@ -1,0 +1,94 @@
+"""Pipes that are left to the kernel while real programs at their home use them."""
+import signal
+import subprocess
+
+from program_test import PYTHON, ProgramTest, eventually
+
+
+class KernelPipes(ProgramTest):
+    nodes = 4
+
+    def vsh(self, script, place="here"):
+        return self.cluster.vp("run", "--place", place, "-c", script)
+
+    def test_a_pipeline_flows_while_its_daemon_is_stopped(self):
+        self.write("pass.py", """
+import mmap, os, sys
+flags = mmap.mmap(os.open("flags", os.O_RDWR), 0)
+if sys.argv[1] == "write":
+    while not flags[0]:
+        os.write(1, bytes(4096))
+else:
+    print("ready", flush=True)
+    while os.read(0, 4096):
+        flags[1] = 1""")
+        flags = self.write("flags", "\0\0")
+        client = self.job(f"{PYTHON} pass.py write | {PYTHON} pass.py read", "--place", "here")
+        client.expect("ready\n")
+        eventually(lambda: flags.read_bytes()[1], "the first bytes")
+        everyone = range(1, self.nodes + 1)
+        self.cluster.admin("pause", *everyone)
+        with open(flags, "r+b", buffering=0) as file:
+            try:
+                for _ in range(3):
+                    file.seek(0), file.write(b"\0\0")
+                    eventually(lambda: flags.read_bytes()[1], "more bytes")
+            finally:
+                self.cluster.admin("resume", *everyone)
+            file.seek(0), file.write(b"\1")
+        self.assertEqual(client.status(), 0)
+
+    def test_a_stream_that_takes_the_pipes_number_is_not_bypassed(self):
+        ways = "dup2 dup3 close close_range thread clone sandbox exec_fcntl exec_ioctl exec_dup3".split()
+        done = self.vsh(f"for way in {' '.join(ways)}; do {self.program('renumbering')} $way | cat; done")
+        self.assertEqual((done.returncode, done.stdout, done.stderr.split()), (0, "", ways))
+
+    def test_shells_and_programs_take_turns_at_both_ends(self):
+        script = """
+            { echo a; seq 3; echo b; /bin/echo c & wait; seq 100000; } |
+                { read x; head -c 4; read y; sh -c 'read z; echo $z'; { (read w <&3; echo $w) & wait; } 3<&0
+                  echo $x $y; cksum; }
+            seq 50000 | { while read n && [ $n -lt 30000 ]; do :; done; cksum; }
+            { /bin/true; seq 9; } | { /bin/true; read x; head -c 2; read y; echo $x $y; cat; }
+            yes | head -n 1; yes | { read x; echo $x; }; (while :; do echo n; done) | head -n 1
+            cat <<END | cat\nhere\nEND"""
+        on_linux = subprocess.check_output(["dash", "-c", script], text=True)
+        for place in ("here", "random", "random"):
+            self.assertRan(self.vsh(script, place), 0, on_linux)
+
+    def test_short_writes_from_every_node_stay_whole(self):
+        self.write("lines.py", "import os, sys\nfor _ in range(300): os.write(1, sys.argv[1].encode() * 4095 + b'\\n')")
+        done = self.vsh(f"{{ for n in 1 2 3 4 5 6 7 8; do {PYTHON} lines.py $n & done; wait; }} | sort | uniq -c | "
+                        "awk '{ print $1, length($2) }'", "random")
+        self.assertRan(done, 0, "300 4095\n" * 8)
+
+    def test_no_reader_sees_the_end_before_ctrl_c(self):
+        for _ in range(10):
+            client = self.job("(echo ready; exec yes) | cat | { head -c 6; exec wc -c; }", "--place", "here")
+            client.expect("ready\n")
+            client.signal(signal.SIGINT)
+            self.assertEqual(client.finish(), (130, ""))
+
+    def test_children_of_a_program_that_reads_a_shells_pipe_still_spread(self):
+        spawn = "import signal, subprocess as s; signal.signal(2, signal.SIG_DFL); [p.wait() for p in [s.Popen(['sleep', '600']) for _ in range(6)]]"
+        client = self.job(f'yes | {PYTHON} -c "{spawn}"')
+        def nodes():
+            return [row["node"] for row in self.cluster.ask("ps", "--job", client.job) if row["command"] == "sleep 600"]
+        eventually(lambda: len(found := nodes()) == 6 and len(set(found)) > 1, "the sleepers to spread")
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.status(), 130)
+
+    def test_a_writer_that_dies_with_its_node_closes_the_pipe_and_a_dead_home_does_not(self):
+        for home, expected in ((1, "ended 0"), (4, "ended 1")):
+            self.cluster.await_all_up()
+            client = self.job(f"""
+                (migrate {home}
+                 (/bin/echo first; migrate 4; exec yes) |
+                     (head -n 1; migrate 1; head -c 1 >/dev/null; echo flowing; cat >/dev/null 2>&1; echo ended $?)) &
+                wait""", "--place", "here", node=1)
+            client.expect("flowing\n")
+            self.cluster.admin("kill", 4)
+            client.expect(expected)
+            client.finish()
+            self.cluster.admin("restart", 4)
+        self.cluster.await_all_up()
