@@ -1,6 +1,8 @@
 """Pipes that are left to the kernel while real programs at their home use them."""
+import random
 import signal
 import subprocess
+import time
 
 from program_test import PYTHON, ProgramTest, eventually
 
@@ -77,6 +79,29 @@ else:
         eventually(lambda: len(found := nodes()) == 6 and len(set(found)) > 1, "the sleepers to spread")
         client.signal(signal.SIGINT)
         self.assertEqual(client.status(), 130)
+
+    def test_nothing_is_lost_while_holders_come_and_go_and_nodes_fall_silent(self):
+        counting, chance = self.program("counting"), random.Random(1)
+        self.cluster.await_all_up()
+        client = self.job(f"""exec 3>&1; {{ {counting} write 70000 2>&3; :; }} |
+                              {{ i=0; while [ $((i += 1)) -le 200 ]; do head -c 99999; done; cat; }} | {counting} read""",
+                          "--place", "here", node=1)
+        client.line()
+        for turn in range(60):
+            moves = "".join(f"{row['pid']} {chance.choice((1, 1, 2, 3))}\n"
+                            for row in self.cluster.ask("ps", "--job", client.job))
+            mover = self.start("migrate", "-")
+            mover.send(moves)
+            mover.process.stdin.close()
+            if turn % 5 == 0:
+                node = chance.choice((1, 2, 3))
+                fault, mend = chance.choice(((("pause", node), ("resume", node)), (("partition", node), ("heal",))))
+                self.cluster.admin(*fault)
+                time.sleep(0.1)
+                self.cluster.admin(*mend)
+            mover.finish()
+        self.write("enough", "")
+        self.assertEndsWell(client)
 
     def test_a_writer_that_dies_with_its_node_closes_the_pipe_and_a_dead_home_does_not(self):
         for home, expected in ((1, "ended 0"), (4, "ended 1")):
