@@ -45,6 +45,7 @@ void Improviser::dwell_on_job_control() {
   for (const int signal : {SIGSTOP, SIGTSTP, SIGCONT}) weigh(signals_, signal, 3);
   for (const int signal : {0, SIGTERM, SIGKILL}) weigh(signals_, signal, 1);
   population_ = random().one_of({4, 6, 10});
+  own_id_percent_ = random().one_of({0, 30, 80});
 }
 
 void Improviser::burst() {
@@ -234,6 +235,8 @@ Scope Improviser::any_scope(const Process& member) const {
                                         {group, member.group.latest()},
                                         {session, member.session.latest()},
                                         {job, leader_of(member.job)}});
+  if (own_id_percent_ != 0 && random().percent(own_id_percent_))
+    scope = {random().one_of({group, group, session}), member.pid};
   if (random().percent(50)) scope.id.birth = 0;  // As a user would type it.
   return scope;
 }

@@ -53,6 +53,8 @@ class Improviser final : public Director {
   Clients* clients_ = nullptr;
   std::vector<Choice> choices_;  // Each as often as its weight.
   std::vector<int> signals_;     // Likewise.
+  int own_id_percent_ =
+      0;  // Of signals to the group or session that a process would lead, which may be empty.
   std::size_t population_ = 0;
   Duration pace_{};
   int budget_ = 0;  // Of actions, in this burst.
