@@ -67,7 +67,14 @@ void Clients::kill(NodeId via, const Kill& request, Duration patience, Done done
       std::make_shared<KillInProgress>(KillInProgress{id, call, call.request, via, std::move(done)});
   if (!request.target.id.is_bare())
     kill->request.begun_in = cluster_.view().number;  // As if it had just asked.
-  try_kill(via, kill, patience);
+  try_kill(via, last_kill_ = kill, patience);
+}
+
+void Clients::repeat_last_kill(NodeId via) {
+  if (last_kill_ == nullptr) return;
+  last_kill_->request.begun_in = cluster_.view().number;
+  last_kill_->call.retried = true;
+  attempt_kill(via, last_kill_);
 }
 
 void Clients::try_kill(NodeId via, const std::shared_ptr<KillInProgress>& kill, Duration patience) {

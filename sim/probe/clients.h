@@ -16,6 +16,8 @@ class Clients {
   void start_job(NodeId via, Uid uid, std::function<void(Process&)> started = {});
   // The first retry comes after `patience`, and each later one after twice as long as the last.
   void kill(NodeId via, const Kill& request, Duration patience, Done done = {});
+  // As a new command with the last one's request ID would.
+  void repeat_last_kill(NodeId via);
   void migrate(NodeId via, Uid caller, Pid pid, NodeId to, Done done = {});
   void list(NodeId via, Scope scope, bool partial, std::function<void(const Result<Listing>&)> done = {});
   void await_job_end(NodeId via, JobId job);
@@ -39,6 +41,7 @@ class Clients {
   Cluster& cluster_;
   std::map<std::uint64_t, Attempt> attempts_;
   std::uint64_t next_attempt_ = 0;
+  std::shared_ptr<KillInProgress> last_kill_;
   std::vector<RequestId> idle_callers_;  // With the sequence number of their last call.
   int kills_in_progress_ = 0;
 };

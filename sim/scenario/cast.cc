@@ -73,6 +73,8 @@ void Cast::cue_client(std::string_view line) try {
     const Scope target = take_scope(words);
     const Duration patience = words.skip("impatiently") ? 100us : 1s;
     clients_->kill(via, {target, {.signal = signal, .uid = artist}, interrupt}, patience, check_answer);
+  } else if (words.skip("again")) {
+    clients_->repeat_last_kill(via);
   } else if (words.skip("migrate")) {
     const Pid pid = take_process(words).pid;
     clients_->migrate(via, artist, pid, take_node(words), check_answer);
@@ -83,7 +85,7 @@ void Cast::cue_client(std::string_view line) try {
             listing ? fmt::format("{} rows", listing->rows.size()) : word_for(listing.error()));
     });
   } else {
-    words.reject("interrupt, kill, migrate or list");
+    words.reject("interrupt, kill, again, migrate or list");
   }
   words.finish();
 } catch (const Unborn&) {

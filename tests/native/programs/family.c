@@ -107,6 +107,17 @@ static void a_child_that_has_executed_keeps_its_group(void) {
   CHECK(kill(child, SIGKILL) == 0 && status_of(child, 0) == SIGKILL);
 }
 
+static void a_zombie_can_change_group(void) {
+  const pid_t child = fork();
+  if (child == 0) _exit(7);
+  siginfo_t info;
+  int status;
+  CHECK(waitid(P_PID, child, &info, WEXITED | WNOWAIT) == 0);
+  CHECK(setpgid(child, child) == 0 && getpgid(child) == child && killpg(child, 0) == 0);
+  CHECK(waitpid(-child, &status, 0) == child && status == W_EXITCODE(7, 0));
+  FAILS(setpgid(child, child), ESRCH);
+}
+
 static void capabilities_go_by_our_pid(void) {
   struct __user_cap_header_struct header = {_LINUX_CAPABILITY_VERSION_3, getpid()};
   struct __user_cap_data_struct data[2];
@@ -224,6 +235,7 @@ int main(int count, char** arguments) {
   groups_are_signalled_together();
   no_end_of_file_overtakes_a_groups_signal();
   a_child_that_has_executed_keeps_its_group();
+  a_zombie_can_change_group();
   capabilities_go_by_our_pid();
   sigchld_names_the_child();
   a_handler_may_kill_its_process();
