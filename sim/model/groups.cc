@@ -73,7 +73,7 @@ bool Groups::maybe_allowed(const Process& caller, const Regrouping& change, Stam
   return std::ranges::any_of(
       world_.possible_members(group_numbered(change.group), call), [&](const Process* member) {
         const bool was_in = member != &target || target.group.maybe_in({change.group, 0}, call, call - 1);
-        return was_in && member->session.maybe_in(session, call);
+        return was_in && world_.maybe_member(*member, Scope::of(session_led_by(session)), call);
       });
 }
 

@@ -244,13 +244,11 @@ bool Lives::has_news(const Process& parent, const WaitFor& what) const {
   for (const Process* child : parent.children) {
     if (!maybe_matches(*child, what)) continue;
     const bool lost = child->reported == Status::node_failure();
-    const bool by_group = what.kind == WaitFor::Kind::group;
-    if (by_group &&
-        (lost ? child->group.is_changing() : child->group.sure_since({what.number, 0}) == never)) {
-      can_wait |= lost || child->group.maybe_in({what.number, 0}, never);
-      continue;
-    }
-    if (child->finished == never && !lost) {
+    const bool has_ended = lost || child->finished != never;
+    const bool is_in_doubt = child->group.sure_since({what.number, 0}) == never || (lost && child->group.is_changing());
+    if (what.kind == WaitFor::Kind::group && is_in_doubt) {
+      can_wait |= !has_ended && child->group.maybe_in({what.number, 0}, never);
+    } else if (!has_ended) {
       if (what.stopped && child->stop_unreported) return true;
       can_wait = true;
     } else if (!child->may_be_discarded()) {

@@ -24,10 +24,8 @@ bool Orphanings::surely_anchored(const Scope& group, Stamp since) const {
 }
 
 bool Orphanings::maybe_anchored(const Scope& group, Stamp from, Late late) const {
-  const auto is_unsettled = [&](const Process& process) {
-    const bool may_be_lost =
-        process.reported ? process.reported == Status::node_failure() : world_.is_at_risk(process);
-    return may_be_lost || is_regrouping(&process);
+  const auto may_be_lost = [&](const Process& process) {
+    return process.reported ? process.reported == Status::node_failure() : world_.is_at_risk(process);
   };
   const auto has_ended = [&](const Process& process, bool until_seen) {
     if (until_seen)
@@ -37,8 +35,9 @@ bool Orphanings::maybe_anchored(const Scope& group, Stamp from, Late late) const
   return std::ranges::any_of(world_.candidates(group), [&](const Process* member) {
     const Process* parent = member->parent;
     if (parent == nullptr) return false;
-    if (late == Late::everybody && (is_unsettled(*member) || is_unsettled(*parent))) return true;
+    if (late == Late::everybody && (may_be_lost(*member) || may_be_lost(*parent))) return true;
     const bool until_seen = late == Late::everybody || (late == Late::forked_in && member->forked_into_group);
+    if (until_seen && (is_regrouping(member) || is_regrouping(parent))) return true;
     if (has_ended(*member, until_seen) || has_ended(*parent, until_seen)) return false;
     const Stamp first = std::max(from, member->born);
     return member->group.maybe_in(group.id, from) && parent->group.sure_since(group.id) > first &&
