@@ -245,7 +245,8 @@ bool Lives::has_news(const Process& parent, const WaitFor& what) const {
     if (!maybe_matches(*child, what)) continue;
     const bool lost = child->reported == Status::node_failure();
     const bool has_ended = lost || child->finished != never;
-    const bool is_in_doubt = child->group.sure_since({what.number, 0}) == never || (lost && child->group.is_changing());
+    const bool is_in_doubt =
+        child->group.sure_since({what.number, 0}) == never || (lost && child->group.is_changing());
     if (what.kind == WaitFor::Kind::group && is_in_doubt) {
       can_wait |= !has_ended && child->group.maybe_in({what.number, 0}, never);
     } else if (!has_ended) {

@@ -28,6 +28,7 @@ void Roster::install(View view) {
   for (const Member& member : previous.members) {
     if (!is_alive({member.node, member.since})) change.died.set(number_of(member.node));
   }
+  if (change.died.any() || view_.number != previous.number + 1) last_loss_ = view_.number;
   for (const auto& listener : listeners_) listener(change);
 }
 

@@ -49,6 +49,8 @@ class Roster {
   bool is_alive(Incarnation incarnation) const;
   Incarnation incarnation_of(NodeId node) const { return {node, find(node)->since}; }  // It must be up.
   bool is_draining(NodeId node) const { return is_up(node) && find(node)->draining; }
+  // The last view by which a node may have died. One may have come and gone in views that this node skipped.
+  ViewNumber last_loss() const { return last_loss_; }
 
   // Takes a later view that includes this incarnation, then calls the listeners in the order they came.
   void install(View view);
@@ -62,6 +64,7 @@ class Roster {
  private:
   Incarnation self_;
   View view_;
+  ViewNumber last_loss_ = 0;
   std::vector<std::uint16_t> slots_;  // By node: one more than its place among the members, or 0.
   NodeSet suspects_;
   std::vector<std::function<void(const ViewChange&)>> listeners_;

@@ -58,8 +58,8 @@ struct Core {
   Departures departures{*this};
   Newborns newborns{*this};
   Moves moves{*this};
-  Parents parents{*this};
   Children children{*this};
+  Parents parents{*this};
   Exits exits{*this};
   Groups groups{*this};
   OrphanedGroups orphaned_groups{*this};

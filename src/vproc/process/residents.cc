@@ -59,6 +59,7 @@ void Residents::let_go(Resident& withdrawn, bool reaped) {
 }
 
 void Residents::transfer(Resident& resident, Resident::Circle circle, Presence& to) {
+  core_.stops.on_leaving(resident, resident.presence[circle]->scope);
   delist(resident, circle);
   resident.presence[circle] = &to;
   enlist(resident, circle);

@@ -47,7 +47,7 @@ NodeId Parents::node_of(Pid parent) const {
 }
 
 bool Parents::is_in_doubt(Pid parent) const {
-  return parent != init_pid && last_seen(parent).view < last_loss_;
+  return parent != init_pid && last_seen(parent).view < core_.roster.last_loss();
 }
 
 void Parents::saw(Pid parent, Sighting seen) {
@@ -72,8 +72,8 @@ void Parents::report(Resident& child, std::function<void()> done) {
   const Pid parent = child.pv.parent.pid;
   if (parent == init_pid) return done ? done() : void();
   core_.courier.send(parent, describe(child),
-                     [this, parent, pid = child.pv.pid, view = last_view_, done = std::move(done)](
-                         const request::Answer& answer, NodeId from) {
+                     [this, parent, pid = child.pv.pid, view = core_.roster.view().number,
+                      done = std::move(done)](const request::Answer& answer, NodeId from) {
                        const Kin* kin = std::get_if<Kin>(&answer.detail);
                        if (kin != nullptr) saw(parent, {from, view});
                        if (Resident* process = core_.residents.find(pid))
@@ -107,8 +107,8 @@ void Parents::announce(const Resident& parent) {
 
 void Parents::check_alive(Pid parent, std::function<void(bool)> done) {
   if (parent == init_pid || core_.residents.find(parent) != nullptr) return done(parent != init_pid);
-  const auto heard = [this, parent, view = last_view_, done = std::move(done)](const request::Answer& answer,
-                                                                               NodeId from) {
+  const auto heard = [this, parent, view = core_.roster.view().number, done = std::move(done)](
+                         const request::Answer& answer, NodeId from) {
     const Kin* kin = std::get_if<Kin>(&answer.detail);
     if (kin != nullptr) saw(parent, {from, view});
     if (parents_.contains(parent) && (kin == nullptr || kin->version != 0))
@@ -128,10 +128,7 @@ void Parents::tell_children(Pid parent, const Kin& news) {
 // Parents last seen on a dead node are asked after at once. A hint can be stale, and a parent's last word to
 // its children may have died with its node, so all the others are asked too, but a few at a time.
 void Parents::on(const ViewChange& change) {
-  // A node may have come and gone in views that this one skipped.
-  const ViewNumber previous = std::exchange(last_view_, core_.roster.view().number);
-  if (change.died.none() && last_view_ == previous + 1) return;
-  last_loss_ = last_view_;
+  if (core_.roster.last_loss() != core_.roster.view().number) return;
   unchecked_.clear();
   for (const auto& [parent, link] : parents_) unchecked_.push_back(parent);
   std::ranges::sort(unchecked_);

@@ -48,7 +48,6 @@ class Parents {
   Core& core_;
   absl::flat_hash_map<Pid, Link> parents_;
   std::vector<Pid> unchecked_;
-  ViewNumber last_view_ = 0, last_loss_ = 0;
   Timer timer_;
 };
 

@@ -12,7 +12,7 @@ constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of
 
 void Stops::begin(Resident& process, int signal, bool as_anchor) {
   if (process.pv.stopped_by != 0 || process.dying) return;
-  Change& change = change_of(process);
+  Change& change = changes_[process.pv.pid];
   // Its parent lived to send the signal, and we to get it. Only our own change of group could have come
   // first.
   const Pvproc& pv = process.pv;
@@ -78,16 +78,15 @@ void Stops::resume(Resident& process) {
   core_.orphaned_groups.update_claims(process);
   if (!was_stopped) return;
   ++process.pv.changes;
-  ++change_of(process).reports;
+  ++changes_[process.pv.pid].reports;
   core_.parents.report(process, [this, pid] {
     --changes_.at(pid).reports;
     end_if_done(pid);
   });
 }
 
-Stops::Change& Stops::change_of(const Resident& process) {
-  const Pvproc& pv = process.pv;
-  return changes_.try_emplace(pv.pid, Change{.group = pv.pgid, .session = pv.sid}).first->second;
+void Stops::on_leaving(const Resident& process, Scope scope) {
+  if (is_changing(process.pv.pid)) changes_.at(process.pv.pid).left.push_back(scope);
 }
 
 void Stops::drop_question(Pid pid) {
@@ -113,8 +112,7 @@ bool Stops::has_changes(Scope scope) const {
   return std::ranges::any_of(changes_, [&](const auto& entry) {
     const auto& [pid, change] = entry;
     const Resident* process = core_.residents.find(pid);
-    return process != nullptr &&
-           (process->is_in(scope) || scope.includes(pid, change.group, change.session, process->pv.job));
+    return process != nullptr && (process->is_in(scope) || std::ranges::count(change.left, scope) != 0);
   });
 }
 

@@ -19,6 +19,7 @@ class Stops {
   // With SIGSTOP, or with a terminal stop, which stays in its queue meanwhile. `as_anchor`: see SignalInfo.
   void begin(Resident& process, int signal, bool as_anchor = false);
   void resume(Resident& process);
+  void on_leaving(const Resident& process, Scope scope);
 
   // A change is under way until a stop has been decided, or the parent has heard that one is over.
   static bool is_awaited(int signal) { return signal == SIGSTOP || signal == SIGCONT; }
@@ -32,13 +33,11 @@ class Stops {
     std::uint64_t question = 0;  // The one whose answer counts, if a stop is being decided.
     bool unconditional = false;
     bool sent_while_anchored = false;
-    Pgid group;  // As the stop began: a setpgid or setsid may be under way.
-    Sid session;
-    unsigned reports = 0;  // Unacknowledged, that it has been continued.
+    std::vector<Scope> left;  // Groups and sessions whose signals it may have had meanwhile.
+    unsigned reports = 0;     // Unacknowledged, that it has been continued.
     std::vector<std::function<void()>> waiters;
   };
 
-  Change& change_of(const Resident& process);
   void ask(Resident& process);
   void decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned);
   void drop_question(Pid pid);
