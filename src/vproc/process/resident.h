@@ -84,6 +84,7 @@ class Resident final : public Vproc, public Runnable {
   enum Circle : std::uint8_t { in_group, in_session, in_job };
   std::array<Presence*, 3> presence{};
   std::array<std::uint32_t, 3> slot{};
+  std::uint32_t sibling_slot = 0;  // Its place among its parent's children here.
 
   Residency residency = Residency::settled;
   std::optional<Status> dying;  // Set by the first cause of death.

@@ -34,7 +34,7 @@ Resident& Residents::admit(std::unique_ptr<Resident> resident, Sighting parent) 
   process.presence = {&core_.presences.acquire(Scope::of(pv.pgid), job.job, pv.sid),
                       &core_.presences.acquire(Scope::of(pv.sid), job.job), &job};
   for (const auto circle : circles) enlist(process, circle);
-  core_.parents.link(pv.parent.pid, parent);
+  core_.parents.link(process, parent);
   core_.orphaned_groups.update_claims(process);
   core_.job_sizes.changed(job);
   process.residency = Residency::settled;
@@ -45,7 +45,7 @@ Resident& Residents::admit(std::unique_ptr<Resident> resident, Sighting parent) 
 std::unique_ptr<Resident> Residents::withdraw(Resident& resident) {
   core_.scheduler.remove(resident);
   for (const auto circle : circles) delist(resident, circle);
-  core_.parents.unlink(resident.pv.parent.pid);
+  core_.parents.unlink(resident);
   core_.job_sizes.changed(*resident.presence[Resident::in_job]);
   resident.residency = Residency::departed;
   return std::move(table_.extract(resident.pv.pid.number).mapped());

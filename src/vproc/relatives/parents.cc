@@ -23,16 +23,22 @@ Parents::Parents(Core& core) : core_(core), timer_(core.timers, [this] { check_s
   core.roster.on_change([this](const ViewChange& change) { on(change); });
 }
 
-void Parents::link(Pid parent, Sighting seen) {
-  if (parent == init_pid) return;
-  Link& link = parents_[parent];
-  ++link.children;
+void Parents::link(Resident& child, Sighting seen) {
+  if (child.ppid() == init_pid) return;
+  Link& link = parents_[child.ppid()];
+  child.sibling_slot = link.children.size();
+  link.children.push_back(&child);
   link.seen.update(seen);
 }
 
-void Parents::unlink(Pid parent) {
-  const auto link = parents_.find(parent);
-  if (link != parents_.end() && --link->second.children == 0) parents_.erase(link);
+void Parents::unlink(const Resident& child) {
+  const auto link = parents_.find(child.ppid());
+  if (link == parents_.end()) return;
+  auto& siblings = link->second.children;
+  siblings.back()->sibling_slot = child.sibling_slot;
+  siblings[child.sibling_slot] = siblings.back();
+  siblings.pop_back();
+  if (siblings.empty()) parents_.erase(link);
 }
 
 Sighting Parents::last_seen(Pid parent) const {
@@ -85,7 +91,7 @@ void Parents::report(Resident& child, std::function<void()> done) {
 void Parents::learn(Resident& child, const Kin& parent) {
   Kin& known = child.pv.parent;
   if (parent.pid == init_pid) {
-    unlink(known.pid);
+    unlink(child);
   } else if (parent.pid != known.pid || parent.version <= known.version) {
     return;
   }
@@ -120,9 +126,9 @@ void Parents::check_alive(Pid parent, std::function<void(bool)> done) {
 
 void Parents::tell_children(Pid parent, const Kin& news) {
   if (news.pid == init_pid) RARE("children find that their parent is gone");
-  for (Resident* child : core_.residents.in_order()) {
-    if (child->pv.parent.pid == parent) learn(*child, news);
-  }
+  auto children = parents_.at(parent).children;
+  std::ranges::sort(children, {}, &Resident::pid);
+  for (Resident* child : children) learn(*child, news);
 }
 
 // Parents last seen on a dead node are asked after at once. A hint can be stale, and a parent's last word to

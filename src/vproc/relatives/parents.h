@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 
@@ -14,9 +15,9 @@ class Parents {
  public:
   explicit Parents(Core& core);
 
-  // Counts the residents that have this parent, and keeps one sighting of it for them all.
-  void link(Pid parent, Sighting seen);
-  void unlink(Pid parent);
+  // Lists the residents that have each parent, and keeps one sighting of it for them all.
+  void link(Resident& child, Sighting seen);
+  void unlink(const Resident& child);
   Sighting last_seen(Pid parent) const;
   NodeId node_of(Pid parent) const;
   // Nodes have died since it was last seen, so it may have been reported dead, unknown to its children.
@@ -38,7 +39,7 @@ class Parents {
   struct ParentMoved;
   struct Link {
     Sighting seen;
-    std::uint32_t children = 0;
+    absl::InlinedVector<Resident*, 2> children;
   };
   void saw(Pid parent, Sighting seen);
   void tell_children(Pid parent, const Kin& news);
