@@ -161,7 +161,8 @@ void Foreground::leave_if_shell_has_ended() {
       if (!job || status_) return;
       if (!job->ended)
         warn(fmt::format("job {0} goes on in the background; 'vp kill --job {0}' ends it", job_->number));
-      status_ = job->status.value_or(Status{}).shell_code();
+      status_ = job->status ? job->status->shell_code()
+                            : complain(try_again, "the shell's status is not known yet: see 'vp jobs'");
     });
   });
 }

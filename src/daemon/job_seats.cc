@@ -110,7 +110,12 @@ void JobSeats::detach(const Session& session, const ClientCall<client::DetachJob
                 if (!call.is_open() || job->ended) return call.reply(*job);
                 seats_.erase(&session);
                 job->merge(ours);
-                ledger_.attach(*job, std::nullopt, [call, job] { call.reply(*job); });
+                ledger_.attach(*job, std::nullopt, [this, call, job] {
+                  // While the store stalled, the job's status may have been waiting too.
+                  ledger_.get(job->id, ledger_patience, [call, job](const Result<JobRecord>& latest) {
+                    call.reply(latest.value_or(*job));
+                  });
+                });
               });
 }
 

@@ -122,6 +122,14 @@ class Shell(ClusterTest):
         self.assertEqual(self.tty.status(), 5)
         self.process("sleep 1000", "sleeping")
 
+    def test_exit_gives_the_status_though_the_store_stalls(self):
+        self.ask("sleep 1000 &", r"\n")
+        self.cluster.admin("pause", "etcd1", "etcd2", "etcd3")
+        self.tty.type("exit 5\n")
+        time.sleep(1)
+        self.cluster.admin("resume", "etcd1", "etcd2", "etcd3")
+        self.assertEqual(self.tty.status(), 5)
+
     def test_a_shell_that_is_killed_leaves_the_terminal_as_it_was(self):
         self.cluster.must("kill", "-KILL", self.pid)
         self.tty.rest()
