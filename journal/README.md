@@ -63,5 +63,6 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [The simulator, and what it found](simulator.md)
 - [What the model excused, and fixes that had no test](excuses.md)
 - [What the running system got wrong](faults-found.md)
+- [Floods, and other things that the main job never does](floods.md)
 - [The promises, checked from outside](promise-check.md)
 - [A reading of the tree, and a newcomer's first hour](review.md)

@@ -138,7 +138,7 @@ Such a move is refused now. One job in some 2,500 under stops and moves; test: `
 
 Four times a `vp run` called a drained node in the instant that it was killed, and gave 75 with "it may have begun". That is true and documented, but a client could avoid such a node.
 One client, early on, hung for 80 s while `vp jobs` and `vp ps` showed nothing of its job. It ran the script that stops its children, on the code before
-[orphaned groups were reworked](orphaned-groups.md). We did not see that again, and cannot explain it.
+[orphaned groups were reworked](orphaned-groups.md). We did not see that again. [A hang with the same look](floods.md#three-more-wrong-answers) has since been found and mended.
 
 ## Where the checker was wrong
 
