@@ -40,6 +40,9 @@ The second row gains only because `vp` now polls more often. A new cluster varie
 - **A cluster that stopped just after a replacement never started again,** 12 times of 12. The two that started could elect nobody: as we read it, their logs had the promotion, but not that it was committed.
   The new member now makes one more write before it counts as a voter: 0 of 20. The script that took the timings found this, and no test had.
 - **Two tests passed with the rule that they test removed.** The member with the lost status rejoined, kept its own diverged copy, and answered from it. The tests now stop it before they ask.
+- **A reboot during a replacement stopped etcd for good,** with all three machines up. A second reader found it. The member waited for a write that needed its own vote, and the learner, which ran, answered no roll call.
+  The learner's witness now ends it when it finds another waiting. A joining member says that it has no log, even just after its promotion, so one more failure in that moment could still let an old disk vote.
+- **The advice to vouch spoke of one disk.** That reader vouched for a true one, and lost a status: the member beside it was the copy, and had started because its log was the longer. The advice now names both.
 
 ## Checks
 

@@ -1,8 +1,10 @@
 """An etcd member returns with a copy of its disk, and of everything beside it. No status that was told may be lost."""
+import os
 import re
 import shutil
 import time
 import unittest
+from pathlib import Path
 
 from harness import PATIENCE, Cluster, eventually
 
@@ -96,6 +98,25 @@ class OldDisk(unittest.TestCase):
         self.cluster.admin("restart", "--wipe", "etcd2")
         self.cluster.admin("down", "--keep")
         self.cluster.admin("up", "--timeout", PATIENCE)
+        self.assert_statuses(7)
+
+    def test_a_learner_makes_way_for_a_member_that_would_wait_for_it_for_ever(self):
+        self.back_up("etcd1")
+        self.finish_job(7)
+        self.cluster.admin("kill", "etcd3")
+        shutil.rmtree(self.private / "etcd3.data")
+        slow_etcd = self.cluster.files / "etcd"  # It stays a learner, as one does that has much to catch up on.
+        slow_etcd.write_text("#!/bin/sh\necho $$ >learner.new; mv learner.new learner; exec sleep 1000")
+        slow_etcd.chmod(0o755)
+        self.cluster.must("cluster", "restart", "--no-wait", "etcd3", env={"PATH": f"{slow_etcd.parent}:{os.environ['PATH']}"})
+        eventually((self.private / "learner").exists, "the learner")
+        learner = Path("/proc", (self.private / "learner").read_text().strip())
+        self.cluster.admin("kill", "etcd1-2")
+        self.restore("etcd1")
+        self.cluster.admin("restart", "--no-wait", "etcd1-2")
+        eventually(lambda: not (learner / "cwd").exists(), "the learner to end")
+        self.cluster.admin("up", "--timeout", PATIENCE)  # As its service would.
+        self.cluster.admin("kill", "etcd2")
         self.assert_statuses(7)
 
     def test_members_that_only_crashed_need_no_third(self):

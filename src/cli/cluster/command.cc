@@ -173,7 +173,7 @@ const Command cluster(
       add("plan", "Write the configuration and credentials for several machines", plan);
       add("etcd", "Run an etcd member in the foreground, as soon as its vote can lose no data",
           on_member<guard::become_etcd>);
-      add("vouch", "Give your word that a waiting etcd member's disk is no old copy, so that it starts",
+      add("vouch", "Start a waiting etcd member, on your word that no member's disk is an old copy",
           on_member<guard::Testimony::vouch>);
       add("credentials", "Make the secret that a cluster's daemons share", credentials);
       add("ticket", "Save your proof of identity, to use the cluster from a machine with no node", ticket);

@@ -6,6 +6,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
@@ -30,12 +31,14 @@ void remove_sockets(const Member& member) {
 
 void explain_wait(const Member& member, bool has_data) {
   cli::warn(
-      has_data ? fmt::format("{} cannot tell that its disk is no old copy, and waits for both other members. "
-                             "If one is gone for good and this disk is no copy, run: vp cluster vouch {}",
-                             member.name, member.config.native())
-               : fmt::format("{} can start with an empty disk only while both other members run, and waits "
-                             "for them",
-                             member.name));
+      has_data
+          ? fmt::format(
+                "{} cannot tell that its disk is no old copy, and waits for both other members. "
+                "If one is gone for good, and neither disk that is left is a copy, run: vp cluster vouch {}",
+                member.name, member.config.native())
+          : fmt::format("{} can start with an empty disk only while both other members run, and waits "
+                        "for them",
+                        member.name));
 }
 
 Outcome<> await_others(const Member& member, const Testimony& testimony) {
@@ -48,7 +51,7 @@ Outcome<> await_others(const Member& member, const Testimony& testimony) {
   for (bool explained = false; !testimony.take();) {
     bool others_may_run = true;
     for (const std::string& other : member.others) {
-      const auto theirs = (*roll)->ask(other);
+      const auto theirs = RollCall::ask(member, other);
       if (!theirs) continue;
       if (!member.is_joining() && std::tie(*theirs, other) < std::tie(position, member.peer_url)) return {};
       others_may_run = false;
@@ -65,12 +68,25 @@ Outcome<> await_others(const Member& member, const Testimony& testimony) {
   return {};
 }
 
+// Beside a learner, a member that waits can have no proof: the one voter left takes no write. It gets one
+// when the learner is started again, and waits too.
+bool keeps_another_waiting(const Member& member) {
+  const auto waits = [&](const std::string& other) { return RollCall::ask(member, other).has_value(); };
+  return std::ranges::any_of(member.others, waits) && !knows_it_votes(member);
+}
+
 // In the child. A service manager signals it together with etcd, which it has to outlive.
 [[noreturn]] void witness(const Member& member, const Testimony& testimony, const net::Fd& etcd) {
   for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGPIPE}) ::signal(signal, SIG_IGN);
   pollfd ended{etcd.get(), POLLIN};
   while (::poll(&ended, 1, member.is_joining() ? 100 : -1) <= 0) {
-    if (member.is_joining() && win_vote(member)) member.end_joining();
+    if (!member.is_joining()) continue;
+    if (win_vote(member)) {
+      member.end_joining();
+    } else if (keeps_another_waiting(member)) {
+      cli::warn(fmt::format("{} ends, since another member has rebooted. Start it again", member.name));
+      ::syscall(SYS_pidfd_send_signal, etcd.get(), SIGKILL, nullptr, 0);
+    }
   }
   testimony.give();
   ::_exit(cli::success);

@@ -89,7 +89,7 @@ void RollCall::answer(Protocol::socket socket) const {
   });
 }
 
-std::optional<etcd::LogPosition> RollCall::ask(const std::string& peer_url) const {
+std::optional<etcd::LogPosition> RollCall::ask(const Member& asker, const std::string& peer_url) {
   const auto place = place_of(peer_url);
   if (!place) return std::nullopt;
   const std::string question = new_question();
@@ -102,7 +102,7 @@ std::optional<etcd::LogPosition> RollCall::ask(const std::string& peer_url) cons
   });
   loop.run_for(1s);
   const auto answer = loop.stopped() ? decode<Answer>(reply) : std::nullopt;
-  if (!answer || answer->signature != sign(member_.key, question, peer_url, answer->position))
+  if (!answer || answer->signature != sign(asker.key, question, peer_url, answer->position))
     return std::nullopt;
   return answer->position;
 }

@@ -20,7 +20,7 @@ class RollCall {
   ~RollCall();
 
   // Empty unless the member with that URL is waiting just now.
-  std::optional<etcd::LogPosition> ask(const std::string& peer_url) const;
+  static std::optional<etcd::LogPosition> ask(const Member& asker, const std::string& peer_url);
 
  private:
   using Protocol = boost::asio::generic::stream_protocol;

@@ -72,4 +72,7 @@ bool win_vote(const Member& member) {
   return brings_up_to_date(member.peer_url);
 }
 
+// A learner gives no list.
+bool knows_it_votes(const Member& member) { return list_seats(member.peer_url).has_value(); }
+
 }  // namespace vproc::guard

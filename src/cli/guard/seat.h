@@ -13,5 +13,7 @@ Outcome<bool> prepare_seat(const Member& member, const etcd::LogEnd& log);
 
 // For a learner that runs. The others refuse until it has caught up.
 bool win_vote(const Member& member);
+// Whether it has heard of its promotion. It needs no majority to say so.
+bool knows_it_votes(const Member& member);
 
 }  // namespace vproc::guard
