@@ -134,6 +134,23 @@ The changes from 1c379e8 to dcbf770 were read in the same way. `bench/modes` had
 | The vfork test awaits the refusal before it continues the child | Stricter in that, and it checks the exit status. **But its limit for the last line rose from 10 s to the usual 60.** The hang that it guards against had no end, so it would still fail. The 10 s is back |
 | Two scenarios, `known_answers.py`, and a flag to `make` in a hosting test | Nothing was taken away. `known_answers.py` excuses any number of runs that give status 75 and no output, without checking that a node was killed just then. It now checks |
 
+## The changes after bbeb589
+
+A second reader judged each of these, by taking the fix out where reading was not enough. `models/` and `tests/faults` had none.
+
+| Change | Verdict |
+|---|---|
+| A STOP that succeeds does not count as sure for a process that is dying, after seed 1948002142544 failed | **The model was wrong.** A group's TERM came during the STOP call and killed the process, which never stopped. Linux does the same with TERM first, and then owes no hang-up. A little wider than its reason: it also covers a process that did stop before the TERM came. A plant that drops such a process's hang-up is still caught, 20 times in about 3,000 schedules |
+| `stale-anchor` crashes the node after `AskIfOrphaned`, not after 3 ms | As strict. The old one failed 5 runs of 5,000, in which the crash came before any STOP had arrived; the new one none. With the old rule planted again, each fails over two runs in three |
+| Scenario `hung-up-once` and a plant replace one seed | Stricter, as a seed stops reaching its race when the schedules change. The plant fails over a third of the runs, and the sound code none of 2,000 |
+| Zombies in groups; `keeps_zombies_since`; `Late`; `lost_in` | Stricter: each excuse is a subset of the one that it replaced |
+| Three loosenings in 0bd2108, after four seeds failed | Accepted. Two concern only a child that was lost while its group was changing. The third, for a hang-up while a forked-in anchor or its parent is inside `setpgid` or `setsid`, gives back part of what `Late` had taken, and is inside what bbeb589 allowed |
+| The simulator's client gives `begun_in` with a whole ID | No check is weaker, but **the real client gives none** for a terminal's foreground group, so that case is not what is simulated |
+| Nothing staged a member that misses a signal because of `found_in` | With every join taken for a founding, 1 schedule in 10,000 failed. New: scenario `joined-under-new-view` and plant `joiner-founds` |
+| Two tests of old disks on a farm, the replacement in e2e `operations`, two counts of processes | As strict. The counts are exact, and both tests of recovery still need the member's vote. The one that only reads a message did so before |
+| e2e `old_disk` | Its tests fail with the comparison of the testimony, the check of the file's times, or the order of the logs broken. Two [faults in the guard](old-disks.md#what-we-got-wrong) had no test |
+| Long writes of real programs: more calls and moves, and a `cat` in one pipeline | As strict. With its fix taken out, the pipeline's test failed 4 times of 4 |
+
 ## The rest of the tree
 
 A second reader went through `tests/`, `bench/`, `sim/`, `docs/`, `tools/`, `python/` and `packaging/`. The Spin models, half of the scenarios and the
