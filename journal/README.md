@@ -39,6 +39,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Signals to real programs, and freezing them](native-signals.md)
 - [How a real program reaches a stream on another node](native-streams.md)
 - [What a trapped read costs](native-traps.md)
+- [Leaving a shell's pipe to the kernel](native-pipes.md)
 - [Moving a real program](native-moves.md)
 
 ## Speed

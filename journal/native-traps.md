@@ -30,6 +30,7 @@ is woken on an idle processor after all. Only `poll` on the listener itself pass
 
 So a call is three times cheaper, but a pipeline is still 30 to 80 times slower than on Linux, and output to the client 300 times: `head` writes 4 KiB at a time. A write to
 another node or to the client waits for its answer, which wakes an idle processor each way. Only writing behind would mend that, and [that breaks the order of effects](stream-calls.md).
+On one node, [a shell's pipe was later left to the kernel](native-pipes.md).
 
 ## What it cost in correctness
 
