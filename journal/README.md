@@ -12,6 +12,8 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Whom a number means](bare-numbers.md)
 - [Moves: the parent records the intent](moves.md)
 - [Orphaned groups: the stopped member remembers](orphaned-groups.md)
+- [Groups that empty, and are founded again](changing-groups.md)
+- [A parent that was lost: ask only when someone looks](lost-parents.md)
 - [The end of a job needs no fan-in](job-end.md)
 
 ## Membership and jobs

@@ -19,12 +19,14 @@ could do, and ran the simulator on the unchanged system to see what fell out.
 | Any error from a move, in a run with faults | None | A final error needs its own cause |
 | Any refusal to fork into a sibling's group; any failure to start a job | None | Both need a cause |
 
+Four more went later: [a parent ID that lags a node failure](lost-parents.md); [`setpgid` on a zombie](changing-groups.md); any child leaving no zombie, if its parent had ever ignored SIGCHLD; and
+every anchor counting until its exit is reported, in a group that one child was forked into. Narrowing the last two found nothing wrong in the system.
+
 These stay:
 
 | Excuse | Why |
 |---|---|
-| After a node failure, a child's parent ID lags the report, and so does a hang-up | **Not what one machine does.** The report must not wait for recovery, and `getppid` cannot wait at all. Both are exact at rest |
-| `setpgid` on a zombie child may fail | Linux lets it succeed. Only a later wait for that group could tell |
+| After a node failure, a hang-up lags the report | **Not what one machine does.** The report must not wait for recovery. It is exact at rest |
 | "No such process" from a kill that was delivered, under a fault or a retry | The target was gone by then, so the answer is true |
 | A kill may succeed on an orphan that has ended | Init may be slow to reap on one machine too |
 | A retryable error, or a gap in a partial listing, anywhere in a run that has faults | The contract allows it. Only the 8% of runs that have none rule it out |

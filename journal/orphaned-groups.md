@@ -47,7 +47,7 @@ Later runs found two more. A child forked into an orphaned group, and ended befo
 job's leader that waited for a child on a silent node could lose its status with its own node, which the ledger's random test caught: a job's status no longer waits.
 
 The checker itself was loosened after some of those runs, each time where a call or an exit that had not yet returned could be ordered either way. Five runs in 400,000 had a "hang-up
-without cause". Now a parent's SIGSTOP counts from the start of its kill, and in a group that a child was forked into, an anchor counts until its exit is reported. Nor is a
+without cause". Now a parent's SIGSTOP counts from the start of its kill, and an anchor that was forked into its group counts until its exit is reported, or the call that ends its role has returned. Nor is a
 hang-up owed because of a fork whose node has died.
 
 **What is left.** A fork cannot wait, so if its node dies before the news is out, the anchor that it made never counted. When a *node failure* orphans a group, the hang-up follows the cluster's recovery, while the parent is told at the verdict. A SIGCONT
@@ -57,4 +57,4 @@ or SIGKILL to the last stopped member in between cancels it.
 
 A hang-up was on its way to a stopped member that was moving to a node which had been cut off. A view change ended the review, but rightly not its wave. The new view's review still saw the
 debt, and sent a second. Now a review that has met an earlier hang-up looks again once that is over (`8ab00e3`). The new branch was taken in none of 30,000 other schedules, which is why the
-smaller campaigns missed it. We have not written it as a scenario, so its only test is the seed, 1928000649289, and that will stop reaching it when the schedules change.
+smaller campaigns missed it. Scenario `hung-up-once` stages it, and with the mend taken out fails about a third of its runs.

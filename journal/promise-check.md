@@ -83,10 +83,10 @@ after 14 s the 15 declared the 105 dead. The canaries' parent was among them, an
 and it is as designed, but the documents had not said that the side with etcd wins however small it is. They do now. The run counts as void, and was not repeated.
 [Other workloads](faults-found.md#what-other-workloads-found) found six wrong answers, a crash and a hang.
 
-## The last check
+## The check of 8ab00e3
 
 Again by someone who had written none of it, with new seeds. Each run was made once. It began on 72a0ce4, and began again on 59ace32 and on 8ab00e3, each of which mends a wrong hang-up
-that the simulator found. **8ab00e3 is the final code.** Everything but the soak was repeated on it; no campaign broke a promise, and **three schedules in three million still fail.**
+that the simulator found. Everything but the soak was repeated on 8ab00e3; no campaign broke a promise, but **three schedules in three million failed.**
 cecc466 has the same `vp`, `vpd` and `vsh` as 59ace32, byte for byte once stripped.
 
 | Run | Commit | Seed | Faults | Jobs | Report | Broken |
@@ -118,14 +118,10 @@ quorum), a one-way partition, delay, loss, a full disk under etcd, two clock jum
 | | | | 1911001200652 | The model's fault: it expected `wait` to report the stop of a lost child, whose parent ignored SIGCHLD. Mended in dcbf770 |
 | 59ace32 | 1928000000000 | 1,000,000 | 1928000649289 | [A group was hung up twice](orphaned-groups.md#hung-up-twice-in-one-schedule-of-a-million). Mended in 8ab00e3 |
 | cecc466 | 1935000000000 | 1,000,000 | None | |
-| **8ab00e3** | 1948000000000 | 3,000,000 | 1948000144518, 1948001656073 | **Open.** A `setsid` races with a `setpgid` |
-| | | | 1948002142544 | **Open.** An exit was reported before the hang-up that it caused |
+| **8ab00e3** | 1948000000000 | 3,000,000 | 1948000144518, 1948001656073 | [A `setsid` races with a `setpgid`](changing-groups.md). Mended in 5276cc3 |
+| | | | 1948002142544 | [The model's fault](changing-groups.md#what-was-no-bug): it expected a hang-up for a process that was dying |
 
-The four earlier seeds pass at 8ab00e3. The three open ones need no fault, and fail at 72a0ce4 too, so the mends did not cause them. What follows is read from their traces, and no mend has confirmed it.
-
-- A process leaves the group that it led and calls `setsid`, while another joins that group. Both calls succeed, which Linux never allows, so one group spans two sessions. A third process is then refused entry.
-- A member is stopped as its group's anchor exits. A child is then forked into the group, anchors it, and exits at once. Its parent hears of that before the stopped member has any hang-up.
-  We have not settled whether the system or the model is wrong.
+The four earlier seeds pass at 8ab00e3. The last three need no fault, and fail at 72a0ce4 too, so the mends did not cause them.
 
 **A silent origin.** `make faults-silent-origin` took at worst 0.13 s for a process, and for a group 0.42 s (72a0ce4), 0.48 s (cecc466) and 0.39 s (8ab00e3).
 **With `--nodes 200 --transport tls` on 8 cores it failed** (72a0ce4): 0.17 s for a process, but 0.8 to 1.28 s for a group. We suspected the grid, wrongly: 128 nodes, which have none, took up to 1.10 s.
