@@ -52,6 +52,13 @@ Linux allows it, and we said "no such process". A parent that forks, and then pu
 parent's node now goes through the same steps for it as for a living process. A call that finds the child ending waits for its status. The exit report says whether the child had executed a program, and which of its parent's calls
 last moved it, so that a call that is made again is still not judged twice. Of a child that was lost with its node we know neither, and that one still gives "no such process".
 
+Our first form of this answered such a repeat at once, before the parent's node had its place in the new group, and a fork into that group was then refused: two schedules in fourteen million (`setpgid-repeated-too-soon`).
+
+## setpgid from the grave
+
+One more of those fourteen million had a parent killed while its `setpgid` was backing off from a busy child. The call lived on, and moved the child after the parent had been waited for, into a group that had since got the number.
+Now a child enters a group on its parent's word only while it is sure that this is still its parent (`setpgid-from-the-grave`). A `kill` is different: the contract has it seen through, and it names a whole ID.
+
 ## What was no bug
 
 - **The third of the three schedules.** A member got STOP, and then TERM from another sender before it had stopped. It was dying, and so was owed no hang-up, as on Linux. The model took the STOP's success to mean that it had stopped.

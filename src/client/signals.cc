@@ -3,7 +3,9 @@
 namespace vproc::client {
 
 void send_signal(Client& cluster, SendSignal request, Client::OnAnswer<SendSignal> on_answer) {
-  if (!request.target.id.is_bare() || request.signal == 0)
+  const Scope::Kind kind = request.target.kind;
+  const bool can_be_founded = kind == Scope::Kind::group || kind == Scope::Kind::session;
+  if ((!request.target.id.is_bare() && !can_be_founded) || request.signal == 0)
     return void(cluster.start(request, std::move(on_answer)));
   cluster.start(Resolve{request.target}, [&cluster, request, on_answer = std::move(on_answer)](
                                              const Answer<Resolve::Reply>& found) mutable {

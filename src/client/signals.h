@@ -6,7 +6,8 @@
 
 namespace vproc::client {
 
-// Settles first who a bare number means, so that no attempt, however late, can reach its next owner.
+// Settles first who a bare number means, so that no attempt, however late, can reach its next owner,
+// or whoever founds the group again.
 void send_signal(Client& cluster, SendSignal request, Client::OnAnswer<SendSignal> on_answer);
 
 }  // namespace vproc::client

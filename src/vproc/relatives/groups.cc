@@ -28,7 +28,8 @@ void Groups::setpgid(Resident& process, std::uint32_t pgid, Calls::Finisher done
 void Groups::on_request(Resident& child, const request::SetGroup& request, ReturnAddress back) {
   if (child.changing_group) return core_.courier.bounce(back);
   const auto done = [this, back](const Vproc::CallResult& result) {
-    core_.courier.answer(back, {result.error});
+    result.error == Error::unavailable ? core_.courier.bounce(back)
+                                       : core_.courier.answer(back, {result.error});
   };
   // The call is made again if its node dies, and by then the child may have gone beyond its parent's reach.
   if (child.pv.regrouped_by >= request.call) return done({});
@@ -47,7 +48,11 @@ void Groups::set_zombies_group(Resident& parent, Pid zombie, std::uint32_t pgid,
   // Nobody knows whether a child that was lost with its node had executed a program.
   if (entry == nullptr || entry->child.news == Status::node_failure()) return done({Error::no_such_process});
   const Child& child = entry->child;
-  if (child.regrouped_by >= call) return done({});
+  if (child.regrouped_by >= call) {  // It may not return before the parent can fork into the group.
+    parent.changing_group = true;
+    return once_confirmed({parent.pv.pid, std::move(done), &Presences::retain(*entry->group)},
+                          [this](Resident&, Change& repeated) { end(repeated, std::nullopt); });
+  }
   if (child.sid != parent.pv.sid) return done({Error::not_permitted});
   if (child.has_execed) return done({Error::refused});
   RARE("setpgid on a zombie");
@@ -166,6 +171,13 @@ void Groups::once_confirmed(Change change, Step step) {
 void Groups::enter(Resident& process, Change& change) {
   if (change.zombie) return end(change, core_.children.regroup_zombie(*change.zombie, *change.group));
   Pvproc& pv = process.pv;
+  // A call can outlive its caller, but must do nothing once that may have been waited for.
+  if (change.parents_call != 0 && pv.parent.pid == init_pid) return end(change, Error::no_such_process);
+  if (change.parents_call != 0 && !process.is_sure_of_ppid()) {
+    RARE("setpgid waits to hear that its caller lives");
+    return core_.parents.check_alive(pv.parent.pid,
+                                     [this, change](bool) { end(change, Error::unavailable); });
+  }
   pv.regrouped_by = std::max(pv.regrouped_by, change.parents_call);
   Change left = change;
   left.group = process.presence[Resident::in_group];
