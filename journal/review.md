@@ -145,7 +145,7 @@ A second reader judged each of these, by taking the fix out where reading was no
 | Scenario `hung-up-once` and a plant replace one seed | Stricter, as a seed stops reaching its race when the schedules change. The plant fails over a third of the runs, and the sound code none of 2,000 |
 | Zombies in groups; `keeps_zombies_since`; `Late`; `lost_in` | Stricter: each excuse is a subset of the one that it replaced |
 | Three loosenings in 0bd2108, after four seeds failed | Accepted. Two concern only a child that was lost while its group was changing. The third, for a hang-up while a forked-in anchor or its parent is inside `setpgid` or `setsid`, gives back part of what `Late` had taken, and is inside what bbeb589 allowed |
-| The simulator's client gives `begun_in` with a whole ID | No check is weaker, but **the real client gives none** for a terminal's foreground group, so that case is not what is simulated |
+| The simulator's client gives `begun_in` with a whole ID | No check is weaker, but the real client gave none for a terminal's foreground group, so that case was not what was simulated. It has since f775647 |
 | Nothing staged a member that misses a signal because of `found_in` | With every join taken for a founding, 1 schedule in 10,000 failed. New: scenario `joined-under-new-view` and plant `joiner-founds` |
 | Two tests of old disks on a farm, the replacement in e2e `operations`, two counts of processes | As strict. The counts are exact, and both tests of recovery still need the member's vote. The one that only reads a message did so before |
 | e2e `old_disk` | Its tests fail with the comparison of the testimony, the check of the file's times, or the order of the logs broken. Two [faults in the guard](old-disks.md#what-we-got-wrong) had no test |
