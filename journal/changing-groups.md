@@ -46,6 +46,9 @@ None of this is on the main job's path, whose groups are made at the fork, with 
 `kill -STOP` on a group returns when its members have stopped. It waited for those in the group, and those whose stop had begun there. A process whose stop had begun in one group, which got the signal in a
 second and moved on to a third, was missed, in two schedules of eight million. A stop now lists every group that it has passed through (`stop-while-passing-through`).
 
+A process that was already stopped when it entered a group could be told, by a [review](orphaned-groups.md) that had begun long before, that the group was anchored. The anchor had gone, so the whole group was hung up:
+two schedules in twenty-six million. The anchor's exit had not been reported yet, so we could have called that legal and loosened the model. It was as easy to mend: the newcomer waits for the next review (`stopped-joiner`).
+
 ## setpgid on a zombie
 
 Linux allows it, and we said "no such process". A parent that forks, and then puts the child in a group, loses that race whenever the child is quick. The zombie is only an entry in its parent's table, so the

@@ -93,6 +93,7 @@ class Resident final : public Vproc, public Runnable {
   std::uint8_t group_roles = 0;
   bool changing_group = false;  // It does not move meanwhile.
   bool asking_to_stop = false;  // It does not run until we know whether its group is orphaned.
+  bool awaits_review = false;   // It was stopped as it entered its group, which may be orphaned.
   bool held_back = false;       // A job's leader, which neither runs nor moves until Kernel::let_go.
 
   // Last, so that they are destroyed while the rest can still answer them.

@@ -194,8 +194,7 @@ void Groups::enter(Resident& process, Change& change) {
   change.group->marks.merge_calls(left.group->marks);  // It may come back to a group, and a call be repeated.
   core_.residents.transfer(process, Resident::in_group, *change.group);
   if (change.session != nullptr) core_.residents.transfer(process, Resident::in_session, *change.session);
-  core_.orphaned_groups.update_claims(process);
-  core_.orphaned_groups.follow_up(process, told);
+  core_.orphaned_groups.on_joined(process, told);
   core_.children.tell_kin(process, told);
   unreported_[++last_ticket_] = pv.pgid;
   core_.parents.report(process, [this, ticket = last_ticket_, told] {

@@ -27,7 +27,7 @@ void OrphanedGroups::update_claims(Resident& process) {
   if (process.finished) return;
   const Pvproc& pv = process.pv;
   set_claim(process, Role::stopped, pv.stopped_by != 0 || process.asking_to_stop);
-  set_claim(process, Role::stranded, pv.stopped_by != 0 && !pv.owed_hang_up);
+  set_claim(process, Role::stranded, pv.stopped_by != 0 && !pv.owed_hang_up && !process.awaits_review);
   set_claim(process, Role::anchor,
             pv.parent.pid != init_pid && pv.parent.sid == pv.sid && pv.parent.pgid != pv.pgid);
   core_.waves.on_standing(process);
@@ -54,6 +54,23 @@ void OrphanedGroups::follow_up(const Resident& process, std::function<void()> do
   if (!process.pv.is_witness && !process.claims_as(Role::anchor) && !process.claims_as(Role::stranded))
     return done();
   next_question(process.pv.pgid).askers.emplace_back([done = std::move(done)](bool) { done(); });
+}
+
+// A review that is under way may have found an anchor that has gone since. So one that comes stopped is owed
+// a hang-up only on the word of the next, as if it had stopped here.
+void OrphanedGroups::on_joined(Resident& process, std::function<void()> done) {
+  process.awaits_review = process.pv.stopped_by != 0;
+  update_claims(process);
+  if (!process.awaits_review) return follow_up(process, std::move(done));
+  const auto reviewed = [this, pid = process.pv.pid, done = std::move(done)](bool orphaned) {
+    if (Resident* member = core_.residents.find(pid)) {
+      member->awaits_review = false;
+      member->pv.owed_hang_up |= member->pv.stopped_by != 0 && !orphaned;
+      update_claims(*member);
+    }
+    done();
+  };
+  next_question(process.pv.pgid).askers.emplace_back(reviewed);
 }
 
 void OrphanedGroups::on_born_anchor(Resident& child, std::function<void()> done) {

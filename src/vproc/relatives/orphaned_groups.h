@@ -27,6 +27,8 @@ class OrphanedGroups {
   // The process may have become an anchor, or ceased to be one. `done` runs, perhaps at once, when its
   // group's stopped members have had what follows from that.
   void follow_up(const Resident& process, std::function<void()> done);
+  // Instead of `update_claims` and `follow_up`, for a process that has just entered its group.
+  void on_joined(Resident& process, std::function<void()> done);
   // Its parent has just forked it into another group. A fork cannot wait, so it is a witness from its birth.
   void on_born_anchor(Resident& child, std::function<void()> done);
   std::size_t size() const { return unsent_.size() + sent_.size(); }
