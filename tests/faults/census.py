@@ -19,7 +19,7 @@ def _daemon(pid):
     children = [child for task in (folder / "task").iterdir() for child in (task / "children").read_text().split()]
     names = [Path(f"/proc/{child}/comm").read_text().strip() for child in children]
     return {"pid": pid, "sockets": sockets, "files": len(links) - sockets,
-            "programs": [name for name in names if name != "vpd-fence"],
+            "programs": [name for name in names if name not in ("vpd-fence", "vpd-keeper")],
             "kib": int(re.search(r"RssAnon:\s*(\d+)", (folder / "status").read_text())[1])}
 
 

@@ -1,5 +1,7 @@
 """Pipes that are left to the kernel while real programs at their home use them."""
 import random
+import os
+import resource
 import signal
 import subprocess
 import time
@@ -70,6 +72,52 @@ else:
             client.expect("ready\n")
             client.signal(signal.SIGINT)
             self.assertEqual(client.finish(), (130, ""))
+
+    def test_no_reader_sees_the_end_before_a_signal_that_it_blocks(self):
+        for _ in range(10):
+            client = self.job(f"""trap : USR1
+                sleep 600 | {{ trap '' USR1; for i in $(seq 20); do {self.program('last_words')} <&3 & done; wait; }} 3<&0 2>&1
+                """, "--place", "here")
+            client.expect("(ready\n){20}")
+            self.cluster.must("kill", "-s", "USR1", "--", -client.job)
+            self.assertEqual(client.finish()[1], "signalled\n" * 20)
+
+    def daemon(self, node):
+        return next(row["pid"] for row in self.cluster.ask("cluster", "status") if row["node"] == node)
+
+    def test_no_reader_sees_the_end_as_its_daemon_dies(self):
+        client = self.job(f"""
+            for i in $(seq 100); do
+                (migrate 4; {{ migrate 2; sleep 600; }} | {self.program('last_words')} 2>&1 >>said) &
+            done; wait""", "--place", "here", node=1)
+        client.expect("(ready\n){100}")
+        eventually(lambda: [row["node"] for row in self.cluster.ask("ps", "--job", client.job)].count(2) >= 100,
+                   "the writers to leave")
+        threads = f"/proc/{self.daemon(4)}/task"  # Another could outlive the tracer, and hide the race.
+        eventually(lambda: len(os.listdir(threads)) == 1, "its file threads to end")
+        self.cluster.admin("kill", 4)
+        self.cluster.admin("restart", 4)
+        self.cluster.await_all_up()
+        self.assertEqual((self.cluster.files / "said").read_text(), "")
+
+    def test_pipes_in_the_kernel_leave_descriptors_for_files(self):
+        limit = (self.daemon(1), resource.RLIMIT_NOFILE)
+        self.addCleanup(resource.prlimit, *limit, resource.prlimit(*limit))
+        resource.prlimit(*limit, (400, resource.prlimit(*limit)[1]))
+        # First every pipe meets a real program, and only then is each waited for at both ends.
+        client = self.job("""
+            for i in $(seq 110); do
+                { /bin/true; echo made >&3; kill -STOP $VPID; sleep 0.5; echo; sleep 0.5; printf %200000s; } |
+                    { kill -STOP $VPID; read x; sleep 1.5; echo full; sleep 600; } &
+                sleep 0.01
+            done 3>&1; read go; echo opened >file && cat file || echo failed""", "--place", "here", node=1)
+        client.expect("(made\n){110}")
+        eventually(lambda: [row["state"] for row in self.cluster.ask("ps", "--job", client.job)].count("stopped") == 220,
+                   "both ends to stop")
+        self.cluster.must("kill", "-s", "CONT", "--job", client.job)
+        client.expect("(full\n){110}")
+        client.send("go\n")
+        self.assertEqual(client.line(), "opened")
 
     def test_children_of_a_program_that_reads_a_shells_pipe_still_spread(self):
         spawn = "import signal, subprocess as s; signal.signal(2, signal.SIG_DFL); [p.wait() for p in [s.Popen(['sleep', '600']) for _ in range(6)]]"

@@ -49,7 +49,7 @@ RealFd make_pipe(const DescriptorImage::PrivatePipe& pipe, Uid owner) {
 RealFd lend(Services& services, const Job& job, const Stream& stream, int flags) {
   services.streams.put_in_kernel(job.id, stream, [&]() -> MakePipe::result_type {
     auto [reader, writer] = open_pipe(job.uid);
-    if (!writer || !writer.leaves_plenty()) return {};
+    if (!writer || !writer.leaves_plenty(2)) return {};  // Each end may yet need one to be watched.
     return {services.files.adopt(job, reader.release()), services.files.adopt(job, writer.release())};
   });
   const int real = services.streams.kernel_descriptor(stream);

@@ -118,10 +118,12 @@ void Process::hold_threads() {
 
 // The others of its group may be run first, and it must not see their ends through a pipe of the kernel's.
 void Process::on_signalled(int signal) {
-  if (startup_ || std::ranges::all_of(threads_, &Thread::is_in_hand) || !signals_.would_disturb(signal))
-    return;
+  if (startup_ || std::ranges::all_of(threads_, &Thread::is_in_hand)) return;
+  const SignalGate::Effect effect = signals_.effect_of(signal);
+  if (effect == SignalGate::Effect::none) return;
+  const bool may_wake = effect == SignalGate::Effect::interrupts || traits.uses_signalfd;
   for (const auto& thread : threads_) {
-    if (!thread->is_in_hand()) thread->hold();
+    if (!thread->is_in_hand() && (may_wake || !thread->would_lose_its_timeout())) thread->hold();
   }
 }
 

@@ -30,23 +30,22 @@ Tracer& Services::tracer() {
   }
   if (options.fenced && !fence_) {
     fence_.emplace(lease_deadline_);
-    watch_sentinel();
+    for (const Fence::Guard guard : Fence::guards) watch(guard);
   }
   return *tracer_;
 }
 
 // If one that was killed cannot be replaced, the exception ends the daemon, and so its unfenced programs.
-void Services::watch_sentinel() {
+void Services::watch(Fence::Guard guard) {
   tracer_->set_group(fence_->group());
-  sentinel_.emplace(*tracer_, fence_->sentinel(), [this](const Stop&) {
-    fence_->post_sentinel();
-    watch_sentinel();
+  guards_.at(guard).emplace(*tracer_, fence_->pid_of(guard), [this, guard](const Stop&) {
+    fence_->post(guard);
+    watch(guard);
   });
 }
 
 void Services::listen_to(RealFd listener) {
   if (!listener) throw Refusal("the daemon is out of descriptors");
-  fence_->keep_open(listener);
   tracer_->listeners().add(std::move(listener));
 }
 

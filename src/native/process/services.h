@@ -38,12 +38,13 @@ struct Services {
   std::map<const Vproc*, Process*> processes;
 
  private:
-  void watch_sentinel();
+  void watch(Fence::Guard guard);
 
   Duration lease_deadline_{};
   std::optional<Fence> fence_;
   std::optional<Tracer> tracer_;
-  std::optional<Tracee> sentinel_;  // Not traced: only its end is reported.
+  std::array<std::optional<Tracee>, Fence::guards.size()>
+      guards_;  // Not traced: only their ends are reported.
   Lifetime lifetime_;
 };
 

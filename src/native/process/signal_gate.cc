@@ -91,10 +91,12 @@ void SignalGate::deliver() {
   }
 }
 
-bool SignalGate::would_disturb(int signal) const {
-  if ((process_.self().pending() & bit_of(signal)) != 0) return false;  // It waits behind another.
+SignalGate::Effect SignalGate::effect_of(int signal) const {
+  if ((process_.self().pending() & bit_of(signal)) != 0) return Effect::none;  // It waits behind another.
   const procfs::ThreadStatus status = read_status();
-  return (status.blocked & bit_of(signal)) == 0 && !is_ignored(signal, status);
+  if ((status.blocked & bit_of(signal)) == 0)
+    return is_ignored(signal, status) ? Effect::none : Effect::interrupts;
+  return (status.pending_for_process & bit_of(signal)) != 0 ? Effect::none : Effect::becomes_pending;
 }
 
 void SignalGate::deliver_at_once(const Thread& sender, int signal) {

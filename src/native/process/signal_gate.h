@@ -30,8 +30,9 @@ class SignalGate {
   // Makes the core leave every signal to us.
   void take_over();
   void deliver();
-  // Whether one that has just come will interrupt the program.
-  bool would_disturb(int signal) const;
+  // What the program could notice of one that has just come.
+  enum class Effect : std::uint8_t { none, becomes_pending, interrupts };
+  Effect effect_of(int signal) const;
   // POSIX: what a process sends itself arrives before kill returns, even inside a handler.
   void deliver_at_once(const Thread& sender, int signal);
   // Sends one thread a signal of its process's own. Gives an errno, or 0.

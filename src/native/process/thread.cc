@@ -49,6 +49,10 @@ void Thread::hold() const {
   if (!parked_) tracee.interrupt();
 }
 
+bool Thread::would_lose_its_timeout() const {
+  return never_restarts(static_cast<long>(procfs::field(procfs::read(tracee.tid(), "syscall"), "")));
+}
+
 void Thread::forget_call() {
   handler_.reset();
   call_.reset();

@@ -25,6 +25,7 @@ class Thread {
   // Takes the thread as far as it can go.
   void advance();
   void hold() const;
+  bool would_lose_its_timeout() const;  // If it were held: its call would start afresh.
   bool is_parked() const { return parked_; }
   // It is stopped, or is in a call that stops when it returns.
   bool is_in_hand() const { return parked_ || unhandled_ || call_; }

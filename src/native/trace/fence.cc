@@ -1,8 +1,8 @@
 #include "native/trace/fence.h"
 
-#include <sys/epoll.h>
+#include <poll.h>
+#include <sched.h>
 #include <sys/prctl.h>
-#include <sys/socket.h>
 #include <sys/timerfd.h>
 #include <sys/wait.h>
 
@@ -25,57 +25,58 @@ void freeze_tracees(pid_t daemon, pid_t tracer_thread) {
   }
 }
 
-[[noreturn]] void stand_guard(int timer, int inbox, pid_t daemon, pid_t tracer_thread) {
+void follow(pid_t daemon, const char* name) {
   sigset_t all;
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, nullptr);
-  prctl(PR_SET_NAME, "vpd-fence");
+  prctl(PR_SET_NAME, name);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  timer = dup2(timer, 0);
-  inbox = dup2(inbox, 1);
-  close_range(2, ~0U, 0);
-  const int watched = epoll_create1(0);
-  const auto watch = [watched](int fd, std::uint32_t events) {
-    epoll_event wanted{events, {.fd = fd}};
-    return epoll_ctl(watched, EPOLL_CTL_ADD, fd, &wanted) == 0;
-  };
-  // Until the daemon has gone, and not merely closed its end of the inbox.
-  for (const bool is_ready = watch(timer, EPOLLIN) && watch(inbox, EPOLLIN | EPOLLET);
-       is_ready && getppid() == daemon;) {
-    epoll_event event{};
-    if (epoll_wait(watched, &event, 1, -1) != 1) continue;
-    if (std::uint64_t rings = 0; event.data.fd == timer) {
-      if (read(timer, &rings, sizeof rings) > 0) freeze_tracees(daemon, tracer_thread);
-    } else if (event.data.fd == inbox) {
-      while (auto listener = RealFd::receive(inbox)) watch(listener->release(), 0);
-    } else {
-      epoll_ctl(watched, EPOLL_CTL_DEL, event.data.fd, nullptr);
-      close(event.data.fd);
-    }
+  if (getppid() != daemon) _exit(0);
+}
+
+pid_t start_sentinel(int timer) {
+  const pid_t daemon = getpid();
+  const pid_t tracer_thread = gettid();
+  if (const pid_t child = fork(); child != 0) return child;
+  follow(daemon, "vpd-fence");
+  pollfd ringing{.fd = dup2(timer, 0), .events = POLLIN};
+  close_range(1, ~0U, 0);
+  for (std::uint64_t rings = 0;;) {
+    poll(&ringing, 1, -1);
+    if (read(ringing.fd, &rings, sizeof rings) > 0) freeze_tracees(daemon, tracer_thread);
   }
-  _exit(0);
+}
+
+// Not the sentinel itself, which must be able to open files when the daemon's table is full.
+pid_t start_keeper() {
+  const pid_t daemon = getpid();
+  const auto child = static_cast<pid_t>(syscall(SYS_clone, CLONE_FILES | SIGCHLD, 0L, 0L, 0L, 0L));
+  if (child != 0) return child;
+  follow(daemon, "vpd-keeper");
+  for (;;) pause();
 }
 
 }  // namespace
 
 Fence::Fence(Duration deadline) : timer_(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK)) {
-  post_sentinel();
+  if (!timer_) throw std::system_error(errno, std::generic_category());
+  post(sentinel);
+  try {
+    post(keeper);
+  } catch (const std::system_error&) {
+    dismiss_all();
+    throw;
+  }
   renew(deadline);
 }
 
-void Fence::post_sentinel() {
-  const pid_t daemon = getpid();
-  const pid_t tracer_thread = gettid();
-  int ends[2] = {-1, -1};
-  socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends);
-  const RealFd inbox(ends[0]);
-  to_sentinel_ = RealFd(ends[1]);
-  if (!timer_ || !inbox || (sentinel_ = fork()) < 0) throw std::system_error(errno, std::generic_category());
-  if (sentinel_ == 0) stand_guard(timer_.get(), inbox.get(), daemon, tracer_thread);
-  if (group_ == 0 || setpgid(sentinel_, group_) != 0) setpgid(sentinel_, group_ = sentinel_);
+void Fence::post(Guard guard) {
+  const pid_t pid = pids_.at(guard) = guard == sentinel ? start_sentinel(timer_.get()) : start_keeper();
+  if (pid < 0) throw std::system_error(errno, std::generic_category());
+  if (group_ == 0 || setpgid(pid, group_) != 0) setpgid(pid, group_ = pid);
 }
 
-Fence::~Fence() {
+void Fence::dismiss_all() const {
   kill(-group_, SIGKILL);
   while (waitpid(-group_, nullptr, __WALL) > 0 || errno == EINTR) {
   }

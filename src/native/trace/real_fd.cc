@@ -18,9 +18,9 @@ struct Message {
 
 }  // namespace
 
-bool RealFd::leaves_plenty() const {
+bool RealFd::leaves_plenty(int growth) const {
   rlimit limit{};
-  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && std::cmp_less(fd_, limit.rlim_cur / 2);
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && std::cmp_less(fd_, limit.rlim_cur / 2 / growth);
 }
 
 bool RealFd::send_over(int socket) const {

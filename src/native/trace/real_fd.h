@@ -38,8 +38,9 @@ class RealFd {
   static std::optional<RealFd> receive(int socket);
   bool send_over(int socket) const;
 
-  // Of one that is new, and so was the lowest free: we have descriptors to spare.
-  bool leaves_plenty() const;
+  // Of one that is new, and so was the lowest free: we would have descriptors to spare, even if we came to
+  // use `growth` times as many.
+  bool leaves_plenty(int growth = 1) const;
 
   explicit operator bool() const { return fd_ >= 0; }
   int get() const { return fd_; }
