@@ -140,6 +140,36 @@ Four times a `vp run` called a drained node in the instant that it was killed, a
 One client, early on, hung for 80 s while `vp jobs` and `vp ps` showed nothing of its job. It ran the script that stops its children, on the code before
 [orphaned groups were reworked](orphaned-groups.md). We did not see that again. [A hang with the same look](floods.md#three-more-wrong-answers) has since been found and mended.
 
+## Pipes in the kernel
+
+The simulator has none, so [that work](native-pipes.md) was read and then attacked on local clusters, on a shared and busy machine. The three tests are in `native/test_pipes.py`.
+
+**A dying daemon gave its programs a clean end of file.** Linux closes a process's descriptors before it kills its tracees. With the writers elsewhere, the daemon had the only write ends, and after its SIGKILL
+299 of 300 readers saw the end and wrote their result to a file. Other tries showed none: the test failed 1 time in 6, and 5 in 5 once it waited for the daemon's file threads to end.
+Now a *keeper* process shares the daemon's descriptor table and dies after the programs, which also replaces the sentinel's copies of the listeners. Two options were only reasoned about: handing the sentinel each
+end would make every end of file wait for it, and a sentinel that shared the table could not read `/proc` when that was full.
+
+**An end of file before a blocked signal.** A reader that had blocked a group's signal saw the end that it caused, and then nothing in `sigpending`: 3 of 30 with one reader, and most of 20 readers at once.
+Such a signal now stops the threads too. One that sleeps in `epoll_wait`, `sigtimedwait` or `semop` is spared unless the program has a signalfd, as its timeout would start again. It can still see the end first.
+
+**Pipes that used up the descriptors.** They went into the kernel until half were taken, but each end takes another once it is waited for. With a limit of 2,000, 600 pipelines took 1,976, and `>file` got `ENFILE`.
+They now stop at a quarter. We lowered the limit, and did not run the 5,000 pipes on one node that the real one would take.
+
+**What found nothing.**
+
+| Tried | Result |
+|---|---|
+| Numbered records of 256 and 4,096 bytes, every byte checked. Up to five writers and seven readers, shells and programs mixed, under `vsh`, bash and dash; writes up to 1 MB; `writev`; `O_NONBLOCK` set and cleared | 462 jobs, 834,000 records, 45,000 moves, 36 drains, 51 pauses and partitions, 4,100 stops: none lost, repeated, torn or out of order |
+| The daemons' descriptors, after three of those runs and after 1,500 pipelines at once | None leaked |
+| A home killed, or paused or cut off until its verdict | `vsh`'s `read` fails with `EIO`. After the mend, none of 100 real readers there wrote anything |
+| A writer that dies in those ways, with its parent writing to the same pipe after `wait` | The parent's line was the last, in one run of each |
+| SIGPIPE, with either end elsewhere | 141 |
+
+In the first run with stops, 24 more jobs failed because our checker took a long write that SIGSTOP had cut short for an error. Plain Linux does the same, and the checker now writes the rest.
+
+**The slower `gzip`** is not a matter of traps. Four at once made 2,412 and 2,414 questions and 66 stops at f466ee0, and 2,416 and 70 or 71 after. Medians of seven were 0.73 and 0.83 s before, and 0.81 and 0.88 s after,
+under a changing load. So the difference may be real, and we have not explained it.
+
 ## Where the checker was wrong
 
 One worker in twenty says "up" and then exits. If Ctrl-C comes between the two it rightly dies of SIGTERM, and the first checker called that a wrong

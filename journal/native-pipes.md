@@ -38,7 +38,7 @@ a holder again, as with [a pipe of its own making](native-streams.md#a-real-prog
 
 The last two rows are the price. Most tools close stdout as they exit, and so add the second filter for nothing. And only a process's first filter can have a listener, so the second traps the slow way, with ptrace.
 We kept the design because it makes the common pipeline 3 to 40 times faster, and a rarer one 1.6 times slower. The `gzip` row and the client's are also a little worse, though their programs get no direct descriptor; in
-two of those runs the host kept the machine waiting longer, and we did not look further.
+two of those runs the host kept the machine waiting longer, and [their traps are no more than before](faults-found.md#pipes-in-the-kernel), at least for `gzip`.
 
 **Not gained:** anything between nodes or to the client, where each write still waits for its answer.
 

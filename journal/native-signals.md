@@ -62,8 +62,8 @@ can end a program that is waiting for a stopped client.
 The core queues a group's signal for all its members on a node at once, but they are then run one by one. If a writer was killed first, a reader of the same *kernel* pipe saw the end of the file and
 exited with 0, with no trapped call to stop it. We found it by asking what it would take to leave more pipes to the kernel. With one writer and 20 readers, 330 of 600 readers did so; with one reader, 3 of 30; on Linux, none.
 
-Now each thread that could run the program's code is interrupted as the signal is queued, before anyone is run: none of 6,630. A blocked or ignored signal interrupts nobody,
-since that would start the timeout of an `epoll_wait` again.
+Now each thread that could run the program's code is interrupted as the signal is queued, before anyone is run: none of 6,630. An ignored signal interrupts nobody.
+At first nor did a blocked one, since that would start the timeout of an `epoll_wait` again; now [only a thread in such a call is spared](faults-found.md#pipes-in-the-kernel).
 
 ## A signalfd
 

@@ -43,5 +43,5 @@ A notification is no ptrace stop, and each difference was a wrong answer in wait
 - **Older kernels can drop an answer** that races with a signal, and the write is then made twice. We have not seen that, only read the patch that mends it. Before Linux 6.18 we use ptrace alone,
   and the tests run both ways.
 - **A dying daemon closes its listeners before its tracees are killed,** so their reads fail with `ENOSYS` for a moment, and they act on it. Found by reading. The first
-  sixteen tries did not show it; with forty programs waiting on a paused daemon, five of six did. The sentinel, which dies later, now holds each listener too: none of six.
+  sixteen tries did not show it; with forty programs waiting on a paused daemon, five of six did. The sentinel, which dies later, then held each listener too: none of six. [A keeper](faults-found.md#pipes-in-the-kernel) now does so for every descriptor.
   `vsh` alone has no sentinel, and so uses no listener.
