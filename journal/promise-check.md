@@ -131,3 +131,47 @@ every twentieth exit, the worst was 0.34 s. So the time is that of the test's ou
 **Drains and stops.** `make faults-scripts` had no wrong answer in 979 (cecc466, seed 193705) and 958 (8ab00e3, seed 194805), over 176 drains. Its longer forerunner, which is not in the tree, ran 6,500 scripts at 72a0ce4 and 2,212 at cecc466.
 One `vp run` gave 75, when a drained node was killed as it was asked to start the job; the promises now say so. Another 197 differed only by a "no such process" from one script, which stops its children, sends TERM, and
 later CONT. A CONT from outside lets them die early. dash and bash then say the same, and 1,349 runs with no outside CONT were all right.
+
+## The last check
+
+Of ee299e6, by someone who had written none of it, with new seeds. Each run was made once, and none was void. No campaign broke a promise, but **`vp cluster restart` was found broken.**
+
+| Run | Seed | Faults | Jobs | Report | Broken |
+|---|---|---|---|---|---|
+| `make faults-farm`: 1,000 nodes | 215501 | 500 | 2,391 | 4.9 s (14.7 s) | None |
+| 28 machines of 5 nodes | 215502 | 80 | 2,591 | 4.3 s (15.4 s) | None |
+| The soak, on 8 cores | 215503 | 620 | 6,158 | 6.1 s (15.0 s) | None |
+| 200 nodes over TLS, on 8 cores | 215504 | 120 | 693 | 4.2 s (10.3 s) | None |
+
+Every check had cases in every run, but for `nothing_leaks`. In the soak, ten daemons went from 1.9-3.0 MiB to 2.5-4.2, with the same number of files. The 1,000 nodes shared their machine with other work for up to
+eight minutes. `make faults-silent-origin` took at worst 0.13 s for a process and 0.54 s for a group, at load 30; it was not run over TLS. `make faults-scripts` (seed 215505) had no wrong answer in 1,058, over 83 drains.
+
+**The 28 machines** had the last schedule, with two changes. etcd lost its quorum to a partition into three. And its members, now started by their guard, lost power four times, and the note in memory with it.
+One came back with a copy of its disk from five minutes before, while a second was still down. It waited, and started when that one was back. Then the third lost power. At the end all three had the same revision and hash.
+
+**A restart that left the node down.** Reading why the census now skips `vpd-keeper` led to this. The keeper shares its daemon's descriptors, and so the lock by which `vp cluster` knows that a node runs.
+`restart` kills the daemon, waits for that one process, finds the lock still held, and starts nothing. It then says that the node has stopped, with status 75. A second `restart` works.
+
+| Restarts of a live daemon with 20 real programs | Failed |
+|---|---|
+| 9d524e4, before the keeper | 0 of 30 |
+| ee299e6 | 6 of 30; on 8 cores, 13 of 48; and on those with 16 busy loops, 1 of 48 |
+| A trial copy, whose `Folder::kill` also waits until the lock is free | 0 of 330 |
+
+The campaigns miss it because they kill a daemon themselves, and restart it later. Once in 32 times the keeper was still alive as `vp cluster kill` returned, and `down` waits in the same way. None stayed.
+The trial copy also passed `make faults` (seed 215520, 121 faults). The runs in the first table did not have that change.
+
+**What the campaigns do not reach.** A script that is not in the tree ran real programs on 8 nodes, three times (seeds 215510, 215511 and 215513; the last two over TLS), under 97 kills, 65 pauses and partitions, and 62,000 moves. Nothing was wrong.
+
+- 8,040 pipelines of three real programs, mostly at their pipes' home. No byte was wrong, and none that gave 0 was short. In those that were not moved, an early end of file came only when a writer was lost away from the home.
+- 16,800 races of `setsid` with the parent's `setpgid`. Exactly one succeeded, unless the child was lost. `setpgid` won 630.
+- 8,400 groups were joined and signalled, and 8,400 orphans watched `getppid`. It never named a parent that had been waited for.
+
+It is too coarse for the race that the keeper mends: it passed at 9d524e4 too (9 kills), where `native/test_pipes.py` fails.
+
+**Two changes had a second reading,** and both stand.
+
+- *The census skips the keeper.* That hides nothing that it saw before, since it lists only the children of live daemons. A keeper that was made to outlive its daemon failed the test that `down` leaves nothing.
+  Nothing would notice a live daemon with two; the script above looked after each kill, and saw none.
+- *A learner makes way for a member that rebooted* (43118ff). Its test has `sleep` in the learner's place, so we tried a real one, beside a true disk, an old copy, and an old copy with the other voter restarted.
+  Each time the learner ended in 3 s, `vp cluster up` had etcd whole 6 s later, and no status was lost.
