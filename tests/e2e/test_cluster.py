@@ -1,8 +1,10 @@
 """Starting and stopping clusters, on one machine and on several."""
+import ctypes
 import os
 import shutil
 import subprocess
 import tempfile
+import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -20,6 +22,11 @@ def processes_in(folder):
         except OSError:
             pass
     return found
+
+
+def child_named(name, parent):
+    children = Path(f"/proc/{parent}/task/{parent}/children").read_text().split()
+    return next(int(pid) for pid in children if Path(f"/proc/{pid}/comm").read_text().strip() == name)
 
 
 class Folder(Cluster):
@@ -124,6 +131,24 @@ class Lifecycle(FolderTest):
             cluster.admin("kill", "etcd1")
             self.assertEqual(cluster.must("run", "-c", "whereami", node=4), "4\n")  # Which needs etcd2.
         self.assert_job_outlives(cluster, 2, mend, node=1)
+
+    @needs_root
+    def test_a_restart_waits_for_the_keeper_that_holds_a_dead_daemons_lock(self):
+        cluster = self.up(4)
+        cluster.must("run", "-c", "migrate 2; /bin/true")
+        daemon = next(row["pid"] for row in cluster.ask("cluster", "status") if row["node"] == 2)
+        keeper = child_named("vpd-keeper", daemon)
+        # A tracer can hold even a killed process, before it has closed its descriptors.
+        ptrace, seize, detach, trace_exit = ctypes.CDLL(None).ptrace, 0x4206, 17, 0x40
+        if ptrace(seize, keeper, None, ctypes.c_long(trace_exit)) != 0:
+            self.skipTest("ptrace is not allowed")
+        restart = cluster.start("cluster", "restart", 2)
+        self.addCleanup(restart.close)
+        os.waitpid(keeper, 0)
+        time.sleep(0.5)
+        ptrace(detach, keeper, None, None)
+        self.assertEqual(restart.status(), 0)
+        self.assertEqual(cluster.must("run", "-c", "migrate 2; whereami"), "2\n")
 
     def test_an_etcd_member_with_an_empty_disk_elects_no_leader_that_lacks_a_status(self):
         cluster = self.up(3)

@@ -184,13 +184,17 @@ Outcome<> Folder::start(Server server, const std::vector<std::string>& extra_arg
 Outcome<> Folder::kill(const std::vector<Server>& servers) const {
   std::vector<std::pair<Server, pid_t>> dying;
   for (const Server server : servers) {
-    if (const auto pid = pid_of(server); pid && ::kill(*pid, SIGKILL) == 0) dying.emplace_back(server, *pid);
+    const auto pid = pid_of(server);
+    if (pid && (::kill(*pid, SIGKILL) == 0 || errno == ESRCH)) dying.emplace_back(server, *pid);
   }
   for (const auto& [server, pid] : dying) {
     const Fd process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
     pollfd ended{process.get(), POLLIN};
-    if (process && ::poll(&ended, 1, 60'000) == 0)
-      return failure(fmt::format("{} will not end", server.name()));
+    constexpr int patience_ms = 60'000;
+    const bool has_ended = !process || ::poll(&ended, 1, patience_ms) != 0;
+    // A daemon's keeper shares its descriptors, and so has its lock for a moment longer.
+    for (int ms = 0; has_ended && ms < patience_ms && pid_of(server) == pid; ++ms) ::poll(nullptr, 0, 1);
+    if (!has_ended || pid_of(server) == pid) return failure(fmt::format("{} will not end", server.name()));
   }
   for (const Server server : servers) {  // An etcd member's witness ends just after it.
     if (!server.is_node()) member(server).map([](const guard::Member& ended) { guard::Testimony{ended}; });
