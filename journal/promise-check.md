@@ -135,6 +135,7 @@ later CONT. A CONT from outside lets them die early. dash and bash then say the 
 ## The last check
 
 Of ee299e6, by someone who had written none of it, with new seeds. Each run was made once, and none was void. No campaign broke a promise, but **`vp cluster restart` was found broken.**
+fba1dc3 mends that, and had a shorter check of its own, below.
 
 | Run | Seed | Faults | Jobs | Report | Broken |
 |---|---|---|---|---|---|
@@ -150,16 +151,25 @@ eight minutes. `make faults-silent-origin` took at worst 0.13 s for a process an
 One came back with a copy of its disk from five minutes before, while a second was still down. It waited, and started when that one was back. Then the third lost power. At the end all three had the same revision and hash.
 
 **A restart that left the node down.** Reading why the census now skips `vpd-keeper` led to this. The keeper shares its daemon's descriptors, and so the lock by which `vp cluster` knows that a node runs.
-`restart` kills the daemon, waits for that one process, finds the lock still held, and starts nothing. It then says that the node has stopped, with status 75. A second `restart` works.
+`restart` killed the daemon, waited for that one process, found the lock still held, and started nothing. It then said that the node had stopped, with status 75. A second `restart` worked.
 
 | Restarts of a live daemon with 20 real programs | Failed |
 |---|---|
 | 9d524e4, before the keeper | 0 of 30 |
 | ee299e6 | 6 of 30; on 8 cores, 13 of 48; and on those with 16 busy loops, 1 of 48 |
 | A trial copy, whose `Folder::kill` also waits until the lock is free | 0 of 330 |
+| **fba1dc3,** which waits in that way | 0 of 72 |
 
-The campaigns miss it because they kill a daemon themselves, and restart it later. Once in 32 times the keeper was still alive as `vp cluster kill` returned, and `down` waits in the same way. None stayed.
+The campaigns missed it because they kill a daemon themselves, and restart it later. Once in 32 times the keeper was still alive as `vp cluster kill` returned, and `down` waited in the same way. None stayed.
 The trial copy also passed `make faults` (seed 215520, 121 faults). The runs in the first table did not have that change.
+
+**The mend, fba1dc3,** was read and checked by another who had written none of it, with each run made once. Only `Folder::kill` changed, which `vp cluster restart`, `kill` and `down` use:
+`vpd` and `vsh` are those of ee299e6, byte for byte once stripped. So **the long campaigns were not repeated on it:** not the four in the first table, nor `faults-silent-origin` or `faults-scripts`.
+
+- `test_a_restart_waits_for_the_keeper_that_holds_a_dead_daemons_lock`, in `tests/e2e/test_cluster.py`, holds the dying keeper under ptrace for half a second. It fails with ee299e6's programs (status 75), and passes with these.
+- Beside the 72 restarts, at load 24, there were 24 of `kill` and then `restart`, and 12 of `down`. None failed, and no keeper was alive as a command returned.
+  As one `kill` returned, `vpd-fence` and a real program had yet to end. They hold no lock, so nothing waits for them, and they were gone within the 5 s allowed.
+- `make faults` (40 nodes, seed 223701) had 120 faults and 607 jobs, and broke no promise. The worst report took 6.7 s (11.7 s). Every check had cases, but for `nothing_leaks`.
 
 **What the campaigns do not reach.** A script that is not in the tree ran real programs on 8 nodes, three times (seeds 215510, 215511 and 215513; the last two over TLS), under 97 kills, 65 pauses and partitions, and 62,000 moves. Nothing was wrong.
 
