@@ -86,3 +86,24 @@ One more fix to orphaned groups followed, 8ab00e3. It had three runs of its own,
 | 21.2 / 26.1 / 26.2 | 66.5 / 87.3 / 92.4 | 47.5 / 68.3 | 32 | 185586331 |
 | 21.1 / 25.0 / 25.4 | 64.9 / 79.8 / 83.0 | 39.0 / 51.8 | 11 | 523550697 |
 | 20.0 / 22.4 / 22.6 | 62.1 / 74.0 / 75.6 | 38.4 / 53.9 | 1 | 820212053 |
+
+## What the later mends cost
+
+After [groups](changing-groups.md), [lost parents](lost-parents.md) and [floods](floods.md): `bbeb589` against `ee299e6`, alternately, 300 trials a run, in ms. Every answer was right.
+
+| Commit | stop p50 / p99 / max | launch p50 / p99 / max | mid-launch p50 / p99 | waited for the host, s | seed |
+|---|---|---|---|---|---|
+| bbeb589 | 21.3 / 28.8 / 39.7 | 67.1 / 84.7 / 147.9 | 62.8 / 99.9 | 136 | 745380918 |
+| ee299e6 | 22.3 / 29.0 / 34.9 | 72.2 / 91.9 / 153.7 | 39.2 / 53.7 | 39 | 932061278 |
+| bbeb589 | 21.0 / 34.6 / 36.8 | 65.1 / 78.6 / 98.3 | 38.5 / 54.7 | 10 | 595352897 |
+| ee299e6 | 21.9 / 32.6 / 40.0 | 69.3 / 124.5 / 172.3 | 40.7 / 54.6 | 39 | 995176150 |
+| bbeb589 | 21.2 / 28.1 / 39.7 | 66.3 / 80.5 / 127.6 | 45.9 / 62.1 | 30 | 422719712 |
+| ee299e6 | 21.3 / 28.2 / 29.5 | 67.6 / 84.1 / 85.4 | 47.6 / 84.2 | 44 | 87735248 |
+
+The stop's p99 is the same, 29 ms by the medians. **Its p50 is 0.7 ms worse, and the launch's 3 ms,** in the same direction in every pair. A turn now reads the clock between messages and the records are a little larger; we did not find out which it is.
+Both commits are slower here than the 25 ms of [the table](../docs/performance.md), on a host that was busier.
+
+An earlier comparison with `9d524e4`, 80 trials a run, was spoilt: the last three runs waited 163 to 333 s for the host. The stop's p50 was 21.2, 19.9 and 30.5 before and 20.2, 23.8 and 22.0 after, and its worst 28, 37 and 163 against 26, 109 and 76.
+
+**Considered and not built: a quicker verdict for a killed daemon.** Another daemon on its machine could prove that it is gone, as a restarted one does, and save the 4 s of the lease. But that helps only where nodes share a machine that
+is still up, which is our benchmark and not a farm.

@@ -5,7 +5,7 @@ that it led may call `setsid` only if that group is empty. We asked the members,
 no member itself yet. Both calls succeeded.
 
 A bug that rare says that the workload hardly goes there. So before mending it we gave the simulator a second workload, which [dwells on job control](simulator.md#millions-of-schedules).
-With the bug put back it fails 5 schedules in 100,000, where the mixed workload failed none of as many. It went on to find the rest of this page.
+With the bug put back it fails 5 schedules in 100,000, where the mixed workload failed none of as many. It went on to find most of the rest of this page.
 
 ## setsid
 
@@ -25,7 +25,7 @@ Only a `setsid` by a former leader pays. Scenarios `setsid-against-join` and `se
 ## A signal that is over must stay over
 
 A copy of a wave can outlive its call: on a slow wire, in a node that has not heard of its end, or in a client's abandoned attempt. Members' [marks](waves.md) make such copies harmless.
-An empty group has no member to keep them, so its next founder asked the tracker. That left four holes. The first and third failed schedules, four in twelve million. The other two we found by
+An empty group has no member to keep them, so its next founder asked the tracker. That left four holes. The first and third account, by their traces, for four failures in twelve million schedules. The other two we found by
 trying to prove the rule afterwards, and then staged.
 
 | Hole | Mend | Scenario |

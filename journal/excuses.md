@@ -20,7 +20,7 @@ could do, and ran the simulator on the unchanged system to see what fell out.
 | Any refusal to fork into a sibling's group; any failure to start a job | None | Both need a cause |
 
 Four more went later: [a parent ID that lags a node failure](lost-parents.md); [`setpgid` on a zombie](changing-groups.md); any child leaving no zombie, if its parent had ever ignored SIGCHLD; and
-every anchor counting until its exit is reported, in a group that one child was forked into. Narrowing the last two found nothing wrong in the system.
+every anchor counting until its exit is reported, in a group that one child was forked into. The last was narrowed too far at first: a `setpgid` or `setsid` that ends such an anchor's role must count late too.
 
 These stay:
 

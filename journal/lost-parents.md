@@ -13,7 +13,7 @@ a few at a time. In between, `getppid` and `vp ps` named a parent that had been 
 A node keeps the last view in which each parent was surely alive. If a node has died since, `getppid` asks first. A listing marks such rows, and then asks only after parents that are not themselves
 in the list, so that of a whole job sends nothing more unless one is really gone. Without a failure nothing changes.
 
-Writing it showed an older hole, which we have not seen happen: a node that skips views does not notice a peer that came and went within them, and never asked after a parent that had moved there. Skipping now counts as a loss.
+Writing it showed an older hole, which we have not seen happen: a node that skips views does not notice a peer that came and went within them, and never asked after a parent that had moved there. Skipping now counts as a loss. No test stages that.
 
 **What is left.** The answer is true for the view that the child's node has. No message overtakes a view, so nothing that comes through the cluster can show the difference, but a clock or a shared file can, for as long as a view takes to spread.
 `$PPID` is still what the shell's node knew when the shell started. A listing with gaps does not wait to ask.

@@ -88,6 +88,28 @@ the runner now checks the sound code first.
 
 Five earlier campaigns of a million were each cut short by the bugs that they found.
 
+## Millions of schedules
+
+One clean million showed little: the next three failed three times. So we added a workload that dwells on job control, and ran both on about 250 cores, where a million take some 20 s.
+After each campaign we read the failures' traces, mended what they showed, and began again with new seeds. Only a sample of the 165 or so like failures in the second was read.
+
+| Commit | Mixed | Job control | Failed | The system's fault | The model's |
+|---|---|---|---|---|---|
+| `ac283e7` | 3.8 million | 11.8 million | 4 | [A late copy of a signal](changing-groups.md#a-signal-that-is-over-must-stay-over), in two ways | |
+| `e847f80`, with more signals to empty groups | 5.8 million | 8 million | About 170 | [A new check of parent IDs](lost-parents.md); [a STOP that returned early](changing-groups.md#a-stop-that-changes-group), twice | 4, each a call that had not returned or whose caller was lost inside it |
+| `21f82e9` | 4.8 million | 9.6 million | 3 | [A repeated `setpgid`](changing-groups.md#setpgid-on-a-zombie), twice; [one from a dead parent](changing-groups.md#setpgid-from-the-grave) | |
+| The code of `f775647` | 9.6 million | 16 million | 2 | [A hang-up for an anchor that had gone](changing-groups.md#a-stop-that-changes-group) | |
+| **`9d524e4`** | **12 million** | **18 million** | **None** | | |
+
+The simulator's program has not changed since `9d524e4`. In that campaign each workload reached all 70 rare branches, the rarest 3 and 10 times, and each of 98 scenarios passed 12,000 runs.
+The run of 1,000 nodes and 808,040 processes passed again, and the counts of messages below are unchanged.
+Each campaign but the last found something that the one before had not, so a longer one may too: thirty million show only that what is left is rarer than about one in ten million.
+
+A workload finds what it does often, and the new one is no exception. Three of the bugs were found by no schedule,
+but by trying to prove a rule once a schedule had broken it.
+
+## Costs and models
+
 Messages between nodes, with all the housekeeping but without link acknowledgements (`make sim-costs`):
 
 | Operation | Messages |
