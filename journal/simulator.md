@@ -63,7 +63,8 @@ It showed in about one run in 5,000, all with at most 10 PIDs a node; a real nod
 
 ## Whether the checkers work
 
-On the code of `8ab00e3` there are 64 plants, and `make plants` caught them all.
+On the code of `9d524e4` there are 77 plants, and `make plants` caught 76: 56 by random schedules, and 20 only by their scenarios. It missed `move-unconfirmed`, which had become harmless, since a move now
+checks the same thing again at its commit. The plant now takes out both checks, and run alone it is caught.
 
 `make plants` puts bugs into the code, one at a time; nine are bugs from the table above. At `c143d0d` there were 42, and all were caught. Random schedules alone caught 38:
 24 within 100 runs, and the slowest at run 16,033. The other four need a race so narrow that 10,000 runs missed it, and only their scenarios catch them.
@@ -101,7 +102,7 @@ After each campaign we read the failures' traces, mended what they showed, and b
 | The code of `f775647` | 9.6 million | 16 million | 2 | [A hang-up for an anchor that had gone](changing-groups.md#a-stop-that-changes-group) | |
 | **`9d524e4`** | **12 million** | **18 million** | **None** | | |
 
-The simulator's program has not changed since `9d524e4`. In that campaign each workload reached all 70 rare branches, the rarest 3 and 10 times, and each of 98 scenarios passed 12,000 runs.
+The code that the simulator runs has not changed since `9d524e4`. In that campaign each workload reached all 70 rare branches, the rarest 3 and 10 times, and each of 98 scenarios passed 12,000 runs.
 The run of 1,000 nodes and 808,040 processes passed again, and the counts of messages below are unchanged.
 Each campaign but the last found something that the one before had not, so a longer one may too: thirty million show only that what is left is rarer than about one in ten million.
 

@@ -8,8 +8,8 @@ namespace {
 
 constexpr const char* record_key = "view/record";
 constexpr std::size_t piece_size = 1050;  // Leaves room for the longest address.
-constexpr ViewNumber leap =
-    5000;  // More than a node is likely to have missed. A PID's birth has room for 500,000.
+// More than a node is likely to have missed. A PID's birth has room for 500,000.
+constexpr ViewNumber leap = 5000;
 
 }  // namespace
 
