@@ -101,7 +101,7 @@ After [groups](changing-groups.md), [lost parents](lost-parents.md) and [floods]
 | ee299e6 | 21.3 / 28.2 / 29.5 | 67.6 / 84.1 / 85.4 | 47.6 / 84.2 | 44 | 87735248 |
 
 The stop's p99 is the same, 29 ms by the medians. **Its p50 is 0.7 ms worse, and the launch's 3 ms,** in the same direction in every pair. A turn now reads the clock between messages and the records are a little larger; we did not find out which it is.
-Both commits are slower here than the 25 ms of [the table](../docs/performance.md), on a host that was busier.
+Both commits are slower here than the 25 ms of [the table](../docs/performance.md). We put that down to the host, but did not run the table's commit beside them.
 
 An earlier comparison with `9d524e4`, 80 trials a run, was spoilt: the last three runs waited 163 to 333 s for the host. The stop's p50 was 21.2, 19.9 and 30.5 before and 20.2, 23.8 and 22.0 after, and its worst 28, 37 and 163 against 26, 109 and 76.
 

@@ -25,7 +25,7 @@ Only a `setsid` by a former leader pays. Scenarios `setsid-against-join` and `se
 ## A signal that is over must stay over
 
 A copy of a wave can outlive its call: on a slow wire, in a node that has not heard of its end, or in a client's abandoned attempt. Members' [marks](waves.md) make such copies harmless.
-An empty group has no member to keep them, so its next founder asked the tracker. That left four holes. The first and third account, by their traces, for four failures in twelve million schedules. The other two we found by
+An empty group has no member to keep them, so its next founder asked the tracker. That left four holes. Four schedules in twelve million failed: we traced two to the first and one to the third, and the fourth looks like the first. The other two we found by
 trying to prove the rule afterwards, and then staged.
 
 | Hole | Mend | Scenario |

@@ -18,5 +18,5 @@ Writing it showed an older hole, which we have not seen happen: a node that skip
 **What is left.** The answer is true for the view that the child's node has. No message overtakes a view, so nothing that comes through the cluster can show the difference, but a clock or a shared file can, for as long as a view takes to spread.
 `$PPID` is still what the shell's node knew when the shell started. A listing with gaps does not wait to ask.
 
-The model's excuse is narrowed to just that. Its first campaign failed one schedule in 80,000: the doubt was raised by a listener to the view, and a process that an earlier listener thawed was still sure. It is now read from the roster.
-Plants `parent-never-doubted` and `lost-parent-listed` are caught at runs 237 and 3,160.
+The model's excuse is narrowed to just that. Its first campaign failed one schedule in 90,000: the doubt was raised by a listener to the view, and a process that an earlier listener thawed was still sure. It is now read from the roster.
+Plants `parent-never-doubted` and `lost-parent-listed` were first caught at runs 237 and 3,160.

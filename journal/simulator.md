@@ -91,13 +91,14 @@ Five earlier campaigns of a million were each cut short by the bugs that they fo
 
 ## Millions of schedules
 
-One clean million showed little: the next three failed three times. So we added a workload that dwells on job control, and ran both on about 250 cores, where a million take some 20 s.
-After each campaign we read the failures' traces, mended what they showed, and began again with new seeds. Only a sample of the 165 or so like failures in the second was read.
+One clean million showed little: the next three failed three times. So we added a workload that dwells on job control, and ran both on 192 to 256 cores, where a million take 20 to 25 s.
+After each campaign we read the failures' traces, mended what they showed, and began again with new seeds. Of the 154 like failures in the second, three were read.
+A mend changes the schedules, so the seeds that had shown the system's faults were not replayed after it. Each fault was staged as a scenario instead, but for those 154, which the next campaign no longer had.
 
 | Commit | Mixed | Job control | Failed | The system's fault | The model's |
 |---|---|---|---|---|---|
 | `ac283e7` | 3.8 million | 11.8 million | 4 | [A late copy of a signal](changing-groups.md#a-signal-that-is-over-must-stay-over), in two ways | |
-| `e847f80`, with more signals to empty groups | 5.8 million | 8 million | About 170 | [A new check of parent IDs](lost-parents.md); [a STOP that returned early](changing-groups.md#a-stop-that-changes-group), twice | 4, each a call that had not returned or whose caller was lost inside it |
+| `e847f80`, with more signals to empty groups | 5.8 million | 8 million | 160 | [A new check of parent IDs](lost-parents.md); [a STOP that returned early](changing-groups.md#a-stop-that-changes-group), twice | 4: two calls that had not returned, and two lost children whose group or session it could not know |
 | `21f82e9` | 4.8 million | 9.6 million | 3 | [A repeated `setpgid`](changing-groups.md#setpgid-on-a-zombie), twice; [one from a dead parent](changing-groups.md#setpgid-from-the-grave) | |
 | The code of `f775647` | 9.6 million | 16 million | 2 | [A hang-up for an anchor that had gone](changing-groups.md#a-stop-that-changes-group) | |
 | **`9d524e4`** | **12 million** | **18 million** | **None** | | |
