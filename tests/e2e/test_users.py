@@ -1,6 +1,8 @@
 """Two users on one cluster, whose daemons run as root."""
+import os
+import shutil
 
-from harness import ClusterTest, needs_root
+from harness import VSH, ClusterTest, needs_root
 
 ALICE, BOB = 61001, 61002
 
@@ -43,6 +45,20 @@ class TwoUsers(ClusterTest):
                 self.assertEqual((done.returncode != 0, done.stdout), (True, ""))
                 self.assertIn("Permission denied", done.stderr)
         self.assertEqual(self.cluster.must("run", "-c", "migrate 2; cat diary", user=ALICE), "echo secret\n")
+
+    def test_a_descriptor_opened_with_o_path_gives_no_access_to_the_fifo_of_the_other(self):
+        fifo = self.cluster.files / "fifo"
+        os.mkfifo(fifo, 0o600)
+        os.chown(fifo, ALICE, ALICE)
+        held = os.open(fifo, os.O_RDWR | os.O_NONBLOCK)
+        self.addCleanup(os.close, held)
+        os.write(held, b"secret\n")
+        shutil.copy(VSH, self.cluster.files)
+        attack = ("import os; os.dup2(os.open('fifo', os.O_PATH), 5); "
+                  "os.execv('./vsh', ['vsh', '-c', 'read -r line <&5; echo $line'])")
+        done = self.cluster.vp("run", "/usr/bin/python3", "-c", attack, user=BOB)
+        self.assertNotIn("secret", done.stdout)
+        self.assertEqual(os.read(held, 100), b"secret\n")
 
     def test_programs_run_as_the_user(self):
         self.assertEqual(self.cluster.must("run", "-c", "id -u; id -G", user=BOB), f"{BOB}\n{BOB}\n")

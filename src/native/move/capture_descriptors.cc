@@ -49,6 +49,12 @@ bool is_reading_kernel_setting(const Held& held) {
          (held.flags & O_ACCMODE) == O_RDONLY && !held.is_shared;
 }
 
+// Anybody may open anything with O_PATH, so such a descriptor proves no right to what it names.
+void refuse_path_only(const Held& held) {
+  if ((held.flags & O_PATH) != 0)
+    throw Refusal(fmt::format("descriptor {} was opened with O_PATH", held.fd()));
+}
+
 class Capture {
  public:
   explicit Capture(const Process& process)
@@ -74,6 +80,7 @@ class Capture {
 
  private:
   Stream stream_for(Held& held) {
+    refuse_path_only(held);
     if (const auto proxy = services_.proxies.find(held.inode)) return proxy->stream();
     if (held.name == "/dev/null") return services_.streams.null(held.flags & O_ACCMODE);
     if (held.inode.type == S_IFIFO) return export_pipe(held);
@@ -157,6 +164,7 @@ class Capture {
     if (held.is_locked) throw Refusal(fmt::format("it holds a lock on {}", held.name));
     if ((held.flags & O_ASYNC) != 0)
       throw Refusal(fmt::format("it gets SIGIO from descriptor {}", held.fd()));
+    if (held.inode.type == S_IFIFO || held.inode.type == S_IFCHR) refuse_path_only(held);
     if (const auto proxy = services_.proxies.find(held.inode)) return stream_end(proxy->stream(), held);
     switch (held.inode.type) {
       case S_IFIFO:
@@ -202,7 +210,7 @@ class Capture {
   // The real pipe stays the pipe, and goes on serving those who stay.
   Stream export_pipe(const Held& held) {
     const int access = held.flags & O_ACCMODE;
-    RealFd own = RealFd::open(link_to(held), access | O_NONBLOCK);
+    RealFd own = reopen_pipe(held, access);
     if (!held.is_pipe()) return adopt(std::move(own), held);
     if (access == O_RDWR) throw Refusal(fmt::format("descriptor {} is both ends of a pipe", held.fd()));
     return services_.streams.adopt_pipe(process_.self().job().id, take_over(std::move(own), held),
@@ -233,7 +241,7 @@ class Capture {
 
   // tee copies the contents and leaves them, should the move be given up.
   DescriptorImage::PrivatePipe peek_pipe(const Held& held) const {
-    const RealFd pipe = RealFd::open(link_to(held), O_RDONLY | O_NONBLOCK);
+    const RealFd pipe = reopen_pipe(held, O_RDONLY);
     int size = 0, ends[2] = {-1, -1};
     const int capacity = fcntl(pipe.get(), F_GETPIPE_SZ);
     bool copied = ioctl(pipe.get(), FIONREAD, &size) == 0 && pipe2(ends, O_CLOEXEC | O_NONBLOCK) == 0;
@@ -246,6 +254,10 @@ class Capture {
     }
     if (!copied) throw Refusal(fmt::format("cannot copy the contents of {}", held.name));
     return {std::move(contents), capacity};
+  }
+
+  RealFd reopen_pipe(const Held& held, int access) const {
+    return RealFd::reopen_pipe_of(pid_, held.fd(), access, static_cast<uid_t>(process_.self().job().uid));
   }
 
   std::string link_to(const Held& held) const { return procfs::path(pid_, fmt::format("fd/{}", held.fd())); }

@@ -23,7 +23,8 @@ bool is_in_pipeline(const Process& process) {
   if (!input || input->type != S_IFIFO || process.services().proxies.find(*input) != nullptr ||
       input->number == process.traits.given_input)
     return false;
-  const RealFd pipe = RealFd::open(procfs::path(process.real_pid(), "fd/0"), O_RDONLY | O_NONBLOCK);
+  const RealFd pipe = RealFd::reopen_pipe_of(process.real_pid(), STDIN_FILENO, O_RDONLY,
+                                             static_cast<uid_t>(process.self().job().uid));
   pollfd state{.fd = pipe.get(), .events = POLLIN};
   return poll(&state, 1, 0) == 0 || state.revents != POLLHUP;
 }

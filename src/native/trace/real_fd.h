@@ -34,6 +34,10 @@ class RealFd {
     const RealFd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));
     return RealFd(static_cast<int>(syscall(SYS_pidfd_getfd, process.get(), fd, 0)));
   }
+  // A new, non-blocking description of the pipe or FIFO that another process holds. That process is hostile
+  // and may swap the descriptor at any moment, so only our one copy of it is judged and reopened. Invalid,
+  // with EACCES, unless that copy gives `access`, or is an end of a nameless pipe that is `owner`'s or ours.
+  static RealFd reopen_pipe_of(pid_t pid, int fd, int access, uid_t owner);
   // From a Unix socket, without waiting. Empty if nothing has come, and invalid if we have no room for it.
   static std::optional<RealFd> receive(int socket);
   bool send_over(int socket) const;
