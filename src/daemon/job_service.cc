@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "base/callbacks.h"
-#include "daemon/process_service.h"
 #include "jobs/diagnosis.h"
+#include "jobs/request_ids.h"
 
 namespace vproc {
 namespace {
@@ -103,9 +103,11 @@ void JobService::interrupt(Session& session, InterruptJob request, const ClientC
     return call.fail(Error::invalid);
   }
   const Caller& caller = session.caller();
-  interrupts_.interrupt(
-      {owned_by(caller, request.id), request.job, caller.uid, request.signal, request.grace},
-      [call](Result<> result) { result ? call.reply() : call.fail(result.error()); });
+  // A repeated ID is answered from memory, so the ID must name the job too.
+  const RequestId id{request_named(caller.uid, request.id.caller, request.job.number).caller,
+                     request.id.sequence};
+  interrupts_.interrupt({id, request.job, caller.uid, request.signal, request.grace},
+                        [call](Result<> result) { result ? call.reply() : call.fail(result.error()); });
 }
 
 void JobService::wait(Session&, WaitJob request, const ClientCall<WaitJob>& call) {

@@ -15,6 +15,11 @@ constexpr Duration list_patience = 20s;  // Well past a silent node's verdict, a
 constexpr Duration partial_list_patience = 2s;
 constexpr std::size_t rows_per_item = 4096;
 
+// `request` as the caller's own, so that no user can spend the request IDs of another.
+RequestId owned_by(const Caller& caller, RequestId request) {
+  return {request_named(caller.uid, request.caller).caller, request.sequence};
+}
+
 void list(Kernel& kernel, const ListProcesses& request, const ClientCall<ListProcesses>& call) {
   if (request.scope.kind > Scope::Kind::cluster) return call.fail(Error::invalid);
   const Duration patience = request.partial ? partial_list_patience : list_patience;
@@ -55,10 +60,6 @@ void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const
 }
 
 }  // namespace
-
-RequestId owned_by(const Caller& caller, RequestId request) {
-  return {request_named(caller.uid, request.caller).caller, request.sequence};
-}
 
 void serve_processes(Sessions& sessions) {
   Kernel& kernel = sessions.node().kernel();

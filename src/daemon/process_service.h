@@ -7,7 +7,4 @@ namespace vproc {
 
 void serve_processes(Sessions& sessions);
 
-// `request` as the caller's own, so that no user can spend the request IDs of another.
-RequestId owned_by(const Caller& caller, RequestId request);
-
 }  // namespace vproc

@@ -21,10 +21,10 @@ constexpr Duration ledger_patience = 10s;
 }  // namespace
 
 struct Interrupts::Grace {
-  Grace(Interrupts& owner, JobId of, Duration length)
-      : job(of), left(length), timer(owner.timers_, [this, &owner] { owner.take_roll(*this); }) {}
+  Grace(Interrupts& owner, Target of, Duration length)
+      : target(of), left(length), timer(owner.timers_, [this, &owner] { owner.take_roll(*this); }) {}
 
-  JobId job;
+  Target target;
   Duration left;
   Timer timer;
   Instant roll_began{};
@@ -34,7 +34,7 @@ struct Interrupts::Grace {
 
 Interrupts::Interrupts(const Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger)
     : roster_(roster), timers_(timers), kernel_(kernel), ledger_(ledger) {
-  ledger.on_doomed([this](const JobRecord& job) { start_grace(job.id, *job.doom); });
+  ledger.on_doomed([this](const JobRecord& job) { start_grace({job.id, root_uid}, *job.doom); });
 }
 
 Interrupts::~Interrupts() = default;
@@ -45,7 +45,7 @@ void Interrupts::interrupt(const Order& order, std::function<void(Result<>)> del
                   .interrupt = order.signal != 0};
   kernel_.kill(order.id, kill, [this, order, delivered = std::move(delivered)](Result<> result) {
     // A full queue spared some process the signal, which is no reason to spare it the SIGKILL.
-    if (result || result.error() == Error::queue_full) start_grace(order.job, order.grace);
+    if (result || result.error() == Error::queue_full) start_grace({order.job, order.uid}, order.grace);
     delivered(result);
   });
 }
@@ -58,17 +58,19 @@ void Interrupts::hang_up(JobRecord job) {
             [this, job](Result<>) { ledger_.attach(job, std::nullopt); });
 }
 
-void Interrupts::start_grace(JobId job, Duration length) {
-  auto& grace = graces_[job];
+void Interrupts::start_grace(Target target, Duration length) {
+  auto& grace = graces_[target];
   if (grace) return;
-  grace = std::make_unique<Grace>(*this, job, length);
+  grace = std::make_unique<Grace>(*this, target, length);
   grace->timer.set(std::min(length, slice));
 }
 
-void Interrupts::record_doom(JobId job, Duration grace) {
-  ledger_.get(job, ledger_patience, [=, this](Result<JobRecord> record) {
-    if (!record && is_retryable(record.error()) && graces_.contains(job)) return record_doom(job, grace);
+void Interrupts::record_doom(Target target, Duration grace) {
+  ledger_.get(target.job, ledger_patience, [=, this](Result<JobRecord> record) {
+    if (!record && is_retryable(record.error()) && graces_.contains(target))
+      return record_doom(target, grace);
     if (!record || record->ended || record->doom) return;
+    if (target.as != root_uid && target.as != record->uid) return;  // A recorded grace is resumed as root.
     record->doom = std::chrono::ceil<WallTime>(grace);
     ledger_.amend(*record);
   });
@@ -76,14 +78,17 @@ void Interrupts::record_doom(JobId job, Duration grace) {
 
 void Interrupts::take_roll(Grace& grace) {
   grace.roll_began = timers_.now();
-  signal(grace.job, 0, [this, &grace](Result<> answer) { on_roll(grace, answer); });
+  signal(grace.target, 0, [this, &grace](Result<> answer) { on_roll(grace, answer); });
 }
 
 void Interrupts::on_roll(Grace& grace, Result<> answer) {
-  const JobId job = grace.job;
-  if (!answer && answer.error() == Error::no_such_process) return void(graces_.erase(job));
+  const Target target = grace.target;
+  if (!answer && (answer.error() == Error::no_such_process || answer.error() == Error::not_permitted)) {
+    graces_.erase(target);
+    return;
+  }
   // No sooner, so that the end of a job that stops at once does not queue behind this in the store.
-  if (!std::exchange(grace.is_recorded, true)) record_doom(job, grace.left);
+  if (!std::exchange(grace.is_recorded, true)) record_doom(target, grace.left);
 
   if (timers_.now() - grace.roll_began >= slow_roll && grace.refunds++ < max_refunds) {
     RARE("a silent node stops the grace");
@@ -91,12 +96,12 @@ void Interrupts::on_roll(Grace& grace, Result<> answer) {
     grace.left -= slice;
   }
   if (grace.left > Duration::zero()) return grace.timer.set(std::min(grace.left, slice));
-  signal(job, SIGKILL, [this, job](Result<>) { graces_.erase(job); });
+  signal(target, SIGKILL, [this, target](Result<>) { graces_.erase(target); });
 }
 
-void Interrupts::signal(JobId job, int signal, std::function<void(Result<>)> done) {
-  const Kill kill{.target = Scope::of(job),
-                  .info = {.signal = static_cast<std::uint8_t>(signal), .uid = root_uid}};
+void Interrupts::signal(Target target, int signal, std::function<void(Result<>)> done) {
+  const Kill kill{.target = Scope::of(target.job),
+                  .info = {.signal = static_cast<std::uint8_t>(signal), .uid = target.as}};
   kernel_.kill(request_named(std::string_view("grace"), roster_.self(), ++signals_sent_), kill,
                std::move(done));
 }

@@ -35,18 +35,24 @@ class Interrupts {
 
  private:
   struct Grace;
+  // A grace acts with the rights of the user who began it, so one user's has no bearing on another's.
+  struct Target {
+    JobId job;
+    Uid as{};
+    auto operator<=>(const Target&) const = default;
+  };
 
-  void start_grace(JobId job, Duration length);
-  void record_doom(JobId job, Duration grace);
+  void start_grace(Target target, Duration length);
+  void record_doom(Target target, Duration grace);
   void take_roll(Grace& grace);
   void on_roll(Grace& grace, Result<> answer);
-  void signal(JobId job, int signal, std::function<void(Result<>)> done);
+  void signal(Target target, int signal, std::function<void(Result<>)> done);
 
   const Roster& roster_;
   Timers& timers_;
   Kernel& kernel_;
   Ledger& ledger_;
-  std::map<JobId, std::unique_ptr<Grace>> graces_;
+  std::map<Target, std::unique_ptr<Grace>> graces_;
   std::uint64_t signals_sent_ = 0;
 };
 

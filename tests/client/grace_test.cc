@@ -42,6 +42,24 @@ TEST_F(GraceTest, SigkillComesAtItsEndAndNoSooner) {
   EXPECT_EQ(status_within(200ms), Status::killed(SIGKILL));
 }
 
+// A repeated request is answered from memory, and an earlier one of the same caller counts as done.
+TEST_F(GraceTest, AnotherUserCannotStartItByRepeatingARequest) {
+  start("sleep 20", 2s);
+  FrameClient stranger(cluster, home, Uid{1001});
+  FrameClient strangers_own(cluster, home, Uid{1001});
+  const CallId own_run =
+      strangers_own.start(StartJob{.client = ClientToken{8}, .launch = shell_text("sleep 20")});
+  const JobId own = std::get<Attached>(*strangers_own.await<JobEvent>(own_run, Kind::item)).job;
+  for (const InterruptJob& request :
+       {InterruptJob{{1, 1}, own, SIGINT, 0s}, InterruptJob{{1, 1}, job.job, SIGINT, 0s},
+        InterruptJob{{2, 2}, job.job, SIGINT, 0s}, InterruptJob{{2, 1}, job.job, SIGINT, 0s}}) {
+    stranger.start(request);
+    cluster.run_for(1s);
+  }
+  cluster.crash(NodeId{3});  // A change of view resumes whatever grace is on record.
+  EXPECT_EQ(status_within(30s), Status::exited(0));
+}
+
 class CrashDuringGrace : public GraceTest, public testing::WithParamInterface<std::tuple<int, int>> {};
 
 // With a grace of 5 s, a verdict comes just before the end of one that was left running.
