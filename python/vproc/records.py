@@ -42,3 +42,4 @@ class Job(Record):
     reason: Optional[str]  # Such as "exited" or "killed by node failure".
     command: str
     waiting_for: Optional[str]
+    notices: Optional[str]  # What the status may not show, such as processes killed by node failure.

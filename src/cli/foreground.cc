@@ -87,6 +87,7 @@ void Foreground::on_event(const client::JobEvent& event) {
                           if (!streams_.receive(frame.bytes)) status_ = complain(final_no, "damaged output");
                           if (keys_ == Keys::line_editor) leave_if_shell_has_ended();
                         },
+                        [this](const Notices& notices) { notices_.merge(notices); },
                         [this](client::Draining) { change_node([] {}); }},
              event);
 }
@@ -94,7 +95,7 @@ void Foreground::on_event(const client::JobEvent& event) {
 void Foreground::on_answer(const Answer<Status>& answer) {
   if (status_) return;
   if (!answer) return on_failure(answer.error());
-  if (answer->kind == Status::Kind::node_failure) warn("the job's first process was killed by node failure");
+  if (answer->kind == Status::Kind::node_failure) warn(first_process_lost);
   status_ = answer->shell_code();
 }
 
@@ -159,6 +160,7 @@ void Foreground::leave_if_shell_has_ended() {
   after(shell_linger, [this] {
     cluster_.start(client::DetachJob{}, [this](const Answer<JobRecord>& job) {
       if (!job || status_) return;
+      notices_.merge(job->notices);
       if (!job->ended)
         warn(fmt::format("job {0} goes on in the background; 'vp kill --job {0}' ends it", job_->number));
       status_ = job->status ? job->status->shell_code()
@@ -175,10 +177,12 @@ void Foreground::after(Duration delay, std::function<void()> action) {
 bool Foreground::is_done() const { return status_ && (drop_output_ || streams_.is_flushed()); }
 
 int Foreground::finish() {
-  const int lost = streams_.lost_output();
-  if (lost == 0) return *status_;
-  warn(fmt::format("some of the job's output was lost: {}", std::strerror(lost)));
-  return *status_ == success ? final_no : *status_;
+  if (const int lost = streams_.lost_output(); lost != 0) {
+    notices_.add({.text = fmt::format("some of the job's output was lost: {}", std::strerror(lost)),
+                  .forbids_success = true});
+  }
+  report(notices_);
+  return notices_.exit_code(*status_);
 }
 
 int start_detached(client::StartJob request) {

@@ -54,6 +54,7 @@ class Foreground {
   bool attached_once_ = false, shell_has_terminal_ = false;
   int refusals_ = 0;
   std::optional<int> status_;
+  Notices notices_;
   bool drop_output_ = false;
 };
 

@@ -23,17 +23,18 @@ std::string time_of(WallTime time, bool json) {
 }
 
 void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
-  Table table(
-      {"job", "user", "state", "status", "reason", "client", "started", "ended", "command", "waiting_for"},
-      json);
+  Table table({"job", "user", "state", "status", "reason", "client", "started", "ended", "command",
+               "waiting_for", "notices"},
+              json);
   for (const auto& [job, waiting_for] : rows) {
     const bool attached = !job.ended && !job.client.is_detached();
     table.add({job.id.number, user_name(job.uid), job.ended ? "finished" : "running",
-               job.ended ? Cell(job.status->shell_code()) : Cell(),
+               job.ended ? Cell(job.exit_code()) : Cell(),
                unless_empty(job.ended ? job.status->reason() : ""),
                attached ? Cell(number_of(job.client.node.node)) : Cell(), time_of(job.started, json),
                unless_empty(job.ended ? time_of(*job.ended, json) : ""),
-               json ? job.command : shortened(job.command, 40), unless_empty(waiting_for)});
+               json ? job.command : shortened(job.command, 40), unless_empty(waiting_for),
+               unless_empty(fmt::to_string(fmt::join(job.notices.describe(), "; ")))});
   }
   table.print();
 }
@@ -54,14 +55,18 @@ int wait_for_job(const Options& options) {
   const auto job = client::ask(client::WaitJob{job_led_by(*options.job)}, {.outwait_stalls = true});
   if (!job) return report(job.error(), std::to_string(options.job->number));
   if (options.json) print_jobs({{*job}}, true);
-  return job->status->shell_code();
+  if (job->status->kind == Status::Kind::node_failure) warn(first_process_lost);
+  report(job->notices);
+  return job->exit_code();
 }
 
 const Command jobs("jobs", "List running and finished jobs", [](CLI::App& app) -> Action {
   const auto options = std::make_shared<Options>();
   add_id(app, "JOB", options->job, "Only this job");
   add_json(app, options->json);
-  app.footer("CLIENT is the node through which the job is attached. WAITING_FOR says why a job is stuck.");
+  app.footer(
+      "CLIENT is the node through which the job is attached. WAITING_FOR says why a job is stuck.\n"
+      "NOTICES are what its status may not show, such as processes killed by node failure.");
   return [options] { return list_jobs(*options); };
 });
 

@@ -4,6 +4,8 @@
 
 #include <cstdio>
 
+#include "cli/table.h"
+
 namespace vproc::cli {
 
 void warn(std::string_view message) { std::fputs(fmt::format("vp: {}\n", message).c_str(), stderr); }
@@ -17,6 +19,10 @@ int report(const client::Failure& failure, std::string_view subject) {
   const int status = is_retryable(failure.error) ? try_again : final_no;
   return complain(status,
                   subject.empty() ? failure.message : fmt::format("{}: {}", subject, failure.message));
+}
+
+void report(const Notices& notices) {
+  for (const std::string& line : notices.describe()) warn(printable(line));
 }
 
 }  // namespace vproc::cli

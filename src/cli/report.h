@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "client/protocol.h"
+#include "vproc/notice.h"
 
 namespace vproc::cli {
 
@@ -14,9 +15,12 @@ inline constexpr int cannot_tell =
     69;  // EX_UNAVAILABLE, where `try_again` would promise that nothing happened.
 inline constexpr int try_again = 75;  // EX_TEMPFAIL
 
+inline constexpr std::string_view first_process_lost = "the job's first process was killed by node failure";
+
 // Each prints "vp: ..." on stderr. Those that return a status give the one to exit with.
 void warn(std::string_view message);
 int complain(int status, std::string_view message);
 int report(const client::Failure& failure, std::string_view subject = {});
+void report(const Notices& notices);
 
 }  // namespace vproc::cli

@@ -36,7 +36,8 @@ struct StreamFrame {  // Between ClientStreams and Streams. From the client it i
   std::string_view bytes;
 };
 struct Draining {};  // The client should attach through another node.
-using JobEvent = std::variant<Attached, StreamFrame, Draining>;
+// Notices come just before the reply, if the job has any.
+using JobEvent = std::variant<Attached, StreamFrame, Draining, Notices>;
 
 // A connection carries one job at a time. It is answered with the first process's status when no process is
 // left. A detached job gets `Attached` once its record is safe, and a meaningless reply at once.

@@ -54,6 +54,11 @@ JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interru
 
 JobSeats::~JobSeats() = default;
 
+void JobSeats::tell_end(const JobRecord& job, const JobCall& call) {
+  if (!job.notices.all().empty()) call.send(job.notices);
+  call.reply(*job.status);
+}
+
 bool JobSeats::is_needed() const {
   return !vacancies_.empty() || std::ranges::any_of(seats_, [](const auto& entry) {
     return !entry.second->job.client.is_stopped();
@@ -69,7 +74,11 @@ void JobSeats::seat(const Session& session, const JobRecord& job, const JobCall&
   taken.streams =
       streams_.attach(job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); });
   taken.questions.push_back(ledger_.await_end(job.id, [this, &session, call](Result<JobRecord> ended) {
-    ended ? call.reply(*ended->status) : call.fail(ended.error());
+    if (ended) {
+      tell_end(*ended, call);
+    } else {
+      call.fail(ended.error());
+    }
     seats_.erase(&session);
   }));
   taken.questions.push_back(

@@ -22,6 +22,8 @@ class JobSeats {
   JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts);
   ~JobSeats();
 
+  static void tell_end(const JobRecord& job, const JobCall& call);
+
   bool is_seated(const Session& session) const { return seats_.contains(&session); }
   // Whether a client, or a hang-up, depends on this node. A stopped client finds another when it goes on.
   bool is_needed() const;

@@ -91,7 +91,7 @@ void JobService::attach(Session& session, AttachJob request, const ClientCall<At
     if (!call.is_open()) return;  // And `session` may be gone.
     if (!job) return fail_to_find(call, job.error());
     if (!session.caller().may_control(job->uid)) return call.fail(Error::not_permitted);
-    if (job->ended) return call.reply(*job->status);
+    if (job->ended) return JobSeats::tell_end(*job, call);
     if (seats_.is_seated(session)) return call.fail(Error::invalid, std::string(one_job));
     seats_.take_over(session, request.client, *job, call);
   });

@@ -7,6 +7,7 @@
 #include <tuple>
 
 #include "base/ids.h"
+#include "vproc/notice.h"
 #include "vproc/signal.h"
 
 namespace vproc {
@@ -41,10 +42,13 @@ struct JobRecord {
   std::optional<Status> status;   // The first process's. Others may outlive it.
   std::optional<WallTime> ended;  // Once no process is left. Implies `status`.
   std::optional<WallTime> doom;   // The length of a grace that has begun, and so must end in SIGKILL.
+  Notices notices;
 
   static constexpr std::size_t max_command = 1024;
   // False while only news of the job has arrived, ahead of the record of its start.
   bool is_opened() const { return client.sequence != 0; }
+  // What `vp run` and `vp wait` exit with, once there is a status.
+  int exit_code() const { return notices.exit_code(status->shell_code()); }
   void merge(const JobRecord& other);
   bool operator==(const JobRecord&) const = default;
 };

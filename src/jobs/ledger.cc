@@ -4,6 +4,7 @@
 #include "jobs/ledger/coroner.h"
 #include "jobs/ledger/inquirer.h"
 #include "jobs/ledger/keeper.h"
+#include "jobs/ledger/notice_board.h"
 
 namespace vproc {
 
@@ -26,6 +27,7 @@ struct Ledger::Parts {
   Context context;
   Scribe scribe{context};
   Flush flush{context, scribe};
+  NoticeBoard notice_board{context, scribe};
   Inquirer inquirer{context};
   Shelf shelf{context, [this](JobId job) { keeper->note_expiry(job); }};
   std::optional<Keeper> keeper;
@@ -156,6 +158,7 @@ bool Ledger::is_flushed() const {
 
 std::map<std::string, std::size_t> Ledger::census() const {
   return {{"ledger.submissions", parts_->scribe.size()},
+          {"ledger.notices", parts_->notice_board.size()},
           {"ledger.questions", parts_->inquirer.size()},
           {"ledger.records", parts_->shelf.entries().size()},
           {"ledger.waiting", parts_->keeper ? parts_->keeper->size() : 0},

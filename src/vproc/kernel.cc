@@ -70,6 +70,20 @@ void Kernel::await_job_end(JobId job, bool leader_gone, std::function<void()> do
   core_->job_ends.await(job, leader_gone, std::move(done));
 }
 
+// Invariant: a job ends by its leader's word only if no process was marked as having left something behind,
+// and otherwise only when no node claims it.
+void Kernel::add_notice(JobId job, const Notice& notice, std::function<void()> stored) {
+  if (!core_->hooks.noticed) return stored();
+  Presence* presence = core_->presences.find(Scope::of(job));
+  if (presence == nullptr) return core_->hooks.noticed(job, notice, std::move(stored));
+  for (Resident* resident : presence->residents) resident->pv.left_orphans = true;
+  Presences::retain(*presence);
+  core_->hooks.noticed(job, notice, [this, presence, stored = std::move(stored)] {
+    core_->presences.release(*presence);
+    stored();
+  });
+}
+
 void Kernel::resolve(Scope scope, std::function<void(Pid, ViewNumber)> done) {
   core_->resolver.resolve(
       scope, [this, done = std::move(done)](Pid owner) { done(owner, core_->roster.view().number); });

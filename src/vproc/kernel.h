@@ -9,6 +9,7 @@
 
 #include "link/barrier.h"
 #include "link/post.h"
+#include "vproc/notice.h"
 #include "vproc/vproc.h"
 
 namespace vproc {
@@ -43,6 +44,8 @@ struct KernelHooks {
   // A process has moved here, or was reported to its parent here as killed by node failure.
   std::function<void(const Vproc& process, NodeId from)> moved;
   std::function<void(Pid process, JobId job, NodeId node)> lost;
+  // For the layer that keeps jobs' records. It calls `stored` once the notice can no longer be lost.
+  std::function<void(JobId, const Notice&, std::function<void()> stored)> noticed;
   // For the layer that owns descriptors. Runs `action`, which restores or ends pprocs, and gives a way to
   // await the streams' homes' word that they know what those hold and have closed; null if they know already.
   // Until then a move's source keeps its frozen copies, and a parent does not hear of an exit.
@@ -87,6 +90,11 @@ class Kernel {
   // Calls `done` once no process of the job is left. `leader_gone` says that the leader is known to have
   // ended, which makes nodes report promptly rather than at leisure.
   void await_job_end(JobId job, bool leader_gone, std::function<void()> done);
+  // Adds a notice to the job's record. If a process of the job is on this node, the job is not seen to end
+  // before the notice is stored, though no process waits for that. If none is, or if the notice must outlive
+  // this node's death in the next moment, hold back whatever it explains until `stored` is called.
+  void add_notice(
+      JobId job, const Notice& notice, std::function<void()> stored = [] {});
 
   // The ID of whoever has this number now, or else one that matches nobody. A caller that may repeat a kill
   // must ask this first, so that all its attempts mean the same target. The view is for Kill::begun_in.

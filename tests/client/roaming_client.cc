@@ -116,7 +116,7 @@ void RoamingClient::handle(const AnswerFrame& answer) {
   if (answer.kind == AnswerFrame::Kind::reply) return void(status = decode<Status>(answer.body).value());
   std::visit(Overloaded{[this](const Attached& attached) { job = attached.job; },
                         [this](const StreamFrame& frame) { streams_.receive(frame.bytes); },
-                        [this](Draining) { move_on(); }},
+                        [this](const Notices& given) { notices = given; }, [this](Draining) { move_on(); }},
              decode<JobEvent>(answer.body).value());
 }
 

@@ -31,6 +31,7 @@ class RoamingClient {
   sim::MemoryDevices devices;
   std::optional<JobId> job;
   std::optional<Status> status;
+  Notices notices;
   std::optional<Error> failure;  // Why it gave up.
 
  private:

@@ -13,8 +13,8 @@ void Keeper::recover(std::function<void()> done) {
 void Keeper::on(NodeId from, const Submit& submit) {
   shelf_.merge(submit.record);
   if (!shelf_.entries().at(submit.record.id).is_stored()) archive_.note_change(submit.record.id);
-  submitters_.push_back({from, submit.submission, submit.record.id});
-  respond();
+  const Submitter submitter{from, submit.submission, submit.record.id};
+  if (!acknowledge(submitter)) submitters_.push_back(submitter);
 }
 
 void Keeper::on(NodeId from, const Stored& stored) {

@@ -80,7 +80,7 @@ struct Pvproc {
   bool owed_hang_up = false;       // Should its group be orphaned before it is continued.
   bool is_witness = false;         // It has been relied on as its group's anchor.
   std::uint32_t changes = 0;       // How often it has stopped or continued.
-  bool left_orphans = false;       // Some descendant may have outlived its parent.
+  bool left_orphans = false;       // Some descendant, or a notice, may have been left behind.
   std::uint64_t calls = 0;         // The sequence number of its last call.
   std::uint64_t regrouped_by = 0;  // That of its parent's last setpgid on it that succeeded.
 };

@@ -1,0 +1,31 @@
+#include "jobs/ledger/notice_board.h"
+
+#include "base/callbacks.h"
+
+namespace vproc::ledger {
+
+Notice killed_with(NodeId node) {
+  return {.text = "some of the job's processes were killed by node failure", .nodes = {node}};
+}
+
+NoticeBoard::NoticeBoard(Context& context, Scribe& scribe) : scribe_(scribe) {
+  Kernel& kernel = context.kernel;
+  kernel.hooks().noticed = std::bind_front(&NoticeBoard::submit, this);
+  add_listener(kernel.hooks().lost,
+               [&kernel](Pid, JobId job, NodeId node) { kernel.add_notice(job, killed_with(node)); });
+}
+
+void NoticeBoard::submit(JobId job, const Notice& notice, std::function<void()> stored) {
+  const Key key{job, notice};
+  auto& waiters = unstored_[key];
+  waiters.push_back(std::move(stored));
+  if (waiters.size() > 1) return;
+  JobRecord news{.id = job};
+  news.notices.add(notice);
+  scribe_.submit(std::move(news), [this, key] {
+    const auto entry = unstored_.extract(key);
+    for (const auto& waiter : entry.mapped()) waiter();
+  });
+}
+
+}  // namespace vproc::ledger

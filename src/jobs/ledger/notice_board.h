@@ -1,0 +1,27 @@
+// Puts this node's notices on their jobs' records.
+#pragma once
+
+#include "jobs/ledger/scribe.h"
+
+namespace vproc::ledger {
+
+class NoticeBoard {
+ public:
+  // Takes KernelHooks::noticed, and adds a notice for each process that KernelHooks::lost names.
+  NoticeBoard(Context& context, Scribe& scribe);
+
+  std::size_t size() const { return unstored_.size(); }
+
+ private:
+  using Key = std::pair<JobId, Notice>;
+
+  void submit(JobId job, const Notice& notice, std::function<void()> stored);
+
+  Scribe& scribe_;
+  // Many processes may give rise to one notice at once, and it is submitted once for them all.
+  std::map<Key, std::vector<std::function<void()>>> unstored_;
+};
+
+Notice killed_with(NodeId node);
+
+}  // namespace vproc::ledger

@@ -1,0 +1,71 @@
+#include "vproc/notice.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace vproc {
+namespace {
+
+constexpr std::size_t max_named_nodes = 8;
+
+std::pair<bool, std::string_view> rank_of(const Notice& notice) {
+  return {!notice.forbids_success, notice.text};
+}
+
+// Cuts between the characters of UTF-8.
+void shorten(std::string& text) {
+  if (text.size() <= Notices::max_text) return;
+  constexpr std::string_view dots = "...";
+  std::size_t length = Notices::max_text - dots.size();
+  while (length > 0 && (static_cast<unsigned char>(text[length]) & 0xc0) == 0x80) --length;
+  text.replace(length, std::string::npos, dots);
+}
+
+}  // namespace
+
+std::string Notice::describe() const {
+  if (nodes.empty()) return text;
+  std::vector<int> named;
+  for (const NodeId node : nodes) {
+    if (named.size() < max_named_nodes) named.push_back(number_of(node));
+  }
+  const std::size_t rest = nodes.size() - named.size();
+  return fmt::format("{} (node{} {}{})", text, nodes.size() == 1 ? "" : "s", fmt::join(named, ", "),
+                     rest == 0 ? "" : fmt::format(" and {} more", rest));
+}
+
+void Notices::add(Notice notice) {
+  shorten(notice.text);
+  auto place = std::ranges::lower_bound(notices_, rank_of(notice), {}, rank_of);
+  if (place == notices_.end() || rank_of(*place) != rank_of(notice)) {
+    place = notices_.insert(place, {std::move(notice.text), notice.forbids_success});
+  }
+  std::vector<NodeId>& nodes = place->nodes;
+  nodes.insert(nodes.end(), notice.nodes.begin(), notice.nodes.end());
+  std::ranges::sort(nodes);
+  nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
+  if (notices_.size() > max_notices) notices_.pop_back();
+}
+
+void Notices::merge(const Notices& other) {
+  for (const Notice& notice : other.notices_) add(notice);
+}
+
+std::vector<std::string> Notices::describe() const {
+  std::vector<std::string> lines;
+  for (const Notice& notice : notices_) lines.push_back(notice.describe());
+  if (lines.size() == max_notices) lines.emplace_back("there may be more, which were not kept");
+  return lines;
+}
+
+int Notices::exit_code(int code) const {
+  return code == 0 && std::ranges::any_of(notices_, &Notice::forbids_success) ? 1 : code;
+}
+
+void Notices::read(Reader& in) {
+  notices_.clear();
+  for (Notice& notice : in.take<std::vector<Notice>>()) add(std::move(notice));
+}
+
+}  // namespace vproc

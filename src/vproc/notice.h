@@ -1,0 +1,44 @@
+// What a job's user must be told when the job ends, since its status may not show it.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/wire.h"
+
+namespace vproc {
+
+struct Notice {
+  std::string text;              // A sentence, with no final stop.
+  bool forbids_success = false;  // A job whose first process exited with 0 is then given status 1.
+  std::vector<NodeId> nodes;     // Those that it is about, if any.
+
+  std::string describe() const;  // The text and the nodes.
+  auto operator<=>(const Notice&) const = default;
+};
+
+// A bounded set, which is the same in whatever order it is filled. Notices that differ only in their nodes
+// become one. When it is full, those that forbid success displace the others.
+class Notices {
+ public:
+  static constexpr std::size_t max_notices = 16, max_text = 400;
+
+  void add(Notice notice);
+  void merge(const Notices& other);
+
+  const std::vector<Notice>& all() const { return notices_; }
+  // A line for each, and a last one if some may have been left out.
+  std::vector<std::string> describe() const;
+  // The status to give for a job whose first process's is `code`.
+  int exit_code(int code) const;
+
+  void write(Writer& out) const { out(notices_); }
+  void read(Reader& in);
+  bool operator==(const Notices&) const = default;
+
+ private:
+  std::vector<Notice> notices_;
+};
+
+}  // namespace vproc
