@@ -8,7 +8,8 @@ namespace vproc {
 
 Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
            Store& store, std::uint64_t seed)
-    : files_(loop, RealFiles::Mode::threaded, std::bind_front(&Node::submit, &node_)),
+    : agents_(loop, std::bind_front(&Node::submit, &node_), agent::UserLimits{}),
+      files_(loop, RealFiles::Mode::threaded, std::bind_front(&Node::submit, &node_)),
       node_(self, {.kernel = {.seed = seed}}, std::move(driver)),
       store_(store, node_),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
@@ -29,7 +30,10 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
 
 Life::~Life() { node_.kernel().destroy_pprocs(); }
 
-void Life::extend_lease(Instant end) { programs_.renew_lease(end.time_since_epoch()); }
+void Life::extend_lease(Instant end) {
+  agents_.renew_lease(end.time_since_epoch());
+  programs_.renew_lease(end.time_since_epoch());
+}
 
 bool Life::is_dispensable() {
   return node_.kernel().resident_count() == 0 && node_.balance().drain().has_settled();

@@ -1,6 +1,7 @@
 // All that a daemon builds for one incarnation, and throws away when that is declared dead.
 #pragma once
 
+#include "agent/agents.h"
 #include "daemon/client_services.h"
 #include "daemon/farm_service.h"
 #include "files/real_files.h"
@@ -31,6 +32,7 @@ class Life {
   bool is_dispensable();
 
  private:
+  agent::Agents agents_;
   RealFiles files_;
   Node node_;
   TurnStore store_;

@@ -6,6 +6,8 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
+#include "agent/orders.h"
+#include "daemon/agent_main.h"
 #include "daemon/daemon.h"
 #include "daemon/log.h"
 #include "daemon/small_objects.h"
@@ -51,6 +53,8 @@ void operator delete(void* object, std::size_t /*size*/) noexcept { operator del
 #endif
 
 int main(int argc, char** argv) {
+  if (argc == 1 && argv[0] == vproc::agent::spawner_name) vproc::run_spawner(argv[0]);
+
   constexpr int usage_error = 2;
   std::string path;
   bool replace_coordinators = false;

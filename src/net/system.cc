@@ -14,12 +14,6 @@ tl::unexpected<std::string> system_failure(std::string_view what) {
   return failure(fmt::format("{}: {}", what, std::strerror(errno)));
 }
 
-Fd::~Fd() {
-  const int error = errno;  // A failed call's descriptor is often closed before the caller looks.
-  if (fd_ >= 0) ::close(fd_);
-  errno = error;
-}
-
 Instant now() {
   timespec time{};
   ::clock_gettime(CLOCK_BOOTTIME, &time);

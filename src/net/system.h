@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "base/timers.h"
+#include "os/fd.h"
 
 namespace vproc::net {
 
@@ -20,22 +21,7 @@ inline tl::unexpected<std::string> failure(std::string why) { return tl::unexpec
 // "what: " and then the meaning of errno.
 tl::unexpected<std::string> system_failure(std::string_view what);
 
-class Fd {
- public:
-  explicit Fd(int fd = -1) : fd_(fd) {}
-  Fd(Fd&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
-  Fd& operator=(Fd other) noexcept {
-    std::swap(fd_, other.fd_);
-    return *this;
-  }
-  ~Fd();
-
-  int get() const { return fd_; }
-  explicit operator bool() const { return fd_ >= 0; }
-
- private:
-  int fd_;
-};
+using os::Fd;
 
 // Runs on while the machine is suspended, so that a lease cannot outlast a sleep.
 Instant now();

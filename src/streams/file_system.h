@@ -9,12 +9,10 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "base/errnos.h"
 #include "vproc/types.h"
 
 namespace vproc {
-
-template <class T>
-using OrErrno = tl::expected<T, int>;
 
 enum class Direction : std::uint8_t { in, out };
 // `newline` stops after the first one, so that what follows is left for the next reader.

@@ -1,0 +1,57 @@
+#include "agent/agent.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "agent/orders.h"
+
+namespace vproc::agent {
+
+Agent::Agent(boost::asio::io_context& loop, Job job, os::Fd daemon, os::Fd spawner,
+             std::function<void()> on_end)
+    : loop_(loop),
+      job_(std::move(job)),
+      spawner_(std::move(spawner)),
+      channel_(Channel::open(loop, std::move(daemon),
+                             {.failed = [on_end = std::move(on_end)](Channel::Failure) { on_end(); }})),
+      workers_(loop) {}
+
+Agent::~Agent() { channel_->close(); }
+
+OrErrno<void> Agent::start_keeper() {
+  if (has_keeper_ || !is_fenced()) return {};
+  sigset_t all, before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  const long keeper = syscall(SYS_clone, CLONE_FILES | CLONE_PARENT | SIGCHLD, 0L, 0L, 0L, 0L);
+  if (keeper == 0) {
+    prctl(PR_SET_NAME, "vpd-keeper");
+    for (;;) pause();
+  }
+  const int error = errno;
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  if (keeper < 0) return tl::unexpected(error == EAGAIN ? out_of_processes : error);
+  has_keeper_ = true;
+  return {};
+}
+
+OrErrno<Agent::Helper> Agent::start_helper(Duration clock_lead) {
+  INVARIANT(is_fenced(), "there is no spawner to start a helper");
+  if (!os::send_parcel(spawner_.get(), {encode(StartHelper{clock_lead})})) return tl::unexpected(errno);
+  os::Parcel answer = os::receive_parcel(spawner_.get());
+  const auto started = decode<HelperStarted>(answer.bytes);
+  if (!started) return tl::unexpected(agent_lost);
+  if (started->error != 0) return tl::unexpected(started->error);
+  if (answer.descriptors.empty()) return tl::unexpected(EMFILE);
+  // The helper's own first word says whether it got its clocks and its user.
+  Helper helper{started->pid, std::move(answer.descriptors.front())};
+  const int error = decode<int>(os::receive_parcel(helper.socket.get()).bytes).value_or(agent_lost);
+  if (error != 0) return tl::unexpected(error);
+  return helper;
+}
+
+}  // namespace vproc::agent

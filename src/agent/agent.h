@@ -1,0 +1,53 @@
+// What the parts inside an agent are given. An agent is a process that does one job's work on one node, under
+// that job's user: docs/agents.md.
+#pragma once
+
+#include "agent/channel.h"
+#include "agent/workers.h"
+#include "base/timers.h"
+#include "vproc/types.h"
+
+namespace vproc::agent {
+
+class Agent {
+ public:
+  // `spawner` is invalid for an agent inside its node's own process. `on_end` is called if the daemon goes.
+  Agent(boost::asio::io_context& loop, Job job, os::Fd daemon, os::Fd spawner, std::function<void()> on_end);
+  Agent(const Agent&) = delete;
+  ~Agent();
+
+  boost::asio::io_context& loop() { return loop_; }
+  const Job& job() const { return job_; }
+  Channel& channel() { return *channel_; }
+  Workers& workers() { return workers_; }
+
+  // Whether a spawner watches over this process's group, in which all its programs must then stay.
+  bool is_fenced() const { return static_cast<bool>(spawner_); }
+
+  // Call before starting a program. A killed agent closes its descriptors before its programs die, and they
+  // would read a false end of file. The keeper is a process that shares those descriptors, and so holds them
+  // open until the spawner has killed the whole group.
+  OrErrno<void> start_keeper();
+
+  // A small process with one thread and no files, under our user and in our group, but the spawner's child.
+  // It may be traced by us. Unless `clock_lead` is zero, the monotonic clocks of what it forks or executes
+  // are that far ahead of ours; EPERM if the spawner lacks the privilege. Only when fenced.
+  struct Helper {
+    pid_t pid = 0;
+    os::Fd socket;  // SOCK_SEQPACKET. The helper's main function is given the other end.
+  };
+  OrErrno<Helper> start_helper(Duration clock_lead);
+
+ private:
+  boost::asio::io_context& loop_;
+  Job job_;
+  os::Fd spawner_;
+  std::shared_ptr<Channel> channel_;
+  Workers workers_;
+  bool has_keeper_ = false;
+};
+
+// Makes the parts of an agent, which register their messages. The result owns them.
+using MakeParts = std::function<std::shared_ptr<void>(Agent&)>;
+
+}  // namespace vproc::agent

@@ -1,0 +1,186 @@
+#include "agent/agents.h"
+
+#include <fcntl.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include <boost/asio/post.hpp>
+
+namespace vproc::agent {
+namespace {
+
+constexpr Duration sweep_period = 250ms;
+constexpr int agents_idle_sweeps = 4;
+constexpr int spawners_idle_sweeps = 8;
+constexpr std::size_t most_unsent = 4 * largest_message;
+
+// The last quarter of our descriptors is kept from agents, so that they cannot cut the node off from its
+// peers.
+bool is_reserved(const os::Fd& fd) {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 && static_cast<rlim_t>(fd.get()) >= limit.rlim_cur / 4 * 3;
+}
+
+bool is_idle(const std::shared_ptr<AgentLink>& link) { return link.use_count() == 1 && link->backlog() == 0; }
+
+std::string reason_for(Channel::Failure failure) {
+  if (failure == Channel::Failure::nonsense) return "it sent a message that made no sense";
+  return failure == Channel::Failure::unread ? "it stopped reading its messages"
+                                             : "it was killed, or crashed";
+}
+
+}  // namespace
+
+void AgentLink::kill(pid_t real_pid) {
+  if (agents_ != nullptr && agents_->spawner_) agents_->spawner_->send(KillProgram{job_.id, real_pid});
+}
+
+void AgentLink::lose(Loss loss) {
+  if (agents_ == nullptr) return;
+  Agents& agents = *agents_;
+  auto self = shared_from_this();
+  end(std::move(loss));
+  agents.links_.erase(job_.id);
+  agents.announce_loss(std::move(self));
+}
+
+void AgentLink::end(Loss loss) {
+  agents_ = nullptr;
+  loss_ = std::move(loss);
+  if (tripwire_) shutdown(tripwire_.get(), SHUT_RDWR);
+  tripwire_ = os::Fd();
+  channel_->close();
+  in_process_.reset();
+}
+
+Agents::Agents(boost::asio::io_context& loop, Deliver deliver, UserLimits limits)
+    : loop_(loop), deliver_(std::move(deliver)), limits_(limits), sweep_timer_(loop) {
+  on<NotStarted>([](AgentLink& link, NotStarted report) {
+    const int error = is_no_answer(report.error) ? report.error : agent_lost;
+    link.lose({error, fmt::format("it could not be started: {}", describe_errno(report.error))});
+  });
+}
+
+Agents::Agents(boost::asio::io_context& loop, Deliver deliver, InProcess in_process)
+    : Agents(loop, std::move(deliver), UserLimits{}) {
+  make_parts_ = std::move(in_process.make_parts);
+}
+
+Agents::~Agents() {
+  for (const auto& [job, link] : std::exchange(links_, {})) link->end({agent_lost, "its node has stopped"});
+}
+
+OrErrno<std::shared_ptr<AgentLink>> Agents::of(const Job& job) {
+  if (const auto known = links_.find(job.id); known != links_.end()) {
+    known->second->idle_sweeps_ = 0;
+    return known->second;
+  }
+  if (const auto room = make_room(job.uid); !room) return tl::unexpected(room.error());
+  auto [ours, theirs] = os::socket_pair(SOCK_STREAM);
+  if (!ours) return tl::unexpected(errno);
+  if (is_reserved(theirs)) return tl::unexpected(ENFILE);
+  const std::shared_ptr<AgentLink> link(new AgentLink(*this, job));
+  if (make_parts_) {
+    start_in_process(*link, std::move(theirs));
+  } else if (const auto started = start_process(*link, std::move(theirs)); !started) {
+    return tl::unexpected(started.error());
+  }
+  link->channel_ = Channel::open(loop_, std::move(ours), hooks_for(*link));
+  links_.emplace(job.id, link);
+  if (!make_parts_) sweep_later();
+  return link;
+}
+
+OrErrno<void> Agents::make_room(Uid user) {
+  const auto is_users = [user](const auto& entry) { return entry.second->job().uid == user; };
+  if (std::cmp_less(std::ranges::count_if(links_, is_users), limits_.agents)) return {};
+  const auto idle = std::ranges::find_if(
+      links_, [&](const auto& entry) { return is_users(entry) && is_idle(entry.second); });
+  if (idle == links_.end()) return tl::unexpected(too_many_agents);
+  idle->second->end({agent_lost, "it was idle"});
+  links_.erase(idle);
+  return {};
+}
+
+OrErrno<void> Agents::start_process(AgentLink& link, os::Fd agents_end) {
+  if (!spawner_) {
+    auto started = SpawnerLink::start(loop_, lease_deadline_, [this] { lose_spawner(); });
+    if (!started) return tl::unexpected(started.error());
+    spawner_ = std::move(*started);
+    sweep_later();
+  }
+  auto [ours, theirs] = os::socket_pair(SOCK_STREAM);
+  if (!ours) return tl::unexpected(errno);
+  os::Fd copy(fcntl(ours.get(), F_DUPFD_CLOEXEC, 0));
+  if (!copy) return tl::unexpected(errno);
+  std::vector<os::Fd> descriptors;
+  descriptors.push_back(std::move(agents_end));
+  descriptors.push_back(std::move(theirs));
+  descriptors.push_back(std::move(copy));
+  spawner_->send(StartAgent{link.job(), limits_.processes}, std::move(descriptors));
+  link.tripwire_ = std::move(ours);
+  return {};
+}
+
+void Agents::start_in_process(AgentLink& link, os::Fd agents_end) {
+  struct Whole {
+    std::unique_ptr<Agent> agent;
+    std::shared_ptr<void> parts;
+  };
+  const auto whole = std::make_shared<Whole>();
+  whole->agent = std::make_unique<Agent>(loop_, link.job(), std::move(agents_end), os::Fd(), [] {});
+  whole->parts = make_parts_(*whole->agent);
+  link.in_process_ = whole;
+}
+
+// The channel is closed before its link can be destroyed, and then calls no hook.
+Channel::Hooks Agents::hooks_for(AgentLink& link) {
+  return {.deliver = deliver_,
+          .message =
+              [this, &link](Kind kind, std::string_view bytes) {
+                const auto held = link.shared_from_this();
+                return handlers_.handle(link, kind, bytes);
+              },
+          .failed = [&link](Channel::Failure failure) { link.dismiss(reason_for(failure)); },
+          .most_unsent = most_unsent};
+}
+
+void Agents::lose_spawner() {
+  while (!links_.empty()) links_.begin()->second->dismiss("the node's spawner was killed");
+  spawner_.reset();
+}
+
+// By way of the loop, so that no listener runs inside whoever dismissed the agent.
+void Agents::announce_loss(std::shared_ptr<AgentLink> link) {
+  boost::asio::post(loop_, lifetime_.guard([this, link = std::move(link)] {
+    deliver_(lifetime_.guard([this, link] {
+      for (const auto& listener : listeners_) listener(*link);
+    }));
+  }));
+}
+
+void Agents::renew_lease(Duration deadline) {
+  lease_deadline_ = deadline;
+  if (spawner_) spawner_->renew_lease(deadline);
+}
+
+void Agents::sweep_later() {
+  sweeps_without_agents_ = links_.empty() ? sweeps_without_agents_ + 1 : 0;
+  if (will_sweep_) return;
+  will_sweep_ = true;
+  sweep_timer_.expires_after(sweep_period);
+  sweep_timer_.async_wait(lifetime_.guard([this](const auto&) { sweep(); }));
+}
+
+void Agents::sweep() {
+  will_sweep_ = false;
+  for (const auto& [job, link] : links_) {
+    link->idle_sweeps_ = is_idle(link) ? link->idle_sweeps_ + 1 : 0;
+    if (link->idle_sweeps_ > agents_idle_sweeps) link->end({agent_lost, "it was idle"});
+  }
+  std::erase_if(links_, [](const auto& entry) { return entry.second->loss().has_value(); });
+  if (links_.empty() && sweeps_without_agents_ >= spawners_idle_sweeps) spawner_.reset();
+  if (spawner_) sweep_later();
+}
+
+}  // namespace vproc::agent

@@ -1,0 +1,120 @@
+// A node's agents, as its daemon sees them: docs/agents.md. The daemon never waits for an agent, and believes
+// it only about its own job.
+#pragma once
+
+#include <boost/asio/steady_timer.hpp>
+#include <map>
+
+#include "agent/agent.h"
+#include "agent/channel.h"
+#include "agent/spawner_link.h"
+#include "base/lifetime.h"
+
+namespace vproc::agent {
+
+class Agents;
+
+// One job's agent on this node. Once it is lost it stays so, and the job's next need starts another.
+class AgentLink : public std::enable_shared_from_this<AgentLink> {
+ public:
+  struct Loss {
+    int error = 0;    // For the calls that fail by it.
+    std::string why;  // A clause, such as "it was killed".
+  };
+
+  const Job& job() const { return job_; }
+  const std::optional<Loss>& loss() const { return loss_; }
+
+  // These do nothing once it is lost.
+  template <class Message>
+  void send(const Message& message) {
+    channel_->send(message);
+  }
+  std::size_t backlog() const { return channel_->backlog(); }
+  void when_drained(std::function<void()> callback) { channel_->when_drained(std::move(callback)); }
+
+  // Has the spawner send SIGKILL to one of the agent's programs, whatever state the agent is in.
+  void kill(pid_t real_pid);
+  // For an agent that lies, or does not do as it is told. It and all its programs have been sent SIGKILL when
+  // this returns. The listeners of Agents::on_lost hear of it in a later step.
+  void dismiss(std::string why) { lose({agent_lost, std::move(why)}); }
+
+ private:
+  friend class Agents;
+  AgentLink(Agents& agents, Job job) : agents_(&agents), job_(std::move(job)) {}
+  void lose(Loss loss);
+  void end(Loss loss);
+
+  Agents* agents_;  // Null once it has ended.
+  Job job_;
+  std::shared_ptr<Channel> channel_;
+  os::Fd tripwire_;
+  std::shared_ptr<void> in_process_;  // The agent itself, if it is in this process.
+  std::optional<Loss> loss_;
+  int idle_sweeps_ = 0;
+};
+
+// What one user may make a node hold.
+struct UserLimits {
+  std::size_t agents = 256;
+  std::size_t files = 16'384;   // That the user's managed shells have open.
+  std::uint64_t processes = 0;  // Real ones and threads, on the machine. 0 means half of its PIDs.
+};
+
+class Agents {
+ public:
+  // Agents are processes, started by a spawner. The binary's main function must know spawner_name.
+  Agents(boost::asio::io_context& loop, Deliver deliver, UserLimits limits);
+  // Agents are objects in this process and on this loop, for a node that serves only its own user.
+  struct InProcess {
+    MakeParts make_parts;
+  };
+  Agents(boost::asio::io_context& loop, Deliver deliver, InProcess in_process);
+  Agents(const Agents&) = delete;
+  ~Agents();  // Kills them all, and calls no listener.
+
+  // Starts it if need be. Messages may be sent at once. It ends about a second after the last holder lets go.
+  OrErrno<std::shared_ptr<AgentLink>> of(const Job& job);
+
+  // `handler(AgentLink&, Message)` runs in a turn of the node.
+  template <class Message, class Handler>
+  void on(Handler handler) {
+    handlers_.add<Message>(std::move(handler));
+  }
+  // By then the agent and all its programs have been sent SIGKILL, and no message of its will come.
+  void on_lost(std::function<void(AgentLink&)> listener) { listeners_.push_back(std::move(listener)); }
+
+  // Call at each renewal. Agents and their programs freeze once CLOCK_BOOTTIME reads `deadline`, even if the
+  // daemon is stopped.
+  void renew_lease(Duration deadline);
+
+  const UserLimits& limits() const { return limits_; }
+
+ private:
+  friend class AgentLink;
+  OrErrno<void> make_room(Uid user);
+  OrErrno<void> start_process(AgentLink& link, os::Fd agents_end);
+  void start_in_process(AgentLink& link, os::Fd agents_end);
+  Channel::Hooks hooks_for(AgentLink& link);
+  void lose_spawner();
+  void announce_loss(std::shared_ptr<AgentLink> link);
+  void sweep_later();
+  void sweep();
+
+  boost::asio::io_context& loop_;
+  Deliver deliver_;
+  UserLimits limits_;
+  MakeParts make_parts_;  // Set only for agents in this process.
+  Handlers<AgentLink&> handlers_;
+  std::vector<std::function<void(AgentLink&)>> listeners_;
+
+  std::map<JobId, std::shared_ptr<AgentLink>> links_;
+  std::unique_ptr<SpawnerLink> spawner_;
+  Duration lease_deadline_{};
+  boost::asio::steady_timer sweep_timer_;
+  bool will_sweep_ = false;
+  int sweeps_without_agents_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::agent

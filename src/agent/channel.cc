@@ -1,0 +1,132 @@
+#include "agent/channel.h"
+
+#include <sys/socket.h>
+
+#include <boost/asio/post.hpp>
+
+namespace vproc::agent {
+namespace {
+
+// One reading handles no more than this, so that a talkative peer cannot make a turn long.
+constexpr std::size_t read_size = 128 << 10;
+constexpr std::size_t kept_capacity = 1 << 20;
+
+void drop_front(std::string& buffer, std::size_t count) {
+  buffer.erase(0, count);
+  if (buffer.empty() && buffer.capacity() > kept_capacity) buffer.shrink_to_fit();
+}
+
+}  // namespace
+
+std::shared_ptr<Channel> Channel::open(boost::asio::io_context& loop, os::Fd socket, Hooks hooks) {
+  std::shared_ptr<Channel> channel(new Channel(loop, std::move(hooks)));
+  os::refuse_descriptors(socket.get());
+  boost::system::error_code error;
+  channel->socket_.assign(socket.get(), error);
+  if (!error) socket.release();
+  channel->await_input();  // After an error, the first read fails.
+  return channel;
+}
+
+template <class Step>
+void Channel::deliver(Step step) {
+  if (is_closed_) return;
+  hooks_.deliver([weak = weak_from_this(), step] {
+    const auto self = weak.lock();
+    if (self && !self->is_closed_) step(*self);
+  });
+}
+
+void Channel::await_input() {
+  socket_.async_wait(socket_.wait_read, [weak = weak_from_this()](const boost::system::error_code&) {
+    if (const auto self = weak.lock()) self->deliver([](Channel& channel) { channel.read(); });
+  });
+}
+
+void Channel::read() {
+  char bytes[read_size];
+  const ssize_t count = recv(socket_.native_handle(), bytes, sizeof bytes, MSG_DONTWAIT);
+  if (count == 0 || (count < 0 && errno != EAGAIN && errno != EINTR)) return fail(Failure::closed);
+  if (count > 0) received_.append(bytes, count);
+  handle_frames();
+  if (!is_closed_) await_input();
+}
+
+void Channel::handle_frames() {
+  std::string_view rest = received_;
+  while (!is_closed_ && rest.size() >= sizeof(FrameHeader)) {
+    FrameHeader header;
+    std::memcpy(&header, rest.data(), sizeof header);
+    if (header.size > largest_message) return fail(Failure::nonsense);
+    if (rest.size() - sizeof header < header.size) break;
+    const std::string_view message = rest.substr(sizeof header, header.size);
+    rest.remove_prefix(sizeof header + header.size);
+    const bool understood =
+        hooks_.message ? hooks_.message(header.kind, message) : handlers_.handle(header.kind, message);
+    if (!understood) return fail(Failure::nonsense);
+  }
+  drop_front(received_, received_.size() - rest.size());
+}
+
+void Channel::flush_soon() {
+  if (is_overfull()) {
+    boost::asio::post(socket_.get_executor(), [self = shared_from_this()] {
+      self->deliver([](Channel& channel) { channel.fail(Failure::unread); });
+    });
+    return;
+  }
+  if (will_flush_) return;
+  will_flush_ = true;
+  boost::asio::post(socket_.get_executor(), [self = shared_from_this()] {
+    self->will_flush_ = false;
+    self->flush();
+  });
+}
+
+// A peer that has gone is noticed by reading, after its last words.
+void Channel::flush() {
+  if (is_closed_ || is_overfull()) return;
+  if (backlog() > 0) {
+    const ssize_t count =
+        ::send(socket_.native_handle(), &unsent_[sent_], backlog(), MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (count >= 0) sent_ += count;
+    if (count < 0 && (errno == EPIPE || errno == ECONNRESET || errno == EBADF)) sent_ = unsent_.size();
+    if (sent_ >= backlog()) drop_front(unsent_, std::exchange(sent_, 0));
+  }
+  if (backlog() > 0 && !will_flush_) {
+    will_flush_ = true;
+    socket_.async_wait(socket_.wait_write, [weak = weak_from_this()](const boost::system::error_code&) {
+      const auto self = weak.lock();
+      if (!self) return;
+      self->will_flush_ = false;
+      self->flush();
+    });
+  }
+  if (backlog() > 0) return;
+  for (auto& callback : std::exchange(drained_, {})) {
+    deliver([callback = std::move(callback)](Channel&) { callback(); });
+  }
+}
+
+void Channel::when_drained(std::function<void()> callback) {
+  if (is_closed_) return;
+  drained_.push_back(std::move(callback));
+  flush_soon();
+}
+
+void Channel::fail(Failure failure) {
+  if (is_closed_) return;
+  close();
+  hooks_.failed(failure);
+}
+
+void Channel::close() {
+  is_closed_ = true;
+  boost::system::error_code ignored;
+  socket_.close(ignored);
+  unsent_ = {};
+  sent_ = 0;
+  drained_.clear();
+}
+
+}  // namespace vproc::agent

@@ -1,0 +1,47 @@
+// All that is said to the spawner (src/spawner), and all that it says.
+#pragma once
+
+#include <variant>
+
+#include "base/timers.h"
+#include "vproc/types.h"
+
+namespace vproc::agent {
+
+// The daemon starts the spawner by executing its own binary under this name, with these two descriptors.
+inline constexpr std::string_view spawner_name = "vpd-spawner";
+inline constexpr int orders_fd = 3;  // SOCK_SEQPACKET. Each message is an Order.
+inline constexpr int lease_fd = 4;   // A timerfd, which expires when the node's lease does.
+
+// Comes with three descriptors: the agent's end of its channel, the spawner's end of its tripwire, and a copy
+// of the daemon's end. A tripwire is a pair of sockets, set so that when either end is closed the kernel
+// sends SIGKILL to the agent's process group.
+struct StartAgent {
+  Job job;
+  std::uint64_t most_processes = 0;  // For the user on this machine. 0 leaves it to the spawner.
+};
+
+// Only if `pid` is in the process group of that job's agent.
+struct KillProgram {
+  JobId job;
+  std::int32_t pid = 0;
+};
+
+using Order = std::variant<StartAgent, KillProgram>;
+
+// Written on an agent's channel, in its stead, if it could not be started.
+struct NotStarted {
+  int error = 0;
+};
+
+// An agent asks this on a socket of its own. The answer is a HelperStarted, with a socket if it was.
+struct StartHelper {
+  Duration clock_lead{};
+};
+
+struct HelperStarted {
+  int error = 0;
+  std::int32_t pid = 0;
+};
+
+}  // namespace vproc::agent

@@ -1,0 +1,83 @@
+#include "os/fd.h"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+namespace vproc::os {
+namespace {
+
+constexpr std::size_t most_descriptors = 4;
+
+struct alignas(cmsghdr) Control {
+  std::array<char, CMSG_SPACE(most_descriptors * sizeof(int))> bytes{};
+};
+
+ssize_t receive(int socket, msghdr& message, int flags) {
+  for (;;) {
+    const ssize_t size = recvmsg(socket, &message, flags);
+    if (size >= 0 || errno != EINTR) return size;
+  }
+}
+
+}  // namespace
+
+Fd::~Fd() {
+  if (fd_ >= 0) ::close(fd_);
+}
+
+std::pair<Fd, Fd> socket_pair(int type) {
+  std::array ends{-1, -1};
+  socketpair(AF_UNIX, type | SOCK_CLOEXEC, 0, ends.data());
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
+void refuse_descriptors(int socket) {
+  constexpr int so_passrights = 83;
+  const int no = 0;
+  setsockopt(socket, SOL_SOCKET, so_passrights, &no, sizeof no);
+}
+
+bool send_parcel(int socket, const Parcel& parcel) {
+  iovec span{const_cast<char*>(parcel.bytes.data()), parcel.bytes.size()};
+  msghdr message{.msg_iov = &span, .msg_iovlen = 1};
+  Control control;
+  if (const std::size_t count = std::min(parcel.descriptors.size(), most_descriptors); count > 0) {
+    message.msg_control = control.bytes.data();
+    message.msg_controllen = CMSG_SPACE(count * sizeof(int));
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    *header = {.cmsg_len = CMSG_LEN(count * sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+    for (std::size_t i = 0; i < count; ++i) {
+      const int fd = parcel.descriptors[i].get();
+      std::memcpy(CMSG_DATA(header) + i * sizeof fd, &fd, sizeof fd);
+    }
+  }
+  return sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
+}
+
+Parcel receive_parcel(int socket) {
+  msghdr measure{};
+  const ssize_t size = receive(socket, measure, MSG_PEEK | MSG_TRUNC);
+  if (size <= 0) return {};
+  Parcel parcel{std::string(size, '\0'), {}};
+  iovec span{parcel.bytes.data(), parcel.bytes.size()};
+  Control control;
+  msghdr message{.msg_iov = &span,
+                 .msg_iovlen = 1,
+                 .msg_control = control.bytes.data(),
+                 .msg_controllen = control.bytes.size()};
+  if (receive(socket, message, MSG_CMSG_CLOEXEC) != size) return {};
+  const cmsghdr* header = CMSG_FIRSTHDR(&message);
+  const std::size_t count = header == nullptr ? 0 : (header->cmsg_len - CMSG_LEN(0)) / sizeof(int);
+  for (std::size_t i = 0; i < count; ++i) {
+    int fd = -1;
+    std::memcpy(&fd, CMSG_DATA(header) + i * sizeof fd, sizeof fd);
+    parcel.descriptors.emplace_back(fd);
+  }
+  return parcel;
+}
+
+}  // namespace vproc::os

@@ -1,0 +1,25 @@
+// What a child of the spawner does between its fork and its first work for a user. Each int is 0 or an errno.
+#pragma once
+
+#include <vector>
+
+#include "agent/orders.h"
+
+namespace vproc::spawner {
+
+// For the spawner itself: the daemon's terminal, folder and scheduling policy are no business of any job's.
+void leave_daemons_ways();
+
+// Spares the standard three as well.
+void close_all_but(std::vector<int> kept);
+
+// Puts the caller's future children in a time namespace whose monotonic clocks are `lead` ahead of its own.
+int shift_clocks(Duration lead);
+
+// Takes the job's user, groups and limits for good, and the name `name`, which must fit in `title`.
+int become(const agent::StartAgent& order, char* title, const char* name);
+
+// The kernel does not check a process that was forked by root against its new user's limit.
+bool is_within_process_limit();
+
+}  // namespace vproc::spawner

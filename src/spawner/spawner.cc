@@ -1,0 +1,242 @@
+#include "spawner/spawner.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <map>
+
+#include "agent/channel.h"
+#include "agent/orders.h"
+#include "base/errnos.h"
+#include "spawner/become.h"
+#include "spawner/fence.h"
+
+namespace vproc::spawner {
+namespace {
+
+using namespace agent;
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration round_period = 200ms;
+constexpr Duration frozen_period = 10ms;  // Nothing announces a renewal of the lease, so we look.
+
+struct Ward {  // An agent, whose PID also names its process group.
+  StartAgent order;
+  os::Fd channel;  // A copy of its end, so that we can tell the daemon of its death while its exit hangs.
+  os::Fd tripwire;
+  os::Fd requests;
+};
+
+int fork_error() { return errno == EAGAIN ? out_of_processes : errno; }
+
+void report_failure(const os::Fd& channel, int error) {
+  std::string frame;
+  append_frame(frame, NotStarted{error});
+  send(channel.get(), frame.data(), frame.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+bool has_lease() {
+  itimerspec left{};
+  return timerfd_gettime(lease_fd, &left) == 0 && (left.it_value.tv_sec != 0 || left.it_value.tv_nsec != 0);
+}
+
+class Spawner {
+ public:
+  Spawner(char* title, Mains mains, os::Fd signals)
+      : title_(title), mains_(mains), signals_(std::move(signals)) {}
+
+  void serve_daemon() {
+    while (serve_once()) {
+    }
+    while (!wards_.empty()) dismiss(wards_.begin()->first);
+    for (reap(); !children_of(getpid()).empty(); reap()) {
+      kill_strays();
+      pollfd signalled{signals_.get(), POLLIN, 0};
+      poll(&signalled, 1, round_period / 1ms);
+    }
+  }
+
+ private:
+  // False once the daemon has gone.
+  bool serve_once() {
+    alarm_.postpone(round_period + 100ms);
+    std::vector<pollfd> watched{
+        {orders_fd, POLLIN, 0}, {signals_.get(), POLLIN, 0}, {is_frozen_ ? -1 : lease_fd, POLLIN, 0}};
+    std::vector<pid_t> agents;
+    for (const auto& [pid, ward] : wards_) {
+      agents.push_back(pid);
+      watched.push_back({ward.tripwire.get(), POLLIN, 0});
+      watched.push_back({ward.requests.get(), POLLIN, 0});
+    }
+    poll(watched.data(), watched.size(), (is_frozen_ ? frozen_period : round_period) / 1ms);
+
+    follow_lease();
+    for (std::size_t i = 0; i < agents.size(); ++i) {
+      if (watched[3 + 2 * i].revents != 0) dismiss(agents[i]);
+      if (watched[4 + 2 * i].revents != 0 && wards_.contains(agents[i])) serve_agent(agents[i]);
+    }
+    if (watched[1].revents != 0) reap();
+    if (Clock::now() >= next_round_) make_round();
+    return watched[0].revents == 0 || take_order();
+  }
+
+  bool take_order() {
+    os::Parcel parcel = os::receive_parcel(orders_fd);
+    auto order = decode<Order>(parcel.bytes);
+    if (!order) return false;
+    if (auto* start = std::get_if<StartAgent>(&*order)) start_agent(std::move(*start), parcel.descriptors);
+    if (const auto* program = std::get_if<KillProgram>(&*order); program != nullptr && program->pid > 0) {
+      const auto ward = wards_.find(getpgid(program->pid));
+      if (ward != wards_.end() && ward->second.order.job.id == program->job) kill(program->pid, SIGKILL);
+    }
+    return true;
+  }
+
+  void start_agent(StartAgent order, std::vector<os::Fd>& given) {
+    if (given.empty()) return;
+    if (given.size() != 3) return report_failure(given[0], ENFILE);
+    auto [requests, agents_end] = os::socket_pair(SOCK_SEQPACKET);
+    if (!requests) return report_failure(given[0], errno);
+    os::refuse_descriptors(requests.get());
+    const pid_t pid = fork();
+    if (pid < 0) return report_failure(given[0], fork_error());
+    if (pid == 0) {
+      close_all_but({given[0].get(), agents_end.get()});
+      const int error = become(order, title_, "vpd-agent");
+      if (error != 0) report_failure(given[0], error);
+      // The agent does nothing until it is in its group and the tripwire is set.
+      if (error != 0 || os::receive_parcel(agents_end.get()).bytes.empty()) _exit(1);
+      mains_.agent(std::move(order.job), std::move(given[0]), std::move(agents_end));
+      _exit(1);
+    }
+    const bool is_fenced =
+        setpgid(pid, pid) == 0 && set_tripwire(given[1], pid) && set_tripwire(given[2], pid);
+    const Ward& ward =
+        wards_[pid] = {std::move(order), std::move(given[0]), std::move(given[1]), std::move(requests)};
+    if (!is_fenced) return dismiss(pid);
+    if (is_frozen_) freeze({pid});
+    os::send_parcel(ward.requests.get(), {"go"});
+  }
+
+  void serve_agent(pid_t agent) {
+    const Ward& ward = wards_.at(agent);
+    std::array<char, 16> bytes{};
+    const ssize_t size = recv(ward.requests.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+    const auto request =
+        decode<StartHelper>({bytes.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))});
+    if (!request) return dismiss(agent);
+    auto [agents_end, helpers_end] = os::socket_pair(SOCK_SEQPACKET);
+    const pid_t pid = agents_end ? fork() : -1;
+    if (pid == 0) become_helper(agent, *request, std::move(helpers_end));
+    os::Parcel answer{encode(HelperStarted{pid < 0 ? fork_error() : 0, pid})};
+    if (pid > 0) setpgid(pid, agent);
+    if (pid > 0) answer.descriptors.push_back(std::move(agents_end));
+    helpers_end = os::Fd();  // Before the agent can load it with descriptors whose closing would hold us up.
+    if (!os::send_parcel(ward.requests.get(), answer)) dismiss(agent);
+  }
+
+  [[noreturn]] void become_helper(pid_t agent, StartHelper request, os::Fd socket) const {
+    close_all_but({socket.get()});
+    if (setpgid(0, agent) != 0) _exit(1);
+    int error = shift_clocks(request.clock_lead);
+    if (error == 0) error = become(wards_.at(agent).order, title_, "vpd-helper");
+    if (error == 0 && !is_within_process_limit()) error = out_of_processes;
+    prctl(PR_SET_PTRACER, agent);
+    if (os::send_parcel(socket.get(), {encode(error)}) && error == 0) mains_.helper(std::move(socket));
+    _exit(1);
+  }
+
+  // An agent is reaped only after this, so its PID and its group's are still its own.
+  void dismiss(pid_t agent) {
+    const auto ward = wards_.extract(agent);
+    if (!ward) return;
+    kill(-agent, SIGKILL);
+    kill(agent, SIGKILL);
+    shutdown(ward.mapped().channel.get(), SHUT_RDWR);
+    may_have_strays_ = true;
+  }
+
+  void reap() {
+    for (signalfd_siginfo taken{}; read(signals_.get(), &taken, sizeof taken) > 0;) {
+    }
+    for (;;) {
+      siginfo_t ended{};
+      if (waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0 || ended.si_pid == 0) return;
+      dismiss(ended.si_pid);
+      waitpid(ended.si_pid, nullptr, WNOHANG | __WALL);
+      may_have_strays_ = true;
+    }
+  }
+
+  void follow_lease() {
+    const bool has_lapsed = !has_lease();
+    if (has_lapsed == is_frozen_) return;
+    is_frozen_ = has_lapsed;
+    if (!is_frozen_) return thaw();
+    for (const pid_t agent : agents()) was_continued(agent);  // Forgets those times, which were no offence.
+    freeze(agents());
+  }
+
+  void make_round() {
+    next_round_ = Clock::now() + round_period;
+    for (const pid_t agent : agents()) {
+      const Condition condition = condition_of(agent);
+      if (condition == Condition::ending || (is_frozen_ && was_continued(agent))) {
+        dismiss(agent);
+      } else if (condition == Condition::stopped && !is_frozen_) {
+        kill(agent, SIGCONT);
+      }
+    }
+    if (is_frozen_) freeze(agents());  // Again, for any thread that was let go just as the lease lapsed.
+    if (may_have_strays_) kill_strays();
+  }
+
+  // Every orphan comes to us. One that is in no living agent's group has left the fence, or outlived it.
+  void kill_strays() {
+    may_have_strays_ = false;
+    for (const pid_t child : children_of(getpid())) {
+      if (wards_.contains(child) || wards_.contains(getpgid(child))) continue;
+      for (const pid_t process : family_of(child)) kill(process, SIGKILL);
+    }
+  }
+
+  std::vector<pid_t> agents() const {
+    std::vector<pid_t> pids;
+    for (const auto& [pid, ward] : wards_) pids.push_back(pid);
+    return pids;
+  }
+
+  char* title_;
+  Mains mains_;
+  os::Fd signals_;
+  WakeUpAlarm alarm_;
+  std::map<pid_t, Ward> wards_;
+  Clock::time_point next_round_{};
+  bool is_frozen_ = false;
+  bool may_have_strays_ = false;
+};
+
+}  // namespace
+
+void run(char* title, Mains mains) {
+  sigset_t all;
+  sigfillset(&all);
+  sigprocmask(SIG_SETMASK, &all, nullptr);
+  signal(SIGCHLD, SIG_DFL);
+  close_range(lease_fd + 1, ~0U, 0);
+  prctl(PR_SET_NAME, title);
+  prctl(PR_SET_CHILD_SUBREAPER, 1);
+  setpgid(0, 0);
+  leave_daemons_ways();
+  Spawner(title, mains, os::Fd(signalfd(-1, &all, SFD_NONBLOCK | SFD_CLOEXEC))).serve_daemon();
+  _exit(0);
+}
+
+}  // namespace vproc::spawner

@@ -1,0 +1,20 @@
+// The spawner: the only code that needs root. It starts each agent as its job's user, and holds the fence.
+// It has one thread, touches no user's file, and takes nothing from an agent but one small request.
+// docs/agents.md has the design, and agent/orders.h all that is said to it.
+#pragma once
+
+#include "os/fd.h"
+#include "vproc/types.h"
+
+namespace vproc::spawner {
+
+// What its children run, once they are their user's. Neither should return.
+struct Mains {
+  void (*agent)(Job job, os::Fd daemon, os::Fd spawner);
+  void (*helper)(os::Fd agent);
+};
+
+// `title` is argv[0], which each child overwrites with its own name.
+[[noreturn]] void run(char* title, Mains mains);
+
+}  // namespace vproc::spawner
