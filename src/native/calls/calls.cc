@@ -55,6 +55,12 @@ Task handle(Syscall& call) {
       if (call.int_arg(1) == F_SETFD) return guard_direct(call);
       return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
+    case SYS_futex: return pi_futex(call);
+    case SYS_mmap:
+    case SYS_shmat: return share_memory(call);
+    case SYS_execve:
+    case SYS_execveat: return exec(call);
+
     case SYS_kill:
     case SYS_rt_sigqueueinfo: return kill(call);
     case SYS_tkill:

@@ -30,6 +30,11 @@ Task with_capability_header(Syscall& call);
 Task with_cpu_clock(Syscall& call);
 Task owner_of_file(Syscall& call);
 
+// locks.cc
+Task pi_futex(Syscall& call);
+Task share_memory(Syscall& call);
+Task exec(Syscall& call);
+
 // signals.cc
 Task kill(Syscall& call);
 Task kill_thread(Syscall& call);

@@ -41,7 +41,7 @@ long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth,
   return pid;
 }
 
-// The real ID where it can be, so that futexes which name their owner work until the process moves.
+// The real ID where it can be, so that /proc/self/task/ID works until the process moves.
 long adopt_thread(Syscall& call, const Thread::Birth& birth) {
   const pid_t tid = call.tracee.cloned_tid();
   constexpr std::uint32_t lowest_pid = 1U << serial_bits;
@@ -110,6 +110,7 @@ Task clone(Syscall& call) {
     co_return co_await trap_all_transfers(call);
   // Every real process is the daemon's child, and none may slip out of its sight.
   call.rewritten.set_arg(0, (flags | (is_thread ? 0 : CLONE_PARENT)) & ~std::uint64_t{CLONE_UNTRACED});
+  if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM) call.tracee.watch_exit(true);  // For robust mutexes.
 
   long id = 0;
   {

@@ -3,7 +3,7 @@
 namespace vproc::native {
 namespace {
 
-constexpr std::uint8_t format_version = 4;
+constexpr std::uint8_t format_version = 5;
 
 }  // namespace
 

@@ -146,6 +146,7 @@ class Restoration {
 
   Task clone_thread(std::uint32_t id) {
     const Tracer::Birth expected(process_.services().tracer());
+    leader_.watch_exit(true);  // For robust mutexes.
     auto clone = RemoteCall::to(SYS_clone, thread_flags);
     co_await injector_.call(leader_, clone);
     if (leader_.last_stop().kind != Stop::Kind::cloned)

@@ -4,6 +4,7 @@
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
+#include "native/trace/robust_list.h"
 
 namespace vproc::native {
 namespace {
@@ -21,6 +22,7 @@ Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
       tracee(process.services().tracer(), tid,
              [this](const Stop& stop) {
                if (stop.kind == Stop::Kind::ended) return process_.on_thread_ended(*this, stop);
+               if (stop.kind == Stop::Kind::exiting) return RobustList(tracee, this->id).show_to_kernel();
                unhandled_ = stop;  // The core may be called only while it is running the process.
                process_.self().wake();
              }),
@@ -70,6 +72,7 @@ void Thread::handle(const Stop& stop) {
     case Stop::Kind::executed:
       forget_call();
       progress = {};
+      tracee.watch_exit(false);
       parked_ = true;
       return process_.on_executed();
     default: return on_boundary(stop.kind);

@@ -78,7 +78,9 @@ void Fence::post(Guard guard) {
 
 void Fence::dismiss_all() const {
   kill(-group_, SIGKILL);
-  while (waitpid(-group_, nullptr, __WALL) > 0 || errno == EINTR) {
+  for (pid_t child = 0; child >= 0 || errno == EINTR;) {
+    if (child > 0) ptrace(PTRACE_CONT, child, nullptr, nullptr);  // It may have stopped on its way out.
+    child = waitpid(-group_, nullptr, __WALL);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "native/trace/filter.h"
 
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <linux/sockios.h>
 #include <seccomp.h>
 #include <sys/ioctl.h>
@@ -106,6 +107,18 @@ void trap_processes(Rules& rules) {
   if (geteuid() != 0) rules.deny(EPERM, {SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
 }
 
+// For the mutexes that name their owner.
+void trap_locks(Rules& rules) {
+  for (const unsigned operation : {FUTEX_LOCK_PI, FUTEX_LOCK_PI2, FUTEX_TRYLOCK_PI, FUTEX_UNLOCK_PI,
+                                   FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI}) {
+    rules.trap({SYS_futex}, {{1, SCMP_CMP_MASKED_EQ, static_cast<std::uint32_t>(FUTEX_CMD_MASK), operation}});
+  }
+  constexpr scmp_arg_cmp is_shared{3, SCMP_CMP_MASKED_EQ, MAP_SHARED, MAP_SHARED};
+  rules.trap({SYS_mmap}, {{2, SCMP_CMP_MASKED_EQ, PROT_WRITE, PROT_WRITE}, is_shared});
+  rules.trap({SYS_mmap}, {int_is(2, PROT_NONE), is_shared});  // It is about to be made writable.
+  rules.trap({SYS_shmat, SYS_execve, SYS_execveat}, {has_no_pass});
+}
+
 // Whatever could free its number or put a proxy there, and what could keep us from adding a filter later.
 void guard_direct(Rules& rules, int fd) {
   rules.trap({SYS_close}, {int_is(0, fd), has_no_pass});
@@ -140,6 +153,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   const TrapLevel level = traps.level;
   Rules rules(traps.has_listener);
   trap_processes(rules);
+  trap_locks(rules);
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }

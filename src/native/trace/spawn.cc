@@ -21,11 +21,6 @@
 namespace vproc::native {
 namespace {
 
-// EXITKILL passes to every descendant, so all of them die with the daemon.
-constexpr long trace_options = PTRACE_O_EXITKILL | PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD |
-                               PTRACE_O_TRACEEXEC | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
-                               PTRACE_O_TRACECLONE;
-
 SpawnError last_error(std::string_view what) {
   const int error = errno;
   return {error, what.empty() ? std::strerror(error) : fmt::format("{}: {}", what, std::strerror(error))};
@@ -72,7 +67,7 @@ class Child {
     set_signals();
     set_filter();
     set_limits();
-    execve(setting_.path.c_str(), arguments.data(), environment.data());
+    syscall(SYS_execve, setting_.path.c_str(), arguments.data(), environment.data(), 0, 0, free_pass);
     give_up(last_error(""));
   }
 

@@ -49,6 +49,7 @@ void Tracee::report(const Stop& stop) {
     const bool is_quick = std::chrono::steady_clock::now() - answered_at_ < Listeners::quick;
     quick_questions_ = is_quick ? quick_questions_ + 1 : 0;
   }
+  if (stop.kind == Stop::Kind::exiting) return on_stop_(stop);
   last_stop_ = stop;
   if (stop.kind != Stop::Kind::ended && stopped_.notify()) return;
   const auto on_stop = on_stop_;  // It may destroy this object.
@@ -110,6 +111,19 @@ pid_t Tracee::cloned_tid() const {
   unsigned long tid = 0;
   ptrace(PTRACE_GETEVENTMSG, tid_, nullptr, &tid);
   return static_cast<pid_t>(tid);
+}
+
+void Tracee::watch_exit(bool watches) const {
+  ptrace(PTRACE_SETOPTIONS, tid_, nullptr, trace_options | (watches ? PTRACE_O_TRACEEXIT : 0));
+}
+
+bool Tracee::write_code(Address at, std::string_view bytes) const {
+  for (std::size_t done = 0; done < bytes.size(); done += sizeof(long)) {
+    long word = 0;
+    bytes.copy(reinterpret_cast<char*>(&word), sizeof word, done);
+    if (ptrace(PTRACE_POKETEXT, tid_, at + done, word) != 0) return false;
+  }
+  return true;
 }
 
 bool Tracee::read(Address at, std::span<char> into) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <signal.h>
+#include <sys/ptrace.h>
 #include <sys/resource.h>
 #include <sys/types.h>
 
@@ -21,6 +22,11 @@ namespace vproc::native {
 
 class Tracer;
 
+// EXITKILL passes to every descendant, so all of them die with the daemon.
+inline constexpr long trace_options = PTRACE_O_EXITKILL | PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD |
+                                      PTRACE_O_TRACEEXEC | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
+                                      PTRACE_O_TRACECLONE;
+
 // A wait status, decoded, or a question.
 struct Stop {
   enum class Kind : std::uint8_t {
@@ -32,6 +38,7 @@ struct Stop {
     parked,  // In the kernel's signal path, so a call that it was in is restarted when it resumes.
     cloned,
     executed,
+    exiting,  // Only after `watch_exit`. It goes on by itself as soon as `on_stop` has returned.
   };
   Kind kind = Kind::parked;
   int signal = 0;     // signalled
@@ -44,7 +51,7 @@ Usage usage_in(const rusage& used);
 
 class Tracee {
  public:
-  // `on_stop` gets the exit, and every other stop that no task is waiting for.
+  // `on_stop` gets `exiting` and the exit, and every other stop that no task is waiting for.
   Tracee(Tracer& tracer, pid_t tid, std::function<void(const Stop&)> on_stop);
   Tracee(const Tracee&) = delete;
   ~Tracee();
@@ -73,9 +80,12 @@ class Tracee {
   void set_signal_info(const siginfo_t& info) const;
   std::vector<siginfo_t> pending_signals(bool of_process) const;
   pid_t cloned_tid() const;
+  // Whether it, and the threads and processes that it makes from now on, stop once more before they end.
+  void watch_exit(bool watches) const;
 
   bool read(Address at, std::span<char> into) const;
   bool write(Address at, std::string_view bytes) const;
+  bool write_code(Address at, std::string_view bytes) const;  // Into a private page that it may not write.
   template <class T>
   std::optional<T> load(Address at) const {
     T value{};

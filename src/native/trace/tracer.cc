@@ -31,6 +31,7 @@ Stop decode_stop(int status, const rusage& used) {
     case PTRACE_EVENT_SECCOMP: return {trapped};
     case PTRACE_EVENT_STOP: return {parked};
     case PTRACE_EVENT_EXEC: return {executed};
+    case PTRACE_EVENT_EXIT: return {exiting};
     default: return {cloned};
   }
   return WSTOPSIG(status) == (SIGTRAP | 0x80) ? Stop{call_boundary} : Stop{signalled, WSTOPSIG(status)};
@@ -89,9 +90,10 @@ void Tracer::dispatch() {
     stops_.pop_front();
     if (const auto known = tracees_.find(tid); known != tracees_.end()) {
       known->second->report(stop);
-    } else if (stop.kind != Stop::Kind::asked) {  // If it is, we have killed it since.
+    } else if (stop.kind != Stop::Kind::asked && stop.kind != Stop::Kind::exiting) {  // Those we have killed.
       strangers_[tid] = {stop, next_birth_};
     }
+    if (stop.kind == Stop::Kind::exiting) ptrace(PTRACE_CONT, tid, nullptr, nullptr);
   }
   dismiss_strangers();
 }
