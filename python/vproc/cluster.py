@@ -31,9 +31,13 @@ class Cluster:
         """Runs a job to its end, and gives its status and output. Any status is a result, not an error."""
         return self._call(["run", *_launch(command, place=place, grace=grace)], input=input, cwd=cwd)
 
-    def start(self, command: Command, *, cwd=None, place: Optional[str] = None) -> int:
-        """Starts a detached job, whose output is discarded, and gives its ID."""
-        return int(self._output(["run", "--detach", *_launch(command, place=place)], cwd=cwd))
+    def start(self, command: Command, *, cwd=None, place: Optional[str] = None, output=None) -> int:
+        """Starts a detached job, and gives its ID. It writes to `output`, or to vp-JOB.out in its directory."""
+        return int(self._output(["run", "--detach", *_launch(command, place=place, output=output)], cwd=cwd))
+
+    def logs(self, job: int) -> str:
+        """What a detached job has written so far."""
+        return self._output(["logs", job])
 
     def wait(self, job: int, timeout: Optional[float] = None) -> Job:
         """Waits until no process of the job is left."""

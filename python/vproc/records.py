@@ -31,6 +31,7 @@ class Node(Record):
     machine: str
     processes: int
     load: float
+    role: str  # worker, coordinator or no-work
 
 
 @dataclasses.dataclass(frozen=True)
@@ -43,3 +44,4 @@ class Job(Record):
     command: str
     waiting_for: Optional[str]
     notices: Optional[str]  # What the status may not show, such as processes killed by node failure.
+    output: Optional[str]  # The file that a detached job writes to.

@@ -29,9 +29,10 @@ struct ClusterOptions {
   std::uint64_t seed = 1;
   Weather weather;
   NodeOptions node;
-  int drift_ppm = 0;      // Each node's clock runs up to this much fast or slow.
-  bool balancing = true;  // Without it nodes hear of no loads, so the balancer moves nothing.
-  bool trace = false;     // Prints every message and fault.
+  int drift_ppm = 0;         // Each node's clock runs up to this much fast or slow.
+  bool balancing = true;     // Without it nodes hear of no loads, so the balancer moves nothing.
+  NodeId no_work = no_node;  // This one only serves clients.
+  bool trace = false;        // Prints every message and fault.
 };
 
 struct Sent {

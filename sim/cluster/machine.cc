@@ -29,8 +29,11 @@ void Machine::boot() {
     if (boot == boots_) enqueue(std::move(answer));
   });
   const std::string name = fmt::format("host{}", number_of(id_));
-  const MembershipOptions options{
-      .node = id_, .machine = name, .address = name, .seed = cluster_.random().next()};
+  const MembershipOptions options{.node = id_,
+                                  .machine = name,
+                                  .address = name,
+                                  .seed = cluster_.random().next(),
+                                  .takes_work = id_ != cluster_.options().no_work};
   membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
   wake_soon();
 }

@@ -24,7 +24,7 @@ constexpr std::array<std::uint32_t, 16> strides{1031, 1097, 1163, 1229, 1297, 13
 std::array<NodeId, 2> partners_of(NodeId here, const View& view) {
   std::vector<const Member*> ring;
   for (const Member& member : view.members) {
-    if (!member.draining || member.node == here) ring.push_back(&member);
+    if (member.is_open() || member.node == here) ring.push_back(&member);
   }
   if (ring.size() < 2) return {no_node, no_node};
   std::ranges::stable_sort(ring, {}, &Member::machine);
@@ -51,7 +51,7 @@ Placer::Placer(Roster& roster, const Timers& timers, std::uint64_t seed)
 void Placer::list_open_nodes() {
   open_peers_.clear();
   for (const Member& member : roster_.view().members) {
-    if (!member.draining && member.node != roster_.here()) open_peers_.push_back(member.node);
+    if (member.is_open() && member.node != roster_.here()) open_peers_.push_back(member.node);
   }
   partners_ = partners_of(roster_.here(), roster_.view());
 }

@@ -59,7 +59,7 @@ class Placer {
   const Roster& roster_;
   const Timers& timers_;
   std::minstd_rand random_;
-  std::vector<NodeId> open_peers_;  // Other members that are not draining.
+  std::vector<NodeId> open_peers_;  // Other members that are open to work.
   std::array<NodeId, 2> partners_{};
   NodeSet crowded_;
   Tour own_tour_;

@@ -23,6 +23,14 @@ constexpr int prompt_refusals = 3, max_refusals = 50;
 constexpr Duration explain_after = 3s;  // Beyond the default grace.
 constexpr Duration shell_linger = 300ms;
 
+// Here a file that cannot be written can be explained, and no job is started in vain.
+net::Outcome<> prepare_output(const client::StartJob& request) {
+  if (!request.output.empty()) return OutputFile(request.output).create(true);
+  if (::access(".", W_OK) == 0) return {};
+  return net::failure(fmt::format("cannot keep the job's output in {}: {}; name a file with --output",
+                                  request.launch.directory, std::strerror(errno)));
+}
+
 }  // namespace
 
 Foreground::Foreground(client::Client& cluster, Keys keys)
@@ -78,11 +86,7 @@ void Foreground::send_attach() {
 }
 
 void Foreground::on_event(const client::JobEvent& event) {
-  std::visit(Overloaded{[this](const client::Attached& attached) {
-                          job_ = attached.job;
-                          attached_once_ = true;
-                          relay_.aim(attached);
-                        },
+  std::visit(Overloaded{[this](const client::Attached& attached) { on_attached(attached); },
                         [this](const client::StreamFrame& frame) {
                           if (!streams_.receive(frame.bytes)) status_ = complain(final_no, "damaged output");
                           if (keys_ == Keys::line_editor) leave_if_shell_has_ended();
@@ -90,6 +94,30 @@ void Foreground::on_event(const client::JobEvent& event) {
                         [this](const Notices& notices) { notices_.merge(notices); },
                         [this](client::Draining) { change_node([] {}); }},
              event);
+}
+
+void Foreground::on_attached(const client::Attached& attached) {
+  if (!attached_once_ && !attached.output.empty()) {
+    output_file_.emplace(attached.output);
+    output_file_->skip_to_end();
+    follow_output();
+  }
+  job_ = attached.job;
+  attached_once_ = true;
+  relay_.aim(attached);
+}
+
+void Foreground::follow_output() {
+  copy_output(OutputFile::Pace::without_waiting);
+  if (output_file_) after(OutputFile::poll_period, [this] { follow_output(); });
+}
+
+void Foreground::copy_output(OutputFile::Pace pace) {
+  if (!output_file_) return;
+  const auto copied = output_file_->copy(pace);
+  if (copied) return;
+  warn(copied.error());
+  output_file_.reset();
 }
 
 void Foreground::on_answer(const Answer<Status>& answer) {
@@ -177,6 +205,7 @@ void Foreground::after(Duration delay, std::function<void()> action) {
 bool Foreground::is_done() const { return status_ && (drop_output_ || streams_.is_flushed()); }
 
 int Foreground::finish() {
+  if (!drop_output_) copy_output(OutputFile::Pace::whole);
   if (const int lost = streams_.lost_output(); lost != 0) {
     notices_.add({.text = fmt::format("some of the job's output was lost: {}", std::strerror(lost)),
                   .forbids_success = true});
@@ -188,17 +217,19 @@ int Foreground::finish() {
 int start_detached(client::StartJob request) {
   const auto connected = client::Client::connect();
   if (!connected) return report(connected.error());
+  if (const auto ready = prepare_output(request); !ready) return complain(final_no, ready.error());
   client::Client& cluster = **connected;
   request.detached = true;
 
-  std::optional<JobId> job;
+  std::optional<client::Attached> job;
   std::optional<Answer<Status>> answer;
   int refusals = 0;
   const auto send = [&] {
     cluster.start(
         request,
         [&](const client::JobEvent& event) {
-          if (const auto* attached = std::get_if<client::Attached>(&event)) job = attached->job;
+          if (const auto* attached = std::get_if<client::Attached>(&event)) job = *attached;
+          if (const auto* warnings = std::get_if<Notices>(&event)) report(*warnings);
         },
         [&](Answer<Status> given) { answer = std::move(given); }, client::IfLost::fail);
   };
@@ -215,7 +246,9 @@ int start_detached(client::StartJob request) {
     cluster.move_on();
     send();
   }
-  fmt::print("{}\n", job->number);
+  // So that it is there when we return, though the job may not have opened it yet.
+  if (const auto made = OutputFile(job->output).create(false); !made) warn(made.error());
+  fmt::print("{}\n", job->job.number);
   return success;
 }
 

@@ -5,6 +5,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "cli/line_editor.h"
+#include "cli/output_file.h"
 #include "cli/signal_relay.h"
 
 namespace vproc::cli {
@@ -30,8 +31,11 @@ class Foreground {
   void send_start();
   void send_attach();
   void on_event(const client::JobEvent& event);
+  void on_attached(const client::Attached& attached);
   void on_answer(const client::Answer<Status>& answer);
   void on_failure(const client::Failure& failure);
+  void follow_output();
+  void copy_output(OutputFile::Pace pace);
   void change_node(std::function<void()> then);
   bool shell_is_reading() const;
   std::optional<Pgid> offer_to_foreground(int signal);
@@ -55,6 +59,7 @@ class Foreground {
   int refusals_ = 0;
   std::optional<int> status_;
   Notices notices_;
+  std::optional<OutputFile> output_file_;  // Of a job that was started detached.
   bool drop_output_ = false;
 };
 

@@ -8,13 +8,18 @@
 namespace vproc::cli {
 namespace {
 
+std::string_view role_of(const NodeRow& row) {
+  if (row.coordinator) return "coordinator";
+  return row.takes_work ? "worker" : "no-work";
+}
+
 int list_nodes(bool json) {
   const auto nodes = client::ask(client::ListNodes{});
   if (!nodes) return report(nodes.error());
   Table table({"node", "state", "machine", "processes", "load", "role"}, json);
   for (const NodeRow& row : *nodes) {
     table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes, row.load.cores(),
-               row.coordinator ? "coordinator" : "worker"});
+               role_of(row)});
   }
   table.print();
   return success;
@@ -25,7 +30,8 @@ const Command nodes("nodes", "List the nodes", [](CLI::App& app) -> Action {
   add_json(app, *json);
   app.footer(
       "A node is up, suspect (silent, and awaiting its verdict), draining or down.\n"
-      "Its load is the number of its processes that keep wanting a core.");
+      "Its load is the number of its processes that keep wanting a core.\n"
+      "Its role is worker, coordinator (which works too), or no-work if it only serves clients.");
   return [json] { return list_nodes(*json); };
 });
 

@@ -25,6 +25,7 @@ struct Options {
   client::StartJob request;
   std::optional<std::string> text;
   bool detach = false;
+  std::string output;
 };
 
 // Whether vsh should read it: it is no binary, and has no `#!` or names sh or vsh there.
@@ -97,7 +98,10 @@ int launch(Options& options, Words arguments, Keys keys) {
   if (client::request_frame(1, options.request).size() > client::longest_request / 2) {
     return complain(final_no, "the script and environment are too long to send: put the script in a file");
   }
-  if (options.detach) return start_detached(std::move(options.request));
+  if (options.detach) {
+    if (!options.output.empty()) options.request.output = fs::path(launch.directory) / options.output;
+    return start_detached(std::move(options.request));
+  }
   return Foreground::start(std::move(options.request), keys);
 }
 
@@ -135,8 +139,12 @@ const Command run_command("run", "Run a script or program as a job", [](CLI::App
       "-c", [options](const std::string& text) { options->text = text; },
       "Run this shell text; any words after it are $0, $1...");
   add_job_options(app, options->request);
-  app.add_flag("-d,--detach", options->detach,
-               "Print the job's ID and return; output is discarded until 'vp attach'");
+  auto* detach = app.add_flag(
+      "-d,--detach", options->detach,
+      "Print the job's ID and return; the job starts on another node, and 'vp logs' has its output");
+  app.add_option("-o,--output", options->output,
+                 "The file for a detached job's output (default: vp-JOB.out here)")
+      ->needs(detach);
   app.prefix_command();
   app.footer(R"(After the options comes SCRIPT|PROGRAM [ARG...], unless there is -c.
 
@@ -172,7 +180,8 @@ const Command attach_command("attach", "Bring a job to the foreground here", [](
   add_id(app, "JOB", *job, "The job's ID")->required();
   app.footer(
       "From now on the job has these streams, and Ctrl-C and Ctrl-Z act as for 'vp run'. A client that\n"
-      "had it is turned away. If the job was started with --detach, it outlives this client too.");
+      "had it is turned away. If the job was started with --detach, it outlives this client too, and its\n"
+      "output still goes to its file, from which what is new is shown.");
   return [job] { return Foreground::attach(job_led_by(**job)); };
 });
 

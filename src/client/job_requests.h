@@ -29,6 +29,7 @@ enum class ClientToken : std::uint64_t {};
 struct Attached {  // The job's streams lead to this connection.
   JobId job;
   Duration grace;
+  std::string output;  // Unless this is empty, its stdout and stderr lead to this file instead.
 };
 struct StreamFrame {  // Between ClientStreams and Streams. From the client it is a notice.
   static constexpr std::string_view name = "streams";
@@ -40,8 +41,8 @@ struct Draining {};  // The client should attach through another node.
 using JobEvent = std::variant<Attached, StreamFrame, Draining, Notices>;
 
 // A connection carries one job at a time. It is answered with the first process's status when no process is
-// left. A detached job gets `Attached` once its record is safe, and a meaningless reply at once.
-// Never repeat it, except after `unavailable`.
+// left. A detached job gets `Attached` once its record is safe and it no longer depends on the node, and a
+// meaningless reply at once. Never repeat it, except after `unavailable`.
 struct StartJob {
   static constexpr std::string_view name = "run";
   using Item = JobEvent;
@@ -53,6 +54,7 @@ struct StartJob {
   PlacePolicy place = PlacePolicy::automatic;
   Duration grace = 2s;
   bool detached = false;
+  std::string output;  // For a detached job: a file to append to. If empty, vp-J.out in its directory.
 };
 
 // Takes the job over from its last client, and is answered as StartJob is. Repeat it after `unavailable`.

@@ -41,6 +41,12 @@ class Section {
     return std::nullopt;
   }
 
+  std::optional<bool> flag(std::string_view key) {
+    const auto value = table_[key].value_exact<bool>();
+    if (!value && table_.contains(key)) complain(key, "must be true or false");
+    return value;
+  }
+
   std::optional<std::string> text(std::string_view key) {
     auto value = table_[key].value_exact<std::string>();
     if (value && !value->empty()) return value;
@@ -108,8 +114,9 @@ EtcdOptions read_etcd(Section etcd) {
 }
 
 Config read_config(Section top) {
-  top.expect({"node", "address", "credentials", "etcd"},
-             {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout"});
+  top.expect(
+      {"node", "address", "credentials", "etcd"},
+      {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout", "takes_work"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -122,6 +129,7 @@ Config read_config(Section top) {
   config.log_level = spdlog::level::from_str(top.choice("log_level", {"info", "debug", "warning", "error"}));
   config.logs_json = top.choice("log_format", {"text", "json"}) == "json";
   config.stop_timeout = 1s * top.integer("stop_timeout", 0, 86'400).value_or(config.stop_timeout / 1s);
+  config.takes_work = top.flag("takes_work").value_or(true);
   if (const auto etcd = top.section("etcd")) config.etcd = read_etcd(*etcd);
   return config;
 }

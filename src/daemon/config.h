@@ -23,6 +23,7 @@ struct Config {
   spdlog::level::level_enum log_level = spdlog::level::info;
   bool logs_json = false;
   Duration stop_timeout = 30s;  // For processes to move away after SIGTERM.
+  bool takes_work = true;
   EtcdOptions etcd;
 };
 

@@ -82,7 +82,8 @@ net::Outcome<> Daemon::join(bool replace_coordinators) {
                                   .machine = config_.machine,
                                   .address = config_.address.text(),
                                   .seed = random_seed(),
-                                  .replace_coordinators = replace_coordinators};
+                                  .replace_coordinators = replace_coordinators,
+                                  .takes_work = config_.takes_work};
   membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
   return net::Directory(config_.folder)
       .announce(config_.node, options.address)
@@ -261,7 +262,7 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, net::Id
   if (!has_lease()) return refuse("is out of touch with the cluster");
   if (life_->sessions().count() >= most_clients) return refuse("has too many clients");
 
-  const std::size_t serving = std::ranges::count(view_.members, false, &Member::draining);
+  const std::size_t serving = std::ranges::count_if(view_.members, &Member::is_open);
   net::Welcome welcome{config_.node, {serving, view_.coordinators.size()}};
   const auto is_remote = [&](const Member& member) { return member.machine != config_.machine; };
   if (wants_passport && (*wants_passport || std::ranges::any_of(view_.members, is_remote))) {
@@ -294,7 +295,7 @@ void Daemon::continue_stopping() {
     return;
   }
   const bool has_heir = std::ranges::any_of(
-      view_.members, [&](const Member& member) { return member.node != config_.node && !member.draining; });
+      view_.members, [&](const Member& member) { return member.node != config_.node && member.is_open(); });
   if (life_ && timers_.now() < drain_ends_ && !(has_heir ? life_->is_dispensable() : life_->is_flushed()))
     return stop_timer_.set(50ms);
   phase_ = Phase::leaving;

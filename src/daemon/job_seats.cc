@@ -69,7 +69,7 @@ bool JobSeats::is_needed() const {
 // their client is, so one that stayed would wait for ever while they wrote to a line that it has left.
 void JobSeats::seat(const Session& session, const JobRecord& job, const JobCall& call) {
   Seat& taken = *(seats_[&session] = std::unique_ptr<Seat>(new Seat{ledger_, job, call}));
-  call.send(client::Attached{job.id, job.grace});
+  call.send(client::Attached{job.id, job.grace, job.output});
   call.on_abandoned([this, &session] { vacate(session); });
   taken.streams =
       streams_.attach(job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); });

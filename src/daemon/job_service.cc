@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <climits>
+#include <filesystem>
+
 #include "base/callbacks.h"
 #include "jobs/diagnosis.h"
 #include "jobs/request_ids.h"
@@ -14,7 +17,26 @@ using namespace client;
 constexpr Duration ledger_patience = 10s;
 constexpr std::string_view one_job = "a connection carries one job at a time";
 
+constexpr int cannot_run = 126;  // As a shell says of a command that it found.
+
 bool is_sane(Duration grace) { return grace >= Duration::zero() && grace <= max_grace; }
+
+bool is_sane_output(const std::string& path) {
+  return path.empty() || (path.starts_with('/') && path.size() < PATH_MAX);
+}
+
+// The first process opens the file itself, wherever it starts, and then becomes the shell that was asked for.
+std::vector<std::string> with_output_in(const std::string& path, std::vector<std::string> arguments) {
+  const char* script = path.empty() ? R"(: >"vp-$$.out"; exec >>"vp-$$.out" 2>&1; shift; exec vsh "$@")"
+                                    : R"(exec >>"$1" 2>&1; shift; exec vsh "$@")";
+  arguments.insert(arguments.begin() + 1, {"-c", script, arguments.front(), path});
+  return arguments;
+}
+
+std::string output_of(JobId job, const StartJob& request) {
+  if (!request.output.empty()) return request.output;
+  return std::filesystem::path(request.launch.directory) / fmt::format("vp-{}.out", job.number);
+}
 
 template <class Request>
 void fail_to_find(const ClientCall<Request>& call, Error error) {
@@ -35,7 +57,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
       streams_(streams),
       shell_(shell),
       interrupts_(node_.roster(), node_.timers(), node_.kernel(), ledger),
-      seats_(sessions, ledger, streams, interrupts_) {
+      seats_(sessions, ledger, streams, interrupts_),
+      send_off_(node_.roster(), node_.kernel(), [this] { return node_.balance().placer().next_peer(); }) {
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::attach);
   serve(sessions, &JobService::interrupt);
@@ -47,7 +70,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
 
 void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {
   if (request.place > PlacePolicy::here || request.launch.arguments.empty() ||
-      !request.launch.directory.starts_with('/') || !is_sane(request.grace)) {
+      !request.launch.directory.starts_with('/') || !is_sane(request.grace) ||
+      !is_sane_output(request.output) || request.launch.directory.size() >= PATH_MAX) {
     return call.fail(Error::invalid);
   }
   if (seats_.is_seated(session)) return call.fail(Error::invalid, std::string(one_job));
@@ -56,11 +80,15 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
     return call.fail(Error::unavailable, fmt::format("node {} is draining", here));
   if (!node_.kernel().is_ready())
     return call.fail(Error::unavailable, fmt::format("node {} is starting", here));
+  if (!takes_work() && node_.balance().placer().next_peer() == no_node)
+    return call.fail(Error::unavailable, fmt::format("node {} takes no work, and no other does now", here));
 
+  if (request.detached)
+    request.launch.arguments = with_output_in(request.output, std::move(request.launch.arguments));
   const Caller& caller = session.caller();
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),
-                  .directory = std::move(request.launch.directory),
+                  .directory = request.launch.directory,
                   .umask = request.launch.umask & 0777,
                   .descriptors = streams_.client_descriptors(request.layout)};
   const Result<Vproc*> leader = node_.kernel().start_job(
@@ -72,18 +100,53 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
   // only record of a job that has shown its ID and has children elsewhere.
   node_.kernel().hold_back(job);
-  const auto begin = [this, job] { node_.kernel().let_go(job); };
   if (request.detached) {
-    return (void)ledger_.open(job, caller.uid, std::move(request.command), request.grace, std::nullopt,
-                              [begin, call, attached = Attached{job, request.grace}] {
-                                begin();
-                                call.send(attached);
-                                call.reply();
-                              });
+    const Attached attached{job, request.grace, output_of(job, request)};
+    const auto listed = [=, this, place = request.place] { begin_detached(attached, place, call); };
+    ledger_.open(job, caller.uid, std::move(request.command), request.grace, std::nullopt, listed,
+                 attached.output);
+    return;
   }
-  const JobRecord record = ledger_.open(job, caller.uid, std::move(request.command), request.grace,
-                                        static_cast<std::uint64_t>(request.client), begin);
+  const JobRecord record =
+      ledger_.open(job, caller.uid, std::move(request.command), request.grace,
+                   static_cast<std::uint64_t>(request.client), [this, job] { begin(job); });
   seats_.seat(session, record, call.as<AttachJob>());
+}
+
+bool JobService::takes_work() const { return node_.roster().find(node_.roster().here())->takes_work; }
+
+void JobService::begin(JobId job) {
+  if (takes_work()) return node_.kernel().let_go(job);
+  send_off_.begin(job, [this, job](bool is_here, const std::string& reason) {
+    if (is_here) turn_back(job, reason);
+  });
+}
+
+// The client hears of the job only once this node's death could not harm it.
+void JobService::begin_detached(const Attached& job, PlacePolicy place, const ClientCall<StartJob>& call) {
+  const auto settled = [this, job, call](bool is_here, const std::string& reason) {
+    if (is_here && !takes_work()) return call.fail(Error::refused, turn_back(job.job, reason));
+    if (is_here) node_.kernel().let_go(job.job);
+    if (!reason.empty()) {
+      Notices warning;
+      warning.add({fmt::format("job {} depends on this machine, since {}", job.job.number, reason)});
+      call.send(warning);
+    }
+    call.send(job);
+    call.reply();
+  };
+  if (place == PlacePolicy::here && takes_work()) return settled(true, "");
+  send_off_.begin(job.job, settled);
+}
+
+// Ends a job that can run neither here nor elsewhere, and gives the reason for its user.
+std::string JobService::turn_back(JobId job, const std::string& reason) {
+  std::string why =
+      fmt::format("node {} takes no work, and the job cannot leave it: {}", number_of(node_.roster().here()),
+                  reason.empty() ? "no other node takes work now" : reason);
+  node_.kernel().add_notice(job, {why, true});
+  node_.kernel().cancel_start(job, Status::exited(cannot_run));
+  return why;
 }
 
 void JobService::attach(Session& session, AttachJob request, const ClientCall<AttachJob>& call) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/job_seats.h"
+#include "jobs/send_off.h"
 #include "shell/host.h"
 
 namespace vproc {
@@ -15,6 +16,11 @@ class JobService {
 
  private:
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
+  void begin(JobId job);
+  void begin_detached(const client::Attached& job, PlacePolicy place,
+                      const ClientCall<client::StartJob>& call);
+  std::string turn_back(JobId job, const std::string& reason);
+  bool takes_work() const;
   void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);
   void interrupt(Session& session, client::InterruptJob request,
                  const ClientCall<client::InterruptJob>& call);
@@ -31,6 +37,7 @@ class JobService {
   ShellHost& shell_;
   Interrupts interrupts_;
   JobSeats seats_;
+  SendOff send_off_;
 };
 
 }  // namespace vproc

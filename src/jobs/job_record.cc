@@ -11,6 +11,7 @@ void JobRecord::merge(const JobRecord& other) {
     started = other.started;
     grace = other.grace;
     background = other.background;
+    output = other.output;
   }
   client = std::max(client, other.client);
   if (other.doom) doom = std::min(*other.doom, doom.value_or(*other.doom));

@@ -43,6 +43,7 @@ struct JobRecord {
   std::optional<WallTime> ended;  // Once no process is left. Implies `status`.
   std::optional<WallTime> doom;   // The length of a grace that has begun, and so must end in SIGKILL.
   Notices notices;
+  std::string output;  // The file that it goes to, for a job that was started detached.
 
   static constexpr std::size_t max_command = 1024;
   // False while only news of the job has arrived, ahead of the record of its start.

@@ -103,14 +103,15 @@ Ledger::Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Ker
 Ledger::~Ledger() = default;
 
 JobRecord Ledger::open(JobId job, Uid uid, std::string command, Duration grace,
-                       std::optional<std::uint64_t> session, std::function<void()> done) {
+                       std::optional<std::uint64_t> session, std::function<void()> done, std::string output) {
   command.resize(std::min(command.size(), JobRecord::max_command));
   return attach({.id = job,
                  .uid = uid,
                  .command = std::move(command),
                  .started = parts_->context.options.wall_clock(),
                  .grace = std::chrono::ceil<WallTime>(grace),
-                 .background = !session},
+                 .background = !session,
+                 .output = std::move(output)},
                 session, std::move(done));
 }
 

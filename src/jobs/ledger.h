@@ -45,7 +45,7 @@ class Ledger {
   // here, or empty for a detached job. Once `done` is called, the record is in the store.
   // Questions from this node need not wait for that.
   JobRecord open(JobId job, Uid uid, std::string command, Duration grace,
-                 std::optional<std::uint64_t> session, std::function<void()> done);
+                 std::optional<std::uint64_t> session, std::function<void()> done, std::string output = {});
   // Says that the job's client is now `session` on this node, or with none that the job is detached.
   // `known` is a recent record, from `get`. Gives the new one; `done` is called once that is in the store.
   JobRecord attach(JobRecord known, std::optional<std::uint64_t> session,

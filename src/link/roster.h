@@ -17,6 +17,10 @@ struct Member {
   bool draining = false;
   std::string machine;
   std::string address;
+  bool takes_work = true;  // Otherwise it only serves clients, for as long as this incarnation lasts.
+
+  // Whether processes, streams and duties may be sent to it.
+  bool is_open() const { return takes_work && !draining; }
   bool operator==(const Member&) const = default;
 };
 
@@ -49,6 +53,7 @@ class Roster {
   bool is_alive(Incarnation incarnation) const;
   Incarnation incarnation_of(NodeId node) const { return {node, find(node)->since}; }  // It must be up.
   bool is_draining(NodeId node) const { return is_up(node) && find(node)->draining; }
+  bool is_open(NodeId node) const { return is_up(node) && find(node)->is_open(); }
   // The last view by which a node may have died. One may have come and gone in views that this node skipped.
   ViewNumber last_loss() const { return last_loss_; }
 
@@ -58,7 +63,7 @@ class Roster {
 
   // Advice for choosing nodes: no answer may depend on it.
   bool is_suspect(NodeId node) const { return is_valid(node) && suspects_.test(number_of(node)); }
-  bool accepts_work(NodeId node) const { return is_up(node) && !is_draining(node) && !is_suspect(node); }
+  bool accepts_work(NodeId node) const { return is_open(node) && !is_suspect(node); }
   void set_suspects(const NodeSet& suspects) { suspects_ = suspects; }
 
  private:

@@ -94,9 +94,9 @@ std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& u
     const NodeId node = entry->first;
     if (candidates.test(number_of(node)) && !charter.is_coordinator(node)) consider(node);
   }
-  // Draining nodes serve only when there is nobody else.
-  if (!std::ranges::all_of(in_line, &Member::draining)) {
-    std::erase_if(in_line, [](const Member* member) { return member->draining; });
+  // Nodes that are draining, or take no work, serve only when there is nobody else.
+  if (std::ranges::any_of(in_line, &Member::is_open)) {
+    std::erase_if(in_line, [](const Member* member) { return !member->is_open(); });
   }
 
   std::map<NodeId, const Member*> chosen;

@@ -16,6 +16,7 @@ struct Join {
   ViewNumber replaces = 0;  // The incarnation that an earlier daemon at this address left in the view.
   bool draining = false;
   bool invited = false;
+  bool takes_work = true;
 };
 struct Invitation {
   std::uint64_t nonce = 0;

@@ -156,7 +156,8 @@ void Membership::Agent::join() {
 
 Join Membership::Agent::application(bool invited) const {
   const Enrolment* old = context.charter.find_alive(context.here());
-  return {context.options.machine, nonce_, old != nullptr ? old->member.since : 0, wishes.draining, invited};
+  return {context.options.machine, nonce_,  old != nullptr ? old->member.since : 0,
+          wishes.draining,         invited, context.options.takes_work};
 }
 
 // Founds the cluster, or takes back the seat of the coordinator that last ran at this address.
@@ -165,7 +166,8 @@ void Membership::Agent::admit_self() {
   const MembershipOptions& options = context.options;
   Charter next = context.charter.successor();
   if (next.number == 1) next.cluster = context.random();
-  next.admit({options.node, 0, wishes.draining, options.machine, options.address}, nonce_);
+  next.admit({options.node, 0, wishes.draining, options.machine, options.address, options.takes_work},
+             nonce_);
   if (!next.is_coordinator(options.node)) next.appoint({options.node});
   chronicle_.commit(std::move(next));
 }
@@ -237,6 +239,7 @@ std::vector<NodeRow> Membership::table() const {
     const Member& member = enrolment.member;
     NodeRow& row = rows.emplace_back(NodeRow{node, NodeState::down, charter.is_coordinator(node),
                                              member.machine, member.address, member.since});
+    row.takes_work = member.takes_work;
     if (!enrolment.alive) continue;
     row.state = member.draining ? NodeState::draining : NodeState::up;
     if (suspects.test(number_of(node))) row.state = NodeState::suspect;

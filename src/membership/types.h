@@ -34,7 +34,7 @@ struct PeerLoad {
   Load load;
 };
 
-// What a coordinator last said about the nodes that can take work: those neither suspect nor draining.
+// What a coordinator last said about the nodes that can take work: those that are open and not suspect.
 struct LoadHints {
   Load mean;
   std::vector<PeerLoad> light;  // A few lightly loaded ones, sampled afresh for each heartbeat.
@@ -62,6 +62,7 @@ struct NodeRow {
   std::string address;
   ViewNumber since = 0;
   Load load;
+  bool takes_work = true;
 };
 
 // The same on every node. Clocks may run at rates that differ by up to a tenth.
@@ -85,6 +86,7 @@ struct MembershipOptions {
   // replace them. Never needed if any one of them is started again.
   bool replace_coordinators = false;
   MembershipTiming timing;
+  bool takes_work = true;
 };
 
 // Only `send` is required. None is called from the constructor, and none may destroy the Membership.

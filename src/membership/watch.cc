@@ -82,6 +82,7 @@ void Watch::survey_loads() {
   std::uint64_t busy = 0;
   for (const auto& [node, watched] : members_) {
     if (!watched.latest || watched.latest->draining || suspects_.test(number_of(node))) continue;
+    if (!context_.charter.nodes.at(node).member.takes_work) continue;
     light_.push_back({node, watched.latest->load});
     processes += watched.latest->load.processes;
     busy += watched.latest->load.busy;

@@ -44,7 +44,7 @@ struct Refusal {
 
 // How far the cluster has come up, in one node's view.
 struct Muster {
-  std::size_t members = 0;  // Those that are not draining, and so could coordinate.
+  std::size_t members = 0;  // Those that are open to work, and so could coordinate.
   std::size_t coordinators = 0;
 };
 

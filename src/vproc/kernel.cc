@@ -49,12 +49,23 @@ Result<Vproc*> Kernel::start_job(Job job, std::unique_ptr<Pproc> leader) {
   return core_->children.start_job(std::move(job), std::move(leader));
 }
 
-void Kernel::hold_back(JobId job) { core_->residents.find(leader_of(job))->held_back = true; }
+void Kernel::hold_back(JobId job) {
+  Resident& leader = *core_->residents.find(leader_of(job));
+  leader.held_back = leader.held_here = true;
+}
+
+void Kernel::let_move(JobId job) {
+  if (Resident* leader = core_->residents.find(leader_of(job))) leader->held_here = false;
+}
+
+void Kernel::cancel_start(JobId job, Status status) {
+  if (Resident* leader = core_->residents.find(leader_of(job))) leader->exit(status);
+}
 
 void Kernel::let_go(JobId job) {
   Resident* leader = core_->residents.find(leader_of(job));
   if (leader == nullptr) return;
-  leader->held_back = false;
+  leader->held_back = leader->held_here = false;
   leader->wake();
 }
 

@@ -82,6 +82,9 @@ class Kernel {
   // Keeps the leader of a job that has only just been started from running. Signals still reach it.
   void hold_back(JobId job);
   void let_go(JobId job);
+  // Instead of that: lets it move, and it runs once it has; or ends it before it has run.
+  void let_move(JobId job);
+  void cancel_start(JobId job, Status status);
   // Keeps a job's ID from being reused, while this node lives. Calls are counted.
   void reserve(JobId job);
   void unreserve(JobId job);

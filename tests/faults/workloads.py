@@ -154,7 +154,7 @@ class Episodes:
 
     def detached(self):
         status = self.rng.randrange(3, 70)
-        run = self._run("detached", "--detach", "-c", f"sleep 1 & wait; exit {status}", wanted=status)
+        run = self._run("detached", "--detach", "--output", "/dev/null", "-c", f"sleep 1 & wait; exit {status}", wanted=status)
         run.until(lambda: False, "the job's ID")
         if run.process.returncode == 0:
             run.insist("wait", run.last_line, "--json")

@@ -38,12 +38,22 @@ Action on_servers(CLI::App& app, std::function<int(const Folder&, const std::vec
   };
 }
 
+void add_no_work(CLI::App& app, std::vector<Server>& nodes) {
+  const auto take = [&nodes](const std::string& list) {
+    auto parsed = parse_servers({list});
+    if (!parsed) throw CLI::ValidationError("--no-work", parsed.error());
+    nodes = std::move(*parsed);
+  };
+  app.add_option_function<std::string>("--no-work", take, "Nodes that only serve clients, such as 3,7-9");
+}
+
 Action up(CLI::App& app) {
   auto options = std::make_shared<UpOptions>();
   app.add_option("-n,--nodes", options->nodes, "How many (default: as before, or 4)")
       ->check(CLI::Range(1, +max_node));
   app.add_option("--transport", options->transport, "tls: talk as separate machines would")
       ->check(CLI::IsMember({"auto", "tls"}));
+  add_no_work(app, options->no_work);
   app.add_option("--timeout", options->timeout, "Seconds to wait for the nodes")->check(CLI::Range(0.0, 1e6));
   return [options] { return cluster_up(*options); };
 }
@@ -111,6 +121,7 @@ Action plan(CLI::App& app) {
   app.add_option("--port", options->first_port,
                  "The first of the ports to use: two for etcd, then one a node")
       ->check(CLI::Range(1, 64000));
+  add_no_work(app, options->no_work);
   return [=] {
     return status_of(write_plan(parent->as<std::string>(), *options).map([&] {
       fmt::print(

@@ -168,12 +168,12 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
   std::error_code ignored;
   const auto earlier = nodes_among(folder.planned());
   const bool is_local = earlier.empty() || exists(folder.secret("host"), ignored);
-  if (earlier.empty() || options.nodes != 0 || !options.transport.empty()) {
+  if (earlier.empty() || options.nodes != 0 || !options.transport.empty() || !options.no_work.empty()) {
     if (!is_local)
       return failure("this folder is part of a farm's plan, which fixes its nodes and transport");
     const auto usual = static_cast<std::uint16_t>(earlier.empty() ? default_nodes : earlier.size());
     const LocalPlan plan{options.nodes != 0 ? options.nodes : usual,
-                         options.transport.empty() ? "auto" : options.transport};
+                         options.transport.empty() ? "auto" : options.transport, options.no_work};
     if (auto written = write_plan(folder, plan); !written) return written;
   }
   std::filesystem::remove(folder.secret("faults"), ignored);
@@ -187,7 +187,9 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
   const auto start = [&](const std::vector<Server>& wave) -> Outcome<> {
     if (auto started = start_missing(folder, wave, usurper); !started) return started;
     if (interruption.happened()) return failure("interrupted");
-    return await_ready(folder, wave, nodes_among(wave).size(), options.patience(), interruption);
+    const std::size_t workers =
+        std::ranges::count_if(nodes_among(wave), std::bind_front(takes_work, std::cref(folder)));
+    return await_ready(folder, wave, workers, options.patience(), interruption);
   };
   return start(earlier.empty() ? founders(servers, node_count) : servers)
       .and_then([&] { return start(servers); })
@@ -198,8 +200,8 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
 // For a cluster that runs in part. Whatever comes of it, nothing is stopped.
 int start_the_rest(const Folder& folder, const UpOptions& options, const Interruption& interruption) {
   auto servers = folder.planned();
-  const bool is_as_planned =
-      options.transport.empty() && (options.nodes == 0 || options.nodes == nodes_among(servers).size());
+  const bool is_as_planned = options.transport.empty() && options.no_work.empty() &&
+                             (options.nodes == 0 || options.nodes == nodes_among(servers).size());
   std::erase_if(servers, [&](Server server) { return folder.pid_of(server).has_value(); });
   if (servers.empty() || !is_as_planned) {
     return complain(final_no,

@@ -9,7 +9,8 @@ namespace vproc::cli {
 struct UpOptions {
   std::uint16_t nodes = 0;  // 0: as the folder already says, or else a few.
   std::string transport;    // Empty: likewise.
-  double timeout = 120;     // Seconds.
+  std::vector<Server> no_work;
+  double timeout = 120;  // Seconds.
 
   Duration patience() const { return std::chrono::duration_cast<Duration>(timeout * 1s); }
 };

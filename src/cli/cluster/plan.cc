@@ -16,6 +16,7 @@ using Json = nlohmann::json;  // Its strings are also TOML's, and its documents 
 using net::failure;
 using Files = std::map<std::string, std::string>;
 
+constexpr std::string_view no_work_setting = "takes_work = false\n";
 constexpr std::uint16_t local_ports = 21000;  // Below the range from which the kernel picks.
 
 Outcome<> write_all(const Folder& folder, const Files& files) {
@@ -30,6 +31,20 @@ Server etcd_member(std::size_t index) { return {Server::Kind::etcd, static_cast<
 std::string node_config(Server node, std::string_view address, std::string_view more) {
   return fmt::format("node = {}\naddress = \"{}\"\ncredentials = \"credentials\"\nfolder = \"..\"\n{}",
                      node.number, address, more);
+}
+
+std::string_view work_setting(Server node, const std::vector<Server>& no_work) {
+  return std::ranges::count(no_work, node) != 0 ? no_work_setting : "";
+}
+
+Outcome<> check_no_work(const std::vector<Server>& no_work, std::size_t nodes) {
+  for (const Server server : no_work) {
+    if (!server.is_node() || server.number > nodes)
+      return failure(
+          fmt::format("--no-work names {}, which is not among the {} nodes", server.name(), nodes));
+  }
+  if (no_work.size() == nodes) return failure("--no-work names every node, so no job could run");
+  return {};
 }
 
 Json etcd_config(std::size_t index, const std::string& client_url,
@@ -109,15 +124,21 @@ Files machine_files(const FarmPlan& plan, const std::vector<std::string>& hosts,
       Json(plan.machines[index]).dump(), Json(client_urls).dump());
   for (std::size_t i = 0; i < plan.nodes_each; ++i) {
     const Server node{Server::Kind::node, static_cast<std::uint16_t>(index * plan.nodes_each + i + 1)};
-    files[node.config_name()] =
-        node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i), rest);
+    files[node.config_name()] = node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
+                                            std::string(work_setting(node, plan.no_work)) + rest);
   }
   return files;
 }
 
 }  // namespace
 
+bool takes_work(const Folder& folder, Server node) {
+  const std::string config = net::read_file(folder.secret(node.config_name())).value_or("");
+  return config.find(fmt::format("\n{}", no_work_setting)) == std::string::npos;
+}
+
 Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
+  if (auto checked = check_no_work(plan.no_work, plan.nodes); !checked) return checked;
   const auto host = choose_host(folder);
   if (!host) return failure(host.error());
   std::error_code ignored;
@@ -140,14 +161,16 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
   const auto rest = fmt::format("transport = \"{}\"\nfaults = \"faults\"\n\n[etcd]\nendpoints = {}\n",
                                 plan.transport, Json(endpoints).dump());
   for (Server node{Server::Kind::node, 1}; node.number <= plan.nodes; ++node.number)
-    files[node.config_name()] =
-        node_config(node, fmt::format("{}:{}", *host, local_ports + node.number), rest);
+    files[node.config_name()] = node_config(node, fmt::format("{}:{}", *host, local_ports + node.number),
+                                            std::string(work_setting(node, plan.no_work)) + rest);
   return write_all(folder, files);
 }
 
 Outcome<> write_plan(const fs::path& parent, const FarmPlan& plan) {
   if (plan.machines.size() * plan.nodes_each > max_node)
     return failure(fmt::format("a cluster can have {} nodes at most", max_node));
+  if (auto checked = check_no_work(plan.no_work, plan.machines.size() * plan.nodes_each); !checked)
+    return checked;
   if (std::error_code ignored; exists(parent, ignored) && !is_empty(parent, ignored))
     return failure(fmt::format("{} is not empty", parent.native()));
   const auto hosts = hosts_of(plan.machines);

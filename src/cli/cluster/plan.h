@@ -9,7 +9,11 @@ namespace vproc::cli {
 struct LocalPlan {
   std::uint16_t nodes = 0;
   std::string transport;
+  std::vector<Server> no_work;
 };
+
+// Whether the plan in the folder lets that node take work.
+bool takes_work(const Folder& folder, Server node);
 
 // Keeps the address, credentials and etcd members of an earlier plan in the folder, so its records live on.
 Outcome<> write_plan(const Folder& folder, const LocalPlan& plan);
@@ -18,6 +22,7 @@ struct FarmPlan {
   std::vector<std::string> machines;  // Names or IP addresses. The first three also run etcd.
   std::uint16_t nodes_each = 1;
   std::uint16_t first_port = 7400;
+  std::vector<Server> no_work;
 };
 
 // A folder for each machine, below `parent`.

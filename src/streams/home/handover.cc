@@ -65,7 +65,7 @@ void Handover::offer(const std::shared_ptr<Home>& home, Incarnation to) {
 }
 
 void Handover::adopt(Incarnation from, Adopt offer) {
-  if (roster_.is_draining(roster_.here())) return post_.send(from, Adopted{offer.id, EAGAIN});
+  if (!roster_.is_open(roster_.here())) return post_.send(from, Adopted{offer.id, EAGAIN});
   auto home = std::make_shared<Home>(
       Home{.id = offer.id, .moves = offer.moves, .holders = std::move(offer.holders), .moved_from = from});
   const auto accept = [this, home, from] {

@@ -25,6 +25,7 @@ std::optional<request::Answer> Moves::objection(const Resident& process, const r
   const Member* member = core_.roster.find(request.to);
   if (member == nullptr) return about_node(Error::no_such_node, request.to, "is not up");
   if (member->draining) return about_node(Error::refused, request.to, "is draining");
+  if (!member->takes_work) return about_node(Error::refused, request.to, "takes no work");
   return std::nullopt;
 }
 

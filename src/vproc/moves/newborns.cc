@@ -65,7 +65,7 @@ NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
 // Its parent's table must record both ends, and can do so without a message only while it is here.
 bool Newborns::can_leave(const Resident& child, NodeId to) const {
   const Member* member = core_.roster.find(to);
-  if (to == core_.roster.here() || member == nullptr || member->draining || child.is_pinned()) return false;
+  if (to == core_.roster.here() || member == nullptr || !member->is_open() || child.is_pinned()) return false;
   return child.pv.parent.pid == init_pid || core_.children.find(child.pv.pid) != nullptr;
 }
 

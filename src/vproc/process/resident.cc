@@ -20,7 +20,7 @@ ChildTable& Resident::child_table() {
 bool Resident::is_in(Scope scope) const { return scope.includes(pv.pid, pv.pgid, pv.sid, pv.job); }
 
 bool Resident::is_pinned() const {
-  return changing_group || core.stops.is_changing(pv.pid) || held_back || next_pproc != nullptr ||
+  return changing_group || core.stops.is_changing(pv.pid) || held_here || next_pproc != nullptr ||
          core.children.has_doubts(*this) || core.waves.may_have_refused(*this);
 }
 

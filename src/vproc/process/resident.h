@@ -94,7 +94,8 @@ class Resident final : public Vproc, public Runnable {
   bool changing_group = false;  // It does not move meanwhile.
   bool asking_to_stop = false;  // It does not run until we know whether its group is orphaned.
   bool awaits_review = false;   // It was stopped as it entered its group, which may be orphaned.
-  bool held_back = false;       // A job's leader, which neither runs nor moves until Kernel::let_go.
+  bool held_back = false;       // A job's leader, which does not run here until Kernel::let_go,
+  bool held_here = false;       // and does not move until that or Kernel::let_move.
 
   // Last, so that they are destroyed while the rest can still answer them.
   std::unique_ptr<Pproc> pproc, next_pproc;

@@ -45,7 +45,7 @@ NodeId Tracker::tracker_of(NodeId origin) const {
 // Rendezvous hashing, so that the origins of a lost machine spread over the survivors.
 NodeId Tracker::choose_surrogate(NodeId origin) const {
   const auto score = [&](const Member& member) {
-    return std::pair(!member.draining, mix(std::uint64_t{number_of(origin)} << 16 | number_of(member.node)));
+    return std::pair(member.is_open(), mix(std::uint64_t{number_of(origin)} << 16 | number_of(member.node)));
   };
   const auto& members = roster_.view().members;
   return members.empty() ? no_node : std::ranges::max_element(members, {}, score)->node;

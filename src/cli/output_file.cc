@@ -1,0 +1,62 @@
+#include "cli/output_file.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+
+#include "cli/table.h"
+
+namespace vproc::cli {
+namespace {
+
+bool has_room(int timeout_ms) {
+  pollfd output{STDOUT_FILENO, POLLOUT};
+  return ::poll(&output, 1, timeout_ms) > 0;
+}
+
+}  // namespace
+
+net::Outcome<> OutputFile::create(bool emptied) const {
+  const int flags = O_WRONLY | O_CREAT | O_NONBLOCK | O_NOCTTY | O_CLOEXEC | (emptied ? O_TRUNC : 0);
+  if (!net::Fd(::open(path_.c_str(), flags, 0666))) return net::system_failure("cannot write " + path_);
+  return {};
+}
+
+void OutputFile::skip_to_end() {
+  struct stat status {};
+  if (::stat(path_.c_str(), &status) == 0) offset_ = status.st_size;
+}
+
+// The file is opened anew each time, since NFS shows what other machines wrote only to a later open.
+net::Outcome<> OutputFile::copy(Pace pace) {
+  const std::string name = printable(path_);
+  const net::Fd file(::open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  if (!file && errno == ENOENT) return {};
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) return net::system_failure("cannot read " + name);
+  if (!S_ISREG(status.st_mode))
+    return net::failure("the job's output goes to " + name + ", which is no file");
+  was_found_ = true;
+  if (status.st_size < offset_) offset_ = 0;  // It has been emptied.
+
+  // A pipe that has any room has room for PIPE_BUF bytes.
+  std::array<char, 16 * PIPE_BUF> buffer;
+  const std::size_t piece = pace == Pace::whole ? buffer.size() : PIPE_BUF;
+  while (offset_ < status.st_size && has_room(pace == Pace::whole ? -1 : 0)) {
+    const ssize_t count = ::pread(file.get(), buffer.data(), piece, offset_);
+    if (count < 0) return net::system_failure("cannot read " + name);
+    if (count == 0) break;
+    const ssize_t written = ::write(STDOUT_FILENO, buffer.data(), static_cast<std::size_t>(count));
+    if (written < 0 && errno == EPIPE) break;
+    if (written < 0 && errno != EAGAIN) return net::system_failure("cannot write the job's output");
+    offset_ += std::max<ssize_t>(written, 0);
+  }
+  return {};
+}
+
+}  // namespace vproc::cli
