@@ -2,6 +2,7 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -11,13 +12,15 @@
 
 namespace vproc::agent {
 
-Agent::Agent(boost::asio::io_context& loop, Job job, os::Fd daemon, os::Fd spawner,
-             std::function<void()> on_end)
+Agent::Agent(boost::asio::io_context& loop, Job job, os::Fd daemon, Surroundings surroundings)
     : loop_(loop),
       job_(std::move(job)),
-      spawner_(std::move(spawner)),
-      channel_(Channel::open(loop, std::move(daemon),
-                             {.failed = [on_end = std::move(on_end)](Channel::Failure) { on_end(); }})),
+      spawner_(std::move(surroundings.spawner)),
+      helper_(surroundings.helper),
+      channel_(
+          Channel::open(loop, std::move(daemon),
+                        {.failed = [on_end = std::move(surroundings.on_end)](Channel::Failure) { on_end(); },
+                         .let_peer_run = std::move(surroundings.let_node_run)})),
       workers_(loop) {}
 
 Agent::~Agent() { channel_->close(); }
@@ -40,7 +43,8 @@ OrErrno<void> Agent::start_keeper() {
 }
 
 OrErrno<Agent::Helper> Agent::start_helper(Duration clock_lead) {
-  INVARIANT(is_fenced(), "there is no spawner to start a helper");
+  INVARIANT(is_fenced() || clock_lead == Duration::zero(), "only a spawner can shift clocks");
+  if (!is_fenced()) return fork_helper();
   if (!os::send_parcel(spawner_.get(), {encode(StartHelper{clock_lead})})) return tl::unexpected(errno);
   os::Parcel answer = os::receive_parcel(spawner_.get());
   const auto started = decode<HelperStarted>(answer.bytes);
@@ -52,6 +56,20 @@ OrErrno<Agent::Helper> Agent::start_helper(Duration clock_lead) {
   const int error = decode<int>(os::receive_parcel(helper.socket.get()).bytes).value_or(agent_lost);
   if (error != 0) return tl::unexpected(error);
   return helper;
+}
+
+OrErrno<Agent::Helper> Agent::fork_helper() const {
+  auto [ours, theirs] = os::socket_pair(SOCK_SEQPACKET);
+  if (!ours) return tl::unexpected(errno);
+  const pid_t pid = fork();
+  if (pid < 0) return tl::unexpected(errno == EAGAIN ? out_of_processes : errno);
+  if (pid > 0) return Helper{pid, std::move(ours)};
+  os::close_all_but({theirs.get()});
+  for (const int standard : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (standard != theirs.get()) os::blank(standard);
+  }
+  helper_(std::move(theirs));
+  _exit(1);
 }
 
 }  // namespace vproc::agent

@@ -11,8 +11,15 @@ namespace vproc::agent {
 
 class Agent {
  public:
-  // `spawner` is invalid for an agent inside its node's own process. `on_end` is called if the daemon goes.
-  Agent(boost::asio::io_context& loop, Job job, os::Fd daemon, os::Fd spawner, std::function<void()> on_end);
+  struct Surroundings {
+    os::Fd spawner;                // Invalid for an agent inside its node's own process.
+    std::function<void()> on_end;  // The daemon has gone.
+    // These two are for an agent inside its node's own process.
+    std::function<void()> let_node_run;
+    void (*helper)(os::Fd agent) = nullptr;
+  };
+
+  Agent(boost::asio::io_context& loop, Job job, os::Fd daemon, Surroundings surroundings);
   Agent(const Agent&) = delete;
   ~Agent();
 
@@ -31,7 +38,8 @@ class Agent {
 
   // A small process with one thread and no files, under our user and in our group, but the spawner's child.
   // It may be traced by us. Unless `clock_lead` is zero, the monotonic clocks of what it forks or executes
-  // are that far ahead of ours; EPERM if the spawner lacks the privilege. Only when fenced.
+  // are that far ahead of ours; EPERM if the spawner lacks the privilege. Unless fenced, it is
+  // our own child, and `clock_lead` must be zero.
   struct Helper {
     pid_t pid = 0;
     os::Fd socket;  // SOCK_SEQPACKET. The helper's main function is given the other end.
@@ -39,9 +47,12 @@ class Agent {
   OrErrno<Helper> start_helper(Duration clock_lead);
 
  private:
+  OrErrno<Helper> fork_helper() const;
+
   boost::asio::io_context& loop_;
   Job job_;
   os::Fd spawner_;
+  void (*helper_)(os::Fd agent);
   std::shared_ptr<Channel> channel_;
   Workers workers_;
   bool has_keeper_ = false;

@@ -38,6 +38,7 @@ void AgentLink::kill(pid_t real_pid) {
 void AgentLink::lose(Loss loss) {
   if (agents_ == nullptr) return;
   Agents& agents = *agents_;
+  loss.was_in_use = weak_from_this().use_count() > 1;
   auto self = shared_from_this();
   end(std::move(loss));
   agents.links_.erase(job_.id);
@@ -63,7 +64,7 @@ Agents::Agents(boost::asio::io_context& loop, Deliver deliver, UserLimits limits
 
 Agents::Agents(boost::asio::io_context& loop, Deliver deliver, InProcess in_process)
     : Agents(loop, std::move(deliver), UserLimits{}) {
-  make_parts_ = std::move(in_process.make_parts);
+  in_process_ = std::move(in_process);
 }
 
 Agents::~Agents() {
@@ -80,14 +81,14 @@ OrErrno<std::shared_ptr<AgentLink>> Agents::of(const Job& job) {
   if (!ours) return tl::unexpected(errno);
   if (is_reserved(theirs)) return tl::unexpected(ENFILE);
   const std::shared_ptr<AgentLink> link(new AgentLink(*this, job));
-  if (make_parts_) {
+  if (in_process_) {
     start_in_process(*link, std::move(theirs));
   } else if (const auto started = start_process(*link, std::move(theirs)); !started) {
     return tl::unexpected(started.error());
   }
   link->channel_ = Channel::open(loop_, std::move(ours), hooks_for(*link));
   links_.emplace(job.id, link);
-  if (!make_parts_) sweep_later();
+  if (!in_process_) sweep_later();
   return link;
 }
 
@@ -128,8 +129,15 @@ void Agents::start_in_process(AgentLink& link, os::Fd agents_end) {
     std::shared_ptr<void> parts;
   };
   const auto whole = std::make_shared<Whole>();
-  whole->agent = std::make_unique<Agent>(loop_, link.job(), std::move(agents_end), os::Fd(), [] {});
-  whole->parts = make_parts_(*whole->agent);
+  const auto let_node_run = [this, &link] {
+    link.channel_->receive();
+    in_process_->take_turn();
+    link.channel_->flush();
+  };
+  whole->agent = std::make_unique<Agent>(
+      loop_, link.job(), std::move(agents_end),
+      Agent::Surroundings{.on_end = [] {}, .let_node_run = let_node_run, .helper = in_process_->helper});
+  whole->parts = in_process_->make_parts(*whole->agent);
   link.in_process_ = whole;
 }
 

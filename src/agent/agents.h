@@ -20,6 +20,7 @@ class AgentLink : public std::enable_shared_from_this<AgentLink> {
   struct Loss {
     int error = 0;    // For the calls that fail by it.
     std::string why;  // A clause, such as "it was killed".
+    bool was_in_use = false;
   };
 
   const Job& job() const { return job_; }
@@ -68,6 +69,8 @@ class Agents {
   // Agents are objects in this process and on this loop, for a node that serves only its own user.
   struct InProcess {
     MakeParts make_parts;
+    void (*helper)(os::Fd agent) = nullptr;  // What Agent::start_helper's process runs.
+    std::function<void()> take_turn;         // Runs what `deliver` was given, for Channel::wait_until.
   };
   Agents(boost::asio::io_context& loop, Deliver deliver, InProcess in_process);
   Agents(const Agents&) = delete;
@@ -104,7 +107,7 @@ class Agents {
   boost::asio::io_context& loop_;
   Deliver deliver_;
   UserLimits limits_;
-  MakeParts make_parts_;  // Set only for agents in this process.
+  std::optional<InProcess> in_process_;
   Handlers<AgentLink&> handlers_;
   std::vector<std::function<void(AgentLink&)>> listeners_;
 

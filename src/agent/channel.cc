@@ -1,7 +1,9 @@
 #include "agent/channel.h"
 
+#include <poll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 
 namespace vproc::agent {
@@ -39,33 +41,81 @@ void Channel::deliver(Step step) {
 
 void Channel::await_input() {
   socket_.async_wait(socket_.wait_read, [weak = weak_from_this()](const boost::system::error_code&) {
-    if (const auto self = weak.lock()) self->deliver([](Channel& channel) { channel.read(); });
+    const auto self = weak.lock();
+    if (!self) return;
+    self->deliver([](Channel& channel) {
+      channel.read();
+      channel.handle_inbox();
+      if (!channel.is_closed_) channel.await_input();
+    });
+  });
+}
+
+void Channel::receive() {
+  deliver([](Channel& channel) {
+    channel.read();
+    channel.handle_inbox();
   });
 }
 
 void Channel::read() {
+  if (end_of_input_) return;
   char bytes[read_size];
   const ssize_t count = recv(socket_.native_handle(), bytes, sizeof bytes, MSG_DONTWAIT);
-  if (count == 0 || (count < 0 && errno != EAGAIN && errno != EINTR)) return fail(Failure::closed);
-  if (count > 0) received_.append(bytes, count);
-  handle_frames();
-  if (!is_closed_) await_input();
-}
-
-void Channel::handle_frames() {
+  if (count == 0 || (count < 0 && errno != EAGAIN && errno != EINTR)) end_of_input_ = Failure::closed;
+  if (count <= 0) return;
+  received_.append(bytes, count);
   std::string_view rest = received_;
-  while (!is_closed_ && rest.size() >= sizeof(FrameHeader)) {
+  while (rest.size() >= sizeof(FrameHeader)) {
     FrameHeader header;
     std::memcpy(&header, rest.data(), sizeof header);
-    if (header.size > largest_message) return fail(Failure::nonsense);
-    if (rest.size() - sizeof header < header.size) break;
-    const std::string_view message = rest.substr(sizeof header, header.size);
+    if (header.size > largest_message) end_of_input_ = Failure::nonsense;
+    if (end_of_input_ || rest.size() - sizeof header < header.size) break;
+    inbox_.push_back({header.kind, std::string(rest.substr(sizeof header, header.size))});
     rest.remove_prefix(sizeof header + header.size);
-    const bool understood =
-        hooks_.message ? hooks_.message(header.kind, message) : handlers_.handle(header.kind, message);
-    if (!understood) return fail(Failure::nonsense);
   }
   drop_front(received_, received_.size() - rest.size());
+}
+
+void Channel::handle(const Frame& frame) {
+  const bool understood =
+      hooks_.message ? hooks_.message(frame.kind, frame.bytes) : handlers_.handle(frame.kind, frame.bytes);
+  if (!understood) fail(Failure::nonsense);
+}
+
+void Channel::handle_inbox() {
+  while (!is_closed_ && !inbox_.empty()) {
+    const Frame frame = std::move(inbox_.front());
+    inbox_.pop_front();
+    handle(frame);
+  }
+  if (end_of_input_) fail(*end_of_input_);
+}
+
+bool Channel::wait_until(const std::function<bool()>& is_over) {
+  while (!is_closed_ && !is_over()) {
+    const auto urgent = std::ranges::find_first_of(inbox_, urgent_, {}, &Frame::kind);
+    if (urgent != inbox_.end()) {
+      const Frame frame = std::move(*urgent);
+      inbox_.erase(urgent);
+      handle(frame);
+      continue;
+    }
+    if (end_of_input_) fail(*end_of_input_);
+    if (is_closed_) break;
+    write();
+    if (hooks_.let_peer_run) {
+      hooks_.let_peer_run();
+    } else {
+      pollfd wanted{socket_.native_handle(), static_cast<short>(backlog() > 0 ? POLLIN | POLLOUT : POLLIN),
+                    0};
+      poll(&wanted, 1, -1);
+    }
+    read();
+  }
+  if (!inbox_.empty())
+    boost::asio::post(socket_.get_executor(), [self = shared_from_this()] { self->receive(); });
+  return !is_closed_;
 }
 
 void Channel::flush_soon() {
@@ -84,15 +134,18 @@ void Channel::flush_soon() {
 }
 
 // A peer that has gone is noticed by reading, after its last words.
+void Channel::write() {
+  if (backlog() == 0) return;
+  const ssize_t count =
+      ::send(socket_.native_handle(), &unsent_[sent_], backlog(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (count >= 0) sent_ += count;
+  if (count < 0 && (errno == EPIPE || errno == ECONNRESET || errno == EBADF)) sent_ = unsent_.size();
+  if (sent_ >= backlog()) drop_front(unsent_, std::exchange(sent_, 0));
+}
+
 void Channel::flush() {
   if (is_closed_ || is_overfull()) return;
-  if (backlog() > 0) {
-    const ssize_t count =
-        ::send(socket_.native_handle(), &unsent_[sent_], backlog(), MSG_DONTWAIT | MSG_NOSIGNAL);
-    if (count >= 0) sent_ += count;
-    if (count < 0 && (errno == EPIPE || errno == ECONNRESET || errno == EBADF)) sent_ = unsent_.size();
-    if (sent_ >= backlog()) drop_front(unsent_, std::exchange(sent_, 0));
-  }
+  write();
   if (backlog() > 0 && !will_flush_) {
     will_flush_ = true;
     socket_.async_wait(socket_.wait_write, [weak = weak_from_this()](const boost::system::error_code&) {

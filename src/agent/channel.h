@@ -8,6 +8,7 @@
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -50,7 +51,7 @@ class Handlers {
   template <class Message, class Handler>
   void add(Handler handler) {
     const auto decode_and_handle = [handler = std::move(handler)](Context... context,
-                                                                  std::string_view bytes) {
+                                                                  std::string_view bytes) mutable {
       auto message = decode<Message>(bytes);
       if (message) handler(context..., std::move(*message));
       return message.has_value();
@@ -83,6 +84,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
     std::function<bool(Kind, std::string_view)> message;  // If not set, the handlers given to `on` are used.
     std::function<void(Failure)> failed;                  // At most once, and never from inside `send`.
     std::size_t most_unsent = SIZE_MAX;                   // A longer backlog is the failure `unread`.
+    std::function<void()> let_peer_run;  // If the peer is in this thread, `wait_until` calls this to wait.
   };
 
   static std::shared_ptr<Channel> open(boost::asio::io_context& loop, os::Fd socket, Hooks hooks);
@@ -91,6 +93,17 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void on(Handler handler) {
     handlers_.add<Message>(std::move(handler));
   }
+
+  // An urgent message is handled like any other, and also inside `wait_until`.
+  template <class Message, class Handler>
+  void on_urgent(Handler handler) {
+    on<Message>(std::move(handler));
+    urgent_.push_back(kind_of<Message>());
+  }
+
+  // For the agent's end only. Sends, and handles urgent messages in their order, until `is_over` says so. The
+  // others are kept, in order, for the loop. False if the channel has failed.
+  bool wait_until(const std::function<bool()>& is_over);
 
   // Leaves when the loop next runs, together with whatever else has been sent by then.
   template <class Message>
@@ -101,6 +114,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   }
   void flush();  // Writes at once as much as the socket will take.
 
+  void receive();  // Handles what has come, without waiting for the loop to notice it.
+
   // A sender of bulk data keeps this small, by waiting for `when_drained`.
   std::size_t backlog() const { return unsent_.size() - sent_; }
   void when_drained(std::function<void()> callback);
@@ -108,20 +123,30 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void close();  // No hook is called after this.
 
  private:
+  struct Frame {
+    Kind kind = 0;
+    std::string bytes;
+  };
+
   Channel(boost::asio::io_context& loop, Hooks hooks) : socket_(loop), hooks_(std::move(hooks)) {}
   bool is_overfull() const { return backlog() > hooks_.most_unsent; }
   template <class Step>
   void deliver(Step step);
   void await_input();
   void read();
-  void handle_frames();
+  void handle(const Frame& frame);
+  void handle_inbox();
+  void write();
   void flush_soon();
   void fail(Failure failure);
 
   boost::asio::posix::stream_descriptor socket_;
   Hooks hooks_;
   Handlers<> handlers_;
-  std::string received_;
+  std::vector<Kind> urgent_;
+  std::string received_;     // The start of a frame.
+  std::deque<Frame> inbox_;  // Whole ones.
+  std::optional<Failure> end_of_input_;
   std::string unsent_;
   std::size_t sent_ = 0;  // The start of `unsent_` that has left.
   std::vector<std::function<void()>> drained_;

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "agent/agent.h"
+#include "files/file_server.h"
 #include "spawner/spawner.h"
 
 namespace vproc {
@@ -10,7 +11,9 @@ namespace {
 
 void run_agent(Job job, os::Fd daemon, os::Fd spawner) {
   boost::asio::io_context loop(1);
-  agent::Agent self(loop, std::move(job), std::move(daemon), std::move(spawner), [] { _exit(0); });
+  agent::Agent self(loop, std::move(job), std::move(daemon),
+                    {.spawner = std::move(spawner), .on_end = [] { _exit(0); }});
+  files::FileServer files(self);
   loop.run();
 }
 

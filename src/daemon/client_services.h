@@ -12,7 +12,7 @@ class ClientServices {
   ClientServices(Node& node, Ledger& ledger, Streams& streams, NodeDirectory& directory, ShellHost& shell);
 
   Sessions& sessions() { return sessions_; }
-  const JobService& jobs() const { return jobs_; }
+  JobService& jobs() { return jobs_; }
 
  private:
   Sessions sessions_;

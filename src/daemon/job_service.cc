@@ -43,6 +43,13 @@ void fail_to_find(const ClientCall<Request>& call, Error error) {
   call.fail(error, error == Error::no_such_process ? "no such job" : "");
 }
 
+void add_stall(JobRow& row, const Stalls::Table& stalls) {
+  const auto stall = stalls.find(row.record.id);
+  if (row.record.ended || stall == stalls.end()) return;
+  row.waiting_for += fmt::format("{}the file system, for {} on node {}", row.waiting_for.empty() ? "" : "; ",
+                                 stall->second.path, number_of(stall->second.node));
+}
+
 }  // namespace
 
 template <class Request>
@@ -57,6 +64,7 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
       streams_(streams),
       shell_(shell),
       interrupts_(node_.roster(), node_.timers(), node_.kernel(), ledger),
+      stalls_(node_.roster(), node_.timers(), node_.post()),
       seats_(sessions, ledger, streams, interrupts_),
       send_off_(node_.roster(), node_.kernel(), [this] { return node_.balance().placer().next_peer(); }) {
   serve(sessions, &JobService::start);
@@ -195,7 +203,12 @@ void JobService::explain(JobPage page, const ClientCall<ListJobs>& call) {
   const auto reply =
       std::make_shared<ListJobs::Reply>(ListJobs::Reply{std::vector<JobRow>(jobs.size()), page.next});
   if (jobs.empty()) return call.reply(*reply);
-  const auto explained = after_all(jobs.size(), [reply, call] { call.reply(*reply); });
+  const auto explained = after_all(jobs.size(), [this, reply, call] {
+    stalls_.list([reply, call](const Stalls::Table& stalls) {
+      for (JobRow& row : reply->rows) add_stall(row, stalls);
+      call.reply(*reply);
+    });
+  });
   for (std::size_t i = 0; i < jobs.size(); ++i) {
     JobRow& row = reply->rows[i] = {std::move(jobs[i])};
     diagnose(node_.roster(), node_.kernel(), row.record, [explained, &row](std::string reason) {

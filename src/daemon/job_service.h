@@ -3,6 +3,7 @@
 
 #include "daemon/job_seats.h"
 #include "jobs/send_off.h"
+#include "jobs/stalls.h"
 #include "shell/host.h"
 
 namespace vproc {
@@ -13,6 +14,7 @@ class JobService {
 
   // False while stopping this node would leave a job without its client, or cut its grace short.
   bool is_idle() const { return !seats_.is_needed() && interrupts_.graces_running() == 0; }
+  Stalls& stalls() { return stalls_; }
 
  private:
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
@@ -36,6 +38,7 @@ class JobService {
   Streams& streams_;
   ShellHost& shell_;
   Interrupts interrupts_;
+  Stalls stalls_;
   JobSeats seats_;
   SendOff send_off_;
 };

@@ -9,7 +9,7 @@ namespace vproc {
 Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
            Store& store, std::uint64_t seed)
     : agents_(loop, std::bind_front(&Node::submit, &node_), agent::UserLimits{}),
-      files_(loop, RealFiles::Mode::threaded, std::bind_front(&Node::submit, &node_)),
+      files_(loop, std::bind_front(&Node::submit, &node_), agents_),
       node_(self, {.kernel = {.seed = seed}}, std::move(driver)),
       store_(store, node_),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
@@ -23,7 +23,9 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
                 {.fenced = true, .start_shell = std::bind_front(&ShellHost::start, &shell_)}),
       shell_(node_.timers(), streams_, &programs_),
       clients_(node_, ledger_, streams_, directory_, shell_),
-      farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)) {
+      farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
+      agent_reports_(node_, agents_, files_, clients_.jobs().stalls()) {
+  files_.hold_files_here();
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.kernel().add_host(HostKind::shell, shell_);
 }
@@ -31,6 +33,7 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
 Life::~Life() { node_.kernel().destroy_pprocs(); }
 
 void Life::extend_lease(Instant end) {
+  agent_reports_.look_for_stalls(std::chrono::steady_clock::now());
   agents_.renew_lease(end.time_since_epoch());
   programs_.renew_lease(end.time_since_epoch());
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/agents.h"
+#include "daemon/agent_reports.h"
 #include "daemon/client_services.h"
 #include "daemon/farm_service.h"
 #include "files/real_files.h"
@@ -43,6 +44,7 @@ class Life {
   ShellHost shell_;
   ClientServices clients_;
   FarmService farm_;
+  AgentReports agent_reports_;
 };
 
 }  // namespace vproc

@@ -1,12 +1,15 @@
 #include "files/descriptor.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <poll.h>
 #include <sys/epoll.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <climits>
@@ -27,16 +30,42 @@ std::shared_ptr<void> await(std::shared_ptr<Waitable> waitable, std::function<vo
 
 }  // namespace
 
-Descriptor::Descriptor(int fd) : fd_(fd) {
+Descriptor::Descriptor(int fd, Origin origin) : fd_(fd), nonblocking_is_ours_(origin == Origin::opened_here) {
   struct stat status {};
   if (fstat(fd, &status) == 0) type_ = status.st_mode & S_IFMT;
 }
 
-Descriptor::~Descriptor() {
-  if (fd_ >= 0) close(fd_);
+void Descriptor::close() {
+  if (fd_ >= 0) ::close(std::exchange(fd_, -1));
 }
 
-bool Descriptor::is_storage() const { return !S_ISFIFO(type_) && !S_ISCHR(type_) && !S_ISSOCK(type_); }
+int Descriptor::lend() {
+  if (nonblocking_is_ours_) fcntl(fd_, F_SETFL, fcntl(fd_, F_GETFL) & ~O_NONBLOCK);
+  nonblocking_is_ours_ = false;
+  return fd_;
+}
+
+// Anything else, an eventfd for one, may wait for another process.
+bool Descriptor::is_storage() const { return S_ISREG(type_) || S_ISDIR(type_) || S_ISBLK(type_); }
+
+bool Descriptor::may_be_remote() {
+  constexpr std::array<long, 5> local_kinds{EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, TMPFS_MAGIC,
+                                            OVERLAYFS_SUPER_MAGIC};
+  if (!S_ISREG(type_)) return false;
+  if (!may_be_remote_) {
+    struct statfs found {};
+    may_be_remote_ = fstatfs(fd_, &found) != 0 || std::ranges::count(local_kinds, found.f_type) == 0;
+  }
+  return *may_be_remote_;
+}
+
+// A network file system sends its cached writes to the server at each close, and a local one does nothing.
+OrErrno<void> Descriptor::flush() const {
+  const int copy = fcntl(fd_, F_DUPFD_CLOEXEC, 0);
+  const int result = copy >= 0 ? ::close(copy) : fdatasync(fd_);
+  if (result != 0) return last_error();
+  return {};
+}
 
 ssize_t Descriptor::transfer(Direction direction, char* bytes, std::size_t size) {
   const bool in = direction == Direction::in;

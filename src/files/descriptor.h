@@ -5,6 +5,7 @@
 #include <boost/asio/io_context.hpp>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "streams/file_system.h"
@@ -15,10 +16,18 @@ inline tl::unexpected<int> last_error() { return tl::unexpected(errno); }
 
 class Descriptor {
  public:
-  explicit Descriptor(int fd);  // Takes it over.
+  enum class Origin : std::uint8_t { inherited, opened_here };  // Which says whose its O_NONBLOCK is.
+
+  // Both take it over. The first asks for its type, and may wait for a file server.
+  explicit Descriptor(int fd, Origin origin = Origin::inherited);
+  Descriptor(int fd, std::uint32_t type) : fd_(fd), type_(type) {}
   Descriptor(const Descriptor&) = delete;
   Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor();
+  ~Descriptor() { close(); }
+
+  void close();
+  // Makes it fit to be given to a real program, and returns its number.
+  int lend();
 
   int fd() const { return fd_; }
   std::uint32_t type() const { return type_; }
@@ -28,6 +37,10 @@ class Descriptor {
   OrErrno<std::size_t> write(std::string_view data);
   OrErrno<bool> probe(Direction direction) const;  // As File::probe.
 
+  // Whether it is a regular file that other machines may read, and so see only what has been flushed.
+  bool may_be_remote();
+  OrErrno<void> flush() const;
+
  private:
   bool is_storage() const;
   ssize_t transfer(Direction direction, char* bytes, std::size_t size);
@@ -35,6 +48,8 @@ class Descriptor {
 
   int fd_;
   std::uint32_t type_ = 0;
+  bool nonblocking_is_ours_ = false;
+  std::optional<bool> may_be_remote_;
   bool has_nowait_ = true;  // Whether the kernel takes RWF_NOWAIT for it, as far as we know.
 };
 

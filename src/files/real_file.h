@@ -2,43 +2,75 @@
 #pragma once
 
 #include <array>
-#include <deque>
 
-#include "files/descriptor.h"
-#include "files/workers.h"
+#include "files/agent_calls.h"
 
 namespace vproc::files {
 
-class RealFile final : public File, public std::enable_shared_from_this<RealFile> {
+class RealFile : public File {
  public:
-  // `opened_here` says that its O_NONBLOCK is ours and not the user's.
-  RealFile(std::shared_ptr<Workers> workers, Job job, std::shared_ptr<Descriptor> descriptor,
-           bool opened_here);
-
-  void read(std::size_t limit, Until until, FileCallback<std::string> done) override;
-  void write(std::string data, FileCallback<std::size_t> done) override;
-  void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) override;
-  void lock(int how, FileCallback<void> done) override;
-  OrErrno<bool> probe(Direction direction) override;
-  void watch(Direction direction, std::function<void()> ready) override;
-  void locate(FileCallback<FilePlace> done) override;
-
-  std::uint32_t type() const override { return descriptor_->type(); }
-  bool awaits_writer() override;
-  int kernel_descriptor() const override;
+  void read(std::size_t limit, Until until, FileCallback<std::string> done) final {
+    ask(Read{limit, until}, decoding(std::move(done)));
+  }
+  void write(std::string data, FileCallback<std::size_t> done) final {
+    ask(Write{std::move(data)}, decoding(std::move(done)));
+  }
+  void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) final {
+    ask(Seek{offset, whence}, decoding(std::move(done)));
+  }
+  void lock(int how, FileCallback<void> done) final { ask(Lock{how}, decoding(std::move(done))); }
+  void check(Direction direction, FileCallback<bool> done) final {
+    ask(Probe{direction}, decoding(std::move(done)));
+  }
+  void check_writer(FileCallback<void> done) final { ask(AwaitWriter{}, decoding(std::move(done))); }
+  void locate(FileCallback<FilePlace> done) final { ask(Locate{}, decoding(std::move(done))); }
 
  private:
-  template <class T, class Work>
-  void in_turn(Work work, FileCallback<T> done);
-  void start_next();
+  virtual void ask(FileOperation operation, FileCallback<std::string> done) = 0;
+};
 
-  std::shared_ptr<Workers> workers_;
-  Job job_;
+// One that this process holds. Its calls are done before they return.
+class DirectFile final : public RealFile {
+ public:
+  DirectFile(boost::asio::io_context& loop, agent::Deliver deliver, std::shared_ptr<Descriptor> descriptor)
+      : loop_(loop), deliver_(std::move(deliver)), descriptor_(std::move(descriptor)) {}
+
+  OrErrno<bool> probe(Direction direction) override { return descriptor_->probe(direction); }
+  void watch(Direction direction, std::function<void()> ready) override;
+  std::uint32_t type() const override { return descriptor_->type(); }
+  int kernel_descriptor() const override { return descriptor_->lend(); }
+
+ private:
+  void ask(FileOperation operation, FileCallback<std::string> done) override;
+
+  boost::asio::io_context& loop_;
+  agent::Deliver deliver_;
   std::shared_ptr<Descriptor> descriptor_;
-  mutable bool nonblocking_is_ours_;
-  bool is_busy_ = false;
-  std::deque<std::function<void()>> waiting_;
   std::array<std::shared_ptr<void>, 2> watches_;  // By Direction.
+};
+
+// One that a job's agent holds. If the agent is lost, every call fails.
+class AgentFile final : public RealFile {
+ public:
+  // `counted` is from AgentCalls::count_file.
+  AgentFile(std::weak_ptr<AgentCalls> calls, AgentCalls::Link link, AdoptedFile file, std::string path,
+            std::shared_ptr<void> counted);
+  AgentFile(const AgentFile&) = delete;
+  ~AgentFile() override;
+
+  void watch(Direction direction, std::function<void()> ready) override;
+  std::uint32_t type() const override { return file_.type; }
+  int kernel_descriptor() const override { return link_->loss() ? -1 : file_.fd; }
+
+ private:
+  void ask(FileOperation operation, FileCallback<std::string> done) override;
+
+  std::weak_ptr<AgentCalls> calls_;
+  AgentCalls::Link link_;
+  AdoptedFile file_;
+  std::string path_;
+  std::shared_ptr<void> counted_;
+  std::array<CallId, 2> watches_{};  // By Direction.
 };
 
 }  // namespace vproc::files

@@ -2,45 +2,67 @@
 #pragma once
 
 #include <boost/asio/io_context.hpp>
-#include <functional>
 #include <memory>
 
-#include "streams/file_system.h"
+#include "files/agent_calls.h"
 
 namespace vproc {
-
 namespace files {
 class Workers;
 }
 
-class RealFiles : public FileSystem {
+class RealFiles final : public FileSystem {
  public:
-  enum class Mode : std::uint8_t {
-    threaded,  // A few threads, started on demand, so that a slow file stalls nothing else.
-    direct,    // On the caller's thread, which is quicker: for a node that serves one user.
-  };
-  // Is given each callback that arises in the event loop, to run it in the node's next turn.
-  using Deliver = std::function<void(std::function<void()>)>;
+  // Every call is made by its job's agent, where a FileServer must be. This process touches no file.
+  RealFiles(boost::asio::io_context& loop, agent::Deliver deliver, agent::Agents& agents);
+  // Every call is made at once, on the caller's thread, which is quicker: for a node that serves only its own
+  // user. Sets this process's umask to 0, and ignores SIGPIPE and SIGXFSZ.
+  RealFiles(boost::asio::io_context& loop, agent::Deliver deliver);
 
-  // Sets this process's umask to 0, and ignores SIGPIPE and SIGXFSZ. Unless we are root, the jobs of other
-  // users get EACCES.
-  RealFiles(boost::asio::io_context& loop, Mode mode, Deliver deliver);
-  ~RealFiles() override;
-
-  // Takes over a descriptor that is already open.
-  std::shared_ptr<File> adopt(const Job& job, int fd);
+  // Takes over a descriptor of this process.
+  std::shared_ptr<File> adopt(int fd);
+  std::shared_ptr<File> adopt(const Job& job, int fd);  // Goes with hold_files_here.
+  // Takes over what FileServer::adopt has returned in that agent.
+  std::shared_ptr<File> adopt(agent::AgentLink& link, files::AdoptedFile file);
 
   void open(const Job& job, std::string path, int flags, std::uint32_t mode,
             FileCallback<std::shared_ptr<File>> done) override;
-  void stat(const Job& job, std::string path, bool follow_link, FileCallback<FileStatus> done) override;
-  void access(const Job& job, std::string path, int mode, FileCallback<void> done) override;
-  void list(const Job& job, std::string path, FileCallback<std::vector<std::string>> done) override;
-  void resolve(const Job& job, std::string path, FileCallback<std::string> done) override;
-  void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) override;
-  void home_of(const Job& job, std::string user, FileCallback<std::string> done) override;
+  void stat(const Job& job, std::string path, bool follow_link, FileCallback<FileStatus> done) override {
+    ask(job, files::Stat{std::move(path), follow_link}, files::decoding(std::move(done)));
+  }
+  void access(const Job& job, std::string path, int mode, FileCallback<void> done) override {
+    ask(job, files::Access{std::move(path), mode}, files::decoding(std::move(done)));
+  }
+  void list(const Job& job, std::string path, FileCallback<std::vector<std::string>> done) override {
+    ask(job, files::List{std::move(path)}, files::decoding(std::move(done)));
+  }
+  void resolve(const Job& job, std::string path, FileCallback<std::string> done) override {
+    ask(job, files::Resolve{std::move(path)}, files::decoding(std::move(done)));
+  }
+  void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) override {
+    ask(job, files::Load{std::move(path), limit}, files::decoding(std::move(done)));
+  }
+  void home_of(const Job& job, std::string user, FileCallback<std::string> done) override {
+    ask(job, files::HomeOf{std::move(user)}, files::decoding(std::move(done)));
+  }
+
+  std::shared_ptr<void> abandonable(const std::function<void()>& make_call) override;
+  // For each job that has had a call under way for so long, the oldest.
+  std::vector<files::FileWait> waits_longer_than(Duration time) const;
+
+  // Open files are held by this process's threads, since it starts real programs itself and must give them
+  // those.
+  void hold_files_here();
 
  private:
-  std::shared_ptr<files::Workers> workers_;
+  void ask(const Job& job, files::PathOperation operation, FileCallback<std::string> done);
+
+  boost::asio::io_context& loop_;
+  agent::Deliver deliver_;
+  agent::Agents* agents_ = nullptr;  // Both are null if calls are made at once.
+  std::shared_ptr<files::AgentCalls> calls_;
+  std::shared_ptr<files::Workers> workers_;  // Goes with hold_files_here.
+  std::shared_ptr<void> stops_workers_;
 };
 
 }  // namespace vproc

@@ -1,11 +1,14 @@
 #include "files/workers.h"
 
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <boost/asio/post.hpp>
 #include <csignal>
 #include <thread>
+
+#include "files/real_file.h"
 
 namespace vproc::files {
 namespace {
@@ -28,10 +31,57 @@ bool same_user(const Job& a, const Job& b) {
   return a.uid == b.uid && a.gid == b.gid && a.groups == b.groups;
 }
 
+class HeldFile final : public RealFile, public std::enable_shared_from_this<HeldFile> {
+ public:
+  HeldFile(std::shared_ptr<Workers> workers, Job job, const std::shared_ptr<Descriptor>& descriptor)
+      : workers_(std::move(workers)),
+        job_(std::move(job)),
+        descriptor_(descriptor),
+        direct_(workers_->loop(), std::bind_front(&Workers::deliver, workers_), descriptor) {}
+  OrErrno<bool> probe(Direction direction) override { return direct_.probe(direction); }
+  void watch(Direction direction, std::function<void()> ready) override {
+    direct_.watch(direction, std::move(ready));
+  }
+  std::uint32_t type() const override { return direct_.type(); }
+  int kernel_descriptor() const override { return direct_.kernel_descriptor(); }
+
+ private:
+  void ask(FileOperation operation, FileCallback<std::string> done) override {
+    if (S_ISFIFO(type())) return done(perform(operation, *descriptor_));
+    waiting_.emplace_back(std::move(operation), std::move(done));
+    if (waiting_.size() == 1) start_next();
+  }
+  void start_next() {
+    workers_->run<std::string>(
+        job_, [operation = waiting_.front().first, held = descriptor_] { return perform(operation, *held); },
+        [self = shared_from_this()](OrErrno<std::string> result) {
+          self->waiting_.front().second(std::move(result));
+          self->waiting_.pop_front();
+          if (!self->waiting_.empty()) self->start_next();
+        });
+  }
+
+  std::shared_ptr<Workers> workers_;
+  Job job_;
+  std::shared_ptr<Descriptor> descriptor_;
+  DirectFile direct_;
+  std::deque<std::pair<FileOperation, FileCallback<std::string>>> waiting_;
+};
+
 }  // namespace
 
-Workers::Workers(boost::asio::io_context& loop, RealFiles::Mode mode, RealFiles::Deliver deliver)
-    : loop_(loop), mode_(mode), deliver_(std::move(deliver)) {}
+void open_here(const std::shared_ptr<Workers>& workers, const Job& job, const Open& open,
+               FileCallback<std::shared_ptr<File>> done) {
+  workers->run<std::shared_ptr<Descriptor>>(
+      job, [open] { return open.perform(); },
+      [workers, job, done = std::move(done)](const OrErrno<std::shared_ptr<Descriptor>>& opened) {
+        if (!opened) return done(tl::unexpected(opened.error()));
+        done(std::make_shared<HeldFile>(workers, job, *opened));
+      });
+}
+
+Workers::Workers(boost::asio::io_context& loop, agent::Deliver deliver)
+    : loop_(loop), deliver_(std::move(deliver)) {}
 
 void Workers::submit(Task task) {
   std::unique_lock lock(mutex_);
@@ -88,3 +138,18 @@ void Workers::stop() {
 }
 
 }  // namespace vproc::files
+
+namespace vproc {
+
+void RealFiles::hold_files_here() {
+  umask(0);
+  workers_ = std::make_shared<files::Workers>(loop_, deliver_);
+  stops_workers_ = {nullptr, [workers = workers_](const void*) { workers->stop(); }};
+}
+
+std::shared_ptr<File> RealFiles::adopt(const Job& job, int fd) {
+  if (!workers_) return adopt(fd);
+  return std::make_shared<files::HeldFile>(workers_, job, std::make_shared<files::Descriptor>(fd));
+}
+
+}  // namespace vproc

@@ -14,18 +14,16 @@ namespace vproc::files {
 
 class Workers : public std::enable_shared_from_this<Workers> {
  public:
-  Workers(boost::asio::io_context& loop, RealFiles::Mode mode, RealFiles::Deliver deliver);
+  Workers(boost::asio::io_context& loop, agent::Deliver deliver);
 
-  // `done` gets the result of `work()`, or EACCES if we cannot act as the job's user.
+  // `done` gets the result of `work()`, or an error if we cannot act as the job's user.
   template <class T, class Work>
   void run(const Job& job, Work work, FileCallback<T> done) {
-    if (is_direct()) return done(work());
-    auto result = std::make_shared<OrErrno<T>>(tl::unexpected(EACCES));
+    auto result = std::make_shared<OrErrno<T>>(tl::unexpected(out_of_processes));
     submit({job, [result, work = std::move(work)]() mutable { *result = work(); },
             [result, done = std::move(done)] { done(std::move(*result)); }});
   }
 
-  bool is_direct() const { return mode_ == RealFiles::Mode::direct; }
   boost::asio::io_context& loop() { return loop_; }
   void deliver(std::function<void()> callback) { deliver_(std::move(callback)); }
   // Nothing is delivered after this. A thread that is stuck in a call is left to finish it.
@@ -40,8 +38,7 @@ class Workers : public std::enable_shared_from_this<Workers> {
   void serve();
 
   boost::asio::io_context& loop_;
-  RealFiles::Mode mode_;
-  RealFiles::Deliver deliver_;
+  agent::Deliver deliver_;
 
   std::mutex mutex_;  // Guards all below.
   std::condition_variable wanted_;
@@ -49,5 +46,8 @@ class Workers : public std::enable_shared_from_this<Workers> {
   std::size_t threads_ = 0, idle_ = 0;
   bool stopped_ = false;
 };
+
+void open_here(const std::shared_ptr<Workers>& workers, const Job& job, const Open& open,
+               FileCallback<std::shared_ptr<File>> done);
 
 }  // namespace vproc::files

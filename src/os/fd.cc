@@ -1,8 +1,10 @@
 #include "os/fd.h"
 
+#include <fcntl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 #include <cstring>
@@ -27,6 +29,25 @@ ssize_t receive(int socket, msghdr& message, int flags) {
 
 Fd::~Fd() {
   if (fd_ >= 0) ::close(fd_);
+}
+
+void blank(int fd) {
+  Fd null(open("/dev/null", O_RDWR));
+  if (null.get() == fd) {
+    null.release();
+  } else if (dup2(null.get(), fd) < 0) {
+    close(fd);
+  }
+}
+
+void close_all_but(std::vector<int> kept) {
+  std::ranges::sort(kept);
+  int from = STDERR_FILENO + 1;
+  for (const int fd : kept) {
+    if (from < fd) close_range(from, fd - 1, 0);
+    from = fd + 1;
+  }
+  close_range(from, ~0U, 0);
 }
 
 std::pair<Fd, Fd> socket_pair(int type) {

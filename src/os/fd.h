@@ -12,7 +12,8 @@ namespace vproc::os {
 
 class Fd {
  public:
-  explicit Fd(int fd = -1) : fd_(fd) {}
+  Fd() = default;
+  explicit Fd(int fd) : fd_(fd) {}
   Fd(Fd&& other) noexcept : fd_(other.release()) {}
   Fd& operator=(Fd other) noexcept {
     std::swap(fd_, other.fd_);
@@ -25,8 +26,13 @@ class Fd {
   explicit operator bool() const { return fd_ >= 0; }
 
  private:
-  int fd_;
+  int fd_ = -1;
 };
+
+// Points `fd` at /dev/null, which keeps its number from being used again.
+void blank(int fd);
+// Spares the standard three as well.
+void close_all_but(std::vector<int> kept);
 
 // Two connected Unix sockets of that type. Both are invalid, and errno is set, if they cannot be made.
 std::pair<Fd, Fd> socket_pair(int type);

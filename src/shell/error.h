@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "base/errnos.h"
 #include "base/result.h"
 
 namespace vproc::shell {
@@ -21,6 +22,14 @@ constexpr int status_of(Error error) { return is_retryable(error) ? 75 : 1; }
 template <class... Arguments>
 [[noreturn]] void raise_error(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
   throw ShellError{fmt::format(format, std::forward<Arguments>(arguments)...)};
+}
+
+// A script must not go on as if a file were missing, or at its end, when a shortage or a fault left that
+// unknown.
+inline void require_answer(int error) {
+  if (is_no_answer(error)) [[unlikely]]
+    throw ShellError{fmt::format("cannot use files: {}", describe_errno(error)),
+                     status_of(Error::unavailable), true};
 }
 
 // A well-formed image may still pair a position with stacks that do not fit it. That process alone fails.

@@ -79,7 +79,12 @@ bool Shell::is_held_up() const {
 }
 
 bool Shell::finish() {
-  if (is_held_up()) return false;
+  if (is_held_up()) {
+    const Scratch& scratch = *state_.scratch;
+    services_.streams.lose_patience(scratch.io);
+    if (!scratch.effects.empty()) services_.streams.lose_patience(scratch.effects.front().io);
+    return false;
+  }
   state_.scratch.reset();
   state_.frames.clear();
   state_.descriptors.close_all();

@@ -82,34 +82,15 @@ bool keep_only(std::uint64_t capabilities) {
   return syscall(SYS_capset, &header, sets.data()) == 0 && prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0;
 }
 
-void blank(int fd) {
-  os::Fd null(open("/dev/null", O_RDWR));
-  if (null.get() == fd) {
-    null.release();
-  } else if (dup2(null.get(), fd) < 0) {
-    close(fd);
-  }
-}
-
 }  // namespace
 
 void leave_daemons_ways() {
-  blank(STDIN_FILENO);
-  blank(STDOUT_FILENO);
+  os::blank(STDIN_FILENO);
+  os::blank(STDOUT_FILENO);
   ioctl(os::Fd(open("/dev/tty", O_RDONLY | O_NONBLOCK)).get(), TIOCNOTTY);
   std::ignore = chdir("/");
   const sched_param no_priority{};
   sched_setscheduler(0, SCHED_OTHER, &no_priority);
-}
-
-void close_all_but(std::vector<int> kept) {
-  std::ranges::sort(kept);
-  int from = STDERR_FILENO + 1;
-  for (const int fd : kept) {
-    if (from < fd) close_range(from, fd - 1, 0);
-    from = fd + 1;
-  }
-  close_range(from, ~0U, 0);
 }
 
 // A namespace's offsets count from the machine's clocks, not from ours.
@@ -132,7 +113,7 @@ int become(const agent::StartAgent& order, char* title, const char* name) {
   const bool is_daemons_user = static_cast<uid_t>(job.uid) == geteuid();
   std::strncpy(title, name, std::strlen(title));
   prctl(PR_SET_NAME, name);
-  if (!is_daemons_user) blank(STDERR_FILENO);  // It is the daemon's log.
+  if (!is_daemons_user) os::blank(STDERR_FILENO);  // It is the daemon's log.
   take_limits(order, is_daemons_user);
   if (!take_ids(job) || !keep_only(job.uid == root_uid ? ~std::uint64_t{0} : 0)) return wrong_user;
   prctl(PR_SET_DUMPABLE, 0);  // Its user may signal it, but not trace it.

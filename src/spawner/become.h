@@ -1,17 +1,12 @@
 // What a child of the spawner does between its fork and its first work for a user. Each int is 0 or an errno.
 #pragma once
 
-#include <vector>
-
 #include "agent/orders.h"
 
 namespace vproc::spawner {
 
 // For the spawner itself: the daemon's terminal, folder and scheduling policy are no business of any job's.
 void leave_daemons_ways();
-
-// Spares the standard three as well.
-void close_all_but(std::vector<int> kept);
 
 // Puts the caller's future children in a time namespace whose monotonic clocks are `lead` ahead of its own.
 int shift_clocks(Duration lead);

@@ -108,7 +108,7 @@ class Spawner {
     const pid_t pid = fork();
     if (pid < 0) return report_failure(given[0], fork_error());
     if (pid == 0) {
-      close_all_but({given[0].get(), agents_end.get()});
+      os::close_all_but({given[0].get(), agents_end.get()});
       const int error = become(order, title_, "vpd-agent");
       if (error != 0) report_failure(given[0], error);
       // The agent does nothing until it is in its group and the tripwire is set.
@@ -143,7 +143,7 @@ class Spawner {
   }
 
   [[noreturn]] void become_helper(pid_t agent, StartHelper request, os::Fd socket) const {
-    close_all_but({socket.get()});
+    os::close_all_but({socket.get()});
     if (setpgid(0, agent) != 0) _exit(1);
     int error = shift_clocks(request.clock_lead);
     if (error == 0) error = become(wards_.at(agent).order, title_, "vpd-helper");

@@ -52,6 +52,7 @@ class File {
   virtual void lock(int /*how*/, FileCallback<void> done) { done(tl::unexpected(ENOLCK)); }  // flock
   // EAGAIN if a read or write would give that now. Otherwise, whether the other end is closed.
   virtual OrErrno<bool> probe(Direction /*direction*/) { return false; }
+  virtual void check(Direction direction, FileCallback<bool> done) { done(probe(direction)); }
   // After EAGAIN: calls `ready` once, later, when it is worth trying again. Replaces the last for
   // `direction`.
   virtual void watch(Direction direction, std::function<void()> ready) = 0;
@@ -59,8 +60,9 @@ class File {
   virtual void locate(FileCallback<FilePlace> done) = 0;
 
   virtual std::uint32_t type() const = 0;  // The S_IFMT bits.
-  // A FIFO opened for reading that no writer has opened yet.
-  virtual bool awaits_writer() { return false; }
+  // EAGAIN for a FIFO opened for reading that no writer has opened yet.
+  virtual void check_writer(FileCallback<void> done) { done({}); }
+  // Its number in the process that starts its job's real programs, or -1.
   virtual int kernel_descriptor() const { return -1; }
 };
 
@@ -84,6 +86,13 @@ class FileSystem {
   virtual void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) = 0;
   // A user's home directory, or ENOENT.
   virtual void home_of(const Job& job, std::string user, FileCallback<std::string> done) = 0;
+
+  // `make_call` makes one of the calls above. Destroying the result abandons that call: its callback need not
+  // be called, and it is not made if it has not begun.
+  virtual std::shared_ptr<void> abandonable(const std::function<void()>& make_call) {
+    make_call();
+    return nullptr;
+  }
 };
 
 // For a node that has no files: every path gives ENOENT.

@@ -93,7 +93,9 @@ bool Io::is_on(const Stream& stream) const { return call_ != nullptr && call_->s
 
 bool Io::in_flight() const { return call_ != nullptr && call_->task.stage == Task::Stage::in_flight; }
 
-bool Io::holds_up() const { return in_flight() && !call_->stalled; }
+bool Io::holds_up() const {
+  return in_flight() && !call_->stalled && call_->patience != Call::Patience::over;
+}
 
 bool Io::awaits_core() const {
   return call_ != nullptr &&

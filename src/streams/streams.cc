@@ -50,6 +50,10 @@ std::optional<IoResult> Streams::poll(Io& io, Vproc& self) {
   return std::move(std::exchange(io.call_, nullptr)->result);
 }
 
+void Streams::lose_patience(const Io& io) {
+  if (io.holds_up()) parts_->calls.lose_patience(io.call_);
+}
+
 Streams::Pipe Streams::make_pipe() {
   auto [read_end, write_end] = parts_->descriptions.make_pipe();
   return {std::move(read_end), std::move(write_end)};

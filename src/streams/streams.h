@@ -26,6 +26,9 @@ class Streams {
 
   // Takes `io` as far as it can go. With a result, `io` is empty again; without, `self` will be woken.
   std::optional<IoResult> poll(Io& io, Vproc& self);
+  // For Pproc::finish. A call that a file system keeps in flight for half a second more stops holding its
+  // process up, which is then woken. A write that it had begun may still land.
+  void lose_patience(const Io& io);
 
   struct Pipe {
     Stream read_end, write_end;

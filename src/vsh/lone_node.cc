@@ -16,8 +16,7 @@ constexpr std::uint64_t signal_caller = std::uint64_t{1} << 63;
 LoneNode::LoneNode(Front front, const ShellOptions& options)
     : front_(front),
       node_(only_node, {}, {}),
-      files_(loop_, RealFiles::Mode::direct,
-             [this](std::function<void()> task) { node_.submit(std::move(task)); }),
+      files_(loop_, [this](std::function<void()> task) { node_.submit(std::move(task)); }),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
       programs_(loop_, node_, streams_, files_, {.start_shell = std::bind_front(&ShellHost::start, &shell_)}),
       shell_(node_.timers(), streams_, &programs_, options),
@@ -72,8 +71,7 @@ Descriptors LoneNode::adopt(const Inheritance& inheritance) {
   const Descriptors terminal = streams_.client_descriptors({{true, true, true}});
   Descriptors all;
   for (const auto& [fd, flags, copy] : inheritance.descriptors) {
-    all.set(fd, copy < 0 ? terminal.get(fd)
-                         : streams_.adopt(inheritance.job, files_.adopt(inheritance.job, copy), flags));
+    all.set(fd, copy < 0 ? terminal.get(fd) : streams_.adopt(inheritance.job, files_.adopt(copy), flags));
   }
   return all;
 }

@@ -1,1 +1,1 @@
-vproc_test(streams USES vproc_sim_shells vproc_files)
+vproc_test(streams USES vproc_sim_shells)

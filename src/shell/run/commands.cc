@@ -61,7 +61,7 @@ Flow run_external(Process& process, const Instruction& instruction, const Prefix
     }
     return run_program(process, prefix.length, path);
   } catch (const ShellError& error) {
-    if (error.status == ShellError{}.status) throw;
+    if (error.is_fatal || error.status == ShellError{}.status) throw;
     process.complain(error.message);
     process.state.status = error.status;
     return Flow::next;
@@ -129,7 +129,7 @@ bool try_redirect(Process& process, const Instruction& instruction) {
   } catch (const ShellError& error) {
     const std::vector<Text>& words = process.scratch().words;
     const Builtin* builtin = words.size() > 1 ? find_builtin(words.front()) : nullptr;
-    if (builtin != nullptr && builtin->is_special) throw;
+    if (error.is_fatal || (builtin != nullptr && builtin->is_special)) throw;
     process.complain(error.message);
     process.state.status = error.status;
     clear_command(process);

@@ -96,6 +96,7 @@ void Process::complain(std::string_view message) { write(2, complaint(message));
 
 void Process::remember(std::optional<IoResult> result) {
   if (!result) throw Suspended{};
+  require_answer(result->error);
   if (scratch().answers.size() == max_answers) raise_error("the command looks at too many files");
   burn(1024 + result->data.size() + result->names.size() * bytes_per_fuel);
   scratch().answers.push_back({result->error, std::move(result->data), std::move(result->stream),
@@ -127,11 +128,6 @@ const Answer& Process::open(std::string_view path, int flags) {
   });
   if (opened.error == EINTR) throw Interrupted{};
   return opened;
-}
-
-std::string_view describe_errno(int error) {
-  const char* text = strerrordesc_np(error);
-  return text != nullptr ? text : "Unknown error";
 }
 
 std::string join(std::span<const Text> words, std::size_t limit) {

@@ -98,7 +98,6 @@ inline constexpr std::string_view default_ifs = " \t\n";
 inline constexpr std::string_view default_path =
     "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 
-std::string_view describe_errno(int error);
 std::string join(std::span<const Text> words, std::size_t limit = std::string::npos);
 
 }  // namespace vproc::shell

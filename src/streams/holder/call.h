@@ -76,7 +76,10 @@ struct Call : WaiterHook {
     Ticket ticket;
   };
   std::optional<Stalled> stalled;
-  std::uint32_t retries = 0;  // Of the opening of a FIFO.
+  enum class Patience : std::uint8_t { endless, running_out, over };  // Of a process that has been killed.
+  Patience patience = Patience::endless;
+  std::shared_ptr<void> file_call;  // From FileSystem::abandonable.
+  std::uint32_t retries = 0;        // Of the opening of a FIFO.
 };
 
 }  // namespace vproc::streams

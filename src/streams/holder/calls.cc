@@ -1,5 +1,6 @@
 #include "streams/holder/calls.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "base/callbacks.h"
@@ -9,6 +10,8 @@ namespace {
 
 using Stage = Task::Stage;
 using Kind = PathOperation::Kind;
+
+constexpr Duration patience_period = 250ms;
 
 bool ignores(const Vproc& self, int signal) {
   return is_ignoring(self.disposition(signal)) || (self.blocked() & bit_of(signal)) != 0;
@@ -73,7 +76,27 @@ Calls::Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Hold
       descriptions_(descriptions),
       holdings_(holdings),
       clients_(clients),
-      fifo_timer_(timers, [this] { fifo_openers_.wake_all(); }) {}
+      fifo_timer_(timers, [this] { fifo_openers_.wake_all(); }),
+      patience_timer_(timers, [this] { give_up_calls(); }) {}
+
+void Calls::lose_patience(const std::shared_ptr<Call>& call) {
+  const bool is_on_file = call->stream == nullptr || S_ISREG(Descriptions::type_of(*call->stream));
+  if (!is_on_file || call->patience != Call::Patience::endless) return;
+  call->patience = Call::Patience::running_out;
+  impatient_.back().push_back(call);
+  patience_timer_.set_within(patience_period);
+}
+
+void Calls::give_up_calls() {
+  const auto due = std::exchange(impatient_.front(), std::exchange(impatient_.back(), {}));
+  if (!impatient_.front().empty()) patience_timer_.set(patience_period);
+  for (const auto& weak : due) {
+    const auto call = weak.lock();
+    if (call == nullptr) continue;
+    call->patience = Call::Patience::over;
+    call->wake();
+  }
+}
 
 bool Calls::advance(const std::shared_ptr<Call>& call, Vproc& self) {
   call->wake = [&self] { self.wake(); };
@@ -161,8 +184,10 @@ void Calls::ask_files(const std::shared_ptr<Call>& call, const Vproc& self) {
     return call->end(0);
   }
   if (op.path.empty() || op.path.find('\0') != std::string::npos) return call->end(ENOENT);
+  call->file_call = files_.abandonable([&] { call_files(call, op, self.job()); });
+}
 
-  const Job& job = self.job();
+void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& op, const Job& job) {
   switch (op.kind) {
     case Kind::open:
       return files_.open(job, op.path, op.flags, static_cast<std::uint32_t>(op.size),
@@ -202,7 +227,9 @@ void Calls::on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>>
   if (!file) return call.end(file.error());
   const auto& open = std::get<PathOperation>(call.task.what);
   Stream stream = descriptions_.adopt({*file, job, open.path}, open.flags);
-  if ((*file)->awaits_writer()) return check_opened(call, std::move(stream), AwaitWriter{});
+  if (S_ISFIFO((*file)->type()) && (open.flags & O_ACCMODE) == O_RDONLY) {
+    return check_opened(call, std::move(stream), AwaitWriter{});
+  }
   call.result.stream = std::move(stream);
   call.end(0);
 }

@@ -15,14 +15,17 @@ class Calls {
 
   // True once the call has its result.
   bool advance(const std::shared_ptr<Call>& call, Vproc& self);
+  void lose_patience(const std::shared_ptr<Call>& call);  // As Streams::lose_patience.
 
  private:
   bool step(const std::shared_ptr<Call>& call, Vproc& self);
   void ask_home(const std::shared_ptr<Call>& call, Vproc& self);
   void ask_files(const std::shared_ptr<Call>& call, const Vproc& self);
+  void call_files(const std::shared_ptr<Call>& call, const PathOperation& op, const Job& job);
   bool open_without_files(Call& call, const PathOperation& open, const Vproc& self);
   void on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>> file);
   Waiters& retry_soon(Call& call);
+  void give_up_calls();
   static bool step_in_background(Call& call, Vproc& self);
   static void conclude(Call& call, Vproc& self);
 
@@ -32,6 +35,9 @@ class Calls {
   ClientRoutes& clients_;
   Waiters fifo_openers_;  // The kernel gives no notice that a FIFO's other end has been opened.
   Timer fifo_timer_;
+  std::array<std::vector<std::weak_ptr<Call>>, 2>
+      impatient_;  // Given up when the timer next rings, and the time after.
+  Timer patience_timer_;
   Lifetime lifetime_;  // File calls may outlast us.
 };
 

@@ -187,14 +187,18 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   };
   File& file = *home->open->file;
   std::visit(
-      Overloaded{
-          [&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
-          [&](Write& op) { file.write(std::move(op.data), done); },
-          [&](Await& op) { done(file.probe(op.direction)); },
-          [&](Seek& op) { file.seek(op.offset, op.whence, done); },
-          [&](Lock& op) { file.lock(op.how, done); },
-          [&](AwaitWriter&) { reply(from, request.ticket, {.error = file.awaits_writer() ? EAGAIN : 0}); },
-          [&](auto&) { reply(from, request.ticket, {.error = ENOTTY}); }},
+      Overloaded{[&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
+                 [&](Write& op) { file.write(std::move(op.data), done); },
+                 [&](Await& op) { file.check(op.direction, done); },
+                 [&](Seek& op) { file.seek(op.offset, op.whence, done); },
+                 [&](Lock& op) { file.lock(op.how, done); },
+                 [&](AwaitWriter&) {
+                   file.check_writer([this, from, ticket = request.ticket,
+                                      weak = std::weak_ptr(home)](OrErrno<void> found) {
+                     if (!weak.expired()) reply(from, ticket, answer_for(found));
+                   });
+                 },
+                 [&](auto&) { reply(from, request.ticket, {.error = ENOTTY}); }},
       request.operation);
 }
 

@@ -1,43 +1,26 @@
-// The real file system.
+// The real file system, through real agents.
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <boost/asio/executor_work_guard.hpp>
 #include <filesystem>
 #include <fstream>
 
+#include "agent/fixture.h"
 #include "files/descriptor.h"
 #include "files/real_files.h"
 
-namespace vproc {
+namespace vproc::testing_agents {
 namespace {
 
 using Opened = std::shared_ptr<File>;
 
-class Files : public testing::Test {
+class Files : public AgentTest {
  protected:
-  Files() {
-    EXPECT_NE(mkdtemp(folder.data()), nullptr);
-    chmod(folder.c_str(), 0777);
-  }
-  ~Files() override { std::filesystem::remove_all(folder); }
-
-  void run_until(const std::function<bool()>& done) {
-    const auto guard = boost::asio::make_work_guard(loop);
-    loop.restart();
-    while (!done()) loop.run_one();
-  }
-
-  template <class T, class Start>
-  OrErrno<T> await(Start start) {
-    std::optional<OrErrno<T>> result;
-    start([&](OrErrno<T> value) { result = std::move(value); });
-    run_until([&] { return result.has_value(); });
-    return *result;
-  }
+  Files() : AgentTest({.agents = 4, .files = 100}) {}
 
   OrErrno<Opened> open(const std::string& name, int flags, const Job& as) {
     return await<Opened>([&](auto done) { files.open(as, folder + "/" + name, flags, 0600, done); });
@@ -47,11 +30,7 @@ class Files : public testing::Test {
     return await<std::string>([&](auto done) { file->read(1000, until, done); });
   }
 
-  std::string folder = std::filesystem::temp_directory_path() / "vproc-files-XXXXXX";
-  const Job me{.uid = static_cast<Uid>(geteuid()), .gid = getegid()};
-  const Job stranger{.uid = Uid{61001}, .gid = 61001, .groups = {61002}};
-  boost::asio::io_context loop;
-  RealFiles files{loop, RealFiles::Mode::threaded, [](const std::function<void()>& callback) { callback(); }};
+  RealFiles files{loop, at_once, agents};
 };
 
 TEST_F(Files, CallsOnOneFileTakeEffectInOrder) {
@@ -69,7 +48,7 @@ TEST_F(Files, ReadingALineLeavesTheKernelsOffsetAfterIt) {
   std::ofstream(folder + "/f") << "one\ntwo";
   const Opened file = *open("f", O_RDONLY);
   EXPECT_EQ(read(file, Until::newline), "one\n");
-  EXPECT_EQ(lseek(file->kernel_descriptor(), 0, SEEK_CUR), 4);
+  EXPECT_EQ(await<std::uint64_t>([&](auto done) { file->seek(0, SEEK_CUR, done); }), 4);
   EXPECT_EQ(read(file, Until::newline), "two");
   EXPECT_EQ(read(file, Until::newline), "");
 }
@@ -78,16 +57,16 @@ TEST_F(Files, AFifoNeverBlocksAThread) {
   ASSERT_EQ(mkfifo((folder + "/p").c_str(), 0600), 0);
   EXPECT_EQ(open("p", O_WRONLY).error(), EAGAIN);
   const Opened reader = *open("p", O_RDONLY);
-  EXPECT_TRUE(reader->awaits_writer());
+  EXPECT_EQ(await<void>([&](auto done) { reader->check_writer(done); }).error(), EAGAIN);
   Opened writer = *open("p", O_WRONLY);
-  EXPECT_FALSE(reader->awaits_writer());
+  EXPECT_TRUE(await<void>([&](auto done) { reader->check_writer(done); }));
   EXPECT_EQ(read(reader).error(), EAGAIN);
 
   bool ready = false;
   reader->watch(Direction::in, [&] { ready = true; });
   EXPECT_EQ(await<std::size_t>([&](auto done) { writer->write("a\nb", done); }), 3);
   writer.reset();
-  run_until([&] { return ready; });
+  ASSERT_TRUE(run_until([&] { return ready; }));
   EXPECT_EQ(read(reader, Until::newline), "a\n");
   EXPECT_EQ(read(reader), "b");
   EXPECT_EQ(read(reader), "");
@@ -104,30 +83,89 @@ TEST_F(Files, ASharedPipeIsNeitherBlockedOnNorMadeNonBlocking) {
   EXPECT_EQ((fcntl(in.fd(), F_GETFL) | fcntl(out.fd(), F_GETFL)) & O_NONBLOCK, 0);
 }
 
-TEST_F(Files, NoPathLeadsToTheDaemonsOwnDescriptors) {
+TEST_F(Files, NoPathLeadsToTheAgentsOwnDescriptors) {
   const Opened secret = *open("secret", O_RDWR | O_CREAT);
   std::filesystem::create_symlink("/proc/self/fd/" + std::to_string(secret->kernel_descriptor()),
                                   folder + "/link");
   EXPECT_EQ(open("link", O_RDONLY).error(), ELOOP);
 }
 
-TEST_F(Files, AJobCannotUseUpTheDaemonsDescriptors) {
+TEST_F(Files, AUsersFilesAreLimitedAndTakeNoDescriptorOfTheDaemons) {
+  std::vector<OrErrno<Opened>> held{open("f", O_RDWR | O_CREAT)};
+  const auto descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  const auto before = descriptors();
+  while (held.back()) held.push_back(open("f", O_RDONLY));
+  EXPECT_EQ(held.size(), 101);
+  EXPECT_EQ(held.back().error(), EMFILE);
+  EXPECT_LE(descriptors(), before);
+  EXPECT_EQ(open("f", O_RDONLY, my_job(3)).error(), EMFILE);
+  held.clear();
+  EXPECT_TRUE(run_until([&] { return open("f", O_RDONLY).has_value(); }));
+}
+
+TEST_F(Files, AUsersAgentsAreLimitedButAnIdleOneMakesWay) {
+  std::vector<Opened> held;
+  for (std::uint32_t job = 10; job < 14; ++job) held.push_back(*open("f", O_RDWR | O_CREAT, my_job(job)));
+  EXPECT_EQ(open("f", O_RDONLY).error(), too_many_agents);
+  EXPECT_NE(open("missing", O_RDONLY, stranger).error(), too_many_agents);
+  held.pop_back();
+  EXPECT_TRUE(run_until([&] { return open("f", O_RDONLY).has_value(); }));
+}
+
+TEST_F(Files, AgentsCannotUseUpTheDaemonsDescriptors) {
+  ASSERT_TRUE(open("f", O_RDWR | O_CREAT));
   rlimit before{};
   getrlimit(RLIMIT_NOFILE, &before);
   const rlimit few{64, before.rlim_max};
   setrlimit(RLIMIT_NOFILE, &few);
-  std::vector<OrErrno<Opened>> held{open("f", O_RDWR | O_CREAT)};
-  while (held.back()) held.push_back(open("f", O_RDONLY));
+  std::vector<OrErrno<std::shared_ptr<agent::AgentLink>>> held{agents.of(me)};
+  for (std::uint32_t user = 61001; held.back(); ++user)
+    held.push_back(agents.of({.id = {user, 1}, .uid = Uid{user}}));
   EXPECT_EQ(held.back().error(), ENFILE);
   EXPECT_GE(files::Descriptor(dup(STDERR_FILENO)).fd(), 0);
   setrlimit(RLIMIT_NOFILE, &before);
 }
 
+TEST_F(Files, AClosedFilesLockIsFreeForTheNextCall) {
+  const Opened other = *open("f", O_RDWR | O_CREAT);
+  const auto lock = [&](const Opened& file, int how) {
+    return await<void>([&](auto done) { file->lock(how, done); });
+  };
+  for (int round = 0; round < 200; ++round) {
+    ASSERT_TRUE(lock(*open("f", O_RDWR), LOCK_EX));
+    ASSERT_TRUE(lock(other, LOCK_EX));
+    ASSERT_TRUE(lock(other, LOCK_UN));
+  }
+}
+
+TEST_F(Files, AnAbandonedOpenLeavesNothingOpen) {
+  ASSERT_EQ(mkfifo((folder + "/p").c_str(), 0600), 0);
+  auto call =
+      files.abandonable([&] { files.open(me, folder + "/p", O_RDONLY, 0, [](auto) { ADD_FAILURE(); }); });
+  const auto has_reader = [&] {
+    return os::Fd(::open((folder + "/p").c_str(), O_WRONLY | O_NONBLOCK)).get() >= 0;
+  };
+  loop.poll();
+  while (!has_reader()) usleep(1000);
+  call.reset();
+  const Opened keeps_agent = *open("f", O_RDWR | O_CREAT);
+  EXPECT_TRUE(run_until([&] { return !has_reader(); }));
+}
+
+TEST_F(Files, AFileLargerThanAMessageIsLoadedWhole) {
+  const std::string text(agent::largest_message + 12345, 'x');
+  std::ofstream(folder + "/f") << text;
+  EXPECT_TRUE(await<std::string>([&](auto done) { files.load(me, folder + "/f", 1 << 30, done); }) == text);
+}
+
 TEST_F(Files, OneUserCannotOpenAnothersFile) {
   ASSERT_TRUE(open("mine", O_WRONLY | O_CREAT));
-  EXPECT_EQ(open("mine", O_RDONLY, stranger).error(), EACCES);
+  const int refusal = geteuid() == 0 ? EACCES : wrong_user;
+  EXPECT_EQ(open("mine", O_RDONLY, stranger).error(), refusal);
   EXPECT_EQ(await<void>([&](auto done) { files.access(stranger, folder + "/mine", R_OK, done); }).error(),
-            EACCES);
+            refusal);
   EXPECT_TRUE(open("mine", O_RDONLY));
 }
 
@@ -140,9 +178,9 @@ TEST_F(Files, RootActsWithEachJobsUserAndGroups) {
   ASSERT_EQ(chown((folder + "/theirs").c_str(), 0, 61002), 0);
   chmod((folder + "/theirs").c_str(), 0640);
   EXPECT_TRUE(open("theirs", O_RDONLY, stranger));
-  EXPECT_FALSE(open("theirs", O_RDONLY, {.uid = stranger.uid, .gid = stranger.gid}));
+  EXPECT_FALSE(open("theirs", O_RDONLY, {.id = {3, 1}, .uid = stranger.uid, .gid = stranger.gid}));
   EXPECT_EQ(geteuid(), 0);
 }
 
 }  // namespace
-}  // namespace vproc
+}  // namespace vproc::testing_agents

@@ -1,0 +1,30 @@
+#include "daemon/agent_reports.h"
+
+#include <spdlog/spdlog.h>
+
+namespace vproc {
+
+AgentReports::AgentReports(Node& node, agent::Agents& agents, const RealFiles& files, Stalls& stalls)
+    : node_(node), files_(files), stalls_(stalls) {
+  agents.on_lost([&node](const agent::AgentLink& link) {
+    const JobId job = link.job().id;
+    spdlog::warn("lost the agent of job {}: {}", job.number, link.loss()->why);
+    if (!link.loss()->was_in_use) return;
+    node.kernel().add_notice(
+        job,
+        {.text = "the job lost its files and programs on a node with its agent there: " + link.loss()->why,
+         .nodes = {node.roster().here()}});
+  });
+}
+
+void AgentReports::look_for_stalls(Instant now) {
+  if (now < next_look_) return;
+  next_look_ = now + Stalls::period * 3 / 4;
+  std::vector<files::FileWait> waits = files_.waits_longer_than(Stalls::period / 2);
+  if (waits.empty()) return;
+  node_.submit([this, waits = std::move(waits)] {
+    for (const files::FileWait& wait : waits) stalls_.report(wait.job, wait.path);
+  });
+}
+
+}  // namespace vproc

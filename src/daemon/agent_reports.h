@@ -1,0 +1,24 @@
+// Tells users what has befallen their jobs' agents on this node.
+#pragma once
+
+#include "files/real_files.h"
+#include "jobs/stalls.h"
+#include "node/node.h"
+
+namespace vproc {
+
+class AgentReports {
+ public:
+  AgentReports(Node& node, agent::Agents& agents, const RealFiles& files, Stalls& stalls);
+
+  // Call it often. It costs nothing while no call has stalled.
+  void look_for_stalls(Instant now);
+
+ private:
+  Node& node_;
+  const RealFiles& files_;
+  Stalls& stalls_;
+  Instant next_look_{};
+};
+
+}  // namespace vproc

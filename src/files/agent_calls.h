@@ -1,0 +1,64 @@
+// The file calls that a daemon has sent to agents, and that await their answers.
+#pragma once
+
+#include <chrono>
+#include <map>
+
+#include "agent/agents.h"
+#include "files/protocol.h"
+
+namespace vproc::files {
+
+struct FileWait {
+  JobId job;
+  std::string path;
+};
+
+class AgentCalls {
+ public:
+  using Link = std::shared_ptr<agent::AgentLink>;
+
+  explicit AgentCalls(agent::Agents& agents);
+
+  // Fills in the request's ID, and returns it. `path` is what the call may be kept waiting for, if anything.
+  template <class Request>
+  CallId ask(const Link& link, Request request, std::string_view path, FileCallback<std::string> done) {
+    request.id = next_id_++;
+    if (link->loss()) {
+      done(tl::unexpected(link->loss()->error));
+      return request.id;
+    }
+    link->send(request);
+    pending_[request.id] = {link, std::string(path), std::chrono::steady_clock::now(), std::move(done)};
+    return request.id;
+  }
+  CallId next_id() const { return next_id_; }
+
+  // Its callback is not called. `abandon` also tells the agent.
+  void forget(CallId id) { pending_.erase(id); }
+  void abandon(CallId id);
+
+  // Counts a file against its user's limit, for as long as the result lives. Null if the user has no room.
+  std::shared_ptr<void> count_file(Uid user, bool may_refuse);
+
+  std::vector<FileWait> waits_longer_than(Duration time) const;
+
+ private:
+  struct Pending {
+    Link link;
+    std::string path;
+    std::chrono::steady_clock::time_point since;
+    FileCallback<std::string> done;
+    std::string pieces;
+  };
+  void take_answer(agent::AgentLink& link, Answer answer);
+  void fail_calls_to(const agent::AgentLink& link);
+
+  std::size_t most_files_;
+  std::map<CallId, Pending> pending_;  // The oldest first.
+  CallId next_id_ = 1;
+  std::map<Uid, std::weak_ptr<const bool>> open_files_;  // Each file holds its user's pointer.
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::files

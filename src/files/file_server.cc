@@ -1,0 +1,193 @@
+#include "files/file_server.h"
+
+#include <sys/stat.h>
+
+#include "base/callbacks.h"
+
+namespace vproc::files {
+namespace {
+
+constexpr Duration close_patience = 250ms;
+
+agent::Workers::Lane lane_of(std::string_view path) {
+  return std::hash<std::string_view>()(path.substr(0, path.rfind('/')));
+}
+
+}  // namespace
+
+FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
+  agent::Channel& channel = agent.channel();
+  channel.on<PathRequest>([this](PathRequest request) {
+    const std::string path(path_of(request.operation));
+    run_on_path(
+        request.id, path, [operation = std::move(request.operation)] { return perform(operation); },
+        [this, id = request.id](const OrErrno<std::string>& result, bool is_wanted) {
+          if (is_wanted) answer(id, result);
+        });
+  });
+  channel.on<OpenRequest>(std::bind_front(&FileServer::open, this));
+  channel.on<Abandon>([this](Abandon message) { abandon(message.id); });
+  channel.on<WatchRequest>(std::bind_front(&FileServer::watch, this));
+  channel.on<FileRequest>([this](FileRequest request) { enqueue(std::move(request)); });
+  channel.on<CloseRequest>([this](CloseRequest request) { enqueue(request); });
+}
+
+// In the node's own process, RealFiles takes the descriptor over itself.
+AdoptedFile FileServer::adopt(int fd, std::uint32_t type) {
+  if (agent_.is_fenced()) {
+    files_[fd] = {.descriptor = std::make_shared<Descriptor>(fd, type),
+                  .lane = static_cast<agent::Workers::Lane>(fd)};
+  }
+  return {fd, type};
+}
+
+void FileServer::close_later(int fd) {
+  close_on_thread(std::make_shared<Descriptor>(fd, 0U), fd, [] {});
+}
+
+int FileServer::lend(int fd) {
+  const auto file = files_.find(fd);
+  return file == files_.end() ? fd : file->second.descriptor->lend();
+}
+
+// `done` is given the result, and whether it is still wanted.
+template <class Work, class Done>
+void FileServer::run_on_path(CallId id, std::string_view path, Work work, Done done) {
+  const auto is_wanted = std::make_shared<std::atomic<bool>>(true);
+  is_wanted_[id] = is_wanted;
+  after_closes([=, this, lane = lane_of(path)] {
+    agent_.workers().run(
+        lane, [=] { return *is_wanted ? work() : tl::unexpected(ECANCELED); },
+        [=, this](auto result) {
+          is_wanted_.erase(id);
+          done(std::move(result), *is_wanted);
+        });
+  });
+}
+
+void FileServer::open(OpenRequest request) {
+  run_on_path(
+      request.id, request.open.path, [open = request.open] { return open.perform(); },
+      [this, id = request.id, lane = lane_of(request.open.path)](OrErrno<std::shared_ptr<Descriptor>> opened,
+                                                                 bool is_wanted) {
+        if (!opened) return answer(id, tl::unexpected(opened.error()));
+        const AdoptedFile file{(*opened)->fd(), (*opened)->type()};
+        files_[file.fd] = {.descriptor = std::move(*opened), .opened_by = id, .lane = lane};
+        if (!is_wanted) return close(id, file.fd);
+        answer(id, encode(file));
+      });
+}
+
+void FileServer::abandon(CallId id) {
+  if (const auto call = is_wanted_.find(id); call != is_wanted_.end()) {
+    *call->second = false;
+    return;
+  }
+  const auto opened = std::ranges::find(files_, id, [](const auto& entry) { return entry.second.opened_by; });
+  if (opened != files_.end()) close(id, opened->first);
+}
+
+void FileServer::watch(WatchRequest request) {
+  const auto file = files_.find(request.fd);
+  if (file == files_.end()) return answer(request.id, tl::unexpected(EBADF));
+  file->second.watches.at(static_cast<int>(request.direction)) =
+      files::watch(agent_.loop(), request.fd, request.direction, [this, id = request.id] { answer(id, ""); });
+}
+
+template <class Request>
+void FileServer::enqueue(Request request) {
+  const auto file = files_.find(request.fd);
+  if (file == files_.end()) return answer(request.id, tl::unexpected(EBADF));
+  file->second.waiting.emplace_back(std::move(request));
+  if (!file->second.is_busy) serve_waiting(file->first);
+}
+
+void FileServer::serve_waiting(int fd) {
+  Served& file = files_.at(fd);
+  while (!file.waiting.empty() && !file.is_busy) {
+    auto next = std::move(file.waiting.front());
+    file.waiting.pop_front();
+    if (const auto* last = std::get_if<CloseRequest>(&next)) return close(last->id, fd);
+    auto& request = std::get<FileRequest>(next);
+    if (S_ISFIFO(file.descriptor->type())) {  // A pipe never keeps us waiting, so it is not worth a thread.
+      answer(request.id, perform(request.operation, *file.descriptor));
+      continue;
+    }
+    file.is_busy = true;
+    const bool is_lock = std::holds_alternative<Lock>(request.operation);
+    auto start = [this, fd, &file, request = std::move(request)]() mutable {
+      agent_.workers().run(
+          file.lane,
+          [operation = std::move(request.operation), held = file.descriptor] {
+            return perform(operation, *held);
+          },
+          [this, fd, &file, id = request.id](const OrErrno<std::string>& result) {
+            answer(id, result);
+            file.is_busy = false;
+            serve_waiting(fd);
+          });
+    };
+    if (is_lock) {
+      after_closes(std::move(start));
+    } else {
+      start();
+    }
+  }
+}
+
+void FileServer::close(CallId id, int fd) {
+  Served file = std::move(files_.extract(fd).mapped());
+  file.watches = {};
+  if (S_ISFIFO(file.descriptor->type())) return answer(id, "");
+  close_on_thread(std::move(file.descriptor), file.lane, [this, id] { answer(id, ""); });
+}
+
+void FileServer::close_on_thread(std::shared_ptr<Descriptor> descriptor, agent::Workers::Lane lane,
+                                 std::function<void()> done) {
+  const auto forget = [this, number = closes_](const auto&...) {
+    recent_closes_.erase(number);
+    release_held();
+  };
+  auto patience = std::make_unique<boost::asio::steady_timer>(agent_.loop(), close_patience);
+  patience->async_wait([forget](const boost::system::error_code& cancelled) {
+    if (!cancelled) forget();
+  });
+  recent_closes_[closes_] = std::move(patience);
+  ++closes_;
+  agent_.workers().run(
+      lane,
+      [descriptor = std::move(descriptor)]() -> OrErrno<void> {
+        descriptor->close();
+        return {};
+      },
+      [done = std::move(done), forget](OrErrno<void>) {
+        done();
+        forget();
+      });
+}
+
+void FileServer::after_closes(std::function<void()> start) {
+  held_.emplace_back(closes_, std::move(start));
+  release_held();
+}
+
+void FileServer::release_held() {
+  while (!held_.empty() && (recent_closes_.empty() || recent_closes_.begin()->first >= held_.front().first)) {
+    const auto start = std::move(held_.front().second);
+    held_.pop_front();
+    start();
+  }
+}
+
+void FileServer::answer(CallId id, const OrErrno<std::string>& result) {
+  if (!result) return agent_.channel().send(Answer{id, result.error()});
+  if (result->size() > largest_result) return agent_.channel().send(Answer{id, ENOMEM});
+  std::size_t sent = 0;
+  do {
+    const bool is_last = result->size() - sent <= largest_piece;
+    agent_.channel().send(Answer{id, 0, result->substr(sent, largest_piece), is_last});
+    sent += largest_piece;
+  } while (sent < result->size());
+}
+
+}  // namespace vproc::files

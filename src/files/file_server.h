@@ -1,0 +1,64 @@
+// The part of an agent that serves its job's files. Its loop makes no call that could wait for a file server.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <map>
+
+#include "agent/agent.h"
+#include "files/protocol.h"
+
+namespace vproc::files {
+
+class FileServer {
+ public:
+  explicit FileServer(agent::Agent& agent);
+
+  // Takes over a descriptor that is already open, whose S_IFMT bits are `type`. Send the result to the
+  // daemon, for RealFiles::adopt.
+  AdoptedFile adopt(int fd, std::uint32_t type);
+  // Closes any other descriptor, on a thread. Calls on paths that come later wait a little for it.
+  void close_later(int fd);
+  // Makes the file whose File::kernel_descriptor is `fd` fit to be given to a program, and returns `fd`.
+  int lend(int fd);
+
+ private:
+  struct Served {
+    std::shared_ptr<Descriptor> descriptor;
+    CallId opened_by = 0;
+    agent::Workers::Lane lane = 0;
+    std::deque<std::variant<FileRequest, CloseRequest>> waiting;
+    bool is_busy = false;
+    std::array<std::shared_ptr<void>, 2> watches;  // By Direction.
+  };
+
+  template <class Work, class Done>
+  void run_on_path(CallId id, std::string_view path, Work work, Done done);
+  void open(OpenRequest request);
+  void abandon(CallId id);
+  void watch(WatchRequest request);
+  template <class Request>
+  void enqueue(Request request);
+  void serve_waiting(int fd);
+  void close(CallId id, int fd);
+  void close_on_thread(std::shared_ptr<Descriptor> descriptor, agent::Workers::Lane lane,
+                       std::function<void()> done);
+  void after_closes(std::function<void()> start);
+  void release_held();
+  void answer(CallId id, const OrErrno<std::string>& result);
+
+  agent::Agent& agent_;
+  std::map<int, Served> files_;
+  absl::flat_hash_map<CallId, std::shared_ptr<std::atomic<bool>>> is_wanted_;  // Of the calls on paths.
+
+  // A close takes effect before the calls that follow it, unless it stalls.
+  std::map<std::uint64_t, std::unique_ptr<boost::asio::steady_timer>> recent_closes_;
+  std::uint64_t closes_ = 0;
+  std::deque<std::pair<std::uint64_t, std::function<void()>>>
+      held_;  // With the number of closes before each.
+};
+
+}  // namespace vproc::files

@@ -1,0 +1,194 @@
+#include "files/operations.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/openat2.h>
+#include <poll.h>
+#include <pwd.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <fstream>
+
+namespace vproc::files {
+namespace {
+
+bool holds_lock(int fd) {
+  std::ifstream info(fmt::format("/proc/self/fdinfo/{}", fd));
+  for (std::string line; std::getline(info, line);) {
+    if (line.starts_with("lock:")) return true;
+  }
+  return false;
+}
+
+// The fence's SIGSTOP interrupts calls on some file systems.
+template <class Call>
+auto uninterrupted(Call call) {
+  for (;;) {
+    auto result = call();
+    if (result || result.error() != EINTR) return result;
+  }
+}
+
+template <class Operations, class... Arguments>
+OrErrno<std::string> perform_and_encode(const Operations& operation, Arguments&... arguments) {
+  return std::visit(
+      [&](const auto& held) -> OrErrno<std::string> {
+        const auto result = uninterrupted([&] { return held.perform(arguments...); });
+        if (!result) return tl::unexpected(result.error());
+        if constexpr (std::is_void_v<typename decltype(result)::value_type>) {
+          return "";
+        } else {
+          return encode(*result);
+        }
+      },
+      operation);
+}
+
+}  // namespace
+
+// No magic links: through /proc/self/fd, a path could reach this process's own descriptors.
+OrErrno<std::shared_ptr<Descriptor>> Open::perform() const {
+  open_how how{.flags = static_cast<std::uint32_t>(flags | O_CLOEXEC | O_NOCTTY | O_NONBLOCK),
+               .mode = (flags & O_CREAT) != 0 ? mode & 07777 : 0,
+               .resolve = RESOLVE_NO_MAGICLINKS};
+  return uninterrupted([&]() -> OrErrno<std::shared_ptr<Descriptor>> {
+    const auto fd = static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how));
+    if (fd >= 0) return std::make_shared<Descriptor>(fd, Descriptor::Origin::opened_here);
+    const int error = errno;
+    std::error_code ignored;
+    return tl::unexpected(error == ENXIO && std::filesystem::is_fifo(path, ignored) ? EAGAIN : error);
+  });
+}
+
+OrErrno<FileStatus> Stat::perform() const {
+  struct stat found {};
+  if (fstatat(AT_FDCWD, path.c_str(), &found, follow_link ? 0 : AT_SYMLINK_NOFOLLOW) != 0)
+    return last_error();
+  return FileStatus{found.st_mode,
+                    found.st_uid,
+                    found.st_gid,
+                    static_cast<std::uint64_t>(found.st_size),
+                    found.st_dev,
+                    found.st_ino,
+                    found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec};
+}
+
+OrErrno<void> Access::perform() const {
+  if (faccessat(AT_FDCWD, path.c_str(), mode, AT_EACCESS) != 0) return last_error();
+  return {};
+}
+
+OrErrno<std::vector<std::string>> List::perform() const {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+       entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error) return tl::unexpected(error.value());
+  std::ranges::sort(names);
+  return names;
+}
+
+OrErrno<std::string> Resolve::perform() const {
+  std::error_code error;
+  const auto resolved = std::filesystem::canonical(path, error);
+  if (error) return tl::unexpected(error.value());
+  return resolved.string();
+}
+
+OrErrno<std::string> Load::perform() const {
+  const auto status = Stat{path}.perform();
+  if (!status) return tl::unexpected(status.error());
+  if (path == "/dev/null") return "";
+  if (!S_ISREG(status->mode)) return tl::unexpected(S_ISDIR(status->mode) ? EISDIR : EACCES);
+  const auto file = Open{path, O_RDONLY}.perform();
+  if (!file) return tl::unexpected(file.error());
+  std::string text;
+  while (text.size() < limit) {
+    const auto piece = (*file)->read(std::min<std::size_t>(limit - text.size(), 64 << 10));
+    if (!piece) return piece;
+    if (piece->empty()) break;
+    text += *piece;
+  }
+  return text;
+}
+
+OrErrno<std::string> HomeOf::perform() const {
+  std::array<char, 16 << 10> space{};
+  passwd entry{};
+  passwd* found = nullptr;
+  const int error = getpwnam_r(user.c_str(), &entry, space.data(), space.size(), &found);
+  if (found == nullptr) return tl::unexpected(is_no_answer(error) ? error : ENOENT);
+  return found->pw_dir;
+}
+
+OrErrno<std::string> Read::perform(Descriptor& file) const { return file.read(limit, until); }
+
+OrErrno<std::size_t> Write::perform(Descriptor& file) const {
+  const auto count = file.write(data);
+  if (!count || !file.may_be_remote()) return count;
+  return uninterrupted([&] { return file.flush(); }).map([&] { return *count; });
+}
+
+OrErrno<std::uint64_t> Seek::perform(Descriptor& file) const {
+  const off_t position = lseek(file.fd(), offset, whence);
+  if (position < 0) return last_error();
+  return position;
+}
+
+OrErrno<void> Lock::perform(Descriptor& file) const {
+  if (flock(file.fd(), how | LOCK_NB) != 0) return last_error();
+  return {};
+}
+
+OrErrno<bool> Probe::perform(Descriptor& file) const { return file.probe(direction); }
+
+// A writer that has come and gone shows as POLLHUP. One that is silent shows only to a read, which fails
+// with EAGAIN rather than finding the end; tee asks that question without taking any data.
+OrErrno<void> AwaitWriter::perform(Descriptor& file) const {
+  if (!S_ISFIFO(file.type()) || (fcntl(file.fd(), F_GETFL) & O_ACCMODE) != O_RDONLY) return {};
+  pollfd news{file.fd(), POLLIN, 0};
+  if (poll(&news, 1, 0) != 0) return {};
+  std::array<int, 2> scratch{};
+  if (pipe2(scratch.data(), O_CLOEXEC) != 0) return last_error();
+  const Descriptor read_end(scratch[0]), write_end(scratch[1]);
+  if (tee(file.fd(), write_end.fd(), 1, SPLICE_F_NONBLOCK) == 0) return tl::unexpected(EAGAIN);
+  return {};
+}
+
+OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
+  const int fd = file.fd();
+  struct stat status {};
+  if (fstat(fd, &status) != 0) return last_error();
+  if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return tl::unexpected(ESPIPE);
+  if (status.st_nlink == 0) return tl::unexpected(ENOENT);
+  if (holds_lock(fd)) return tl::unexpected(EBUSY);
+  std::error_code error;
+  const auto path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), error);
+  if (error) return tl::unexpected(error.value());
+  return FilePlace{path, fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC), status.st_ino,
+                   static_cast<std::uint64_t>(lseek(fd, 0, SEEK_CUR))};
+}
+
+std::string_view path_of(const PathOperation& operation) {
+  return std::visit(
+      [](const auto& held) -> std::string_view {
+        if constexpr (requires { held.path; }) return held.path;
+        return {};
+      },
+      operation);
+}
+
+OrErrno<std::string> perform(const PathOperation& operation) { return perform_and_encode(operation); }
+
+OrErrno<std::string> perform(const FileOperation& operation, Descriptor& file) {
+  return perform_and_encode(operation, file);
+}
+
+}  // namespace vproc::files

@@ -1,0 +1,104 @@
+// What can be done to a path or to an open file. An operation is plain data, so that it can be sent to an
+// agent, and its `perform` makes the system calls, which may block.
+//
+// To add one: declare it here, list it in a variant below, define `perform` in operations.cc, and add the one
+// line that passes it on to RealFiles or RealFile.
+#pragma once
+
+#include <variant>
+
+#include "base/wire.h"
+#include "files/descriptor.h"
+
+namespace vproc::files {
+
+struct Stat {
+  std::string path;
+  bool follow_link = true;
+  OrErrno<FileStatus> perform() const;
+};
+struct Access {
+  std::string path;
+  int mode = 0;
+  OrErrno<void> perform() const;
+};
+struct List {
+  std::string path;
+  OrErrno<std::vector<std::string>> perform() const;
+};
+struct Resolve {
+  std::string path;
+  OrErrno<std::string> perform() const;
+};
+struct Load {
+  std::string path;
+  std::uint64_t limit = 0;
+  OrErrno<std::string> perform() const;
+};
+struct HomeOf {
+  std::string user;
+  OrErrno<std::string> perform() const;
+};
+using PathOperation = std::variant<Stat, Access, List, Resolve, Load, HomeOf>;
+
+struct Read {
+  std::uint64_t limit = 0;
+  Until until = Until::any;
+  OrErrno<std::string> perform(Descriptor& file) const;
+};
+struct Write {
+  std::string data;
+  OrErrno<std::size_t> perform(Descriptor& file) const;
+};
+struct Seek {
+  std::int64_t offset = 0;
+  int whence = 0;
+  OrErrno<std::uint64_t> perform(Descriptor& file) const;
+};
+struct Lock {
+  int how = 0;
+  OrErrno<void> perform(Descriptor& file) const;
+};
+struct Probe {
+  Direction direction = Direction::in;
+  OrErrno<bool> perform(Descriptor& file) const;
+};
+struct AwaitWriter {
+  OrErrno<void> perform(Descriptor& file) const;  // EAGAIN for a FIFO that no writer has opened yet.
+};
+struct Locate {
+  OrErrno<FilePlace> perform(Descriptor& file) const;
+};
+using FileOperation = std::variant<Read, Write, Seek, Lock, Probe, AwaitWriter, Locate>;
+
+// Its result is no plain data, so it is in neither variant.
+struct Open {
+  std::string path;
+  int flags = 0;
+  std::uint32_t mode = 0;
+  OrErrno<std::shared_ptr<Descriptor>> perform() const;
+};
+
+// The path that an operation may keep its caller waiting for, or else empty.
+std::string_view path_of(const PathOperation& operation);
+
+// The result is encoded. One that a signal interrupts is made again.
+OrErrno<std::string> perform(const PathOperation& operation);
+OrErrno<std::string> perform(const FileOperation& operation, Descriptor& file);
+
+// Takes an encoded result, and gives `done` the decoded one.
+template <class T>
+FileCallback<std::string> decoding(FileCallback<T> done) {
+  return [done = std::move(done)](const OrErrno<std::string>& bytes) {
+    if (!bytes) return done(tl::unexpected(bytes.error()));
+    if constexpr (std::is_void_v<T>) {
+      done({});
+    } else if (auto value = decode<T>(*bytes)) {
+      done(std::move(*value));
+    } else {
+      done(tl::unexpected(agent_lost));
+    }
+  };
+}
+
+}  // namespace vproc::files

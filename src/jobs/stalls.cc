@@ -1,0 +1,71 @@
+#include "jobs/stalls.h"
+
+#include <algorithm>
+
+namespace vproc {
+namespace {
+
+constexpr std::size_t longest_path = 300;
+constexpr Duration half_life = Stalls::period * 3 / 2;
+
+}  // namespace
+
+struct Stalls::Report {
+  static constexpr std::string_view name = "ReportStall";
+  JobId job;
+  std::string_view path;
+};
+struct Stalls::Ask {
+  static constexpr std::string_view name = "AskStalls";
+};
+struct Stalls::Reply {
+  static constexpr std::string_view name = "Stalls";
+  Table table;
+};
+
+Stalls::Stalls(Roster& roster, Timers& timers, Post& post)
+    : roster_(roster),
+      post_(post),
+      aging_(timers, [this] { age(); }),
+      patience_(timers, [this] { answer({}); }) {
+  post.on<Report>([this](Incarnation from, Report report) {
+    recent_[report.job] = {from.node, std::string(report.path)};
+    aging_.set_within(half_life);
+  });
+  post.on<Ask>([this](Incarnation from, Ask) {
+    Reply reply{recent_};
+    reply.table.insert(older_.begin(), older_.end());
+    post_.send(from, reply);
+  });
+  post.on<Reply>([this](Incarnation, const Reply& reply) { answer(reply.table); });
+}
+
+NodeId Stalls::collector() const {
+  const auto& coordinators = roster_.view().coordinators;
+  const auto heard = std::ranges::find_if(
+      coordinators, [this](NodeId node) { return roster_.is_up(node) && !roster_.is_suspect(node); });
+  return heard == coordinators.end() ? roster_.here() : *heard;
+}
+
+void Stalls::report(JobId job, std::string_view path) {
+  post_.send(collector(), Report{job, path.substr(0, longest_path)});
+}
+
+void Stalls::age() {
+  older_ = std::exchange(recent_, {});
+  if (!older_.empty()) aging_.set(half_life);
+}
+
+void Stalls::list(std::function<void(const Table&)> done) {
+  waiting_.push_back(std::move(done));
+  if (patience_.is_set()) return;
+  patience_.set(500ms);
+  post_.send(collector(), Ask{});
+}
+
+void Stalls::answer(const Table& table) {
+  patience_.cancel();
+  for (const auto& done : std::exchange(waiting_, {})) done(table);
+}
+
+}  // namespace vproc

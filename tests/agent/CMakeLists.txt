@@ -1,0 +1,1 @@
+vproc_test(agent USES vproc_files vproc_spawner)
