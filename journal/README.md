@@ -19,6 +19,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 ## Membership and jobs
 
 - [Leases and verdicts](leases.md)
+- [A node with heartbeats but no data path](data-paths.md)
 - [An etcd member cannot know that its disk is old](old-disks.md)
 - [When to tell a client that its job has ended](job-status.md)
 - [A grace that stops for a silent node](grace.md)

@@ -32,6 +32,7 @@ class Node(Record):
     processes: int
     load: float
     role: str  # worker, coordinator or no-work
+    why: str  # It is suspect or down.
 
 
 @dataclasses.dataclass(frozen=True)

@@ -26,6 +26,7 @@ class MemoryStore;
 
 struct ClusterOptions {
   int nodes = 3;  // Numbered from 1.
+  int nodes_per_machine = 1;
   std::uint64_t seed = 1;
   Weather weather;
   NodeOptions node;

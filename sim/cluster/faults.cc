@@ -8,7 +8,7 @@ namespace vproc::sim {
 
 Faults::Faults(Cluster& cluster) : cluster_(cluster), random_(cluster.random()), mix_{Kind::crash} {
   using enum Kind;
-  for (const Kind kind : {crash, crash, pause, pause, isolate, cut, split, slow, storm, store}) {
+  for (const Kind kind : {crash, crash, pause, pause, isolate, cut, split, slow, storm, store, no_data}) {
     if (random_.percent(50)) mix_.push_back(kind);
   }
   cluster.observe([this](const Sent& sent) { watch(sent); });
@@ -79,6 +79,7 @@ void Faults::strike(NodeId victim) {
     case Kind::cut:
       if (random_.percent(50)) cut(other, victim, span);
       return cut(victim, other, span);
+    case Kind::no_data: return cut_data(victim, span);
     case Kind::split: return split(victim, span);
     case Kind::slow:
       cluster_.trace("FAULT n{} -> n{} is slow", number_of(victim), number_of(other));
@@ -98,6 +99,23 @@ void Faults::cut(NodeId from, NodeId to, Duration span) {
   cluster_.trace("FAULT n{} -> n{} is cut for {} ms", number_of(from), number_of(to), span / 1ms);
   cluster_.network().cut(from, to);
   later(span, [=, this] { cluster_.network().mend(from, to); });
+}
+
+// Heartbeats pass. All data is lost, or only the large packets, one way or both.
+void Faults::cut_data(NodeId victim, Duration span) {
+  const int directions = random_.between(1, 3);
+  const auto most_bytes = random_.one_of<std::size_t>({0, 100});
+  cluster_.trace("FAULT n{} loses data of over {} bytes for {} ms", number_of(victim), most_bytes,
+                 span / 1ms);
+  const auto cut_wire = [&](NodeId from, NodeId to) {
+    cluster_.network().cut_data(from, to, most_bytes);
+    later(span, [=, this] { cluster_.network().mend(from, to); });
+  };
+  for (const NodeId peer : cluster_.nodes()) {
+    if (peer == victim) continue;
+    if (directions != 2) cut_wire(victim, peer);
+    if (directions != 1) cut_wire(peer, victim);
+  }
 }
 
 void Faults::split(NodeId victim, Duration span) {

@@ -22,7 +22,7 @@ class Faults {
   void stop();
 
  private:
-  enum class Kind : std::uint8_t { crash, pause, isolate, cut, split, slow, storm, store };
+  enum class Kind : std::uint8_t { crash, pause, isolate, cut, split, slow, storm, store, no_data };
   struct Aim {
     std::string name;
     int countdown;
@@ -31,6 +31,7 @@ class Faults {
   void watch(const Sent& sent);
   void aim_at_random();
   void cut(NodeId from, NodeId to, Duration span);
+  void cut_data(NodeId victim, Duration span);
   void split(NodeId victim, Duration span);
   void later(Duration delay, std::function<void()> action);
 

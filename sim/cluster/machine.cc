@@ -28,10 +28,10 @@ void Machine::boot() {
   store_ = cluster_.store_->connect(id_, [this, boot = boots_](std::function<void()> answer) {
     if (boot == boots_) enqueue(std::move(answer));
   });
-  const std::string name = fmt::format("host{}", number_of(id_));
+  const int host = (number_of(id_) - 1) / cluster_.options().nodes_per_machine + 1;
   const MembershipOptions options{.node = id_,
-                                  .machine = name,
-                                  .address = name,
+                                  .machine = fmt::format("host{}", host),
+                                  .address = fmt::format("node{}", number_of(id_)),
                                   .seed = cluster_.random().next(),
                                   .takes_work = id_ != cluster_.options().no_work};
   membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
@@ -56,6 +56,13 @@ MembershipHooks Machine::membership_hooks() {
   hooks.load = [this] {
     if (node_ == nullptr) return Load{};
     return node_->heartbeat(cluster_.options().balancing ? membership_->load_hints() : LoadHints{});
+  };
+  hooks.data_path.send = [this](NodeId to, std::string_view probe) {
+    outbox_.push_back({to, false, wrap_path_probe(probe)});
+  };
+  hooks.data_path.is_blocked = [this](NodeId to) { return cluster_.network().blocks_data(id_, to); };
+  hooks.data_path.stalls = [this](Duration least) {
+    return node_ ? node_->links().stalls(clock(), least) : std::vector<Stall>();
   };
   if (cluster_.options().trace) {
     hooks.log = [this](std::string_view line) { cluster_.trace("n{} membership: {}", number_of(id_), line); };
@@ -152,8 +159,10 @@ void Machine::submit(std::function<void(Node&)> action) {
   wake_soon();
 }
 
-// A node whose lease is running out may yet be voted dead, though the fault is over.
+// A node whose lease is running out, or whose data path failed, may yet be voted dead, though the fault is
+// over.
 bool Machine::is_ready() const {
+  if (has_crashed() || membership_->is_cut_off() || membership_->doubts_its_path()) return false;
   return node_ != nullptr && !paused_ && node_->roster().view().number == cluster_.view().number &&
          membership_->lease_end() - clock() > MembershipTiming().lease / 2 && node_->barrier().is_settled() &&
          node_->kernel().is_ready();
@@ -167,6 +176,7 @@ Instant Machine::clock() const {
 
 void Machine::receive(bool is_datagram, const std::string& bytes) {
   if (is_datagram) return enqueue([this, bytes] { membership_->receive(bytes); });
+  if (const auto probe = unwrap_path_probe(bytes)) return receive(true, std::string(*probe));
   if (node_ == nullptr) return;
   node_->receive(bytes);
   wake_soon();
@@ -205,9 +215,16 @@ void Machine::turn() {
 void Machine::transmit() {
   for (Outgoing& outgoing : outbox_) {
     const NodeId to = outgoing.to;
-    cluster_.network().carry(id_, to, [&peer = cluster_.machine(to), outgoing = std::move(outgoing)] {
+    const bool is_datagram = outgoing.is_datagram;
+    const std::size_t size = outgoing.bytes.size();
+    auto arrive = [&peer = cluster_.machine(to), outgoing = std::move(outgoing)] {
       peer.receive(outgoing.is_datagram, outgoing.bytes);
-    });
+    };
+    if (is_datagram) {
+      cluster_.network().carry(id_, to, std::move(arrive));
+    } else {
+      cluster_.network().carry_data(id_, to, size, std::move(arrive));
+    }
   }
   outbox_.clear();
 }

@@ -5,6 +5,10 @@ namespace vproc::sim {
 void Network::carry(NodeId from, NodeId to, std::function<void()> arrive) {
   Wire path = wire(from, to);
   path.extra += skew(from, to);
+  carry(path, std::move(arrive));
+}
+
+void Network::carry(Wire path, std::function<void()> arrive) {
   if (path.cut || random_.percent(weather_.loss_percent)) return;
   if (path.extra > Duration::zero())
     last_slow_arrival_ = std::max(last_slow_arrival_, agenda_.now() + path.extra);
@@ -12,6 +16,18 @@ void Network::carry(NodeId from, NodeId to, std::function<void()> arrive) {
     agenda_.after(path.extra + delay() + random_.any_scale(weather_.straggle), arrive);
   }
   agenda_.after(path.extra + delay(), std::move(arrive));
+}
+
+void Network::carry_data(NodeId from, NodeId to, std::size_t size, std::function<void()> arrive) {
+  Wire path = wire(from, to);
+  path.extra += skew(from, to) + path.extra_for_data;
+  if (size <= path.most_data.value_or(size)) carry(path, std::move(arrive));
+}
+
+bool Network::blocks_data(NodeId from, NodeId to) const {
+  const Wire out = wire(from, to);
+  const Wire back = wire(to, from);
+  return out.cut || back.cut || out.most_data || back.most_data == 0U;
 }
 
 Network::Wire Network::wire(NodeId from, NodeId to) const {

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <functional>
+#include <optional>
 
 #include "base/ids.h"
 #include "sim/cluster/agenda.h"
@@ -31,20 +32,33 @@ class Network {
   // Calls `arrive` once for each copy that gets through.
   void carry(NodeId from, NodeId to, std::function<void()> arrive);
 
+  // The same for the data path, which may fail while datagrams pass.
+  void carry_data(NodeId from, NodeId to, std::size_t size, std::function<void()> arrive);
+
   void set_weather(const Weather& weather) { weather_ = weather; }
   // These act on one direction, until `mend` or `heal`.
   void cut(NodeId from, NodeId to) { wires_[{from, to}].cut = true; }
+  // Data of more than `most_bytes` is lost.
+  void cut_data(NodeId from, NodeId to, std::size_t most_bytes = 0) {
+    wires_[{from, to}].most_data = most_bytes;
+  }
   void slow(NodeId from, NodeId to, Duration extra) { wires_[{from, to}].extra = extra; }
+  void slow_data(NodeId from, NodeId to, Duration extra) { wires_[{from, to}].extra_for_data = extra; }
   void mend(NodeId from, NodeId to) { wires_.erase({from, to}); }
   void heal() { wires_.clear(); }
   bool has_latecomers() const { return agenda_.now() < last_slow_arrival_; }
   bool is_cut(NodeId from, NodeId to) const { return wire(from, to).cut; }
+  // Whether TCP would be retransmitting a full-size probe.
+  bool blocks_data(NodeId from, NodeId to) const;
 
  private:
   struct Wire {
     bool cut = false;
+    std::optional<std::size_t> most_data;
     Duration extra{};
+    Duration extra_for_data{};
   };
+  void carry(Wire path, std::function<void()> arrive);
   Wire wire(NodeId from, NodeId to) const;
   Duration skew(NodeId from, NodeId to);
   Duration delay();

@@ -93,7 +93,7 @@ net::Outcome<> Daemon::join(bool replace_coordinators) {
 net::PeerHooks Daemon::peer_hooks() {
   return {
       .route = [this](NodeId node) -> std::optional<net::PeerRoute> {
-        const Member* member = life_ ? life_->node().roster().find(node) : nullptr;
+        const Member* member = membership_->on_record(node);
         if (member == nullptr) return std::nullopt;
         return net::PeerRoute{member->address, !config_.always_tls && member->machine == config_.machine};
       },
@@ -129,6 +129,23 @@ MembershipHooks Daemon::membership_hooks() {
   };
   hooks.load = [this] { return heartbeat(); };
   hooks.log = [](std::string_view line) { spdlog::info("{}", line); };
+  hooks.data_path = data_path_hooks();
+  return hooks;
+}
+
+DataPathHooks Daemon::data_path_hooks() {
+  DataPathHooks hooks;
+  hooks.send = [this](NodeId to, std::string_view probe) {
+    weather_.carry_data(to, wrap_path_probe(probe),
+                        [this, to](std::string_view packet) { peers_.send(to, packet); });
+  };
+  hooks.is_blocked = [this](NodeId node) { return weather_.is_broken(node) || peers_.is_blocked(node); };
+  hooks.disconnect = [this](NodeId node) {
+    peers_.disconnect_if([node](NodeId other) { return other == node; });
+  };
+  hooks.stalls = [this](Duration least) {
+    return life_ ? life_->node().links().stalls(net::now(), least) : std::vector<Stall>();
+  };
   return hooks;
 }
 
@@ -153,6 +170,8 @@ std::optional<Incarnation> Daemon::with_mailbox(NodeId node) const {
 }
 
 void Daemon::receive(std::string_view packet) {
+  // Probes are answered outside the node's turn, however much work is queued for it.
+  if (const auto probe = unwrap_path_probe(packet)) return membership_->receive(*probe);
   if (life_) return life_->node().receive(packet);
   if (early_packets_.bytes() < most_early_bytes) early_packets_.push(no_node, packet);
 }
@@ -206,8 +225,8 @@ void Daemon::begin_life(Incarnation self) {
   NodeDriver driver{.has_lease = [this] { return has_lease(); },
                     .transmit =
                         [this](NodeId to, std::string_view packet) {
-                          weather_.carry(to, packet,
-                                         [this, to](std::string_view bytes) { transmit(to, bytes); });
+                          weather_.carry_data(to, packet,
+                                              [this, to](std::string_view bytes) { transmit(to, bytes); });
                         }};
   driver.spell_ends = [this] {
     const Instant now = net::now();
@@ -258,6 +277,7 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, net::Id
         encode(net::Reception(net::Refusal{true, fmt::format("node {} {}", number_of(config_.node), why)})));
   };
   if (phase_ != Phase::serving) return refuse("is stopping");
+  if (membership_->is_cut_off()) return refuse("has no data path to the other nodes; see its log");
   if (!life_ || !life_->is_ready()) return refuse("has not joined the cluster yet");
   if (!has_lease()) return refuse("is out of touch with the cluster");
   if (life_->sessions().count() >= most_clients) return refuse("has too many clients");

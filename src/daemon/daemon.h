@@ -36,6 +36,7 @@ class Daemon {
   net::PeerHooks peer_hooks();
   net::GateHooks gate_hooks();
   MembershipHooks membership_hooks();
+  DataPathHooks data_path_hooks();
 
   void transmit(NodeId to, std::string_view packet);
   std::optional<Incarnation> with_mailbox(NodeId node) const;

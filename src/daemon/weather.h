@@ -15,9 +15,7 @@ class Weather {
 
   bool is_cut_from(NodeId node) const { return ours_ != nullptr && ours_->cut.test(number_of(node)); }
   // Whether TCP would fail on this link, which it does if either way is cut.
-  bool is_broken(NodeId node) const {
-    return is_cut_from(node) || (faults_ && faults_->of(node).cut.test(number_of(self_)));
-  }
+  bool is_broken(NodeId node) const { return loses_data(self_, node) || loses_data(node, self_); }
 
   // Calls `send(bytes)` now, later or never.
   template <class Send>
@@ -28,7 +26,18 @@ class Weather {
     delay([send = std::move(send), copy = std::string(bytes)] { send(copy); });
   }
 
+  // The same, for what goes by the data path.
+  template <class Send>
+  void carry_data(NodeId to, std::string_view bytes, Send send) {
+    if (!loses_data(self_, to)) carry(to, bytes, std::move(send));
+  }
+
  private:
+  bool loses_data(NodeId from, NodeId to) const {
+    if (faults_ == nullptr) return false;
+    const net::Faults::Sender& sender = faults_->of(from);
+    return sender.cut.test(number_of(to)) || sender.cut_for_data.test(number_of(to));
+  }
   void delay(std::function<void()> send);
   void release();
 

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t most_held = 32 << 20;  // Beyond it packets are dropped, and so sent again later.
 constexpr std::size_t small_piece = 2 << 10;
 constexpr std::uint32_t patient_probes = 9;  // They take about 10 s.
+constexpr std::size_t most_relays = 6;       // Tried at once, besides those on the two machines.
 
 struct Piece {
   PacketKind kind;
@@ -35,8 +36,9 @@ struct Links::Peer {
   std::vector<Piece> queue;
   std::uint64_t acknowledged = 0;
   std::size_t in_flight = 0, bytes_in_flight = 0;
-  NodeId via = no_node;  // A relay that answered when the usual way did not.
-  Timer probe_timer;     // Set while anything is in flight.
+  NodeId via = no_node;     // A relay that answered when the usual way did not.
+  Timer probe_timer;        // Set while anything is in flight.
+  Instant waiting_since{};  // For an acknowledgement, while anything is in flight.
   std::uint32_t silent_probes = 0;
   std::uint64_t round = 0;        // Of the latest probe.
   std::uint64_t first_open = 1;   // Answers to earlier rounds are stale.
@@ -105,6 +107,15 @@ std::size_t Links::unacknowledged() const {
   return count;
 }
 
+std::vector<Stall> Links::stalls(Instant now, Duration least) const {
+  std::vector<Stall> stalls;
+  for (const auto& peer : peers_) {
+    if (peer == nullptr || peer->in_flight == 0 || now - peer->waiting_since < least) continue;
+    stalls.push_back({peer->who.node, now - peer->waiting_since});
+  }
+  return stalls;
+}
+
 void Links::flush() {
   post_.flush([this](NodeId to, std::string batch) { enqueue(peer_at(to), std::move(batch)); });
 }
@@ -118,11 +129,13 @@ void Links::enqueue(Peer& peer, std::string batch) {
 
   if (peer.via != no_node && timers_.now() >= peer.retry_direct) {
     peer.retry_direct = timers_.now() + options_.longest_back_off;
-    emit(peer, PacketKind::probe, no_node, 0);  // Round 0 tests the way, and says nothing of losses.
+    // Round 0 tests the way, and says nothing of losses.
+    emit(peer, PacketKind::probe, no_node, 0, padding(options_.piece_size));
   }
 }
 
 void Links::fill_window(Peer& peer) {
+  if (peer.in_flight == 0) peer.waiting_since = timers_.now();
   for (; peer.in_flight < peer.queue.size() && peer.bytes_in_flight < options_.window; ++peer.in_flight) {
     const NodeId corner = peer.bytes_in_flight < options_.most_by_corner ? corner_to(peer) : no_node;
     send_piece(peer, peer.in_flight, corner);
@@ -166,6 +179,7 @@ void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
   peer.queue.erase(peer.queue.begin(), end);
   if (peer.queue.empty() && peer.queue.capacity() > 4) peer.queue.shrink_to_fit();
   peer.in_flight -= count;
+  peer.waiting_since = timers_.now();
   peer.silent_probes = 0;
   peer.probe_timer.cancel();
   fill_window(peer);
@@ -187,16 +201,24 @@ void Links::probe(Peer& peer) {
   ++peer.round;
   ++counters_.probes_sent;
   if (peer.corner != no_node) change_corner(peer);
-  emit(peer, PacketKind::probe, peer.corner, peer.round);
+  std::vector<NodeId> relays;
   if (peer.corner == no_node) {
     const bool patient = peer.silent_probes == 0 || is_only_slow(peer, peer.who.node);
-    const NodeId relay = patient ? peer.via : choose_relay(peer);
-    if (relay != no_node) emit(peer, PacketKind::probe, relay, peer.round);
+    if (!patient) relays = choose_relays(peer);
+    if (patient && peer.via != no_node) relays = {peer.via};
   }
+  const bool doubts_the_way = !relays.empty() || timers_.now() < peer.wary_until;
+  const std::string filler = padding(doubts_the_way ? peer.bytes_in_flight : 0);
+  emit(peer, PacketKind::probe, peer.corner, peer.round, filler);
+  for (const NodeId relay : relays) emit(peer, PacketKind::probe, relay, peer.round, filler);
 
   const int doublings = static_cast<int>(std::min(peer.silent_probes++ / 2, 8U));
   set_loosely(peer.probe_timer,
               std::min(patience_with(peer) / 2 * (1 << doublings), options_.longest_back_off));
+}
+
+std::string Links::padding(std::size_t size) const {
+  return std::string(std::min(size, options_.piece_size), '\0');
 }
 
 bool Links::is_only_slow(const Peer& peer, NodeId hop) const {
@@ -214,23 +236,42 @@ void Links::change_corner(Peer& peer) {
 }
 
 // Depends on the peer and not on us, so that a silent node's many callers open few new connections.
-// Prefers a third machine, since what breaks is usually the way between two machines.
-NodeId Links::choose_relay(const Peer& peer) const {
+// What breaks is usually the way between two machines, so the first tries are through a third, and
+// by the way that the peer's own data came. Later ones
+// are through several nodes at once, among them one on the machine of each end.
+std::vector<NodeId> Links::choose_relays(const Peer& peer) const {
   const auto& members = roster_.view().members;
   const Member* source = roster_.find(roster_.here());
   const Member* target = roster_.find(peer.who.node);
   constexpr std::size_t stride = 1031;  // A prime above max_node, so every member has its turn.
-  const std::size_t start = static_cast<std::size_t>(target - members.data()) + peer.silent_probes * stride;
-  const bool choosy = peer.silent_probes <= 2;
-  NodeId second_best = no_node;
-  for (std::size_t i = 0; i < members.size(); ++i) {
-    const Member& member = members[(start + i) % members.size()];
-    if (&member == source || &member == target) continue;
-    const bool apart = member.machine != source->machine && member.machine != target->machine;
-    if (!choosy || (apart && !roster_.is_suspect(member.node))) return member.node;
-    if (second_best == no_node || roster_.is_suspect(second_best)) second_best = member.node;
+  const std::size_t start =
+      static_cast<std::size_t>(target - members.data()) + peer.silent_probes * most_relays;
+  std::vector<NodeId> relays;
+  const auto add = [&](std::size_t count, auto will_do) {
+    for (std::size_t i = 0; i < members.size() && count > 0; ++i) {
+      const Member& member = members[(start + i) * stride % members.size()];
+      if (&member == source || &member == target || !will_do(member)) continue;
+      if (std::ranges::count(relays, member.node) != 0) continue;
+      relays.push_back(member.node);
+      --count;
+    }
+  };
+
+  add(1, [&](const Member& member) { return member.node == peer.came_via; });
+  if (peer.silent_probes <= 2) {
+    const auto is_heard = [&](const Member& member) { return !roster_.is_suspect(member.node); };
+    add(1, [&](const Member& member) {
+      return is_heard(member) && member.machine != source->machine && member.machine != target->machine;
+    });
+    if (relays.empty()) add(1, is_heard);
+    if (!relays.empty()) return relays;
   }
-  return second_best;
+  add(most_relays, [](const Member&) { return true; });
+  if (source->machine != target->machine) {
+    add(1, [&](const Member& member) { return member.machine == source->machine; });
+    add(1, [&](const Member& member) { return member.machine == target->machine; });
+  }
+  return relays;
 }
 
 void Links::take_answer(Peer& peer, const PacketHeader& answer) {
@@ -293,6 +334,7 @@ void Links::receive(std::string_view packet) {
       if (header.via != no_node && !roster_.is_up(header.via)) return;
       return emit(peer, PacketKind::answer, header.via, header.sequence);
     case PacketKind::answer: return take_answer(peer, header);
+    case PacketKind::path_probe: break;
   }
   ++counters_.damaged;
 }
@@ -337,7 +379,7 @@ void Links::accept(Peer& peer, PacketKind kind, std::string_view piece) {
 
 void Links::acknowledge(Peer& peer) {
   ++counters_.acks_sent;
-  emit(peer, PacketKind::ack, roster_.is_up(peer.came_via) ? peer.came_via : no_node, 0);
+  emit(peer, PacketKind::ack, roster_.is_up(peer.came_via) ? peer.came_via : peer.via, 0);
 }
 
 }  // namespace vproc

@@ -2,7 +2,8 @@
 //
 // Silence usually means a busy peer, so it never causes a resend: it causes a probe, which is tiny, and only
 // an answer that shows a loss causes one. Later probes also go through other nodes, and data then takes the
-// way that answered, so a broken link between two healthy nodes costs under a second.
+// way that answered, so a broken link between two healthy nodes costs under a second. Those probes are as
+// large as the data that waits, since a way may lose only large packets.
 //
 // A connection costs as much as dozens of packets. So a peer to which we have none is reached by a corner of
 // the grid, until it has been sent enough to be worth one.
@@ -16,6 +17,7 @@
 #include "link/grid.h"
 #include "link/packet.h"
 #include "link/post.h"
+#include "link/stall.h"
 
 namespace vproc {
 
@@ -73,6 +75,8 @@ class Links {
   const LinkCounters& counters() const { return counters_; }
   // How many pieces await an acknowledgement.
   std::size_t unacknowledged() const;
+  // The peers that have acknowledged nothing for at least `least`, although pieces are in flight.
+  std::vector<Stall> stalls(Instant now, Duration least) const;
 
  private:
   struct Peer;
@@ -88,10 +92,11 @@ class Links {
   void pay_toll(Peer& peer, std::size_t bytes);
   void take_ack(Peer& peer, std::uint64_t acknowledged);
   void probe(Peer& peer);
+  std::string padding(std::size_t size) const;
   bool is_only_slow(const Peer& peer, NodeId hop) const;
   void change_corner(Peer& peer);
   void take_answer(Peer& peer, const PacketHeader& answer);
-  NodeId choose_relay(const Peer& peer) const;
+  std::vector<NodeId> choose_relays(const Peer& peer) const;
 
   void take_piece(Peer& peer, const PacketHeader& header, std::string_view piece);
   void accept(Peer& peer, PacketKind kind, std::string_view piece);

@@ -4,6 +4,13 @@
 
 namespace vproc {
 
+std::string wrap_path_probe(std::string_view probe) { return encode(PacketKind::path_probe).append(probe); }
+
+std::optional<std::string_view> unwrap_path_probe(std::string_view packet) {
+  if (!packet.starts_with(static_cast<char>(PacketKind::path_probe))) return std::nullopt;
+  return packet.substr(1);
+}
+
 void PacketQueue::push(NodeId hop, std::string_view packet) {
   bytes_.append(packet);
   entries_.push_back({hop, static_cast<std::uint32_t>(packet.size())});

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +17,8 @@ enum class PacketKind : std::uint8_t {
   ack,
   probe,   // Asks for an answer at once, by the way it came.
   answer,  // Its `acknowledged` shows whether anything sent before the probe was lost.
+  // Not for Links, and with no header after this byte: a probe of the data path, for membership.
+  path_probe,
 };
 
 struct PacketHeader {
@@ -26,6 +29,10 @@ struct PacketHeader {
   std::uint64_t acknowledged = 0;  // How many pieces the sender has had from `to`, with no gap.
   std::uint64_t sequence = 0;      // Pieces count from 0. A probe and its answer carry the round instead.
 };
+
+std::string wrap_path_probe(std::string_view probe);
+// Empty if the packet is of another kind.
+std::optional<std::string_view> unwrap_path_probe(std::string_view packet);
 
 // Packets in order, packed into one buffer so that a small one costs no allocation.
 class PacketQueue {

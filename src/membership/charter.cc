@@ -13,6 +13,18 @@ const Enrolment* Charter::find_alive(NodeId node) const {
 
 bool Charter::is_coordinator(NodeId node) const { return std::ranges::count(coordinators, node) != 0; }
 
+NodeSet Charter::cut_off() const {
+  NodeSet set;
+  for (const auto& [node, enrolment] : nodes) set[number_of(node)] = enrolment.cut_off;
+  return set;
+}
+
+bool Charter::may_cut_off_another() const {
+  const auto counts = [](const auto& entry) { return entry.second.alive || entry.second.cut_off; };
+  const auto size = static_cast<std::size_t>(std::ranges::count_if(nodes, counts));
+  return cut_off().count() < std::max<std::size_t>(size / 10, 1);
+}
+
 View Charter::view() const {
   View view{.number = number, .coordinators = coordinators, .settings = settings};
   for (const auto& [node, enrolment] : nodes) {

@@ -13,6 +13,9 @@ struct Enrolment {
   Member member;
   std::uint64_t nonce = 0;  // Chosen by the joiner, which knows by it that the incarnation is its own.
   bool alive = false;
+  bool left = false;  // Of its own accord.
+  // It has no data path. While alive it gets no lease; once dead, it must prove its path to come back.
+  bool cut_off = false;
   ViewNumber changed = 0;
 };
 
@@ -28,6 +31,9 @@ struct Charter {
 
   const Enrolment* find_alive(NodeId node) const;
   bool is_coordinator(NodeId node) const;
+  NodeSet cut_off() const;
+  // Whether one more node may be removed for having no data path: one in all, or a tenth of the nodes.
+  bool may_cut_off_another() const;
   View view() const;
   bool is_well_formed() const;
   std::string describe() const;  // For the log.

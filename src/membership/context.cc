@@ -17,9 +17,12 @@ Duration Context::jittered(Duration least, Duration spread) {
   return least + Duration(random() % static_cast<std::uint64_t>(spread.count()));
 }
 
+std::string Context::sealed(Body body) const {
+  return encode(Datagram{charter.cluster, charter.number, {here(), options.address}, std::move(body)});
+}
+
 void Context::send(const Peer& to, Body body) {
-  std::string datagram =
-      encode(Datagram{charter.cluster, charter.number, {here(), options.address}, std::move(body)});
+  std::string datagram = sealed(std::move(body));
   if (to.address == options.address) {
     to_self_.push_back(std::move(datagram));
     loop_back_.set_within(0s);

@@ -29,6 +29,8 @@ class Context {
   // From `least` up to `least + spread`, so that nodes do not act in step.
   Duration jittered(Duration least, Duration spread);
 
+  // The bytes of a datagram from this node.
+  std::string sealed(Body body) const;
   // A datagram to this node itself is handled later, never inside the call.
   void send(const Peer& to, Body body);
   // To a node on record in the charter.

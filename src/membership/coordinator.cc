@@ -45,7 +45,7 @@ bool Coordinator::on(const Heartbeat& heartbeat, const Peer& from) {
   const Duration lease = granted ? std::min(context_.timing().lease, mandate_.remaining()) : 0s;
   if (lease > 0s && !watch_.take_turn_to_answer(from.node, is_behind())) return true;
   context_.send(from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.is_steady(),
-                                      watch_.packed_suspects(), watch_.sample_hints()});
+                                      watch_.packed_avoided(), watch_.sample_hints()});
   return true;
 }
 
@@ -99,7 +99,7 @@ void Coordinator::propose() {
 // Any coordinator may commit, but each gives those ahead of it time to, so that they seldom collide.
 Duration Coordinator::deference() const {
   return context_.timing().heartbeat * std::ranges::count_if(context_.charter.coordinators, [&](NodeId node) {
-           return node < context_.here() && !watch_.suspects().test(number_of(node));
+           return node < context_.here() && !watch_.avoided().test(number_of(node));
          });
 }
 
@@ -156,10 +156,15 @@ bool Coordinator::apply_wishes(Charter& next) const {
     if (!watched.latest) continue;
     const Heartbeat& wish = *watched.latest;
     if (wish.leaving) {  // It has given up its lease, so it needs no vote.
+      next.amend(node).left = true;
       next.amend(node).alive = false;
       changed = true;
     }
     if (watch_.suspects().test(number_of(node))) continue;
+    if (wish.cut_off && !watched.is_cut_off && next.may_cut_off_another()) {
+      next.amend(node).cut_off = true;
+      changed = true;
+    }
     if (wish.draining != next.nodes.at(node).member.draining) {
       next.amend(node).member.draining = wish.draining;
       changed = true;
@@ -201,12 +206,14 @@ bool Coordinator::must_take_over() const {
 void Coordinator::apply_succession(Charter& next) const {
   NodeSet candidates;
   for (const auto& [node, watched] : watch_.members()) {
-    candidates[number_of(node)] = watched.latest && !watch_.suspects().test(number_of(node));
+    candidates[number_of(node)] = watched.latest && !watch_.avoided().test(number_of(node));
   }
   const bool taking_over = must_take_over() && !watch_.hears_coordinators();
   if (taking_over) RARE("a coordinator took over from a lost majority");
-  std::vector<NodeId> chosen =
-      choose_coordinators(next, taking_over ? watch_.suspects() : NodeSet{}, candidates);
+  NodeSet unfit = taking_over ? watch_.suspects() : NodeSet{};
+  // Nobody votes on itself, so of fewer than three, one that is to be removed must first give up its seat.
+  if (next.coordinators.size() < 3) unfit |= next.cut_off();
+  std::vector<NodeId> chosen = choose_coordinators(next, unfit, candidates);
   // The last coordinator is leaving, and only silent nodes remain. One of them may yet come back.
   if (chosen.empty()) chosen = choose_coordinators(next, {}, NodeSet().set());
   next.appoint(std::move(chosen));

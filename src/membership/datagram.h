@@ -30,6 +30,7 @@ struct Heartbeat {
   bool deaf = false;  // This coordinator's answers are not arriving.
   bool draining = false;
   bool leaving = false;
+  bool cut_off = false;  // It has found that it has no data path.
   std::optional<std::pair<std::string, std::string>> setting;
 };
 struct Acknowledgement {
@@ -57,12 +58,48 @@ struct Piece {
   std::string bytes;
 };
 
+// Data between the sender and the receiver has been waiting, so the receiver should check its data path.
+struct Complaint {
+  enum class Kind : std::uint8_t {
+    first_hand,
+    returned,    // To the node that made it, which may be the one at fault.
+    of_machine,  // Passed on by a node of the receiver's machine.
+  };
+  Kind kind{};
+  bool is_stuck = false;  // It has waited so long that there seems to be no way round.
+};
+
+// Not a datagram: it goes by the data path, and its answer comes back as one.
+struct Probe {
+  Duration sent{};
+  std::string padding;
+};
+struct ProbeAnswer {
+  Duration sent{};
+};
+// What has become of one node's probes to another. Neither works nor blocked means slow, or not yet known.
+struct PathState {
+  bool works = false;
+  Duration blocked{};
+};
+// Asks a witness to probe the sender and `others`, and to say how that is going.
+struct ProbeRequest {
+  std::uint64_t check = 0;
+  std::vector<NodeId> others;
+};
+struct ProbeReport {
+  std::uint64_t check = 0;
+  PathState to_asker;
+  PackedNodes reached;  // Of the others.
+};
+
 struct Peer {
   NodeId node{};
   std::string address;
 };
 
-using Body = std::variant<Join, Invitation, Heartbeat, Acknowledgement, Votes, Notice, Fetch, Piece>;
+using Body = std::variant<Join, Invitation, Heartbeat, Acknowledgement, Votes, Notice, Fetch, Piece,
+                          Complaint, Probe, ProbeAnswer, ProbeRequest, ProbeReport>;
 struct Datagram {
   std::uint64_t cluster = 0;
   ViewNumber view = 0;

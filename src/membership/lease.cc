@@ -4,15 +4,22 @@
 
 namespace vproc::membership {
 
-Lease::Lease(Context& context, ViewNumber since, const Wishes& wishes)
-    : context_(context), since_(since), wishes_(wishes), next_beat_(context.timers, [this] { beat(); }) {}
+Lease::Lease(Context& context, ViewNumber since, const Wishes& wishes, std::function<void()> on_pulse)
+    : context_(context),
+      since_(since),
+      wishes_(wishes),
+      next_beat_(context.timers, [this, on_pulse = std::move(on_pulse)] {
+        beat();
+        on_pulse();
+      }) {}
 
 void Lease::beat() {
   Heartbeat heartbeat{.since = since_,
                       .sent = context_.now().time_since_epoch(),
                       .load = context_.hooks.load ? context_.hooks.load() : Load{},
                       .draining = wishes_.draining,
-                      .leaving = wishes_.leaving};
+                      .leaving = wishes_.leaving,
+                      .cut_off = wishes_.cut_off};
   if (!wishes_.settings.empty()) heartbeat.setting = *wishes_.settings.begin();
 
   // Answering is most of a coordinator's work, so while all is well they take turns.

@@ -9,12 +9,14 @@ namespace vproc::membership {
 struct Wishes {
   bool draining = false;
   bool leaving = false;
+  bool cut_off = false;
   std::map<std::string, std::string> settings;
 };
 
 class Lease {
  public:
-  Lease(Context& context, ViewNumber since, const Wishes& wishes);
+  // `on_pulse` is called with each heartbeat that the timer sends.
+  Lease(Context& context, ViewNumber since, const Wishes& wishes, std::function<void()> on_pulse);
 
   ViewNumber since() const { return since_; }
   Instant end() const { return wishes_.leaving ? Instant::min() : end_; }

@@ -4,10 +4,13 @@
 #include "base/invariant.h"
 #include "membership/coordinator.h"
 #include "membership/lease.h"
+#include "membership/path_check.h"
 
 namespace vproc {
 
 using namespace membership;
+
+constexpr std::string_view no_data_path = "no data path: check its MTU and its firewall";
 
 // Follows the charter: a node is a joiner until one admits it, then holds a Lease, and while it has a seat
 // is a Coordinator too.
@@ -17,6 +20,9 @@ class Membership::Agent {
       : context(std::move(options), timers, store, std::move(hooks),
                 [this](std::string_view datagram) { receive(datagram); }),
         chronicle_(context, [this] { follow_charter(); }),
+        path_check_(
+            context, [this] { return lease ? lease->suspects() : NodeSet(); },
+            [this] { follow_path_check(); }),
         nonce_(context.random()),
         may_replace_coordinators_(context.options.replace_coordinators),
         join_timer_(timers, [this] { join(); }),
@@ -28,6 +34,8 @@ class Membership::Agent {
   void catch_up(ViewNumber view, NodeId peer);
   void leave(std::function<void()> done);
   void voice_wishes();
+  bool doubts_its_path() const { return path_check_.is_under_way(); }
+  bool is_cut_off() const { return context.charter.cut_off().test(number_of(context.here())); }
 
   Context context;
   Wishes wishes;
@@ -36,6 +44,7 @@ class Membership::Agent {
 
  private:
   void follow_charter();
+  void follow_path_check();
   void end_incarnation();
   void join();
   Join application(bool invited) const;
@@ -44,6 +53,7 @@ class Membership::Agent {
   void expect_coordinators();
 
   Chronicle chronicle_;
+  PathCheck path_check_;
   std::uint64_t nonce_;
   bool may_replace_coordinators_;
   ViewNumber complained_of_ = 0;
@@ -81,7 +91,12 @@ void Membership::Agent::receive(std::string_view bytes) {
                    if (coordinator) coordinator->on(votes, view, from.node);
                  },
                  [](const Notice&) {}, [&](const Fetch& fetch) { chronicle_.on(fetch, view, from); },
-                 [&](Piece& piece) { chronicle_.on(std::move(piece), view, from); }},
+                 [&](Piece& piece) { chronicle_.on(std::move(piece), view, from); },
+                 [&](const Complaint& complaint) { path_check_.on(complaint, from); },
+                 [&](const Probe& probe) { path_check_.on(probe, from); },
+                 [&](const ProbeAnswer& answer) { path_check_.on(answer, from.node); },
+                 [&](const ProbeRequest& request) { path_check_.on(request, from); },
+                 [&](const ProbeReport& report) { path_check_.on(report, from.node); }},
       datagram->body);
   if (!std::holds_alternative<Piece>(datagram->body)) chronicle_.learn_of(view, from);
 }
@@ -106,7 +121,7 @@ void Membership::Agent::follow_charter() {
     join_timer_.cancel();
     may_replace_coordinators_ = false;
     expect_coordinators();
-    lease.emplace(context, self->member.since, wishes);
+    lease.emplace(context, self->member.since, wishes, [this] { path_check_.complain(); });
     if (context.hooks.admitted) context.hooks.admitted({context.here(), self->member.since});
   }
   if (!charter.is_coordinator(context.here())) {
@@ -125,8 +140,14 @@ void Membership::Agent::follow_charter() {
   if (context.hooks.view_changed) context.hooks.view_changed(charter.view());
 }
 
+void Membership::Agent::follow_path_check() {
+  wishes.cut_off = path_check_.is_cut_off();
+  voice_wishes();
+}
+
 void Membership::Agent::end_incarnation() {
   context.log("{} by view {}", wishes.leaving ? "released" : "declared dead", context.charter.number);
+  if (is_cut_off()) context.log("it has no data path, and will come back once full-size probes pass");
   coordinator.reset();
   lease.reset();
   lost_timer_.cancel();
@@ -151,6 +172,7 @@ void Membership::Agent::join() {
   const bool has_seat = charter.is_coordinator(context.here()) && !is_taken;
   if (has_seat || charter.coordinators.empty() || may_replace_coordinators_) return admit_self();
   if (!lost_timer_.is_set()) expect_coordinators();
+  if (is_cut_off() && !path_check_.has_proof()) return path_check_.seek_proof();
   for (const NodeId to : charter.coordinators) context.send(to, application(false));
 }
 
@@ -223,6 +245,16 @@ void Membership::set_setting(std::string key, std::string value) {
 
 void Membership::leave(std::function<void()> done) { agent_->leave(std::move(done)); }
 
+const Member* Membership::on_record(NodeId node) const {
+  const auto& nodes = agent_->context.charter.nodes;
+  const auto found = nodes.find(node);
+  return found != nodes.end() ? &found->second.member : nullptr;
+}
+
+bool Membership::is_cut_off() const { return agent_->is_cut_off(); }
+
+bool Membership::doubts_its_path() const { return agent_->doubts_its_path(); }
+
 const LoadHints& Membership::load_hints() const {
   static const LoadHints none;
   return agent_->lease ? agent_->lease->hints() : none;
@@ -232,7 +264,7 @@ std::vector<NodeRow> Membership::table() const {
   const Charter& charter = agent_->context.charter;
   const Watch* watch = agent_->coordinator ? &agent_->coordinator->watch() : nullptr;
   NodeSet suspects;
-  if (agent_->lease) suspects = watch != nullptr ? watch->suspects() : agent_->lease->suspects();
+  if (agent_->lease) suspects = watch != nullptr ? watch->avoided() : agent_->lease->suspects();
 
   std::vector<NodeRow> rows;
   for (const auto& [node, enrolment] : charter.nodes) {
@@ -240,11 +272,17 @@ std::vector<NodeRow> Membership::table() const {
     NodeRow& row = rows.emplace_back(NodeRow{node, NodeState::down, charter.is_coordinator(node),
                                              member.machine, member.address, member.since});
     row.takes_work = member.takes_work;
+    row.why = enrolment.left ? "it left" : "no heartbeats";
+    if (enrolment.cut_off) row.why = no_data_path;
     if (!enrolment.alive) continue;
     row.state = member.draining ? NodeState::draining : NodeState::up;
     if (suspects.test(number_of(node))) row.state = NodeState::suspect;
-    if (watch != nullptr && watch->members().at(node).latest)
-      row.load = watch->members().at(node).latest->load;
+    if (row.state != NodeState::suspect) row.why.clear();
+    if (watch == nullptr) continue;
+    const std::optional<Heartbeat>& latest = watch->members().at(node).latest;
+    if (!latest) continue;
+    row.load = latest->load;
+    if (row.state == NodeState::suspect && latest->cut_off) row.why = no_data_path;
   }
   return rows;
 }

@@ -18,7 +18,7 @@ class Membership {
   Membership(MembershipOptions options, Timers& timers, Store& store, MembershipHooks hooks);
   ~Membership();
 
-  // An authenticated datagram. Damaged, late, repeated and replayed ones do no harm.
+  // An authenticated datagram or probe. Damaged, late, repeated and replayed ones do no harm.
   void receive(std::string_view datagram);
   // `peer` has shown that it has `view`. Fetches it, rather than wait for the next heartbeat to bring it.
   void catch_up(ViewNumber view, NodeId peer);
@@ -34,6 +34,13 @@ class Membership {
   // Gives up the lease for good, and asks to be dropped from the view at once. `done` follows `expelled`;
   // without the store or the coordinators that never happens, so do not wait long.
   void leave(std::function<void()> done);
+
+  // The node's latest incarnation, alive or not. Null if it never joined.
+  const Member* on_record(NodeId node) const;
+  // Whether this node was removed for having no data path, and has not come back.
+  bool is_cut_off() const;
+  // Whether it is checking its data path, and so may yet be removed.
+  bool doubts_its_path() const;
 
   const LoadHints& load_hints() const;
   // Every node that has ever joined, in order. Only a coordinator knows the loads: see NodeDirectory.

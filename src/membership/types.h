@@ -10,6 +10,7 @@
 
 #include "base/timers.h"
 #include "link/roster.h"
+#include "link/stall.h"
 #include "membership/packed_nodes.h"
 
 namespace vproc {
@@ -63,6 +64,7 @@ struct NodeRow {
   ViewNumber since = 0;
   Load load;
   bool takes_work = true;
+  std::string why;  // It is suspect or down.
 };
 
 // The same on every node. Clocks may run at rates that differ by up to a tenth.
@@ -89,6 +91,17 @@ struct MembershipOptions {
   bool takes_work = true;
 };
 
+// The way that packets go between nodes, which may fail while datagrams pass.
+struct DataPathHooks {
+  // Straight to a node on record, member or not, whose driver hands the bytes to Membership::receive.
+  std::function<void(NodeId to, std::string_view probe)> send = [](NodeId, std::string_view) {};
+  // Whether the transport sees that its bytes do not arrive at that node's machine. A busy node's do.
+  std::function<bool(NodeId)> is_blocked = [](NodeId) { return false; };
+  std::function<void(NodeId)> disconnect = [](NodeId) {};
+  // The peers that have acknowledged nothing for at least so long, although data is waiting.
+  std::function<std::vector<Stall>(Duration)> stalls = [](Duration) { return std::vector<Stall>(); };
+};
+
 // Only `send` is required. None is called from the constructor, and none may destroy the Membership.
 struct MembershipHooks {
   // An unreliable datagram of at most Membership::max_datagram bytes, never to this node itself.
@@ -104,6 +117,7 @@ struct MembershipHooks {
   std::function<void(const NodeSet&)> suspects_changed;
   std::function<Load()> load;  // Asked at each heartbeat.
   std::function<void(std::string_view line)> log;
+  DataPathHooks data_path;
 };
 
 }  // namespace vproc

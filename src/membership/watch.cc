@@ -18,7 +18,16 @@ void Watch::on_new_charter() {
     members_.erase(node);
     if (enrolment.alive) members_[node] = {.since = enrolment.member.since, .granted_at = context_.now()};
   }
-  packed_suspects_ = PackedNodes(suspects_);
+  for (auto& [node, watched] : members_) watched.is_cut_off = context_.charter.nodes.at(node).cut_off;
+  list_avoided();
+}
+
+void Watch::list_avoided() {
+  avoided_ = suspects_;
+  for (const auto& [node, watched] : members_) {
+    if (watched.is_cut_off || (watched.latest && watched.latest->cut_off)) avoided_.set(number_of(node));
+  }
+  packed_avoided_ = PackedNodes(avoided_);
 }
 
 bool Watch::hears_coordinators() const {
@@ -39,9 +48,9 @@ void Watch::advance(Duration ran) {
     suspects_[number_of(node)] = watched.silence >= timing.suspicion;
     // Invariant: a vote follows the end of every lease that we granted, whatever the holder's clock.
     const bool lapsed = context_.now() - watched.granted_at >= MembershipTiming::outlasting(timing.lease);
-    if (lapsed && watched.held_against >= limit) votes_.set(number_of(node));
+    if (lapsed && (watched.is_cut_off || watched.held_against >= limit)) votes_.set(number_of(node));
   }
-  packed_suspects_ = PackedNodes(suspects_);
+  list_avoided();
   survey_loads();
 }
 
@@ -53,7 +62,7 @@ bool Watch::hear(NodeId node, const Heartbeat& heartbeat) {
   // A node that we hear but cannot reach would have neither a lease nor a verdict, so it counts as silent.
   if (heartbeat.deaf) return false;
   if (!repeated) break_silence(node, watched);
-  if (votes_.test(number_of(node))) return false;
+  if (watched.is_cut_off || votes_.test(number_of(node))) return false;
   watched.granted_at = context_.now();
   return true;
 }
@@ -71,7 +80,7 @@ void Watch::hear_joiner(NodeId node) { break_silence(node, members_.at(node)); }
 void Watch::break_silence(NodeId node, Watched& watched) {
   watched.silence = watched.held_against = 0s;
   suspects_.reset(number_of(node));
-  if (!votes_.test(number_of(node))) return;
+  if (watched.is_cut_off || !votes_.test(number_of(node))) return;
   RARE("a node was heard after a vote on it");
   regrets_.set(number_of(node));
 }
@@ -81,7 +90,7 @@ void Watch::survey_loads() {
   std::uint64_t processes = 0;
   std::uint64_t busy = 0;
   for (const auto& [node, watched] : members_) {
-    if (!watched.latest || watched.latest->draining || suspects_.test(number_of(node))) continue;
+    if (!watched.latest || watched.latest->draining || avoided_.test(number_of(node))) continue;
     if (!context_.charter.nodes.at(node).member.takes_work) continue;
     light_.push_back({node, watched.latest->load});
     processes += watched.latest->load.processes;

@@ -10,7 +10,8 @@ class Watch {
   struct Watched {
     ViewNumber since = 0;
     std::optional<Heartbeat> latest;
-    Instant granted_at;  // Or when the watch began, since an earlier one may have granted.
+    bool is_cut_off = false;  // By the charter.
+    Instant granted_at;       // Or when the watch began, since an earlier one may have granted.
     Instant answered_at = Instant::min();
     Duration silence{};       // Counts only while this node runs,
     Duration held_against{};  // and this only while it also hears a majority of the coordinators.
@@ -33,7 +34,9 @@ class Watch {
 
   const std::map<NodeId, Watched>& members() const { return members_; }
   const NodeSet& suspects() const { return suspects_; }
-  const PackedNodes& packed_suspects() const { return packed_suspects_; }
+  // The suspects, and the nodes that are heard but have no data path. Others are advised to avoid both.
+  const NodeSet& avoided() const { return avoided_; }
+  const PackedNodes& packed_avoided() const { return packed_avoided_; }
   const NodeSet& votes() const { return votes_; }
   // Nodes that we voted on and then heard. They get no lease from us until a new view voids the vote.
   const NodeSet& regrets() const { return regrets_; }
@@ -42,12 +45,13 @@ class Watch {
 
  private:
   void break_silence(NodeId node, Watched& watched);
+  void list_avoided();
   void survey_loads();
 
   Context& context_;
   std::map<NodeId, Watched> members_;
-  NodeSet suspects_, votes_, regrets_;
-  PackedNodes packed_suspects_;
+  NodeSet suspects_, avoided_, votes_, regrets_;
+  PackedNodes packed_avoided_;
   LoadHints survey_;  // All but the sample.
   std::vector<PeerLoad> light_;
 };

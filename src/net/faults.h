@@ -16,7 +16,8 @@ struct Faults {
   static constexpr NodeId store = no_node;  // As a destination: etcd.
 
   struct Sender {
-    std::bitset<max_node + 1> cut;  // By destination.
+    std::bitset<max_node + 1> cut;           // By destination.
+    std::bitset<max_node + 1> cut_for_data;  // Likewise, but datagrams pass.
     std::uint16_t delay_ms;
     std::uint8_t loss_percent;
   };

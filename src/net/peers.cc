@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "base/wire.h"
 #include "net/greeting.h"
 #include "net/tls.h"
@@ -11,6 +13,11 @@ namespace {
 
 constexpr std::size_t longest_packet = 1 << 20;
 constexpr std::size_t longest_backlog = 16 << 20;  // Several of Links' windows, with what we relay.
+
+// Whether `connect` failed because of the network or a firewall.
+bool is_unreachable(int error) {
+  return error == ECONNREFUSED || error == ENETUNREACH || error == EHOSTUNREACH || error == EPERM;
+}
 
 }  // namespace
 
@@ -33,7 +40,8 @@ struct Peers::Line final : Connection::Owner {
       peers.hooks_.refused(node, refusal->reason);
   }
 
-  void on_close(Connection&) override {
+  void on_close(Connection& closed) override {
+    peers.failed_[number_of(node)] = never_got_through(closed.channel().fd());
     peers.hooks_.lost(node);
     peers.remove(*this);
   }
@@ -90,6 +98,7 @@ Peers::Line* Peers::dial(NodeId to) {
   } else if (const auto address = Address::parse(route->address)) {
     socket = connect_tcp(*address);
   }
+  failed_[number_of(to)] = !socket && is_unreachable(errno);
   if (!socket) return nullptr;
 
   Line& line = add_line(to);
@@ -126,6 +135,14 @@ bool Peers::is_connected(NodeId node) const {
 bool Peers::reaches(NodeId node) const {
   const Line* line = chosen_[number_of(node)];
   return line != nullptr && is_getting_through(line->connection->channel().fd());
+}
+
+// The bytes that are stuck may be on a spare connection, if the node has dialed us since we sent them.
+bool Peers::is_blocked(NodeId node) const {
+  if (chosen_[number_of(node)] == nullptr) return failed_[number_of(node)];
+  return std::ranges::any_of(lines_, [&](const Line& line) {
+    return line.node == node && !is_getting_through(line.connection->channel().fd());
+  });
 }
 
 Peers::Line& Peers::add_line(NodeId node) {

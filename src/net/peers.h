@@ -2,6 +2,7 @@
 // may lose them, so closing one is always safe: Links, above, recovers.
 #pragma once
 
+#include <bitset>
 #include <functional>
 #include <list>
 #include <vector>
@@ -44,6 +45,8 @@ class Peers {
   bool is_connected(NodeId node) const;
   // Whether what we send arrives at its machine, as far as the kernel knows.
   bool reaches(NodeId node) const;
+  // Whether the kernel knows that it does not. A shortage here, or a peer that hangs up, is no sign of that.
+  bool is_blocked(NodeId node) const;
   std::size_t connection_count() const { return lines_.size(); }
 
  private:
@@ -61,6 +64,7 @@ class Peers {
   PeerOptions options_;
   std::list<Line> lines_;      // The least recently used first.
   std::vector<Line*> chosen_;  // By node: the one we send on. Two nodes that dial at once have a spare.
+  std::bitset<max_node + 1> failed_;  // The latest connection was refused, or timed out.
   std::vector<std::shared_ptr<Connection>> unflushed_;
   Timer idle_timer_;
 };

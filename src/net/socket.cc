@@ -128,6 +128,13 @@ bool is_getting_through(int fd) {
   return info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits == 0;
 }
 
+bool never_got_through(int fd) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return false;
+  return info.tcpi_rtt == 0 || info.tcpi_retransmits != 0;
+}
+
 std::optional<Uid> peer_uid(int fd) {
   const auto credentials = peer_credentials(fd);
   return credentials ? std::optional(Uid{credentials->uid}) : std::nullopt;

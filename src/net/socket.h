@@ -43,6 +43,8 @@ Fd connect_local(std::string_view address);
 
 // False if the kernel is still connecting, or resending: the way to the other machine may be broken.
 bool is_getting_through(int fd);
+// For a TCP connection that has ended: whether it was never made, or its last bytes never arrived.
+bool never_got_through(int fd);
 
 struct Identity {
   Uid uid{};

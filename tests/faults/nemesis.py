@@ -17,7 +17,8 @@ from history import now
 MOMENTS = ("origin", "origin and surrogate", "group leader", "move source", "move destination", "relay",
            "client's node", "mid-launch", "mid-Ctrl-C")
 ON_ONE_MACHINE = ("crash", "crash", "restart", "short pause", "long pause")
-NODE_FAULTS = (*ON_ONE_MACHINE, "partition", "one-way partition", "broken link", "delay", "loss")
+NODE_FAULTS = (*ON_ONE_MACHINE, "partition", "one-way partition", "broken link", "delay", "loss",
+               "no data path")
 FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
 ETCD = ("etcd1", "etcd2", "etcd3")
 
@@ -152,6 +153,8 @@ class Nemesis:
             "partition": lambda: (self._cut("partition", where), rng.uniform(1, 9)),
             "one-way partition": lambda: (self._cut("partition", where, "--one-way"), rng.uniform(1, 9)),
             "broken link": lambda: (self._cut("partition", where, "--from", self._half(names)), rng.uniform(2, 9)),
+            "no data path": lambda: (self._cut("partition", where, "--data-only", *rng.choice(((), ("--one-way",)))),
+                                     rng.uniform(2, 14)),
             "delay": lambda: (self._cut("degrade", where, "--delay", rng.choice((20, 100, 400))), rng.uniform(2, 9)),
             "loss": lambda: (self._cut("degrade", where, "--loss", rng.choice((5, 20, 40))), rng.uniform(2, 9)),
             "full disk": lambda: (self._unable_to_write(names), rng.uniform(3, 9)),

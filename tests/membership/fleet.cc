@@ -80,12 +80,39 @@ MembershipHooks Fleet::hooks_for(Daemon& daemon) {
   hooks.lease_extended = [this, &daemon] { check_lease(daemon); };
   hooks.suspects_changed = [&daemon](const NodeSet& suspects) { daemon.suspects = suspects; };
   hooks.load = [&daemon] { return Load{.processes = 10U * number_of(daemon.node)}; };
+  hooks.data_path = data_path_for(daemon.node);
   if (options_.trace) {
     hooks.log = [this, &daemon](std::string_view line) {
       fmt::print("{:8} ms  n{} {}\n", now() / 1ms, number_of(daemon.node), line);
     };
   }
   return hooks;
+}
+
+DataPathHooks Fleet::data_path_for(NodeId node) {
+  DataPathHooks hooks;
+  hooks.send = [this, node](NodeId to, std::string_view probe) {
+    if (without_data_.contains(node) || without_data_.contains(to)) return;
+    network_.carry(node, to, [this, to, bytes = std::string(probe)] {
+      on(to, [bytes](Membership& membership) { membership.receive(bytes); });
+    });
+  };
+  hooks.is_blocked = [this, node](NodeId to) {
+    return without_data_.contains(node) || without_data_.contains(to) || network_.blocks_data(node, to);
+  };
+  hooks.stalls = [this, node](Duration least) {
+    std::vector<Stall> stalls;
+    for (const auto& [peer, since] : without_data_) {
+      if (peer != node && now() - since >= least) stalls.push_back({peer, now() - since});
+    }
+    return stalls;
+  };
+  return hooks;
+}
+
+void Fleet::cut_data(NodeId node, Duration span) {
+  without_data_.try_emplace(node, now());
+  after(span, [this, node] { without_data_.erase(node); });
 }
 
 void Fleet::crash(NodeId node) { daemons_.erase(node); }

@@ -38,6 +38,8 @@ class Fleet {
   void resume(NodeId node);
   // Cuts the wires between `side` and the other nodes. Both sides still reach the store.
   void split(const std::vector<NodeId>& side);
+  // Loses the node's data for a while, though its heartbeats pass. All others have data waiting for it.
+  void cut_data(NodeId node, Duration span);
   void on(NodeId node, std::function<void(Membership&)> action);
 
   std::vector<NodeId> nodes() const;
@@ -55,6 +57,7 @@ class Fleet {
  private:
   struct Daemon;
   MembershipHooks hooks_for(Daemon& daemon);
+  DataPathHooks data_path_for(NodeId node);
   void input(NodeId node, std::uint64_t boot, std::function<void()> action);
   void turn(Daemon& daemon);
   Instant clock(const Daemon& daemon) const;
@@ -68,6 +71,7 @@ class Fleet {
   MemoryStore store_;
   std::map<NodeId, std::unique_ptr<Daemon>> daemons_;
   std::map<ViewNumber, View> views_{{0, {}}};
+  std::map<NodeId, Duration> without_data_;  // Since when.
   int expulsions_ = 0;
   std::size_t datagrams_ = 0;
 };

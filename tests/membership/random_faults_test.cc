@@ -32,7 +32,7 @@ void strike(Fleet& fleet) {
       !coordinators.empty() && random.percent(60) ? random.pick(coordinators) : random.pick(fleet.nodes());
   const NodeId other = random.pick(fleet.nodes());
   const Duration span = random.any_scale(20s, 4);
-  switch (random.below(10)) {
+  switch (random.below(11)) {
     case 0: fleet.crash(victim); return fleet.after(span, [&fleet, victim] { fleet.start(victim); });
     case 1: fleet.pause(victim); return fleet.after(span, [&fleet, victim] { fleet.resume(victim); });
     case 2: return cut_for(fleet, victim, other, span);
@@ -50,6 +50,7 @@ void strike(Fleet& fleet) {
     case 8:
       fleet.on(victim, [](Membership& member) { member.leave([] {}); });
       return fleet.after(span, [&fleet, victim] { fleet.start(victim); });
+    case 9: return fleet.cut_data(victim, span);
     default: return split_for(fleet, victim, span);
   }
 }

@@ -92,6 +92,7 @@ Action partition(CLI::App& app) {
       ->delimiter(',')
       ->allow_extra_args(false);
   app.add_flag("--one-way", options->one_way, "Lose only what NODES send");
+  app.add_flag("--data-only", options->data_only, "Let heartbeats pass, as a firewall that stops TCP would");
   return on_servers(
       app, [=](const auto& folder, const auto& side) { return cluster_partition(folder, side, *options); });
 }

@@ -40,8 +40,10 @@ int cluster_partition(const Folder& folder, const std::vector<Server>& side,
   const Nodes outside = (others->empty() ? Nodes().set() : set_of(*others)) & ~inside;
   return change_faults(folder, side, [&](Faults& faults) {
     for (std::size_t node = 1; node <= max_node; ++node) {
-      if (inside[node]) faults.senders[node].cut |= outside;
-      if (outside[node] && !options.one_way) faults.senders[node].cut |= inside;
+      Faults::Sender& sender = faults.senders[node];
+      Nodes& cut = options.data_only ? sender.cut_for_data : sender.cut;
+      if (inside[node]) cut |= outside;
+      if (outside[node] && !options.one_way) cut |= inside;
     }
   });
 }

@@ -8,6 +8,7 @@ namespace vproc::cli {
 struct PartitionOptions {
   std::vector<std::string> from;  // The other side. Empty: all other nodes, and etcd.
   bool one_way = false;
+  bool data_only = false;  // Heartbeats pass.
 };
 
 struct Degradation {

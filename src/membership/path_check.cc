@@ -1,0 +1,200 @@
+#include "membership/path_check.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/invariant.h"
+#include "membership/witnesses.h"
+
+namespace vproc::membership {
+namespace {
+
+constexpr Duration tick = PathProbes::tick;
+constexpr Duration worth_a_complaint = 1s;
+constexpr Duration time_to_find_a_way = 3500ms;  // By then Links has tried a score of relays.
+constexpr std::size_t most_complaints = 4;       // At each heartbeat.
+constexpr Duration complaint_holds = 1s;
+constexpr Duration blocked_for_good = 1250ms;
+// Datagrams must have passed this long, with no longer gap, for blocked probes to count. Otherwise a short
+// loss of all traffic, which a lease survives, would be taken for a loss of the data path.
+constexpr Duration heard_for_good = 1500ms;
+constexpr Duration longest_gap = 800ms;
+constexpr Duration longest_check = 4s;  // Then other witnesses are tried, unless these have decided.
+constexpr Duration rest_after_a_pass = 500ms;
+
+}  // namespace
+
+PathCheck::PathCheck(Context& context, std::function<NodeSet()> suspects, std::function<void()> changed)
+    : context_(context),
+      suspects_(std::move(suspects)),
+      changed_(std::move(changed)),
+      probes_(context),
+      ticker_(context.timers, [this] { on_tick(); }) {}
+
+void PathCheck::complain() {
+  std::vector<Stall> stalls = context_.hooks.data_path.stalls(worth_a_complaint);
+  std::ranges::stable_sort(stalls, std::greater(), &Stall::length);
+  stalls.resize(std::min(stalls.size(), most_complaints));
+  for (const Stall& stall : stalls) {
+    if (context_.charter.find_alive(stall.peer) == nullptr) continue;
+    context_.send(stall.peer, Complaint{Complaint::Kind::first_hand, stall.length >= time_to_find_a_way});
+  }
+}
+
+void PathCheck::seek_proof() {
+  seeks_proof_until_ = context_.now() + 1s;
+  if (!ticker_.is_set()) ticker_.set(0s);
+}
+
+void PathCheck::on(const Complaint& complaint, const Peer& from) {
+  if (context_.charter.find_alive(context_.here()) == nullptr) return;
+  if (complaint.kind == Complaint::Kind::first_hand) {
+    context_.send(from, Complaint{Complaint::Kind::returned, complaint.is_stuck});
+  }
+  const Instant until = context_.now() + complaint_holds;
+  if (complaint.kind == Complaint::Kind::of_machine) {
+    warned_until_ = until;
+  } else {
+    accused_until_ = until;
+  }
+  if (complaint.is_stuck) stuck_until_ = until;
+  if (!ticker_.is_set()) ticker_.set(0s);
+}
+
+void PathCheck::on(const ProbeRequest& request, const Peer& from) {
+  probes_.keep_probing(from.node);
+  NodeSet reached;
+  for (const NodeId other : request.others) {
+    if (!is_valid(other)) continue;
+    probes_.keep_probing(other);
+    reached[number_of(other)] = probes_.state_of(other).works;
+  }
+  context_.send(from, ProbeReport{request.check, probes_.state_of(from.node), PackedNodes(reached)});
+}
+
+void PathCheck::on(const ProbeReport& report, NodeId from) {
+  const auto witness = std::ranges::find(witnesses_, from, &Witness::node);
+  if (report.check != check_ || witness == witnesses_.end()) return;
+  if (!is_heard(*witness)) witness->heard_since = context_.now();
+  witness->heard_at = context_.now();
+  witness->to_us = report.to_asker;
+  witness->reaches = report.reached.unpack();
+  probes_.keep_probing(from);
+}
+
+void PathCheck::on_tick() {
+  if (context_.now() >= std::max(accused_until_, warned_until_) && !is_seeking_proof()) {
+    witnesses_.clear();
+    return set_cut_off(false);
+  }
+  ticker_.set(tick);
+  if (witnesses_.empty()) return begin();
+
+  const Duration elapsed = context_.now() - began_;
+  if (!asks_all_) {
+    const Witness& first = witnesses_.front();
+    if (works_with(first)) return pass();
+    if (!is_heard(first) && elapsed >= 2 * tick) return begin();
+    asks_all_ = blocked_with(first) > 0s;
+  }
+  const auto working = std::ranges::count_if(witnesses_, [&](const Witness& one) { return works_with(one); });
+  if (static_cast<std::size_t>(working) >= majority_of(witnesses_.size())) return pass();
+
+  const bool has_failed = fails_with_most();
+  set_cut_off(has_failed && context_.now() < stuck_until_);
+  if (!has_failed && elapsed >= longest_check) return begin();
+  ask_witnesses();
+}
+
+void PathCheck::begin() {
+  witnesses_.clear();
+  for (const NodeId node : choose_witnesses(context_, suspects_())) witnesses_.push_back({.node = node});
+  if (witnesses_.empty()) return pass();
+  check_ = context_.random();
+  began_ = context_.now();
+  asks_all_ = is_seeking_proof() || context_.now() < warned_until_;
+  ask_witnesses();
+}
+
+// The path works, or there is nobody to test it with.
+void PathCheck::pass() {
+  witnesses_.clear();
+  ticker_.set(rest_after_a_pass);
+  set_cut_off(false);
+  if (is_seeking_proof()) proof_lasts_until_ = context_.now() + 2s;
+}
+
+// What costs most is asked for only when the transport has reported trouble, which load alone never causes.
+void PathCheck::ask_witnesses() {
+  ProbeRequest request{check_};
+  if (!asks_all_) return context_.send(witnesses_.front().node, request);
+  for (const Witness& witness : witnesses_) {
+    if (blocked_with(witness) > 0s) request.others.push_back(witness.node);
+  }
+  if (is_seeking_proof() || request.others.size() < majority_of(witnesses_.size())) request.others.clear();
+  for (const Witness& witness : witnesses_) context_.send(witness.node, request);
+  if (!request.others.empty() && context_.now() < accused_until_) warn_machine();
+}
+
+// The other nodes of this machine are probably cut off too, and would otherwise be found one after another.
+void PathCheck::warn_machine() {
+  const auto is_ours = [&](NodeId node) {
+    return context_.charter.nodes.at(node).member.machine == context_.options.machine;
+  };
+  if (std::ranges::all_of(witnesses_, is_ours, &Witness::node)) return;
+  for (const auto& [node, enrolment] : context_.charter.nodes) {
+    if (!enrolment.alive || enrolment.cut_off || node == context_.here() || !is_ours(node)) continue;
+    context_.send(node, Complaint{Complaint::Kind::of_machine, context_.now() < stuck_until_});
+  }
+}
+
+void PathCheck::set_cut_off(bool cut_off) {
+  if (cut_off == is_cut_off_) return;
+  is_cut_off_ = cut_off;
+  if (cut_off) {
+    RARE("a node found that it has no data path");
+    context_.log("heartbeats pass, but data does not: check the firewall's rules for TCP, and the MTU");
+  }
+  changed_();
+}
+
+bool PathCheck::is_heard(const Witness& witness) const {
+  return witness.heard_at >= context_.now() - longest_gap;
+}
+
+bool PathCheck::works_with(const Witness& witness) const {
+  return is_heard(witness) && witness.to_us.works && probes_.state_of(witness.node).works;
+}
+
+Duration PathCheck::blocked_with(const Witness& witness) const {
+  if (!is_heard(witness)) return 0s;
+  return std::max(witness.to_us.blocked, probes_.state_of(witness.node).blocked);
+}
+
+bool PathCheck::has_failed_with(const Witness& witness) const {
+  return blocked_with(witness) >= blocked_for_good &&
+         witness.heard_at - witness.heard_since >= heard_for_good;
+}
+
+// Tries every subset of the witnesses, of which there are few.
+bool PathCheck::fails_with_most() const {
+  const std::size_t count = witnesses_.size();
+  const auto agree = [&](unsigned subset) {
+    for (std::size_t i = 0; i < count; ++i) {
+      if ((subset >> i & 1) == 0) continue;
+      if (!has_failed_with(witnesses_[i])) return false;
+      for (std::size_t j = 0; j < count; ++j) {
+        const bool must_reach = j != i && (subset >> j & 1) != 0;
+        if (must_reach && !witnesses_[i].reaches.test(number_of(witnesses_[j].node))) return false;
+      }
+    }
+    return true;
+  };
+  const auto needed = static_cast<int>(std::max<std::size_t>(majority_of(count), 2));
+  for (unsigned subset = 0; subset < 1U << count; ++subset) {
+    if (std::popcount(subset) == needed && agree(subset)) return true;
+  }
+  return false;
+}
+
+}  // namespace vproc::membership
