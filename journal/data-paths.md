@@ -40,8 +40,16 @@ kernel's word. A complaint that reaches nobody starts nothing, so a crash causes
   with one on the machine of each end, and the one by which the peer's own data came.
 - **A fresh connection looks well** for a few hundred milliseconds in an MTU hole. We first added up the moments at which a probe was seen to be blocked, and the nodes of one machine
   were marked after 4.1, 5.6 and 6.4 s, the last too late. The time now runs from the first such moment to the latest, and only an answer resets it.
+- **A node was removed although one other could relay for it,** once in two runs on the rig, and we kept no logs. By reading: if only the way back is jammed, the sender's TCP sees nothing
+  wrong, so it waited 10 s before it tried a relay. Now the receiver, whose TCP does see it, answers probes through relays. The next 24 runs, half with moves and output, removed nobody.
 - **Unseating a marked coordinator at once made its verdict later,** 6.8 s after the mark and not 4, in a simulated cluster whose coordinators had just changed. A new term
   restarts the wait for former mandates. It keeps its seat until the verdict, unless there are fewer than three.
+
+## Measured
+
+On six machines made of namespaces, with a job's output and a Ctrl-C under way, we took one machine's TCP, its large outgoing packets or its large incoming ones. In eleven such runs, with each
+member of etcd and the client's node among the victims, the verdict came after 7.6 to 8.2 s. The prompt followed within 0.7 s, except for a client on a machine with no TCP at all, which can reach no other node.
+A machine of three nodes went in 7.8 to 8.1 s.
 
 ## What is left
 

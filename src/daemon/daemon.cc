@@ -241,6 +241,7 @@ void Daemon::begin_life(Incarnation self) {
   driver.links.reaches = [this](NodeId node) {
     return !weather_.is_broken(node) && (with_mailbox(node) || peers_.reaches(node));
   };
+  driver.links.is_blocked = [this](NodeId node) { return !with_mailbox(node) && peers_.is_blocked(node); };
   driver.links.is_connected = [this](NodeId node) { return with_mailbox(node) || peers_.is_connected(node); };
   driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
   life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed());

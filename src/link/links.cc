@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t most_held = 32 << 20;  // Beyond it packets are dropped, and so sent again later.
 constexpr std::size_t small_piece = 2 << 10;
 constexpr std::uint32_t patient_probes = 9;  // They take about 10 s.
+constexpr std::size_t few_attempts = 2;      // In which one relay is tried at a time.
 constexpr std::size_t most_relays = 6;       // Tried at once, besides those on the two machines.
 
 struct Piece {
@@ -204,7 +205,7 @@ void Links::probe(Peer& peer) {
   std::vector<NodeId> relays;
   if (peer.corner == no_node) {
     const bool patient = peer.silent_probes == 0 || is_only_slow(peer, peer.who.node);
-    if (!patient) relays = choose_relays(peer);
+    if (!patient) relays = choose_relays(peer, peer.silent_probes);
     if (patient && peer.via != no_node) relays = {peer.via};
   }
   const bool doubts_the_way = !relays.empty() || timers_.now() < peer.wary_until;
@@ -239,13 +240,12 @@ void Links::change_corner(Peer& peer) {
 // What breaks is usually the way between two machines, so the first tries are through a third, and
 // by the way that the peer's own data came. Later ones
 // are through several nodes at once, among them one on the machine of each end.
-std::vector<NodeId> Links::choose_relays(const Peer& peer) const {
+std::vector<NodeId> Links::choose_relays(const Peer& peer, std::size_t attempt) const {
   const auto& members = roster_.view().members;
   const Member* source = roster_.find(roster_.here());
   const Member* target = roster_.find(peer.who.node);
   constexpr std::size_t stride = 1031;  // A prime above max_node, so every member has its turn.
-  const std::size_t start =
-      static_cast<std::size_t>(target - members.data()) + peer.silent_probes * most_relays;
+  const std::size_t start = static_cast<std::size_t>(target - members.data()) + attempt * most_relays;
   std::vector<NodeId> relays;
   const auto add = [&](std::size_t count, auto will_do) {
     for (std::size_t i = 0; i < members.size() && count > 0; ++i) {
@@ -258,7 +258,7 @@ std::vector<NodeId> Links::choose_relays(const Peer& peer) const {
   };
 
   add(1, [&](const Member& member) { return member.node == peer.came_via; });
-  if (peer.silent_probes <= 2) {
+  if (attempt <= few_attempts) {
     const auto is_heard = [&](const Member& member) { return !roster_.is_suspect(member.node); };
     add(1, [&](const Member& member) {
       return is_heard(member) && member.machine != source->machine && member.machine != target->machine;
@@ -272,6 +272,15 @@ std::vector<NodeId> Links::choose_relays(const Peer& peer) const {
     add(1, [&](const Member& member) { return member.machine == target->machine; });
   }
   return relays;
+}
+
+// If only the way back is blocked, the prober's transport sees nothing wrong. So we look for a relay for it.
+void Links::answer(Peer& peer, const PacketHeader& probe) {
+  if (probe.via != no_node && !roster_.is_up(probe.via)) return;
+  emit(peer, PacketKind::answer, probe.via, probe.sequence);
+  if (probe.via != no_node || probe.sequence == 0 || !hooks_.is_blocked(peer.who.node)) return;
+  for (const NodeId relay : choose_relays(peer, few_attempts + probe.sequence))
+    emit(peer, PacketKind::answer, relay, probe.sequence);
 }
 
 void Links::take_answer(Peer& peer, const PacketHeader& answer) {
@@ -330,9 +339,7 @@ void Links::receive(std::string_view packet) {
     case PacketKind::last_piece:
     case PacketKind::piece: return take_piece(peer, header, in.rest());
     case PacketKind::ack: return;
-    case PacketKind::probe:
-      if (header.via != no_node && !roster_.is_up(header.via)) return;
-      return emit(peer, PacketKind::answer, header.via, header.sequence);
+    case PacketKind::probe: return answer(peer, header);
     case PacketKind::answer: return take_answer(peer, header);
     case PacketKind::path_probe: break;
   }

@@ -51,6 +51,8 @@ struct LinkHooks {
   // Whether the transport sees its bytes arrive at the peer's machine. Silence then means that the peer is
   // slow, and relays, whose connections would only add to the load, are tried late.
   std::function<bool(NodeId peer)> reaches = [](NodeId) { return false; };
+  // Whether it sees that they do not. With no connection, it sees neither.
+  std::function<bool(NodeId peer)> is_blocked = [](NodeId) { return false; };
   // Whether a packet for the peer would leave at once, with no connection to make first.
   std::function<bool(NodeId peer)> is_connected = [](NodeId) { return true; };
 };
@@ -95,8 +97,9 @@ class Links {
   std::string padding(std::size_t size) const;
   bool is_only_slow(const Peer& peer, NodeId hop) const;
   void change_corner(Peer& peer);
+  void answer(Peer& peer, const PacketHeader& probe);
   void take_answer(Peer& peer, const PacketHeader& answer);
-  std::vector<NodeId> choose_relays(const Peer& peer) const;
+  std::vector<NodeId> choose_relays(const Peer& peer, std::size_t attempt) const;
 
   void take_piece(Peer& peer, const PacketHeader& header, std::string_view piece);
   void accept(Peer& peer, PacketKind kind, std::string_view piece);

@@ -25,6 +25,7 @@ struct Station {
         links(roster, timers, post, options,
               {.catch_up = [this](ViewNumber view, NodeId) { asked_for = view; },
                .reaches = [this](NodeId) { return reaches; },
+               .is_blocked = [this](NodeId peer) { return blocked.contains(peer); },
                .is_connected = [this](NodeId peer) { return connected.contains(peer); }}) {
     post.on<Note>([this](Incarnation from, Note note) { heard[from.node].push_back(std::move(note.text)); });
   }
@@ -39,6 +40,7 @@ struct Station {
   Links links;
   std::map<NodeId, Texts> heard;
   std::set<NodeId> connected;  // By any packet that got through, either way.
+  std::set<NodeId> blocked;
   ViewNumber asked_for = 0;
   bool reaches = false;
   bool stalled = false;  // Packets queue for it, as they do in a socket.

@@ -84,6 +84,16 @@ TEST_F(LinksTest, ATransportThatSeesNothingWrongDelaysRelayingButCannotPreventIt
   EXPECT_EQ(at(n2).heard[n1], Texts{"hello"});
 }
 
+TEST_F(LinksTest, APeerWhoseWayBackIsBlockedAnswersThroughRelays) {
+  start();
+  at(n1).reaches = true;
+  at(n2).blocked = {n1};
+  cut = {{n2, n1}};
+  send(n1, n2, "hello");
+  run(1s);
+  EXPECT_EQ(at(n1).links.unacknowledged(), 0U);
+}
+
 TEST_F(LinksTest, AcknowledgementsFindTheirWayRoundAOneWayLinkAndABadRelay) {
   start();
   cut = {{n2, n1}, {n2, n3}};
