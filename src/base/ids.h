@@ -9,7 +9,7 @@ namespace vproc {
 
 enum class NodeId : std::uint16_t {};  // From 1 to max_node.
 inline constexpr NodeId no_node{0};
-inline constexpr std::uint16_t max_node = 1023;
+inline constexpr std::uint16_t max_node = 1020;
 constexpr std::uint16_t number_of(NodeId node) { return static_cast<std::uint16_t>(node); }
 constexpr bool is_valid(NodeId node) { return node != no_node && number_of(node) <= max_node; }
 
@@ -23,8 +23,16 @@ struct Incarnation {
 };
 
 inline constexpr int serial_bits = 20;
+// Linux's own PIDs are all lower. So neither kind can be taken for the other, by `kill` or in /proc.
+inline constexpr std::uint32_t lowest_pid = 1U << 22;
+inline constexpr std::uint32_t highest_pid = (1U << 30) - 1;  // A mutex has no room for a higher owner.
 
-// `number` is what users see: 10 bits of origin, then 20 of serial. `birth` tells apart the successive
+constexpr std::uint32_t first_pid_of(NodeId node) {
+  return lowest_pid + ((number_of(node) - 1U) << serial_bits);
+}
+static_assert(first_pid_of(NodeId{max_node + 1}) == highest_pid + 1);
+
+// `number` is what users see: its origin's first PID plus a serial. `birth` tells apart the successive
 // owners of one number, so that a late message cannot hit a successor. An ID typed by a user is bare: birth 0
 // matches whoever owns the number now.
 template <class Tag>
@@ -32,7 +40,10 @@ struct Id {
   std::uint32_t number = 0;
   std::uint32_t birth = 0;
 
-  constexpr NodeId origin() const { return static_cast<NodeId>((number >> serial_bits) & max_node); }
+  constexpr NodeId origin() const {
+    if (number < lowest_pid || number > highest_pid) return no_node;
+    return static_cast<NodeId>(((number - lowest_pid) >> serial_bits) + 1);
+  }
   constexpr bool is_bare() const { return birth == 0; }
   constexpr bool matches(Id actual) const {
     return number == actual.number && (is_bare() || birth == actual.birth);

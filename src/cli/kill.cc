@@ -110,7 +110,7 @@ Action set_up(CLI::App& app) {
   app.footer(
       "Success means that each process had the signal exactly once. After status 75 some may have had it:\n"
       "repeat the command with the same --request-id.\n\n"
-      "Examples:\n  $ vp kill 1048580\n  $ vp kill -s INT -- -1048579\n  $ vp kill -KILL --job 1048577");
+      "Examples:\n  $ vp kill 4194308\n  $ vp kill -s INT -- -4194307\n  $ vp kill -KILL --job 4194305");
   return [options] { return send_signals(*options); };
 }
 

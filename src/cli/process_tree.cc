@@ -31,7 +31,7 @@ std::vector<Rows> fold(const Rows& siblings) {
 
 std::string describe(const Rows& alike) {
   NodeSet nodes;
-  for (const ProcessRow* row : alike) nodes.set(number_of(row->node) & max_node);
+  for (const ProcessRow* row : alike) nodes.set(is_valid(row->node) ? number_of(row->node) : 0);
   const ProcessRow& first = *alike.front();
   return fmt::format("{} {}  {}, {}",
                      alike.size() == 1 ? std::to_string(first.pid.number) : fmt::format("{} ×", alike.size()),

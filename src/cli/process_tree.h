@@ -11,7 +11,7 @@ namespace vproc::cli {
 
 // Siblings are alike if they have the same command and state, and their children are then folded together:
 //
-//   1048577 shot.sh  sleeping, node 1
+//   4194305 shot.sh  sleeping, node 1
 //   └─ 300 × shot.sh  sleeping, 212 nodes
 //      ├─ 17000 × sleep 86400  sleeping, 700 nodes
 //

@@ -39,7 +39,7 @@ class Mailboxes {
  private:
   struct Header;
   struct Arena;
-  using Blocks = std::array<std::uint32_t, (max_node + 1) / 32>;  // A set of nodes, 32 to a word.
+  using Blocks = std::array<std::uint32_t, max_node / 32 + 1>;  // A set of nodes, 32 to a word.
   using Bell = boost::asio::local::datagram_protocol;
 
   Mailboxes(boost::asio::io_context& loop, NodeId self, std::string name, Arena* arena);

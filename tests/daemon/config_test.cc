@@ -29,7 +29,7 @@ TEST(Config, FiveLinesAreEnough) {
 
 TEST(Config, EveryErrorNamesItsLine) {
   const std::vector<std::array<std::string_view, 3>> cases{
-      {"= 7", "= 1024", "/etc/vpd.toml:1: 'node' must be a whole number from 1 to 1023"},
+      {"= 7", "= 1021", "/etc/vpd.toml:1: 'node' must be a whole number from 1 to 1020"},
       {"= 7", "= \"7\"", "/etc/vpd.toml:1: 'node' must be a whole number"},
       {"node = 7", "", "/etc/vpd.toml:1: 'node' is missing"},
       {":7400", "", "/etc/vpd.toml:2: 'address' cannot be used: '10.0.0.7' is not HOST:PORT"},

@@ -65,7 +65,7 @@ Result<Pid> Tracker::allocate() {
       next_serial_ = 0;
       lap_ = (lap_ + 1) % ((1U << lap_bits) - 1);
     }
-    const std::uint32_t number = std::uint32_t{number_of(roster_.here())} << serial_bits | next_serial_;
+    const std::uint32_t number = first_pid_of(roster_.here()) + next_serial_;
     const auto next = records_.lower_bound(Pid{number, 0});
     if (next == records_.end() || next->first.number != number) {
       return Pid{number, roster_.self().since << lap_bits | (lap_ + 1)};
