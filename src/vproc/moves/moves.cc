@@ -26,6 +26,9 @@ std::optional<request::Answer> Moves::objection(const Resident& process, const r
   if (member == nullptr) return about_node(Error::no_such_node, request.to, "is not up");
   if (member->draining) return about_node(Error::refused, request.to, "is draining");
   if (!member->takes_work) return about_node(Error::refused, request.to, "takes no work");
+  // A real program is frozen for as long as its memory takes to copy, which could use up its grace.
+  if (process.presence[Resident::in_job]->is_interrupted && process.pproc->kind() == HostKind::native)
+    return request::Answer{Error::unavailable, "its job has been interrupted, and is about to end"};
   return std::nullopt;
 }
 

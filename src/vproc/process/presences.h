@@ -39,8 +39,9 @@ struct Presence : QueueHook {
   // For a job only.
   Queue<Runnable> runnable;
   std::uint32_t reported_members = 0;
-  bool full = false;     // Its tracker says that it has all the processes it may.
-  bool closing = false;  // Somebody is waiting for it to end.
+  bool full = false;            // Its tracker says that it has all the processes it may.
+  bool is_interrupted = false;  // It has had Ctrl-C, or the like, and its grace is running.
+  bool closing = false;         // Somebody is waiting for it to end.
 
   std::size_t members() const { return residents.size() + zombies; }
 };

@@ -94,7 +94,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
     core_.stops.begin(target, SIGSTOP, info.anchor == target.pv.pid);
   } else {
     if (info.signal == SIGCONT || interrupt) core_.stops.resume(target);
-    // Ctrl-C does not wait for a move: the process takes it here, and whoever asked for the move tries again.
+    // Ctrl-C does not wait for a move: the process takes it here, and whoever asked for the move asks again.
     if (enqueue(target, info) && interrupt) core_.moves.postpone(target);
   }
 }

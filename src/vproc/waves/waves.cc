@@ -164,6 +164,8 @@ void Waves::reach(Active& active, Resident& member, bool had, bool may_refuse) {
   } else if (may_refuse && !core_.signals.has_room(member, wave.info.signal, wave.interrupt)) {
     active.findings.outcome.full = true;
   } else {
+    if (wave.interrupt && wave.scope.kind == Scope::Kind::job)
+      member.presence[Resident::in_job]->is_interrupted = true;
     core_.signals.deliver(member, wave.info, wave.interrupt);
   }
 }
