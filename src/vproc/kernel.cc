@@ -84,15 +84,7 @@ void Kernel::await_job_end(JobId job, bool leader_gone, std::function<void()> do
 // Invariant: a job ends by its leader's word only if no process was marked as having left something behind,
 // and otherwise only when no node claims it.
 void Kernel::add_notice(JobId job, const Notice& notice, std::function<void()> stored) {
-  if (!core_->hooks.noticed) return stored();
-  Presence* presence = core_->presences.find(Scope::of(job));
-  if (presence == nullptr) return core_->hooks.noticed(job, notice, std::move(stored));
-  for (Resident* resident : presence->residents) resident->pv.left_orphans = true;
-  Presences::retain(*presence);
-  core_->hooks.noticed(job, notice, [this, presence, stored = std::move(stored)] {
-    core_->presences.release(*presence);
-    stored();
-  });
+  core_->exits.add_notice(job, notice, std::move(stored));
 }
 
 void Kernel::resolve(Scope scope, std::function<void(Pid, ViewNumber)> done) {

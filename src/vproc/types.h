@@ -71,8 +71,10 @@ struct ForkOptions {
   enum class Group : std::uint8_t { inherit, lead, join };
   Group group = Group::inherit;
   std::uint32_t join = 0;  // For Group::join: the group of one of the caller's unreaped children.
-  bool place = false;      // May start on another node. The child must then be ready to save at once.
-  NodeId node = no_node;   // With `place`: on this one, rather than where KernelHooks::place says.
+  // CLONE_PARENT: the child is the caller's parent's. `refused` if that runs on another node.
+  bool as_sibling = false;
+  bool place = false;     // May start on another node. The child must then be ready to save at once.
+  NodeId node = no_node;  // With `place`: on this one, rather than where KernelHooks::place says.
 };
 
 inline constexpr std::uint16_t whole_farm = 0xffff;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "vproc/notice.h"
 #include "vproc/pproc.h"
 #include "vproc/types.h"
 
@@ -41,7 +42,8 @@ class Vproc {
   virtual void note_exec() = 0;
   // The first cause of death wins. The pproc is not run again, only finished.
   virtual void exit(Status status) = 0;
-  virtual void add_usage(const Usage& usage) = 0;  // Also while finishing.
+  virtual void add_usage(const Usage& usage) = 0;     // Also while finishing.
+  virtual void add_notice(const Notice& notice) = 0;  // For its job's user.
   // Empty if there is such a child but it has nothing to report yet.
   virtual Result<std::optional<Waited>> wait(const WaitFor& what) = 0;
 
@@ -57,6 +59,8 @@ class Vproc {
   // For sigpending and sigwait: whatever the mask and the dispositions.
   virtual SignalMask pending() const = 0;
   virtual std::optional<SignalInfo> take_signal_in(SignalMask wanted) = 0;
+  // PR_SET_PDEATHSIG: what the process gets when its parent ends, wherever either runs. 0 is none.
+  virtual void set_parent_death_signal(int signal) = 0;
   // A signal that arises here, such as SIGPIPE or SIGALRM.
   virtual void raise(const SignalInfo& info) = 0;
 

@@ -1,7 +1,21 @@
 """The less common system calls give the answers that Linux gives."""
+import os
+import shutil
+import signal
+import socket
 import subprocess
+import unittest
 
-from program_test import ProgramTest
+from program_test import NOBODY, PYTHON, ProgramTest, eventually, needs_root
+
+# Prints its PID, and then what its parent's death sends it.
+ORPHAN = """
+import ctypes, os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+ctypes.CDLL(None).prctl(1, int(signal.SIGUSR1))
+print(os.getpid(), flush=True)
+print(signal.sigwait([signal.SIGUSR1]).name, os.getppid())
+"""
 
 
 class Answers(ProgramTest):
@@ -20,3 +34,147 @@ class Answers(ProgramTest):
             client = self.launch(self.program("mutexes"), kind)
             self.move(client.pid, 10)
             self.assertEndsWell(client)
+
+    def test_what_signals_interrupt(self):
+        self.assertAsOnLinux("interruptions")
+
+    def test_calls_about_relatives(self):
+        self.assertAsOnLinux("relatives")
+
+    def test_a_calls_mask_holds_a_signal_back_through_moves(self):
+        for call in "012":
+            client = self.launch(self.program("interruptions"), call)
+            eventually(lambda: self.cluster.states(client.pid) == {"sleeping"}, "it to sleep")
+            self.move(client.pid)
+            self.cluster.must("kill", "-s", "USR2", client.pid)
+            self.move(client.pid, 2)
+            self.cluster.must("kill", "-s", "USR1", client.pid)
+            self.assertEndsWell(client)
+
+    def test_a_blocked_group_signal_comes_before_the_end_of_file_that_it_causes(self):
+        script = """
+import os, select, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+output, input = os.pipe()
+if os.fork() == 0:
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+    signal.pause()
+os.close(input)
+for _ in range(20):
+    if os.fork() == 0:
+        waiter = select.epoll()
+        waiter.register(output)
+        os.write(1, b"+")
+        waiter.poll(600)
+        os._exit(signal.SIGTERM not in signal.sigpending())
+print(sum(os.wait()[1] == 0 for _ in range(21)))
+"""
+        for _ in range(5):
+            client = self.start("run", "--place", "here", PYTHON, "-c", "import os; print(os.getpid(), flush=True)" + script)
+            group = int(client.line())
+            client.expect(r"\+{20}")
+            self.cluster.must("kill", "-s", "TERM", "--", -group)
+            self.assertEndsWell(client, r"\A20\n\Z")
+
+    def launch_orphan(self, parents_node):
+        self.write("orphan.py", ORPHAN)
+        client = self.launch("-c", f"(migrate {parents_node}; {PYTHON} orphan.py & wait) & wait", node=1)
+        for node in (3, 2, 1):
+            self.cluster.must("migrate", client.pid, node)
+        return client
+
+    def test_a_moved_program_hears_that_its_parent_elsewhere_has_ended(self):
+        client = self.launch_orphan(2)
+        self.cluster.must("kill", "-s", "KILL", self.cluster.process(client.pid)["ppid"])
+        client.expect("SIGUSR1 1\n")
+
+    def test_ctrl_c_during_a_move_lets_the_handler_finish(self):
+        script = """
+import os, signal, time
+def clean_up(*_):
+    os.write(1, b"cleaning\\n")
+    os.read(0, 1)
+    os.write(1, b"ok\\n")
+    os._exit(0)
+signal.signal(signal.SIGINT, clean_up)
+scene = b"x" * (1 << 30)
+print(os.getpid(), flush=True)
+time.sleep(600)
+"""
+        client = self.launch("--grace", "60", PYTHON, "-c", script)
+        home = self.cluster.process(client.pid)["node"]
+        away = next(self.other_nodes(client.pid))
+        move = self.start("migrate", client.pid, away)
+        with self.assertRaises(subprocess.TimeoutExpired):
+            move.process.wait(0.2)
+        client.signal(signal.SIGINT)
+        client.expect("cleaning\n")
+        self.assertEqual(move.status(), 75)
+        self.assertRan(self.cluster.vp("migrate", client.pid, away), 75, "", "interrupted")
+        self.assertEqual(self.cluster.process(client.pid)["node"], home)
+        self.assertEndsWell(client)
+
+
+class ParentsNodeFails(ProgramTest):
+    nodes = 4
+
+    def test_a_program_hears_that_its_parent_has_died_with_its_node(self):
+        client = Answers.launch_orphan(self, 4)
+        self.cluster.admin("kill", 4)
+        client.expect("SIGUSR1 1\n")
+
+
+class Refusals(ProgramTest):
+    """What cannot work fails at once, and `vp run` says what it was."""
+
+    def python(self, script, **how):
+        return self.cluster.vp("run", "--place", "here", PYTHON, "-c", script, **how)
+
+    def test_no_pid_of_the_cluster_can_be_one_of_the_machines(self):
+        self.assertGreaterEqual(int(self.cluster.must("run", "-c", "echo $$", node=1)), 1 << 22)  # Linux's highest limit.
+
+    def test_pkill_hits_no_stranger(self):
+        name = f"stranger{os.getpid()}"
+        stranger = subprocess.Popen([shutil.copy("/bin/sleep", self.cluster.files / name), "600"])
+        self.addCleanup(lambda: (stranger.kill(), stranger.wait()))
+        for script in (f"pkill -x {name}", f"kill $(pgrep -x {name})"):
+            self.assertRan(self.cluster.vp("run", "bash", "-c", script), 1, "", "by its machine's PID")
+        self.assertIsNone(stranger.poll())
+
+    def test_ptrace(self):
+        self.assertRan(self.python("import ctypes; print(ctypes.CDLL(None).ptrace(0, 0, 0, 0))"), 0, "-1\n", "python3 cannot use ptrace")
+
+    def test_a_terminal_of_its_own(self):
+        self.assertRan(self.python("import os; os.forkpty()[0] and os.wait()"), 0, "", "no job control")
+
+    def test_a_sibling_far_from_the_parent(self):
+        clone = "import ctypes; print(ctypes.CDLL(None).syscall(56, 0x8011, 0, 0, 0, 0))"
+        done = self.cluster.vp("run", "--place", "here", "-c", f"(migrate 2; exec {PYTHON} -c '{clone}'); :", node=1)
+        self.assertRan(done, 0, "-1\n", "CLONE_PARENT")
+
+    def test_a_stream_is_passed_only_within_the_job(self):
+        with socket.socket(socket.AF_UNIX) as outsider:
+            outsider.bind(str(self.cluster.files / "outsider"))
+            outsider.listen()
+            done = self.python("""
+import os, socket
+near, far = socket.socketpair()
+socket.send_fds(near, [b"x"], [1])
+os.write(socket.recv_fds(far, 1, 1)[1][0], b"ok\\n")
+outside = socket.socket(socket.AF_UNIX)
+outside.connect("outsider")
+socket.send_fds(outside, [b"x"], [1])""")
+        self.assertRan(done, 1, "ok\n", "cannot pass a stream")
+
+    def test_a_32_bit_program(self):
+        self.write("old.s", ".globl _start\n_start: mov $1, %eax\nxor %ebx, %ebx\nint $0x80\n")
+        build = "as --32 old.s -o old.o && ld -m elf_i386 old.o -o old && ./old"
+        if subprocess.run(build, shell=True, cwd=self.cluster.files).returncode != 0:
+            raise unittest.SkipTest("this kernel runs no 32-bit programs")
+        for command in (["./old"], ["env", "./old"]):
+            self.assertRan(self.cluster.vp("run", *command), 126, "", "old is a 32-bit program")
+
+    @needs_root
+    def test_a_set_user_id_program(self):
+        os.chmod(shutil.copy("/usr/bin/id", self.cluster.files / "id"), 0o4755)
+        self.assertRan(self.cluster.vp("run", "./id", "-u", user=NOBODY), 0, f"{NOBODY}\n", "id is a set-user-ID program")

@@ -11,10 +11,7 @@ namespace {
 
 constexpr int ioprio_who_process = 1;  // <linux/ioprio.h> is not valid C++.
 
-Task set_timer(Syscall& call) {
-  call.process.lineage.place = no_node;  // Timers outlive an exec.
-  co_return;
-}
+Task let_run() { co_return; }
 
 }  // namespace
 
@@ -32,6 +29,8 @@ Task handle(Syscall& call) {
     case SYS_waitid: return waitid(call);
     case SYS_getrusage: return getrusage(call);
     case SYS_times: return times(call);
+    case SYS_prctl: return prctl(call);
+    case SYS_ptrace: return ptrace(call);
 
     case SYS_getpid:
     case SYS_getppid:
@@ -73,7 +72,13 @@ Task handle(Syscall& call) {
     case SYS_rt_sigtimedwait: return sigtimedwait(call);
 
     case SYS_alarm:
-    case SYS_setitimer: return set_timer(call);
+    case SYS_setitimer:
+    case SYS_timer_settime: return set_timer(call);
+    case SYS_getitimer:
+    case SYS_timer_gettime: return get_timer(call);
+    case SYS_timer_delete: return delete_timer(call);
+    case SYS_semtimedop: return semtimedop(call);
+    case SYS_rt_sigsuspend: return let_run();  // It was wound back.
     case SYS_timer_create: return with_cpu_clock(call);
     case SYS_nanosleep:
     case SYS_clock_nanosleep: return sleep(call);
@@ -102,8 +107,10 @@ Task handle(Syscall& call) {
     case SYS_close_range:
     case SYS_dup2:
     case SYS_dup3:
-    case SYS_seccomp:
-    case SYS_prctl: return guard_direct(call);
+    case SYS_seccomp: return guard_direct(call);
+
+    case SYS_getsockopt: return peer_credentials(call);
+    case SYS_sendmsg: return send_message(call);
 
     case SYS_ioctl:
       if (call.int_arg(1) == FIOCLEX) return guard_direct(call);

@@ -17,8 +17,12 @@ Task wait4(Syscall& call);
 Task waitid(Syscall& call);
 Task getrusage(Syscall& call);
 Task times(Syscall& call);
+Task prctl(Syscall& call);
+Task ptrace(Syscall& call);
 
 // identity.cc
+// The PID of a real process as the program may know it. As in a PID namespace, 0 for a stranger.
+pid_t known_pid(const Syscall& call, pid_t real);
 Task own_id(Syscall& call);
 Task set_tid_address(Syscall& call);
 Task group_or_session_of(Syscall& call);
@@ -42,7 +46,20 @@ Task sigaction(Syscall& call);
 Task signalfd(Syscall& call);
 Task sigreturn(Syscall& call);
 
+// timers.cc
+Task set_timer(Syscall& call);
+Task get_timer(Syscall& call);
+Task delete_timer(Syscall& call);
+// Before a signal's action changes. If a timer needs a new pace, has the call made again.
+Task pace_timers(Syscall& call, int signal, bool is_to_be_ignored);
+void forget_posix_timers(Process& process);
+
+// sockets.cc
+Task peer_credentials(Syscall& call);
+Task send_message(Syscall& call);
+
 // waiting.cc
+Task semtimedop(Syscall& call);
 Task sleep(Syscall& call);
 Task sigtimedwait(Syscall& call);
 Task poll(Syscall& call);

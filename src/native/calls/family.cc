@@ -1,5 +1,6 @@
 // fork, clone and the wait family.
 #include <sched.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/times.h>
@@ -29,23 +30,27 @@ long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth,
   const pid_t tid = call.tracee.cloned_tid();
   const bool deferred =
       call.process.signals().state().depth > 0 || (call.self.pending() & ~call.tracee.blocked()) == 0;
-  const Result<Vproc*> forked = call.self.fork(std::move(child), {}, deferred);
+  const bool is_sibling = (flags & CLONE_PARENT) != 0;
+  const Result<Vproc*> forked = call.self.fork(std::move(child), {.as_sibling = is_sibling}, deferred);
   if (!forked) {
     ::kill(tid, SIGKILL);
+    if (forked.error() == Error::refused) {
+      call.process.complain("cannot use CLONE_PARENT while its parent runs on another node");
+      return -EINVAL;
+    }
     return forked.error() == Error::interrupted || forked.error() == Error::unavailable ? restart_always
                                                                                         : -EAGAIN;
   }
   const std::uint32_t pid = (*forked)->pid().number;
   process.add_thread(pid, tid).birth = birth;
-  ++call.process.accounts.unreaped_children;
+  if (!is_sibling) ++call.process.accounts.unreaped_children;
   return pid;
 }
 
 // The real ID where it can be, so that /proc/self/task/ID works until the process moves.
 long adopt_thread(Syscall& call, const Thread::Birth& birth) {
   const pid_t tid = call.tracee.cloned_tid();
-  constexpr std::uint32_t lowest_pid = 1U << serial_bits;
-  std::uint32_t id = tid % lowest_pid;
+  std::uint32_t id = tid;
   while (id <= init_pid.number || call.process.find_thread(id) != nullptr) id = (id + 1) % lowest_pid;
   call.process.add_thread(id, tid).birth = birth;
   return id;
@@ -102,7 +107,7 @@ Task clone(Syscall& call) {
     call.rewritten.set_arg(1, 0);
   }
   const bool is_thread = (flags & CLONE_THREAD) != 0;
-  if ((flags & CLONE_PIDFD) != 0 || (!is_thread && (flags & CLONE_PARENT) != 0)) co_return call.fail(EINVAL);
+  if ((flags & CLONE_PIDFD) != 0) co_return call.fail(EINVAL);
   // Another thread may add the second filter too late for the child. Nor would one reach a process that
   // shares our table.
   const Untrapped untrapped = call.process.traits.untrapped;
@@ -130,6 +135,7 @@ Task wait4(Syscall& call) {
   const std::int64_t pid = call.int_arg(0);
   const int options = call.int_arg(2);
   if ((options & ~(WNOHANG | WUNTRACED | WCONTINUED | which_threads)) != 0) co_return call.fail(EINVAL);
+  if (pid == std::numeric_limits<pid_t>::min()) co_return call.fail(ESRCH);  // No group has its negation.
   WaitFor what;
   if (pid > 0) what = {WaitFor::Kind::child, static_cast<std::uint32_t>(pid)};
   if (pid == 0 || pid < -1) what = group_or_own(call, -pid);
@@ -165,6 +171,25 @@ Task waitid(Syscall& call) {
     if (call.arg(4) != 0) call.tracee.store(call.arg(4), plus({}, child->usage));
   }
   if (call.arg(2) != 0) call.answer_with(call.arg(2), info);
+}
+
+Task prctl(Syscall& call) {
+  switch (call.int_arg(0)) {
+    case PR_SET_PDEATHSIG:
+      if (call.arg(1) > max_signal) co_return call.fail(EINVAL);
+      call.process.accounts.parent_death_signal = call.int_arg(1);
+      call.self.set_parent_death_signal(call.int_arg(1));
+      co_return call.answer(0);
+    case PR_GET_PDEATHSIG: co_return call.answer_with(call.arg(1), call.process.accounts.parent_death_signal);
+    case PR_SET_CHILD_SUBREAPER:
+      co_return call.refuse(EINVAL, "cannot adopt orphans (PR_SET_CHILD_SUBREAPER): they all go to init");
+    default: co_await guard_direct(call);
+  }
+}
+
+Task ptrace(Syscall& call) {
+  call.refuse(EPERM, "cannot use ptrace: debuggers and strace do not work inside a job");
+  co_return;
 }
 
 Task getrusage(Syscall& call) {

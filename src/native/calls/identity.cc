@@ -32,14 +32,13 @@ Task parent_id(Syscall& call) {
   call.answer(found.ppid);
 }
 
-// The ID of a CPU clock is negative, and holds a PID or a thread's ID above three bits of kind.
+// The ID of a CPU clock holds the complement of a PID or a thread's ID, above three bits of kind.
 constexpr int clock_kind_bits = 3;
 constexpr int clock_of_user_time = 1, clock_of_descriptor = 3, clock_of_thread = 4;
 
 // A move starts the real clocks again.
-Task run_on_cpu_clock(Syscall& call, const Thread& thread, std::uint32_t kind) {
-  const Usage before =
-      (kind & clock_of_thread) != 0 ? thread.before_moves : call.process.accounts.before_moves;
+Task run_on_cpu_clock(Syscall& call, const Process& process, const Thread& thread, std::uint32_t kind) {
+  const Usage before = (kind & clock_of_thread) != 0 ? thread.before_moves : process.accounts.before_moves;
   co_await call.run();
   if (call.number() != SYS_clock_gettime || call.result() != 0) co_return;
   const timespec read = call.tracee.load<timespec>(call.arg(1)).value_or(timespec{});
@@ -50,6 +49,14 @@ Task run_on_cpu_clock(Syscall& call, const Thread& thread, std::uint32_t kind) {
 }
 
 }  // namespace
+
+pid_t known_pid(const Syscall& call, pid_t real) {
+  for (const auto& [self, process] : call.process.services().processes) {
+    if (process->is_running() && process->real_pid() == real && self->job().id == call.self.job().id)
+      return static_cast<pid_t>(self->pid().number);
+  }
+  return 0;
+}
 
 Task own_id(Syscall& call) {
   switch (call.number()) {
@@ -127,14 +134,19 @@ Task with_cpu_clock(Syscall& call) {
   const std::uint32_t kind = clock % (1U << clock_kind_bits);
   const auto clock_of = [&](std::uint32_t id) { return ~id << clock_kind_bits | kind; };
   if (clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID)
-    co_return co_await run_on_cpu_clock(call, call.thread,
+    co_return co_await run_on_cpu_clock(call, call.process, call.thread,
                                         clock == CLOCK_THREAD_CPUTIME_ID ? clock_of_thread : 0);
-  if (call.int_arg(0) >= 0 || kind == clock_of_descriptor) co_return;
-  if (clock == clock_of(0)) co_return co_await run_on_cpu_clock(call, call.thread, kind);
+  if (clock < fixed_clocks || kind == clock_of_descriptor) co_return;
+  if (clock == clock_of(0)) co_return co_await run_on_cpu_clock(call, call.process, call.thread, kind);
   for (const auto& thread : call.process.threads()) {
     if (clock != clock_of(thread->id)) continue;
     call.rewritten.set_arg(0, clock_of(thread->tracee.tid()));
-    co_return co_await run_on_cpu_clock(call, *thread, kind);
+    co_return co_await run_on_cpu_clock(call, call.process, *thread, kind);
+  }
+  for (const auto& [self, process] : call.process.services().processes) {
+    if (clock != clock_of(self->pid().number) || !process->is_running()) continue;
+    call.rewritten.set_arg(0, clock_of(process->real_pid()));
+    co_return co_await run_on_cpu_clock(call, *process, *process->threads().front(), kind);
   }
   call.fail(EINVAL);
 }

@@ -6,7 +6,6 @@
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
-#include "native/trace/injector.h"
 #include "native/trace/robust_list.h"
 
 // The priority-inheritance operations, made of atomic instructions and plain futex calls. The program runs
@@ -133,10 +132,8 @@ bool has_routine(const Syscall& call) {
 
 // Gives the program a page with the routine, and has the call made again.
 Task map_routine(Syscall& call) {
-  const auto map =
-      RemoteCall::to(SYS_mmap, 0, page_size, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  call.rewritten.set_call(map.number);
-  for (int i = 0; i < std::ssize(map.arguments); ++i) call.rewritten.set_arg(i, map.arguments.at(i));
+  call.rewrite(
+      RemoteCall::to(SYS_mmap, 0, page_size, PROT_READ | PROT_EXEC, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   co_await call.run();
   if (call.result() < 0) co_return;
   const Address page = call.result();

@@ -19,6 +19,11 @@ std::optional<std::uint64_t> value_in(const Syscall& call, Address info) {
   return queued ? std::optional(std::bit_cast<std::uint64_t>(queued->si_value)) : std::nullopt;
 }
 
+bool is_machines_pid(const Syscall& call, std::int64_t pid) {
+  return pid > init_pid.number && pid < lowest_pid && call.process.find_thread(pid) == nullptr &&
+         procfs::status(static_cast<pid_t>(pid)).state != 'X';
+}
+
 // Works out whether SIGINT is ignored only for `&`. journal/native-signals.md has the shells' habits.
 void follow_interrupts(const Syscall& call, Address handler) {
   const procfs::ThreadStatus before = procfs::status(call.tracee.tid());
@@ -48,6 +53,12 @@ Task kill(Syscall& call) {
   if (call.number() == SYS_rt_sigqueueinfo) {
     if (!(value = value_in(call, call.arg(2)))) co_return call.fail(EFAULT);
     if (pid <= 0) co_return call.fail(ESRCH);
+  }
+  if (signal != 0 && is_machines_pid(call, pid)) {
+    co_return call.refuse(
+        ESRCH,
+        "tried to signal a process by its machine's PID, as /proc, ps, pgrep and pkill give "
+        "them. A job's processes have other PIDs: see `vp ps` and `vp kill`");
   }
   Scope target = Scope::of(call.self.pgid());
   if (pid > 0)
@@ -79,6 +90,7 @@ Task kill_thread(Syscall& call) {
   }
   const Pid target = thread != nullptr ? call.self.pid() : Pid{static_cast<std::uint32_t>(pid)};
   co_await call.ask([&] { call.self.kill(Scope::of(target), signal, value); });
+  if (thread != nullptr) call.process.signals().deliver_at_once(call.thread, signal);
 }
 
 Task sigaction(Syscall& call) {
@@ -86,8 +98,11 @@ Task sigaction(Syscall& call) {
   const auto action = call.tracee.load<KernelSigaction>(call.arg(1));
   if (!action || !is_signal(signal) || call.arg(3) != sizeof(SignalMask)) co_return;
   const bool ignores = action->handler == ignoring_handler;
-  if (ignores || (action->handler == default_handler && default_action(signal) == DefaultAction::ignore))
-    call.process.signals().discard(signal);
+  const bool discards =
+      ignores || (action->handler == default_handler && default_action(signal) == DefaultAction::ignore);
+  co_await pace_timers(call, signal, discards);
+  if (call.is_answered()) co_return;
+  if (discards) call.process.signals().discard(signal);
   if (signal == SIGINT) follow_interrupts(call, action->handler);
   if (signal != SIGCHLD) co_return;
   call.process.set_child_handling({.ignored = ignores,

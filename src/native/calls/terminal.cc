@@ -59,7 +59,11 @@ Task on_real_terminal(Syscall& call) {
   call.rewritten.set_arg(1, TIOCGWINSZ);
   call.rewritten.set_arg(2, call.stash(winsize{}));
   co_await call.run();
-  if (call.result() == 0) report(call, {});
+  if (call.result() != 0) co_return;
+  if (call.int_arg(1) == TIOCSCTTY)
+    call.process.complain(
+        "made a terminal of its own. That has no job control: its keys and its closing send no signals");
+  report(call, {});
 }
 
 }  // namespace

@@ -240,8 +240,14 @@ bool is_record_lock(const Syscall& call) {
 
 // A record lock is the process's, and the file's home cannot hold one for it.
 Task lock_record(Syscall& call) {
-  if (file_proxy_in(call) != nullptr) call.fail(ENOLCK);
-  co_return;
+  if (file_proxy_in(call) != nullptr)
+    co_return call.refuse(ENOLCK, "cannot take a record lock on a file that was opened on another node");
+  if (call.int_arg(1) != F_GETLK && call.int_arg(1) != F_OFD_GETLK) co_return;
+  co_await call.run();
+  auto lock = call.tracee.load<struct flock>(call.arg(2));
+  if (call.result() != 0 || !lock || lock->l_type == F_UNLCK || lock->l_pid <= 0) co_return;
+  lock->l_pid = known_pid(call, lock->l_pid);
+  call.tracee.store(call.arg(2), *lock);
 }
 
 // Programs take EINVAL to mean that they should read and write instead.

@@ -22,13 +22,32 @@ std::optional<Duration> time_left(Syscall& call, Duration length) {
   return std::nullopt;
 }
 
-// The same, for a call that takes a timespec. It is given what is left instead.
-void shorten_timeout(Syscall& call, int index) {
+// The same, for a call that takes a timespec. It is given what is left instead. True if it is resumed.
+bool shorten_timeout(Syscall& call, int index) {
   const timespec length = call.tracee.load<timespec>(call.arg(index)).value_or(timespec{});
   const auto left = time_left(call, std::clamp<std::int64_t>(length.tv_sec, 0, longest_sleep_s) * 1s +
                                         std::clamp<Duration>(length.tv_nsec * 1ns, 0s, 1s));
   if (left && call.arg(index) != 0)
     call.rewritten.set_arg(index, call.stash(timespec{*left / 1s, (*left % 1s).count()}));
+  return left.has_value();
+}
+
+// The same, for a timeout in milliseconds.
+bool shorten_milliseconds(Syscall& call, int index) {
+  const auto left = time_left(call, call.int_arg(index) * 1ms);
+  if (left && call.int_arg(index) > 0)
+    call.rewritten.set_arg(index, std::chrono::ceil<std::chrono::milliseconds>(*left).count());
+  return left.has_value();
+}
+
+bool shorten_poll(Syscall& call) {
+  switch (call.number()) {
+    case SYS_poll: return shorten_milliseconds(call, 2);
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait: return shorten_milliseconds(call, timeout_argument);
+    case SYS_epoll_pwait2: return shorten_timeout(call, timeout_argument);
+    default: return false;  // The others keep their own time.
+  }
 }
 
 // Has an interrupted call made again, with the same deadline.
@@ -144,17 +163,19 @@ Task sigtimedwait(Syscall& call) {
   if (call.arg(1) != 0) call.tracee.store(call.arg(1), info);
 }
 
+Task semtimedop(Syscall& call) {
+  const bool is_resumed = shorten_timeout(call, timeout_argument);
+  if (!is_resumed) co_return;
+  co_await call.run();
+  if (call.result() == -EINTR) resume_unless_handled(call);
+}
+
 // The kernel still does the waiting, on proxies that we keep as ready as their streams.
 Task poll(Syscall& call) {
-  std::optional<Duration> left;
-  if (call.number() == SYS_poll)
-    left = time_left(call, call.int_arg(2) * 1ms);  // The others keep their own time.
-  if (left && call.int_arg(2) > 0)
-    call.rewritten.set_arg(2, std::chrono::ceil<std::chrono::milliseconds>(*left).count());
-
+  const bool is_resumed = shorten_poll(call);
   Watches watches(call);
   if (call.process.traits.traps != TrapLevel::processes) watch_all(call, watches);
-  if (watches.empty() && !left) co_return;
+  if (watches.empty() && !is_resumed) co_return;
   watches.ask_all();
   while (!watches.take_answers()) co_await call.changed();
   for (call.start(); call.is_running(); co_await call.changed()) {
@@ -164,6 +185,7 @@ Task poll(Syscall& call) {
   }
   // restart_syscall is not trapped, so nobody would be watching.
   if (call.result() == restart_where_left && !watches.empty()) resume_unless_handled(call);
+  if (call.result() == -EINTR) resume_unless_handled(call);
 }
 
 }  // namespace vproc::native::calls

@@ -40,6 +40,7 @@ struct ThreadImage {
   Extent robust_list, rseq;
   std::uint32_t rseq_signature = 0;
   CallProgress progress;
+  bool wants_trap = false;
   Usage used;
   Scheduling scheduling;
 };

@@ -1,5 +1,6 @@
 #include "native/move/restore.h"
 
+#include <linux/membarrier.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
@@ -53,6 +54,17 @@ void add_advice(CallTable& table, const Mapping& mapping) {
   if (mapping.is_locked) table.add("locking its memory", SYS_mlock2, mapping.start, mapping.size(), how);
 }
 
+// The original may have registered for these, and would take EPERM for a fault. With one thread it costs
+// nothing.
+void add_barriers(CallTable& table) {
+  static const long supported = std::max(syscall(SYS_membarrier, MEMBARRIER_CMD_QUERY, 0, 0), 0L);
+  for (const int command :
+       {MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_SYNC_CORE,
+        MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_RSEQ}) {
+    if ((supported & command) != 0) table.add("membarrier", SYS_membarrier, command, 0, 0);
+  }
+}
+
 class Restoration {
  public:
   Restoration(Process& process, const Blueprint& blueprint)
@@ -99,6 +111,7 @@ class Restoration {
     CallTable table = injector_.new_table();
     const std::map<std::string, Address> files = add_file_checks(table, snapshot_.mappings);
     add_mappings(table);
+    add_barriers(table);
     // Before any signal is queued, since setting an action can discard one.
     for (int signal = 1; signal <= max_signal; ++signal) {
       const Snapshot::Action& action = snapshot_.actions.at(signal - 1);
@@ -204,6 +217,7 @@ class Restoration {
     thread.tracee.set_blocked(image.blocked);
     thread.before_moves = image.used;
     thread.progress = image.progress;
+    thread.wants_trap = image.wants_trap;
     thread.progress.wakes_at += clock_shift_;
     thread.mark_parked();
   }

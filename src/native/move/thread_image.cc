@@ -1,5 +1,6 @@
 #include "native/move/thread_image.h"
 
+#include <linux/futex.h>
 #include <linux/rseq.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
@@ -27,6 +28,7 @@ ThreadImage look_at(const Thread& thread) {
                     .extended_state = tracee.extended_state(),
                     .blocked = tracee.blocked(),
                     .progress = thread.progress,
+                    .wants_trap = thread.wants_trap,
                     .used = thread.before_moves,
                     .scheduling = Scheduling::of(tracee.tid())};
   if (image.name.ends_with('\n')) image.name.pop_back();
@@ -61,6 +63,8 @@ void make_call_restartable(const Tracee& tracee, ThreadImage& image) {
   const long call = progress.restartable;
   registers.set_call(call);
   registers.set_result(call == Registers::no_call ? -EINTR : restart_unless_handled);
+  // We cannot know what is left of its timeout. But any such wait may end early, and its caller can.
+  if (call == SYS_futex && (registers.int_arg(1) & FUTEX_CMD_MASK) == FUTEX_WAIT) registers.set_result(0);
   if (call == SYS_nanosleep || call == SYS_clock_nanosleep ||
       (call == SYS_poll && registers.int_arg(2) > 0)) {
     progress.resumes_before = registers.rip;

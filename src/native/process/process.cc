@@ -7,6 +7,7 @@
 
 #include <span>
 
+#include "native/calls/calls.h"
 #include "native/move/departure.h"
 #include "native/move/shell_exec.h"
 #include "native/move/startup.h"
@@ -15,6 +16,7 @@ namespace vproc::native {
 namespace {
 
 constexpr std::size_t longest_command = 1024;
+constexpr int cannot_execute = 126;
 constexpr Pproc::Freeze::State not_yet = Pproc::Freeze::State::not_yet;
 
 // As in vsh, a later stage stays beside the one that feeds it. make hands its children a pipe that has ended.
@@ -76,13 +78,33 @@ bool Process::take_over_from_startup() {
     if (const auto status = startup_->report_failure()) self_->exit(*status);
     return false;
   }
+  if (startup_->blueprint().stage == Blueprint::Stage::unstarted) check_program();
   startup_.reset();
   set_child_handling(traits.children);
   return true;
 }
 
+void Process::complain(std::string_view predicate) {
+  const bool is_new = complaints_.emplace(predicate).second;
+  if (!is_new) return;
+  const std::string name = procfs::read(real_pid(), "comm");
+  self_->add_notice({.text = fmt::format("{} {}", name.substr(0, name.find('\n')), predicate)});
+}
+
+// A program that has just been executed, and has not begun.
+void Process::check_program() {
+  if (!threads_.front()->tracee.registers().is_64_bit()) {
+    complain("is a 32-bit program, and those cannot run in a job");
+    is_killed_ = true;
+    kill_real();
+    return self_->exit(Status::exited(cannot_execute));
+  }
+  if (procfs::program_wants_other_rights(real_pid(), static_cast<uid_t>(self_->job().uid)))
+    complain("is a set-user-ID program, and ran without that privilege");
+}
+
 void Process::advance() {
-  if (departure_ && departure_->is_working()) return;
+  if (is_killed_ || (departure_ && departure_->is_working())) return;
   if (!freezing_) departure_.reset();
   // A turn may outlast the lease, and must not then let go of what the fence has stopped.
   if (!services_->node.has_lease()) return self_->wake();
@@ -120,11 +142,9 @@ void Process::hold_threads() {
 // The others of its group may be run first, and it must not see their ends through a pipe of the kernel's.
 void Process::on_signalled(int signal) {
   if (startup_ || std::ranges::all_of(threads_, &Thread::is_in_hand)) return;
-  const SignalGate::Effect effect = signals_.effect_of(signal);
-  if (effect == SignalGate::Effect::none) return;
-  const bool may_wake = effect == SignalGate::Effect::interrupts || traits.uses_signalfd;
+  if (!signals_.could_be_noticed(signal)) return;
   for (const auto& thread : threads_) {
-    if (!thread->is_in_hand() && (may_wake || !thread->would_lose_its_timeout())) thread->hold();
+    if (!thread->is_in_hand()) thread->hold();
   }
 }
 
@@ -277,6 +297,9 @@ void Process::on_executed() {
   traits.is_vsh = procfs::read_link(real_pid(), "exe").ends_with("/vsh");
   self_->note_exec();
   signals_.reset();
+  calls::forget_posix_timers(*this);
+  check_program();
+  if (is_killed_) return;
   set_child_handling({.ignored = traits.children.ignored});
 
   const Lineage before = std::exchange(lineage, {});

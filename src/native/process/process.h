@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "native/process/services.h"
@@ -42,10 +43,19 @@ struct Traits {
   std::uint64_t given_input = 0;  // The inode of the stdin that it, or its ancestor, began with on this node.
 };
 
-// What the real kernel has not counted.
+// An interval timer that calls/timers.cc slows while its signal is ignored.
+struct FastTimer {
+  int signal = 0;
+  Duration interval{};
+  bool is_slowed = false;
+};
+
+// What the real kernel does not know of a process. A child inherits none of it.
 struct Accounts {
   Usage before_moves, children;
   std::uint32_t unreaped_children = 0;
+  int parent_death_signal = 0;
+  std::map<int, FastTimer> fast_timers;
 };
 
 std::string command_line(const std::vector<std::string>& arguments);
@@ -99,6 +109,8 @@ class Process final : public Pproc {
 
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();
+  // Tells the job's user what the program could not do. `predicate` follows the program's name.
+  void complain(std::string_view predicate);
   // At once, and before it is run.
   void on_signalled(int signal);
   void set_child_handling(const ChildHandling& handling);
@@ -115,6 +127,7 @@ class Process final : public Pproc {
  private:
   void advance();
   bool take_over_from_startup();
+  void check_program();
   void hold_threads();
   void hurry(bool hurried);
   Freeze await_parking();
@@ -133,6 +146,7 @@ class Process final : public Pproc {
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;
   Instant last_advance_;
+  std::set<std::string, std::less<>> complaints_;  // Each is made once.
   bool is_killed_ = false;
   bool stopped_ = false;
   bool freezing_ = false;

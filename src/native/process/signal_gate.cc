@@ -25,12 +25,12 @@ Duration processor_time(pid_t process) {
   return std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
 }
 
+}  // namespace
+
 bool is_ignored(int signal, const procfs::ThreadStatus& status) {
   return (status.ignored & bit_of(signal)) != 0 ||
          ((status.caught & bit_of(signal)) == 0 && default_action(signal) == DefaultAction::ignore);
 }
-
-}  // namespace
 
 std::pair<int, int> describe_child(Status status) {
   switch (status.kind) {
@@ -91,20 +91,19 @@ void SignalGate::deliver() {
   }
 }
 
-SignalGate::Effect SignalGate::effect_of(int signal) const {
-  if ((process_.self().pending() & bit_of(signal)) != 0) return Effect::none;  // It waits behind another.
+bool SignalGate::could_be_noticed(int signal) const {
+  if ((process_.self().pending() & bit_of(signal)) != 0) return false;  // It waits behind another.
   const procfs::ThreadStatus status = read_status();
-  if ((status.blocked & bit_of(signal)) == 0)
-    return is_ignored(signal, status) ? Effect::none : Effect::interrupts;
-  return (status.pending_for_process & bit_of(signal)) != 0 ? Effect::none : Effect::becomes_pending;
+  if ((status.blocked & bit_of(signal)) == 0) return !is_ignored(signal, status);
+  return (status.pending_for_process & bit_of(signal)) == 0;
 }
 
 void SignalGate::deliver_at_once(const Thread& sender, int signal) {
   Vproc& self = process_.self();
-  if (signal == 0 || (self.pending() & bit_of(signal)) == 0 ||
-      (sender.tracee.blocked() & bit_of(signal)) != 0)
-    return;
+  if (signal == 0 || (self.pending() & bit_of(signal)) == 0) return;
   const procfs::ThreadStatus status = read_status();
+  // One that another thread will take waits for its turn.
+  if ((sender.tracee.blocked() & ~status.blocked & bit_of(signal)) != 0) return;
   if (const auto info = self.take_signal_in(bit_of(signal) & ~status.pending_for_process))
     send(*info, status);
 }
@@ -163,7 +162,8 @@ bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
 bool SignalGate::is_surely_fatal(int signal, const procfs::ThreadStatus& status) const {
   return default_action(signal) == DefaultAction::terminate &&
          ((status.blocked | status.ignored | status.caught | core_signals) & bit_of(signal)) == 0 &&
-         std::ranges::all_of(process_.threads(), &Thread::is_in_hand);
+         std::ranges::all_of(process_.threads(), &Thread::is_in_hand) &&
+         std::ranges::none_of(process_.threads(), &Thread::may_change_mask);
 }
 
 void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status) {
@@ -209,7 +209,8 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
     }
     return Fate::handled;
   }
-  if ((stop_signals & ~status.ignored & bit_of(signal)) == 0) return Fate::left_to_kernel;
+  if (is_ignored(signal, status)) return Fate::dropped;
+  if ((stop_signals & bit_of(signal)) == 0) return Fate::left_to_kernel;
   stop_by_default(signal);
   return Fate::dropped;
 }

@@ -23,6 +23,8 @@ siginfo_t pack_signal(const SignalInfo& info, int code);
 // The si_code and si_status that tell of a child.
 std::pair<int, int> describe_child(Status status);
 
+bool is_ignored(int signal, const procfs::ThreadStatus& status);
+
 class SignalGate {
  public:
   explicit SignalGate(Process& process) : process_(process) {}
@@ -30,9 +32,8 @@ class SignalGate {
   // Makes the core leave every signal to us.
   void take_over();
   void deliver();
-  // What the program could notice of one that has just come.
-  enum class Effect : std::uint8_t { none, becomes_pending, interrupts };
-  Effect effect_of(int signal) const;
+  // Whether one that has just come will interrupt the program, or show as pending.
+  bool could_be_noticed(int signal) const;
   // POSIX: what a process sends itself arrives before kill returns, even inside a handler.
   void deliver_at_once(const Thread& sender, int signal);
   // Sends one thread a signal of its process's own. Gives an errno, or 0.

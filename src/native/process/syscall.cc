@@ -34,6 +34,16 @@ Syscall::Syscall(Process& process, Thread& thread, const Registers& at_entry, bo
       rewritten(at_entry),
       state_(is_asked ? State::asked : State::trapped) {}
 
+void Syscall::rewrite(const RemoteCall& instead) {
+  rewritten.set_call(instead.number);
+  for (int i = 0; i < std::ssize(instead.arguments); ++i) rewritten.set_arg(i, instead.arguments.at(i));
+}
+
+void Syscall::refuse(int error, std::string_view predicate) {
+  process.complain(predicate);
+  fail(error);
+}
+
 void Syscall::start() {
   if (state_ == State::trapped) tracee.set_registers(rewritten);
   state_ = State::running;

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/timers.h"
+#include "native/trace/injector.h"
 #include "native/trace/tracee.h"
 #include "streams/io.h"
 #include "vproc/vproc.h"
@@ -32,6 +33,7 @@ class Syscall {
   long number() const { return entry.call(); }
   Address arg(int index) const { return entry.arg(index); }
   int int_arg(int index) const { return entry.int_arg(index); }
+  void rewrite(const RemoteCall& instead);
   // Puts a small value below the program's stack, for a rewritten argument to point to.
   template <class T>
   Address stash(const T& value) const {
@@ -44,12 +46,15 @@ class Syscall {
   // A handler that neither answers nor starts the call lets it run as it was made.
   void answer(long result) { result_ = result; }
   void fail(int error) { result_ = -error; }
+  // Fails, and tells the job's user why, as Process::complain does.
+  void refuse(int error, std::string_view predicate);
   // Answers 0, unless the program gave a bad address.
   template <class T>
   void answer_with(Address at, const T& value) {
     result_ = tracee.store(at, value) ? 0 : -EFAULT;
   }
   void restart() { result_ = restart_always; }
+  bool is_answered() const { return result_.has_value(); }
   long result() const { return result_.value_or(0); }
 
   // Something may have happened: the thread has stopped, or the process was woken.

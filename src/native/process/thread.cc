@@ -9,11 +9,15 @@
 namespace vproc::native {
 namespace {
 
-// These give EINTR after any stop, though no handler has run.
-bool never_restarts(long call) {
-  return call == SYS_epoll_wait || call == SYS_epoll_pwait || call == SYS_epoll_pwait2 ||
-         call == SYS_rt_sigtimedwait || call == SYS_semop || call == SYS_semtimedop;
-}
+// These give EINTR after any stop, though no handler has run; those on sockets, if the socket has a timeout.
+constexpr std::array never_restarted{
+    SYS_epoll_wait,   SYS_epoll_pwait, SYS_epoll_pwait2, SYS_rt_sigtimedwait, SYS_semop,   SYS_semtimedop,
+    SYS_io_getevents, SYS_accept,      SYS_accept4,      SYS_recvfrom,        SYS_recvmsg, SYS_sendto,
+    SYS_sendmsg,      SYS_read,        SYS_readv,        SYS_write,           SYS_writev};
+constexpr std::array calls_with_masks{SYS_rt_sigsuspend, SYS_ppoll, SYS_pselect6, SYS_epoll_pwait,
+                                      SYS_epoll_pwait2};
+
+bool is_among(std::span<const int> calls, long call) { return std::ranges::count(calls, call) != 0; }
 
 }  // namespace
 
@@ -51,9 +55,7 @@ void Thread::hold() const {
   if (!parked_) tracee.interrupt();
 }
 
-bool Thread::would_lose_its_timeout() const {
-  return never_restarts(static_cast<long>(procfs::field(procfs::read(tracee.tid(), "syscall"), "")));
-}
+bool Thread::may_change_mask() const { return call_ && is_among(calls_with_masks, call_->number()); }
 
 void Thread::forget_call() {
   handler_.reset();
@@ -68,7 +70,7 @@ void Thread::handle(const Stop& stop) {
     case Stop::Kind::asked:
     case Stop::Kind::trapped: return on_trap(stop.kind == Stop::Kind::asked);
     case Stop::Kind::signalled: return on_signal(stop.signal);
-    case Stop::Kind::parked: return on_parked();
+    case Stop::Kind::parked: parked_ = true; return hide_interruption();
     case Stop::Kind::executed:
       forget_call();
       progress = {};
@@ -100,8 +102,10 @@ void Thread::on_boundary(Stop::Kind kind) {
 void Thread::on_trap(bool is_asked) {
   if (call_) return is_asked ? tracee.answer({}) : tracee.resume_to_call_boundary();  // We are running it.
   call_.emplace(process_, *this, tracee.registers(), is_asked);
-  wants_trap = false;
-  if (!process_.is_held()) io = std::move(unanswered);
+  if (!process_.is_held()) {
+    wants_trap = false;
+    io = std::move(unanswered);
+  }
   handler_.emplace(process_.is_held() ? calls::put_off(*call_) : calls::handle(*call_));
   handler_->start();
 }
@@ -116,22 +120,31 @@ void Thread::on_signal(int signal) {
     tracee.set_registers(registers);
   }
   if (fate == SignalGate::Fate::handled && progress.resumes_before != 0) abandon_progress();
+  if (fate == SignalGate::Fate::dropped) hide_interruption();
   resume(fate == SignalGate::Fate::dropped ? 0 : signal);
 }
 
 // The program is not to notice that it was stopped.
-void Thread::on_parked() {
-  parked_ = true;
+void Thread::hide_interruption() {
   Registers registers = tracee.registers();
   note_restartable(registers);
-  if (calls::is_short_write(tracee, registers)) {
-    progress.written = registers.result();
-    progress.resumes_before = registers.rip;
-  } else if (registers.result() != -EINTR || !never_restarts(registers.call())) {
-    return;
+  const bool is_short_write = calls::is_short_write(tracee, registers);
+  if (is_short_write || (registers.result() == -EINTR && is_among(never_restarted, registers.call()))) {
+    if (is_short_write) progress.written = registers.result();
+    if (is_short_write || (is_among(timed_waits, registers.call()) && registers.arg(timeout_argument) != 0))
+      progress.resumes_before = registers.rip;
+    registers.set_result(restart_unless_handled);
+    tracee.set_registers(registers);
   }
-  registers.set_result(restart_unless_handled);
-  tracee.set_registers(registers);
+  if (needs_calls_mask(registers)) wants_trap = true;
+}
+
+// The kernel puts the thread's own mask back before it restarts a call. Until then /proc shows the call's.
+bool Thread::needs_calls_mask(const Registers& registers) const {
+  if (!is_restart(registers.result()) || !is_among(calls_with_masks, registers.call())) return false;
+  const procfs::ThreadStatus status = procfs::status(tracee.tid());
+  const bool is_ending = ((status.pending_for_thread | status.pending_for_process) & ~status.blocked) != 0;
+  return !is_ending && (status.blocked & ~tracee.blocked()) != 0;
 }
 
 void Thread::note_restartable(const Registers& registers) {

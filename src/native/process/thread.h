@@ -25,7 +25,7 @@ class Thread {
   // Takes the thread as far as it can go.
   void advance();
   void hold() const;
-  bool would_lose_its_timeout() const;  // If it were held: its call would start afresh.
+  bool may_change_mask() const;  // It is in a trapped call that sleeps under a mask of its own.
   bool is_parked() const { return parked_; }
   // It is stopped, or is in a call that stops when it returns.
   bool is_in_hand() const { return parked_ || unhandled_ || call_; }
@@ -46,7 +46,8 @@ class Thread {
   // sleep, and how a freeze gets past a request to a silent client, which can be neither finished nor taken
   // back.
   Io unanswered;
-  // It is wound back in the same way, since only a trapped call can be run and then looked at.
+  // It is wound back in the same way, since only a trapped call can be run and then looked at, or since its
+  // call blocks signals that its own mask would let in meanwhile.
   bool wants_trap = false;
   bool is_wound_back() const { return unanswered || wants_trap; }
 
@@ -64,7 +65,8 @@ class Thread {
   void on_trap(bool is_asked);
   void end_call();
   void on_signal(int signal);
-  void on_parked();
+  void hide_interruption();
+  bool needs_calls_mask(const Registers& registers) const;
   void note_restartable(const Registers& registers);
   void abandon_progress();
   void resume(int signal = 0);

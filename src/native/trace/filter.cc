@@ -7,6 +7,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <time.h>
 
@@ -25,7 +26,6 @@ constexpr scmp_arg_cmp int_is(unsigned arg, std::uint32_t value) {
   return {arg, SCMP_CMP_MASKED_EQ, 0xffffffff, value};
 }
 constexpr scmp_arg_cmp is_set(unsigned arg) { return {arg, SCMP_CMP_NE, 0, 0}; }
-constexpr scmp_arg_cmp is_negative(unsigned arg) { return {arg, SCMP_CMP_MASKED_EQ, 1U << 31, 1U << 31}; }
 constexpr scmp_arg_cmp has_no_pass{5, SCMP_CMP_NE, free_pass, 0};
 
 class Rules {
@@ -74,11 +74,16 @@ class Rules {
 
 void trap_processes(Rules& rules) {
   rules.ask(identity_questions);
-  rules.trap(
-      {SYS_getppid,    SYS_getpgrp,    SYS_getpgid,   SYS_setpgid,      SYS_getsid,          SYS_setsid,
-       SYS_fork,       SYS_vfork,      SYS_clone,     SYS_wait4,        SYS_waitid,          SYS_times,
-       SYS_kill,       SYS_tkill,      SYS_tgkill,    SYS_rt_sigreturn, SYS_rt_sigtimedwait, SYS_getpriority,
-       SYS_ioprio_get, SYS_ioprio_set, SYS_nanosleep, SYS_alarm,        SYS_timer_create});
+  rules.trap({SYS_getppid,       SYS_getpgrp,         SYS_getpgid,
+              SYS_setpgid,       SYS_getsid,          SYS_setsid,
+              SYS_fork,          SYS_vfork,           SYS_clone,
+              SYS_wait4,         SYS_waitid,          SYS_times,
+              SYS_kill,          SYS_tkill,           SYS_tgkill,
+              SYS_rt_sigreturn,  SYS_rt_sigtimedwait, SYS_getpriority,
+              SYS_ioprio_get,    SYS_ioprio_set,      SYS_nanosleep,
+              SYS_alarm,         SYS_timer_create,    SYS_timer_settime,
+              SYS_timer_gettime, SYS_timer_delete,    SYS_getitimer,
+              SYS_ptrace});
   rules.trap({SYS_set_tid_address, SYS_getrusage, SYS_rt_sigqueueinfo, SYS_rt_tgsigqueueinfo, SYS_setpriority,
               SYS_setitimer},
              {has_no_pass});
@@ -89,20 +94,21 @@ void trap_processes(Rules& rules) {
              {is_set(0)});
   rules.trap({SYS_capget, SYS_capset});
   rules.trap({SYS_perf_event_open}, {is_set(1)});
-  rules.trap({SYS_clock_gettime, SYS_clock_getres}, {is_negative(0)});  // The CPU clock of a PID.
-  rules.trap({SYS_clock_nanosleep}, {int_is(1, 0)});                    // Not until a given time.
+  rules.trap({SYS_clock_gettime, SYS_clock_getres}, {{0, SCMP_CMP_GE, fixed_clocks, 0}});
+  rules.trap({SYS_clock_nanosleep}, {int_is(1, 0)});  // Not until a given time.
   rules.ask(std::array{SYS_rt_sigaction}, {is_set(1), has_no_pass});
   rules.trap({SYS_signalfd, SYS_signalfd4});
-  for (const int command : {F_SETOWN, F_SETOWN_EX, F_GETOWN, F_GETOWN_EX}) {
+  for (const int command : {F_SETOWN, F_SETOWN_EX, F_GETOWN, F_GETOWN_EX, F_GETLK, F_OFD_GETLK}) {
     rules.trap({SYS_fcntl}, {int_is(1, command)});
   }
   for (const int request : {TIOCGPGRP, TIOCSPGRP, TIOCGSID, TIOCSCTTY, FIOSETOWN, SIOCSPGRP}) {
     rules.trap({SYS_ioctl}, {int_is(1, request)});
   }
+  rules.trap({SYS_getsockopt}, {int_is(1, SOL_SOCKET), int_is(2, SO_PEERCRED)});
+  for (const int option : {PR_SET_PDEATHSIG, PR_GET_PDEATHSIG}) rules.trap({SYS_prctl}, {int_is(0, option)});
+  rules.trap({SYS_prctl}, {int_is(0, PR_SET_CHILD_SUBREAPER), is_set(1)});
   // Libraries fall back on older calls when these are missing.
   rules.deny(ENOSYS, {SYS_clone3, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_kcmp, SYS_io_uring_setup});
-  rules.deny(EPERM, {SYS_ptrace});
-  rules.deny(EINVAL, {SYS_prctl}, {int_is(0, PR_SET_CHILD_SUBREAPER), is_set(1)});  // Orphans go to init.
   // Only root could still see the process's memory and descriptors.
   if (geteuid() != 0) rules.deny(EPERM, {SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
 }
@@ -137,7 +143,8 @@ void trap_streams(Rules& rules, const Traps& traps) {
     traps.direct.at(fd) ? guard_direct(rules, fd) : rules.ask(stream_questions, {int_is(0, fd)});
   }
   rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
-              SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_flock});
+              SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_flock,
+              SYS_sendmsg});
   rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
   for (const int command : record_lock_commands) rules.trap({SYS_fcntl}, {int_is(1, command)});
 }
@@ -157,7 +164,8 @@ std::vector<sock_filter> compile(const Traps& traps) {
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }
-  if (level == TrapLevel::processes) rules.trap({SYS_poll}, {is_set(2)});  // For its timeout.
+  rules.trap({SYS_poll}, {is_set(2)});  // For its timeout.
+  for (const int call : timed_waits) rules.trap({call}, {is_set(timeout_argument)});
   if (level >= TrapLevel::streams) trap_streams(rules, traps);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   return rules.compile();

@@ -27,6 +27,13 @@ inline constexpr std::uint64_t free_pass = 0x7670'726f'6321'5aa5;
 inline constexpr std::array record_lock_commands{F_GETLK,     F_SETLK,     F_SETLKW,
                                                  F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW};
 
+// The ID of any other clock holds a descriptor, or as much of a PID as fits.
+inline constexpr std::uint32_t fixed_clocks = 32;
+
+// These would start their timeouts afresh after any stop, so we note when each one ends.
+inline constexpr std::array timed_waits{SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_semtimedop};
+inline constexpr int timeout_argument = 3;
+
 // The commonest trapped calls. With a listener they are *asked* of the daemon, and need no ptrace stop.
 inline constexpr std::array identity_questions{SYS_getpid, SYS_gettid};
 inline constexpr std::array stream_questions{SYS_read, SYS_readv, SYS_write, SYS_writev, SYS_lseek};

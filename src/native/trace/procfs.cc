@@ -112,6 +112,7 @@ ThreadStatus status(pid_t tid) {
   const std::string text = read(tid, "status");
   const std::string_view state = after(text, "\nState:");
   return {.state = state.empty() ? 'X' : state.front(),
+          .pending_for_thread = field(text, "\nSigPnd:", 16),
           .pending_for_process = field(text, "\nShdPnd:", 16),
           .blocked = field(text, "\nSigBlk:", 16),
           .ignored = field(text, "\nSigIgn:", 16),
@@ -148,6 +149,14 @@ std::optional<Inode> inode_behind(pid_t tid, int fd) {
     return std::nullopt;
   return Inode{makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino,
                static_cast<std::uint32_t>(found.stx_mode & S_IFMT)};
+}
+
+bool program_wants_other_rights(pid_t pid, uid_t user) {
+  struct statx found {};
+  if (user == 0 ||
+      statx(AT_FDCWD, path(pid, "exe").c_str(), AT_STATX_DONT_SYNC, STATX_MODE | STATX_UID, &found) != 0)
+    return false;
+  return (found.stx_mode & S_ISUID) != 0 && found.stx_uid != user;
 }
 
 std::vector<Mapping> mappings(pid_t tid) {

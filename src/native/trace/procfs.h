@@ -30,7 +30,7 @@ std::uint64_t field(std::string_view text, std::string_view key, int base = 10);
 
 struct ThreadStatus {
   char state = 'X';  // As ps shows it.
-  SignalMask pending_for_process = 0, blocked = 0, ignored = 0, caught = 0;
+  SignalMask pending_for_thread = 0, pending_for_process = 0, blocked = 0, ignored = 0, caught = 0;
 };
 ThreadStatus status(pid_t tid);
 
@@ -47,6 +47,9 @@ struct Inode {
   auto operator<=>(const Inode&) const = default;
 };
 std::optional<Inode> inode_behind(pid_t tid, int fd);
+
+// Whether its executable is set-user-ID, in a way that would give `user` more rights.
+bool program_wants_other_rights(pid_t pid, uid_t user);
 
 struct Mapping {
   Address start = 0, end = 0;

@@ -21,6 +21,7 @@ struct Registers : user_regs_struct {
   static constexpr long no_call = -1;
   static constexpr Address call_size = 2;  // Of the `syscall` instruction.
 
+  bool is_64_bit() const { return cs != 0x23; }  // The selector of 32-bit code.
   long call() const { return static_cast<long>(orig_rax); }
   long result() const { return static_cast<long>(rax); }
   void set_call(long number) { orig_rax = number; }

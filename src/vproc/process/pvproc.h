@@ -91,6 +91,7 @@ struct PvprocExtras {
   Usage usage;
   std::optional<Call> call;
   std::optional<Vproc::CallResult> result;
+  std::uint8_t parent_death_signal = 0;
 };
 
 }  // namespace vproc

@@ -99,6 +99,14 @@ std::optional<SignalInfo> Resident::take_signal_in(SignalMask wanted) {
   return signals ? signals->take_first_in(wanted) : std::nullopt;
 }
 
+void Resident::set_parent_death_signal(int signal) {
+  extras().parent_death_signal = is_signal(signal) ? static_cast<std::uint8_t>(signal) : 0;
+}
+
+void Resident::add_notice(const Notice& notice) {
+  core.exits.add_notice(pv.job, notice, [] {});
+}
+
 void Resident::raise(const SignalInfo& info) { core.signals.raise(*this, info); }
 
 void Resident::kill(Scope target, int signal, std::optional<std::uint64_t> value) {

@@ -49,6 +49,8 @@ class Resident final : public Vproc, public Runnable {
   std::optional<SignalInfo> take_signal() override;
   SignalMask pending() const override { return signals ? signals->mask() : 0; }
   std::optional<SignalInfo> take_signal_in(SignalMask wanted) override;
+  void set_parent_death_signal(int signal) override;
+  void add_notice(const Notice& notice) override;
   void raise(const SignalInfo& info) override;
   void kill(Scope target, int signal, std::optional<std::uint64_t> value) override;
   void kill_each(std::vector<std::uint32_t> pids, int signal) override;

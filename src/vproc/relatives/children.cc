@@ -65,25 +65,29 @@ Result<Pgid> Children::group_for(Resident& parent, Pid child, const ForkOptions&
   return fail(Error::not_permitted);
 }
 
-Result<Vproc*> Children::fork(Resident& parent, std::unique_ptr<Pproc> pproc, const ForkOptions& options) {
-  if (parent.residency >= Residency::arriving) return fail(Error::interrupted);
-  const Presence& job = *parent.presence[Resident::in_job];
-  if (job.full || job.members() >= parent.job().max_processes ||
+Result<Vproc*> Children::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const ForkOptions& options) {
+  if (caller.residency >= Residency::arriving) return fail(Error::interrupted);
+  Resident* parent = options.as_sibling ? core_.residents.find(caller.ppid()) : &caller;
+  if (parent == nullptr && caller.ppid() != init_pid) return fail(Error::refused);
+  if (options.as_sibling && parent != nullptr && parent->finished)
+    parent = nullptr;  // It has left all to init.
+  const Presence& job = *caller.presence[Resident::in_job];
+  if (job.full || job.members() >= caller.job().max_processes ||
       core_.residents.size() >= core_.options.max_residents) {
     return fail(Error::limit_reached);
   }
   const Result<Pid> pid = core_.tracker.allocate();
-  if (!core_.tracker.can_allocate()) awaiting_pids_.insert(parent.pv.pid);
+  if (!core_.tracker.can_allocate()) awaiting_pids_.insert(caller.pv.pid);
   if (!pid) return fail(pid.error());
-  const Result<Pgid> pgid = group_for(parent, *pid, options);
+  const Result<Pgid> pgid = group_for(caller, *pid, options);
   if (!pgid) return fail(pgid.error());
 
-  const Pvproc& from = parent.pv;
+  const Pvproc& from = caller.pv;
   const Pvproc pv{.pid = *pid,
                   .pgid = *pgid,
                   .sid = from.sid,
                   .job = from.job,
-                  .parent = parent.as_parent(),
+                  .parent = parent != nullptr ? parent->as_parent() : Kin{},
                   .caught = from.caught,
                   .ignored = from.ignored,
                   .in_background = from.in_background,
@@ -91,10 +95,15 @@ Result<Vproc*> Children::fork(Resident& parent, std::unique_ptr<Pproc> pproc, co
                   .no_stop_signals = from.no_stop_signals,
                   .no_zombies = from.no_zombies,
                   .share = from.share};
-  enter(parent, {pv.pid, pv.pgid, pv.sid, {core_.roster.self()}});
-  Resident& child = core_.residents.start(pv, parent.shared_job, std::move(pproc));
-  if (options.group == ForkOptions::Group::join) core_.groups.on_forked_into_group(child);
-  if (options.place) core_.newborns.add(child, parent, options);
+  if (parent != nullptr) {
+    enter(*parent, {pv.pid, pv.pgid, pv.sid, {core_.roster.self()}});
+  } else {
+    caller.pv.left_orphans = true;
+  }
+  Resident& child = core_.residents.start(pv, caller.shared_job, std::move(pproc));
+  if (options.group == ForkOptions::Group::join || options.as_sibling)
+    core_.groups.on_forked_into_group(child);
+  if (options.place) core_.newborns.add(child, caller, options);
   return &child;
 }
 

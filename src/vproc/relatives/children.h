@@ -15,7 +15,7 @@ class Children {
   explicit Children(Core& core);
 
   Result<Vproc*> start_job(Job job, std::unique_ptr<Pproc> leader);
-  Result<Vproc*> fork(Resident& parent, std::unique_ptr<Pproc> pproc, const ForkOptions& options);
+  Result<Vproc*> fork(Resident& caller, std::unique_ptr<Pproc> pproc, const ForkOptions& options);
   Result<std::optional<Waited>> wait(Resident& parent, const WaitFor& what);
   void on_report(Resident& parent, const request::Report& report, ReturnAddress back);
   void on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back);

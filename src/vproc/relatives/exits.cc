@@ -14,6 +14,18 @@ void Exits::begin(Resident& process, Status status) {
   process.wake();
 }
 
+void Exits::add_notice(JobId job, const Notice& notice, std::function<void()> stored) {
+  if (!core_.hooks.noticed) return stored();
+  Presence* presence = core_.presences.find(Scope::of(job));
+  if (presence == nullptr) return core_.hooks.noticed(job, notice, std::move(stored));
+  for (Resident* resident : presence->residents) resident->pv.left_orphans = true;
+  Presences::retain(*presence);
+  core_.hooks.noticed(job, notice, [this, presence, stored = std::move(stored)] {
+    core_.presences.release(*presence);
+    stored();
+  });
+}
+
 void Exits::finish(Resident& process) {
   if (process.finished) return;
   // Its exit may orphan the group that it is stopping, which is owed a hang-up only if the stop came first.

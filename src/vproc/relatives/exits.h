@@ -20,6 +20,8 @@ class Exits {
 
   // Only marks it, so it is safe while the members of a group are being visited.
   void begin(Resident& process, Status status);
+  // Kernel::add_notice. The job's end is not told until the notice is stored.
+  void add_notice(JobId job, const Notice& notice, std::function<void()> stored);
   // Once its pproc has finished, takes it off this node and reports. It may be destroyed by this call.
   void finish(Resident& process);
 

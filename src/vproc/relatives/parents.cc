@@ -95,7 +95,9 @@ void Parents::learn(Resident& child, const Kin& parent) {
   } else if (parent.pid != known.pid || parent.version <= known.version) {
     return;
   }
-  known = parent;
+  const Pid former = std::exchange(known, parent).pid;
+  if (former != known.pid && child.more && child.more->parent_death_signal != 0)
+    core_.signals.deliver(child, {child.more->parent_death_signal, former.number, child.job().uid});
   const bool was_anchor = child.claims_as(Role::anchor);
   core_.orphaned_groups.update_claims(child);
   // The parent may have died before it could tell us.

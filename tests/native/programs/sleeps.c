@@ -1,8 +1,10 @@
 // Is moved without a pause while it sleeps in each way. A sleep that began again at each move would never
 // end.
+#include <linux/futex.h>
 #include <poll.h>
 #include <signal.h>
 #include <sys/select.h>
+#include <sys/syscall.h>
 #include <time.h>
 
 #include "check.h"
@@ -33,5 +35,11 @@ int main(void) {
   sigset_t none;
   sigemptyset(&none);
   SLEEPS(sigtimedwait(&none, NULL, &(struct timespec){0, 500000000}) != -1 || errno != EAGAIN);
+  const double began = now();
+  for (double left = 0.5; left > 0; left = began + 0.5 - now()) {  // A futex wait may end early.
+    const long result =
+        syscall(SYS_futex, &(int){0}, FUTEX_WAIT, 0, &(struct timespec){0, (long)(left * 1e9)});
+    CHECK(result == 0 || errno == ETIMEDOUT);
+  }
   puts("ok");
 }
