@@ -104,8 +104,9 @@ Task write_rest_in_kernel(Syscall& call, std::uint64_t written) {
   call.rewritten.set_arg(2, size);
   co_await call.run();
   written += std::max(call.result(), 0L);
-  if (size == 0 || std::cmp_not_equal(call.result(), size) || written >= buffers.size())
-    co_return call.answer(static_cast<long>(written));
+  // A stop may have cut this part short as well.
+  const bool has_failed = call.result() <= 0 && !is_restart(call.result());
+  if (has_failed || written >= buffers.size()) co_return call.answer(static_cast<long>(written));
   call.thread.progress.written = written;
   call.thread.progress.resumes_before = call.entry.rip;
   call.restart();
