@@ -36,8 +36,9 @@ kernel's word. A complaint that reaches nobody starts nothing, so a crash causes
 - **A small probe passes where the data does not.** The first version of the simulated test hung: the link's probe was answered directly, the data was sent directly
   again, and no relay was ever tried. On real TCP the probe queues behind the data, until the connection is replaced. Probes are now as large as what they ask about,
   once a way is in doubt.
-- **One relay at a time is too slow** when a single node of fifteen can reach the peer, since the node would be removed first. From the third probe on, six are tried at once,
-  with one on the machine of each end, and the one by which the peer's own data came.
+- **One relay at a time is too slow** when a single node of fifteen can reach the peer, since the node would be removed first. After 2 s, eight are tried at once,
+  with one on the machine of each end, and the one by which the peer's own data came. Not for a suspect, though: by arithmetic, a machine that lost power
+  would have had its 1,000 callers make tens of thousands of handshakes with relays, just before its verdict.
 - **A fresh connection looks well** for a few hundred milliseconds in an MTU hole. We first added up the moments at which a probe was seen to be blocked, and the nodes of one machine
   were marked after 4.1, 5.6 and 6.4 s, the last too late. The time now runs from the first such moment to the latest, and only an answer resets it.
 - **A node was removed although one other could relay for it,** once in two runs on the rig, and we kept no logs. By reading: if only the way back is jammed, the sender's TCP sees nothing

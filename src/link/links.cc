@@ -12,8 +12,8 @@ namespace {
 constexpr std::size_t most_held = 32 << 20;  // Beyond it packets are dropped, and so sent again later.
 constexpr std::size_t small_piece = 2 << 10;
 constexpr std::uint32_t patient_probes = 9;  // They take about 10 s.
-constexpr std::size_t few_attempts = 2;      // In which one relay is tried at a time.
-constexpr std::size_t most_relays = 6;       // Tried at once, besides those on the two machines.
+constexpr std::size_t few_attempts = 3;      // In which one relay is tried at a time.
+constexpr std::size_t most_relays = 8;       // Tried at once, besides those on the two machines.
 
 struct Piece {
   PacketKind kind;
@@ -204,7 +204,9 @@ void Links::probe(Peer& peer) {
   if (peer.corner != no_node) change_corner(peer);
   std::vector<NodeId> relays;
   if (peer.corner == no_node) {
-    const bool patient = peer.silent_probes == 0 || is_only_slow(peer, peer.who.node);
+    // No relay would reach a node that has crashed, and its many callers would all be connecting to them.
+    const bool seems_dead = roster_.is_suspect(peer.who.node) && peer.silent_probes < patient_probes;
+    const bool patient = peer.silent_probes == 0 || seems_dead || is_only_slow(peer, peer.who.node);
     if (!patient) relays = choose_relays(peer, peer.silent_probes);
     if (patient && peer.via != no_node) relays = {peer.via};
   }

@@ -94,6 +94,17 @@ TEST_F(LinksTest, APeerWhoseWayBackIsBlockedAnswersThroughRelays) {
   EXPECT_EQ(at(n1).links.unacknowledged(), 0U);
 }
 
+TEST_F(LinksTest, NoRelayIsTroubledForASuspectThatWillSoonHaveItsVerdict) {
+  start();
+  at(n1).roster.set_suspects(NodeSet().set(number_of(n2)));
+  cut = {{n1, n2}};
+  send(n1, n2, "hello");
+  run(5s);
+  EXPECT_TRUE(at(n1).connected.empty());
+  run(10s);
+  EXPECT_EQ(at(n2).heard[n1], Texts{"hello"});
+}
+
 TEST_F(LinksTest, AcknowledgementsFindTheirWayRoundAOneWayLinkAndABadRelay) {
   start();
   cut = {{n2, n1}, {n2, n3}};
