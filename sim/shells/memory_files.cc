@@ -68,7 +68,10 @@ class MemoryFiles::OpenFile final : public File {
     files_.answer(std::move(done), place_.offset);
   }
 
-  void locate(FileCallback<FilePlace> done) override { files_.answer(std::move(done), place_); }
+  void locate(FileCallback<FilePlace> done) override {
+    place_.size = inode_->bytes.size();
+    files_.answer(std::move(done), place_);
+  }
   void watch(Direction, std::function<void()>) override {}
   std::uint32_t type() const override { return S_IFREG; }
 

@@ -50,6 +50,7 @@ std::shared_ptr<ShellCluster::Layers> ShellCluster::equip(Node& node) {
     return cluster_.random().pick(node.roster().view().members).node;
   };
   hooks.moved = [this](const Vproc&, NodeId) { ++moves_; };
+  hooks.noticed = [this](JobId, const Notice& notice, const auto&...) { notices_.add(notice); };
   hooks.leader_exited = [this, &streams = layers->streams](const LeaderExit& exit) {
     status_ = exit.status;
     streams.leader_exited(exit);

@@ -29,6 +29,7 @@ class ShellCluster {
   void start(const MakeLeader& make_leader, NodeId node = NodeId{1});
   JobId job() const { return job_; }
   const std::optional<Status>& status() const { return status_; }  // The leader's, unless it was lost.
+  const Notices& notices() const { return notices_; }
 
   // Until the job ends: moves a random process, or the stream homes of a random node, about this often.
   void shuffle(Duration mean_gap);
@@ -66,6 +67,7 @@ class ShellCluster {
   ClientPlace place_;
   JobId job_;
   std::optional<Status> status_;
+  Notices notices_;
   Duration client_wakes_{};
   bool is_over_ = false;
   std::size_t moves_ = 0;

@@ -162,18 +162,24 @@ OrErrno<void> AwaitWriter::perform(Descriptor& file) const {
   return {};
 }
 
+// Real programs may be writing meanwhile. In this order, all that is measured gets flushed, and an offset at
+// the end of the file is never less than its size.
 OrErrno<FilePlace> Locate::perform(Descriptor& file) const {
   const int fd = file.fd();
   struct stat status {};
   if (fstat(fd, &status) != 0) return last_error();
   if (!S_ISREG(status.st_mode) && !S_ISDIR(status.st_mode)) return tl::unexpected(ESPIPE);
-  if (status.st_nlink == 0) return tl::unexpected(ENOENT);
+  const auto offset = static_cast<std::uint64_t>(lseek(fd, 0, SEEK_CUR));
+  const int flags = fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC);
+  if ((flags & O_ACCMODE) != O_RDONLY && file.may_be_remote()) {
+    const auto flushed = uninterrupted([&] { return file.flush(); });
+    if (!flushed) return tl::unexpected(flushed.error());
+  }
   if (holds_lock(fd)) return tl::unexpected(EBUSY);
   std::error_code error;
   const auto path = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), error);
-  if (error) return tl::unexpected(error.value());
-  return FilePlace{path, fcntl(fd, F_GETFL) & (O_ACCMODE | O_APPEND | O_SYNC), status.st_ino,
-                   static_cast<std::uint64_t>(lseek(fd, 0, SEEK_CUR))};
+  if (error || status.st_nlink == 0) return tl::unexpected(ENOENT);
+  return FilePlace{path, flags, status.st_ino, offset, static_cast<std::uint64_t>(status.st_size)};
 }
 
 std::string_view path_of(const PathOperation& operation) {

@@ -32,6 +32,7 @@ struct FilePlace {
   int flags = 0;
   std::uint64_t inode = 0;
   std::uint64_t offset = 0;
+  std::uint64_t size = 0;
 };
 
 // In File and FileSystem, `done` is called once, on the node's thread, and perhaps before the call returns.
@@ -56,7 +57,9 @@ class File {
   // After EAGAIN: calls `ready` once, later, when it is worth trying again. Replaces the last for
   // `direction`.
   virtual void watch(Direction direction, std::function<void()> ready) = 0;
-  // Fails for what cannot be opened anew, such as a FIFO, a deleted file or a locked one.
+  // Flushes what was written to the file server, and gives the flush's error if it fails. Also fails for what
+  // cannot be opened anew: with ESPIPE for a FIFO or device, ENOENT for a deleted file and EBUSY for a locked
+  // one.
   virtual void locate(FileCallback<FilePlace> done) = 0;
 
   virtual std::uint32_t type() const = 0;  // The S_IFMT bits.

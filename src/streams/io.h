@@ -19,7 +19,8 @@
 namespace vproc {
 
 struct IoResult {
-  // An errno. EBADF for a null stream or the wrong direction; EIO if the stream's home is lost.
+  // An errno. EBADF for a null stream or the wrong direction; EIO if the stream was lost with a
+  // node. A read of such a stream has no result: its process is killed.
   int error = 0;
   std::uint64_t count = 0;         // write: the bytes written, even after an error. seek: the offset.
   bool needs_sigpipe = false;      // write: nobody can ever read it.
@@ -45,7 +46,7 @@ class Io {
   // Waits for at least one byte. A line may come in pieces: it is whole when the data ends in a newline.
   static Io read(Stream stream, std::size_t limit, Until until = Until::any);
   // Ends when the stream's home has all of `data`, so whatever the process does next comes after it. Up
-  // to PIPE_BUF bytes stay together. EPIPE raises SIGPIPE, and so does the EIO of a lost pipe.
+  // to PIPE_BUF bytes stay together. EPIPE, which a lost pipe gives too, raises SIGPIPE.
   static Io write(Stream stream, std::string data);
   // For poll: ends when a read, or a write of PIPE_BUF bytes, would not wait. It takes and raises nothing.
   // `count` is 1 if that is because the other end is closed.

@@ -17,6 +17,11 @@ inline constexpr std::size_t chunk_size = 64 << 10;
 
 using Ticket = std::uint64_t;  // Numbers a node's requests, upward.
 
+// In place of an errno, after the death of a home. Calls::survives_loss says what a process sees of each.
+inline constexpr int lost_stream = -1;   // No node can carry on for that home.
+inline constexpr int damaged_file = -2;  // The file's lock has gone with it, or bytes that it had accepted.
+inline constexpr int lost_answer = -3;   // The pipe had left it, but it may have served this request before.
+
 struct Read {
   std::uint32_t limit = 0;
   Until until = Until::any;
@@ -104,6 +109,8 @@ struct Request {
   Ticket ticket = 0;
   StreamId stream;
   Operation operation;
+  Ticket oldest = 0;  // This node has the answer to each request on the stream before that one.
+  bool is_repeat = false;
 };
 struct Reply {
   static constexpr std::string_view name = "StreamReply";
@@ -139,6 +146,27 @@ struct Rehomed {
   static constexpr std::string_view name = "StreamRehomed";
   End end;
   Address address;
+};
+
+// A Hold for a stream whose home is dead, sent to its arbiter. In a settled view the answer may be a
+// Redirect.
+struct Claim {
+  static constexpr std::string_view name = "ClaimStream";
+  Ticket ticket = 0;
+  ViewNumber view = 0;
+  End end;
+  std::uint32_t moves = 0;
+  std::vector<std::pair<Ticket, std::string>> writes;  // To a file, which the dead home has not answered.
+};
+struct ClaimNoted {
+  static constexpr std::string_view name = "StreamClaimNoted";
+  Ticket ticket = 0;
+  ViewNumber view = 0;
+};
+struct Lost {
+  static constexpr std::string_view name = "StreamLost";
+  End end;
+  int error = 0;
 };
 
 // ---- A job's standard streams, whose home is its client. The node that it talks to is the gateway.

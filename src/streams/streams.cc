@@ -6,6 +6,7 @@
 #include "streams/holder/calls.h"
 #include "streams/home/gateway.h"
 #include "streams/home/handover.h"
+#include "streams/home/recovery.h"
 
 namespace vproc {
 
@@ -15,17 +16,30 @@ struct Streams::Parts {
   Parts(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& core, FileSystem& files)
       : kernel(core),
         homes(roster, timers, post, barrier),
-        handover(roster, post, homes, files),
+        handover(roster, timers, post, barrier, homes, files),
+        arbiter(roster, post, barrier),
+        recovery(roster, post, barrier, homes, files),
         gateway(roster, timers, post),
         holdings(roster, post, barrier, homes),
         clients(roster, timers, post, hooks),
         descriptions(homes, holdings),
-        calls(timers, files, descriptions, holdings, clients) {}
+        calls(timers, files, descriptions, holdings, clients,
+              [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }) {
+    homes.jobs_with_programs = [&core] {
+      absl::btree_set<JobId> jobs;
+      for (Vproc* resident : core.residents()) {
+        if (core.pproc_of(*resident).kind() == HostKind::native) jobs.insert(resident->job().id);
+      }
+      return jobs;
+    };
+  }
 
   Kernel& kernel;
   StreamHooks hooks;
   Homes homes;
   Handover handover;
+  Arbiter arbiter;
+  Recovery recovery;
   Gateway gateway;
   Holdings holdings;
   ClientRoutes clients;
@@ -64,7 +78,8 @@ Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
   const char* name = file->type() == S_IFIFO ? "a FIFO" : "a descriptor";
-  return parts_->descriptions.adopt({std::move(file), job, name}, flags);
+  return parts_->descriptions.adopt(
+      {.file = std::move(file), .job = job, .path = name, .record = {.is_lent = true}}, flags);
 }
 
 Descriptors Streams::client_descriptors(const ClientLayout& layout) {
@@ -176,21 +191,15 @@ void Streams::leader_exited(const LeaderExit& exit) {
   parts_->clients.ask(call, exit.job, Channel::terminal, std::nullopt);
 }
 
-// A real program that is still here may be using a kernel pipe of its job's, or the kernel's own offset in a
-// file.
-void Streams::evacuate(const std::function<NodeId()>& choose) {
-  absl::btree_set<JobId> pinned;
-  for (Vproc* resident : parts_->kernel.residents()) {
-    if (parts_->kernel.pproc_of(*resident).kind() == HostKind::native) pinned.insert(resident->job().id);
-  }
-  parts_->handover.evacuate(choose, pinned);
-}
+void Streams::evacuate(const std::function<NodeId()>& choose) { parts_->handover.evacuate(choose); }
 
 std::vector<std::string> Streams::homes_here() const { return parts_->handover.homes_here(); }
 
 std::map<std::string, std::size_t> Streams::census() const {
   return {{"stream homes", parts_->homes.all().size()},
           {"stream forwards", parts_->homes.forward_count()},
+          {"file records", parts_->homes.deputies().size()},
+          {"stream cases", parts_->arbiter.size()},
           {"stream holdings", parts_->holdings.size()},
           {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size()},
           {"client routes", parts_->clients.size()},

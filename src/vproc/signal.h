@@ -37,7 +37,15 @@ DefaultAction default_action(int signal);
 
 // How a process ended, or last changed.
 struct Status {
-  enum class Kind : std::uint8_t { exited, killed, node_failure, stopped, continued, dumped_core };
+  enum class Kind : std::uint8_t {
+    exited,
+    killed,
+    node_failure,
+    stopped,
+    continued,
+    dumped_core,
+    lost_input
+  };
   Kind kind = Kind::exited;
   std::uint8_t code = 0;  // The exit code or the signal.
 
@@ -47,6 +55,7 @@ struct Status {
   static Status stopped(int signal) { return {Kind::stopped, static_cast<std::uint8_t>(signal)}; }
   static Status continued() { return {Kind::continued, SIGCONT}; }
   static Status node_failure() { return {Kind::node_failure, SIGKILL}; }
+  static Status lost_input() { return {Kind::lost_input, SIGKILL}; }
 
   bool is_final() const { return kind != Kind::stopped && kind != Kind::continued; }
   int shell_code() const { return kind == Kind::exited ? code : 128 + code; }

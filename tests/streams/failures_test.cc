@@ -31,27 +31,25 @@ TEST(Failures, AWriteAfterWaitingForTheLastReaderGetsSigpipeThoughItsCloseIsSlow
   EXPECT_EQ(farm.devices.output, "moved\n141\n");
 }
 
-TEST(Failures, AReaderGetsAnErrorAndNoEndOfFileWhenTheHomeDies) {
-  const std::string said = after_crash(
-      "migrate 5; { migrate 2; sleep 30; } | { migrate $$ 1; migrate 3; echo set; read x 2>&1; }; :");
-  EXPECT_NE(said.find("error"), std::string::npos) << said;
+// `sleep 99` keeps the read end, and so the pipe, on node 5.
+TEST(Failures, AReaderIsKilledAndGetsNoEndOfFileWhenTheHomeDies) {
+  EXPECT_EQ(
+      after_crash("migrate 5; { migrate 2; sleep 30; } | { exec 4<&0; { migrate 5; sleep 99; } & sleep 0.1; "
+                  "migrate $$ 1; migrate 3; echo set; read x; echo read $?; }; echo $?"),
+      "137\n");
 }
 
 TEST(Failures, ALoopThatLosesItsPipeDoesNotSucceedThoughItsWriterDid) {
-  EXPECT_EQ(after_crash("migrate 5; echo unread | { migrate $$ 1; migrate 3; echo set; sleep 1; "
-                        "while read x; do echo $x; done; }; echo $?"),
-            "2\n");
+  EXPECT_EQ(
+      after_crash("migrate 5; echo unread | { exec 4<&0; { migrate 5; sleep 99; } & sleep 0.1; migrate $$ 1; "
+                  "migrate 3; echo set; sleep 1; while read x; do echo $x; done; }; echo $?"),
+      "137\n");
 }
 
 TEST(Failures, AWriterGetsSigpipeWhenTheHomeOfItsPipeDies) {
   EXPECT_EQ(after_crash("migrate 5; exec 3>&1; { migrate $$ 1; migrate 2; echo set >&3; "
                         "(for i in 1 2 3; do sleep 1; echo y; done); echo $? >&3; } | sleep 999; :"),
             "141\n");
-}
-
-TEST(Failures, AWriterGetsAnErrorWhenTheHomeOfItsFileDies) {
-  EXPECT_EQ(after_crash("migrate 5; exec 3>f; migrate 2; echo set; sleep 1; echo x >&3 || echo failed"),
-            "failed\n");
 }
 
 TEST(Failures, AReaderGetsWhatWasWrittenAndThenTheEndWhenItsOnlyWriterDies) {
@@ -172,7 +170,7 @@ void expect_no_gap_and_no_false_end(const std::function<void(Faults&, Random&)>&
     expect_clean_end(farm);
 
     auto lines = by_writer(farm.devices.output);
-    const bool saw_end = lines.contains("end") && farm.devices.errors.find("read") == std::string::npos;
+    const bool saw_end = lines.contains("end");
     for (const std::string who : {"a", "b", "c", "d"}) {
       EXPECT_TRUE(numbered(who, 10).starts_with(lines[who])) << lines[who];
       const bool wrote_all = lines["wrote"].find("wrote " + who) != std::string::npos;

@@ -8,6 +8,7 @@
 #include "sim/shells/memory_devices.h"
 #include "streams/holder/descriptions.h"
 #include "streams/home/handover.h"
+#include "streams/home/recovery.h"
 
 namespace vproc::streams {
 namespace {
@@ -19,7 +20,9 @@ struct Part {
   Post post{roster, timers};
   Barrier barrier{roster, post};
   Homes homes{roster, timers, post, barrier, 1 << 20};
-  Handover handover{roster, post, homes, no_files()};
+  Handover handover{roster, timers, post, barrier, homes, no_files()};
+  Arbiter arbiter{roster, post, barrier};
+  Recovery recovery{roster, post, barrier, homes, no_files()};
   Holdings holdings{roster, post, barrier, homes};
   Descriptions descriptions{homes, holdings};
 };

@@ -82,7 +82,7 @@ Outcome read(Invocation& call) {
   scratch.input += result->data;
   const bool whole = is_whole_line(scratch.input, raw);
   if (!whole && !result->data.empty()) return Outcome::Kind::again;
-  // A lost pipe must not look like the end of the file, and to `while read` any status would.
+  // A failed file must not look like the end of the file, and to `while read` any status would.
   if (result->error == EIO || is_no_answer(result->error)) {
     scratch.input.clear();
     require_answer(result->error);

@@ -43,12 +43,6 @@ std::optional<int> local_verdict(Call& call) {
                     std::get<Operation>(call.task.what));
 }
 
-// Many writers look at no error, and count on SIGPIPE to end them.
-bool has_written_to_lost_pipe(Call& call) {
-  return call.result.error == EIO && call.operation<Write>() != nullptr &&
-         as_plain(*call.stream) == nullptr && Descriptions::type_of(*call.stream) == S_IFIFO;
-}
-
 // A callback that ends the call, keeping the value in `field` of its result.
 template <class T>
 FileCallback<T> into(const std::shared_ptr<Call>& call, T IoResult::*field) {
@@ -71,11 +65,12 @@ void check_opened(Call& call, Stream stream, Operation check) {
 }  // namespace
 
 Calls::Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Holdings& holdings,
-             ClientRoutes& clients)
+             ClientRoutes& clients, Notify notify)
     : files_(files),
       descriptions_(descriptions),
       holdings_(holdings),
       clients_(clients),
+      notify_(std::move(notify)),
       fifo_timer_(timers, [this] { fifo_openers_.wake_all(); }),
       patience_timer_(timers, [this] { give_up_calls(); }) {}
 
@@ -104,7 +99,7 @@ bool Calls::advance(const std::shared_ptr<Call>& call, Vproc& self) {
   while (step(call, self)) {
   }
   call->is_polled = false;
-  if (call->task.stage != Stage::done) return false;
+  if (call->task.stage != Stage::done || !survives_loss(*call, self)) return false;
   conclude(*call, self);
   return true;
 }
@@ -239,13 +234,39 @@ Waiters& Calls::retry_soon(Call& call) {
   return fifo_openers_;
 }
 
+// Most readers take any error for the end of their input, and would succeed with part of it. Many writers
+// look at no error, and count on SIGPIPE to end them.
+bool Calls::survives_loss(Call& call, Vproc& self) {
+  int& error = call.result.error;
+  if (error != lost_stream && error != damaged_file && error != lost_answer) return true;
+  const JobId job = self.job().id;
+  const bool writes = call.operation<Write>() != nullptr;
+  if (error == damaged_file) {
+    notify_(job, {"an open file failed: its lock, or bytes written to it, were lost with a node", true});
+    error = EIO;
+  } else if (call.operation<Read>() != nullptr) {
+    if (!self.must_yield()) notify_(job, {"a process was killed for lost input, after node failure", false});
+    self.exit(Status::lost_input());
+    return false;
+  } else if (writes && call.stream != nullptr && Descriptions::type_of(*call.stream) == S_IFIFO) {
+    // The readers of a lost pipe are dead, or will be killed. Those of one that lives on would notice
+    // nothing.
+    if (error == lost_answer) notify_(job, {"output to a pipe was lost with a node", true});
+    error = EPIPE;
+  } else {
+    if (writes) notify_(job, {"output to a file was lost with the node that had opened it", true});
+    error = EIO;
+  }
+  return true;
+}
+
 void Calls::conclude(Call& call, Vproc& self) {
   IoResult& result = call.result;
   if (call.task.opening) {
     if (result.error == 0) result.stream = call.stream;
     if (result.error == ENOTTY) result.error = ENXIO;
   }
-  result.needs_sigpipe = result.error == EPIPE || has_written_to_lost_pipe(call);
+  result.needs_sigpipe = result.error == EPIPE;
   if (result.needs_sigpipe && call.task.raises_sigpipe)
     self.raise({SIGPIPE, self.pid().number, self.job().uid});
   result.terminal.session = self.job().id.number;

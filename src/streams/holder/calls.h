@@ -4,14 +4,17 @@
 #include "base/lifetime.h"
 #include "streams/holder/client_routes.h"
 #include "streams/holder/descriptions.h"
+#include "vproc/notice.h"
 #include "vproc/vproc.h"
 
 namespace vproc::streams {
 
 class Calls {
  public:
+  // `notify` is told of each loss that a process meets.
+  using Notify = std::function<void(JobId, const Notice&)>;
   Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Holdings& holdings,
-        ClientRoutes& clients);
+        ClientRoutes& clients, Notify notify);
 
   // True once the call has its result.
   bool advance(const std::shared_ptr<Call>& call, Vproc& self);
@@ -27,12 +30,14 @@ class Calls {
   Waiters& retry_soon(Call& call);
   void give_up_calls();
   static bool step_in_background(Call& call, Vproc& self);
+  bool survives_loss(Call& call, Vproc& self);
   static void conclude(Call& call, Vproc& self);
 
   FileSystem& files_;
   Descriptions& descriptions_;
   Holdings& holdings_;
   ClientRoutes& clients_;
+  Notify notify_;
   Waiters fifo_openers_;  // The kernel gives no notice that a FIFO's other end has been opened.
   Timer fifo_timer_;
   std::array<std::vector<std::weak_ptr<Call>>, 2>

@@ -61,7 +61,8 @@ Stream Descriptions::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction 
 
 Stream Descriptions::find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted) {
   for (const auto& [id, home] : homes_.all()) {
-    if (!home->open || home->open->job.id != job || !wanted(home->open->file->kernel_descriptor())) continue;
+    if (!home->open || !home->open->file || home->open->job.id != job) continue;
+    if (!wanted(home->open->file->kernel_descriptor())) continue;
     return holdings_.share_here(file_reference(id, home->open->file->type(), flags), home->moves);
   }
   return nullptr;
@@ -95,10 +96,12 @@ int Descriptions::kernel_descriptor(const Description& stream) const {
   if (as_plain(stream) != nullptr) return -1;
   const End& end = reference_of(stream).end;
   const auto home = homes_.find(end.stream);
-  if (home == nullptr || home->moving_to) return -1;
+  if (home == nullptr || !home->is_serving() || home->moved_from) return -1;
   if (const KernelPipe* pipe = home->in_kernel.get())
     return end.side == Direction::out || pipe->has_real_reader ? pipe->descriptor(end.side) : -1;
-  return home->open ? home->open->file->kernel_descriptor() : -1;
+  const int fd = home->open ? home->open->file->kernel_descriptor() : -1;
+  if (fd >= 0) homes_.deputies().note_lent(home);
+  return fd;
 }
 
 void Descriptions::save(Writer& image, const Stream& stream) {

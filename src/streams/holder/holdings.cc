@@ -4,6 +4,7 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
+#include "streams/home/arbiter.h"
 
 namespace vproc::streams {
 
@@ -35,9 +36,11 @@ Holdings::Holdings(Roster& roster, Post& post, Barrier& barrier, Homes& homes)
     RARE("streams: a release is repeated at a new home");
     send_release(message.end, message.address.home);
   });
-  roster.on_change([this](const ViewChange& change) {
-    if (change.died.any()) on_homes_lost();
+  post.on<ClaimNoted>([this](Incarnation, ClaimNoted message) {
+    if (message.view == roster_.view().number) drop_hold(message.ticket);
   });
+  post.on<Lost>([this](Incarnation, Lost message) { on_lost(message); });
+  roster.on_change([this](const ViewChange&) { on_view_change(); });
   // What a dead node passed to us must be counted as ours before it stops being counted as theirs.
   barrier.add_participant([this](Barrier::Done done) {
     std::vector<Ticket> all;
@@ -86,10 +89,33 @@ void Holdings::close(const Reference& reference) {
 void Holdings::send_hold(Ticket ticket, const Holding& holding) {
   const Incarnation home = holding.reference.address.home;
   const Hold message{ticket, holding.reference.end};
-  if (!roster_.is_alive(home)) return drop_hold(ticket);
+  if (holding.reference.failure != 0) return drop_hold(ticket);
   OpenHold& open = holds_[ticket];
-  open.end = message.end, open.home = home;
-  home == roster_.self() ? homes_.hold(home, message) : post_.send(home, message);
+  open.end = message.end;
+  open.home = home;
+  if (!roster_.is_alive(home)) return send_claim(ticket, holding);
+  if (home == roster_.self()) return homes_.hold(home, message);
+  post_.send(home, message);
+}
+
+void Holdings::send_claim(Ticket ticket, const Holding& holding) {
+  const Reference& reference = holding.reference;
+  Claim claim{ticket, roster_.view().number, reference.end, reference.address.moves};
+  for (const Ticket request : holding.unanswered) {
+    const OpenRequest& open = requests_.at(request);
+    const auto call = open.call.lock();
+    if (!S_ISREG(reference.type) || call == nullptr || !is_with_dead_home(open)) continue;
+    if (call->operation<Write>() != nullptr)
+      claim.writes.emplace_back(request, std::get<Write>(call->next_request()).data);
+  }
+  post_.send(arbiter_of(roster_, reference.end.stream), claim);
+}
+
+// Unless it is claiming already, or its Hold is on the way to a former home that will redirect it.
+void Holdings::claim(Holding& holding) {
+  if (holds_.contains(holding.hold)) return;
+  holding.hold = next_ticket_++;
+  send_hold(holding.hold, holding);
 }
 
 void Holdings::send_release(const End& end, Incarnation home) {
@@ -121,33 +147,64 @@ void Holdings::drop_hold(Ticket ticket) {
 
 void Holdings::ask(const std::shared_ptr<Call>& call, Waiters& waiters) {
   auto holding = std::static_pointer_cast<Holding>(call->stream);
+  if (holding->reference.failure != 0) return call->end(holding->reference.failure);
+  const Ticket ticket = next_ticket_++;
   const Incarnation home = holding->reference.address.home;
-  if (!roster_.is_alive(home)) return call->end(EIO);
-  Request request{next_ticket_++, holding->reference.end.stream, call->next_request()};
-  requests_.emplace(request.ticket, OpenRequest{call, std::move(holding), &waiters, home});
-  home == roster_.self() ? homes_.serve(home, std::move(request)) : post_.send(home, request);
+  holding->unanswered.insert(ticket);
+  requests_.emplace(ticket, OpenRequest{call, std::move(holding), &waiters});
+  if (roster_.is_alive(home)) send_request(ticket);
+}
+
+bool Holdings::is_with_dead_home(const OpenRequest& open) const {
+  return open.home != Incarnation{} && !roster_.is_alive(open.home);
+}
+
+void Holdings::send_request(Ticket ticket) {
+  OpenRequest& open = requests_.at(ticket);
+  const Reference& reference = open.holding->reference;
+  const Incarnation home = reference.address.home;
+  const auto call = open.call.lock();
+  if (call == nullptr) return on_reply({ticket});
+  open.is_repeat |= is_with_dead_home(open);
+  Request request{ticket, reference.end.stream, call->next_request(), *open.holding->unanswered.begin(),
+                  open.is_repeat};
+  open.home = home;
+  if (home == roster_.self()) return homes_.serve(home, std::move(request));
+  post_.send(home, request);
+}
+
+std::optional<Holdings::OpenRequest> Holdings::take_request(Ticket ticket) {
+  auto request = requests_.extract(ticket);
+  if (!request) return std::nullopt;
+  request.mapped().holding->unanswered.erase(ticket);
+  return std::move(request.mapped());
 }
 
 void Holdings::on_reply(Reply reply) {
-  const auto request = requests_.extract(reply.ticket);
-  if (!request) return;
-  const OpenRequest& open = request.mapped();
-  const auto call = open.call.lock();
+  const auto open = take_request(reply.ticket);
+  const auto call = open ? open->call.lock() : nullptr;
   if (call == nullptr) return;
   // News of a later home can overtake this one's last reply, and that home knows of no waiters.
-  const bool is_stale = reply.answer.is_wait() && open.home != open.holding->reference.address.home;
-  is_stale ? call->move_to(Call::Stage::ready) : call->accept(std::move(reply.answer), *open.waiters);
+  if (reply.answer.is_wait() && open->home != open->holding->reference.address.home)
+    return call->move_to(Call::Stage::ready);
+  call->accept(std::move(reply.answer), *open->waiters);
 }
 
 void Holdings::on_redirect(const Redirect& redirect) {
-  if (const auto request = requests_.extract(redirect.ticket)) {
-    readdress(*request.mapped().holding, redirect.address);
-    if (const auto call = request.mapped().call.lock()) call->move_to(Call::Stage::ready);
-  } else if (const auto hold = holds_.find(redirect.ticket); hold != holds_.end()) {
-    Holding* holding = find(hold->second.end);
-    if (holding == nullptr) return drop_hold(redirect.ticket);
+  if (const auto request = requests_.find(redirect.ticket); request != requests_.end()) {
+    const std::shared_ptr<Holding> holding = request->second.holding;
+    request->second.home = {};  // It keeps its ticket, since it may be a repetition.
     readdress(*holding, redirect.address);
+    resume_requests(*holding);
+  } else if (const auto hold = holds_.find(redirect.ticket); hold != holds_.end()) {
+    Holding* found = find(hold->second.end);
+    if (found == nullptr) return drop_hold(redirect.ticket);
+    const std::shared_ptr<Holding> holding = found->shared_from_this();
+    if (redirect.address.moves > holding->reference.address.moves)
+      holding->reference.address = redirect.address;
     send_hold(redirect.ticket, *holding);
+    holding->waiters.wake_all();
+    resume_requests(*holding);
   }
 }
 
@@ -155,23 +212,53 @@ void Holdings::readdress(Holding& holding, const Address& address) {
   if (address.moves <= holding.reference.address.moves) return;
   holding.reference.address = address;
   holding.waiters.wake_all();
+  if (!roster_.is_alive(address.home)) claim(holding);
+  resume_requests(holding);
 }
 
-void Holdings::on_homes_lost() {
-  std::vector<Ticket> lost;
-  for (const auto& [ticket, request] : requests_) {
-    if (!roster_.is_alive(request.home)) lost.push_back(ticket);
+// Deals with the requests that a dead or former home has left unanswered, once it is known what became of the
+// stream. Its present home knows which of them were served.
+void Holdings::resume_requests(Holding& holding) {
+  const Reference& reference = holding.reference;
+  if (reference.failure == 0 && !roster_.is_alive(reference.address.home)) return;
+  const std::shared_ptr<Holding> kept = holding.shared_from_this();
+  for (const Ticket ticket : absl::btree_set<Ticket>(holding.unanswered)) {
+    const auto open = requests_.find(ticket);
+    if (open == requests_.end()) continue;
+    if (reference.failure != 0) {
+      on_reply({ticket, {.error = reference.failure}});
+    } else if (!roster_.is_alive(open->second.home)) {
+      send_request(ticket);
+    }
   }
+}
+
+void Holdings::on_lost(const Lost& lost) {
+  Holding* holding = find(lost.end);
+  if (holding == nullptr || holding->reference.failure != 0) return;
+  holding->reference.failure = lost.error == damaged_file ? damaged_file : lost_stream;
+  holding->waiters.wake_all();
+  resume_requests(*holding);
+}
+
+void Holdings::on_view_change() {
+  std::vector<Ticket> stale;  // The claims of earlier views are among these, since they name the dead home.
   for (const auto& [ticket, hold] : holds_) {
-    if (!roster_.is_alive(hold.home)) lost.push_back(ticket);
+    if (!roster_.is_alive(hold.home)) stale.push_back(ticket);
   }
-  for (const Ticket ticket : lost) {
-    RARE("streams: a home dies with a request unanswered");
-    on_reply({ticket, {.error = EIO}});
-    drop_hold(ticket);
+  for (const Ticket ticket : stale) {
+    const Holding* holding = find(holds_.at(ticket).end);
+    if (holding != nullptr && holding->hold == ticket) {
+      send_hold(ticket, *holding);
+    } else {
+      drop_hold(ticket);
+    }
   }
-  for (const auto& [end, holding] : holdings_) {
-    if (!roster_.is_alive(holding->reference.address.home)) holding->waiters.wake_all();
+  std::vector<std::shared_ptr<Holding>> all;
+  for (const auto& [end, holding] : holdings_) all.push_back(holding->shared_from_this());
+  for (const std::shared_ptr<Holding>& holding : all) {
+    if (!roster_.is_alive(holding->reference.address.home)) claim(*holding);
+    resume_requests(*holding);
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "streams/holder/call.h"
 #include "streams/home/homes.h"
@@ -18,6 +19,7 @@ struct Reference {
   std::uint32_t type = 0;  // S_IFIFO and the like.
   bool is_file = false;
   bool readable = false, writable = false;
+  int failure = 0;  // Unless 0, lost_stream or damaged_file: every call fails.
 };
 
 // A node's share of one end. A home counts nodes, not processes, so fork, dup and most closes send nothing.
@@ -29,6 +31,7 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
   Reference reference;
   Waiters waiters;
   Ticket hold = 0;
+  absl::btree_set<Ticket> unanswered;
 };
 
 class Holdings {
@@ -56,9 +59,10 @@ class Holdings {
     std::weak_ptr<Call> call;
     std::shared_ptr<Holding> holding;  // The home must outlast the request, even if the call does not.
     Waiters* waiters;
-    Incarnation home;
+    Incarnation home;        // None while it waits for a successor to a dead or former one.
+    bool is_repeat = false;  // A home that has died may have served it.
   };
-  struct OpenHold {  // Or a release that an exit waits for.
+  struct OpenHold {  // Or a claim, or a release that an exit waits for.
     End end;
     Incarnation home;
     std::vector<std::function<void()>> on_answer;
@@ -72,8 +76,15 @@ class Holdings {
   void drop_hold(Ticket ticket);
   void on_reply(Reply reply);
   void on_redirect(const Redirect& redirect);
-  static void readdress(Holding& holding, const Address& address);
-  void on_homes_lost();
+  void readdress(Holding& holding, const Address& address);
+  bool is_with_dead_home(const OpenRequest& open) const;
+  void send_request(Ticket ticket);
+  std::optional<OpenRequest> take_request(Ticket ticket);
+  void claim(Holding& holding);
+  void send_claim(Ticket ticket, const Holding& holding);
+  void resume_requests(Holding& holding);
+  void on_lost(const Lost& lost);
+  void on_view_change();
 
   Roster& roster_;
   Post& post_;

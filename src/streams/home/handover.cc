@@ -1,122 +1,203 @@
 #include "streams/home/handover.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <system_error>
 
 #include "base/invariant.h"
+#include "streams/home/reopening.h"
 
 namespace vproc::streams {
+namespace {
+
+constexpr Duration stray_delay = 5ms;  // Most pipes that a reader leaves are closed by then.
+constexpr Duration stray_interval = 250ms;
+
+}  // namespace
 
 struct Handover::Adopt {
   static constexpr std::string_view name = "AdoptStream";
+  struct File {
+    Job job;
+    FilePlace place;
+    Answers answers;
+  };
   StreamId id;
+  ViewNumber view = 0;
   std::uint32_t moves = 0;
   Holders holders;
-  std::variant<ByteQueue, std::pair<Job, FilePlace>> contents;
+  std::variant<ByteQueue, File> contents;
+  LastServed served;
 };
 struct Handover::Adopted {
   static constexpr std::string_view name = "StreamAdopted";
   StreamId id;
   int error = 0;
 };
+struct Handover::Departed {
+  static constexpr std::string_view name = "StreamDeparted";
+  StreamId id;
+};
 
-Handover::Handover(Roster& roster, Post& post, Homes& homes, FileSystem& files)
-    : roster_(roster), post_(post), homes_(homes), files_(files) {
+Handover::Handover(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes,
+                   FileSystem& files)
+    : roster_(roster),
+      post_(post),
+      barrier_(barrier),
+      homes_(homes),
+      files_(files),
+      stray_timer_(timers, [this] { follow_readers(); }) {
   post.on<Adopt>([this](Incarnation from, Adopt offer) { adopt(from, std::move(offer)); });
   post.on<Adopted>([this](Incarnation from, Adopted outcome) { conclude(from, outcome); });
-  roster.on_change([this](const ViewChange& change) {
-    if (change.died.any()) on_view_change();
+  post.on<Departed>([this](Incarnation from, Departed message) {
+    const auto home = homes_.find(message.id);
+    if (home != nullptr && home->moved_from == from) homes_.confirm_arrival(home);
+  });
+  homes.on_stray_pipe([this](const StreamId& id) {
+    strays_.insert(id);
+    stray_timer_.set_within(stray_delay);
+  });
+  roster.on_change([this](const ViewChange&) { on_view_change(); });
+  barrier.add_participant([this](Barrier::Done done) {
+    on_all_concluded_ = std::move(done);
+    report_if_concluded();
   });
 }
 
-void Handover::evacuate(const std::function<NodeId()>& choose, const absl::btree_set<JobId>& keep_files_of) {
+bool Handover::can_move(const Home& home) const {
+  return barrier_.is_settled() && home.is_serving() && !home.awaits_ruling && !home.moved_from;
+}
+
+// Real programs use a kernel pipe, or the kernel's own offset in a file, and are not counted as holders once
+// they run.
+bool Handover::may_have_real_user(const Home& home, const absl::btree_set<JobId>& jobs_with_programs) const {
+  if (!home.open && !home.in_kernel) return false;
+  return home.is_held_by(roster_.self()) ||
+         jobs_with_programs.contains(home.open ? home.open->job.id : home.in_kernel->job);
+}
+
+const Member* Handover::suitable(NodeId node) const {
+  return node != roster_.here() && roster_.accepts_work(node) ? roster_.find(node) : nullptr;
+}
+
+const Member* Handover::suitable_holder(const Home& home, Direction side) const {
+  for (const Incarnation holder : home.holders[side]) {
+    if (const Member* member = suitable(holder.node)) return member;
+  }
+  return nullptr;
+}
+
+void Handover::evacuate(const std::function<NodeId()>& choose) {
+  const absl::btree_set<JobId> jobs = homes_.jobs_with_programs();
   for (const auto& [id, home] : Homes::Table(homes_.all())) {
-    if (home->moving_to || home->is_held_by(roster_.self())) continue;
-    if (home->open && keep_files_of.contains(home->open->job.id)) continue;
-    if (home->in_kernel && keep_files_of.contains(home->in_kernel->job)) continue;
-    if (home->in_kernel) homes_.take_from_kernel(*home);
-    if (const Member* to = destination(*home, choose)) offer(home, {to->node, to->since});
+    if (!can_move(*home) || home->is_held_by(roster_.self()) || may_have_real_user(*home, jobs)) continue;
+    const Member* to = suitable_holder(*home, Direction::in);
+    if (to == nullptr) to = suitable_holder(*home, Direction::out);
+    if (to == nullptr) to = suitable(choose());
+    if (to != nullptr) offer(home, *to);
   }
 }
 
-const Member* Handover::destination(const Home& home, const std::function<NodeId()>& choose) const {
-  const auto suitable = [&](NodeId node) {
-    return node != roster_.here() && roster_.accepts_work(node) ? roster_.find(node) : nullptr;
+void Handover::follow_readers() {
+  std::optional<absl::btree_set<JobId>> jobs;
+  for (const StreamId& id : std::exchange(strays_, {})) {
+    const auto pipe = homes_.find(id);
+    if (pipe == nullptr || !pipe->is_stray_at(roster_.self())) continue;
+    strays_.insert(id);
+    stray_timer_.set_within(stray_interval);
+    if (pipe->in_kernel && !jobs) jobs = homes_.jobs_with_programs();
+    if (!can_move(*pipe) || (pipe->in_kernel && may_have_real_user(*pipe, *jobs))) continue;
+    if (const Member* to = suitable_holder(*pipe, Direction::in)) offer(pipe, *to);
+  }
+}
+
+void Handover::offer(const std::shared_ptr<Home>& home, const Member& to) {
+  if (home->in_kernel) homes_.take_from_kernel(*home);
+  home->moving_to = {to.node, to.since};
+  if (!home->open) return send_offer(*home, {});
+  const auto if_still_moving = [this, weak = std::weak_ptr(home), view = roster_.view().number] {
+    return view == roster_.view().number ? weak.lock() : nullptr;
   };
-  for (const Direction side : both_sides) {
-    for (const Incarnation holder : home.holders[side]) {
-      if (const Member* member = suitable(holder.node)) return member;
-    }
-  }
-  return suitable(choose());
+  home->open->file->locate(lifetime_.guard([=, this](const OrErrno<FilePlace>& place) {
+    const auto file = if_still_moving();
+    if (file == nullptr) return;
+    // The answers to its last calls must leave first.
+    homes_.deputies().await_record(file, {.proceed = [=, this](const Answer&) {
+                                     if (const auto idle = if_still_moving())
+                                       send_offer(*idle, idle->open->unless_locked(place));
+                                   }});
+  }));
 }
 
-void Handover::offer(const std::shared_ptr<Home>& home, Incarnation to) {
-  home->moving_to = to;
-  if (!home->open) return post_.send(to, Adopt{home->id, home->moves + 1, home->holders, home->bytes});
-  home->open->file->locate([this, to, weak = std::weak_ptr(home)](OrErrno<FilePlace> place) {
-    const auto file = weak.lock();
-    if (file == nullptr || file->moving_to != to) return;
-    if (!place) return conclude(to, {file->id, place.error()});
-    post_.send(to, Adopt{file->id, file->moves + 1, file->holders, std::pair(file->open->job, *place)});
-  });
+void Handover::send_offer(Home& home, const OrErrno<FilePlace>& place) {
+  const Incarnation to = *home.moving_to;
+  sent_[home.id] = to;
+  if (!place) return conclude(to, {home.id, place.error()});
+  Adopt offer{home.id, roster_.view().number, home.moves + 1, home.holders, home.bytes, home.served};
+  if (home.open) offer.contents = Adopt::File{home.open->job, *place, home.open->record.answers};
+  post_.send(to, offer);
 }
 
 void Handover::adopt(Incarnation from, Adopt offer) {
-  if (!roster_.is_open(roster_.here())) return post_.send(from, Adopted{offer.id, EAGAIN});
+  if (!roster_.is_open(roster_.here()) || offer.view != roster_.view().number ||
+      homes_.find(offer.id) != nullptr)
+    return post_.send(from, Adopted{offer.id, EAGAIN});
   auto home = std::make_shared<Home>(
       Home{.id = offer.id, .moves = offer.moves, .holders = std::move(offer.holders), .moved_from = from});
   const auto accept = [this, home, from] {
     homes_.arrive(home);
     post_.send(from, Adopted{home->id});
-    if (!roster_.is_alive(from)) on_view_change();
   };
   if (auto* bytes = std::get_if<ByteQueue>(&offer.contents)) {
     home->bytes = std::move(*bytes);
+    home->served = home->served_elsewhere = std::move(offer.served);
     return accept();
   }
-  const auto& [job, place] = std::get<1>(offer.contents);
-  home->open = std::make_unique<OpenFile>(OpenFile{nullptr, job, place.path});
-  reopen(job, place, lifetime_.guard([=, this](OrErrno<std::shared_ptr<File>> file) {
-    if (!file) return post_.send(from, Adopted{home->id, file.error()});
-    home->open->file = *file;
-    accept();
-  }));
-}
-
-// The inode tells whether the path means the same file here as it did there.
-void Handover::reopen(const Job& job, const FilePlace& place, FileCallback<std::shared_ptr<File>> done) {
-  const int flags = place.flags & ~(O_CREAT | O_EXCL | O_TRUNC);
-  files_.open(job, place.path, flags, 0, [=](OrErrno<std::shared_ptr<File>> file) {
-    if (!file) return done(file);
-    (*file)->seek(static_cast<std::int64_t>(place.offset), SEEK_SET, [](const auto&) {});
-    (*file)->locate([=](OrErrno<FilePlace> found) {
-      const bool same = found && found->inode == place.inode && found->offset == place.offset;
-      done(same ? file : tl::unexpected(ESTALE));
-    });
-  });
+  auto& [job, place, answers] = std::get<Adopt::File>(offer.contents);
+  home->open = std::make_unique<OpenFile>(
+      OpenFile{.job = job, .path = place.path, .record = {.place = place, .answers = std::move(answers)}});
+  reopening_[offer.id] = from;
+  reopen(files_, job, place,
+         lifetime_.guard([=, this, view = offer.view](OrErrno<std::shared_ptr<File>> file) {
+           if (view != roster_.view().number) return;
+           reopening_.erase(home->id);
+           if (!file) return post_.send(from, Adopted{home->id, file.error()});
+           home->open->file = *file;
+           accept();
+         }));
 }
 
 void Handover::conclude(Incarnation to, const Adopted& outcome) {
+  const auto offer = sent_.find(outcome.id);
+  if (offer == sent_.end() || offer->second != to) return;
+  sent_.erase(offer);
   const auto home = homes_.find(outcome.id);
-  if (home == nullptr || home->moving_to != to) return;
-  if (outcome.error == 0) return homes_.depart(*home, {to, home->moves + 1});
-  if (home->open) home->open->immovable = outcome.error;
-  homes_.resume(*home);
+  INVARIANT(home != nullptr, "a home has gone while it was on offer");
+  if (outcome.error == 0) {
+    post_.send(to, Departed{outcome.id});
+    homes_.depart(*home, {to, home->moves + 1});
+  } else {
+    if (home->open) home->open->immovable = outcome.error;
+    homes_.resume(*home);
+  }
+  report_if_concluded();
 }
 
+void Handover::report_if_concluded() {
+  if (sent_.empty() && on_all_concluded_) std::exchange(on_all_concluded_, nullptr)();
+}
+
+// Whatever waits for a file system is given up, since the view must not.
 void Handover::on_view_change() {
+  on_all_concluded_ = nullptr;
+  for (const auto& [id, from] : std::exchange(reopening_, {})) post_.send(from, Adopted{id, EAGAIN});
   for (const auto& [id, home] : Homes::Table(homes_.all())) {
     if (home->moving_to && !roster_.is_alive(*home->moving_to)) {
       RARE("streams: a new home dies before it has taken over");
-      homes_.resume(*home);
+      sent_.erase(id);
     }
+    if (home->moving_to && !sent_.contains(id)) homes_.resume(*home);
     if (home->moved_from && !roster_.is_alive(*home->moved_from)) {
-      RARE("streams: a new home announces itself for a dead one");
-      home->moved_from.reset();
-      homes_.announce(*home, {roster_.self(), home->moves});
+      RARE("streams: a new home takes over from a dead one");
+      homes_.confirm_arrival(home);
     }
   }
 }

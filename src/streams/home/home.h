@@ -2,16 +2,26 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <sys/stat.h>
 
 #include <functional>
 #include <memory>
 #include <vector>
 
+#include "streams/home/file_record.h"
 #include "streams/home/kernel_pipe.h"
 
 namespace vproc::streams {
 
 using Holders = BySide<absl::btree_set<Incarnation>>;
+
+using LastServed = absl::btree_map<Incarnation, Ticket>;
+
+// Keeps an end open for holders that the arbiter may yet name. It is dropped as a dead node is.
+inline constexpr Incarnation unknown_holder{};
+
+// The jobs that have real programs on this node.
+using JobsWithPrograms = std::function<absl::btree_set<JobId>()>;
 
 // The nodes that were told to wait, longest first.
 struct Watchers {
@@ -20,10 +30,17 @@ struct Watchers {
 };
 
 struct OpenFile {
-  std::shared_ptr<File> file;
+  std::shared_ptr<File> file;  // Null until an inherited file has been opened again.
   Job job;
-  std::string path;   // For people.
-  int immovable = 0;  // The errno with which the last attempt to move it failed.
+  std::string path;        // For people.
+  int immovable = 0;       // The errno with which the last attempt to move it failed.
+  bool is_locked = false;  // By a call of ours. The kernel does not list the locks of every file system.
+  FileRecord record;
+  RecordCopies copies;
+
+  OrErrno<FilePlace> unless_locked(const OrErrno<FilePlace>& place) const {
+    return place && is_locked ? tl::unexpected(EBUSY) : place;
+  }
 };
 
 struct Home {
@@ -37,11 +54,23 @@ struct Home {
   std::unique_ptr<KernelPipe> in_kernel;  // Those that follow, if any.
   std::unique_ptr<OpenFile> open;         // Null for a pipe.
 
+  // A pipe's: the last request of each holder that took or added bytes, here and at its former homes. The
+  // answer to one of the latter may have been lost with that home.
+  LastServed served, served_elsewhere;
+
   // While the home is moving, messages about it wait here, to be handled by whichever node has it then.
   std::optional<Incarnation> moving_to;
   std::vector<std::function<void()>> deferred;
-  std::optional<Incarnation> moved_from;
+  std::optional<Incarnation> moved_from;  // It may still carry on, should this node die.
 
+  bool awaits_ruling = false;
+  bool is_heir = false;  // A dead home's deputy, which is the home only if the ruling says so.
+
+  bool is_serving() const { return !moving_to && (!open || open->file != nullptr); }
+  bool has_regular_file() const { return open && open->file != nullptr && S_ISREG(open->file->type()); }
+  bool is_stray_at(Incarnation node) const {
+    return !open && !holders.in.empty() && !holders.in.contains(node);
+  }
   bool is_closed(Direction side) const { return holders[side].empty(); }
   bool is_held_by(Incarnation node) const { return holders.in.contains(node) || holders.out.contains(node); }
 };

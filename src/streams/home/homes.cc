@@ -1,5 +1,7 @@
 #include "streams/home/homes.h"
 
+#include <sys/file.h>
+
 #include <algorithm>
 #include <climits>
 
@@ -30,6 +32,7 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
     : roster_(roster),
       post_(post),
       barrier_(barrier),
+      deputies_(roster, timers, post, jobs_with_programs),
       memory_budget_(memory_budget),
       turn_timer_(timers,
                   [this] {
@@ -37,9 +40,7 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
                       if (const auto pipe = find(id)) wake_for_pipe(*pipe, true);
                     }
                   }),
-      forward_timer_(timers, [this] {
-        ++seconds_since_departure_ < forward_life ? forward_timer_.set(1s) : forwards_.clear();
-      }) {
+      forward_timer_(timers, [this] { age_forwards(); }) {
   post.on<Request>([this](Incarnation from, Request request) { serve(from, std::move(request)); });
   post.on<Hold>([this](Incarnation from, Hold message) { hold(from, message); });
   post.on<Release>([this](Incarnation from, Release message) {
@@ -65,6 +66,7 @@ Home& Homes::add() {
 
 void Homes::remove(const Home& home) {
   buffered_ -= home.bytes.size();
+  deputies_.dismiss(home);
   homes_.erase(StreamId(home.id));
 }
 
@@ -99,7 +101,7 @@ Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_
 
 void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
   const auto pipe = find(end.stream);
-  if (pipe == nullptr || pipe->moving_to) return;
+  if (pipe == nullptr || pipe->moving_to || pipe->moved_from) return;
   if (!pipe->in_kernel) {
     if (pipe->bytes.size() > PIPE_BUF) return;  // All that any kernel pipe is sure to take.
     auto [in, out] = make();
@@ -128,19 +130,25 @@ StreamId Homes::add_file(OpenFile file) {
 void Homes::serve(Incarnation from, Request request) {
   const auto home = find(request.stream);
   if (home == nullptr) {
-    if (!redirect(from, request.ticket, request.stream)) reply(from, request.ticket, {.error = EIO});
+    if (!redirect(from, request.ticket, request.stream)) reply(from, request.ticket, {.error = lost_stream});
     return;
   }
-  if (home->moving_to) return home->deferred.push_back([=, this] { serve(from, request); });
+  if (!home->is_serving()) return home->deferred.push_back([=, this] { serve(from, request); });
+  if (home->moved_from) confirm_arrival(home);  // Nobody learns this address before the old home has let go.
   if (!roster_.is_alive(from)) return;  // It died while this was deferred, and may have been reported dead.
   if (home->open) return perform_on_file(home, from, std::move(request));
 
+  const auto earlier = home->served_elsewhere.find(from);
+  if (request.is_repeat && earlier != home->served_elsewhere.end() && request.ticket <= earlier->second)
+    return reply(from, request.ticket, {.error = lost_answer});
   const Direction side = side_of(request.operation);
   if (home->watchers[side].woken == from) home->watchers[side].woken.reset();
   const std::size_t before = home->bytes.size();
   Answer answer = perform_on_pipe(*home, request.operation);
   buffered_ += home->bytes.size() - before;
   if (answer.is_wait()) add_watcher(*home, side, from);
+  if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation))
+    home->served[from] = std::max(home->served[from], request.ticket);
   reply(from, request.ticket, std::move(answer));
   wake_for_pipe(*home);
 }
@@ -180,10 +188,20 @@ Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
 }
 
 void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request) {
-  const auto done = [this, from, ticket = request.ticket, side = side_of(request.operation),
-                     weak = std::weak_ptr(home)]<class T>(OrErrno<T> result) {
+  const RequestName name{from, request.ticket};
+  const Answers& earlier = home->open->record.answers;
+  if (const auto answer = earlier.find(name); answer != earlier.end()) {
+    RARE("streams: a file's new home answers a repeated request");
+    return reply(from, request.ticket, answer->second);
+  }
+  const auto weak = std::weak_ptr(home);
+  const auto give = [=, this, side = side_of(request.operation)](Answer answer) {
     if (const auto still_open = weak.lock())
-      answer_from_file(*still_open, side, from, ticket, answer_for(std::move(result)));
+      answer_from_file(*still_open, side, from, name.ticket, std::move(answer));
+  };
+  const auto done = [=, this, oldest = request.oldest]<class T>(OrErrno<T> result) {
+    if (const auto still_open = weak.lock())
+      deputies_.await_record(still_open, {name, oldest, answer_for(std::move(result)), give});
   };
   File& file = *home->open->file;
   std::visit(
@@ -191,10 +209,15 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
                  [&](Write& op) { file.write(std::move(op.data), done); },
                  [&](Await& op) { file.check(op.direction, done); },
                  [&](Seek& op) { file.seek(op.offset, op.whence, done); },
-                 [&](Lock& op) { file.lock(op.how, done); },
+                 [&](Lock& op) {
+                   file.lock(op.how, [=](const OrErrno<void>& result) {
+                     const auto still_open = weak.lock();
+                     if (still_open != nullptr && result) still_open->open->is_locked = op.how != LOCK_UN;
+                     done(result);
+                   });
+                 },
                  [&](AwaitWriter&) {
-                   file.check_writer([this, from, ticket = request.ticket,
-                                      weak = std::weak_ptr(home)](OrErrno<void> found) {
+                   file.check_writer([this, from, ticket = request.ticket, weak](OrErrno<void> found) {
                      if (!weak.expired()) reply(from, ticket, answer_for(found));
                    });
                  },
@@ -266,6 +289,10 @@ void Homes::hold(Incarnation from, const Hold& message) {
   // be held again, and another process then shares that copy's holding.
   if (home != nullptr && (home->in_kernel || !home->is_closed(message.end.side)))
     home->holders[message.end.side].insert(from);
+  if (home != nullptr && home->open) {
+    deputies_.appoint(home);
+    if (home->open->record.is_lent) deputies_.refresh(home);
+  }
   post_.send(from, Held{message.ticket});
 }
 
@@ -286,12 +313,13 @@ void Homes::after_release(Home& home) {
     remove(home);
   } else if (!home.open) {
     wake_for_pipe(home);
+    if (home.is_stray_at(roster_.self())) stray_pipe_(home.id);
   }
 }
 
 // Only in a settled view: until then a dead holder stands for the processes that it had sent away.
 void Homes::drop_dead_holders(Home& home) {
-  if (!barrier_.is_settled() || home.moving_to) return;
+  if (!barrier_.is_settled() || home.moving_to || home.awaits_ruling) return;
   std::size_t dropped = 0;
   for (const Direction side : both_sides) {
     dropped += absl::erase_if(home.holders[side], [&](Incarnation node) { return !roster_.is_alive(node); });
@@ -305,21 +333,27 @@ bool Homes::redirect(Incarnation to, Ticket ticket, const StreamId& id) {
   const auto forward = forwards_.find(id);
   if (forward == forwards_.end()) return false;
   RARE("streams: a former home redirects");
-  post_.send(to, Redirect{ticket, forward->second});
+  post_.send(to, Redirect{ticket, forward->second.address});
   return true;
 }
 
-void Homes::arrive(std::shared_ptr<Home> home) {
+void Homes::arrive(const std::shared_ptr<Home>& home) {
   forwards_.erase(home->id);
   homes_[home->id] = home;
   buffered_ += home->bytes.size();
   drop_dead_holders(*home);
 }
 
+void Homes::confirm_arrival(const std::shared_ptr<Home>& home) {
+  home->moved_from.reset();
+  deputies_.appoint(home);
+  if (home->is_stray_at(roster_.self())) stray_pipe_(home->id);
+}
+
 void Homes::depart(Home& home, const Address& address) {
-  forwards_[home.id] = address;
-  seconds_since_departure_ = 0;
-  forward_timer_.set(1s);
+  // The timer's next second may be a short one, so it does not count.
+  forwards_[home.id] = {address, forward_timer_.is_set() ? -1 : 0};
+  forward_timer_.set_within(1s);
   announce(home, address);
   remove(home);
   for (const auto& handle : std::exchange(home.deferred, {})) handle();
@@ -327,6 +361,7 @@ void Homes::depart(Home& home, const Address& address) {
 
 void Homes::resume(Home& home) {
   home.moving_to.reset();
+  deputies_.appoint(find(home.id));
   for (const auto& handle : std::exchange(home.deferred, {})) handle();
   drop_dead_holders(home);
   if (!home.open) wake_for_pipe(home, true);
@@ -338,6 +373,14 @@ void Homes::announce(const Home& home, const Address& address) {
   }
 }
 
-bool Homes::is_lingering() const { return !forwards_.empty() && seconds_since_departure_ < linger; }
+void Homes::age_forwards() {
+  for (auto& [id, forward] : forwards_) ++forward.age;
+  absl::erase_if(forwards_, [](const auto& entry) { return entry.second.age >= forward_life; });
+  if (!forwards_.empty()) forward_timer_.set(1s);
+}
+
+bool Homes::is_lingering() const {
+  return std::ranges::any_of(forwards_, [](const auto& entry) { return entry.second.age < linger; });
+}
 
 }  // namespace vproc::streams

@@ -4,7 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include "link/barrier.h"
-#include "streams/home/home.h"
+#include "streams/home/deputies.h"
 
 namespace vproc::streams {
 
@@ -15,6 +15,11 @@ class Homes {
 
   // Replies to this node's own requests come this way, often before `serve` returns.
   void on_local_reply(std::function<void(Reply)> handler) { local_reply_ = std::move(handler); }
+
+  // Told of a pipe that has readers, none of them on this node.
+  void on_stray_pipe(std::function<void(const StreamId&)> handler) { stray_pipe_ = std::move(handler); }
+  JobsWithPrograms jobs_with_programs = [] { return absl::btree_set<JobId>(); };
+  Deputies& deputies() { return deputies_; }
 
   // Whether our pipes hold so much that each may now have only PIPE_BUF bytes, as in Linux. No script can
   // then fill the daemon's memory, and every pipe still works.
@@ -40,10 +45,13 @@ class Homes {
   std::shared_ptr<Home> find(const StreamId& id) const;
 
   // For moving homes. `depart` redirects what was deferred and what comes later; `resume` handles it here.
-  void arrive(std::shared_ptr<Home> home);
+  void arrive(const std::shared_ptr<Home>& home);
+  void confirm_arrival(const std::shared_ptr<Home>& home);
   void depart(Home& home, const Address& address);
   void resume(Home& home);
   void announce(const Home& home, const Address& address);
+  void remove(const Home& home);
+  void drop_dead_holders(Home& home);
   // A process that was moving when a home left still has the old address, and must find someone here.
   bool is_lingering() const;
   std::size_t forward_count() const { return forwards_.size(); }
@@ -52,7 +60,6 @@ class Homes {
   Home& add();
   void reply(Incarnation to, Ticket ticket, Answer answer);
   bool redirect(Incarnation to, Ticket ticket, const StreamId& id);
-  void remove(const Home& home);
   std::size_t pipe_capacity() const;
   Answer perform_on_pipe(Home& pipe, const Operation& operation) const;
   void perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request);
@@ -62,12 +69,14 @@ class Homes {
   bool is_ready_or_watched(const Home& pipe, Direction side);
   void wake_for_pipe(Home& pipe, bool everyone = false);
   void after_release(Home& home);
-  void drop_dead_holders(Home& home);
+  void age_forwards();
 
   Roster& roster_;
   Post& post_;
   Barrier& barrier_;
   std::function<void(Reply)> local_reply_;
+  std::function<void(const StreamId&)> stray_pipe_ = [](const StreamId&) {};
+  Deputies deputies_;
   Table homes_;
   std::uint64_t next_serial_ = 1;
   std::size_t buffered_ = 0;  // In all our pipes.
@@ -75,8 +84,11 @@ class Homes {
 
   absl::btree_set<StreamId> turns_taken_;  // Pipes whose watchers are being woken one at a time.
   Timer turn_timer_;
-  absl::btree_map<StreamId, Address> forwards_;
-  int seconds_since_departure_ = 0;
+  struct Forward {
+    Address address;
+    int age = 0;  // In seconds.
+  };
+  absl::btree_map<StreamId, Forward> forwards_;
   Timer forward_timer_;
 };
 

@@ -1,0 +1,220 @@
+#include "streams/home/deputies.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace vproc::streams {
+namespace {
+
+constexpr Duration lent_interval = 250ms;
+
+// File::locate gives these for a file that is sound. Any other error is from the flush.
+bool only_prevents_reopening(int error) { return error == ENOENT || error == EBUSY || error == ESPIPE; }
+
+}  // namespace
+
+struct Deputies::Update {
+  static constexpr std::string_view name = "UpdateFileRecord";
+  StreamId id;
+  std::uint32_t moves = 0;
+  std::uint64_t version = 0;
+  Job job;
+  FileRecord record;  // With only the answers that the deputy lacks.
+  std::vector<RequestName> oldest;
+};
+struct Deputies::Updated {
+  static constexpr std::string_view name = "FileRecordUpdated";
+  StreamId id;
+  std::uint32_t moves = 0;
+  std::uint64_t version = 0;
+};
+struct Deputies::Dismiss {
+  static constexpr std::string_view name = "DismissDeputy";
+  StreamId id;
+};
+
+Deputies::Deputies(Roster& roster, Timers& timers, Post& post, const JobsWithPrograms& jobs_with_programs)
+    : roster_(roster),
+      post_(post),
+      jobs_with_programs_(jobs_with_programs),
+      lent_timer_(timers, [this] { look_at_lent_files(); }) {
+  post.on<Update>([this](Incarnation from, Update update) { on_update(from, std::move(update)); });
+  post.on<Updated>([this](Incarnation from, Updated message) { on_updated(from, message); });
+  post.on<Dismiss>([this](Incarnation from, Dismiss message) {
+    const auto copy = copies_.find(message.id);
+    if (copy != copies_.end() && copy->second.home == from) copies_.erase(copy);
+  });
+  roster.on_change([this](const ViewChange& change) {
+    if (change.died.any()) replace_dead();
+  });
+}
+
+bool Deputies::is_on_this_machine(Incarnation node) const {
+  return roster_.find(node.node)->machine == roster_.find(roster_.here())->machine;
+}
+
+void Deputies::appoint(const std::shared_ptr<Home>& home) {
+  if (!home->has_regular_file() || home->moved_from) return;
+  auto& deputies = home->open->copies.deputies;
+  const std::size_t before = deputies.size();
+  for (const Incarnation holder : home->holders.in) {
+    if (!deputies.empty() && !is_on_this_machine(deputies.back().node)) break;
+    if (holder == roster_.self() || !roster_.is_alive(holder)) continue;
+    if (deputies.empty() || !is_on_this_machine(holder)) deputies.push_back({holder});
+  }
+  if (deputies.size() == before) return;
+  files_[home->id] = home;
+  refresh(home);
+}
+
+void Deputies::note_lent(const std::shared_ptr<Home>& home) {
+  if (!home->has_regular_file() || home->open->record.is_lent) return;
+  home->open->record.is_lent = true;
+  send_record(*home, {}, {});
+}
+
+void Deputies::await_record(const std::shared_ptr<Home>& home, RecordCopies::Waiter waiter) {
+  RecordCopies& copies = home->open->copies;
+  if (copies.deputies.empty() && !copies.is_measuring) return waiter.proceed(std::move(waiter.answer));
+  copies.unrecorded.push_back(std::move(waiter));
+  // A file's calls end in order, so a measurement that has yet to end includes this one.
+  if (!copies.is_measuring) refresh(home);
+}
+
+void Deputies::refresh(const std::shared_ptr<Home>& home) {
+  if (!home->has_regular_file()) return;
+  RecordCopies& copies = home->open->copies;
+  copies.is_outdated = copies.is_measuring;
+  if (copies.deputies.empty() || copies.is_measuring) return;
+  copies.is_measuring = true;
+  home->open->file->locate([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
+    if (const auto still_open = weak.lock()) on_measured(still_open, still_open->open->unless_locked(place));
+  });
+}
+
+void Deputies::on_measured(const std::shared_ptr<Home>& home, const OrErrno<FilePlace>& place) {
+  FileRecord& record = home->open->record;
+  RecordCopies& copies = home->open->copies;
+  copies.is_measuring = false;
+  record.place = place.value_or(FilePlace{});
+  record.error = place ? 0 : place.error();
+
+  Answers news;
+  std::vector<RequestName> oldest;
+  for (RecordCopies::Waiter& waiter : copies.unrecorded) {
+    if (!place && !only_prevents_reopening(place.error())) waiter.answer = {.error = place.error()};
+    if (waiter.call && waiter.call->node != roster_.self()) {
+      record.forget_before(oldest.emplace_back(RequestName{waiter.call->node, waiter.oldest}));
+      if (!waiter.answer.is_wait()) record.answers[*waiter.call] = news[*waiter.call] = waiter.answer;
+    }
+  }
+  // An only deputy gets the answers to its own calls in one batch with the record, so they need not wait.
+  const auto is_for_only_deputy = [&](const RecordCopies::Waiter& waiter) {
+    return waiter.call && copies.deputies.size() == 1 && copies.deputies[0].node == waiter.call->node;
+  };
+  for (const RecordCopies::Waiter& waiter : copies.unrecorded) {
+    if (is_for_only_deputy(waiter)) news.erase(*waiter.call);
+  }
+  send_record(*home, news, oldest);
+  for (RecordCopies::Waiter& waiter : std::exchange(copies.unrecorded, {})) {
+    waiter.version = copies.version;
+    if (is_for_only_deputy(waiter)) {
+      waiter.proceed(std::move(waiter.answer));
+    } else {
+      copies.unacknowledged.push_back(std::move(waiter));
+    }
+  }
+  release_acknowledged(*home);
+  if (copies.is_outdated) refresh(home);
+}
+
+void Deputies::send_record(Home& home, const Answers& news, const std::vector<RequestName>& oldest) {
+  const FileRecord& record = home.open->record;
+  RecordCopies& copies = home.open->copies;
+  ++copies.version;
+  for (RecordCopies::Deputy& deputy : copies.deputies) {
+    const FileRecord part{record.place, record.error, record.is_lent,
+                          deputy.has_all_answers ? news : record.answers};
+    deputy.has_all_answers = true;
+    post_.send(deputy.node, Update{home.id, home.moves, copies.version, home.open->job, part, oldest},
+               Urgency::prompt, Bearing::of(home.open->job.id));
+    if (record.is_lent) lent_timer_.set_within(lent_interval);
+  }
+}
+
+void Deputies::release_acknowledged(Home& home) {
+  RecordCopies& copies = home.open->copies;
+  while (!copies.unacknowledged.empty()) {
+    const std::uint64_t needed = copies.unacknowledged.front().version;
+    if (std::ranges::any_of(copies.deputies,
+                            [&](const auto& deputy) { return deputy.acknowledged < needed; }))
+      return;
+    RecordCopies::Waiter waiter = std::move(copies.unacknowledged.front());
+    copies.unacknowledged.pop_front();
+    waiter.proceed(std::move(waiter.answer));
+  }
+}
+
+void Deputies::on_updated(Incarnation from, const Updated& message) {
+  const auto file = files_.find(message.id);
+  if (file == files_.end() || file->second->moves != message.moves) return;
+  const std::shared_ptr<Home> home = file->second;
+  for (RecordCopies::Deputy& deputy : home->open->copies.deputies) {
+    if (deputy.node == from) deputy.acknowledged = message.version;
+  }
+  release_acknowledged(*home);
+}
+
+void Deputies::dismiss(const Home& home) {
+  if (!home.open) return;
+  for (const RecordCopies::Deputy& deputy : std::exchange(home.open->copies.deputies, {})) {
+    post_.send(deputy.node, Dismiss{home.id}, Urgency::lazy, Bearing::none());
+  }
+  files_.erase(StreamId(home.id));
+}
+
+void Deputies::replace_dead() {
+  for (const auto& [id, home] : decltype(files_)(files_)) {
+    const auto is_dead = [this](const RecordCopies::Deputy& deputy) {
+      return !roster_.is_alive(deputy.node);
+    };
+    if (std::erase_if(home->open->copies.deputies, is_dead) == 0) continue;
+    RARE("streams: a file's deputy dies");
+    appoint(home);
+    release_acknowledged(*home);
+  }
+}
+
+// A real program may take a lock, or write much, and tell us nothing. One that is arriving holds the stream.
+void Deputies::look_at_lent_files() {
+  const absl::btree_set<JobId> jobs = jobs_with_programs_();
+  for (const auto& [id, home] : decltype(files_)(files_)) {
+    OpenFile& open = *home->open;
+    if (!open.record.is_lent) continue;
+    // A measurement that is under way may be from before the last program ended.
+    if (!open.copies.is_measuring)
+      open.record.is_lent = jobs.contains(open.job.id) || home->is_held_by(roster_.self());
+    refresh(home);
+  }
+}
+
+void Deputies::on_update(Incarnation from, Update update) {
+  post_.send(from, Updated{update.id, update.moves, update.version}, Urgency::prompt, Bearing::none());
+  Copy& copy = copies_[update.id];
+  if (update.moves < copy.moves) return;
+  if (update.moves == copy.moves) update.record.answers.merge(copy.record.answers);
+  copy = {from, update.moves, std::move(update.job), std::move(update.record)};
+  for (const RequestName& oldest : update.oldest) copy.record.forget_before(oldest);
+}
+
+absl::btree_map<StreamId, Deputies::Copy> Deputies::take_copies_of_dead_homes() {
+  absl::btree_map<StreamId, Copy> taken;
+  for (auto& [id, copy] : copies_) {
+    if (!roster_.is_alive(copy.home)) taken[id] = std::move(copy);
+  }
+  for (const auto& [id, copy] : taken) copies_.erase(id);
+  return taken;
+}
+
+}  // namespace vproc::streams

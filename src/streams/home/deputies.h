@@ -1,0 +1,58 @@
+// Keeps copies of a shared regular file's record on other nodes, its *deputies*.
+//
+// Invariant: before a call on a file with deputies is answered, its bytes have been flushed to the file
+// server, and each deputy has a record that includes it. So any deputy can take the home's place. The first
+// other node that holds the file is a deputy. If that is on the home's machine, so is the first that is not.
+// A deputy is never replaced while it and the home live, so no living deputy's record is out of date.
+#pragma once
+
+#include "link/post.h"
+#include "streams/home/home.h"
+
+namespace vproc::streams {
+
+class Deputies {
+ public:
+  Deputies(Roster& roster, Timers& timers, Post& post, const JobsWithPrograms& jobs_with_programs);
+
+  // At a home. Each of these does nothing for a stream that is not a regular file.
+  void appoint(const std::shared_ptr<Home>& home);
+  void refresh(const std::shared_ptr<Home>& home);  // The file may have changed without a call.
+  void note_lent(const std::shared_ptr<Home>& home);
+  void await_record(const std::shared_ptr<Home>& home, RecordCopies::Waiter waiter);
+  void dismiss(const Home& home);
+
+  // At a deputy.
+  struct Copy {
+    Incarnation home;
+    std::uint32_t moves = 0;
+    Job job;
+    FileRecord record;
+  };
+  absl::btree_map<StreamId, Copy> take_copies_of_dead_homes();
+
+  std::size_t size() const { return files_.size() + copies_.size(); }
+
+ private:
+  struct Update;
+  struct Updated;
+  struct Dismiss;
+
+  bool is_on_this_machine(Incarnation node) const;
+  void on_measured(const std::shared_ptr<Home>& home, const OrErrno<FilePlace>& place);
+  void send_record(Home& home, const Answers& news, const std::vector<RequestName>& oldest);
+  static void release_acknowledged(Home& home);
+  void on_updated(Incarnation from, const Updated& message);
+  void on_update(Incarnation from, Update update);
+  void replace_dead();
+  void look_at_lent_files();
+
+  Roster& roster_;
+  Post& post_;
+  const JobsWithPrograms& jobs_with_programs_;
+  absl::btree_map<StreamId, std::shared_ptr<Home>> files_;  // Ours that have, or have had, deputies.
+  absl::btree_map<StreamId, Copy> copies_;                  // Other homes'.
+  Timer lent_timer_;
+};
+
+}  // namespace vproc::streams

@@ -1,0 +1,51 @@
+// What another node needs to carry on with an open regular file, should its home die.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+#include <functional>
+#include <vector>
+
+#include "streams/protocol.h"
+
+namespace vproc::streams {
+
+using Answers = absl::btree_map<RequestName, Answer>;
+
+struct FileRecord {
+  FilePlace place;
+  int error = ESTALE;    // Unless 0, why the file cannot be opened anew. EBUSY means that it is locked.
+  bool is_lent = false;  // Real programs at the home may be using its descriptor, unseen.
+  Answers answers;       // Of calls that `place` includes, until their nodes are known to have them.
+
+  // That node has the answers to all its calls before `oldest`.
+  void forget_before(const RequestName& oldest) {
+    answers.erase(answers.lower_bound({oldest.node, 0}), answers.lower_bound(oldest));
+  }
+};
+
+// A home's account of the copies of one FileRecord.
+struct RecordCopies {
+  struct Deputy {
+    Incarnation node;
+    std::uint64_t acknowledged = 0;
+    bool has_all_answers = false;
+  };
+  // Something that waits until the deputies know how the file stands.
+  struct Waiter {
+    std::optional<RequestName> call;  // Whose answer it is to give, if any.
+    Ticket oldest = 0;
+    Answer answer;
+    std::function<void(Answer)> proceed;
+    std::uint64_t version = 0;  // Of the first record that includes it.
+  };
+
+  std::vector<Deputy> deputies;
+  std::uint64_t version = 0;
+  bool is_measuring = false, is_outdated = false;
+  std::vector<Waiter> unrecorded;
+  std::deque<Waiter> unacknowledged;
+};
+
+}  // namespace vproc::streams

@@ -1,0 +1,92 @@
+#include "streams/home/recovery.h"
+
+#include "base/invariant.h"
+#include "streams/home/reopening.h"
+
+namespace vproc::streams {
+
+Recovery::Recovery(Roster& roster, Post& post, Barrier& barrier, Homes& homes, FileSystem& files)
+    : roster_(roster), post_(post), homes_(homes), files_(files) {
+  roster.on_change([this](const ViewChange&) { stand_as_candidate(); });
+  barrier.add_participant([this](Barrier::Done done) {
+    on_all_noted_ = std::move(done);
+    report_if_noted();
+  });
+  post.on<CandidateNoted>([this](Incarnation, CandidateNoted message) {
+    if (message.view != roster_.view().number || unnoted_ == 0) return;
+    --unnoted_;
+    report_if_noted();
+  });
+  post.on<Ruling>([this](Incarnation, const Ruling& ruling) {
+    if (ruling.view == roster_.view().number) on_ruling(ruling);
+  });
+}
+
+void Recovery::stand_as_candidate() {
+  for (auto& [id, copy] : homes_.deputies().take_copies_of_dead_homes()) {
+    if (homes_.find(id) != nullptr) continue;
+    auto heir = std::make_shared<Home>(Home{.id = id, .moves = copy.moves + 1, .is_heir = true});
+    heir->open = std::make_unique<OpenFile>(OpenFile{
+        .job = std::move(copy.job), .path = copy.record.place.path, .record = std::move(copy.record)});
+    heir->holders.in.insert(unknown_holder);
+    heir->awaits_ruling = true;
+    homes_.arrive(heir);
+  }
+  unnoted_ = 0;
+  for (const auto& [id, home] : homes_.all()) {
+    if (home->moves == 0) continue;
+    home->awaits_ruling = true;
+    for (const Direction side : both_sides) {
+      if (!home->is_closed(side)) home->holders[side].insert(unknown_holder);
+    }
+    ++unnoted_;
+    post_.send(arbiter_of(roster_, id), Candidate{roster_.view().number, id, home->moves, !home->is_heir});
+  }
+}
+
+void Recovery::report_if_noted() {
+  if (unnoted_ == 0 && on_all_noted_) std::exchange(on_all_noted_, nullptr)();
+}
+
+void Recovery::on_ruling(const Ruling& ruling) {
+  const auto home = homes_.find(ruling.id);
+  if (home == nullptr || !home->awaits_ruling) return;
+  if (home->is_heir && !ruling.is_chosen) return give_up(*home, lost_stream);
+  for (const auto& [node, claim] : ruling.claims) {
+    if (!home->is_closed(claim.end.side)) home->holders[claim.end.side].insert(node);
+  }
+  home->awaits_ruling = false;
+  // To every holder: one that told a dead home of its release says so again.
+  homes_.announce(*home, {roster_.self(), home->moves});
+  if (home->is_heir) inherit(home, ruling);
+  homes_.drop_dead_holders(*home);
+}
+
+void Recovery::inherit(const std::shared_ptr<Home>& home, const Ruling& ruling) {
+  RARE("streams: a deputy inherits a file");
+  home->is_heir = false;
+  OpenFile& open = *home->open;
+  UnansweredWrites writes;
+  for (const auto& [node, claim] : ruling.claims) {
+    for (const auto& [ticket, data] : claim.writes) {
+      if (!open.record.answers.contains({node, ticket})) writes[{node, ticket}] = data;
+    }
+  }
+  reopen_after_death(files_, open.job, open.record, std::move(writes),
+                     lifetime_.guard([this, weak = std::weak_ptr(home)](OrErrno<Inheritance> inherited) {
+                       const auto still_open = weak.lock();
+                       if (still_open == nullptr) return;
+                       if (!inherited) return give_up(*still_open, inherited.error());
+                       still_open->open->file = std::move(inherited->file);
+                       still_open->open->record.answers.merge(inherited->answers);
+                       still_open->open->record.is_lent = false;
+                       homes_.resume(*still_open);
+                     }));
+}
+
+void Recovery::give_up(Home& home, int error) {
+  for (const Incarnation node : home.holders.in) post_.send(node, Lost{{home.id}, error});
+  homes_.remove(home);
+}
+
+}  // namespace vproc::streams

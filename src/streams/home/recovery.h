@@ -1,0 +1,31 @@
+// A home's part after a change of view. One that has moved makes itself known to holders whose address for it
+// is dead, and a file's deputy takes the place of a dead home.
+#pragma once
+
+#include "base/lifetime.h"
+#include "streams/home/arbiter.h"
+#include "streams/home/homes.h"
+
+namespace vproc::streams {
+
+class Recovery {
+ public:
+  Recovery(Roster& roster, Post& post, Barrier& barrier, Homes& homes, FileSystem& files);
+
+ private:
+  void stand_as_candidate();
+  void report_if_noted();
+  void on_ruling(const Ruling& ruling);
+  void inherit(const std::shared_ptr<Home>& home, const Ruling& ruling);
+  void give_up(Home& home, int error);
+
+  Roster& roster_;
+  Post& post_;
+  Homes& homes_;
+  FileSystem& files_;
+  std::size_t unnoted_ = 0;  // Candidates of this view.
+  Barrier::Done on_all_noted_;
+  Lifetime lifetime_;  // File calls may outlast us.
+};
+
+}  // namespace vproc::streams
