@@ -8,6 +8,7 @@
 #include "agent/agent.h"
 #include "agent/channel.h"
 #include "agent/spawner_link.h"
+#include "agent/user_limits.h"
 #include "base/lifetime.h"
 
 namespace vproc::agent {
@@ -53,13 +54,6 @@ class AgentLink : public std::enable_shared_from_this<AgentLink> {
   std::shared_ptr<void> in_process_;  // The agent itself, if it is in this process.
   std::optional<Loss> loss_;
   int idle_sweeps_ = 0;
-};
-
-// What one user may make a node hold.
-struct UserLimits {
-  std::size_t agents = 256;
-  std::size_t files = 16'384;   // That the user's managed shells have open.
-  std::uint64_t processes = 0;  // Real ones and threads, on the machine. 0 means half of its PIDs.
 };
 
 class Agents {

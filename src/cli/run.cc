@@ -1,5 +1,6 @@
 // vp run, vp shell and vp attach
 #include <fmt/format.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -11,6 +12,7 @@
 #include "cli/command.h"
 #include "cli/foreground.h"
 #include "cli/table.h"
+#include "client/limits.h"
 
 namespace vproc::cli {
 namespace {
@@ -95,6 +97,8 @@ int launch(Options& options, Words arguments, Keys keys) {
   launch.directory = working_directory();
   launch.umask = umask(0);
   umask(launch.umask);
+  launch.limits = client::own_limits();
+  launch.niceness = getpriority(PRIO_PROCESS, 0);
   if (client::request_frame(1, options.request).size() > client::longest_request / 2) {
     return complain(final_no, "the script and environment are too long to send: put the script in a file");
   }

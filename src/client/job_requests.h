@@ -9,6 +9,7 @@
 #include "client/protocol.h"
 #include "jobs/job_record.h"
 #include "streams/client_streams.h"
+#include "streams/launcher.h"
 #include "vproc/types.h"
 
 namespace vproc::client {
@@ -21,6 +22,8 @@ struct Launch {
   std::vector<std::string> environment;
   std::string directory;
   std::uint32_t umask = 022;
+  std::vector<ResourceLimit> limits;
+  int niceness = 0;
 };
 
 // Random, and the same on all of one client's connections.

@@ -12,7 +12,7 @@ AgentReports::AgentReports(Node& node, agent::Agents& agents, const RealFiles& f
     if (!link.loss()->was_in_use) return;
     node.kernel().add_notice(
         job,
-        {.text = "the job lost its files and programs on a node with its agent there: " + link.loss()->why,
+        {.text = "the job's files and programs on a node were lost with its agent there: " + link.loss()->why,
          .nodes = {node.roster().here()}});
   });
 }

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/callbacks.h"
+#include "client/limits.h"
 #include "jobs/diagnosis.h"
 #include "jobs/request_ids.h"
 
@@ -98,6 +99,8 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
                   .environment = std::move(request.launch.environment),
                   .directory = request.launch.directory,
                   .umask = request.launch.umask & 0777,
+                  .limits = limits_unlike_own(request.launch.limits),
+                  .niceness = std::clamp(request.launch.niceness, 0, 19),
                   .descriptors = streams_.client_descriptors(request.layout)};
   const Result<Vproc*> leader = node_.kernel().start_job(
       {.uid = caller.uid, .gid = caller.gid, .groups = caller.groups, .place = request.place},

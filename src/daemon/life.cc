@@ -7,8 +7,8 @@
 namespace vproc {
 
 Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-           Store& store, std::uint64_t seed)
-    : agents_(loop, std::bind_front(&Node::submit, &node_), agent::UserLimits{}),
+           Store& store, std::uint64_t seed, agent::UserLimits user_limits)
+    : agents_(loop, std::bind_front(&Node::submit, &node_), user_limits),
       files_(loop, std::bind_front(&Node::submit, &node_), agents_),
       node_(self, {.kernel = {.seed = seed}}, std::move(driver)),
       store_(store, node_),

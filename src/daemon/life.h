@@ -20,7 +20,7 @@ namespace vproc {
 class Life {
  public:
   Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-       Store& store, std::uint64_t seed);
+       Store& store, std::uint64_t seed, agent::UserLimits user_limits);
   ~Life();
 
   Node& node() { return node_; }

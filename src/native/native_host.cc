@@ -23,7 +23,8 @@ OrErrno<std::unique_ptr<Pproc>> NativeHost::launch(Program program) {
                         .environment = std::move(program.environment),
                         .directory = std::move(program.directory),
                         .umask = program.umask,
-                        .limits = std::move(program.limits)};
+                        .limits = std::move(program.limits),
+                        .niceness = program.niceness};
   return std::make_unique<native::Process>(services_, std::move(blueprint));
 }
 

@@ -1,9 +1,12 @@
 #include "net/socket.h"
 
 #include <fmt/format.h>
+#include <linux/capability.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
+#include <sys/syscall.h>
 #include <sys/un.h>
+#include <unistd.h>
 
 #include <array>
 #include <cstring>
@@ -60,6 +63,13 @@ std::optional<ucred> peer_credentials(int fd) {
   socklen_t size = sizeof credentials;
   if (::getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &credentials, &size) != 0) return std::nullopt;
   return credentials;
+}
+
+std::optional<std::uint64_t> capabilities_of(pid_t pid) {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, pid};
+  std::array<__user_cap_data_struct, 2> sets{};
+  if (::syscall(SYS_capget, &header, sets.data()) != 0) return std::nullopt;
+  return std::uint64_t{sets[1].permitted} << 32 | sets[0].permitted;
 }
 
 }  // namespace
@@ -149,6 +159,18 @@ std::optional<Identity> peer_identity(int fd) {
                     std::vector<std::uint32_t>(size / sizeof(gid_t))};
   if (::getsockopt(fd, SOL_SOCKET, SO_PEERGROUPS, identity.groups.data(), &size) != 0) return std::nullopt;
   return identity;
+}
+
+bool is_peer_confined(int fd) {
+  const auto credentials = peer_credentials(fd);
+  if (!credentials) return true;
+  if (credentials->pid == 0) return false;
+  const auto theirs = capabilities_of(credentials->pid);
+  if (!theirs || (capabilities_of(0).value_or(0) & ~*theirs) != 0) return true;
+  std::error_code unknown;
+  const bool shares_namespace = std::filesystem::equivalent(
+      "/proc/" + std::to_string(credentials->pid) + "/ns/user", "/proc/self/ns/user", unknown);
+  return !shares_namespace && !unknown;
 }
 
 }  // namespace vproc::net

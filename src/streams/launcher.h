@@ -22,7 +22,8 @@ struct Program {
   std::vector<std::string> environment;  // NAME=value
   std::string directory;
   std::uint32_t umask = 022;
-  std::vector<ResourceLimit> limits;  // Only those that the script has set.
+  std::vector<ResourceLimit> limits;  // Only those that the caller or the script has set.
+  int niceness = 0;                   // The least that it is to have.
   Descriptors descriptors;            // Exactly those that the program is to have.
 };
 

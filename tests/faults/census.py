@@ -12,12 +12,18 @@ def _ask(*words):
     return json.loads(done.stdout) if done.returncode == 0 else None
 
 
+def _descendants(pid):
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        for child in (task / "children").read_text().split():
+            yield child
+            yield from _descendants(child)
+
+
 def _daemon(pid):
     folder = Path(f"/proc/{pid}")
     links = [os.readlink(entry) for entry in (folder / "fd").iterdir()]
     sockets = sum(link.startswith("socket:") for link in links)
-    children = [child for task in (folder / "task").iterdir() for child in (task / "children").read_text().split()]
-    names = [Path(f"/proc/{child}/comm").read_text().strip() for child in children]
+    names = [Path(f"/proc/{child}/comm").read_text().strip() for child in _descendants(pid)]
     return {"pid": pid, "sockets": sockets, "files": len(links) - sockets,
             "programs": [name for name in names if name not in ("vpd-fence", "vpd-keeper")],
             "kib": int(re.search(r"RssAnon:\s*(\d+)", (folder / "status").read_text())[1])}
@@ -36,7 +42,7 @@ def take():
         return None
     try:
         daemons = {row["node"]: _daemon(row["pid"]) for row in _ask("cluster", "status") or [] if row["node"] and row["pid"]}
-    except FileNotFoundError:  # A descriptor was closed, or a program ended, as it was being counted.
+    except (FileNotFoundError, ProcessLookupError):  # A descriptor was closed, or a program ended, as it was being counted.
         return None
     return {"not_up": [row["node"] for row in nodes if row["state"] != "up"],
             "processes": [row for row in processes if row["pid"] != 1][:20],
@@ -46,5 +52,7 @@ def take():
 
 
 def is_quiet(census):
-    return not (census["not_up"] or census["processes"] or census["running_jobs"]
+    """A spawner, and the agents under it, end a few seconds after their last work."""
+    has_spawner = any("vpd-spawner" in daemon["programs"] for daemon in census["daemons"].values())
+    return not (has_spawner or census["not_up"] or census["processes"] or census["running_jobs"]
                 or census["reserved_ids"] != census["listed_jobs"])

@@ -40,6 +40,7 @@ bool become_shell(Process& process) {
                                                     .directory = std::move(setting.directory),
                                                     .umask = setting.umask,
                                                     .limits = std::move(setting.limits),
+                                                    .niceness = setting.niceness,
                                                     .descriptors = std::move(descriptors)}));
   give_signals_back(process, setting.ignored);
   return true;

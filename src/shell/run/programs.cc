@@ -27,6 +27,7 @@ Program program_of(Process& process, std::string path, Words words) {
                   .directory = settings.directory,
                   .umask = settings.umask,
                   .limits = settings.limits,
+                  .niceness = settings.niceness,
                   .descriptors = process.state.descriptors};
   for (const Text& word : words) program.arguments.emplace_back(word.view());
   for (const Variable* variable : process.state.variables.sorted()) {

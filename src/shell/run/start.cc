@@ -118,7 +118,8 @@ State initial_state(Program program, Services& services) {
   *state.settings = {.name = words.front(),
                      .directory = std::move(program.directory),
                      .umask = program.umask,
-                     .limits = std::move(program.limits)};
+                     .limits = std::move(program.limits),
+                     .niceness = program.niceness};
   if (words.size() > 1 && words[1] == "--") words.erase(words.begin() + 1);
   state.settings->command = Text(join(words, max_listed_command));
   return state;

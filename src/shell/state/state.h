@@ -17,6 +17,7 @@ struct Settings {
   std::string directory;
   std::uint32_t umask = 022;
   std::vector<ResourceLimit> limits;
+  int niceness = 0;
   SignalMask ignored_on_entry = 0;
   Aliases aliases;
   std::map<std::string, std::string> hashed;  // By `hash`.
