@@ -62,6 +62,14 @@ class Farm:
             shot.verify_spread()
         return shot, took
 
+    def stop(self, shot):
+        """How long its Ctrl-C took. The flight recorders are read before the checks can overwrite them."""
+        took = shot.finish(shot.press())
+        if self.options.trace_over and took * 1000 > self.options.trace_over:
+            self.system.do("trace", shot.job, "--last", took + 1, "--output", f"stop-{took * 1000:.0f}-ms-{shot.job}.json")
+        shot.verify_gone()
+        return took
+
     def script(self, name, *arguments):
         self.jobs.append(Script(self.system, self.any_node(), name, *arguments))
         return self.jobs[-1]

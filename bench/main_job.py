@@ -41,6 +41,7 @@ def parse_options():
     parser.add_argument("--fault", choices=("kill", "pause", "partition"), default="kill", help="for --mode fault")
     parser.add_argument("--fail-machine", nargs=3, metavar=("NAME", "FAIL", "REPAIR"),
                         help="for --mode fault: a machine, and commands that return once it has failed and is mended")
+    parser.add_argument("--trace-over", type=float, metavar="MS", help="save a trace of each Ctrl-C that takes longer")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     options = parser.parse_args()
     if options.linux and (options.mode != "main" or options.nodes):

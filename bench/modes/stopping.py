@@ -14,14 +14,14 @@ def main(farm, options):
             shot, took = farm.running_shot(options.workers, options.groups)
             launches.append(took)
             mover.shake(shot, 0.5) if mover else time.sleep(0.5)
-            stops.append(shot.stop())
+            stops.append(farm.stop(shot))
             shot.verify()
             shot.rows = []
         for _ in range(options.trials // 3 if system.nodes else 0):
             shot, mark = farm.shot(options.workers, options.groups), farm.rng.randrange(options.workers // 2)
             shot.until(lambda: shot.pid and shot.counts[b"up"] > mark, "launch")
             shot.job = shot.pid  # A job is named by its first process.
-            early_stops.append(shot.stop())
+            early_stops.append(farm.stop(shot))
     moves = mover and mover.finish(at_least=0.4 * options.trials * options.moves / 60 * 0.9)
     return {"others": options.others, "moves": moves, "launch_ms": spread(launches),
             "stop_mid_launch_ms": spread(early_stops), "stop_ms": spread(stops)}

@@ -43,4 +43,11 @@ struct TakeCensus {
   using Reply = observe::Census;
 };
 
+struct ReadRecorders {
+  static constexpr std::string_view name = "recorders";
+  using Item = observe::Recording;
+  using Reply = std::vector<NodeId>;  // The nodes that are left out.
+  observe::RecordingWanted wanted;
+};
+
 }  // namespace vproc::client

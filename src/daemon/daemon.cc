@@ -7,6 +7,7 @@
 
 #include "daemon/life.h"
 #include "daemon/socket_line.h"
+#include "daemon/turn_record.h"
 
 namespace vproc {
 namespace {
@@ -184,7 +185,12 @@ void Daemon::step() {
   timers_.set_now(net::now());
   timers_.fire_due();
   if (mailboxes_) mailboxes_->receive([this](std::string_view packet) { receive(packet); });
-  if (life_ && is_due(life_->node().next_deadline())) life_->node().turn(spell_began_ = net::now());
+  if (life_ && is_due(life_->node().next_deadline())) {
+    const Instant began = net::now();
+    spell_began_ = began;
+    life_->node().turn(began);
+    record_turn(life_->node().post().recorder(), began, net::now());
+  }
   if (mailboxes_) mailboxes_->flush();
   peers_.flush();
 }

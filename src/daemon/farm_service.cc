@@ -7,6 +7,7 @@ namespace {
 
 using client::AdjustBalance;
 using client::DrainNode;
+using client::ReadRecorders;
 using client::TakeCensus;
 using client::WatchEvents;
 
@@ -21,12 +22,20 @@ FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
       owner_(owner),
       set_setting_(std::move(set_setting)),
       events_(node_.roster(), node_.timers(), node_.post(), node_.kernel()),
-      survey_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), [this] { return measure(); }) {
+      survey_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), [this] { return measure(); }),
+      recordings_(node_.roster(), node_.timers(), node_.post()) {
   sessions.on<DrainNode>(
       [this](Session& session, auto request, auto call) { drain(session.caller(), request, call); });
   sessions.on<AdjustBalance>(
       [this](Session& session, auto request, auto call) { adjust(session.caller(), request, call); });
   sessions.on<WatchEvents>([this](Session&, auto, auto call) { watch(call); }, 1);
+  sessions.on<ReadRecorders>(
+      [this](Session&, auto request, auto call) {
+        recordings_.gather(
+            request.wanted, [call](const observe::Recording& recording) { call.send(recording); },
+            [call](const std::vector<NodeId>& gaps) { call.reply(gaps); });
+      },
+      1);
   sessions.on<TakeCensus>([this](Session&, auto, auto call) {
     survey_.take([call](const observe::Census& census) { call.reply(census); });
   });

@@ -4,6 +4,7 @@
 #include "client/farm_requests.h"
 #include "daemon/sessions.h"
 #include "observe/events.h"
+#include "observe/recordings.h"
 #include "observe/survey.h"
 
 namespace vproc {
@@ -28,6 +29,7 @@ class FarmService {
   SetSetting set_setting_;
   observe::Events events_;
   observe::Survey survey_;
+  observe::Recordings recordings_;
 };
 
 }  // namespace vproc

@@ -107,6 +107,7 @@ void Session::handle(std::string_view frame) {
     ++count;
     calls_[request->call] = {.count = &count};
   }
+  sessions_.node().post().recorder().count(Recorder::Kind::request, name);
   if (!handler.serve(*this, request->call, request->body)) {
     dismiss({Error::invalid, fmt::format("the node got a damaged '{}' request", name)});
   }

@@ -201,6 +201,7 @@ void Links::probe(Peer& peer) {
   }
   ++peer.round;
   ++counters_.probes_sent;
+  post_.recorder().note(Recorder::Kind::moment, "no acknowledgement", peer.who.node, peer.silent_probes);
   if (peer.corner != no_node) change_corner(peer);
   std::vector<NodeId> relays;
   if (peer.corner == no_node) {

@@ -5,7 +5,10 @@
 namespace vproc {
 
 Post::Post(Roster& roster, Timers& timers, std::function<bool()> must_pause)
-    : roster_(roster), must_pause_(std::move(must_pause)), lazy_timer_(timers, [this] { hurry(); }) {
+    : roster_(roster),
+      must_pause_(std::move(must_pause)),
+      lazy_timer_(timers, [this] { hurry(); }),
+      recorder_(timers) {
   roster.on_change([this](const ViewChange& change) {
     absl::erase_if(outboxes_, [&](const auto& box) { return change.has_died(box.first); });
   });
@@ -53,6 +56,8 @@ bool Post::handle(Incarnation from, std::string_view& batch) {
 }
 
 bool Post::deliver(Incarnation from, std::string_view batch) {
+  if (from != roster_.self())
+    recorder_.note(Recorder::Kind::batch_came, "batch came", from.node, batch.size());
   if (!is_paused() && !handle(from, batch)) return false;
   if (!batch.empty()) unfinished_.push_back({from, std::string(batch)});
   return true;
@@ -76,7 +81,10 @@ bool Post::deliver_local() {
 
 void Post::flush(const Transmit& transmit) {
   for (const NodeId to : std::exchange(due_, {})) {
-    if (auto box = outboxes_.extract(to)) transmit(to, std::move(box.mapped().batch));
+    auto box = outboxes_.extract(to);
+    if (!box) continue;
+    recorder_.note(Recorder::Kind::batch_left, "batch left", to, box.mapped().batch.size());
+    transmit(to, std::move(box.mapped().batch));
   }
 }
 

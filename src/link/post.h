@@ -17,6 +17,7 @@
 
 #include "base/timers.h"
 #include "base/wire.h"
+#include "link/recorder.h"
 #include "link/roster.h"
 
 namespace vproc {
@@ -59,6 +60,7 @@ class Post {
     if (preface_ && bearing != Bearing::none() && to != roster_.here()) preface_(to, bearing);
     Writer out(outbox(to, urgency));
     out(tag_of<M>(), message);
+    recorder_.count(Recorder::Kind::message, M::name, to, bearing.only.value_or(JobId{}).number);
     if (observer_) observer_(to, M::name, encode(message));
   }
   // For replies, which must not reach the asker's successor.
@@ -83,6 +85,8 @@ class Post {
   void observe(std::function<void(NodeId to, std::string_view name, std::string_view bytes)> observer) {
     observer_ = std::move(observer);
   }
+
+  Recorder& recorder() { return recorder_; }
 
   // Handles each message of a peer's batch. False if it was damaged; the rest of it is then dropped.
   bool deliver(Incarnation from, std::string_view batch);
@@ -123,6 +127,7 @@ class Post {
   std::vector<NodeId> due_, waiting_;
   std::string local_;
   Timer lazy_timer_;
+  Recorder recorder_;
   std::function<void(NodeId, Bearing)> preface_;
   std::function<void(NodeId, std::string_view, std::string_view)> observer_;
 };

@@ -15,7 +15,11 @@ class TurnStore final : public Store {
     store_.read_page(std::move(range), in_turn(std::move(done)));
   }
   void commit(Transaction transaction, std::function<void(Result<bool>)> done) override {
-    store_.commit(std::move(transaction), in_turn(std::move(done)));
+    const auto timed = [this, began = node_.timers().now(), done = std::move(done)](Result<bool> outcome) {
+      node_.post().recorder().span("commit to the store", began, node_.timers().now());
+      done(outcome);
+    };
+    store_.commit(std::move(transaction), in_turn<Result<bool>>(timed));
   }
 
  private:

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "link/recorder.h"
 #include "vproc/signal.h"
 
 namespace vproc::observe {
@@ -37,6 +38,29 @@ struct Census {
   std::map<std::uint32_t, JobShare> jobs;
   std::map<NodeId, Measures> nodes;
   std::vector<NodeId> gaps;  // Live nodes that did not answer.
+};
+
+struct RecordingWanted {
+  NodeId node = no_node;  // Or every node.
+  std::uint32_t job = 0;  // If given, a node that is no coordinator and sent nothing for it gives no events.
+  Duration last{};        // With none, the answer is only a reading of the node's clock.
+};
+
+// What one node's flight recorder holds. Times are in microseconds.
+struct Recording {
+  struct Event {
+    Recorder::Kind kind{};
+    std::uint16_t name = 0;  // Its place in `names`.
+    NodeId peer{};
+    std::uint32_t job = 0, value = 0;
+    std::int64_t age = 0;
+  };
+  NodeId node{};
+  std::string machine;
+  std::uint64_t read_at = 0;                    // On that node's clock.
+  std::uint64_t asked_at = 0, answered_at = 0;  // On the clock of the node that gathers.
+  std::vector<std::string> names;
+  std::vector<Event> events;
 };
 
 }  // namespace vproc::observe
