@@ -41,6 +41,7 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
                                 .wait = [this] { cluster_.wait(); }}),
       streams_(devices_, [this](const std::string& bytes) { cluster_.notify(client::StreamFrame{bytes}); }),
       relay_(cluster, {.foreground = [this](int signal) { return offer_to_foreground(signal); },
+                       .would_lose_stop = [this] { return is_handing_over(); },
                        .interrupted = [this] { on_interrupt(); },
                        .stopping = [this] { devices_.restore_terminal(); },
                        .continued = [this] { devices_.resume_terminal(); },
@@ -89,9 +90,11 @@ void Foreground::on_event(const client::JobEvent& event) {
   std::visit(Overloaded{[this](const client::Attached& attached) { on_attached(attached); },
                         [this](const client::StreamFrame& frame) {
                           if (!streams_.receive(frame.bytes)) status_ = complain(final_no, "damaged output");
+                          if (shell_is_reading() && streams_.is_input_awaited()) relay_.drop_kept_stop();
+                          relay_.send_kept_stop();
                           if (keys_ == Keys::line_editor) leave_if_shell_has_ended();
                         },
-                        [this](const Notices& notices) { notices_.merge(notices); },
+                        [this](const Notices& notices) { take(notices); },
                         [this](client::Draining) { change_node([] {}); }},
              event);
 }
@@ -152,9 +155,27 @@ void Foreground::change_node(std::function<void()> then) {
   });
 }
 
+void Foreground::take(const Notices& notices) {
+  for (const Notice& notice : notices.all()) {
+    if (!notice.is_prompt()) {
+      notices_.add(notice);
+      continue;
+    }
+    const bool is_new = told_.insert(notice.text).second;
+    if (is_new) warn(printable(notice.describe()));
+  }
+}
+
 bool Foreground::shell_is_reading() const {
   const auto group = streams_.foreground();
   return keys_ == Keys::line_editor && !status_ && group && job_ && group->number == job_->number;
+}
+
+// The shell is acting on a line, and the command that the user means to stop cannot take the signal yet. On
+// one machine that lasts microseconds, but here it takes round trips.
+bool Foreground::is_handing_over() const {
+  if (keys_ == Keys::whole_job) return false;
+  return streams_.awaits_continue() || (shell_is_reading() && !streams_.is_input_awaited());
 }
 
 std::optional<Pgid> Foreground::offer_to_foreground(int signal) {
@@ -188,7 +209,7 @@ void Foreground::leave_if_shell_has_ended() {
   after(shell_linger, [this] {
     cluster_.start(client::DetachJob{}, [this](const Answer<JobRecord>& job) {
       if (!job || status_) return;
-      notices_.merge(job->notices);
+      take(job->notices);
       if (!job->ended)
         warn(fmt::format("job {0} goes on in the background; 'vp kill --job {0}' ends it", job_->number));
       status_ = job->status ? job->status->shell_code()

@@ -37,6 +37,8 @@ class Foreground {
   void follow_output();
   void copy_output(OutputFile::Pace pace);
   void change_node(std::function<void()> then);
+  void take(const Notices& notices);
+  bool is_handing_over() const;
   bool shell_is_reading() const;
   std::optional<Pgid> offer_to_foreground(int signal);
   void on_interrupt();
@@ -58,6 +60,7 @@ class Foreground {
   bool attached_once_ = false, shell_has_terminal_ = false;
   int refusals_ = 0;
   std::optional<int> status_;
+  std::set<std::string> told_;  // The prompt notices, which are not repeated at the end.
   Notices notices_;
   std::optional<OutputFile> output_file_;  // Of a job that was started detached.
   bool drop_output_ = false;

@@ -70,10 +70,20 @@ void SignalRelay::take(int signal, bool from_terminal) {
   if (signal == SIGINT && from_terminal && deaf_to_terminal_) return;
   if (!job_) return hold(signal);
   if (signal == SIGTERM || signal == SIGHUP) return interrupt(signal);
+  if (signal == SIGTSTP && hooks_.would_lose_stop()) {
+    has_kept_stop_ = true;
+    return;
+  }
   if (const auto group = hooks_.foreground(signal)) return send_in_turn(Scope::of(*group), signal);
   if (signal == SIGINT) return interrupt(signal);
   if (signal == SIGTSTP) return suspend();
   send_in_turn(Scope::of(job_->job), signal);
+}
+
+void SignalRelay::send_kept_stop() {
+  if (!has_kept_stop_) return;
+  has_kept_stop_ = false;
+  take(SIGTSTP, true);
 }
 
 void SignalRelay::hold(int signal) {

@@ -17,6 +17,8 @@ class SignalRelay {
   struct Hooks {
     // Offers a terminal's signal to the job's foreground group. Empty if it is for the whole job.
     std::function<std::optional<Pgid>(int signal)> foreground;
+    // Whether a Ctrl-Z would be lost just now. It is then kept, until `send_kept_stop` or `drop_kept_stop`.
+    std::function<bool()> would_lose_stop;
     std::function<void()> interrupted;          // At each INT, TERM or HUP for the whole job.
     std::function<void()> stopping, continued;  // Around vp's own stop.
     std::function<void()> exasperated;  // Ctrl-C yet again, when the cluster has not acted on the last.
@@ -28,6 +30,8 @@ class SignalRelay {
   void aim(const client::Attached& job);
   // The node that kept the grace is lost, so the new one must keep it.
   void on_reconnect();
+  void send_kept_stop();  // Unless it would still be lost.
+  void drop_kept_stop() { has_kept_stop_ = false; }
 
  private:
   void await_signals();
@@ -49,6 +53,7 @@ class SignalRelay {
   enum class Stage : std::uint8_t { running, interrupting, in_grace, killing } stage_ = Stage::running;
   Instant killed_at_{};
   bool suspending_ = false;
+  bool has_kept_stop_ = false;
   boost::asio::steady_timer suspend_deadline_;
 
   struct Queued {

@@ -81,10 +81,18 @@ void JobSeats::seat(const Session& session, const JobRecord& job, const JobCall&
     }
     seats_.erase(&session);
   }));
-  taken.questions.push_back(
-      ledger_.await_client(job.id, job.client, [this, &session](Result<JobRecord> later) {
-        if (later && !later->ended) turn_out(session, ClientToken{later->client.session});
-      }));
+  await_news(session, job);
+}
+
+void JobSeats::await_news(const Session& session, const JobRecord& known) {
+  const auto on_news = [this, &session, ours = known.client](Result<JobRecord> later) {
+    if (!later || later->ended) return;
+    if (later->client.supersedes(ours)) return turn_out(session, ClientToken{later->client.session});
+    seats_.at(&session)->call.send(later->notices);
+    later->client = ours;
+    await_news(session, *later);
+  };
+  seats_.at(&session)->questions.push_back(ledger_.await_news(known, on_news));
 }
 
 void JobSeats::take_over(const Session& session, ClientToken client, const JobRecord& job,

@@ -39,6 +39,7 @@ class JobSeats {
   struct Vacancy;
 
   void note_stop(const Session& session, bool stopped);
+  void await_news(const Session& session, const JobRecord& known);
   void turn_out(const Session& session, client::ClientToken successor);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
   void vacate(const Session& session);

@@ -141,6 +141,14 @@ Ledger::Ticket Ledger::await_client(JobId job, const ClientSeat& seat, Answer do
                                std::move(done));
 }
 
+Ledger::Ticket Ledger::await_news(const JobRecord& known, Answer done) {
+  const Question question{.kind = Question::Kind::client,
+                          .job = known.id,
+                          .after = known.client,
+                          .prompt_notices = known.notices.count_prompt()};
+  return parts_->ask_about_job(question, std::nullopt, std::move(done));
+}
+
 void Ledger::cancel(Ticket ticket) { parts_->inquirer.cancel(ticket); }
 
 void Ledger::on_abandoned(std::function<void(const JobRecord&)> listener) {

@@ -61,6 +61,8 @@ class Ledger {
   Ticket await_end(JobId job, Answer done);
   // Answers once the job has an attachment that supersedes `seat`, or has ended. With {}, that is at once.
   Ticket await_client(JobId job, const ClientSeat& seat, Answer done);
+  // The same, or once the job has more prompt notices than `known` has.
+  Ticket await_news(const JobRecord& known, Answer done);
   void cancel(Ticket ticket);
 
   // Called on one coordinator when a job's client was lost with its node and has not come back, and again

@@ -200,7 +200,8 @@ class ClientStreams::Home {
   }
   Answer control(const SetForeground& op) {
     if (hung_up_) return {.error = ENOTTY};
-    foreground_ = op.group;
+    if (op.step != ForegroundStep::after_continue) foreground_ = op.group;
+    awaits_continue_ = op.step == ForegroundStep::before_continue;
     wake_all();
     return {};
   }
@@ -253,6 +254,7 @@ class ClientStreams::Home {
   std::array<int, 4> errors_{};  // By channel. After one, nothing more is written there.
 
   std::optional<Pgid> foreground_;
+  bool awaits_continue_ = false;
   bool hung_up_ = false;
 };
 
@@ -270,6 +272,8 @@ bool ClientStreams::receive(std::string_view frame) { return home_->receive(fram
 void ClientStreams::on_ready() { home_->on_ready(); }
 bool ClientStreams::is_flushed() const { return home_->output_.empty(); }
 std::optional<Pgid> ClientStreams::foreground() const { return home_->foreground_; }
+bool ClientStreams::awaits_continue() const { return home_->foreground_ && home_->awaits_continue_; }
+bool ClientStreams::is_input_awaited() const { return home_->was_empty_; }
 void ClientStreams::discard_input() { home_->discard_input(); }
 
 int ClientStreams::lost_output() const {

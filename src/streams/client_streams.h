@@ -63,6 +63,9 @@ class ClientStreams {
   // Empty until a process has taken charge of the terminal with tcsetpgrp, and again once the job's leader
   // has ended. While there is one, the terminal's INT, QUIT, TSTP and WINCH go to this group, not to the job.
   std::optional<Pgid> foreground() const;
+  // The foreground group is stopped, and its shell is about to continue it.
+  bool awaits_continue() const;
+  bool is_input_awaited() const;  // A process has found nothing to read, and nothing has come since.
   // As Ctrl-C does: forgets what was typed and has not been read.
   void discard_input();
 

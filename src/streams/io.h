@@ -70,7 +70,7 @@ class Io {
   // or EIO as in POSIX. To send those, a call on a terminal makes Vproc calls that end with `take_result`, so
   // the host must have none of its own outstanding.
   static Io get_terminal(Stream stream);
-  static Io set_foreground(Stream stream, std::uint32_t group);
+  static Io set_foreground(Stream stream, std::uint32_t group, ForegroundStep step = ForegroundStep::only);
   static Io set_modes(Stream stream, const TerminalModes& modes, bool discard_input);
   static Io set_window(Stream stream, WindowSize window);
 

@@ -43,6 +43,7 @@ struct AwaitWriter {};  // The second half of opening a FIFO.
 struct GetTerminal {};
 struct SetForeground {
   Pgid group;
+  ForegroundStep step = ForegroundStep::only;
 };
 struct SetModes {
   TerminalModes modes;

@@ -16,6 +16,11 @@ struct WindowSize {
   std::uint16_t rows = 0, columns = 0;
 };
 
+// SIGCONT discards a Ctrl-Z that came before it. So a shell gives the terminal to a stopped group in two
+// steps, around that signal, and the client keeps the key meanwhile. The second step leaves the foreground
+// alone.
+enum class ForegroundStep : std::uint8_t { only, before_continue, after_continue };
+
 struct TerminalState {
   TerminalModes modes;
   WindowSize window;

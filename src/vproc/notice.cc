@@ -59,6 +59,8 @@ std::vector<std::string> Notices::describe() const {
   return lines;
 }
 
+std::uint32_t Notices::count_prompt() const { return std::ranges::count_if(notices_, &Notice::is_prompt); }
+
 int Notices::exit_code(int code) const {
   return code == 0 && std::ranges::any_of(notices_, &Notice::forbids_success) ? 1 : code;
 }

@@ -15,6 +15,9 @@ struct Notice {
   std::vector<NodeId> nodes;     // Those that it is about, if any.
 
   std::string describe() const;  // The text and the nodes.
+  // One that is about neither the status nor a node is told at once, since the job may be stuck for its
+  // cause.
+  bool is_prompt() const { return !forbids_success && nodes.empty(); }
   auto operator<=>(const Notice&) const = default;
 };
 
@@ -28,6 +31,7 @@ class Notices {
   void merge(const Notices& other);
 
   const std::vector<Notice>& all() const { return notices_; }
+  std::uint32_t count_prompt() const;
   // A line for each, and a last one if some may have been left out.
   std::vector<std::string> describe() const;
   // The status to give for a job whose first process's is `code`.

@@ -135,3 +135,31 @@ class Shell(ClusterTest):
         self.tty.rest()
         self.assertFalse(self.is_editing())
         self.assertEqual(self.tty.status(), 137)
+
+
+class EarlyCtrlZ(ClusterTest):
+    """Ctrl-Z stops the command that was typed before it, however long the shell takes to hand over the terminal."""
+    open, is_editing, prompt = Shell.open, Shell.is_editing, Shell.prompt
+
+    def stop_after(self, command, meanwhile):
+        self.tty.type(command + "\n")
+        self.tty.expect(command + "\n")
+        while self.is_editing():
+            pass
+        meanwhile(lambda: self.tty.type(CTRL_Z))
+        self.tty.expect("Stopped")
+        self.prompt()
+
+    def test_it_is_not_lost_after_fg(self):
+        self.open()
+        self.addCleanup(self.tty.hang_up)
+
+        def in_a_pause(press):
+            self.cluster.admin("pause", *range(1, self.nodes + 1))
+            press()
+            self.cluster.admin("resume", *range(1, self.nodes + 1))
+
+        self.stop_after("sleep 1000", lambda press: press())
+        for microseconds in range(0, 3000, 20):
+            self.stop_after("fg", lambda press: (time.sleep(microseconds / 1e6), press()))
+        self.stop_after("fg", in_a_pause)

@@ -57,7 +57,8 @@ bool Keeper::answer(NodeId node, Asker& asker) {
     const JobRecord& record = entry->stored;
     const bool has_moved =
         question.kind == Question::Kind::client && record.client.supersedes(question.after);
-    if (!record.is_opened() || (!record.ended && !has_moved)) return false;
+    const bool has_news = question.prompt_notices && record.notices.count_prompt() > *question.prompt_notices;
+    if (!record.is_opened() || (!record.ended && !has_moved && !has_news)) return false;
     reply.page.records.push_back(record);
   } else {
     if (context_.barrier.is_settled() && !std::exchange(asker.denied, true)) context_.post.send(node, reply);

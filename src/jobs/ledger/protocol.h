@@ -69,6 +69,7 @@ struct Question {
   Kind kind;
   JobId job;  // Or where a list begins.
   ClientSeat after;
+  std::optional<std::uint32_t> prompt_notices;  // With `client`: also answer once it has more than this many.
 };
 struct Reply {
   static constexpr std::string_view name = "LedgerReply";

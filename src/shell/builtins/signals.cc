@@ -194,7 +194,8 @@ Outcome continue_job(Invocation& call) {
     if (job.group == 0) raise_error("job %{} was not started under job control (set -m)", number);
     call.out = foreground ? fmt::format("{}\n", job.command.view())
                           : fmt::format("[{}] {}\n", number, job.command.view());
-    if (foreground && job.state() != ShellJob::State::done) give_terminal_to(process, job.group);
+    if (foreground && job.state() != ShellJob::State::done)
+      give_terminal_to(process, job.group, ForegroundStep::before_continue);
     progress.status = static_cast<int>(number);
     progress.waited = true;
     return Outcome::Kind::again;
@@ -208,6 +209,7 @@ Outcome continue_job(Invocation& call) {
   ShellJob job = process.jobs().take(number);
 
   if (foreground) {
+    give_terminal_to(process, job.group, ForegroundStep::after_continue);
     process.state.foreground = std::make_unique<Foreground>(Foreground{std::move(job), number});
     return 0;
   }

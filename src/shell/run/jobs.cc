@@ -184,9 +184,9 @@ void reap(Process& process) {
   }
 }
 
-void give_terminal_to(Process& process, std::uint32_t group) {
+void give_terminal_to(Process& process, std::uint32_t group, ForegroundStep step) {
   if (process.state.terminal == nullptr || group == 0) return;
-  process.scratch().effects.push_back({Io::set_foreground(process.state.terminal, group)});
+  process.scratch().effects.push_back({Io::set_foreground(process.state.terminal, group, step)});
 }
 
 bool heeds_stops(const Process& process) {

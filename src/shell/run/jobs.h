@@ -13,7 +13,7 @@ State subshell_state(Process& process, const Needs& needs);
 
 // Takes the news of all our children from the core. Other processes would otherwise see zombies.
 void reap(Process& process);
-void give_terminal_to(Process& process, std::uint32_t group);
+void give_terminal_to(Process& process, std::uint32_t group, ForegroundStep step = ForegroundStep::only);
 // `again` once the foreground job has ended or stopped, and $? is set.
 Flow await_foreground(Process& process);
 // Whether a job that has stopped ends a wait for it.
