@@ -150,7 +150,7 @@ Now a *keeper* process shares the daemon's descriptor table and dies after the p
 end would make every end of file wait for it, and a sentinel that shared the table could not read `/proc` when that was full.
 
 **An end of file before a blocked signal.** A reader that had blocked a group's signal saw the end that it caused, and then nothing in `sigpending`: 3 of 30 with one reader, and most of 20 readers at once.
-Such a signal now stops the threads too. One that sleeps in `epoll_wait`, `sigtimedwait` or `semop` is spared unless the program has a signalfd, as its timeout would start again. It can still see the end first.
+Such a signal now stops the threads too. One that sleeps in `epoll_wait`, `sigtimedwait` or `semop` is spared unless the program has a signalfd, as its timeout would start again. It could still see the end first, [until those calls kept their deadlines](native-answers.md#stops-that-a-program-could-notice).
 
 **Pipes that used up the descriptors.** They went into the kernel until half were taken, but each end takes another once it is waited for. With a limit of 2,000, 600 pipelines took 1,976, and `>file` got `ENFILE`.
 They now stop at a quarter. We lowered the limit, and did not run the 5,000 pipes on one node that the real one would take.

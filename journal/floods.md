@@ -77,4 +77,4 @@ delay and loss, and stalls of etcd or of everything. Moves ran throughout, excep
 | IDs, nodes, signals and times out of range | None | An error, and no daemon dies | 30 commands |
 
 Two things looked like bugs, and we take them for Unix's own races. Ctrl-C can miss `while :; do sleep 0.01; done` between two commands: 3 times in 100, against 3 for bash and 2 for dash.
-And twice, around a broken link, a Ctrl-Z typed 50 ms after `fg` stopped nothing. Presumably the job did not have the terminal yet; we did not trace it.
+And twice, around a broken link, a Ctrl-Z typed 50 ms after `fg` stopped nothing. That one was ours after all, and [is mended](native-answers.md#a-ctrl-z-just-after-fg).

@@ -6,7 +6,7 @@ import socket
 import subprocess
 import unittest
 
-from program_test import NOBODY, PYTHON, ProgramTest, eventually, needs_root
+from program_test import NOBODY, PYTHON, VP, ProgramTest, eventually, needs_root
 
 # Prints its PID, and then what its parent's death sends it.
 ORPHAN = """
@@ -140,6 +140,20 @@ class Refusals(ProgramTest):
         for script in (f"pkill -x {name}", f"kill $(pgrep -x {name})"):
             self.assertRan(self.cluster.vp("run", "bash", "-c", script), 1, "", "by its machine's PID")
         self.assertIsNone(stranger.poll())
+
+    def test_ps_and_pgrep_work_on_the_machines_pids(self):
+        self.assertRan(self.cluster.vp("run", "ps", "-o", "pid=", "-p", "1"), 0, None, "ps sees only this machine's")
+        self.write("pattern", f"nothing{os.getpid()}")
+        self.assertRan(self.cluster.vp("run", "-c", "pgrep -f $(cat pattern)"), 1, "", "pgrep sees only this machine's")
+
+    def test_the_message_does_not_wait_for_the_job_to_end(self):
+        terminal = self.terminal(VP, "run", PYTHON, "-c", "import ctypes, time; ctypes.CDLL(None).prctl(36, 1); time.sleep(600)")
+        terminal.expect("cannot adopt orphans")
+        terminal.type("\x03")
+        self.assertNotIn("cannot adopt orphans", terminal.rest())
+
+    def test_a_signal_to_all_processes(self):
+        self.assertRan(self.python("import os, signal; os.kill(-1, signal.SIGURG)"), 0, "", "itself included")
 
     def test_ptrace(self):
         self.assertRan(self.python("import ctypes; print(ctypes.CDLL(None).ptrace(0, 0, 0, 0))"), 0, "-1\n", "python3 cannot use ptrace")

@@ -60,7 +60,7 @@ pid_t known_pid(const Syscall& call, pid_t real) {
 
 Task own_id(Syscall& call) {
   switch (call.number()) {
-    case SYS_getpid: co_return call.answer(call.self.pid().number);
+    case SYS_getpid: co_return call.answer(call.process.own_pid());
     case SYS_getppid: co_return co_await parent_id(call);
     case SYS_getpgrp: co_return call.answer(call.self.pgid().number);
     default: co_return call.answer(call.thread.id);

@@ -46,7 +46,9 @@ void follow_interrupts(const Syscall& call, Address handler) {
 }  // namespace
 
 Task kill(Syscall& call) {
-  const std::int64_t pid = call.int_arg(0);
+  const std::int64_t pid = std::cmp_equal(call.int_arg(0), call.process.own_pid())
+                               ? std::int64_t{call.self.pid().number}
+                               : call.int_arg(0);
   const int signal = call.int_arg(1);
   if (!is_signal_or_probe(signal)) co_return call.fail(EINVAL);
   std::optional<std::uint64_t> value;
@@ -60,6 +62,9 @@ Task kill(Syscall& call) {
         "tried to signal a process by its machine's PID, as /proc, ps, pgrep and pkill give "
         "them. A job's processes have other PIDs: see `vp ps` and `vp kill`");
   }
+  if (pid == -1 && signal != 0)
+    call.process.complain(
+        "signalled all processes (PID -1), which here means its whole job, itself included");
   Scope target = Scope::of(call.self.pgid());
   if (pid > 0)
     target = Scope::of(call.process.find_thread(pid) != nullptr ? call.self.pid()
@@ -82,7 +87,7 @@ Task kill_thread(Syscall& call) {
   if (call.number() == SYS_rt_tgsigqueueinfo && !(value = value_in(call, call.arg(3))))
     co_return call.fail(EFAULT);
 
-  const bool is_own = call.number() == SYS_tkill || std::cmp_equal(pid, call.self.pid().number);
+  const bool is_own = call.number() == SYS_tkill || std::cmp_equal(pid, call.process.own_pid());
   const Thread* thread = is_own ? call.process.find_thread(id) : nullptr;
   if (thread == nullptr && pid != id) co_return call.fail(ESRCH);
   if (thread != nullptr && signal != SIGKILL && signal != SIGSTOP && signal != SIGCONT) {

@@ -16,6 +16,8 @@ namespace vproc::native {
 namespace {
 
 constexpr std::size_t longest_command = 1024;
+constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
+                                     "/top", "/pstree", "/killall", "/killall5"};
 constexpr int cannot_execute = 126;
 constexpr Pproc::Freeze::State not_yet = Pproc::Freeze::State::not_yet;
 
@@ -99,6 +101,13 @@ void Process::check_program() {
     kill_real();
     return self_->exit(Status::exited(cannot_execute));
   }
+  const std::string program = procfs::read_link(real_pid(), "exe");
+  traits.lists_processes =
+      std::ranges::any_of(process_listers, [&](const char* name) { return program.ends_with(name); });
+  if (traits.lists_processes)
+    complain(
+        "sees only this machine's processes, under PIDs that mean nothing in a job: use `vp ps` and `vp "
+        "kill`");
   if (procfs::program_wants_other_rights(real_pid(), static_cast<uid_t>(self_->job().uid)))
     complain("is a set-user-ID program, and ran without that privilege");
 }
@@ -186,6 +195,7 @@ Pproc::Freeze Process::freeze(NodeId to) {
   if (startup_ && !startup_->failure().empty()) return {Freeze::State::refused, startup_->failure()};
   if (end_) return {not_yet};
   if (startup_) take_over_from_startup();
+  if (traits.lists_processes) return {Freeze::State::refused, "it is listing this machine's processes"};
   if (lineage.shares_state)
     return {Freeze::State::refused, "it shares memory or descriptors with another process"};
   // Only `run` ends a stop, and that is not called until the freeze is over.
@@ -241,6 +251,8 @@ Pproc::Freeze Process::prepare() {
   return startup_->failure().empty() ? Freeze{} : Freeze{Freeze::State::refused, startup_->failure()};
 }
 
+std::uint32_t Process::own_pid() const { return traits.lists_processes ? real_pid() : self_->pid().number; }
+
 Thread* Process::find_thread(std::int64_t id) const {
   const auto found = std::ranges::find_if(threads_, [id](const auto& thread) { return thread->id == id; });
   return found == threads_.end() ? nullptr : found->get();
@@ -273,6 +285,7 @@ void Process::retire(Thread& thread) {
 std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   auto child = std::make_unique<Process>(services_, nullptr);
   child->traits = traits;
+  child->traits.lists_processes = false;
   Lineage& born = child->lineage;
   born.is_forked = true;
   born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;

@@ -36,8 +36,9 @@ struct Traits {
   TrapLevel traps = TrapLevel::processes;
   ChildHandling children;
   std::string command;
-  bool is_vsh = false;         // It has executed vsh, and has run none of it.
-  bool uses_signalfd = false;  // Or its ancestor did.
+  bool is_vsh = false;           // It has executed vsh, and has run none of it.
+  bool lists_processes = false;  // It is one of the tools that do so from /proc.
+  bool uses_signalfd = false;    // Or its ancestor did.
   Untrapped untrapped = Untrapped::all;
   Address pi_routine = 0;         // Where calls/locks.cc last mapped its code.
   std::uint64_t given_input = 0;  // The inode of the stdin that it, or its ancestor, began with on this node.
@@ -100,6 +101,9 @@ class Process final : public Pproc {
   const std::vector<std::unique_ptr<Thread>>& threads() const { return threads_; }
   bool is_running() const { return !threads_.empty(); }
   pid_t real_pid() const { return threads_.front()->tracee.tid(); }
+  // What getpid gives. A tool that lists processes must find itself in /proc, or `pgrep -f` would match
+  // itself.
+  std::uint32_t own_pid() const;
   Thread* find_thread(std::int64_t id) const;
   Thread& add_thread(std::uint32_t id, pid_t tid);
   void on_thread_ended(Thread& thread, const Stop& end);
