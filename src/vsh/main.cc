@@ -2,6 +2,22 @@
 #include <cstdlib>
 
 #include "vsh/lone_node.h"
+#include "shell/signature.h"
+#include <algorithm>
+#include <array>
+
+namespace {
+
+// An ELF note with a name and no content.
+struct SignatureNote {
+  constexpr SignatureNote() { std::ranges::copy(vproc::shell::vsh_signature, name.begin()); }
+
+  std::uint32_t name_size = 16, content_size = 0, type = 0;
+  std::array<char, 16> name{};
+};
+[[gnu::used, gnu::section(".note.vsh"), gnu::aligned(4)]] constexpr SignatureNote signature_note;
+
+}  // namespace
 
 int main(int /*count*/, char** arguments) {
   using namespace vproc::vsh;

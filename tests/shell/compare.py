@@ -58,7 +58,8 @@ def run(shell, case, **variables):
         tools.mkdir()
         for managed in ("sleep", "setsid"):
             (tools / managed).symlink_to(shutil.which(managed))
-        environment = {"PATH": "/usr/bin:/bin" if case.real_programs else str(tools), "HOME": top, **variables}
+        environment = {"PATH": "/usr/bin:/bin" if case.real_programs else str(tools), "HOME": top,
+                       "SHELL_UNDER_TEST": shell[0], **variables}
         process = subprocess.Popen([*shell, script], cwd=work, env=environment, stdin=subprocess.DEVNULL,
                                    stdout=subprocess.PIPE, stderr=subprocess.PIPE, start_new_session=True)
         try:

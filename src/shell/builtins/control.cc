@@ -18,11 +18,11 @@ Outcome leave_loops(Invocation& call) {
   return Outcome::Kind::jumped;
 }
 
-// The operand, or else $?. Directly inside a trap's action, that is $? as the trap found it.
+// The operand, or else $?. If the builtin ends a trap's action, that is $? as the trap found it.
 int status_operand(Invocation& call) {
   if (!call.operands.empty()) return count_operand(call.operands.front());
   State& state = call.process.state;
-  const Handler* handler = call.name == "exit" ? innermost<Handler>(state) : nullptr;
+  const Handler* handler = call.name == "exit" ? innermost<Handler>(state) : handler_ended_by_return(state);
   return handler != nullptr ? handler->status : state.status;
 }
 

@@ -5,6 +5,7 @@
 #include <filesystem>
 
 #include "shell/builtins/builtin.h"
+#include <climits>
 
 namespace vproc::shell {
 namespace {
@@ -19,18 +20,44 @@ const Answer& resolve(Process& process, std::string_view path) {
   return process.ask([&] { return Io::resolve(process.absolute(path)); });
 }
 
-// The new directory, or an errno.
-OrErrno<std::string> try_directory(Process& process, std::string_view path, bool physical) {
+std::string without_dots(Process& process, std::string_view path) {
   std::string directory = std::filesystem::path(process.absolute(path)).lexically_normal();
   if (directory.size() > 1 && directory.ends_with('/')) directory.pop_back();
+  return directory;
+}
+
+// An errno, or 0 if it is a directory.
+int check_directory(Process& process, std::string_view path) {
+  const Answer& found = process.stat(path);
+  return found.error != 0 || S_ISDIR(found.status.mode) ? found.error : ENOTDIR;
+}
+
+// A name that `..` cancels must still be a directory. Our own directory need not be: it may have been removed.
+int check_cancelled_names(Process& process, std::string_view path) {
+  bool follows_name = false;
+  for (const std::string_view component : split(path, '/')) {
+    if (component.empty() || component == ".") continue;
+    if (component == ".." && follows_name) {
+      const std::string_view before(path.data(), component.data());
+      if (const int error = check_directory(process, without_dots(process, before))) return error;
+    }
+    follows_name = component != "..";
+  }
+  return 0;
+}
+
+// The new directory, or an errno.
+OrErrno<std::string> try_directory(Process& process, std::string_view path, bool physical) {
+  if (path.size() >= PATH_MAX) return tl::unexpected(ENAMETOOLONG);
+  std::string directory = without_dots(process, path);
   if (physical) {
     const Answer& resolved = resolve(process, path);
     if (resolved.error != 0) return tl::unexpected(resolved.error);
     directory = resolved.data;
+  } else if (const int error = check_cancelled_names(process, path)) {
+    return tl::unexpected(error);
   }
-  const Answer& found = process.stat(directory);
-  if (found.error != 0 || !S_ISDIR(found.status.mode))
-    return tl::unexpected(found.error != 0 ? found.error : ENOTDIR);
+  if (const int error = check_directory(process, directory)) return tl::unexpected(error);
   if (!process.can_access(directory, X_OK)) return tl::unexpected(EACCES);
   return directory;
 }

@@ -78,6 +78,7 @@ Outcome hash(Invocation& call) {
 }
 
 Outcome alias(Invocation& call) {
+  if (!call.operands.empty() && call.operands.front() == "--") call.operands = call.operands.subspan(1);
   Aliases& aliases = unshare(call.process.state.settings).aliases;
   const auto show = [&](const Aliases::value_type& entry) {
     call.out += fmt::format("{}={}\n", entry.first, quote(entry.second));

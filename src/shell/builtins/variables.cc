@@ -82,6 +82,10 @@ Outcome set(Invocation& call) {
       }));
   options.set(Option::interactive, state.options.has(Option::interactive));
   state.options = options;
+  if (options.has(Option::noexec) && !call.process.is_interactive()) {
+    stop_executing(call.process);
+    return Outcome::Kind::jumped;
+  }
   if (rest.empty()) return 0;
   if (rest.front() == "-") {
     state.options.set(Option::xtrace, false);

@@ -59,6 +59,15 @@ bool may_disturb(const ast::Part& part, std::string_view name) {
       part.is);
 }
 
+bool may_assign(const ast::Word& word) {
+  return std::ranges::any_of(word, [](const ast::Part& part) {
+    if (const auto* parameter = std::get_if<ast::Parameter>(&part.is)) {
+      return parameter->form == ast::Parameter::Form::assign || may_assign(parameter->operand);
+    }
+    return std::holds_alternative<ast::Arithmetic>(part.is);
+  });
+}
+
 }  // namespace
 
 Code Compiler::compile(const ast::Command& command) {
@@ -89,7 +98,12 @@ Mentions Compiler::routine(const std::function<void()>& compile_body) {
 void Compiler::command(const ast::Command& command, Flags flags) {
   const std::uint32_t outer_line = std::exchange(line_, command.line);
   if (const auto* simple_command = std::get_if<ast::Simple>(&command.is)) {
-    simple(*simple_command, command.redirections, flags);
+    const auto target_may_assign = [](const ast::Redirection& each) { return may_assign(*each.target); };
+    if (simple_command->words.empty() && std::ranges::any_of(command.redirections, target_may_assign)) {
+      redirect_in_subshell(command, flags);
+    } else {
+      simple(*simple_command, command.redirections, flags);
+    }
   } else if (command.redirections.empty()) {
     compound(command, flags);
   } else {
@@ -139,6 +153,20 @@ void Compiler::simple(const ast::Simple& simple, const std::vector<ast::Redirect
   emit(Op::call, flags | (scoped ? Instruction::scoped : 0));
   for (const Label failure : failures) land(failure);
   if (scoped) emit(Op::close_scope);
+  emit(Op::check, flags);
+}
+
+// With no command name, redirections are made in a subshell (XCU 2.9.1). Only an assignment could tell.
+void Compiler::redirect_in_subshell(const ast::Command& command, Flags flags) {
+  ForkSite site{.command = Text(command.text.substr(0, max_command_text))};
+  const Label start = emit(Op::fork, flags);
+  site.stages.push_back(here());
+  site.mentions = routine([&] { simple({}, command.redirections, last); });
+  code_.instructions[start].a = add(code_.forks, std::move(site));
+  land(start);
+  const Label failure = emit(Op::jump_if_failure);
+  simple(std::get<ast::Simple>(command.is), {}, flags);
+  land(failure);
   emit(Op::check, flags);
 }
 

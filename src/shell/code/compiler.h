@@ -35,6 +35,7 @@ class Compiler {
   void command(const ast::Command& command, Flags flags);
   std::vector<Label> open_scope(const std::vector<ast::Redirection>& redirections, Flags flags);
   void simple(const ast::Simple& simple, const std::vector<ast::Redirection>& redirections, Flags flags);
+  void redirect_in_subshell(const ast::Command& command, Flags flags);
   void assignment(const ast::Assignment& assignment, Op op);
   void fork(ForkSite::Kind kind, const ast::Command& body, Flags flags);
   void forked_stage(const ast::Command& stage);

@@ -22,6 +22,10 @@ bool is_input(const Frame& frame, Input::Kind kind) {
   return input != nullptr && input->kind == kind;
 }
 
+bool is_target_of_return(const Frame& frame) {
+  return std::holds_alternative<FunctionCall>(frame) || is_input(frame, Input::Kind::dot);
+}
+
 // Keeps the output that is queued.
 void drop_command(Process& process) {
   Scratch& scratch = process.scratch();
@@ -100,12 +104,20 @@ void break_loops(Process& process, int count, bool then_continue) {
   if (!then_continue) pop_frame(process);
 }
 
+const Handler* handler_ended_by_return(const State& state) {
+  for (auto frame = state.frames.rbegin(); frame != state.frames.rend(); ++frame) {
+    if (is_target_of_return(*frame)) break;
+    if (const auto* handler = std::get_if<Handler>(&*frame)) return handler;
+  }
+  return nullptr;
+}
+
 void return_from_function(Process& process) {
   State& state = process.state;
   while (!state.frames.empty()) {
     const Frame& top = state.frames.back();
     if (process.is_interactive() && state.frames.size() == 1) break;
-    const bool is_target = std::holds_alternative<FunctionCall>(top) || is_input(top, Input::Kind::dot);
+    const bool is_target = is_target_of_return(top);
     pop_frame(process);
     if (is_target) return;
   }
@@ -122,6 +134,15 @@ void exit_shell(Process& process, int status) {
   state.at = {};
   state.status = status;
   drop_command(process);
+}
+
+void stop_executing(Process& process) {
+  State& state = process.state;
+  state.status = 0;
+  if (state.is_subshell || state.is_exiting) return exit_shell(process, 0);
+  while (state.frames.size() > 1) pop_frame(process);
+  state.options.set(Option::noexec, true);  // Leaving a function that said `local -` has cleared it.
+  state.at = {};
 }
 
 void abandon_command(Process& process, int status, bool to_prompt) {

@@ -29,9 +29,13 @@ Return leave_for_frame(Process& process, bool tested);
 void call_function(Process& process, const Function& function, bool tested);
 Arguments make_arguments(std::span<const Text> words);
 
+// The trap whose action a `return` would now end, or null.
+const Handler* handler_ended_by_return(const State& state);
+
 // Each of these leaves `state.at` at what runs next.
 void break_loops(Process& process, int count, bool then_continue);
 void return_from_function(Process& process);
+void stop_executing(Process& process);  // For `set -n`: the rest of the script is only parsed.
 void exit_shell(Process& process, int status);
 // After an error, or Ctrl-C at a prompt: back to `command`, to the prompt, or out.
 void abandon_command(Process& process, int status, bool to_prompt = false);

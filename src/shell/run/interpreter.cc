@@ -59,6 +59,16 @@ bool next_item(Process& process, const Parameter& variable) {
   return true;
 }
 
+// Every round of a loop passes here, even one that `continue` has taken past every check.
+Flow repeat(Process& process, const Instruction& instruction) {
+  if (process.has_signal()) {
+    start_trap(process);
+    return Flow::again;
+  }
+  top_frame<Loop>(process.state).status = process.state.status;
+  return jump(process, instruction.b);
+}
+
 void drop_subject(Process& process) {
   process.pop_word();
   process.scratch().substitution_status = 0;
@@ -128,7 +138,7 @@ Flow execute(Process& process, const Code& code, const Instruction& i) {
     case Op::drop: drop_subject(process); break;
     case Op::open_loop: open_loop(process, i); break;
     case Op::next_item: return jump_if(!next_item(process, code.parameters[i.a]), process, i);
-    case Op::repeat: top_frame<Loop>(state).status = state.status; return jump(process, i.b);
+    case Op::repeat: return repeat(process, i);
     case Op::close_loop: state.status = top_frame<Loop>(state).status, pop_frame(process); break;
   }
   return Flow::next;

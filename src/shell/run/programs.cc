@@ -9,12 +9,12 @@
 #include "shell/run/traps.h"
 #include "shell/shell.h"
 #include "shell/sleeper.h"
+#include "shell/signature.h"
 
 namespace vproc::shell {
 namespace {
 
 using Words = std::span<const Text>;
-constexpr std::size_t header_size = 128;
 
 [[noreturn]] void cannot_run(std::string_view name, int error) {
   if (error == ENOENT) throw ShellError{fmt::format("{}: not found", name), 127};
@@ -52,15 +52,25 @@ std::unique_ptr<Pproc> executor(Process& process, Words words) {
   return std::make_unique<Shell>(process.services, std::move(child));
 }
 
+const Answer& load_header(Process& process, std::string_view path) {
+  return process.ask([&] { return Io::load(process.absolute(path), signature_reach); });
+}
+
+bool is_named_vsh(std::string_view path) { return path == "vsh" || path.ends_with("/vsh"); }
+
 // The start of our command line, if the file is a script for us: it names vsh, or execve would say ENOEXEC.
-std::optional<std::vector<std::string>> options_for_vsh(std::string_view first_line) {
+std::optional<std::vector<std::string>> options_for_vsh(Process& process, std::string_view first_line) {
   if (first_line.starts_with("\177ELF")) return std::nullopt;
   std::vector<std::string> words{"vsh"};
   if (first_line.starts_with("#!")) {
     std::vector<std::string_view> given = split(first_line.substr(2), ' ');
     std::erase(given, "");
     if (!given.empty() && given.front().ends_with("/env")) given.erase(given.begin());
-    if (given.empty() || (given.front() != "vsh" && !given.front().ends_with("/vsh"))) return std::nullopt;
+    if (given.empty()) return std::nullopt;
+    const std::string_view interpreter = given.front();
+    const bool is_vsh = is_named_vsh(interpreter) ||
+                        (interpreter.starts_with('/') && is_start_of_vsh(load_header(process, interpreter).data));
+    if (!is_vsh) return std::nullopt;
     words.insert(words.end(), given.begin() + 1, given.end());
   }
   words.emplace_back("--");
@@ -79,13 +89,13 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
 
   const OrErrno<std::string> path = search(process, name, search_path, X_OK);
   if (!path) cannot_run(name, path.error());
-  const Answer& header = process.ask([&] { return Io::load(process.absolute(*path), header_size); });
+  const Answer header = load_header(process, *path);
   Program program = program_of(process, *path, words);
   // A real vsh would be a cluster of its own, and could not trace its programs while we trace it.
-  if (path->ends_with("/vsh")) return new_shell(process, std::move(program));
+  if (is_named_vsh(*path) || is_start_of_vsh(header.data)) return new_shell(process, std::move(program));
   const std::string_view first_line = std::string_view(header.data).substr(0, header.data.find('\n'));
   const std::optional<std::vector<std::string>> options =
-      header.error == 0 ? options_for_vsh(first_line) : std::nullopt;
+      header.error == 0 ? options_for_vsh(process, first_line) : std::nullopt;
   if (options) {
     if (first_line.find('\0') != std::string_view::npos) cannot_run(name, ENOEXEC);
     program.arguments.front() = *path;

@@ -47,6 +47,7 @@ void enter(Process& process, const Trap& trap) {
 void set_trap(Process& process, int signal, std::optional<Text> action) {
   State& state = process.state;
   if (is_ignored_on_entry(state, signal) && !process.is_interactive()) return;
+  if (is_ignored_on_entry(state, signal)) unshare(state.settings).ignored_on_entry &= ~bit_of(signal);
   std::erase_if(state.traps, [&](const Trap& trap) { return trap.signal == signal; });
   Disposition disposition = without_trap(process, signal);
   if (action) {
@@ -77,7 +78,9 @@ void reset_dispositions(const Process& parent, Vproc& child) {
   const auto reset = [&](int signal) {
     const Trap* trap = find_trap(parent.state, signal);
     if (signal == 0 || (trap != nullptr && trap->action.empty())) return;
-    child.set_disposition(signal, Disposition::default_action);
+    const bool is_for_job_control = parent.has(Option::monitor) && default_action(signal) == DefaultAction::stop;
+    const bool stays_ignored = is_ignored_on_entry(parent.state, signal) && !is_for_job_control;
+    child.set_disposition(signal, stays_ignored ? Disposition::ignored : Disposition::default_action);
   };
   for (const Trap& trap : parent.state.traps) reset(trap.signal);
   if (parent.is_interactive()) std::ranges::for_each(guarded_signals, reset);

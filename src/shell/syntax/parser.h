@@ -80,8 +80,9 @@ class Parser {
 
   // tokens.cc
   void advance(Within within = Within::word);
+  void scan_token(Within within);
   void scan_symbol();
-  void expand_aliases(bool command_position);
+  void expand_aliases(bool command_position, Within within = Within::word);
   void skip_newlines();
   void seek_command();
   bool at(std::string_view symbol_or_reserved_word) const;

@@ -22,7 +22,14 @@ bool is_reserved_word(std::string_view word) {
   return std::ranges::find(reserved, word) != reserved.end();
 }
 
+// A word that follows an alias which ends in a blank is looked up too, wherever it stands in the grammar.
 void Parser::advance(Within within) {
+  scan_token(within);
+  const std::string* text = token_.may_be_alias ? ast::bare_text(token_.word) : nullptr;
+  if (text != nullptr && !is_reserved_word(*text)) expand_aliases(false, within);
+}
+
+void Parser::scan_token(Within within) {
   charge(bytes_per_node);
   previous_end_ = in_.offset();
   while (in_.take_if(' ') || in_.take_if('\t')) continue;
@@ -61,7 +68,7 @@ void Parser::scan_symbol() {
   token_.kind = redirects ? Token::Kind::redirection : Token::Kind::symbol;
 }
 
-void Parser::expand_aliases(bool command_position) {
+void Parser::expand_aliases(bool command_position, Within within) {
   if (context_.aliases == nullptr) return;
   while (token_.kind == Token::Kind::word && (command_position || token_.may_be_alias)) {
     const std::string* name = ast::bare_text(token_.word);
@@ -71,7 +78,7 @@ void Parser::expand_aliases(bool command_position) {
     context_.used.insert(*alias);
     in_.splice(alias->first, alias->second);
     const std::size_t begin = token_.begin;
-    advance();
+    scan_token(within);
     token_.begin = begin;
     token_.may_be_alias = true;
   }
