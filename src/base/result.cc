@@ -15,6 +15,8 @@ std::string_view describe(Error error) {
     case Error::interrupted: return "interrupted by a signal";
     case Error::unavailable: return "a node that this needs is not answering; try again";
     case Error::outcome_unknown: return "the outcome is unknown; try again with the same request ID";
+    case Error::out_of_memory:
+      return "your jobs hold all the memory that one user may have in this node's daemon";
   }
   return "unknown error";
 }

@@ -21,6 +21,8 @@ enum class Error : std::uint8_t {
   // Retryable.
   unavailable,      // Nothing happened: a node that the call needs is silent or recovering.
   outcome_unknown,  // It may have happened: retry under the same request ID.
+  // Final too. It comes last because clients know the errors by number.
+  out_of_memory,  // The user has all of the node's memory that one may have.
 };
 
 constexpr bool is_retryable(Error e) { return e == Error::unavailable || e == Error::outcome_unknown; }

@@ -114,9 +114,10 @@ EtcdOptions read_etcd(Section etcd) {
 }
 
 Config read_config(Section top) {
-  top.expect({"node", "address", "credentials", "etcd"},
-             {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout",
-              "user_agents", "user_files", "user_processes", "takes_work"});
+  top.expect(
+      {"node", "address", "credentials", "etcd"},
+      {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout", "takes_work",
+       "user_agents", "user_files", "user_processes", "user_memory_mib", "user_connections"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -130,10 +131,14 @@ Config read_config(Section top) {
   config.logs_json = top.choice("log_format", {"text", "json"}) == "json";
   config.stop_timeout = 1s * top.integer("stop_timeout", 0, 86'400).value_or(config.stop_timeout / 1s);
   config.takes_work = top.flag("takes_work").value_or(true);
-  agent::UserLimits& limits = config.user_limits;
-  limits.agents = top.integer("user_agents", 1, 1 << 16).value_or(limits.agents);
-  limits.files = top.integer("user_files", 1, 1 << 24).value_or(limits.files);
-  limits.processes = top.integer("user_processes", 16, 1 << 22).value_or(limits.processes);
+  UserLimits& limits = config.user_limits;
+  limits = UserLimits::of_this_machine();
+  limits.memory = top.integer("user_memory_mib", 16, 1 << 24).value_or(limits.memory >> 20) << 20;
+  limits.connections = top.integer("user_connections", 4, 4096).value_or(limits.connections);
+  agent::UserLimits& outside = limits.in_agents;
+  outside.agents = top.integer("user_agents", 1, 1 << 16).value_or(outside.agents);
+  outside.files = top.integer("user_files", 1, 1 << 24).value_or(outside.files);
+  outside.processes = top.integer("user_processes", 16, 1 << 22).value_or(outside.processes);
   if (const auto etcd = top.section("etcd")) config.etcd = read_etcd(*etcd);
   return config;
 }

@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <string>
 
-#include "agent/user_limits.h"
+#include "daemon/user_limits.h"
 #include "etcd/etcd_store.h"
 #include "net/directory.h"
 #include "net/socket.h"
@@ -25,7 +25,7 @@ struct Config {
   bool logs_json = false;
   Duration stop_timeout = 30s;  // For processes to move away after SIGTERM.
   bool takes_work = true;
-  agent::UserLimits user_limits;
+  UserLimits user_limits;
   EtcdOptions etcd;
 };
 

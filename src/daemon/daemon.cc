@@ -116,6 +116,7 @@ net::GateHooks Daemon::gate_hooks() {
 MembershipHooks Daemon::membership_hooks() {
   MembershipHooks hooks;
   hooks.send = [this](NodeId to, const std::string& address, std::string_view datagram) {
+    if (turn_watch_.must_be_silent(timers_.now())) return;
     weather_.carry(to, datagram,
                    [this, address](std::string_view bytes) { datagrams_.send(address, bytes); });
   };
@@ -188,8 +189,11 @@ void Daemon::step() {
   if (life_ && is_due(life_->node().next_deadline())) {
     const Instant began = net::now();
     spell_began_ = began;
+    turn_watch_.begin_turn(began);
     life_->node().turn(began);
-    record_turn(life_->node().post().recorder(), began, net::now());
+    const Instant ended = net::now();
+    turn_watch_.end_turn(ended);
+    record_turn(life_->node().post().recorder(), began, ended);
   }
   if (mailboxes_) mailboxes_->flush();
   peers_.flush();
@@ -236,6 +240,7 @@ void Daemon::begin_life(Incarnation self) {
                         }};
   driver.spell_ends = [this] {
     const Instant now = net::now();
+    turn_watch_.note_progress(now);
     const bool is_over = now > spell_began_ + longest_spell;
     if (is_over) spell_began_ = now;
     return is_over;
@@ -252,6 +257,7 @@ void Daemon::begin_life(Incarnation self) {
   driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
   life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
                                  config_.user_limits);
+  turn_watch_.watch(life_->node(), net::now);
   life_->extend_lease(membership_->lease_end());
   if (mailboxes_) mailboxes_->serve(self.since);
   std::exchange(early_packets_, {}).drain([this](NodeId, std::string_view packet) {

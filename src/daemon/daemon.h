@@ -6,8 +6,10 @@
 #include <boost/asio/steady_timer.hpp>
 #include <memory>
 
+#include <spdlog/spdlog.h>
 #include "daemon/config.h"
 #include "daemon/trimmer.h"
+#include "daemon/turn_watch.h"
 #include "daemon/weather.h"
 #include "link/packet.h"
 #include "membership/membership.h"
@@ -77,6 +79,7 @@ class Daemon {
   PacketQueue early_packets_;   // From peers that learn of our admission before we do.
   View view_;
   Trimmer trimmer_;
+  TurnWatch turn_watch_{[](std::string_view line) { spdlog::warn("{}", line); }};
   Instant next_warning_{};
 
   enum class Phase : std::uint8_t { serving, draining, leaving, stopped } phase_ = Phase::serving;

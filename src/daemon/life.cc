@@ -7,10 +7,10 @@
 namespace vproc {
 
 Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-           Store& store, std::uint64_t seed, agent::UserLimits user_limits)
-    : agents_(loop, std::bind_front(&Node::submit, &node_), user_limits),
+           Store& store, std::uint64_t seed, const UserLimits& limits)
+    : agents_(loop, std::bind_front(&Node::submit, &node_), limits.in_agents),
       files_(loop, std::bind_front(&Node::submit, &node_), agents_),
-      node_(self, {.kernel = {.seed = seed}}, std::move(driver)),
+      node_(self, {.kernel = {.user_memory = limits.memory, .seed = seed}}, std::move(driver)),
       store_(store, node_),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
       ledger_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), store_,
@@ -26,6 +26,7 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()) {
   files_.hold_files_here();
+  sessions().limit_users(limits);
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.kernel().add_host(HostKind::shell, shell_);
 }

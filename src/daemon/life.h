@@ -5,6 +5,7 @@
 #include "daemon/agent_reports.h"
 #include "daemon/client_services.h"
 #include "daemon/farm_service.h"
+#include "daemon/user_limits.h"
 #include "files/real_files.h"
 #include "jobs/ledger.h"
 #include "membership/membership.h"
@@ -20,7 +21,7 @@ namespace vproc {
 class Life {
  public:
   Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-       Store& store, std::uint64_t seed, agent::UserLimits user_limits);
+       Store& store, std::uint64_t seed, const UserLimits& limits);
   ~Life();
 
   Node& node() { return node_; }

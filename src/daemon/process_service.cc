@@ -1,5 +1,6 @@
 #include "daemon/process_service.h"
 
+#include <map>
 #include "client/process_requests.h"
 #include "jobs/request_ids.h"
 
@@ -20,20 +21,63 @@ RequestId owned_by(const Caller& caller, RequestId request) {
   return {request_named(caller.uid, request.caller).caller, request.sequence};
 }
 
-void list(Kernel& kernel, const ListProcesses& request, const ClientCall<ListProcesses>& call) {
-  if (request.scope.kind > Scope::Kind::cluster) return call.fail(Error::invalid);
+void list(Kernel& kernel, const ListProcesses& request, const ClientCall<ListProcesses>& call,
+          std::function<void()> done) {
   const Duration patience = request.partial ? partial_list_patience : list_patience;
-  kernel.list(request.scope, patience, request.partial, [call](Result<Listing> listing) {
-    if (!listing && listing.error() == Error::no_such_process) return call.reply();
-    if (!listing) return call.fail(listing.error());
-    for (auto row = listing->rows.begin(); row != listing->rows.end() && call.is_open();) {
-      const auto end = row + std::min<std::ptrdiff_t>(rows_per_item, listing->rows.end() - row);
-      call.send(ListProcesses::Item(std::move_iterator(row), std::move_iterator(end)));
-      row = end;
-    }
-    call.reply({std::move(listing->gaps)});
-  });
+  kernel.list(request.scope, patience, request.partial,
+              [call, done = std::move(done)](Result<Listing> listing) {
+                done();
+                if (!listing && listing.error() == Error::no_such_process) return call.reply();
+                if (!listing) return call.fail(listing.error());
+                for (auto row = listing->rows.begin(); row != listing->rows.end() && call.is_open();) {
+                  const auto end = row + std::min<std::ptrdiff_t>(rows_per_item, listing->rows.end() - row);
+                  call.send(ListProcesses::Item(std::move_iterator(row), std::move_iterator(end)));
+                  row = end;
+                }
+                call.reply({std::move(listing->gaps)});
+              });
 }
+
+// A listing may take a hundred megabytes here, and time on every node. So each user has only a few under way,
+// over all its connections, and the others wait.
+class Listings {
+ public:
+  explicit Listings(Node& node) : node_(node) {}
+
+  void add(Uid user, const ListProcesses& request, const ClientCall<ListProcesses>& call) {
+    if (request.scope.kind > Scope::Kind::cluster) return call.fail(Error::invalid);
+    if (request.scope.kind == Scope::Kind::process) return list(node_.kernel(), request, call, [] {});
+    Queue& queue = queues_[user];
+    const std::uint64_t ticket = ++last_ticket_;
+    queue.waiting.emplace(ticket, std::pair(request, call));
+    call.on_abandoned([&queue, ticket] { queue.waiting.erase(ticket); });
+    start_next(queue);
+  }
+
+ private:
+  static constexpr std::size_t most_under_way = 4;
+
+  struct Queue {
+    std::map<std::uint64_t, std::pair<ListProcesses, ClientCall<ListProcesses>>> waiting;
+    std::size_t under_way = 0;
+  };
+
+  void start_next(Queue& queue) {
+    if (queue.waiting.empty() || queue.under_way == most_under_way) return;
+    const auto [request, call] = std::move(queue.waiting.extract(queue.waiting.begin()).mapped());
+    ++queue.under_way;
+    list(node_.kernel(), request, call, [this, &queue] {
+      node_.submit([this, &queue] {
+        --queue.under_way;
+        start_next(queue);
+      });
+    });
+  }
+
+  Node& node_;
+  std::map<Uid, Queue> queues_;
+  std::uint64_t last_ticket_ = 0;
+};
 
 void resolve(Kernel& kernel, const Resolve& request, const ClientCall<Resolve>& call) {
   if (request.scope.kind >= Scope::Kind::cluster) return call.fail(Error::invalid);
@@ -63,7 +107,10 @@ void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const
 
 void serve_processes(Sessions& sessions) {
   Kernel& kernel = sessions.node().kernel();
-  sessions.on<ListProcesses>([&](Session&, auto request, auto call) { list(kernel, request, call); }, 4);
+  const auto listings = std::make_shared<Listings>(sessions.node());
+  sessions.on<ListProcesses>([listings](Session& session, auto request,
+                                        auto call) { listings->add(session.caller().uid, request, call); },
+                             4);
   sessions.on<Resolve>([&](Session&, auto request, auto call) { resolve(kernel, request, call); },
                        client::max_calls_at_once);
   sessions.on<SendSignal>(

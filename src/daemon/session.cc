@@ -20,7 +20,10 @@ std::string failure_frame(client::CallId call, const Failure& why) {
 }  // namespace
 
 Session::Session(Sessions& sessions, Caller caller, std::unique_ptr<ClientLine> line)
-    : sessions_(sessions), caller_(std::move(caller)), line_(std::move(line)) {}
+    : sessions_(sessions),
+      caller_(std::move(caller)),
+      line_(std::move(line)),
+      charge_(&sessions.node().kernel().memory_of(caller_.uid)) {}
 
 void Session::receive(std::string_view frame) {
   if (!line_ || dismissed_) return;
@@ -28,6 +31,26 @@ void Session::receive(std::string_view frame) {
   inbox_bytes_ += frame.size() + frame_overhead;
   if (inbox_bytes_ > sessions_.limits_.backlog && std::exchange(reading_, false)) line_->set_reading(false);
   wake();
+}
+
+void Session::buffers_changed() { sessions_.recharge(*this); }
+
+std::size_t Session::footprint() const {
+  constexpr std::size_t bytes_per_session = 2048, bytes_per_call = 512;
+  return bytes_per_session + caller_.groups.size() * sizeof(std::uint32_t) + line_->unfinished() +
+         inbox_bytes_ + backlog() + calls_.size() * bytes_per_call;
+}
+
+// Frees the buffers now. The client learns why only if it has read all that came before.
+void Session::cut_off(const Failure& why) {
+  if (line_ && line_->unsent() == 0) line_->send({failure_frame(client::no_call, why)});
+  line_.reset();
+  charge_ = {};
+  inbox_.clear();
+  outbox_.clear();
+  inbox_bytes_ = outbox_bytes_ = 0;
+  dismissed_ = true;
+  disconnected();
 }
 
 void Session::drained() {
@@ -60,13 +83,12 @@ void Session::dismiss(const Failure& why) {
 }
 
 void Session::wake() {
-  if (std::exchange(awake_, true)) return;
-  sessions_.node().submit([weak = weak_from_this()] {
-    if (const auto self = weak.lock()) self->work();
-  });
+  if (awake_) return;
+  awake_ = true;
+  sessions_.wake(*this);
 }
 
-void Session::work() {
+void Session::work(const std::function<bool()>& is_over) {
   awake_ = false;
   const auto can_go_on = [this] {
     return !inbox_.empty() && !dismissed_ && backlog() <= sessions_.limits_.backlog;
@@ -76,7 +98,9 @@ void Session::work() {
     inbox_.pop_front();
     inbox_bytes_ -= frame.size() + frame_overhead;
     handle(frame);
+    if (is_over()) break;
   }
+  buffers_changed();
   if (can_go_on()) return wake();
   if (disconnected_) return close();
   if (inbox_.empty() && !std::exchange(reading_, true)) line_->set_reading(true);

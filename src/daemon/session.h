@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/memory_account.h"
 #include "client/protocol.h"
 #include "vproc/types.h"
 
@@ -31,6 +32,7 @@ class ClientLine {
   virtual ~ClientLine() = default;
   virtual void send(std::vector<std::string> frames) = 0;
   virtual std::size_t unsent() const = 0;  // Bytes. Session::drained is owed when they have gone.
+  virtual std::size_t unfinished() const { return 0; }  // Bytes of a frame that has not all come.
   virtual void set_reading(bool reading) = 0;
 };
 
@@ -40,6 +42,7 @@ class Session : public std::enable_shared_from_this<Session> {
 
   // Inputs from the connection. They only queue: the node's next turn acts on them.
   void receive(std::string_view frame);
+  void buffers_changed();  // May end the connection.
   void drained();
   void disconnected();
 
@@ -60,7 +63,9 @@ class Session : public std::enable_shared_from_this<Session> {
   };
 
   void wake();
-  void work();
+  void work(const std::function<bool()>& is_over);
+  std::size_t footprint() const;
+  void cut_off(const client::Failure& why);
   void handle(std::string_view frame);
   void queue(std::string frame);
   void flush();
@@ -69,6 +74,7 @@ class Session : public std::enable_shared_from_this<Session> {
   Sessions& sessions_;
   Caller caller_;
   std::unique_ptr<ClientLine> line_;  // Null once closed.
+  Charge charge_;
   std::deque<std::string> inbox_;
   std::vector<std::string> outbox_;
   std::size_t inbox_bytes_ = 0, outbox_bytes_ = 0;

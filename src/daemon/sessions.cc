@@ -1,5 +1,6 @@
 #include "daemon/sessions.h"
 
+#include <fmt/format.h>
 #include <algorithm>
 
 namespace vproc {
@@ -12,17 +13,73 @@ Sessions::Sessions(Node& node, const SessionLimits& limits) : node_(node), limit
 std::weak_ptr<Session> Sessions::open(Caller caller, std::unique_ptr<ClientLine> line) {
   const auto session = std::make_shared<Session>(*this, std::move(caller), std::move(line));
   sessions_.insert(session);
-  if (++open_by_user_[session->caller().uid] > limits_.per_user) {
-    session->dismiss({Error::unavailable, "you have too many connections to this node"});
+  Clients& clients = by_user_[session->caller().uid];
+  clients.sessions.insert(session.get());
+  if (clients.sessions.size() > limits_.per_user) {
+    session->dismiss(
+        {Error::unavailable,
+         fmt::format("you have too many connections to this node: one user may have {}", limits_.per_user)});
     session->wake();
   }
   return session;
 }
 
+void Sessions::limit_users(const UserLimits& limits) {
+  limits_.per_user = limits.connections;
+  limits_.bytes_per_user = std::clamp(limits.memory / 4, 4 * client::longest_request, limits_.bytes_per_user);
+}
+
 void Sessions::forget(Session& session) {
+  Clients& clients = by_user_[session.caller().uid];
+  clients.bytes -= session.charge_.bytes();
+  session.charge_ = {};
+  clients.sessions.erase(&session);
+  sessions_.erase(session.shared_from_this());
+}
+
+// Invariant: the node has one task for each user who has a session awake.
+void Sessions::wake(Session& session) {
   const Uid user = session.caller().uid;
-  if (sessions_.erase(session.shared_from_this()) != 0 && --open_by_user_[user] == 0)
-    open_by_user_.erase(user);
+  auto& awake = by_user_[user].awake;
+  awake.push_back(session.weak_from_this());
+  if (awake.size() == 1) node_.submit([this, user] { serve_next(user); });
+}
+
+void Sessions::serve_next(Uid user) {
+  constexpr Duration spell = 2ms;
+  const auto& clock = node_.kernel().hooks().clock;
+  const Instant end = clock ? clock() + spell : Instant::max();
+  const auto is_over = [&] { return clock && clock() > end; };
+  auto& awake = by_user_[user].awake;
+  // A session leaves the queue only after its work, so that nothing which it wakes adds a second task.
+  for (std::size_t left = awake.size(); left > 0; --left) {
+    if (const auto session = awake.front().lock()) session->work(is_over);
+    awake.pop_front();
+    if (is_over()) break;
+  }
+  if (!awake.empty()) node_.submit([this, user] { serve_next(user); });
+}
+
+void Sessions::recharge(Session& session) {
+  if (!session.line_) return;
+  Clients& clients = by_user_[session.caller().uid];
+  clients.bytes -= session.charge_.bytes();
+  session.charge_.set(session.footprint());
+  clients.bytes += session.charge_.bytes();
+  if (clients.bytes > limits_.bytes_per_user) shed_memory(clients);
+}
+
+void Sessions::shed_memory(Clients& clients) {
+  Session& largest = **std::ranges::max_element(
+      clients.sessions, {}, [](const Session* session) { return session->charge_.bytes(); });
+  cut_off(largest,
+          {Error::out_of_memory, fmt::format("your clients hold more than {} MiB of this node's memory",
+                                             limits_.bytes_per_user >> 20)});
+}
+
+void Sessions::cut_off(Session& session, const client::Failure& why) {
+  by_user_[session.caller().uid].bytes -= session.charge_.bytes();
+  session.cut_off(why);
 }
 
 void Sessions::flush() {
@@ -31,6 +88,7 @@ void Sessions::flush() {
     const auto session = entry.lock();
     if (!session) continue;
     session->flush();
+    recharge(*session);
     congested |= session->backlog() > limits_.backlog;
   }
   if (congested) shed_backlog();
@@ -41,8 +99,7 @@ void Sessions::shed_backlog() {
   for (const auto& session : sessions_) total += session->backlog();
   if (total <= limits_.total_backlog) return;
   const auto slowest = *std::ranges::max_element(sessions_, {}, &Session::backlog);
-  slowest->line_.reset();
-  slowest->disconnected();
+  cut_off(*slowest, {Error::unavailable, "the client reads its answers too slowly"});
 }
 
 }  // namespace vproc

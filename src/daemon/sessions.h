@@ -9,7 +9,9 @@
 #include <memory>
 #include <set>
 
+#include <deque>
 #include "daemon/session.h"
+#include "daemon/user_limits.h"
 #include "node/node.h"
 
 namespace vproc {
@@ -21,7 +23,11 @@ struct SessionLimits {
   // With this much unread in all, the client that is furthest behind is cut off.
   std::size_t total_backlog = 512 << 20;
   // So that one user cannot take all of a node's descriptors.
-  std::size_t per_user = 2000;
+  std::size_t per_user = UserLimits().connections;
+  // When a user's clients hold this much in all, in requests, answers and calls, the one with most is cut
+  // off. They have a limit of their own so that a user whose jobs are out of memory can still stop those
+  // jobs.
+  std::size_t bytes_per_user = 256 << 20;
 };
 
 // Must be destroyed with its Node, with no turn in between.
@@ -32,6 +38,7 @@ class Sessions {
   // The session lives until its connection ends, or this object does.
   std::weak_ptr<Session> open(Caller caller, std::unique_ptr<ClientLine> line);
   std::size_t count() const { return sessions_.size(); }
+  void limit_users(const UserLimits& limits);
   Node& node() { return node_; }
 
   static constexpr std::size_t notices_only = 0;
@@ -55,7 +62,19 @@ class Sessions {
     std::function<bool(Session&, client::CallId, std::string_view body)> serve;  // False if damaged.
   };
 
+  // One user's clients. Users with requests waiting take turns, and so do the sessions of each.
+  struct Clients {
+    std::set<Session*> sessions;
+    std::deque<std::weak_ptr<Session>> awake;
+    std::size_t bytes = 0;
+  };
+
   void forget(Session& session);
+  void wake(Session& session);
+  void serve_next(Uid user);
+  void recharge(Session& session);
+  void shed_memory(Clients& clients);
+  void cut_off(Session& session, const client::Failure& why);
   void flush();
   void shed_backlog();
 
@@ -63,7 +82,7 @@ class Sessions {
   SessionLimits limits_;
   std::map<std::string_view, Route> routes_;
   std::set<std::shared_ptr<Session>> sessions_;
-  std::map<Uid, std::size_t> open_by_user_;
+  std::map<Uid, Clients> by_user_;  // Never erased from: users are few.
   std::vector<std::weak_ptr<Session>> to_flush_;
 };
 

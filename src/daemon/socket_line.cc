@@ -18,17 +18,24 @@ class SocketLine final : public ClientLine, private net::Connection::Owner {
     connection_->flush();
   }
   std::size_t unsent() const override { return connection_->channel().unsent(); }
+  std::size_t unfinished() const override { return connection_->channel().unfinished(); }
   void set_reading(bool reading) override { connection_->pause_reading(!reading); }
 
  private:
   void on_frame(net::Connection&, std::string_view frame) override {
     if (const auto session = session_.lock()) session->receive(frame);
   }
+  void on_read(net::Connection&) override {
+    if (const auto session = session_.lock()) session->buffers_changed();
+  }
   void on_close(net::Connection&) override {
     if (const auto session = session_.lock()) session->disconnected();
   }
   void on_drained(net::Connection&) override {
-    if (const auto session = session_.lock()) session->drained();
+    const auto session = session_.lock();
+    if (!session) return;
+    session->drained();
+    session->buffers_changed();
   }
 
   std::shared_ptr<net::Connection> connection_;

@@ -31,6 +31,7 @@ class Channel {
   bool wants_write() const { return !broken_ && (written_ < wire_.size() || !plain_.empty()); }
   bool is_shaking_hands() const;
   std::size_t unsent() const;
+  std::size_t unfinished() const { return partial_.capacity(); }  // Kept for a frame that has not all come.
 
   // Reads a bounded amount, and calls `on_frame` with each whole frame, which lasts only for the call.
   // `on_frame` must not destroy the channel. False once the peer has closed it, or it is broken.

@@ -56,6 +56,7 @@ void Connection::on_ready(std::uint32_t events) {
   const bool open = channel_.receive([this](std::string_view frame) {
     if (owner_ != nullptr) owner_->on_frame(*this, frame);
   });
+  if (open && owner_ != nullptr) owner_->on_read(*this);
   if (open) return update_interest();
   if (Owner* owner = owner_) {
     close();

@@ -17,6 +17,7 @@ class Connection final : public Poller::Watcher, public std::enable_shared_from_
    public:
     virtual void on_frame(Connection& connection, std::string_view frame) = 0;
     virtual void on_close(Connection& connection) = 0;
+    virtual void on_read(Connection& /*connection*/) {}  // Bytes have come, whether or not they end a frame.
     virtual void on_drained(Connection& /*connection*/) {}  // A backlog has all been written.
 
    protected:

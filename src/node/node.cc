@@ -49,6 +49,8 @@ void Node::shrink_to_fit(std::function<void()> done) {
 void Node::turn(Instant now) {
   if (!has_lease() || (roster_.view().number == 0 && !next_view_)) return;
   timers_.set_now(now);
+  // Invariant: a node that has a lease answers. Were it to work first, every turn could outlast its lease.
+  if (flush_owed_) return flush();
   // Timers come after the inputs, which may be the very answers that they are waiting for.
   static constexpr std::array steps{&Node::take_packets,  &Node::run_tasks, &Node::fire_timers,
                                     &Node::deliver_local, &Node::work,      &Node::place_children,
@@ -85,7 +87,7 @@ void Node::fire_timers() { timers_.fire_due(driver_.spell_ends); }
 void Node::work() {
   const std::size_t slices = std::max<std::size_t>(slices_per_turn_ / rounds_per_turn, 1);
   for (std::size_t rounds_left = std::min(rounds_per_turn, slices_per_turn_); !post_.is_paused();) {
-    kernel_.run(slices);
+    if (!kernel_.run(slices)) return;
     if (rounds_left-- <= 1 || (!post_.has_local() && !kernel_.has_work()) || driver_.spell_ends()) return;
     post_.deliver_local();
   }

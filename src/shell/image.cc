@@ -110,7 +110,9 @@ struct Loader {
   static bool is_sound(const auto& /*anything*/) { return true; }
   static bool is_sound(const Function& f) { return f.code != nullptr && f.index < f.code->functions.size(); }
   static bool is_sound(const Variable& variable) { return variable.hash == hash_of(variable.name); }
-  static bool is_sound(const Arguments& a) { return a.shifted <= (a.all != nullptr ? a.all->size() : 0); }
+  static bool is_sound(const Arguments& a) {
+    return a.shifted <= (a.all != nullptr ? a.all->words.size() : 0);
+  }
   static bool is_sound(const Input& input) { return input.offset <= input.text.size(); }
   static bool is_sound(const Scope::Replaced& replaced) { return replaced.descriptor >= 0; }
   static bool is_sound(const Effect& effect) { return static_cast<bool>(effect.io); }

@@ -19,8 +19,7 @@ struct Services {
   Library library;
   Interner<Environment> environments;
   std::unique_ptr<Scratch> spare_scratch;
-  // The bytes that each job's larger shells hold here. The shells own the counts.
-  absl::flat_hash_map<JobId, std::weak_ptr<std::size_t>> job_bytes;
+  std::uint32_t weighings = 0;  // See Scales.
   // Values of $WAIT_REASON, by kind of status and signal.
   absl::flat_hash_map<std::pair<Status::Kind, int>, Text> wait_reasons;
 };

@@ -4,64 +4,84 @@
 
 #include "base/invariant.h"
 #include "shell/image.h"
+#include "shell/run/control.h"
 #include "shell/run/interpreter.h"
 #include "shell/run/jobs.h"
+#include "shell/state/scales.h"
 
 namespace vproc::shell {
 namespace {
 
-constexpr std::size_t unaccounted_bytes = 4096;
+constexpr std::size_t uncharged_bytes = 1024;  // The core's charge for any process covers this much.
+constexpr std::uint32_t small_kib = 64, large_kib = 1024;
 
 }  // namespace
 
-Shell::~Shell() {
-  if (account_ != nullptr) *account_->job_bytes -= account_->bytes;
-}
-
 void Shell::run() {
   if (services_.options.restore_every_step && !is_held_up()) restore_in_place();
-  Process process(state_, *self_, services_);
-  if (services_.options.restore_every_step) process.fuel = 1;
-  const std::int64_t fuel = process.fuel;
-  if (state_.foreground != nullptr || state_.jobs != nullptr) reap(process);
-  Flow flow = interpret(process);
-  if (process.has_ended) return;
-
-  // No unit of fuel allocates much, so measuring this seldom keeps both the cost and the overshoot small.
-  unaudited_fuel_ += static_cast<std::uint32_t>(std::min<std::int64_t>(fuel - process.fuel, 1 << 30));
-  const std::size_t known = account_ != nullptr ? account_->bytes : 0;
-  if (unaudited_fuel_ * Process::bytes_per_fuel > std::max(known, 4 * unaccounted_bytes) && !is_held_up()) {
-    try {
-      audit(process);
-    } catch (const ShellError& error) {
-      fail_command(process, error);
-      flow = Flow::again;
-    }
+  Flow flow = Flow::again;
+  {
+    Process process(state_, *self_, services_);
+    if (services_.options.restore_every_step) process.fuel = 1;
+    const std::int64_t fuel = process.fuel;
+    if (state_.foreground != nullptr || state_.jobs != nullptr) reap(process);
+    if (excess_ != Excess::none && !is_held_up()) fail_for_memory(process);
+    flow = interpret(process);
+    if (process.has_ended) return;
+    unweighed_fuel_ += static_cast<std::uint32_t>(std::min<std::int64_t>(fuel - process.fuel, 1 << 30));
+    is_waiting_ = flow == Flow::blocked && process.scratch().effects.empty();
   }
-  is_waiting_ = flow == Flow::blocked && process.scratch().effects.empty();
-  if (flow == Flow::again) self_->wake();
+  if (is_due_for_weighing()) weigh();
+  if (flow == Flow::again || (excess_ != Excess::none && !is_held_up())) self_->wake();
 }
 
-void Shell::audit(Process& process) {
-  unaudited_fuel_ = 0;
-  const std::size_t bytes = footprint(state_);
-  if (account_ == nullptr) {
-    if (bytes < unaccounted_bytes) return;
-    auto& jobs = services_.job_bytes;
-    account_ = std::make_unique<Account>(Account{jobs[self_->job().id].lock()});
-    if (account_->job_bytes == nullptr) {
-      absl::erase_if(jobs, [](const auto& entry) { return entry.second.expired(); });
-      jobs[self_->job().id] = account_->job_bytes = std::make_shared<std::size_t>(0);
-    }
-  }
-  const bool has_grown = bytes > account_->bytes;
-  *account_->job_bytes += bytes - std::exchange(account_->bytes, bytes);
-  const ShellOptions& limits = process.services.options;
-  if (has_grown && bytes > limits.max_process_bytes) {
-    raise_error("Out of space: a shell may use {} MiB", limits.max_process_bytes >> 20);
-  }
-  if (has_grown && *account_->job_bytes > limits.max_job_bytes) {
-    raise_error("Out of space: a job's shells may use {} MiB on one node", limits.max_job_bytes >> 20);
+// No unit of fuel allocates much, so weighing this seldom keeps both its cost and the overshoot small.
+bool Shell::is_due_for_weighing() const {
+  const std::size_t may_have_gained = std::size_t{unweighed_fuel_} * Process::bytes_per_fuel;
+  const std::size_t slack = std::max<std::size_t>(state_.most_kib, 16) * 1024 / 2;
+  // Taking its own copy of what it shared costs no fuel.
+  const bool has_copied =
+      !state_.settings->charge.own.has_account() || !state_.functions->charge.own.has_account();
+  return may_have_gained > slack || has_copied;
+}
+
+void Shell::weigh() {
+  unweighed_fuel_ = 0;
+  MemoryAccount& account = self_->memory();
+  Scales scales(account, services_.weighings);
+  scales.add(state_);
+  if (scales.own() > uncharged_bytes && !charge_.has_account()) charge_ = Charge(&account);
+  charge_.set(scales.own() - std::min(scales.own(), uncharged_bytes));
+
+  // Only a shell that has grown is to blame. The others may be waiting for it, or cleaning up after it.
+  const auto kib = static_cast<std::uint32_t>(scales.reach() / 1024 + 1);
+  if (kib <= state_.most_kib) return;
+  state_.most_kib = kib;
+  const ShellOptions& limits = services_.options;
+  if (kib > small_kib ? account.is_full() : account.is_overfull()) excess_ = Excess::of_user;
+  if (account.used() > limits.max_job_bytes) excess_ = Excess::of_job;
+  if (scales.reach() > limits.max_process_bytes) excess_ = Excess::of_shell;
+  if (excess_ == Excess::none) warnings_ = 0;
+}
+
+// Unlike other errors this one cannot be caught with `command`, or the script could go on growing.
+void Shell::fail_for_memory(Process& process) {
+  constexpr std::uint8_t most_warnings = 4;
+  const ShellOptions& limits = services_.options;
+  std::string why(describe(Error::out_of_memory));
+  if (excess_ == Excess::of_shell)
+    why = fmt::format("a shell may use {} MiB", limits.max_process_bytes >> 20);
+  if (excess_ == Excess::of_job)
+    why = fmt::format("a job's shells may use {} MiB on one node", limits.max_job_bytes >> 20);
+  excess_ = Excess::none;
+  process.complain("Out of space: " + why);
+  state_.started = true;
+  state_.foreground = nullptr;
+  ++warnings_;
+  if (process.is_interactive() && warnings_ <= most_warnings) {
+    abandon_command(process, ShellError{}.status, true);
+  } else {
+    exit_shell(process, ShellError{}.status);
   }
 }
 
@@ -89,11 +109,24 @@ bool Shell::finish() {
   state_.frames.clear();
   state_.descriptors.close_all();
   state_.terminal.reset();
+  // Shells are destroyed many at a time, but each finishes in a slice of its own.
+  if (state_.most_kib > large_kib) {
+    state_.variables = {};
+    state_.arguments = {};
+    state_.functions = std::make_shared<Functions>();
+    state_.jobs = nullptr;
+    charge_ = {};
+  }
   return true;
 }
 
 Pproc::Freeze Shell::freeze(NodeId /*to*/) {
-  return {is_held_up() ? Freeze::State::not_yet : Freeze::State::frozen};
+  if (is_held_up()) return {Freeze::State::not_yet};
+  Scales scales(self_->memory(), services_.weighings);
+  scales.add(state_);
+  const std::size_t most = services_.options.max_movable_bytes;
+  if (scales.reach() <= most) return {};
+  return {Freeze::State::refused, fmt::format("a shell that holds more than {} MiB cannot move", most >> 20)};
 }
 
 void Shell::save(Writer& image, NodeId /*to*/) { save_image(image, state_, services_); }

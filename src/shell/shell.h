@@ -11,7 +11,6 @@ class Process;
 class Shell final : public Pproc {
  public:
   Shell(Services& services, State state) : services_(services), state_(std::move(state)) {}
-  ~Shell() override;
 
   HostKind kind() const override { return HostKind::shell; }
   std::string command() const override { return std::string(state_.settings->command.view()); }
@@ -24,24 +23,26 @@ class Shell final : public Pproc {
   void save(Writer& image, NodeId to) override;
 
  private:
-  // What this shell has been charged against its job's limit on this node. Small shells have no account.
-  struct Account {
-    std::shared_ptr<std::size_t> job_bytes;
-    std::size_t bytes = 0;
-  };
-
-  void audit(Process& process);
+  bool is_due_for_weighing() const;
+  void weigh();
+  void fail_for_memory(Process& process);
   bool is_held_up() const;
   void restore_in_place();
 
   Services& services_;
   Vproc* self_ = nullptr;
   State state_;
-  std::unique_ptr<Account> account_;
-  // A new shell is measured after its first slice, since it may hold what its parent has let go of.
-  std::uint32_t unaudited_fuel_ = 1 << 20;
-
-  bool is_waiting_ = false;  // For something that may take any time.
+  Charge charge_;  // For what it holds alone.
+  // A new shell is weighed after its first slice, since it may hold what its parent has let go of.
+  std::uint32_t unweighed_fuel_ = 1U << 30;
+  enum class Excess : std::uint8_t {
+    none,
+    of_shell,
+    of_job,
+    of_user
+  } excess_ = Excess::none;    // Not yet reported.
+  std::uint8_t warnings_ = 0;  // How many times in a row an interactive shell has grown beyond a limit.
+  bool is_waiting_ = false;    // For something that may take any time.
 };
 
 }  // namespace vproc::shell

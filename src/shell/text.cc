@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include <absl/hash/hash.h>
 #include "base/numbers.h"
 
 namespace vproc::shell {
@@ -29,7 +30,14 @@ void Text::assign(std::string_view text, std::size_t capacity) {
 }
 
 void Text::release() {
-  if (--buffer()->references == 0) ::operator delete(buffer());
+  if (--buffer()->references != 0) return;
+  std::destroy_at(buffer());
+  ::operator delete(buffer());
+}
+
+bool Text::charge(MemoryAccount& account, std::uint32_t weighing) const {
+  if (buffer()->charge == nullptr) buffer()->charge = std::make_unique<Charge>(&account, buffer_size());
+  return std::exchange(buffer()->weighing, weighing) != weighing;
 }
 
 void Text::append(std::string_view tail) {
@@ -50,7 +58,7 @@ void Text::append(std::string_view tail) {
 }
 
 void Text::write(Writer& out) const {
-  if (size() <= short_limit) return out(false, view());
+  if (size() <= short_limit || buffer()->references == 1) return out(false, view());
   out(true, size());
   // The writer will not look at this buffer again, so it must not grow.
   buffer()->capacity = buffer()->used;
@@ -74,6 +82,12 @@ std::uint32_t hash_of(std::string_view name) {
   std::uint32_t hash = 2166136261U;  // FNV-1a: names are short.
   for (const char c : name) hash = (hash ^ static_cast<std::uint8_t>(c)) * 16777619U;
   return hash;
+}
+
+std::uint32_t hash_for_table(std::string_view name, std::uint32_t hash, std::size_t slots) {
+  constexpr std::size_t large = 1024;
+  if (slots < large) return hash;
+  return static_cast<std::uint32_t>(absl::Hash<absl::string_view>()({name.data(), name.size()}));
 }
 
 bool is_name(std::string_view text) {

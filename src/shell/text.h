@@ -7,6 +7,7 @@
 #include <string_view>
 #include <utility>
 
+#include "base/memory_account.h"
 #include "base/wire.h"
 
 namespace vproc::shell {
@@ -37,10 +38,11 @@ class Text {
   friend bool operator==(const Text& text, std::string_view other) { return text.view() == other; }
 
   void append(std::string_view tail);
-  // This Text's share of the memory that it holds.
-  std::size_t footprint() const {
-    return sizeof(Text) + (is_long() ? buffer()->capacity / buffer()->references : 0);
-  }
+  // The size of its buffer, which others may share. 0 for a short Text.
+  std::size_t buffer_size() const { return is_long() ? sizeof(Buffer) + buffer()->capacity : 0; }
+  // Charges the buffer of a long Text to `account` until it is freed, unless another pays already. False if
+  // the last call for this buffer had the same `weighing`.
+  bool charge(MemoryAccount& account, std::uint32_t weighing) const;
 
   // Texts that share a buffer still do so when they have been read back.
   void write(Writer& out) const;
@@ -49,6 +51,8 @@ class Text {
  private:
   struct Buffer {
     std::uint32_t references, used, capacity;
+    std::uint32_t weighing = 0;
+    std::unique_ptr<Charge> charge;
     char* bytes() { return reinterpret_cast<char*>(this + 1); }
   };
   // Short: up to 15 bytes, then their count. Long: the buffer's address, a 32-bit size, then `long_tag`.
@@ -72,6 +76,9 @@ class Text {
 };
 
 std::uint32_t hash_of(std::string_view name);
+// Where to look for a name in an open table. `hash` is the same on every node, so a script could choose names
+// that collide in it. A large table therefore uses a hash with a secret seed.
+std::uint32_t hash_for_table(std::string_view name, std::uint32_t hash, std::size_t slots);
 
 // A variable's or function's name, hashed once when its script is compiled.
 struct Name {
@@ -87,6 +94,7 @@ struct Name {
 constexpr bool is_digit(int c) { return c >= '0' && c <= '9'; }
 constexpr bool starts_name(int c) { return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || c == '_'; }
 constexpr bool continues_name(int c) { return starts_name(c) || is_digit(c); }
+inline constexpr std::size_t max_name_size = 1 << 16;
 bool is_name(std::string_view text);
 // Digits only, and no more than fit an int.
 std::optional<int> parse_count(std::string_view text);

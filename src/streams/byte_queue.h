@@ -22,7 +22,8 @@ class ByteQueue {
     if (head_ < size()) return;  // Moving the rest only now keeps the cost constant for each byte.
     bytes_.erase(0, head_);
     head_ = 0;
-    if (bytes_.empty()) bytes_.shrink_to_fit();  // An idle pipe should cost nothing.
+    // An idle pipe should cost nothing, and the end of a long here-document no more than its length.
+    if (bytes_.empty() || bytes_.capacity() > 4 * bytes_.size() + (256 << 10)) bytes_.shrink_to_fit();
   }
 
   std::string take(std::size_t limit, Until until) {

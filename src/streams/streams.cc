@@ -68,12 +68,14 @@ void Streams::lose_patience(const Io& io) {
   if (io.holds_up()) parts_->calls.lose_patience(io.call_);
 }
 
-Streams::Pipe Streams::make_pipe() {
-  auto [read_end, write_end] = parts_->descriptions.make_pipe();
+Streams::Pipe Streams::make_pipe(MemoryAccount::Ptr payer) {
+  auto [read_end, write_end] = parts_->descriptions.make_pipe(std::move(payer));
   return {std::move(read_end), std::move(write_end)};
 }
 
-Stream Streams::make_text(std::string text) { return parts_->descriptions.make_text(text); }
+Stream Streams::make_text(std::string_view text, MemoryAccount::Ptr payer) {
+  return parts_->descriptions.make_text(text, std::move(payer));
+}
 Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {

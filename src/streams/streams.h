@@ -33,9 +33,12 @@ class Streams {
   struct Pipe {
     Stream read_end, write_end;
   };
-  Pipe make_pipe();
-  // Reads as `text`: a here-document. Null if it is long, and this node's pipes hold too much already.
-  Stream make_text(std::string text);
+  // What a pipe holds is charged to `payer`. While that account is full, the pipe has room for PIPE_BUF
+  // bytes.
+  Pipe make_pipe(MemoryAccount::Ptr payer = nullptr);
+  // Reads as `text`: a here-document. Null if `payer` is full. With no payer, null if the text is long and
+  // this node's pipes hold too much already.
+  Stream make_text(std::string_view text, MemoryAccount::Ptr payer = nullptr);
   Stream null(int flags);  // /dev/null. Here and below, `flags` is O_RDONLY, O_WRONLY or O_RDWR.
   // A file that is already open on this node, which becomes its home.
   Stream adopt(const Job& job, std::shared_ptr<File> file, int flags);

@@ -11,6 +11,7 @@
 #include "vproc/process/calls.h"
 #include "vproc/process/residents.h"
 #include "vproc/process/scheduler.h"
+#include "vproc/process/users.h"
 #include "vproc/relatives/children.h"
 #include "vproc/relatives/exits.h"
 #include "vproc/relatives/groups.h"
@@ -42,6 +43,7 @@ struct Core {
   // They hear of a new view in this order, so trackers are known and claims repeated before anything else.
   Tracker tracker{roster, post, barrier, options.serials};
   Claims claims{roster, post, barrier, tracker};
+  Users users{options.user_memory, options.max_residents};
   Presences presences{*this};
   Scheduler scheduler{*this};
   Residents residents{*this};

@@ -34,9 +34,10 @@ KernelHooks& Kernel::hooks() { return core_->hooks; }
 
 void Kernel::add_host(HostKind kind, Host& host) { core_->hosts[kind] = &host; }
 
-void Kernel::run(std::size_t slices) {
-  core_->scheduler.run(slices);
+bool Kernel::run(std::size_t slices) {
+  const bool was_brief = core_->scheduler.run(slices);
   core_->exits.send_reports();
+  return was_brief;
 }
 
 void Kernel::place_children() { core_->newborns.send(); }
@@ -128,6 +129,8 @@ std::vector<Vproc*> Kernel::residents() const {
 }
 
 std::vector<Vproc*> Kernel::running() const { return core_->scheduler.running(); }
+
+MemoryAccount& Kernel::memory_of(Uid user) { return *core_->users.of(user).memory; }
 
 Pproc& Kernel::pproc_of(Vproc& resident) const { return *static_cast<Resident&>(resident).pproc; }
 

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "base/memory_account.h"
 #include "link/barrier.h"
 #include "link/post.h"
 #include "vproc/notice.h"
@@ -20,6 +21,8 @@ struct KernelOptions {
   std::uint32_t serials = 1U << serial_bits;  // How many PIDs this node may give out.
   std::uint32_t signal_queue = 1U << 16;
   std::uint32_t max_residents = 250'000;
+  // Of this node's memory, for one user. See MemoryAccount.
+  std::size_t user_memory = std::size_t{4} << 30;
   std::size_t fanout = 32;
   std::uint64_t seed = 0;
 };
@@ -56,6 +59,11 @@ struct KernelHooks {
   };
   // A signal has reached a process here, whatever then becomes of it. It must change nothing in the core.
   std::function<void(const Vproc& process, const SignalInfo&)> signalled;
+  // Reads a clock that runs during a turn, by which jobs share the node. Without one, all slices count alike.
+  std::function<Instant()> clock;
+  // One piece of work for this job has kept the node from all else for that long, which is more than `stall`.
+  static constexpr Duration stall = 100ms;
+  std::function<void(const Job&, Duration)> stalled;
 };
 
 class Kernel {
@@ -68,8 +76,8 @@ class Kernel {
   KernelHooks& hooks();
   void add_host(HostKind kind, Host& host);
 
-  // Gives up to `slices` runnable processes a slice each.
-  void run(std::size_t slices);
+  // Gives up to `slices` runnable processes a slice each. False if it stopped because they took too long.
+  bool run(std::size_t slices);
   // Once a turn, after the last `run`: sends off the children that were forked to start elsewhere.
   void place_children();
   bool has_work() const;
@@ -113,6 +121,7 @@ class Kernel {
   std::vector<Vproc*> residents() const;
   // Those that are waiting for a slice, or whose pproc is busy.
   std::vector<Vproc*> running() const;
+  MemoryAccount& memory_of(Uid user);
   Pproc& pproc_of(Vproc& resident) const;
   std::size_t resident_count() const;
   void shrink_to_fit();  // Of the tables that grow while children wait here to be placed.

@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/memory_account.h"
 #include "vproc/notice.h"
 #include "vproc/pproc.h"
 #include "vproc/types.h"
@@ -29,6 +30,10 @@ class Vproc {
   virtual void wake() = 0;
   // It has been killed or stopped, perhaps by its own `raise`, and must do nothing more in this slice.
   virtual bool must_yield() const = 0;
+  // This slice has lasted long enough, by the clock. The host should wake the process and return.
+  virtual bool is_slice_over() const = 0;
+  // The account of its job on this node, to which the host charges what it keeps beyond a few KiB.
+  virtual MemoryAccount& memory() const = 0;
 
   // The child inherits dispositions and the mask; `child` is bound before this returns, and runs later.
   // `interrupted` while a signal is pending that the caller could take now, so that no fork escapes a

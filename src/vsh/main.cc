@@ -1,10 +1,10 @@
 // vsh: the cluster's shell on one embedded node, with no cluster and no set-up.
 #include <cstdlib>
 
-#include "vsh/lone_node.h"
-#include "shell/signature.h"
 #include <algorithm>
 #include <array>
+#include "shell/signature.h"
+#include "vsh/lone_node.h"
 
 namespace {
 

@@ -36,6 +36,18 @@ class NodeTest : public testing::Test {
   int packets = 0, knocks = 0;
 };
 
+TEST_F(NodeTest, ANodeWhoseEveryTurnOutlastsItsLeaseStillAnswers) {
+  for (int round = 0; round < 3; ++round) {
+    leased = true;
+    one.submit([&] {
+      one.post().send(n2, Knock{1});
+      leased = false;
+    });
+    trio.run(2, 1ms);
+  }
+  EXPECT_GE(knocks, 2);
+}
+
 TEST_F(NodeTest, ATurnSendsOnePacketToEachPeer) {
   for (int i = 0; i < 100; ++i) one.submit([&] { one.post().send(n2, Knock{1}); });
   trio.run(1, 1ms);

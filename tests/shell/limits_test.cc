@@ -85,7 +85,8 @@ TEST(ShellLimits, AliasesCannotExplode) {
 }
 
 TEST(ShellLimits, AQuadraticMatchIsCutShort) {
-  expect_failure("x=$(printf %400000s); p=$(printf %200000s); : ${x#*${p}b}", "too costly");
+  expect_failure("x=$(printf %400000s); p=$(printf %200000s); : ${x#*${p}?b}", "too costly");
+  expect_failure("x=$(printf %400000s); p=$(printf %200000s); : ${x%${p}b*}", "too costly");
 }
 
 }  // namespace

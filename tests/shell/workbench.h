@@ -9,7 +9,10 @@ namespace vproc {
 
 class Workbench {
  public:
-  explicit Workbench(const ShellOptions& options = {}, std::uint32_t max_processes = Job{}.max_processes);
+  explicit Workbench(const ShellOptions& options = {}, std::uint32_t max_processes = Job{}.max_processes,
+                     const KernelOptions& kernel_options = {});
+
+  void become(Uid user) { job_.uid = user; }  // The owner of the jobs that are started from now on.
 
   // The job's standard output and error both go to `output`.
   Vproc& start(std::string script, std::vector<std::string> environment = {});

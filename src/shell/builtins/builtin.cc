@@ -38,6 +38,7 @@ char Invocation::next_option(std::string_view letters) {
     unread_letters = take_operand().substr(1);
     if (unread_letters == "-") return unread_letters = {}, 0;
   }
+  process.effort.add(1);
   const char letter = unread_letters.front();
   unread_letters.remove_prefix(1);
   const std::size_t at = letter == ':' ? std::string_view::npos : letters.find(letter);
@@ -50,7 +51,9 @@ char Invocation::next_option(std::string_view letters) {
 }
 
 void Invocation::warn(std::string_view message) {
-  errors += process.complaint(fmt::format("{}: {}", name, message));
+  constexpr std::size_t most =
+      1 << 20;  // A script can repeat a long name of a file for each of many operands.
+  if (errors.size() < most) errors += process.complaint(fmt::format("{}: {}", name, message));
 }
 
 int count_operand(std::string_view text) {
@@ -60,7 +63,7 @@ int count_operand(std::string_view text) {
 }
 
 Name name_operand(std::string_view text) {
-  if (!is_name(text)) raise_error("{}: bad variable name", text);
+  if (text.size() > max_name_size || !is_name(text)) raise_error("{}: bad variable name", text);
   return Name(text);
 }
 
@@ -75,6 +78,7 @@ Outcome run_builtin(Process& process, const Builtin& builtin, std::size_t first,
                   is_special};
   Outcome outcome = 0;
   try {
+    process.effort.add(builtin.operand_cost * call.operands.size());
     outcome = builtin.run(call);
   } catch (const ShellError& error) {
     if (is_special || error.is_fatal) {

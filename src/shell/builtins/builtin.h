@@ -50,6 +50,9 @@ struct Builtin {
   std::string_view name;
   Outcome (*run)(Invocation&) = nullptr;
   bool is_special = false;
+  // Of the Effort of one call, for each operand. 0 if they cost next to nothing, or it takes a few in each
+  // step.
+  std::uint8_t operand_cost = 8;
 };
 
 const Builtin* find_builtin(std::string_view name);

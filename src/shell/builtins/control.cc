@@ -87,16 +87,16 @@ Outcome fail(Invocation& /*call*/) { return 1; }
 
 std::span<const Builtin> control_builtins() {
   static constexpr auto table = std::to_array<Builtin>({
-      {":", succeed, true},
+      {":", succeed, true, 0},
       {".", dot, true},
       {"break", leave_loops, true},
       {"continue", leave_loops, true},
-      {"eval", eval, true},
-      {"exec", exec, true},
+      {"eval", eval, true, 0},
+      {"exec", exec, true, 0},
       {"exit", exit_builtin, true},
       {"return", return_builtin, true},
-      {"true", succeed},
-      {"false", fail},
+      {"true", succeed, false, 0},
+      {"false", fail, false, 0},
   });
   return table;
 }

@@ -4,8 +4,8 @@
 
 #include <filesystem>
 
-#include "shell/builtins/builtin.h"
 #include <climits>
+#include "shell/builtins/builtin.h"
 
 namespace vproc::shell {
 namespace {
@@ -21,6 +21,7 @@ const Answer& resolve(Process& process, std::string_view path) {
 }
 
 std::string without_dots(Process& process, std::string_view path) {
+  process.effort.add(path.size() + process.state.settings->directory.size());
   std::string directory = std::filesystem::path(process.absolute(path)).lexically_normal();
   if (directory.size() > 1 && directory.ends_with('/')) directory.pop_back();
   return directory;
@@ -32,7 +33,8 @@ int check_directory(Process& process, std::string_view path) {
   return found.error != 0 || S_ISDIR(found.status.mode) ? found.error : ENOTDIR;
 }
 
-// A name that `..` cancels must still be a directory. Our own directory need not be: it may have been removed.
+// A name that `..` cancels must still be a directory. Our own directory need not be: it may have been
+// removed.
 int check_cancelled_names(Process& process, std::string_view path) {
   bool follows_name = false;
   for (const std::string_view component : split(path, '/')) {
@@ -48,6 +50,7 @@ int check_cancelled_names(Process& process, std::string_view path) {
 
 // The new directory, or an errno.
 OrErrno<std::string> try_directory(Process& process, std::string_view path, bool physical) {
+  process.effort.add(path.size());
   if (path.size() >= PATH_MAX) return tl::unexpected(ENAMETOOLONG);
   std::string directory = without_dots(process, path);
   if (physical) {
@@ -75,6 +78,7 @@ Outcome cd(Invocation& call) {
   const std::string_view first = target.substr(0, target.find('/'));
   if (const std::string_view cdpath = process.value_of(names::cdpath);
       !cdpath.empty() && !first.empty() && first != "." && first != "..") {
+    process.effort.add(cdpath.size());
     for (const std::string_view base : split(cdpath, ':')) {
       directory = try_directory(process, fmt::format("{}/{}", base.empty() ? "." : base, target), physical);
       if (!directory) continue;

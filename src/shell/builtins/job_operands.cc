@@ -11,9 +11,11 @@ JobTable::Number job_named(Process& process, std::string_view operand, int statu
   } else if (const std::optional<int> number = parse_count(name)) {
     found = *number;
   } else if (name.empty() || name == "%" || name == "+" || name == "-") {
+    process.effort.add(jobs.size());
     const auto [current, previous] = jobs.current_and_previous();
     found = name == "-" ? previous : current;
   } else {
+    process.effort.add(8 * jobs.size());
     for (const JobTable::Number each : jobs.numbers()) {
       const std::string_view command = jobs.find(each)->command;
       if (name.starts_with('?') ? command.find(name.substr(1)) == std::string_view::npos

@@ -52,7 +52,9 @@ Outcome wait_for_each(Invocation& call) {
   Process& process = call.process;
   JobTable& jobs = process.jobs();
   Progress& progress = process.scratch().progress;
-  for (; progress.done < call.operands.size(); ++progress.done) {
+  constexpr std::uint32_t most_in_a_step = 1 << 14;
+  for (const std::uint32_t first = progress.done; progress.done < call.operands.size(); ++progress.done) {
+    if (progress.done - first == most_in_a_step) return Outcome::Kind::again;
     const std::string_view operand = call.operands[progress.done];
     const Number number = job_to_wait_for(process, operand);
     const ShellJob* job = jobs.find(number);
@@ -74,6 +76,7 @@ Outcome wait_for_each(Invocation& call) {
 Outcome wait_for_next(Invocation& call, const std::optional<Name>& variable) {
   Process& process = call.process;
   JobTable& jobs = process.jobs();
+  process.effort.add(2 * call.operands.size());
   Number done = call.operands.empty() ? jobs.first_done() : 0;
   bool hopeful = call.operands.empty() && may_finish(process);
   for (const Text& operand : call.operands) {
@@ -125,7 +128,7 @@ Outcome jobs(Invocation& call) {
 }  // namespace
 
 std::span<const Builtin> job_builtins() {
-  static constexpr auto table = std::to_array<Builtin>({{"wait", wait}, {"jobs", jobs}});
+  static constexpr auto table = std::to_array<Builtin>({{"wait", wait, false, 0}, {"jobs", jobs}});
   return table;
 }
 

@@ -8,6 +8,10 @@
 namespace vproc::shell {
 namespace {
 
+constexpr std::size_t max_hashed = 4096;
+// A fork shares the aliases, and its first change to the settings copies them.
+constexpr std::size_t max_aliases = 4096, max_alias_size = 16 << 10;
+
 struct Meaning {
   std::string brief;     // For `command -v`.
   std::string sentence;  // What follows "NAME is ".
@@ -33,6 +37,7 @@ Outcome describe_commands(Invocation& call, bool brief, std::string_view path) {
   for (const Text& operand : call.operands) {
     const std::string name(operand.view());
     const std::optional<Meaning> meaning = meaning_of(call.process, name, path);
+    if (meaning) call.process.effort.add_scan(meaning->brief.size() + meaning->sentence.size());
     if (!meaning) status = 127;
     if (brief && meaning) call.out += meaning->brief + '\n';
     if (!brief) call.out += name + (meaning ? " is " + meaning->sentence : ": not found") + '\n';
@@ -73,6 +78,7 @@ Outcome hash(Invocation& call) {
       call.warn(fmt::format("{}: not found", name.view()));
     }
   }
+  if (hashed.size() > max_hashed) hashed.clear();
   unshare(process.state.settings).hashed = std::move(hashed);
   return call.errors.empty() ? 0 : 1;
 }
@@ -82,11 +88,15 @@ Outcome alias(Invocation& call) {
   Aliases& aliases = unshare(call.process.state.settings).aliases;
   const auto show = [&](const Aliases::value_type& entry) {
     call.out += fmt::format("{}={}\n", entry.first, quote(entry.second));
+    call.process.effort.add_scan(entry.second.size());
     call.process.check_size(call.out.size());
   };
   if (call.operands.empty()) std::ranges::for_each(aliases, show);
   for (const std::string_view operand : call.operands) {
     if (const std::size_t equals = operand.find('=', 1); equals != std::string_view::npos) {
+      if (operand.size() > max_alias_size) raise_error("Out of space: an alias is too long");
+      if (aliases.size() == max_aliases)
+        raise_error("Out of space: a shell may have {} aliases", max_aliases);
       aliases[std::string(operand.substr(0, equals))] = operand.substr(equals + 1);
     } else if (const auto entry = aliases.find(operand); entry != aliases.end()) {
       show(*entry);

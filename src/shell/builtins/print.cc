@@ -8,28 +8,44 @@
 namespace vproc::shell {
 namespace {
 
+// A step takes no further operand once it has this much output, or has taken this many.
+constexpr std::size_t piece_size = 1 << 20, piece_operands = 1 << 14;
+
+// Decoding costs little for each byte, but more for each backslash.
+bool add_decoded(Process& process, std::string_view text, std::string& out) {
+  process.check_size(out.size() + text.size());
+  if (text.size() > 256) process.effort.add(std::ranges::count(text, '\\') / 2);
+  return decode_escapes(text, EscapeStyle::echo, out);
+}
+
 Outcome echo(Invocation& call) {
   const bool no_newline = !call.operands.empty() && call.operands.front() == "-n";
   const std::span<const Text> words = call.operands.subspan(no_newline ? 1 : 0);
-  for (const Text& word : words) {
-    if (&word != words.data()) call.out += ' ';
-    call.process.check_size(call.out.size() + word.size());
-    if (!decode_escapes(word, EscapeStyle::echo, call.out)) return 0;
+  std::uint32_t& done = call.process.scratch().progress.done;
+  for (const std::uint32_t first = done; done < words.size(); ++done) {
+    if (call.out.size() > piece_size || done - first == piece_operands) return Outcome::Kind::again;
+    if (done > 0) call.out += ' ';
+    if (!add_decoded(call.process, words[done], call.out)) return 0;
   }
   if (!no_newline) call.out += '\n';
-  return 0;
+  return call.process.scratch().progress.status;
 }
 
 class Printer {
  public:
-  explicit Printer(Invocation& call) : call_(call), out_(call.out), arguments_(call.operands.subspan(1)) {}
+  Printer(Invocation& call, std::span<const Text> arguments)
+      : call_(call), out_(call.out), arguments_(arguments) {}
 
-  // The format is used again while there are arguments left, and it takes any.
-  void print(std::string_view format) {
-    for (std::size_t before = arguments_.size(); print_once(format); before = arguments_.size()) {
-      if (arguments_.empty() || arguments_.size() == before) return;
-      call_.process.check_size(out_.size());
+  // The format is used again while there are arguments left, and it takes any. Gives how many arguments
+  // are left for another step.
+  std::size_t print(std::string_view format) {
+    const std::size_t at_first = arguments_.size();
+    for (std::size_t before = at_first; print_once(format); before = arguments_.size()) {
+      if (arguments_.empty() || arguments_.size() == before) break;
+      if (out_.size() > piece_size || at_first - arguments_.size() >= piece_operands)
+        return arguments_.size();
     }
+    return 0;
   }
 
  private:
@@ -40,6 +56,7 @@ class Printer {
 
   // False after \c.
   bool print_once(std::string_view format) {
+    call_.process.effort.add(format.size() / 8);
     while (!format.empty()) {
       const char c = format.front();
       format.remove_prefix(1);
@@ -58,6 +75,7 @@ class Printer {
   }
 
   bool convert(std::string_view& format) {
+    call_.process.effort.add(8);
     const auto take_span = [&](std::string_view of) {
       const std::string_view span = format.substr(0, format.find_first_not_of(of));
       format.remove_prefix(span.size());
@@ -90,7 +108,7 @@ class Printer {
       pad(conversion, next());
     } else if (letter == 'b') {
       std::string text;
-      const bool goes_on = decode_escapes(next(), EscapeStyle::echo, text);
+      const bool goes_on = add_decoded(call_.process, next(), text);
       pad(conversion, text);
       return goes_on;
     } else if (letter == 'c') {
@@ -118,6 +136,7 @@ class Printer {
   template <class T, class Parse>
   T number(Parse parse) {
     const std::string text(next());
+    call_.process.effort.add_scan(text.size());
     if (text.starts_with('\'') || text.starts_with('"')) return static_cast<std::uint8_t>(text[1]);
     char* end = nullptr;
     errno = 0;
@@ -143,6 +162,7 @@ class Printer {
   template <class T>
   void format_number(const Conversion& conversion, std::string_view size, char letter, T value) {
     constexpr std::size_t longest_number = 320;
+    call_.process.effort.add(std::max(conversion.precision, 0) / 2 + std::abs(conversion.width) / 16);
     const std::string format = fmt::format("%{}*.*{}{}", conversion.flags, size, letter);
     const std::size_t start = out_.size(),
                       room = std::abs(conversion.width) + std::max(conversion.precision, 0) + longest_number;
@@ -150,6 +170,7 @@ class Printer {
     const int length =
         std::snprintf(&out_[start], room, format.c_str(), conversion.width, conversion.precision, value);
     out_.resize(start + std::max(length, 0));
+    if constexpr (std::is_floating_point_v<T>) call_.process.effort.add(16 + std::clamp(length, 0, 400) / 4);
   }
 
   Invocation& call_;
@@ -160,14 +181,21 @@ class Printer {
 Outcome printf(Invocation& call) {
   call.skip_options();
   if (call.operands.empty()) raise_error("usage: printf format [arg ...]");
-  Printer(call).print(call.operands.front());
-  return call.errors.empty() ? 0 : 1;
+  Progress& progress = call.process.scratch().progress;
+  const std::span<const Text> arguments = call.operands.subspan(1);
+  require_intact(progress.done <= arguments.size());
+  const std::size_t left = Printer(call, arguments.subspan(progress.done)).print(call.operands.front());
+  progress.done = arguments.size() - left;
+  if (!call.errors.empty()) progress.status = 1;
+  if (left > 0) return Outcome::Kind::again;
+  return progress.status;
 }
 
 }  // namespace
 
 std::span<const Builtin> output_builtins() {
-  static constexpr auto table = std::to_array<Builtin>({{"echo", echo}, {"printf", printf}});
+  static constexpr auto table =
+      std::to_array<Builtin>({{"echo", echo, false, 0}, {"printf", printf, false, 0}});
   return table;
 }
 

@@ -6,10 +6,12 @@
 namespace vproc::shell {
 namespace {
 
+constexpr std::size_t max_line = 16 << 20;
+
 // A line without its backslashes, which hands out fields from the front.
 class Line {
  public:
-  Line(std::string_view input, bool raw, std::string_view separators) : separators_(separators) {
+  Line(std::string_view input, bool raw, const std::bitset<256>& separators) : separators_(separators) {
     for (std::size_t at = 0; at < input.size(); ++at) {
       const bool escaped = !raw && input[at] == '\\';
       if (escaped && ++at == input.size()) break;
@@ -40,14 +42,15 @@ class Line {
 
  private:
   bool is_separator(std::size_t at) const {
-    return escaped_[at] == 0 && separators_.find(text_[at]) != std::string::npos;
+    return escaped_[at] == 0 && separators_[static_cast<std::uint8_t>(text_[at])];
   }
   bool is_blank(std::size_t at) const { return is_ifs_blank(text_[at]) && is_separator(at); }
   void skip_blanks() {
     while (next_ < end_ && is_blank(next_)) ++next_;
   }
 
-  std::string separators_, text_, escaped_;
+  std::bitset<256> separators_;
+  std::string text_, escaped_;
   std::size_t next_ = 0, end_ = 0;
 };
 
@@ -89,7 +92,11 @@ Outcome read(Invocation& call) {
     throw ShellError{.message = std::string(describe_errno(EIO)), .is_fatal = !stream->is_terminal()};
   }
 
-  Line line(scratch.input, raw, process.value_of(names::ifs, default_ifs));
+  if (scratch.input.size() > max_line) {
+    scratch.input.clear();
+    throw ShellError{.message = "Out of space: a line is too long", .is_fatal = true};
+  }
+  Line line(scratch.input, raw, field_separators(process));
   scratch.input.clear();
   for (const Text& variable : call.operands) {
     process.assign(name_operand(variable),

@@ -59,6 +59,7 @@ Outcome umask(Invocation& call) {
   bool symbolic = false;
   while (call.next_option("S") != 0) symbolic = true;
   if (!call.operands.empty()) {
+    call.process.effort.add(call.operands.front().size());
     const std::uint32_t wanted = parse_mask(call.operands.front(), mask);
     unshare(call.process.state.settings).umask = wanted;
   } else if (symbolic) {

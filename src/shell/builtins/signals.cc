@@ -20,6 +20,7 @@ Outcome trap(Invocation& call) {
   call.skip_options();
   if (call.operands.empty()) {
     for (const Trap& each : call.process.state.traps) {
+      call.process.effort.add_scan(each.action.size());
       call.out += fmt::format("trap -- {} {}\n", quote(each.action),
                               each.signal == 0 ? "EXIT" : signal_name(each.signal));
       call.process.check_size(call.out.size());
@@ -52,6 +53,7 @@ Outcome list_signals(Invocation& call) {
   if (call.operands.empty()) {
     for (int signal = 1; signal <= max_signal; ++signal) call.out += signal_name(signal) + '\n';
   }
+  call.process.effort.add(8 * call.operands.size());
   for (const Text& operand : call.operands) {
     const std::optional<int> status = parse_count(operand);
     const int signal = status ? *status & 127 : parse_signal(operand).value_or(0);
@@ -87,6 +89,7 @@ void resolve_job(Invocation& call, std::size_t index) {
   }
   if (targets.empty())
     targets.push_back(Text::of(job.group != 0 ? -std::int64_t{job.group} : job.members.back().pid));
+  call.process.burn(words.size() * sizeof(Text));
   const auto at = words.end() - static_cast<std::ptrdiff_t>(call.operands.size() - index);
   if (index == 0 && *(at - 1) != "--") targets.emplace(targets.begin(), "--");
   words.insert(words.erase(at), targets.begin(), targets.end());
@@ -243,7 +246,7 @@ Outcome whereami(Invocation& call) {
 std::span<const Builtin> signal_builtins() {
   static constexpr auto table = std::to_array<Builtin>({
       {"trap", trap, true},
-      {"kill", kill},
+      {"kill", kill, false, 0},
       {"fg", continue_job},
       {"bg", continue_job},
       {"migrate", migrate},

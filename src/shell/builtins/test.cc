@@ -183,7 +183,7 @@ Outcome bracket(Invocation& call) {
 }  // namespace
 
 std::span<const Builtin> test_builtins() {
-  static constexpr auto table = std::to_array<Builtin>({{"test", test}, {"[", bracket}});
+  static constexpr auto table = std::to_array<Builtin>({{"test", test, false, 1}, {"[", bracket, false, 1}});
   return table;
 }
 

@@ -17,8 +17,9 @@ struct Declaration {
 };
 
 void list_variables(Invocation& call, bool Variable::*wanted, std::string_view prefix) {
-  for (const Variable* variable : call.process.state.variables.sorted()) {
-    if (!(variable->*wanted) || !is_name(variable->name)) continue;
+  for (const Variable* variable : call.process.state.variables.sorted(wanted, call.process.effort)) {
+    call.process.effort.add_scan(variable->name.size() + variable->value.size());
+    if (!is_name(variable->name)) continue;
     call.out.append(prefix).append(variable->name.view());
     if (variable->is_set) call.out.append("=").append(quote(variable->value));
     call.out += '\n';
@@ -32,6 +33,7 @@ Outcome declare(Invocation& call) {
   if (call.operands.empty()) list_variables(call, attribute, fmt::format("{} ", call.name));
   for (const Text& operand : call.operands) {
     Declaration declaration(operand);
+    call.process.effort.add_scan(declaration.name.text.size());
     if (declaration.value) call.process.assign(declaration.name, std::move(*declaration.value));
     call.process.state.variables.modify(declaration.name).*attribute = true;
   }
@@ -47,7 +49,7 @@ Outcome local(Invocation& call) {
       if (function != nullptr && !function->callers_options) function->callers_options = state.options.bits;
       continue;
     }
-    if (function != nullptr) call.process.burn_within_reason(function->hidden.size());
+    if (function != nullptr) call.process.effort.add(function->hidden.size() / 8);
     Declaration declaration(operand);
     const auto is_this = [&](const Variable& hidden) { return hidden.name == declaration.name.text.view(); };
     if (function != nullptr && std::ranges::none_of(function->hidden, is_this)) {
@@ -77,6 +79,7 @@ Outcome set(Invocation& call) {
   Options options = state.options;
   std::span<const Text> rest =
       call.operands.subspan(parse_options(call.operands, options, [&](char letter, bool on) {
+        call.process.effort.add(letter == 'o' ? 100 : 1);
         if (letter == 'o') call.out += options.listing(!on);
         return letter == 'o';
       }));
@@ -175,9 +178,9 @@ std::span<const Builtin> variable_builtins() {
       {"readonly", declare, true},
       {"local", local, true},
       {"unset", unset, true},
-      {"set", set, true},
+      {"set", set, true, 0},
       {"shift", shift, true},
-      {"getopts", getopts},
+      {"getopts", getopts, false, 0},
   });
   return table;
 }

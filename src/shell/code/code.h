@@ -7,6 +7,7 @@
 
 #include "shell/code/formula.h"
 #include "shell/code/mentions.h"
+#include "shell/shared_charge.h"
 #include "shell/syntax/scanner.h"
 
 namespace vproc::shell {
@@ -124,6 +125,8 @@ struct Code {
   std::vector<ForkSite> forks;
   std::vector<FunctionSite> functions;
   Mentions mentions;
+  std::size_t footprint = 0;  // About how much memory all this takes.
+  SharedCharge charge;
 
   bool is_empty() const { return instructions.size() == 1; }
 };

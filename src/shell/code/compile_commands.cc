@@ -7,6 +7,7 @@ namespace vproc::shell {
 namespace {
 
 constexpr std::size_t max_command_text = 200;
+constexpr std::size_t max_mentions_bytes = 1 << 20;
 constexpr std::uint8_t tested = Instruction::tested, last = Instruction::last;
 
 std::uint8_t not_last(std::uint8_t flags) { return flags & tested; }
@@ -91,6 +92,9 @@ Mentions Compiler::routine(const std::function<void()>& compile_body) {
   compile_body();
   emit(Op::end);
   mentions_.remove_duplicates();
+  // Each routine repeats the mentions of all those inside it, which would take quadratic time and space.
+  if (code_.footprint + mentions_.footprint() > max_mentions_bytes) mentions_ = {.anything = true};
+  code_.footprint += mentions_.footprint();
   outer.add(mentions_);
   return std::exchange(mentions_, std::move(outer));
 }

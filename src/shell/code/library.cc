@@ -8,6 +8,20 @@ namespace {
 
 constexpr std::size_t max_recent_text = 1024;
 
+std::size_t footprint_of_tables(const Code& code) {
+  std::size_t bytes = code.instructions.size() * sizeof(Instruction);
+  for (const Text& constant : code.constants) bytes += sizeof(Text) + constant.buffer_size();
+  for (const Parameter& parameter : code.parameters)
+    bytes += sizeof(Parameter) + parameter.name.text.buffer_size();
+  for (const ForkSite& site : code.forks) bytes += sizeof(ForkSite) + site.command.buffer_size();
+  for (const FunctionSite& site : code.functions) bytes += sizeof(FunctionSite) + site.name.buffer_size();
+  for (const Formula& formula : code.formulas) {
+    bytes += sizeof(Formula) + formula.steps.size() * sizeof(Formula::Step) +
+             (formula.variables.size() + formula.holes.size()) * sizeof(Parameter);
+  }
+  return bytes;
+}
+
 struct Parsed {
   Parser::Context context;
   ast::CommandPtr tree;
@@ -25,6 +39,7 @@ struct Parsed {
     auto code = std::make_shared<Code>(Compiler::compile(*tree));
     code->file = Text(file);
     code->identity = identity;
+    code->footprint += sizeof(Code) + identity.size() + footprint_of_tables(*code);
     return code;
   }
 };

@@ -56,6 +56,14 @@ void Mentions::add(const Mentions& other) {
   anything = anything || other.anything;
 }
 
+std::size_t Mentions::footprint() const {
+  std::size_t bytes = variables.size() * sizeof(std::uint32_t);
+  for (const auto* texts : {&commands, &trap_actions}) {
+    for (const std::string& text : *texts) bytes += sizeof(std::string) + text.size();
+  }
+  return bytes;
+}
+
 void Mentions::remove_duplicates() {
   make_set(variables);
   make_set(commands);

@@ -13,6 +13,7 @@ struct Mentions {
   void note_command(const std::vector<ast::Word>& words);
   void add(const Mentions& other);
   void remove_duplicates();
+  std::size_t footprint() const;
 
   std::vector<std::uint32_t> variables;  // The hashes of their names.
   std::vector<std::string> commands;     // Any of them may be a function when it is run.

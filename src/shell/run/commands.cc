@@ -22,6 +22,7 @@ void trace(Process& process, std::string_view text) {
     const auto replaced = std::ranges::find(scope->descriptors, 2, &Scope::Replaced::descriptor);
     if (replaced != scope->descriptors.end()) stream = replaced->stream;
   }
+  process.burn(text.size());
   std::string line = fmt::format("{}{}\n", expand_prompt(process, names::ps4), text);
   process.scratch().effects.push_back({Io::write(std::move(stream), std::move(line))});
 }
@@ -84,6 +85,7 @@ Flow dispatch(Process& process, const Instruction instruction) {
     return Flow::again;
   }
   const Prefix prefix = skip_command_prefix(words);
+  process.effort.add(prefix.length);
   if (prefix.length > 0) builtin = find_builtin(words[prefix.length]);
   if (builtin == nullptr) return run_external(process, instruction, prefix);
 
@@ -106,7 +108,9 @@ void assign(Process& process, const Parameter& target, const Instruction& instru
   if (instruction.op == Op::append) {
     Text whole = value_of(process, target);
     process.check_size(whole.size() + value.size());
+    const char* before = whole.view().data();
     whole.append(value);
+    process.burn(whole.view().data() == before ? value.size() : whole.size());
     value = std::move(whole);
   }
   if (process.has(Option::xtrace) && instruction.has(Instruction::traced)) {
@@ -114,6 +118,7 @@ void assign(Process& process, const Parameter& target, const Instruction& instru
   }
   if (instruction.op != Op::assign_scoped) return void(process.assign(name, std::move(value)));
   std::vector<Variable>& replaced = top_frame<Scope>(process.state).variables;
+  process.effort.add(replaced.size() / 8);
   if (std::ranges::none_of(replaced, [&](const Variable& each) { return each.name == name.text.view(); })) {
     replaced.push_back(process.state.variables.copy_of(name));
   }
@@ -149,7 +154,7 @@ Flow call_command(Process& process, const Instruction& instruction) {
     std::size_t bytes = 0;
     for (const Text& word : scratch.words) bytes += word.size();
     process.check_size(bytes);
-    process.burn(bytes);
+    process.burn(bytes + scratch.words.size() * sizeof(Text));
     if (process.has(Option::xtrace)) return trace(process, join(scratch.words)), Flow::again;
   }
   const Flow flow = dispatch(process, instruction);

@@ -77,7 +77,9 @@ Return leave_for_frame(Process& process, bool tested) {
 
 Arguments make_arguments(std::span<const Text> words) {
   if (words.empty()) return {};
-  return {std::make_shared<const std::vector<Text>>(words.begin(), words.end())};
+  auto list = std::make_shared<ArgumentList>();
+  list->words.assign(words.begin(), words.end());
+  return {std::move(list)};
 }
 
 void call_function(Process& process, const Function& function, bool tested) {

@@ -5,11 +5,16 @@
 
 #include <bitset>
 
+#include <climits>
 #include "shell/pattern.h"
 #include "shell/run/glob.h"
 
 namespace vproc::shell {
 namespace {
+
+// A step adds at most this much of a value, or this many arguments.
+constexpr std::size_t piece_size = 1 << 14, piece_arguments = 1 << 10;
+constexpr std::size_t max_pathname_pattern = 1 << 16;  // A longer field is taken to match no path.
 
 WordMode mode_of(const OpenWords& open) {
   require_intact(!open.marks.empty());
@@ -19,7 +24,11 @@ WordMode mode_of(const OpenWords& open) {
 void end_field(Process& process) {
   Scratch& scratch = process.scratch();
   OpenWords& open = scratch.open;
-  const bool globs = has_wildcard(open.pattern) && !process.has(Option::noglob);
+  process.effort.add(1 + open.pattern.size() / 16);
+  process.check_size(scratch.words.size() * sizeof(Text) +
+                     scratch.globbing.fields.size() * sizeof(Globbing::Field));
+  const bool globs = open.pattern.size() <= max_pathname_pattern && has_wildcard(open.pattern) &&
+                     !process.has(Option::noglob);
   if (globs || !scratch.globbing.fields.empty()) {
     scratch.globbing.fields.push_back({Text(open.text), globs ? open.pattern : ""});
   } else {
@@ -28,7 +37,6 @@ void end_field(Process& process) {
   open.text.clear();
   open.pattern.clear();
   open.in_field = open.after_blank = false;
-  --process.fuel;
 }
 
 // With no field splitting.
@@ -36,11 +44,13 @@ void add_whole(Process& process, std::string_view text, bool quoted) {
   OpenWords& open = process.scratch().open;
   const WordMode mode = mode_of(open);
   process.check_size(open.text.size() + text.size());
-  process.burn_within_reason(text.size());
+  process.effort.add_scan(text.size());
   if (mode == WordMode::pattern && quoted) return append_escaped(open.text, text);
   open.text += text;
   if (mode != WordMode::fields || (text.empty() && !quoted)) return;
   open.in_field = true;
+  if (open.pattern.size() > max_pathname_pattern) return;
+  text = text.substr(0, max_pathname_pattern + 1);
   if (quoted) {
     append_escaped(open.pattern, text);
   } else {
@@ -50,9 +60,8 @@ void add_whole(Process& process, std::string_view text, bool quoted) {
 
 void add_split(Process& process, std::string_view text) {
   OpenWords& open = process.scratch().open;
-  std::bitset<256> separators;
-  for (const char c : process.value_of(names::ifs, default_ifs))
-    separators[static_cast<std::uint8_t>(c)] = true;
+  const std::bitset<256> separators = field_separators(process);
+  process.effort.add(text.size() / 4);
   std::size_t start = 0;
   for (std::size_t at = 0; at < text.size(); ++at) {
     if (!separators[static_cast<std::uint8_t>(text[at])]) continue;
@@ -65,29 +74,57 @@ void add_split(Process& process, std::string_view text) {
       end_field(process);
       open.after_blank = true;
     }
-    process.check_size(process.scratch().words.size() * sizeof(Text) +
-                       process.scratch().globbing.fields.size() * sizeof(Globbing::Field));
   }
   add_whole(process, text.substr(start), false);
 }
 
-// Adds $@ or $*, with each argument passed through `transform`.
+// Adds the next piece of what `transform` leaves of `value`, and says whether that was the last.
 template <class Transform>
-void add_list(Process& process, const Parameter& parameter, bool quoted, Transform transform) {
+bool add_piece(Process& process, std::string_view value, bool quoted, Transform transform) {
+  OpenWords::Cursor& cursor = process.scratch().open.cursor;
+  if (cursor.next == cursor.end) {
+    const std::string_view wanted = transform(value);
+    cursor.next = static_cast<std::uint32_t>(wanted.data() - value.data());
+    cursor.end = cursor.next + wanted.size();
+  }
+  require_intact(cursor.next <= cursor.end && cursor.end <= value.size());
+  const std::string_view piece =
+      value.substr(cursor.next, std::min<std::size_t>(cursor.end - cursor.next, piece_size));
+  add_expansion(process, piece, quoted);
+  cursor.next += piece.size();
+  return cursor.next == cursor.end;
+}
+
+// Adds some of $@ or $*, with each argument passed through `transform`, and says whether that was all.
+template <class Transform>
+bool add_list(Process& process, const Parameter& parameter, bool quoted, Transform transform) {
   OpenWords& open = process.scratch().open;
   const bool joined =
       mode_of(open) != WordMode::fields || (quoted && parameter.kind == Parameter::Kind::joined);
   const std::string_view separator = process.value_of(names::ifs, default_ifs).substr(0, 1);
   if (joined) add_whole(process, "", quoted);
   const std::span<const Text> arguments = process.state.arguments.list();
-  for (const Text& argument : arguments) {
-    if (&argument != arguments.data()) {
-      if (joined) add_whole(process, separator, quoted);
-      if (!joined && open.in_field) end_field(process);
-      if (!joined) open.after_blank = false;
-    }
-    add_expansion(process, transform(argument.view()), quoted);
+  std::uint32_t& index = open.cursor.argument;
+  for (std::size_t count = 0, bytes = 0; index < arguments.size(); ++count) {
+    if (count == piece_arguments || bytes > piece_size) return false;
+    process.effort.add(1);
+    bytes += arguments[index].size();
+    if (!add_piece(process, arguments[index], quoted, transform)) return false;
+    if (++index == arguments.size()) break;
+    if (joined) add_whole(process, separator, quoted);
+    if (!joined && open.in_field) end_field(process);
+    if (!joined) open.after_blank = false;
   }
+  index = 0;
+  return true;
+}
+
+template <class Transform>
+Flow add_transformed(Process& process, const Parameter& parameter, bool quoted, Transform transform) {
+  const bool is_done = parameter.is_list()
+                           ? add_list(process, parameter, quoted, transform)
+                           : add_piece(process, value_of(process, parameter), quoted, transform);
+  return is_done ? Flow::next : Flow::again;
 }
 
 class ShellOperands final : public Formula::Operands {
@@ -96,6 +133,7 @@ class ShellOperands final : public Formula::Operands {
 
   std::int64_t load(const Parameter& variable) override {
     const Text text = value_of(process_, variable);
+    process_.effort.add_scan(text.size());
     const std::optional<std::int64_t> value = parse_integer(text);
     if (!value && !std::ranges::all_of(text.view(), is_ifs_blank))
       raise_error("Illegal number: {}", text.view());
@@ -133,7 +171,7 @@ std::optional<Text> look_up(Process& process, const Parameter& parameter) {
     case Kind::own_pid: return Text::of(process.self.pid().number);
     default:
       open_word(process, WordMode::string);
-      add_parameter(process, parameter, true);
+      while (add_parameter(process, parameter, true) != Flow::next) continue;
       close_word(process);
       return process.pop_word();
   }
@@ -147,6 +185,11 @@ Text value_of(Process& process, const Parameter& parameter) {
 }
 
 bool is_set(Process& process, const Parameter& parameter, bool and_not_empty) {
+  if (parameter.is_list()) {
+    const std::span<const Text> arguments = process.state.arguments.list();
+    const bool has_separator = arguments.size() > 1 && !process.value_of(names::ifs, default_ifs).empty();
+    return !and_not_empty || has_separator || !std::ranges::all_of(arguments, &Text::empty);
+  }
   const std::optional<Text> value = look_up(process, parameter);
   return value && !(and_not_empty && value->empty());
 }
@@ -184,21 +227,45 @@ void add_expansion(Process& process, std::string_view text, bool quoted) {
   add_split(process, text);
 }
 
-void add_parameter(Process& process, const Parameter& parameter, bool quoted) {
-  if (!parameter.is_list()) return add_expansion(process, value_of(process, parameter), quoted);
-  add_list(process, parameter, quoted, std::identity());
+Flow add_parameter(Process& process, const Parameter& parameter, bool quoted) {
+  return add_transformed(process, parameter, quoted, std::identity());
 }
 
-void add_trimmed(Process& process, const Parameter& parameter, const Instruction& instruction) {
-  const Text pattern = process.pop_word();
-  const auto trimmed = [&](std::string_view text) {
-    process.burn_within_reason(pattern.size() + text.size() * (parameter.is_list() ? pattern.size() : 1));
+Flow add_trimmed(Process& process, const Parameter& parameter, const Instruction& instruction) {
+  Text text = process.pop_word();
+  std::optional<Pattern> pattern;  // Only the first piece of a value needs it.
+  const auto trimmed = [&](std::string_view value) {
+    if (!pattern) pattern.emplace(text, process.effort);
     const End end = instruction.has(Instruction::suffix) ? End::back : End::front;
-    return trim(text, pattern, end, instruction.has(Instruction::longest));
+    return pattern->trim(value, end, instruction.has(Instruction::longest));
   };
-  const bool quoted = instruction.has(Instruction::quoted);
-  if (parameter.is_list()) return add_list(process, parameter, quoted, trimmed);
-  add_expansion(process, trimmed(value_of(process, parameter)), quoted);
+  const Flow flow = add_transformed(process, parameter, instruction.has(Instruction::quoted), trimmed);
+  if (flow != Flow::next) process.scratch().words.push_back(std::move(text));
+  return flow;
+}
+
+Flow add_output(Process& process, bool quoted) {
+  std::string& output = process.scratch().input;
+  const auto without_newlines = [](std::string_view text) {
+    return text.substr(0, text.find_last_not_of('\n') + 1);
+  };
+  if (!add_piece(process, output, quoted, without_newlines)) return Flow::again;
+  output.clear();
+  return Flow::next;
+}
+
+void add_arithmetic(Process& process, bool quoted) {
+  const Text text = process.pop_word();
+  process.effort.add(4 * text.size());
+  add_formula(process, Formula::compile(text), quoted);
+}
+
+std::bitset<256> field_separators(Process& process) {
+  const std::string_view ifs = process.value_of(names::ifs, default_ifs);
+  process.effort.add_scan(ifs.size());
+  std::bitset<256> separators;
+  for (const char c : ifs) separators[static_cast<std::uint8_t>(c)] = true;
+  return separators;
 }
 
 void add_tilde(Process& process, std::string_view prefix) {
@@ -206,14 +273,16 @@ void add_tilde(Process& process, std::string_view prefix) {
     const std::string_view home = process.value_of(names::home, prefix);
     return add_whole(process, home, !home.empty());
   }
-  const Answer& home = process.ask([&] { return Io::home_of(std::string(prefix.substr(1))); });
+  const Answer& home = process.ask([&] { return Io::home_of(std::string(prefix.substr(1, PATH_MAX))); });
   add_whole(process, home.error == 0 ? home.data : prefix, true);
 }
 
 bool add_formula(Process& process, const Formula& formula, bool quoted) {
   absl::InlinedVector<std::int64_t, 8> holes;
   for (const Parameter& hole : formula.holes) {
-    const std::optional<std::int64_t> value = parse_integer(value_of(process, hole));
+    const Text text = value_of(process, hole);
+    process.effort.add_scan(text.size());
+    const std::optional<std::int64_t> value = parse_integer(text);
     // As text, a numeral that is too large saturates before its sign is applied.
     if (!value || *value == std::numeric_limits<std::int64_t>::min()) return false;
     holes.push_back(*value);

@@ -1,6 +1,7 @@
 // Word expansion (XCU 2.6): the instructions that build words.
 #pragma once
 
+#include <bitset>
 #include "shell/run/process.h"
 
 namespace vproc::shell {
@@ -17,11 +18,16 @@ Flow close_fields(Process& process);
 
 void add_constant(Process& process, std::string_view text, const Instruction& instruction);
 void add_expansion(Process& process, std::string_view text, bool quoted);
-void add_parameter(Process& process, const Parameter& parameter, bool quoted);
-void add_trimmed(Process& process, const Parameter& parameter, const Instruction& instruction);
+// These three say `again` until they have added all of a long value.
+Flow add_parameter(Process& process, const Parameter& parameter, bool quoted);
+Flow add_trimmed(Process& process, const Parameter& parameter, const Instruction& instruction);
+Flow add_output(Process& process, bool quoted);
+void add_arithmetic(Process& process, bool quoted);
 void add_tilde(Process& process, std::string_view prefix);
 // False if one of its holes is not a numeral.
 bool add_formula(Process& process, const Formula& formula, bool quoted);
+
+std::bitset<256> field_separators(Process& process);
 
 constexpr bool is_ifs_blank(char c) { return c == ' ' || c == '\t' || c == '\n'; }
 

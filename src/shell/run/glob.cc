@@ -22,11 +22,19 @@ void skip_literal_components(Branch& branch) {
   branch.pattern.erase(0, branch.pattern.size() - rest.size());
 }
 
+void add_match(Process& process, std::string_view path) {
+  std::vector<Text>& words = process.scratch().words;
+  process.check_size(words.size() * sizeof(Text));
+  words.emplace_back(path);
+  process.scratch().globbing.has_matched = true;
+}
+
+// Branches are followed in order of path, so that the matches come sorted and no step need sort them all.
 void follow_branch(Process& process, Globbing& globbing) {
   Branch branch = globbing.branches.back();
   skip_literal_components(branch);
   if (branch.pattern.empty()) {
-    if (process.stat(branch.path, false).error == 0) globbing.matches.push_back(std::move(branch.path));
+    if (process.stat(branch.path, false).error == 0) add_match(process, branch.path);
     return globbing.branches.pop_back();
   }
   const Answer& listing =
@@ -34,15 +42,20 @@ void follow_branch(Process& process, Globbing& globbing) {
   globbing.branches.pop_back();
   const std::string_view component = std::string_view(branch.pattern).substr(0, branch.pattern.find('/'));
   const bool wants_hidden = component.starts_with('.') || component.starts_with("\\.");
+  const Pattern pattern(component, process.effort);
+  const std::ptrdiff_t older = std::ssize(globbing.branches);
   for (const std::string& name : listing.names) {
-    if ((name.starts_with('.') && !wants_hidden) || !matches(component, name)) continue;
-    process.burn(branch.path.size() + branch.pattern.size());
+    if ((name.starts_with('.') && !wants_hidden) || !pattern.matches(name)) continue;
+    process.effort.add(1 + (branch.path.size() + branch.pattern.size()) / 128);
     if (component.size() == branch.pattern.size()) {
-      globbing.matches.push_back(branch.path + name);
+      add_match(process, branch.path + name);
     } else {
+      process.effort.add(8);
       globbing.branches.push_back({branch.path + name + '/', branch.pattern.substr(component.size() + 1)});
     }
   }
+  std::ranges::sort(globbing.branches.begin() + older, globbing.branches.end(), std::greater(),
+                    &Branch::path);
 }
 
 }  // namespace
@@ -54,11 +67,8 @@ void expand_pathnames(Process& process) {
   if (!field.pattern.empty()) globbing.branches.push_back({"", std::exchange(field.pattern, {})});
   if (!globbing.branches.empty()) return follow_branch(process, globbing);
 
-  std::vector<Text>& words = process.scratch().words;
-  std::ranges::sort(globbing.matches);
-  for (const std::string& match : globbing.matches) words.emplace_back(match);
-  if (globbing.matches.empty()) words.push_back(field.text);
-  globbing.matches.clear();
+  if (!globbing.has_matched) process.scratch().words.push_back(field.text);
+  globbing.has_matched = false;
   if (++globbing.next == globbing.fields.size()) globbing = {};
 }
 

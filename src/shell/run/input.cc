@@ -83,7 +83,7 @@ void run_next_command(Process& process, Input& input) {
   try {
     const Compiled compiled =
         process.services.library.compile({input.file, input.line, text, !input.at_end}, aliases);
-    process.burn(compiled.length * Process::bytes_per_fuel);
+    process.burn(compiled.length * Process::bytes_per_fuel + compiled.code->footprint);
     if (process.has(Option::verbose) && input.kind != Input::Kind::eval) {
       process.write(2, std::string(text.substr(0, compiled.length)));
     }
@@ -96,8 +96,10 @@ void run_next_command(Process& process, Input& input) {
   } catch (const Incomplete& incomplete) {
     process.burn(text.size() * Process::bytes_per_fuel);
     input.needs_line = true;
+    if (!aliases.empty()) process.yield();
     if (!process.is_interactive() && aliases.empty()) input.awaited = Text(incomplete.awaited);
   } catch (const SyntaxError& error) {
+    process.yield();  // Any amount of parsing may have come before it.
     process.write(2, fmt::format("{}: {}: Syntax error: {}\n", input.file.view(), error.line, error.message));
     abandon_command(process, 2);
   }

@@ -26,12 +26,6 @@ Flow jump_if(bool condition, Process& process, const Instruction& instruction) {
   raise_error("{}: {}", parameter.name.text.view(), message.empty() ? otherwise : message.view());
 }
 
-void add_output(Process& process, bool quoted) {
-  std::string& output = process.scratch().input;
-  add_expansion(process, std::string_view(output).substr(0, output.find_last_not_of('\n') + 1), quoted);
-  output.clear();
-}
-
 Flow check(Process& process, const Instruction& instruction) {
   State& state = process.state;
   process.scratch().substitution_status = 0;
@@ -42,6 +36,16 @@ Flow check(Process& process, const Instruction& instruction) {
   }
   exit_shell(process, state.status);
   return Flow::again;
+}
+
+void define(Process& process, Function function) {
+  constexpr std::size_t max_functions = 100'000;  // So that one step can copy them all.
+  State& state = process.state;
+  if (state.functions->table().size() >= max_functions) {
+    raise_error("Out of space: a shell may have {} functions", max_functions);
+  }
+  unshare(state.functions).define(std::move(function));
+  state.status = 0;
 }
 
 void open_loop(Process& process, const Instruction& instruction) {
@@ -78,8 +82,7 @@ bool subject_matches(Process& process) {
   const Text pattern = process.pop_word();
   require_intact(!process.scratch().words.empty());
   const Text& subject = process.scratch().words.back();
-  process.burn(subject.size() + pattern.size());
-  if (!matches(pattern, subject)) return false;
+  if (!matches(pattern, subject, process.effort)) return false;
   drop_subject(process);
   return true;
 }
@@ -98,14 +101,14 @@ Flow execute(Process& process, const Code& code, const Instruction& i) {
     case Op::close_fields: return close_fields(process);
     case Op::add_constant: add_constant(process, code.constants[i.a], i); break;
     case Op::add_tilde: add_tilde(process, code.constants[i.a]); break;
-    case Op::add_parameter: add_parameter(process, code.parameters[i.a], quoted); break;
+    case Op::add_parameter: return add_parameter(process, code.parameters[i.a], quoted);
     case Op::add_length:
       add_expansion(process, Text::of(std::ssize(value_of(process, code.parameters[i.a]))), quoted);
       break;
-    case Op::add_trimmed: add_trimmed(process, code.parameters[i.a], i); break;
+    case Op::add_trimmed: return add_trimmed(process, code.parameters[i.a], i);
     case Op::add_formula: return jump_if(add_formula(process, code.formulas[i.a], quoted), process, i);
-    case Op::add_arithmetic: add_formula(process, Formula::compile(process.pop_word()), quoted); break;
-    case Op::add_output: add_output(process, quoted); break;
+    case Op::add_arithmetic: add_arithmetic(process, quoted); break;
+    case Op::add_output: return add_output(process, quoted);
     case Op::jump_if_set: return jump_if(is_set(process, code.parameters[i.a], colon), process, i);
     case Op::jump_if_unset: return jump_if(!is_set(process, code.parameters[i.a], colon), process, i);
     case Op::fail_unset: fail_unset(process, code.parameters[i.a], colon);
@@ -125,10 +128,7 @@ Flow execute(Process& process, const Code& code, const Instruction& i) {
     case Op::fork:
       if (fork_site(process, code.forks[i.a], i.has(Instruction::tested)) != Flow::next) return Flow::again;
       return jump(process, i.b);
-    case Op::define:
-      unshare(state.functions).define({state.at.code, i.a});
-      state.status = 0;
-      return jump(process, i.b);
+    case Op::define: define(process, {state.at.code, i.a}); return jump(process, i.b);
     case Op::set_status: state.status = 0; break;
     case Op::negate: state.status = state.status == 0 ? 1 : 0; break;
     case Op::jump: return jump(process, i.b);
@@ -162,6 +162,8 @@ Flow apply_effect(Process& process) {
   process.yield();
   if (builtin.empty()) return Flow::again;
   process.state.status = 1;
+  Progress& progress = process.scratch().progress;
+  if (progress.begun) progress.status = 1;  // The builtin has more to write, and sets $? when it ends.
   process.complain(fmt::format("{}: write error: {}", builtin.view(), describe_errno(result->error)));
   return Flow::again;
 }
@@ -177,20 +179,26 @@ Flow step(Process& process) {
 }  // namespace
 
 Flow interpret(Process& process) {
-  do {
+  // Fuel is only an estimate, and the clock has the last word. Reading it costs as much as a step.
+  constexpr std::uint32_t steps_between_looks = 32;
+  for (std::uint32_t steps = 1;; ++steps) {
+    bool is_blocked = false;
     try {
-      if (step(process) == Flow::blocked) return Flow::blocked;
-      if (!process.scratch().answers.empty()) process.forget_answers();
+      is_blocked = step(process) == Flow::blocked;
+      if (!is_blocked && !process.scratch().answers.empty()) process.forget_answers();
     } catch (const Suspended&) {
-      return Flow::blocked;
+      is_blocked = true;
     } catch (const Interrupted&) {
       process.forget_answers();
       start_trap(process);
     } catch (const ShellError& error) {
       fail_command(process, error);
     }
-  } while (--process.fuel > 0);
-  return Flow::again;
+    process.fuel -= 1 + static_cast<std::int64_t>(process.effort.take());
+    if (is_blocked) return Flow::blocked;
+    if (process.fuel <= 0 || (steps % steps_between_looks == 0 && process.self.is_slice_over()))
+      return Flow::again;
+  }
 }
 
 void fail_command(Process& process, const ShellError& error) {
@@ -202,12 +210,14 @@ void fail_command(Process& process, const ShellError& error) {
 }
 
 std::string expand_prompt(Process& process, const Name& variable) {
-  std::string text(process.value_of(variable));
+  constexpr std::size_t max_prompt = 1 << 16;
+  std::string text(process.value_of(variable).substr(0, max_prompt));
   if (text.find_first_of("$\\") == std::string::npos) return text;
   State& state = process.state;
   Position resume = std::exchange(state.at, {});
   std::unique_ptr<Scratch> set_aside = std::exchange(state.scratch, std::make_unique<Scratch>());
   try {
+    process.effort.add(4 * text.size());
     for (state.at = {compile_prompt(text)}; state.at.code != nullptr;) run_instruction(process);
     text = process.pop_word().view();
   } catch (const SyntaxError&) {  // A bad prompt is shown as it is.

@@ -10,12 +10,14 @@
 #include "shell/run/expand.h"
 #include "shell/run/traps.h"
 #include "shell/shell.h"
+#include "shell/state/scales.h"
 
 namespace vproc::shell {
 namespace {
 
 using Kind = ForkSite::Kind;
 constexpr std::int64_t fuel_per_fork = 12;
+constexpr std::size_t cost_of_stage = 200;  // In Effort, with its pipe.
 constexpr std::size_t capture_size = 1 << 16;
 
 std::string describe_signal(int signal) {
@@ -70,6 +72,7 @@ const Needs& needs_of(Process& process, const ForkSite& site) {
   if (site.command_name) {
     // Whether or not the value is split, only its first word can be a function's or a builtin's name.
     const Text value = look_up(process, *site.command_name).value_or(Text());
+    process.effort.add_scan(value.size());
     const std::string_view name = value.view().substr(0, value.view().find_first_of(default_ifs));
     if (name.empty() || has_wildcard(name) || find_builtin(name) != nullptr ||
         process.value_of(names::ifs, default_ifs) != default_ifs)
@@ -79,12 +82,23 @@ const Needs& needs_of(Process& process, const ForkSite& site) {
   return state.functions->needs_of(state.at.code, site, also_called, process.services.library);
 }
 
+bool may_start_elsewhere(Process& process, const State& child) {
+  // The parent may have grown by half since it was weighed, and by whatever this slice has burnt.
+  const std::size_t most = process.services.options.max_movable_bytes;
+  if (std::size_t{process.state.most_kib} * 1024 < most / 4) return true;
+  Scales scales(process.self.memory(), process.services.weighings);
+  scales.add(child);
+  process.burn(scales.own());
+  return scales.reach() <= most;
+}
+
 void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& job) {
   const State& parent = process.state;
   Streams& streams = process.services.streams;
   const bool background = site.kind == Kind::background;
   const bool grouped = process.has(Option::monitor) && site.kind != Kind::substitution;
   const Needs& needs = needs_of(process, site);
+  process.effort.add(cost_of_stage * (site.stages.size() - 1));
   Stream input = background && !grouped ? streams.null(O_RDONLY) : nullptr;
   for (const std::uint32_t entry : site.stages) {
     State child = subshell_state(process, needs);
@@ -92,16 +106,19 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
     child.tested = site.kind != Kind::substitution && (parent.tested || tested);
     const auto lists = entry == site.stages.front() ? site.first_stage_lists : ForkSite::Lists::nothing;
     if (lists == ForkSite::Lists::traps) child.traps = traps_for_subshell(parent, true);
-    if (lists == ForkSite::Lists::jobs && parent.jobs != nullptr)
+    if (lists == ForkSite::Lists::jobs && parent.jobs != nullptr) {
       child.jobs = std::make_unique<JobTable>(*parent.jobs);
+      process.burn(child.jobs->footprint());
+    }
     if (input != nullptr) child.descriptors.set_like_siblings(0, std::exchange(input, nullptr));
     if (entry != site.stages.back() || site.kind == Kind::substitution) {
-      Streams::Pipe pipe = streams.make_pipe();
+      Streams::Pipe pipe = streams.make_pipe(&process.self.memory());
       child.descriptors.set(1, std::move(pipe.write_end));
       input = std::move(pipe.read_end);
     }
+    const bool place = background && may_start_elsewhere(process, child);
     Vproc& member = fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job,
-                                grouped, background);
+                                grouped, place);
     if (!background || grouped) continue;
     for (const int signal : {SIGINT, SIGQUIT}) {
       if (member.disposition(signal) != Disposition::ignored)
@@ -131,7 +148,7 @@ bool capture_output(Process& process) {
 
 State subshell_state(Process& process, const Needs& needs) {
   State& parent = process.state;
-  State child{.variables = parent.variables.fork(needs),
+  State child{.variables = parent.variables.fork(needs, process.effort),
               .arguments = needs.arguments ? parent.arguments : Arguments{},
               .functions = parent.functions,
               .settings = parent.settings,

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 
+#include <climits>
 #include <cstring>
 
 namespace vproc::shell {
@@ -9,6 +10,7 @@ namespace {
 
 constexpr std::size_t max_spare_bytes = 1 << 16;
 constexpr std::size_t max_answers = 4096;
+constexpr std::size_t max_complaint = 1 << 16;
 
 }  // namespace
 
@@ -38,13 +40,6 @@ Text Process::pop_word() {
   Text word = std::move(scratch().words.back());
   scratch().words.pop_back();
   return word;
-}
-
-void Process::burn_within_reason(std::size_t bytes) {
-  burn(bytes);
-  if (-fuel > static_cast<std::int64_t>(services.options.max_process_bytes / bytes_per_fuel)) {
-    raise_error("Out of space: the command is too large");
-  }
 }
 
 void Process::check_size(std::size_t bytes) const {
@@ -88,6 +83,7 @@ std::uint32_t Process::line() const {
 }
 
 std::string Process::complaint(std::string_view message) const {
+  message = message.substr(0, max_complaint);
   if (state.at.code == nullptr) return fmt::format("{}: {}\n", state.settings->name.view(), message);
   return fmt::format("{}: {}: {}\n", state.at.code->file.view(), line(), message);
 }
@@ -106,6 +102,7 @@ void Process::remember(std::optional<IoResult> result) {
 std::string Process::absolute(std::string_view path) const {
   // No file has an empty name, or this one.
   if (path.empty()) return "/dev/null/";
+  path = path.substr(0, PATH_MAX);  // Which is as much too long as anything longer.
   if (path.starts_with('/')) return std::string(path);
   const std::string& directory = state.settings->directory;
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", path);

@@ -1,6 +1,7 @@
 // A shell during one slice: its state, and the small operations that every instruction is made of.
 #pragma once
 
+#include "shell/effort.h"
 #include "shell/error.h"
 #include "shell/services.h"
 #include "shell/state/state.h"
@@ -35,8 +36,6 @@ class Process {
 
   // Work is paid for in fuel, and the slice ends when that runs out.
   void burn(std::size_t bytes) { fuel -= static_cast<std::int64_t>(bytes / bytes_per_fuel); }
-  // The same, in a loop that one instruction could otherwise run for minutes. Throws ShellError.
-  void burn_within_reason(std::size_t bytes);
   // Lets the core act on a signal that may just have stopped or killed us.
   void yield() { fuel = std::min<std::int64_t>(fuel, 0); }
   // For a string that one instruction could otherwise grow without bound.
@@ -80,6 +79,7 @@ class Process {
   Vproc& self;
   Services& services;
   std::int64_t fuel;
+  Effort effort;           // Of the step under way. It is taken from the fuel when the step ends.
   bool has_ended = false;  // By exit or exec.
 
  private:

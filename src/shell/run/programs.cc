@@ -8,13 +8,15 @@
 #include "shell/run/start.h"
 #include "shell/run/traps.h"
 #include "shell/shell.h"
-#include "shell/sleeper.h"
 #include "shell/signature.h"
+#include "shell/sleeper.h"
 
 namespace vproc::shell {
 namespace {
 
 using Words = std::span<const Text>;
+
+constexpr std::size_t max_arguments_size = 6 << 20;  // With the environment. Linux never takes more.
 
 [[noreturn]] void cannot_run(std::string_view name, int error) {
   if (error == ENOENT) throw ShellError{fmt::format("{}: not found", name), 127};
@@ -29,11 +31,21 @@ Program program_of(Process& process, std::string path, Words words) {
                   .limits = settings.limits,
                   .niceness = settings.niceness,
                   .descriptors = process.state.descriptors};
-  for (const Text& word : words) program.arguments.emplace_back(word.view());
-  for (const Variable* variable : process.state.variables.sorted()) {
-    if (!variable->exported || !variable->is_set) continue;
+  std::size_t size = 0;
+  const auto count = [&](std::size_t bytes) {
+    size += bytes + 1 + sizeof(char*);
+    process.check_size(size);
+    if (size > max_arguments_size) cannot_run(words.front(), E2BIG);
+    process.burn(bytes + 64);
+  };
+  for (const Text& word : words) {
+    count(word.size());
+    program.arguments.emplace_back(word.view());
+  }
+  for (const Variable* variable : process.state.variables.sorted(&Variable::exported, process.effort)) {
+    if (!variable->is_set) continue;
+    count(variable->name.size() + 1 + variable->value.size());
     program.environment.push_back(fmt::format("{}={}", variable->name.view(), variable->value.view()));
-    process.burn_within_reason(program.environment.back().size());
   }
   return program;
 }
@@ -68,8 +80,9 @@ std::optional<std::vector<std::string>> options_for_vsh(Process& process, std::s
     if (!given.empty() && given.front().ends_with("/env")) given.erase(given.begin());
     if (given.empty()) return std::nullopt;
     const std::string_view interpreter = given.front();
-    const bool is_vsh = is_named_vsh(interpreter) ||
-                        (interpreter.starts_with('/') && is_start_of_vsh(load_header(process, interpreter).data));
+    const bool is_vsh =
+        is_named_vsh(interpreter) ||
+        (interpreter.starts_with('/') && is_start_of_vsh(load_header(process, interpreter).data));
     if (!is_vsh) return std::nullopt;
     words.insert(words.end(), given.begin() + 1, given.end());
   }
@@ -80,6 +93,7 @@ std::optional<std::vector<std::string>> options_for_vsh(Process& process, std::s
 std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_view search_path) {
   const std::string_view name = words.front();
   if (name == "sleep") {
+    process.effort.add(2 * words.size());
     SleepState state{parse_sleep(words.subspan(1)), Text(join(words, max_listed_command)),
                      process.state.descriptors};
     return std::make_unique<Sleeper>(process.services, std::move(state));
@@ -161,8 +175,10 @@ OrErrno<std::string> search(Process& process, std::string_view name, std::string
   int error = ENOENT;
   if (name.empty()) return tl::unexpected(error);
   const bool as_given = name.find('/') != std::string_view::npos;
+  process.effort.add(path.size() / 4);
   for (const std::string_view directory : split(as_given ? "" : path, ':')) {
     std::string candidate = directory.empty() ? std::string(name) : fmt::format("{}/{}", directory, name);
+    process.effort.add(4 + candidate.size() / 16);
     const Answer& found = process.stat(candidate);
     if (found.error == EIO || (as_given && found.error == EACCES)) return tl::unexpected(found.error);
     if (found.error != 0) continue;

@@ -23,8 +23,9 @@ int open_flags(Process& process, Kind kind, std::string_view path) {
 
 Stream stream_for(Process& process, Kind kind, std::string_view target) {
   if (kind == Kind::here_document) {
-    Stream text = process.services.streams.make_text(std::string(target));
-    if (text == nullptr) raise_error("Out of space: this node has no room for a long here-document");
+    Stream text = process.services.streams.make_text(target, &process.self.memory());
+    process.burn(target.size());
+    if (text == nullptr) raise_error("Out of space: {}", describe(Error::out_of_memory));
     return text;
   }
   if (kind == Kind::duplicate) {

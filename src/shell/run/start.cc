@@ -110,16 +110,16 @@ void become_interactive(Process& process) {
 State initial_state(Program program, Services& services) {
   std::vector<Text> words(program.arguments.begin(), program.arguments.end());
   if (words.empty()) words.emplace_back("vsh");
+  auto settings = std::make_shared<Settings>(Settings{.name = words.front(),
+                                                      .directory = program.directory,
+                                                      .umask = program.umask,
+                                                      .limits = program.limits,
+                                                      .niceness = program.niceness});
   State state{.variables = Variables(initial_variables(program), services.environments),
               .arguments = make_arguments(std::span(words).subspan(1)),
               .functions = std::make_shared<Functions>(),
-              .settings = std::make_shared<Settings>(),
+              .settings = std::move(settings),
               .descriptors = std::move(program.descriptors)};
-  *state.settings = {.name = words.front(),
-                     .directory = std::move(program.directory),
-                     .umask = program.umask,
-                     .limits = std::move(program.limits),
-                     .niceness = program.niceness};
   if (words.size() > 1 && words[1] == "--") words.erase(words.begin() + 1);
   state.settings->command = Text(join(words, max_listed_command));
   return state;

@@ -78,7 +78,8 @@ void reset_dispositions(const Process& parent, Vproc& child) {
   const auto reset = [&](int signal) {
     const Trap* trap = find_trap(parent.state, signal);
     if (signal == 0 || (trap != nullptr && trap->action.empty())) return;
-    const bool is_for_job_control = parent.has(Option::monitor) && default_action(signal) == DefaultAction::stop;
+    const bool is_for_job_control =
+        parent.has(Option::monitor) && default_action(signal) == DefaultAction::stop;
     const bool stays_ignored = is_ignored_on_entry(parent.state, signal) && !is_for_job_control;
     child.set_disposition(signal, stays_ignored ? Disposition::ignored : Disposition::default_action);
   };

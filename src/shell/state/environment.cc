@@ -26,9 +26,10 @@ std::shared_ptr<const Environment> Environment::from(std::string_view identity) 
   slots.resize(2 * count + 1);
   for (std::size_t left = count; left > 0; --left) {
     const auto offset = static_cast<std::uint32_t>(identity.size() - in.rest().size());
-    const std::uint32_t hash = hash_of(in.take<Encoded>().name);
+    const std::string_view name = in.take<Encoded>().name;
+    const std::uint32_t hash = hash_of(name);
     if (!in.ok()) return nullptr;
-    std::size_t at = environment->first_slot(hash);
+    std::size_t at = environment->first_slot(name, hash);
     while (slots[at].offset != 0) at = environment->next_slot(at);
     slots[at] = {hash, offset};
   }
@@ -38,7 +39,7 @@ std::shared_ptr<const Environment> Environment::from(std::string_view identity) 
 }
 
 const Variable* Environment::find(std::string_view name, std::uint32_t hash) const {
-  for (std::size_t at = first_slot(hash); slots_[at].offset != 0; at = next_slot(at)) {
+  for (std::size_t at = first_slot(name, hash); slots_[at].offset != 0; at = next_slot(at)) {
     const Slot& slot = slots_[at];
     if (slot.hash != hash) continue;
     const Variable& variable = slot.decoded != nullptr ? *slot.decoded : decode(slot);

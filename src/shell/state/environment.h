@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "shell/shared_charge.h"
 #include "shell/state/variable.h"
 
 namespace vproc::shell {
@@ -21,7 +22,12 @@ class Environment {
   const Variable* find(std::string_view name, std::uint32_t hash) const;
   std::vector<const Variable*> all() const;
 
+  std::size_t footprint() const {
+    return 2 * identity.size() + 48 * slots_.size();
+  }  // Once it is all decoded.
+
   std::string identity;
+  SharedCharge charge;
 
  private:
   struct Slot {
@@ -30,7 +36,9 @@ class Environment {
     mutable std::unique_ptr<const Variable> decoded;
   };
   // The product scatters names that differ only at their end, whose hashes begin alike.
-  std::size_t first_slot(std::uint32_t hash) const { return slots_.size() * (hash * 2654435769U) >> 32; }
+  std::size_t first_slot(std::string_view name, std::uint32_t hash) const {
+    return slots_.size() * (hash_for_table(name, hash, slots_.size()) * 2654435769U) >> 32;
+  }
   std::size_t next_slot(std::size_t slot) const { return slot + 1 == slots_.size() ? 0 : slot + 1; }
   const Variable& decode(const Slot& slot) const;
 

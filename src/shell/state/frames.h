@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "shell/shared_charge.h"
 #include "shell/state/scratch.h"
 #include "shell/state/variables.h"
 
@@ -19,12 +20,17 @@ struct Return {
   bool tested = false;
 };
 
+struct ArgumentList {
+  std::vector<Text> words;
+  SharedCharge charge;
+};
+
 struct Arguments {
   std::span<const Text> list() const {
-    return all != nullptr ? std::span(*all).subspan(shifted) : std::span<const Text>();
+    return all != nullptr ? std::span(all->words).subspan(shifted) : std::span<const Text>();
   }
 
-  std::shared_ptr<const std::vector<Text>> all;  // Null if there are none.
+  std::shared_ptr<const ArgumentList> all;  // Null if there are none.
   std::uint32_t shifted = 0;
   std::uint32_t getopts_word = 0,
                 getopts_letter = 0;  // The next word, and the next letter of the one before.

@@ -8,6 +8,8 @@ namespace vproc::shell {
 namespace {
 
 constexpr std::size_t max_analyses = 256;
+// An analysis that would look at more names, or bytes of traps, than this says that everything is needed.
+constexpr std::size_t max_analysed = 1 << 13;
 constexpr auto read_by_the_shell =
     std::to_array<std::string_view>({"IFS", "PATH", "HOME", "PWD", "OLDPWD", "CDPATH", "OPTIND", "PS4"});
 
@@ -59,11 +61,13 @@ Needs Functions::analyse(std::vector<const Mentions*> unvisited, Library& librar
   std::vector<CodePtr> trap_code;
 
   absl::flat_hash_set<const Mentions*> seen;
-  while (!unvisited.empty()) {
+  for (std::size_t analysed = 0; !unvisited.empty();) {
     const Mentions& mentions = *unvisited.back();
     unvisited.pop_back();
     if (!seen.insert(&mentions).second) continue;
-    if (mentions.anything) return {};
+    analysed += mentions.variables.size() + mentions.commands.size();
+    for (const std::string& action : mentions.trap_actions) analysed += action.size();
+    if (mentions.anything || analysed > max_analysed) return {};
     needs.numbers = needs.numbers || mentions.numbers;
     needs.hashes.insert(needs.hashes.end(), mentions.variables.begin(), mentions.variables.end());
     for (const std::string& command : mentions.commands) {

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "shell/code/library.h"
+#include "shell/shared_charge.h"
 #include "shell/state/variables.h"
 
 namespace vproc::shell {
@@ -28,6 +29,8 @@ class Functions {
   // What the stages of `site`, which is part of `code`, could read when these are the functions.
   const Needs& needs_of(const CodePtr& code, const ForkSite& site, const Function* also_called,
                         Library& library) const;
+
+  SharedCharge charge;
 
  private:
   struct Analysis {

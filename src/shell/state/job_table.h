@@ -55,6 +55,7 @@ class JobTable {
   void forget_finished();
   std::vector<Number> numbers() const;  // Rising.
   std::pair<Number, Number> current_and_previous() const;
+  std::size_t size() const { return jobs_.size(); }
   std::size_t footprint() const { return 128 * jobs_.size() + 16 * retired_.size(); }
 
   void write(Writer& out) const;

@@ -16,7 +16,14 @@ struct OpenWords {
     std::uint32_t start = 0;  // In `text`.
     WordMode mode = WordMode::string;
   };
+  // How far the instruction under way has got with a long value, or with the arguments.
+  struct Cursor {
+    std::uint32_t argument = 0;
+    std::uint32_t next = 0, end = 0;  // The bytes of the value that are still to be added, if they differ.
+  };
+
   std::vector<Mark> marks;
+  Cursor cursor;
   std::string text;
   std::string pattern;       // The current field again, with its quoted characters escaped.
   bool in_field = false;     // It counts, even if it is empty.
@@ -35,7 +42,7 @@ struct Globbing {
   std::vector<Field> fields;
   std::uint32_t next = 0;  // The field being expanded.
   std::vector<Branch> branches;
-  std::vector<std::string> matches;
+  bool has_matched = false;
 };
 
 // A call that must end before the next instruction, but whose answer no instruction waits for.

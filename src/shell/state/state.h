@@ -21,6 +21,7 @@ struct Settings {
   SignalMask ignored_on_entry = 0;
   Aliases aliases;
   std::map<std::string, std::string> hashed;  // By `hash`.
+  SharedCharge charge;
 };
 
 struct Trap {
@@ -52,6 +53,7 @@ struct State {
   Options options;
   int status = 0;
   std::uint32_t last_background = 0;
+  std::uint32_t most_kib = 0;   // The most that it has been weighed at, on any node.
   std::uint8_t due_signal = 0;  // Taken by `wait`; its trap runs next.
   bool started = false;
   bool tested = false;      // Inside a command whose failure does not count for `set -e`.
@@ -67,10 +69,8 @@ struct State {
 template <class T>
 T& unshare(std::shared_ptr<T>& shared) {
   if (shared.use_count() > 1) shared = std::make_shared<T>(*shared);
+  shared->charge.reach = 0;  // It is about to change.
   return *shared;
 }
-
-// About how much memory it holds, counting only its share of what it shares.
-std::size_t footprint(const State& state);
 
 }  // namespace vproc::shell

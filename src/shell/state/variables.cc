@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <bit>
+#include "shell/state/scales.h"
 
 namespace vproc::shell {
 namespace {
 
 constexpr std::size_t max_unindexed = 12;
+constexpr std::size_t max_variables = 500'000;  // So that one step can copy or index them all.
 // A fork copies up to this many small variables. With more, they go to the frozen layer first.
 constexpr std::size_t max_copied = 24;
 // Longer values are never frozen, so that a child that does not need them can leave them behind.
@@ -28,7 +30,7 @@ const Variable* VariableTable::find(std::string_view name, std::uint32_t hash) c
     return nullptr;
   }
   const std::vector<std::uint32_t>& slots = *slots_;
-  for (std::size_t at = hash; slots[at &= slots.size() - 1] != 0; ++at) {
+  for (std::size_t at = first_slot(name, hash); slots[at &= slots.size() - 1] != 0; ++at) {
     const Variable& entry = entries_[slots[at] - 1];
     if (entry.hash == hash && entry.name == name) return &entry;
   }
@@ -48,11 +50,23 @@ Variable& VariableTable::add(Variable variable) {
   return entries_.back();
 }
 
+std::size_t VariableTable::first_slot(std::string_view name, std::uint32_t hash) const {
+  return hash_for_table(name, hash, slots_->size());
+}
+
 void VariableTable::index(std::uint32_t position) {
   std::vector<std::uint32_t>& slots = *slots_;
-  std::size_t at = entries_[position - 1].hash;
+  const Variable& entry = entries_[position - 1];
+  std::size_t at = first_slot(entry.name, entry.hash);
   while (slots[at &= slots.size() - 1] != 0) ++at;
   slots[at] = position;
+}
+
+VariableTable VariableTable::copy() const {
+  VariableTable other;
+  other.entries_ = entries_;
+  if (slots_ != nullptr) other.slots_ = std::make_unique<std::vector<std::uint32_t>>(*slots_);
+  return other;
 }
 
 void VariableTable::put(Variable variable) {
@@ -80,7 +94,7 @@ const Variable* Variables::find(std::string_view name, std::uint32_t hash) const
 }
 
 const Variable* Variables::find_inherited(std::string_view name, std::uint32_t hash) const {
-  const Variable* variable = frozen_ != nullptr ? frozen_->find(name, hash) : nullptr;
+  const Variable* variable = frozen_ != nullptr ? frozen_->table.find(name, hash) : nullptr;
   return variable != nullptr ? variable : environment_->find(name, hash);
 }
 
@@ -92,6 +106,11 @@ Variable Variables::copy_of(const Name& name) const {
 Variable& Variables::modify(const Name& name) {
   if (Variable* variable = own_.find(name.text, name.hash)) return *variable;
   if (own_.entries().size() >= 256 && std::has_single_bit(own_.entries().size())) drop_unset();
+  const bool is_full =
+      own_.entries().size() + (frozen_ != nullptr ? frozen_->table.entries().size() : 0) >= max_variables;
+  if (is_full && find_inherited(name.text, name.hash) == nullptr) {
+    raise_error("Out of space: a shell may have {} variables", max_variables);
+  }
   return own_.add(copy_of(name));
 }
 
@@ -109,12 +128,15 @@ void Variables::drop_unset() {
   own_ = std::move(kept);
 }
 
-std::vector<const Variable*> Variables::sorted() const {
+std::vector<const Variable*> Variables::sorted(bool Variable::*attribute, Effort& effort) const {
   std::vector<const Variable*> visible = environment_->all();
-  for (const VariableTable* layer : {&own_, frozen_.get()}) {
+  for (const VariableTable* layer : {&own_, frozen_ != nullptr ? &frozen_->table : nullptr}) {
     if (layer == nullptr) continue;
     for (const Variable& variable : layer->entries()) visible.push_back(&variable);
   }
+  effort.add(visible.size() / 4);
+  std::erase_if(visible, [&](const Variable* variable) { return !(variable->*attribute); });
+  for (const Variable* variable : visible) effort.add(12 + variable->name.size() / 16);
   std::erase_if(visible,
                 [&](const Variable* variable) { return find(variable->name, variable->hash) != variable; });
   std::ranges::sort(visible, {}, [](const Variable* variable) { return variable->name.view(); });
@@ -122,19 +144,19 @@ std::vector<const Variable*> Variables::sorted() const {
 }
 
 void Variables::freeze() {
-  auto frozen = std::make_shared<VariableTable>();
-  if (frozen_ != nullptr) {
-    for (const Variable& variable : frozen_->entries()) frozen->add(variable);
-  }
+  auto frozen = std::make_shared<FrozenVariables>();
+  if (frozen_ != nullptr) frozen->table = frozen_->table.copy();
   VariableTable large;
-  for (const Variable& variable : own_.entries()) (is_small(variable) ? *frozen : large).put(variable);
+  for (const Variable& variable : own_.entries()) (is_small(variable) ? frozen->table : large).put(variable);
   frozen_ = std::move(frozen);
   own_ = std::move(large);
 }
 
-Variables Variables::fork(const Needs& needs) {
+Variables Variables::fork(const Needs& needs, Effort& effort) {
+  effort.add(2 * own_.entries().size());
   if (own_.entries().size() > max_copied &&
       static_cast<std::size_t>(std::ranges::count_if(own_.entries(), is_small)) > max_copied) {
+    if (frozen_ != nullptr) effort.add(frozen_->table.entries().size());
     freeze();
   }
   Variables child;
@@ -152,27 +174,23 @@ Variables Variables::fork(const Needs& needs) {
   return child;
 }
 
-std::size_t Variables::footprint() const {
-  const auto of_table = [](const VariableTable& table) {
-    std::size_t bytes = 0;
-    for (const Variable& variable : table.entries())
-      bytes += 2 * variable.name.footprint() + variable.value.footprint();
-    return bytes;
-  };
-  return of_table(own_) + share_of(frozen_, of_table);
+void Variables::weigh(Scales& scales) const {
+  scales.add(own_.entries());
+  scales.add(frozen_);
+  scales.add(environment_);
 }
 
 void Variables::write(Writer& out) const {
   out.shared(environment_, [&](const Environment& environment) { out(environment.identity); });
-  out.shared(frozen_, [&](const VariableTable& table) { out(table); });
+  out.shared(frozen_, [&](const FrozenVariables& frozen) { out(frozen.table); });
   out(own_);
 }
 
 void Variables::read(Reader& in, Interner<Environment>& environments) {
   environment_ =
       in.shared<const Environment>([&] { return intern(in.take<std::string_view>(), environments); });
-  frozen_ = in.shared<const VariableTable>(
-      [&] { return std::make_shared<VariableTable>(in.take<VariableTable>()); });
+  frozen_ = in.shared<const FrozenVariables>(
+      [&] { return std::make_shared<FrozenVariables>(FrozenVariables{in.take<VariableTable>()}); });
   in(own_);
   if (environment_ == nullptr) in.reject();
 }

@@ -5,17 +5,14 @@
 #include <span>
 #include <vector>
 
+#include "shell/effort.h"
 #include "shell/interner.h"
+#include "shell/shared_charge.h"
 #include "shell/state/environment.h"
 
 namespace vproc::shell {
 
-// One holder's share of an object's memory. Among many holders it is not worth the time to measure.
-template <class T, class Measure>
-std::size_t share_of(const std::shared_ptr<T>& shared, Measure measure) {
-  constexpr long many = 16;
-  return shared != nullptr && shared.use_count() < many ? measure(*shared) / shared.use_count() : 0;
-}
+class Scales;
 
 class VariableTable {
  public:
@@ -25,17 +22,24 @@ class VariableTable {
   }
   Variable& add(Variable variable);  // Which must not be there yet.
   void put(Variable variable);
+  VariableTable copy() const;
   std::span<const Variable> entries() const { return entries_; }
 
   void write(Writer& out) const { out(entries_); }
   void read(Reader& in);
 
  private:
+  std::size_t first_slot(std::string_view name, std::uint32_t hash) const;
   void index(std::uint32_t position);
 
   std::vector<Variable> entries_;
   // Open addressing over positions counted from 1. A small table has none, and is searched in order.
   std::unique_ptr<std::vector<std::uint32_t>> slots_;
+};
+
+struct FrozenVariables {
+  VariableTable table;
+  SharedCharge charge;
 };
 
 // Which of its parent's variables a child could ever read. Those with attributes are always kept.
@@ -60,10 +64,11 @@ class Variables {
   Variable& modify(const Name& name);
   Variable copy_of(const Name& name) const;
   void put(Variable variable) { own_.put(std::move(variable)); }
-  std::vector<const Variable*> sorted() const;
+  // Those that have the attribute, in order of name.
+  std::vector<const Variable*> sorted(bool Variable::*attribute, Effort& effort) const;
 
-  Variables fork(const Needs& needs);
-  std::size_t footprint() const;
+  Variables fork(const Needs& needs, Effort& effort);
+  void weigh(Scales& scales) const;
 
   void write(Writer& out) const;
   void read(Reader& in, Interner<Environment>& environments);
@@ -76,7 +81,7 @@ class Variables {
 
   // An entry hides those of the same name above it.
   std::shared_ptr<const Environment> environment_;
-  std::shared_ptr<const VariableTable> frozen_;
+  std::shared_ptr<const FrozenVariables> frozen_;
   VariableTable own_;
 };
 

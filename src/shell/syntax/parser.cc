@@ -8,7 +8,8 @@ namespace vproc::shell {
 namespace {
 
 constexpr int max_nesting = 250;
-constexpr std::size_t max_bytes = std::size_t{128} << 20;
+constexpr std::size_t max_function_name = 255;
+constexpr std::size_t max_bytes = std::size_t{64} << 20;
 
 std::optional<ast::Assignment> as_assignment(ast::Word& word) {
   std::string name(ast::assigned_name(word));
@@ -244,7 +245,7 @@ void Parser::simple_or_function(ast::Command& command) {
   advance();
   expect(")");
   const std::string* name = ast::bare_text(simple.words.front());
-  if (name == nullptr || !is_name(*name)) in_.fail("Bad function name");
+  if (name == nullptr || name->size() > max_function_name || !is_name(*name)) in_.fail("Bad function name");
   seek_command();
   command.is = ast::Function{*name, this->command()};
 }

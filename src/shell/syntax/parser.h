@@ -22,7 +22,7 @@ class Parser {
     Aliases used;                         // With only these, the same text parses the same way again.
     std::deque<std::string> inner_texts;  // The tree points into these.
     int depth = 0;
-    std::size_t bytes = 0;  // About how much memory the tree and its code will take.
+    std::size_t bytes = 0;  // About how much memory the tree and its code will take, or as many ns of work.
   };
 
   Parser(Scanner scanner, Context& context) : in_(std::move(scanner)), context_(context) {}

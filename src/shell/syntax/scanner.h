@@ -40,7 +40,7 @@ class Scanner {
   // Both strings must outlive the scanner.
   void splice(std::string_view alias, std::string_view value);
   bool is_splicing(std::string_view alias) const;
-  bool has_spliced_text() const;
+  bool has_spliced_text() const { return unread_spliced_bytes_ != 0; }
   // Call between tokens. True if an alias has just ended in a blank, so that the next word may be one too.
   bool drop_finished_aliases();
 
@@ -60,7 +60,7 @@ class Scanner {
   std::uint32_t line_;
   bool more_may_come_;
   std::vector<Splice> splices_;
-  std::size_t spliced_bytes_ = 0;
+  std::size_t spliced_bytes_ = 0, unread_spliced_bytes_ = 0;
 };
 
 }  // namespace vproc::shell

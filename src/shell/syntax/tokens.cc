@@ -75,6 +75,7 @@ void Parser::expand_aliases(bool command_position, Within within) {
     if (name == nullptr || (command_position && is_reserved_word(*name)) || in_.is_splicing(*name)) return;
     const auto alias = context_.aliases->find(*name);
     if (alias == context_.aliases->end()) return;
+    charge(4 * alias->second.size());
     context_.used.insert(*alias);
     in_.splice(alias->first, alias->second);
     const std::size_t begin = token_.begin;
@@ -134,7 +135,7 @@ void Parser::read_here_documents() {
   for (const HereDocument& document : std::exchange(here_documents_, {})) {
     const std::uint32_t line = in_.line();
     std::string text = awaiting(document.delimiter, [&] { return here_document_text(document); });
-    charge(text.size());
+    charge(4 * text.size());
     if (document.expand) {
       const Nesting nesting(*this);
       *document.body = Parser({context_.inner_texts.emplace_back(std::move(text)), line, false}, context_)

@@ -51,6 +51,9 @@ bool Parser::ends_word(int c, Within within, int& parentheses) {
 void Parser::scan_word(ast::Word& word, Within within, bool quoted) {
   const Nesting nesting(*this);
   const bool expands = within != Within::delimiter;
+  const std::size_t cost_of_character = within == Within::arithmetic      ? 64
+                                        : within == Within::here_document ? 4
+                                                                          : 16;
   for (int parentheses = 0; !ends_word(in_.peek(), within, parentheses);) {
     const int c = in_.take_raw();
     const std::size_t parts = word.size();
@@ -68,7 +71,7 @@ void Parser::scan_word(ast::Word& word, Within within, bool quoted) {
     } else if (c != '\0') {
       literal_at_end(word, quoted) += static_cast<char>(c);
     }
-    charge((word.size() - parts) * bytes_per_node + (within == Within::here_document ? 1 : 16));
+    charge((word.size() - parts) * bytes_per_node + cost_of_character);
   }
 }
 
@@ -189,7 +192,7 @@ ast::Substitution Parser::backquotes(bool in_double_quotes) {
     if (c == '\\' && is_one_of(in_.peek_raw(), in_double_quotes ? "$`\\\"" : "$`\\")) c = in_.take_raw();
     text += static_cast<char>(c);
   }
-  charge(text.size());
+  charge(4 * text.size());
   Parser inner({text, line, false}, context_);
   inner.advance();
   ast::CommandPtr commands = inner.list(false);

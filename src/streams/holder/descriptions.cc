@@ -38,14 +38,16 @@ Stream Descriptions::pipe_end(const StreamId& id, Direction side) {
   return holdings_.add(pipe_reference(id, side));
 }
 
-std::pair<Stream, Stream> Descriptions::make_pipe() {
-  const StreamId id = homes_.add_pipe({}, true);
+std::pair<Stream, Stream> Descriptions::make_pipe(MemoryAccount::Ptr payer) {
+  const StreamId id = homes_.add_pipe({}, true, std::move(payer));
   return {pipe_end(id, Direction::in), pipe_end(id, Direction::out)};
 }
 
-Stream Descriptions::make_text(std::string_view text) {
-  if (text.size() > PIPE_BUF && homes_.is_short_of_memory()) return nullptr;
-  return pipe_end(homes_.add_pipe(text, false), Direction::in);
+Stream Descriptions::make_text(std::string_view text, MemoryAccount::Ptr payer) {
+  const bool is_refused =
+      payer != nullptr ? payer->is_full() : text.size() > PIPE_BUF && homes_.is_short_of_memory();
+  if (is_refused) return nullptr;
+  return pipe_end(homes_.add_pipe(text, false, std::move(payer)), Direction::in);
 }
 
 Stream Descriptions::adopt(OpenFile file, int flags) {

@@ -27,8 +27,8 @@ class Descriptions {
  public:
   Descriptions(Homes& homes, Holdings& holdings) : homes_(homes), holdings_(holdings) {}
 
-  std::pair<Stream, Stream> make_pipe();
-  Stream make_text(std::string_view text);
+  std::pair<Stream, Stream> make_pipe(MemoryAccount::Ptr payer = nullptr);
+  Stream make_text(std::string_view text, MemoryAccount::Ptr payer = nullptr);
   Stream adopt(OpenFile file, int flags);
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side,
                     const std::function<bool(int fd)>& is_same);

@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "streams/home/file_record.h"
 #include "streams/home/kernel_pipe.h"
 
@@ -51,6 +52,7 @@ struct Home {
   Holders holders;
   BySide<Watchers> watchers;
   ByteQueue bytes;                        // A pipe's.
+  Charge charge;                          // For those, to whoever made the pipe here.
   std::unique_ptr<KernelPipe> in_kernel;  // Those that follow, if any.
   std::unique_ptr<OpenFile> open;         // Null for a pipe.
 

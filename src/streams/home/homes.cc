@@ -70,9 +70,10 @@ void Homes::remove(const Home& home) {
   homes_.erase(StreamId(home.id));
 }
 
-StreamId Homes::add_pipe(std::string_view contents, bool has_writer) {
+StreamId Homes::add_pipe(std::string_view contents, bool has_writer, MemoryAccount::Ptr payer) {
   Home& pipe = add();
   pipe.bytes.push(contents);
+  pipe.charge = Charge(std::move(payer), bytes_per_pipe + contents.size());
   buffered_ += contents.size();
   if (has_writer) pipe.holders.out.insert(roster_.self());
   return pipe.id;
@@ -146,6 +147,7 @@ void Homes::serve(Incarnation from, Request request) {
   const std::size_t before = home->bytes.size();
   Answer answer = perform_on_pipe(*home, request.operation);
   buffered_ += home->bytes.size() - before;
+  home->charge.set(bytes_per_pipe + home->bytes.size());
   if (answer.is_wait()) add_watcher(*home, side, from);
   if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation))
     home->served[from] = std::max(home->served[from], request.ticket);
@@ -154,7 +156,9 @@ void Homes::serve(Incarnation from, Request request) {
 }
 
 // A write that finds room may add this much again, so that none is split before PIPE_BUF.
-std::size_t Homes::pipe_capacity() const { return is_short_of_memory() ? PIPE_BUF : chunk_size; }
+std::size_t Homes::pipe_capacity(const Home& pipe) const {
+  return is_short_of_memory() || pipe.charge.is_account_full() ? PIPE_BUF : chunk_size;
+}
 
 Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
   const Direction side = side_of(operation);
@@ -164,7 +168,8 @@ Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
       pipe.bytes.push(rest->perform(side, Read{chunk_size}).data);
     if (side == Direction::out || pipe.bytes.empty()) return rest->perform(side, operation);
   }
-  const bool is_usable = side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() < pipe_capacity();
+  const bool is_usable =
+      side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() < pipe_capacity(pipe);
   const bool is_over = pipe.is_closed(opposite(side));
   const Answer wait{.error = EAGAIN};
   return std::visit(
@@ -174,7 +179,7 @@ Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
                  [&](const Write& op) {
                    if (is_over) return Answer{.error = EPIPE};
                    if (!is_usable) return wait;
-                   const auto taken = std::string_view(op.data).substr(0, pipe_capacity());
+                   const auto taken = std::string_view(op.data).substr(0, pipe_capacity(pipe));
                    pipe.bytes.push(taken);
                    return Answer{.count = taken.size()};
                  },
@@ -252,7 +257,7 @@ void Homes::wake_all(Home& home, Direction side) {
 
 bool Homes::is_ready_or_watched(const Home& pipe, Direction side) {
   if (!pipe.in_kernel)
-    return side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() + PIPE_BUF <= pipe_capacity();
+    return side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() + PIPE_BUF <= pipe_capacity(pipe);
   if ((side == Direction::in && !pipe.bytes.empty()) || pipe.in_kernel->is_ready(side)) return true;
   pipe.in_kernel->ends[side]->watch(side, [this, weak = std::weak_ptr(find(pipe.id))] {
     if (const auto still_open = weak.lock()) wake_for_pipe(*still_open);

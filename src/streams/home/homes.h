@@ -26,7 +26,7 @@ class Homes {
   bool is_short_of_memory() const { return buffered_ >= memory_budget_; }
 
   // Each starts with this node as its only holder.
-  StreamId add_pipe(std::string_view contents, bool has_writer);
+  StreamId add_pipe(std::string_view contents, bool has_writer, MemoryAccount::Ptr payer);
   StreamId add_file(OpenFile file);
 
   Home* find_in_kernel(const std::function<bool(int fd)>& wanted) const;
@@ -57,10 +57,12 @@ class Homes {
   std::size_t forward_count() const { return forwards_.size(); }
 
  private:
+  static constexpr std::size_t bytes_per_pipe = 1024;  // Its records, at its home and at its holders.
+
   Home& add();
   void reply(Incarnation to, Ticket ticket, Answer answer);
   bool redirect(Incarnation to, Ticket ticket, const StreamId& id);
-  std::size_t pipe_capacity() const;
+  std::size_t pipe_capacity(const Home& pipe) const;
   Answer perform_on_pipe(Home& pipe, const Operation& operation) const;
   void perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request);
   void answer_from_file(Home& home, Direction side, Incarnation to, Ticket ticket, Answer answer);

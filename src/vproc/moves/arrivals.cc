@@ -53,6 +53,11 @@ std::unique_ptr<Pproc> Arrivals::restore(HostKind kind, Reader& image, NodeId fr
 
 void Arrivals::on(Incarnation from, const move::Image& message) {
   move::Verdict refused{message.pv.pid, message.attempt, refusal()};
+  if (const auto error = core_.users.refusal(core_.users.of(message.job.uid), core_.residents.size())) {
+    refused.refusal = fmt::format("on node {}, {}", number_of(core_.roster.here()), describe(*error));
+    return core_.post.send(from, refused);
+  }
+  const Scheduler::Stopwatch stopwatch(core_.scheduler, message.job);
   Reader image(message.image);
   KernelHooks::Confirm holdings;
   std::unique_ptr<Pproc> pproc = restore(message.host, image, from.node, holdings);
@@ -111,6 +116,10 @@ std::unique_ptr<Resident> Arrivals::copy_for(Incarnation from, const move::Commi
 
 void Arrivals::on(Incarnation from, move::Commit&& commit) {
   const bool placement = commit.attempt == 0;
+  std::optional<Scheduler::Stopwatch> stopwatch;
+  if (commit.images.size() > Newborns::large_image && commit.jobs.size() == 1) {
+    stopwatch.emplace(core_.scheduler, commit.jobs.begin()->second);
+  }
   Reader images(commit.images);
   NodeSet origins;
   std::vector<KernelHooks::Confirm> unconfirmed;
@@ -167,7 +176,7 @@ void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commi
     core_.waves.age_marks_later();
   }
   for (const SignalInfo& info : parcel.signals) {
-    if (!process.signals) process.signals = std::make_unique<PendingSignals>();
+    if (!process.signals) process.signals = std::make_unique<PendingSignals>(process.memory());
     if (is_signal(info.signal)) process.signals->push(info);
   }
   static const Marks none;

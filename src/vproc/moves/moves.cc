@@ -67,9 +67,10 @@ Resident* Moves::moving(Pid pid, move::Attempt attempt) const {
 void Moves::consent(Pid pid, move::Attempt attempt) {
   Resident* process = moving(pid, attempt);
   if (process == nullptr || --moves_.at(pid).consents_left != 0) return;
-  if (process->is_pinned()) return postpone(*process);
+  if (process->is_pinned() || process->user().has_many_images_under_way()) return postpone(*process);
   moves_.at(pid).stage = Move::Stage::freezing;
   process->residency = Residency::frozen;
+  const Scheduler::Stopwatch stopwatch(core_.scheduler, *process->presence[Resident::in_job]->job);
   advance(*process);
 }
 
@@ -85,6 +86,7 @@ void Moves::advance(Resident& process) {
   std::string image;
   Writer out(image);
   process.pproc->save(out, to);
+  move.image = Charge(process.user().images_under_way, image.size());
   core_.post.send(to, move::Image{move.attempt, process.pv, process.job(), process.pproc->kind(), image});
 }
 
@@ -100,7 +102,7 @@ void Moves::on(const move::Verdict& verdict) {
 }
 
 void Moves::commit(Resident& process) {
-  const Move move = moves_.extract(process.pv.pid).mapped();
+  const Move move = std::move(moves_.extract(process.pv.pid).mapped());
   core_.courier.remember(process.pv.pid, move.to.node);
   core_.departures.send(move.to, {.attempt = move.attempt}, {&process},
                         [this, back = move.back] { core_.courier.answer(back, {}); });

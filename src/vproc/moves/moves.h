@@ -34,6 +34,7 @@ class Moves {
     move::Attempt attempt;
     Stage stage = Stage::asking;
     int consents_left = 3;
+    Charge image;
   };
 
   std::optional<request::Answer> objection(const Resident& process, const request::Move& request) const;

@@ -23,7 +23,7 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
 void Newborns::send() {
   if (std::exchange(added_, 0) >= burst && waiting_.size() < most_held) return;
   if (!std::exchange(has_news_, false)) return;
-  absl::btree_map<NodeId, std::vector<Resident*>> batches;
+  absl::btree_map<NodeId, Batch> batches;
   NodeSet awaited;
   // A turn must stay short, or on a starved machine our heartbeats would wait for it.
   std::vector<Newborn> unsent;
@@ -37,8 +37,11 @@ void Newborns::send() {
     if (unconfirmed.any() && !is_hopeless(unconfirmed)) {
       awaited |= unconfirmed;
       unsent.push_back(newborn);
+    } else if (child->user().has_many_images_under_way()) {
+      retry_.set_within(landing_poll);
+      unsent.push_back(newborn);
     } else if (const NodeId to = choose_node(*child, newborn); unconfirmed.none() && can_leave(*child, to)) {
-      batches[to].push_back(child);
+      batches[to].emplace_back(child, newborn.birth);
       ++placed;
     } else {
       if (to != core_.roster.here()) RARE("child starts beside its parent after all");
@@ -75,18 +78,35 @@ bool Newborns::is_hopeless(const NodeSet& origins) const {
   });
 }
 
-void Newborns::send(NodeId to, const std::vector<Resident*>& batch) {
+void Newborns::send(NodeId to, const Batch& batch) {
   const Incarnation destination = core_.roster.incarnation_of(to);
   std::string images;
   Writer out(images);
-  for (Resident* child : batch) {
+  std::vector<Resident*> saved;
+  saved.reserve(batch.size());
+  std::vector<Charge> charges;
+  for (const auto& [child, birth] : batch) {
+    if (child->user().has_many_images_under_way()) {
+      retry_.set_within(landing_poll);
+      waiting_.push_back({child->pv.pid, birth, to});
+      continue;
+    }
+    const std::size_t before = images.size();
     child->pproc->save(out, to);
+    saved.push_back(child);
+    if (const std::size_t size = images.size() - before; size > large_image) {
+      charges.emplace_back(child->user().images_under_way, size);
+    }
     if (auto* entry = core_.children.find(child->pv.pid)) {
       entry->child.where.moving_to = destination;
       entry->child.version = ++child->pv.report_version;  // Outdates any report made before it first ran.
     }
   }
-  core_.departures.send(destination, {.images = images}, batch, nullptr);
+  std::function<void()> landed;
+  if (!charges.empty()) {
+    landed = [this, held = std::make_shared<std::vector<Charge>>(std::move(charges))] { has_news_ = true; };
+  }
+  if (!saved.empty()) core_.departures.send(destination, {.images = images}, saved, std::move(landed));
 }
 
 void Newborns::await_confirmation(const NodeSet& origins) {

@@ -10,6 +10,8 @@ namespace vproc {
 
 class Newborns {
  public:
+  static constexpr std::size_t large_image = 16 << 10;
+
   explicit Newborns(Core& core);
 
   void add(Resident& child, const Resident& parent, const ForkOptions& options);
@@ -22,6 +24,7 @@ class Newborns {
 
  private:
   static constexpr std::size_t burst = 128, most_held = 4096, most_placed = 512;
+  static constexpr Duration landing_poll = 20ms;  // The images under way may be those of moves.
 
   struct Newborn {
     Pid pid;
@@ -29,10 +32,12 @@ class Newborns {
     NodeId to;  // no_node until chosen.
   };
 
+  using Batch = std::vector<std::pair<Resident*, Birth>>;
+
   NodeId choose_node(Resident& child, Newborn& newborn);
   bool can_leave(const Resident& child, NodeId to) const;
   bool is_hopeless(const NodeSet& origins) const;
-  void send(NodeId to, const std::vector<Resident*>& batch);
+  void send(NodeId to, const Batch& batch);
   void await_confirmation(const NodeSet& origins);
 
   Core& core_;

@@ -5,12 +5,18 @@
 #include <deque>
 #include <optional>
 
+#include "base/memory_account.h"
 #include "vproc/signal.h"
 
 namespace vproc {
 
 class PendingSignals {
  public:
+  // A queue of up to this many is part of what any process costs.
+  static constexpr std::size_t uncharged = 16;
+
+  explicit PendingSignals(MemoryAccount& account) : charge_(&account) {}
+
   SignalMask mask() const { return mask_; }
   const std::deque<SignalInfo>& all() const { return queue_; }
 
@@ -18,6 +24,7 @@ class PendingSignals {
     queue_.push_back(info);
     ++count(info.signal);
     mask_ |= bit_of(info.signal);
+    recharge();
   }
 
   const SignalInfo* first_in(SignalMask wanted) const {
@@ -31,6 +38,7 @@ class PendingSignals {
     queue_.erase(first);
     if (--count(info.signal) == 0) mask_ &= ~bit_of(info.signal);
     ticks_waited = 0;
+    recharge();
     return info;
   }
 
@@ -42,12 +50,17 @@ class PendingSignals {
       return true;
     });
     mask_ &= ~unwanted;
+    recharge();
   }
 
   // How long a default action has waited for the handlers ahead of it. Taking a signal is progress.
   std::uint8_t ticks_waited = 0;
 
  private:
+  void recharge() {
+    if (queue_.size() >= uncharged) charge_.set((queue_.size() - uncharged) * sizeof(SignalInfo));
+    if (queue_.size() < uncharged && charge_.bytes() != 0) charge_.set(0);
+  }
   std::uint32_t& count(int signal) { return counts_.at(signal - 1); }
   std::deque<SignalInfo>::const_iterator find(SignalMask wanted) const {
     return std::ranges::find_if(queue_,
@@ -57,6 +70,7 @@ class PendingSignals {
   std::deque<SignalInfo> queue_;
   std::array<std::uint32_t, max_signal> counts_{};
   SignalMask mask_ = 0;
+  Charge charge_;
 };
 
 }  // namespace vproc

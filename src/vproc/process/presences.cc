@@ -35,6 +35,10 @@ Presence& Presences::acquire(Scope scope, const std::shared_ptr<const Job>& job,
   presence.scope = scope;
   presence.job = job;
   presence.session = session;
+  if (scope.kind == Scope::Kind::job) {
+    presence.user = &core_.users.of(job->uid);
+    presence.memory = new MemoryAccount(presence.user->memory);
+  }
   core_.waves.mark_active(presence);
   core_.claims.hold(claim_for(scope));
   presence.ticket = core_.claims.ticket(scope.id.origin());

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "vproc/tracking/claims.h"
 #include "vproc/waves/marks.h"
 
@@ -15,6 +16,7 @@ namespace vproc {
 
 struct Core;
 class Resident;
+struct User;
 
 using QueueHook =
     boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
@@ -37,7 +39,10 @@ struct Presence : QueueHook {
   Instant idle_since;
 
   // For a job only.
+  User* user = nullptr;
+  MemoryAccount::Ptr memory;
   Queue<Runnable> runnable;
+  Duration credit{};  // See Scheduler.
   std::uint32_t reported_members = 0;
   bool full = false;            // Its tracker says that it has all the processes it may.
   bool is_interrupted = false;  // It has had Ctrl-C, or the like, and its grace is running.

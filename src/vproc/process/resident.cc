@@ -45,6 +45,8 @@ void Resident::wake() { core.scheduler.wake(*this); }
 
 bool Resident::must_yield() const { return dying || pv.stopped_by != 0 || asking_to_stop; }
 
+bool Resident::is_slice_over() const { return core.scheduler.is_slice_over(); }
+
 Result<Vproc*> Resident::fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
                               bool signals_deferred) {
   if (must_yield() || (!signals_deferred && unblocked_pending() != 0)) return fail(Error::interrupted);

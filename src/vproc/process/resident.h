@@ -33,6 +33,8 @@ class Resident final : public Vproc, public Runnable {
   NodeId node() const override;
   void wake() override;
   bool must_yield() const override;
+  bool is_slice_over() const override;
+  MemoryAccount& memory() const override { return *presence[in_job]->memory; }
   Result<Vproc*> fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
                       bool signals_deferred) override;
   void exec(std::unique_ptr<Pproc> replacement) override;
@@ -62,6 +64,7 @@ class Resident final : public Vproc, public Runnable {
   void ask_for_ppid() override;
   std::optional<CallResult> take_result() override;
 
+  User& user() const { return *presence[in_job]->user; }
   PvprocExtras& extras();
   ChildTable& child_table();
   Kin as_parent() const { return {pv.pid, pv.pgid, pv.sid, pv.kin_version}; }

@@ -34,6 +34,8 @@ Resident& Residents::admit(std::unique_ptr<Resident> resident, Sighting parent) 
   process.presence = {&core_.presences.acquire(Scope::of(pv.pgid), job.job, pv.sid),
                       &core_.presences.acquire(Scope::of(pv.sid), job.job), &job};
   for (const auto circle : circles) enlist(process, circle);
+  ++job.user->processes;
+  job.memory->add(Users::bytes_per_process);
   core_.parents.link(process, parent);
   core_.orphaned_groups.update_claims(process);
   core_.job_sizes.changed(job);
@@ -46,7 +48,10 @@ std::unique_ptr<Resident> Residents::withdraw(Resident& resident) {
   core_.scheduler.remove(resident);
   for (const auto circle : circles) delist(resident, circle);
   core_.parents.unlink(resident);
-  core_.job_sizes.changed(*resident.presence[Resident::in_job]);
+  Presence& job = *resident.presence[Resident::in_job];
+  --job.user->processes;
+  job.memory->remove(Users::bytes_per_process);
+  core_.job_sizes.changed(job);
   resident.residency = Residency::departed;
   return std::move(table_.extract(resident.pv.pid.number).mapped());
 }

@@ -3,6 +3,38 @@
 #include "vproc/core.h"
 
 namespace vproc {
+namespace {
+
+constexpr Duration quantum = std::chrono::microseconds(100);
+constexpr Duration longest_slice = 1ms;  // For hosts that ask.
+constexpr Duration longest_run = 10ms;
+// A slice may seem to take any time on a machine that was paused, so debts have a bound.
+constexpr Duration greatest_debt = 1s;
+
+// The user or job whose turn it is. Each round that one is passed over pays for a quantum that it has used.
+template <class T>
+T& next_with_credit(Queue<T>& queue) {
+  while (queue.front().credit <= 0s) {
+    T& spent = queue.front();
+    spent.credit += quantum;
+    spent.unlink();
+    queue.push_back(spent);
+  }
+  return queue.front();
+}
+
+// A slice takes its process off the queues, and waking it puts it at their back. But only
+// next_with_credit may end a turn.
+template <class T>
+void keep_turn(Queue<T>& queue, T& holder) {
+  if (!holder.is_linked()) return;
+  holder.unlink();
+  queue.push_front(holder);
+}
+
+void debit(Duration& credit, Duration time) { credit = std::max(credit - time, -greatest_debt); }
+
+}  // namespace
 
 void Scheduler::wake(Resident& resident) {
   if (resident.residency == Residency::arriving) return core_.arrivals.wake();
@@ -10,7 +42,8 @@ void Scheduler::wake(Resident& resident) {
   Presence& job = *resident.presence[Resident::in_job];
   job.runnable.push_back(resident);
   ++runnable_;
-  if (!job.is_linked()) jobs_.push_back(job);
+  if (!job.is_linked()) job.user->runnable.push_back(job);
+  if (!job.user->is_linked()) users_.push_back(*job.user);
 }
 
 void Scheduler::forget(Resident& resident) {
@@ -19,6 +52,7 @@ void Scheduler::forget(Resident& resident) {
   --runnable_;
   Presence& job = *resident.presence[Resident::in_job];
   if (job.runnable.empty()) job.unlink();
+  if (job.user->runnable.empty()) job.user->unlink();
 }
 
 void Scheduler::remove(Resident& resident) {
@@ -28,9 +62,11 @@ void Scheduler::remove(Resident& resident) {
 
 std::vector<Vproc*> Scheduler::running() const {
   std::vector<Vproc*> all;
-  for (const Presence& job : jobs_) {
-    for (const Runnable& queued : job.runnable) {
-      all.push_back(core_.residents.find(static_cast<const Resident&>(queued).pv.pid));
+  for (const User& user : users_) {
+    for (const Presence& job : user.runnable) {
+      for (const Runnable& queued : job.runnable) {
+        all.push_back(core_.residents.find(static_cast<const Resident&>(queued).pv.pid));
+      }
     }
   }
   for (const auto& [pid, resident] : ever_busy_) {
@@ -39,15 +75,40 @@ std::vector<Vproc*> Scheduler::running() const {
   return all;
 }
 
-void Scheduler::run(std::size_t slices) {
-  for (; slices > 0 && !jobs_.empty() && !core_.newborns.is_bursting(); --slices) {
-    Presence& job = jobs_.front();
-    job.unlink();
-    jobs_.push_back(job);
+bool Scheduler::run(std::size_t slices) {
+  if (users_.empty()) return true;
+  slice_began_ = now();
+  const Instant end = slice_began_ + longest_run;
+  for (; slices > 0 && !users_.empty() && !core_.newborns.is_bursting(); --slices) {
+    User& user = next_with_credit(users_);
+    Presence& job = next_with_credit(user.runnable);  // A presence lingers after its last member.
     auto& resident = static_cast<Resident&>(job.runnable.front());
     forget(resident);
     step(resident);
+    const Instant slice_ended = now();
+    const Duration time = core_.hooks.clock ? slice_ended - slice_began_ : quantum;
+    slice_began_ = slice_ended;
+    debit(job.credit, time);
+    charge(user, *job.job, time);
+    keep_turn(user.runnable, job);
+    keep_turn(users_, user);
+    if (slice_ended > end) return false;
   }
+  return true;
+}
+
+bool Scheduler::is_slice_over() const { return now() > slice_began_ + longest_slice; }
+
+Instant Scheduler::now() const { return core_.hooks.clock ? core_.hooks.clock() : Instant{}; }
+
+void Scheduler::charge(User& user, const Job& job, Duration time) const {
+  debit(user.credit, time);
+  if (time > KernelHooks::stall && core_.hooks.stalled) core_.hooks.stalled(job, time);
+}
+
+Scheduler::Stopwatch::~Stopwatch() {
+  const Duration time = scheduler_.now() - began_;
+  if (time > quantum) scheduler_.charge(scheduler_.core_.users.of(payer_), job_, time);
 }
 
 void Scheduler::step(Resident& resident) {

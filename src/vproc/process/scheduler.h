@@ -1,7 +1,10 @@
-// Gives runnable processes a slice each. Jobs take turns, so a job of busy loops delays no other.
+// Gives runnable processes a slice each. Users share the node's time equally, and so do the jobs of one user,
+// however costly their slices are: each runs while it has credit, and gains a quantum of it each round
+// (deficit round robin).
 #pragma once
 
 #include "vproc/process/resident.h"
+#include "vproc/process/users.h"
 
 namespace vproc {
 
@@ -12,16 +15,36 @@ class Scheduler {
   void wake(Resident& resident);
   void forget(Resident& resident);
   void remove(Resident& resident);  // It is leaving this node.
-  void run(std::size_t slices);
+  bool run(std::size_t slices);     // False if it stopped because they took too long.
+  bool is_slice_over() const;       // By the clock.
+
+  // Charges a user, for as long as this object lives, with the time of work on a job outside its slices.
+  class Stopwatch {
+   public:
+    Stopwatch(Scheduler& scheduler, const Job& job, std::optional<Uid> payer = {})
+        : scheduler_(scheduler), job_(job), payer_(payer.value_or(job.uid)), began_(scheduler.now()) {}
+    Stopwatch(const Stopwatch&) = delete;
+    ~Stopwatch();
+
+   private:
+    Scheduler& scheduler_;
+    const Job& job_;
+    Uid payer_;
+    Instant began_;
+  };
+
   std::size_t runnable() const { return runnable_; }
   std::vector<Vproc*> running() const;
 
  private:
+  Instant now() const;
+  void charge(User& user, const Job& job, Duration time) const;
   void step(Resident& resident);
   static void swap_pproc(Resident& resident);
 
   Core& core_;
-  Queue<Presence> jobs_;
+  Queue<User> users_;
+  Instant slice_began_{};
   std::size_t runnable_ = 0;
   absl::btree_map<Pid, Resident*> ever_busy_;  // So that finding the busy ones visits no sleeping shell.
 };

@@ -40,7 +40,8 @@ Children::Children(Core& core) : core_(core) {
 }
 
 Result<Vproc*> Children::start_job(Job job, std::unique_ptr<Pproc> leader) {
-  if (core_.residents.size() >= core_.options.max_residents) return fail(Error::limit_reached);
+  if (const auto refusal = core_.users.refusal(core_.users.of(job.uid), core_.residents.size()))
+    return fail(*refusal);
   const Result<Pid> pid = core_.tracker.allocate();
   if (!pid) return fail(pid.error());
   job.id = job_led_by(*pid);
@@ -72,10 +73,8 @@ Result<Vproc*> Children::fork(Resident& caller, std::unique_ptr<Pproc> pproc, co
   if (options.as_sibling && parent != nullptr && parent->finished)
     parent = nullptr;  // It has left all to init.
   const Presence& job = *caller.presence[Resident::in_job];
-  if (job.full || job.members() >= caller.job().max_processes ||
-      core_.residents.size() >= core_.options.max_residents) {
-    return fail(Error::limit_reached);
-  }
+  if (job.full || job.members() >= caller.job().max_processes) return fail(Error::limit_reached);
+  if (const auto refusal = core_.users.refusal(*job.user, core_.residents.size())) return fail(*refusal);
   const Result<Pid> pid = core_.tracker.allocate();
   if (!core_.tracker.can_allocate()) awaiting_pids_.insert(caller.pv.pid);
   if (!pid) return fail(pid.error());

@@ -27,7 +27,12 @@ int as_delivered(const Resident& target, int signal, bool interrupt) {
 }  // namespace
 
 Signals::Signals(Core& core)
-    : core_(core), timer_(core.timers, [this] {
+    : core_(core),
+      lanes_(core.presences, core.users,
+             [&core](RequestId id, const Kill& request, SignalLanes::Done done) {
+               core.sweeps.signal(id, request, std::move(done));
+             }),
+      timer_(core.timers, [this] {
         for (const Pid pid : std::exchange(waiting_for_handlers_, {})) {
           Resident* process = core_.residents.find(pid);
           if (process == nullptr || !process->signals) continue;
@@ -50,7 +55,7 @@ void Signals::kill(RequestId id, const Kill& request, std::function<void(Result<
                                   });
   }
   // Even if it has no member now: the tracker may remember how an earlier attempt at this call ended.
-  if (target.kind != Scope::Kind::process) return core_.sweeps.signal(id, request, std::move(done));
+  if (target.kind != Scope::Kind::process) return lanes_.add(id, request, std::move(done));
   if (target.id.birth == never_born) return done(fail(Error::no_such_process));
   core_.courier.send(target.id, request::Signal{id, info, interrupt},
                      [done = std::move(done)](const request::Answer& answer, NodeId) {
@@ -73,7 +78,10 @@ std::optional<Error> Signals::receive(Resident& target, const request::Signal& s
 }
 
 bool Signals::has_room(const Resident& target, int signal, bool interrupt) const {
-  if (!target.signals || target.signals->all().size() < core_.options.signal_queue) return true;
+  if (!target.signals) return true;
+  const std::size_t queued = target.signals->all().size();
+  const bool is_paid_for = queued < PendingSignals::uncharged || !target.memory().is_full();
+  if (queued < core_.options.signal_queue && is_paid_for) return true;
   signal = as_delivered(target, signal, interrupt);
   if ((bit_of(signal) & (uncatchable | bit_of(SIGCONT))) != 0 || would_ignore(target.pv, signal)) return true;
   RARE("signal queue is full");
@@ -112,7 +120,7 @@ bool Signals::enqueue(Resident& target, const SignalInfo& info) {
       return false;
     }
   }
-  if (!target.signals) target.signals = std::make_unique<PendingSignals>();
+  if (!target.signals) target.signals = std::make_unique<PendingSignals>(target.memory());
   target.signals->push(info);
   target.wake();
   return true;

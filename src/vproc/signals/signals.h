@@ -5,6 +5,7 @@
 
 #include "vproc/process/resident.h"
 #include "vproc/routing/courier.h"
+#include "vproc/signals/signal_lanes.h"
 
 namespace vproc {
 
@@ -31,6 +32,7 @@ class Signals {
   bool must_wait_for_handlers(Resident& process);
 
   Core& core_;
+  SignalLanes lanes_;
   absl::btree_set<Pid> waiting_for_handlers_;
   Timer timer_;
 };

@@ -116,6 +116,7 @@ void Waves::apply(Active& active) {
   // A full queue may refuse only where the sender will hear of it: on a node that is in the node set and has
   // yet to answer. A member that the wave meets anywhere else takes one signal too many.
   const bool will_be_visited = core_.claims.is_confirmed(wave.scope.id.origin(), presence->ticket);
+  const Scheduler::Stopwatch stopwatch(core_.scheduler, *presence->job, wave.info.uid);
   for (Resident* member : presence->residents) reach(active, *member, had, will_be_visited);
 }
 

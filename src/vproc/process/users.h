@@ -1,0 +1,45 @@
+// What each user has of this node: memory, processes and time.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/memory_account.h"
+#include "vproc/process/presences.h"
+
+namespace vproc {
+
+struct User : QueueHook {
+  // While this is true, the user's processes wait to be moved or placed. That bounds the time that one turn
+  // spends saving them, and what another user's message may find ahead of it in a link.
+  bool has_many_images_under_way() const { return images_under_way->used() > 4 << 20; }
+
+  MemoryAccount::Ptr memory;
+  MemoryAccount::Ptr images_under_way{new MemoryAccount};
+  std::size_t processes = 0;
+
+  // For the Scheduler, in whose queue the user is while any of its jobs can run.
+  Queue<Presence> runnable;
+  Duration credit{};
+};
+
+class Users {
+ public:
+  // About what the core and a small host keep for one process.
+  static constexpr std::size_t bytes_per_process = 2048;
+
+  // One user may have `user_memory` bytes, and all together twice that.
+  Users(std::size_t user_memory, std::size_t max_residents);
+
+  User& of(Uid uid);  // The record lasts as long as the node: users are few.
+
+  // Why `user` may not have another process on a node that has `residents`, if it may not.
+  std::optional<Error> refusal(const User& user, std::size_t residents) const;
+
+ private:
+  MemoryAccount::Ptr memory_;
+  std::size_t max_residents_;
+  std::map<Uid, User> users_;
+};
+
+}  // namespace vproc
