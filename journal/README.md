@@ -40,6 +40,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 
 ## Real programs
 
+- [Users' work: separate processes, or threads in the daemon?](agents.md)
 - [Signals to real programs, and freezing them](native-signals.md)
 - [How a real program reaches a stream on another node](native-streams.md)
 - [What a trapped read costs](native-traps.md)

@@ -27,11 +27,15 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration round_period = 200ms;
 constexpr Duration frozen_period = 10ms;  // Nothing announces a renewal of the lease, so we look.
 
+// Whoever resumes a paused machine's processes may continue an agent once or twice. More is its own doing.
+constexpr int most_wakings = 8;
+
 struct Ward {  // An agent, whose PID also names its process group.
   StartAgent order;
   os::Fd channel;  // A copy of its end, so that we can tell the daemon of its death while its exit hangs.
   os::Fd tripwire;
   os::Fd requests;
+  int wakings = 0;  // During this lapse of the lease.
 };
 
 int fork_error() { return errno == EAGAIN ? out_of_processes : errno; }
@@ -176,23 +180,26 @@ class Spawner {
   }
 
   void follow_lease() {
-    const bool has_lapsed = !has_lease();
-    if (has_lapsed == is_frozen_) return;
-    is_frozen_ = has_lapsed;
-    if (!is_frozen_) return thaw();
-    for (const pid_t agent : agents()) was_continued(agent);  // Forgets those times, which were no offence.
-    freeze(agents());
+    const bool was_frozen = std::exchange(is_frozen_, !has_lease());
+    if (was_frozen && !is_frozen_) thaw();
+    if (!is_frozen_) return;
+    bool must_freeze = !was_frozen;
+    for (const pid_t agent : agents()) {
+      const bool has_woken = was_continued(agent);
+      int& wakings = wards_.at(agent).wakings;
+      wakings = was_frozen ? wakings + static_cast<int>(has_woken) : 0;
+      must_freeze |= has_woken;
+      if (wakings > most_wakings) dismiss(agent);
+    }
+    if (must_freeze) freeze(agents());
   }
 
   void make_round() {
     next_round_ = Clock::now() + round_period;
     for (const pid_t agent : agents()) {
       const Condition condition = condition_of(agent);
-      if (condition == Condition::ending || (is_frozen_ && was_continued(agent))) {
-        dismiss(agent);
-      } else if (condition == Condition::stopped && !is_frozen_) {
-        kill(agent, SIGCONT);
-      }
+      if (condition == Condition::ending) dismiss(agent);
+      if (condition == Condition::stopped && !is_frozen_) kill(agent, SIGCONT);
     }
     if (is_frozen_) freeze(agents());  // Again, for any thread that was let go just as the lease lapsed.
     if (may_have_strays_) kill_strays();

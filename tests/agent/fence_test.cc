@@ -102,6 +102,17 @@ TEST_F(Fence, AnAgentThatWakesItselfWithoutALeaseIsKilled) {
   EXPECT_TRUE(run_until([&] { return !exists(ticker.pids.child) && !lost.empty(); }));
 }
 
+TEST_F(Fence, ResumingAPausedMachinesProcessesNeitherKillsNorFreesThem) {
+  const Ticker ticker = start(me);
+  lapse();
+  ASSERT_TRUE(comes_to_rest(ticker));
+  kill(-ticker.pids.agent, SIGCONT);
+  EXPECT_TRUE(comes_to_rest(ticker));
+  renew();
+  EXPECT_TRUE(runs(ticker));
+  EXPECT_TRUE(lost.empty());
+}
+
 TEST_F(Fence, AKilledSpawnerTakesEveryProgramWithItAndIsReplaced) {
   const Ticker ticker = start(me);
   kill(ticker.pids.agent, SIGSTOP);

@@ -11,6 +11,8 @@
 #include <algorithm>
 #include <boost/algorithm/string/split.hpp>
 #include <csignal>
+#include <fstream>
+#include <iterator>
 
 #include "cli/guard/testimony.h"
 #include "net/directory.h"
@@ -45,6 +47,17 @@ std::vector<std::string> command_of(Server server) {
   fs::path program = fs::read_symlink("/proc/self/exe", ignored);
   if (!server.is_node()) return {program, "cluster", "etcd", server.config_name()};
   return {program.replace_filename("vpd"), "--config", server.config_name()};
+}
+
+std::vector<pid_t> children_of(pid_t daemon) {
+  std::ifstream list(fmt::format("/proc/{0}/task/{0}/children", daemon));
+  return {std::istream_iterator<pid_t>(list), {}};
+}
+
+bool await_end(pid_t pid, Duration patience) {
+  const Fd process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
+  pollfd ended{process.get(), POLLIN};
+  return !process || ::poll(&ended, 1, static_cast<int>(std::max(patience, 0ns) / 1ms)) != 0;
 }
 
 // In the child. Returns only on failure.
@@ -183,19 +196,22 @@ Outcome<> Folder::start(Server server, const std::vector<std::string>& extra_arg
 
 Outcome<> Folder::kill(const std::vector<Server>& servers) const {
   std::vector<std::pair<Server, pid_t>> dying;
+  std::vector<pid_t> spawners;
   for (const Server server : servers) {
     const auto pid = pid_of(server);
+    if (pid && server.is_node()) std::ranges::copy(children_of(*pid), std::back_inserter(spawners));
     if (pid && (::kill(*pid, SIGKILL) == 0 || errno == ESRCH)) dying.emplace_back(server, *pid);
   }
   for (const auto& [server, pid] : dying) {
-    const Fd process(static_cast<int>(::syscall(SYS_pidfd_open, pid, 0)));
-    pollfd ended{process.get(), POLLIN};
     constexpr int patience_ms = 60'000;
-    const bool has_ended = !process || ::poll(&ended, 1, patience_ms) != 0;
+    const bool has_ended = await_end(pid, patience_ms * 1ms);
     // A daemon's keeper shares its descriptors, and so has its lock for a moment longer.
     for (int ms = 0; has_ended && ms < patience_ms && pid_of(server) == pid; ++ms) ::poll(nullptr, 0, 1);
     if (!has_ended || pid_of(server) == pid) return failure(fmt::format("{} will not end", server.name()));
   }
+  // A spawner ends when all that it started has. It has killed those, but a stalled mount may hold one up.
+  const Instant deadline = net::now() + 2s;
+  for (const pid_t spawner : spawners) await_end(spawner, deadline - net::now());
   for (const Server server : servers) {  // An etcd member's witness ends just after it.
     if (!server.is_node()) member(server).map([](const guard::Member& ended) { guard::Testimony{ended}; });
   }
