@@ -1,4 +1,5 @@
 """What a cluster holds when no job is running. Taken before and after a campaign, the two should agree."""
+import contextlib
 import json
 import os
 import re
@@ -12,18 +13,20 @@ def _ask(*words):
     return json.loads(done.stdout) if done.returncode == 0 else None
 
 
-def _descendants(pid):
-    for task in Path(f"/proc/{pid}/task").iterdir():
-        for child in (task / "children").read_text().split():
-            yield child
-            yield from _descendants(child)
+def descendants(pid):
+    """The PID and name of each, parents first. One that ends meanwhile may hide its family."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for task in Path(f"/proc/{pid}/task").iterdir():
+            for child in (task / "children").read_text().split():
+                yield int(child), Path(f"/proc/{child}/comm").read_text().strip()
+                yield from descendants(child)
 
 
 def _daemon(pid):
     folder = Path(f"/proc/{pid}")
     links = [os.readlink(entry) for entry in (folder / "fd").iterdir()]
     sockets = sum(link.startswith("socket:") for link in links)
-    names = [Path(f"/proc/{child}/comm").read_text().strip() for child in _descendants(pid)]
+    names = [name for _, name in descendants(pid)]
     return {"pid": pid, "sockets": sockets, "files": len(links) - sockets,
             "programs": [name for name in names if name not in ("vpd-fence", "vpd-keeper")],
             "kib": int(re.search(r"RssAnon:\s*(\d+)", (folder / "status").read_text())[1])}

@@ -1,6 +1,7 @@
 """Faults, singly and overlapping. It signals the daemons that `vp cluster status` names, and cuts with `vp cluster`."""
 import contextlib
 import glob
+import itertools
 import json
 import os
 import resource
@@ -10,6 +11,7 @@ import threading
 import time
 from pathlib import Path
 
+from census import descendants
 from client import must, vp
 from history import now
 
@@ -201,6 +203,10 @@ class Nemesis:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.pids[name], number)
 
+    def _own_processes(self, names, kinds):
+        """Those that these daemons have started, parents first."""
+        return (pid for name in names for pid, kind in descendants(self.pids[name]) if kind in kinds)
+
     def _restart(self, names, *options):
         plain = [name for name in names if name not in self._with_false_clock]
         batches = [(plain, None)] + [([name], self._false_clock(name)) for name in names if name not in plain]
@@ -223,6 +229,10 @@ class Nemesis:
     def _frozen(self, names):
         self._paused.update(names)
         self._signal(names, signal.SIGSTOP)
+        if self.count % 2:  # The fence must hold all the same, and they must come back by themselves.
+            for pid in self._own_processes(names, ("vpd-spawner", "vpd-agent")):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGSTOP)
         yield
         self._paused.difference_update(names)
         self._signal(names, signal.SIGCONT)
@@ -249,9 +259,10 @@ class Nemesis:
     def _unable_to_write(self, names):
         """Every write to a file fails, which needs no privilege. etcd's answer to that is to exit."""
         def limit(size):
-            for name in names:
-                with contextlib.suppress(ProcessLookupError):
-                    resource.prlimit(self.pids[name], resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+            agents = self._own_processes(names, ("vpd-spawner", "vpd-agent", "vpd-helper"))
+            for pid in itertools.chain((self.pids[name] for name in names), agents):
+                with contextlib.suppress(ProcessLookupError, PermissionError):
+                    resource.prlimit(pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
         limit(0)
         yield
         limit(resource.RLIM_INFINITY)
