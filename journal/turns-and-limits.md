@@ -78,8 +78,12 @@ Three nodes. The bystander, another user, starts a job that visits all three and
 | 1,500 requests of 8 MB that never end; 6,000 connections | 0.01 s, 0.05 s | | |
 | 5,000 shells move for ever | 0.22 s | 0.19 s | |
 | 40 shells of 32 MB move for ever | 3.8 s | 1.9 s | A user has 4 MiB of images under way, or one image |
-| 20 busy shells of two million words each | 9.8 s | | Not mended, and not traced. No stall was logged. A first guess, that the balancer's moves fill the links, was wrong: with it off, 6.2 s |
+| 20 busy shells of two million words each | 9.8 s | | Not mended: see below |
 | 20,000 shells glob a large folder | 0.21 s, but once over 12 s | 0.10 s | Agents list folders now, and not the daemon |
+
+The large busy shells logged no stall, and yet each of the bystander's moves took about 3 s. Turning the balancer off gave 6.2 s for the whole. Making
+a user's large shells rest after each long step, for a time counted from its fuel, gave 9.3 s, and was taken out again. What is left is reasoned and
+not traced: each child's image is 4 MB or more, and a busy node moves one socket buffer of it in a turn, so those few megabytes take seconds.
 
 A link is one queue, so another user's message still waits behind an image that is already in it. The cure is to send large images in pieces
 beside the link's other traffic, as real programs' memory is sent.
