@@ -139,6 +139,13 @@ void Agents::start_in_process(AgentLink& link, os::Fd agents_end) {
       Agent::Surroundings{.on_end = [] {}, .let_node_run = let_node_run, .helper = in_process_->helper});
   whole->parts = in_process_->make_parts(*whole->agent);
   link.in_process_ = whole;
+  link.agent_in_process_ = whole->agent.get();
+}
+
+void AgentLink::keep_in_step() {
+  if (in_process_ == nullptr) return;
+  channel_->flush();
+  agent_in_process_->channel().take_urgent();
 }
 
 // The channel is closed before its link can be destroyed, and then calls no hook.

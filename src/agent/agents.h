@@ -35,6 +35,10 @@ class AgentLink : public std::enable_shared_from_this<AgentLink> {
   std::size_t backlog() const { return channel_->backlog(); }
   void when_drained(std::function<void()> callback) { channel_->when_drained(std::move(callback)); }
 
+  // An agent in this process handles the urgent messages that it has been sent, before this returns. It needs
+  // that because its node then uses files directly, and not by messages that would come after those.
+  void keep_in_step();
+
   // Has the spawner send SIGKILL to one of the agent's programs, whatever state the agent is in.
   void kill(pid_t real_pid);
   // For an agent that lies, or does not do as it is told. It and all its programs have been sent SIGKILL when
@@ -52,6 +56,7 @@ class AgentLink : public std::enable_shared_from_this<AgentLink> {
   std::shared_ptr<Channel> channel_;
   os::Fd tripwire_;
   std::shared_ptr<void> in_process_;  // The agent itself, if it is in this process.
+  Agent* agent_in_process_ = nullptr;
   std::optional<Loss> loss_;
   int idle_sweeps_ = 0;
 };

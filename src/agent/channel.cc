@@ -92,15 +92,29 @@ void Channel::handle_inbox() {
   if (end_of_input_) fail(*end_of_input_);
 }
 
+bool Channel::handle_next_urgent() {
+  const auto urgent = std::ranges::find_first_of(inbox_, urgent_, {}, &Frame::kind);
+  if (urgent == inbox_.end()) return false;
+  const Frame frame = std::move(*urgent);
+  inbox_.erase(urgent);
+  handle(frame);
+  return true;
+}
+
+void Channel::leave_rest_to_loop() {
+  if (!inbox_.empty())
+    boost::asio::post(socket_.get_executor(), [self = shared_from_this()] { self->receive(); });
+}
+
+void Channel::take_urgent() {
+  read();
+  while (!is_closed_ && handle_next_urgent()) continue;
+  leave_rest_to_loop();
+}
+
 bool Channel::wait_until(const std::function<bool()>& is_over) {
   while (!is_closed_ && !is_over()) {
-    const auto urgent = std::ranges::find_first_of(inbox_, urgent_, {}, &Frame::kind);
-    if (urgent != inbox_.end()) {
-      const Frame frame = std::move(*urgent);
-      inbox_.erase(urgent);
-      handle(frame);
-      continue;
-    }
+    if (handle_next_urgent()) continue;
     if (end_of_input_) fail(*end_of_input_);
     if (is_closed_) break;
     write();
@@ -113,8 +127,7 @@ bool Channel::wait_until(const std::function<bool()>& is_over) {
     }
     read();
   }
-  if (!inbox_.empty())
-    boost::asio::post(socket_.get_executor(), [self = shared_from_this()] { self->receive(); });
+  leave_rest_to_loop();
   return !is_closed_;
 }
 

@@ -105,6 +105,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // others are kept, in order, for the loop. False if the channel has failed.
   bool wait_until(const std::function<bool()>& is_over);
 
+  void take_urgent();  // Handles those that have come, without waiting.
+
   // Leaves when the loop next runs, together with whatever else has been sent by then.
   template <class Message>
   void send(const Message& message) {
@@ -136,6 +138,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   void read();
   void handle(const Frame& frame);
   void handle_inbox();
+  bool handle_next_urgent();
+  void leave_rest_to_loop();
   void write();
   void flush_soon();
   void fail(Failure failure);

@@ -4,6 +4,7 @@
 
 #include "agent/agent.h"
 #include "files/file_server.h"
+#include "native/native_agent.h"
 #include "spawner/spawner.h"
 
 namespace vproc {
@@ -14,13 +15,12 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner) {
   agent::Agent self(loop, std::move(job), std::move(daemon),
                     {.spawner = std::move(spawner), .on_end = [] { _exit(0); }});
   files::FileServer files(self);
+  const NativeAgent programs(self, files);
   loop.run();
 }
 
-void run_helper(os::Fd /*agent*/) {}
-
 }  // namespace
 
-void run_spawner(char* title) { spawner::run(title, {.agent = run_agent, .helper = run_helper}); }
+void run_spawner(char* title) { spawner::run(title, {.agent = run_agent, .helper = NativeAgent::run_zygote}); }
 
 }  // namespace vproc

@@ -19,13 +19,11 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
                      return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
                    }}),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
-      programs_(loop, node_, streams_, files_,
-                {.fenced = true, .start_shell = std::bind_front(&ShellHost::start, &shell_)}),
+      programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_)),
       shell_(node_.timers(), streams_, &programs_),
       clients_(node_, ledger_, streams_, directory_, shell_),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()) {
-  files_.hold_files_here();
   sessions().limit_users(limits);
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.kernel().add_host(HostKind::shell, shell_);
@@ -36,7 +34,6 @@ Life::~Life() { node_.kernel().destroy_pprocs(); }
 void Life::extend_lease(Instant end) {
   agent_reports_.look_for_stalls(std::chrono::steady_clock::now());
   agents_.renew_lease(end.time_since_epoch());
-  programs_.renew_lease(end.time_since_epoch());
 }
 
 bool Life::is_dispensable() {

@@ -35,7 +35,7 @@ class Descriptor {
   // EAGAIN where they would wait for another process. They do wait for a disk.
   OrErrno<std::string> read(std::size_t limit, Until until = Until::any);
   OrErrno<std::size_t> write(std::string_view data);
-  OrErrno<bool> probe(Direction direction) const;  // As File::probe.
+  OrErrno<bool> probe(Direction direction) const;  // As File::check.
 
   // Whether it is a regular file that other machines may read, and so see only what has been flushed.
   bool may_be_remote();

@@ -35,7 +35,6 @@ class DirectFile final : public RealFile {
   DirectFile(boost::asio::io_context& loop, agent::Deliver deliver, std::shared_ptr<Descriptor> descriptor)
       : loop_(loop), deliver_(std::move(deliver)), descriptor_(std::move(descriptor)) {}
 
-  OrErrno<bool> probe(Direction direction) override { return descriptor_->probe(direction); }
   void watch(Direction direction, std::function<void()> ready) override;
   std::uint32_t type() const override { return descriptor_->type(); }
   int kernel_descriptor() const override { return descriptor_->lend(); }

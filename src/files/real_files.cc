@@ -5,7 +5,6 @@
 #include <csignal>
 
 #include "files/real_file.h"
-#include "files/workers.h"
 
 namespace vproc {
 
@@ -42,7 +41,6 @@ void RealFiles::open(const Job& job, std::string path, int flags, std::uint32_t 
     if (!opened) return done(tl::unexpected(opened.error()));
     return done(std::make_shared<DirectFile>(loop_, deliver_, std::move(*opened)));
   }
-  if (workers_) return open_here(workers_, job, open, std::move(done));
   const auto counted = calls_->count_file(job.uid, /*may_refuse=*/true);
   if (counted == nullptr) return done(tl::unexpected(EMFILE));
   const auto link = agents_->of(job);

@@ -7,9 +7,6 @@
 #include "files/agent_calls.h"
 
 namespace vproc {
-namespace files {
-class Workers;
-}
 
 class RealFiles final : public FileSystem {
  public:
@@ -21,7 +18,6 @@ class RealFiles final : public FileSystem {
 
   // Takes over a descriptor of this process.
   std::shared_ptr<File> adopt(int fd);
-  std::shared_ptr<File> adopt(const Job& job, int fd);  // Goes with hold_files_here.
   // Takes over what FileServer::adopt has returned in that agent.
   std::shared_ptr<File> adopt(agent::AgentLink& link, files::AdoptedFile file);
 
@@ -50,9 +46,6 @@ class RealFiles final : public FileSystem {
   // For each job that has had a call under way for so long, the oldest.
   std::vector<files::FileWait> waits_longer_than(Duration time) const;
 
-  // Open files are held by this process's threads, since it starts real programs itself and must give them
-  // those.
-  void hold_files_here();
 
  private:
   void ask(const Job& job, files::PathOperation operation, FileCallback<std::string> done);
@@ -61,8 +54,6 @@ class RealFiles final : public FileSystem {
   agent::Deliver deliver_;
   agent::Agents* agents_ = nullptr;  // Both are null if calls are made at once.
   std::shared_ptr<files::AgentCalls> calls_;
-  std::shared_ptr<files::Workers> workers_;  // Goes with hold_files_here.
-  std::shared_ptr<void> stops_workers_;
 };
 
 }  // namespace vproc

@@ -1,36 +1,28 @@
 #include "native/native_host.h"
 
-#include "native/move/blueprint.h"
+#include "native/host/routing.h"
+#include "native/host/stand_in.h"
 
 namespace vproc {
 
-NativeHost::NativeHost(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files,
-                       NativeOptions options)
-    : services_(std::make_shared<native::Services>(loop, node, streams, files, std::move(options))) {
+NativeHost::NativeHost(Node& node, Streams& streams, agent::Agents& agents, RealFiles& files,
+                       StartShell start_shell)
+    : services_(std::make_shared<stand_in::Services>(node, streams, agents, files, std::move(start_shell))) {
+  stand_in::route_messages(*services_);
   node.kernel().add_host(HostKind::native, *this);
 }
 
 NativeHost::~NativeHost() = default;
 
-void NativeHost::renew_lease(Duration deadline) { services_->renew_lease(deadline); }
-
 OrErrno<std::unique_ptr<Pproc>> NativeHost::launch(Program program) {
-  auto blueprint = std::make_unique<native::Blueprint>();
-  blueprint->traits.command = native::command_line(program.arguments);
-  blueprint->descriptors = native::describe(program.descriptors, blueprint->streams);
-  blueprint->setting = {.path = std::move(program.path),
-                        .arguments = std::move(program.arguments),
-                        .environment = std::move(program.environment),
-                        .directory = std::move(program.directory),
-                        .umask = program.umask,
-                        .limits = std::move(program.limits),
-                        .niceness = program.niceness};
-  return std::make_unique<native::Process>(services_, std::move(blueprint));
+  stand_in::Image image{.command = bridge::command_line(program.arguments)};
+  image.origin = bridge::Launch::of(std::move(program), image.streams);
+  return std::make_unique<stand_in::StandIn>(services_, std::move(image));
 }
 
 std::unique_ptr<Pproc> NativeHost::restore(Reader& image, NodeId from) {
-  auto blueprint = native::Blueprint::restore(image, services_->streams, from);
-  return blueprint ? std::make_unique<native::Process>(services_, std::move(blueprint)) : nullptr;
+  auto restored = stand_in::Image::restore(image, services_->streams, from);
+  return restored ? std::make_unique<stand_in::StandIn>(services_, std::move(*restored)) : nullptr;
 }
 
 }  // namespace vproc

@@ -1,45 +1,36 @@
-// Hosts unmodified x86-64 Linux programs as vprocs, under ptrace and seccomp. docs/native.md says what works.
-// Until the first program runs it holds no process, thread or descriptor.
+// Hosts unmodified x86-64 Linux programs as vprocs. docs/native.md says what works.
+//
+// This is the daemon's half, which touches no real process. Each job's programs are run by that job's agent,
+// whose half is native_agent.h.
 #pragma once
 
-#include <boost/asio/io_context.hpp>
 #include <memory>
 
+#include "agent/agents.h"
 #include "files/real_files.h"
 #include "node/node.h"
 #include "streams/launcher.h"
 #include "streams/streams.h"
 
 namespace vproc {
-namespace native {
+namespace stand_in {
 struct Services;
 }
 
-struct NativeOptions {
-  // For a daemon: programs are niced, leave its terminal, and freeze when its lease lapses. Otherwise they
-  // stay in this process's group, whose other children must not need waiting for.
-  bool fenced = false;
-  // Makes the managed shell that takes the place of a program which has executed vsh.
-  std::function<std::unique_ptr<Pproc>(Program)> start_shell;
-};
-
-// One for each incarnation, and one at a time in a process, since it takes over SIGCHLD. It adds itself to
-// the node's kernel. The loop must outlive the node, and give it a turn after each handler.
+// One for each incarnation. It adds itself to the node's kernel.
 class NativeHost final : public Host, public Launcher {
  public:
-  NativeHost(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files,
-             NativeOptions options);
-  ~NativeHost() override;
+  // Makes the managed shell that takes the place of a program which has executed vsh.
+  using StartShell = std::function<std::unique_ptr<Pproc>(Program)>;
 
-  // Call at each renewal. Programs freeze once CLOCK_BOOTTIME reads `deadline`, even if the daemon is
-  // stopped.
-  void renew_lease(Duration deadline);
+  NativeHost(Node& node, Streams& streams, agent::Agents& agents, RealFiles& files, StartShell start_shell);
+  ~NativeHost() override;
 
   OrErrno<std::unique_ptr<Pproc>> launch(Program program) override;
   std::unique_ptr<Pproc> restore(Reader& image, NodeId from) override;
 
  private:
-  std::shared_ptr<native::Services> services_;
+  std::shared_ptr<stand_in::Services> services_;
 };
 
 }  // namespace vproc

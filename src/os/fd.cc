@@ -12,10 +12,8 @@
 namespace vproc::os {
 namespace {
 
-constexpr std::size_t most_descriptors = 4;
-
 struct alignas(cmsghdr) Control {
-  std::array<char, CMSG_SPACE(most_descriptors * sizeof(int))> bytes{};
+  std::array<char, CMSG_SPACE(most_in_a_parcel * sizeof(int))> bytes{};
 };
 
 ssize_t receive(int socket, msghdr& message, int flags) {
@@ -63,18 +61,22 @@ void refuse_descriptors(int socket) {
 }
 
 bool send_parcel(int socket, const Parcel& parcel) {
-  iovec span{const_cast<char*>(parcel.bytes.data()), parcel.bytes.size()};
+  std::vector<int> descriptors;
+  descriptors.reserve(parcel.descriptors.size());
+  for (const Fd& descriptor : parcel.descriptors) descriptors.push_back(descriptor.get());
+  return send_parcel(socket, parcel.bytes, descriptors);
+}
+
+bool send_parcel(int socket, std::string_view bytes, std::span<const int> descriptors) {
+  iovec span{const_cast<char*>(bytes.data()), bytes.size()};
   msghdr message{.msg_iov = &span, .msg_iovlen = 1};
   Control control;
-  if (const std::size_t count = std::min(parcel.descriptors.size(), most_descriptors); count > 0) {
+  if (const std::size_t count = std::min(descriptors.size(), most_in_a_parcel); count > 0) {
     message.msg_control = control.bytes.data();
     message.msg_controllen = CMSG_SPACE(count * sizeof(int));
     cmsghdr* header = CMSG_FIRSTHDR(&message);
     *header = {.cmsg_len = CMSG_LEN(count * sizeof(int)), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
-    for (std::size_t i = 0; i < count; ++i) {
-      const int fd = parcel.descriptors[i].get();
-      std::memcpy(CMSG_DATA(header) + i * sizeof fd, &fd, sizeof fd);
-    }
+    std::memcpy(CMSG_DATA(header), descriptors.data(), count * sizeof(int));
   }
   return sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
 }

@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <span>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -47,8 +48,11 @@ struct Parcel {
   std::vector<Fd> descriptors;
 };
 
+inline constexpr std::size_t most_in_a_parcel = 64;  // Descriptors.
+
 // Never waits. False, with errno set, if it was not sent.
 bool send_parcel(int socket, const Parcel& parcel);
+bool send_parcel(int socket, std::string_view bytes, std::span<const int> descriptors);
 // Waits for one. It is empty if the peer has gone, and lacks the descriptors that we have no room for.
 Parcel receive_parcel(int socket);
 

@@ -41,7 +41,6 @@ template <class T>
 using FileCallback = std::function<void(OrErrno<T>)>;
 
 // An open file description. Its calls take effect in the order made. Destroying it closes it once they have.
-// A FIFO's reads and writes are done before they return.
 class File {
  public:
   virtual ~File() = default;
@@ -52,8 +51,7 @@ class File {
   virtual void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) = 0;
   virtual void lock(int /*how*/, FileCallback<void> done) { done(tl::unexpected(ENOLCK)); }  // flock
   // EAGAIN if a read or write would give that now. Otherwise, whether the other end is closed.
-  virtual OrErrno<bool> probe(Direction /*direction*/) { return false; }
-  virtual void check(Direction direction, FileCallback<bool> done) { done(probe(direction)); }
+  virtual void check(Direction /*direction*/, FileCallback<bool> done) { done(false); }
   // After EAGAIN: calls `ready` once, later, when it is worth trying again. Replaces the last for
   // `direction`.
   virtual void watch(Direction direction, std::function<void()> ready) = 0;

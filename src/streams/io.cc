@@ -97,6 +97,10 @@ bool Io::holds_up() const {
   return in_flight() && !call_->stalled && call_->patience != Call::Patience::over;
 }
 
+bool Io::is_waiting() const {
+  return call_ != nullptr && call_->task.stage == Task::Stage::blocked && call_->is_linked();
+}
+
 bool Io::awaits_core() const {
   return call_ != nullptr &&
          (call_->task.stage == Task::Stage::inquiring || call_->task.stage == Task::Stage::signalling);

@@ -85,6 +85,7 @@ class Io {
   // say "not yet". The process is woken when it changes.
   bool holds_up() const;
   bool is_stalled() const { return in_flight() && !holds_up(); }
+  bool is_waiting() const;  // For data or room, and it has not been woken since.
   // While true, a Vproc call that it made for a terminal is outstanding.
   bool awaits_core() const;
   std::size_t footprint() const;  // The bytes that it is to write.

@@ -92,25 +92,24 @@ Descriptors Streams::client_descriptors(const ClientLayout& layout) {
   return descriptors;
 }
 
-int Streams::kernel_descriptor(const Stream& stream) const {
-  return stream == nullptr ? -1 : parts_->descriptions.kernel_descriptor(*stream);
+int Streams::kernel_descriptor(JobId job, const Stream& stream) const {
+  return stream == nullptr ? -1 : parts_->descriptions.kernel_descriptor(job, *stream);
 }
 
 void Streams::put_in_kernel(JobId job, const Stream& stream, const MakePipe& make) {
   parts_->descriptions.put_in_kernel(job, *stream, make);
 }
 
-Stream Streams::find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted) {
-  return parts_->descriptions.find_file(job, flags, wanted);
+Stream Streams::find_file(JobId job, int descriptor, int flags) {
+  return parts_->descriptions.find_file(job, descriptor, flags);
 }
 
-Stream Streams::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side,
-                           const std::function<bool(int fd)>& is_same) {
-  return parts_->descriptions.adopt_pipe(job, std::move(end), side, is_same);
+Stream Streams::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe) {
+  return parts_->descriptions.adopt_pipe(job, std::move(end), side, same_pipe);
 }
 
-bool Streams::has_pipe(const std::function<bool(int fd)>& is_same) const {
-  return parts_->homes.find_in_kernel(is_same) != nullptr;
+std::vector<int> Streams::kernel_descriptors(JobId job) const {
+  return parts_->descriptions.kernel_descriptors(job);
 }
 
 std::uint32_t Streams::type_of(const Stream& stream) const {

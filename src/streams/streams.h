@@ -45,17 +45,17 @@ class Streams {
   // Descriptors 0, 1 and 2 for a job's first process. They lead to the client of whichever job uses them.
   Descriptors client_descriptors(const ClientLayout& layout);
 
-  // For real programs. The kernel's descriptor of a stream whose home is this node, or -1. It stays ours.
-  int kernel_descriptor(const Stream& stream) const;
+  // For real programs. The descriptor, in the job's agent, of a stream whose home is this node, or -1.
+  int kernel_descriptor(JobId job, const Stream& stream) const;
+  std::vector<int> kernel_descriptors(JobId job) const;  // Of all the job's streams.
   // Tries to give a pipe whose home is this node such a descriptor.
   void put_in_kernel(JobId job, const Stream& stream, const MakePipe& make);
-  // The job's open file, with its home here, whose kernel descriptor is `wanted`; or null. One description
+  // The job's open file, with its home here, that has this kernel descriptor; or null. One description
   // must have one home, or a drain would part its offsets.
-  Stream find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted);
-  // An end of a kernel pipe, which must not block. Both ends have one home, found by `is_same`.
-  Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side,
-                    const std::function<bool(int fd)>& is_same);
-  bool has_pipe(const std::function<bool(int fd)>& is_same) const;
+  Stream find_file(JobId job, int descriptor, int flags);
+  // An end of a kernel pipe, which must not block. Both ends have one home: `same_pipe` is a kernel
+  // descriptor that it has, or -1 if there is none yet.
+  Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
   // The S_IFMT bits: a pipe or a client's stream is S_IFIFO, a terminal S_IFCHR.
   std::uint32_t type_of(const Stream& stream) const;
 

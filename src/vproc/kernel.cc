@@ -134,6 +134,12 @@ MemoryAccount& Kernel::memory_of(Uid user) { return *core_->users.of(user).memor
 
 Pproc& Kernel::pproc_of(Vproc& resident) const { return *static_cast<Resident&>(resident).pproc; }
 
+std::optional<NextSignal> Kernel::next_signal(const Vproc& resident) {
+  const auto& signals = static_cast<const Resident&>(resident).signals;
+  if (!signals || signals->all().empty()) return std::nullopt;
+  return NextSignal{signals->all().front(), signals->mask_after_first()};
+}
+
 std::size_t Kernel::resident_count() const { return core_->residents.size(); }
 
 void Kernel::shrink_to_fit() {

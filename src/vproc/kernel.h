@@ -36,6 +36,12 @@ struct LeaderExit {
   Uid uid{};  // The job's.
 };
 
+// The first of a process's pending signals, and the numbers of those behind it.
+struct NextSignal {
+  SignalInfo info;
+  SignalMask others = 0;
+};
+
 // What the core tells and asks the layers above it. All are optional.
 struct KernelHooks {
   // Where a placeable child should start.
@@ -57,7 +63,7 @@ struct KernelHooks {
     action();
     return Confirm();
   };
-  // A signal has reached a process here, whatever then becomes of it. It must change nothing in the core.
+  // A signal has reached a process here, whatever then becomes of it. It may only wake that process.
   std::function<void(const Vproc& process, const SignalInfo&)> signalled;
   // Reads a clock that runs during a turn, by which jobs share the node. Without one, all slices count alike.
   std::function<Instant()> clock;
@@ -123,6 +129,7 @@ class Kernel {
   std::vector<Vproc*> running() const;
   MemoryAccount& memory_of(Uid user);
   Pproc& pproc_of(Vproc& resident) const;
+  static std::optional<NextSignal> next_signal(const Vproc& resident);
   std::size_t resident_count() const;
   void shrink_to_fit();  // Of the tables that grow while children wait here to be placed.
   // True if stopping this node would lose no process, status or call.

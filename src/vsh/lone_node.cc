@@ -4,6 +4,7 @@
 
 #include "base/invariant.h"
 #include "files/descriptor.h"
+#include "native/native_agent.h"
 
 namespace vproc::vsh {
 namespace {
@@ -11,14 +12,25 @@ namespace {
 constexpr Incarnation only_node{NodeId{1}, 1};
 constexpr std::uint64_t signal_caller = std::uint64_t{1} << 63;
 
+std::shared_ptr<void> make_agent_parts(agent::Agent& agent) {
+  struct Parts {
+    explicit Parts(agent::Agent& agent) : files(agent), programs(agent, files) {}
+    files::FileServer files;
+    NativeAgent programs;
+  };
+  return std::make_shared<Parts>(agent);
+}
+
 }  // namespace
 
 LoneNode::LoneNode(Front front, const ShellOptions& options)
     : front_(front),
       node_(only_node, {}, {}),
+      agents_(loop_, std::bind_front(&Node::submit, &node_),
+              {.make_parts = make_agent_parts, .helper = NativeAgent::run_zygote, .take_turn = [this] { turn(); }}),
       files_(loop_, [this](std::function<void()> task) { node_.submit(std::move(task)); }),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
-      programs_(loop_, node_, streams_, files_, {.start_shell = std::bind_front(&ShellHost::start, &shell_)}),
+      programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_)),
       shell_(node_.timers(), streams_, &programs_, options),
       devices_(loop_, [this] { terminal_.on_ready(); }),
       terminal_(devices_, [this](std::string frame) {

@@ -33,6 +33,7 @@ class LoneNode {
   Front front_;
   boost::asio::io_context loop_{BOOST_ASIO_CONCURRENCY_HINT_1};
   Node node_;
+  agent::Agents agents_;
   RealFiles files_;
   Streams streams_;
   NativeHost programs_;

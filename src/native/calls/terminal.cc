@@ -89,7 +89,7 @@ Task ioctl(Syscall& call) {
 Task open(Syscall& call, int path_index) {
   using Path = std::array<char, sizeof "/dev/tty">;
   if (call.tracee.load<Path>(call.arg(path_index)) != std::to_array("/dev/tty")) co_return;
-  const auto terminal = call.process.services().proxies.terminal_of(call.self.job().id);
+  const auto terminal = call.process.services().proxies.terminal();
   if (terminal == nullptr || terminal->path().empty()) co_return call.fail(ENXIO);
   std::array<char, 32> path{};
   terminal->path().copy(path.data(), path.size() - 1);

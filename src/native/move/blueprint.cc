@@ -5,30 +5,47 @@ namespace {
 
 constexpr std::uint8_t format_version = 5;
 
-}  // namespace
-
-void Blueprint::save(Writer& image, const Streams& layer,
-                     const std::vector<std::unique_ptr<Thread>>& threads) const {
-  image(format_version, stage, setting, descriptors, traits, accounts, snapshot);
-  image.varint(streams.size());
-  for (const Stream& stream : streams) layer.save(image, stream);
-  if (!snapshot) return;
-  for (const auto& thread : threads) layer.save(image, thread->unanswered);
+std::unique_ptr<Blueprint> unstarted(Program program) {
+  auto blueprint = std::make_unique<Blueprint>();
+  blueprint->traits.command = bridge::command_line(program.arguments);
+  blueprint->descriptors = describe(program.descriptors, blueprint->streams);
+  blueprint->setting = {.path = std::move(program.path),
+                        .arguments = std::move(program.arguments),
+                        .environment = std::move(program.environment),
+                        .directory = std::move(program.directory),
+                        .umask = program.umask,
+                        .limits = std::move(program.limits),
+.niceness = program.niceness};
+  return blueprint;
 }
 
-std::unique_ptr<Blueprint> Blueprint::restore(Reader& image, Streams& layer, NodeId source) {
-  if (image.take<std::uint8_t>() != format_version) return nullptr;
-  auto blueprint = std::make_unique<Blueprint>();
-  auto& [stage, setting, descriptors, streams, traits, accounts, snapshot, from, unanswered] = *blueprint;
-  image(stage, setting, descriptors, traits, accounts, snapshot);
-  for (std::size_t left = image.length(); left > 0 && image.ok(); --left)
-    streams.push_back(layer.restore_stream(image));
-  while (snapshot && image.ok() && unanswered.size() < snapshot->threads.size())
-    unanswered.push_back(layer.restore_io(image));
-  from = source;
-  const bool is_whole =
-      stage == Stage::running ? snapshot && !snapshot->threads.empty() : stage < Stage::running && !snapshot;
-  return image.ok() && is_whole ? std::move(blueprint) : nullptr;
+}  // namespace
+
+bridge::Image Blueprint::image(const std::vector<std::unique_ptr<Thread>>& threads) const {
+  bridge::Image image;
+  Writer body(image.body);
+  body(format_version, stage, setting, descriptors, traits, accounts, snapshot);
+  for (const Stream& stream : streams) image.streams.push_back(RemoteStreams::key_of(stream));
+  if (!snapshot) return image;
+  for (const auto& thread : threads) image.unanswered.push_back(thread->unanswered.key());
+  return image;
+}
+
+std::unique_ptr<Blueprint> Blueprint::from(bridge::Origin origin, std::vector<Stream> streams,
+                                           std::vector<Io> unanswered) {
+  if (auto* launch = std::get_if<bridge::Launch>(&origin)) {
+    auto program = std::move(*launch).into_program(streams);
+    return program ? unstarted(std::move(*program)) : nullptr;
+  }
+  Reader body(std::get<std::string>(origin));
+  if (body.take<std::uint8_t>() != format_version) return nullptr;
+  auto read = std::make_unique<Blueprint>();
+  body(read->stage, read->setting, read->descriptors, read->traits, read->accounts, read->snapshot);
+  read->streams = std::move(streams);
+  read->unanswered = std::move(unanswered);
+  const std::size_t threads = read->snapshot ? read->snapshot->threads.size() : 0;
+  const bool is_whole = read->stage == Stage::running ? threads > 0 : read->stage < Stage::running && !read->snapshot;
+  return body.ok() && is_whole && read->unanswered.size() == threads ? std::move(read) : nullptr;
 }
 
 }  // namespace vproc::native

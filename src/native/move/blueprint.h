@@ -72,7 +72,6 @@ struct Snapshot {
   std::string auxiliary_vector;
   std::vector<Extent> own_pages;
   std::string first_pages;  // The rest are fetched.
-  std::uint64_t page_offer = 0;
 
   std::array<Action, max_signal> actions{};
   std::vector<Raw<siginfo_t>> pending;
@@ -94,13 +93,12 @@ struct Blueprint {
   Traits traits;
   Accounts accounts;
   std::optional<Snapshot> snapshot;  // When running.
-  // Only at the destination.
-  NodeId source = no_node;
-  std::vector<Io> unanswered;  // Of each thread.
+  std::vector<Io> unanswered;        // Of each thread. Only at the destination.
 
-  void save(Writer& image, const Streams& layer, const std::vector<std::unique_ptr<Thread>>& threads) const;
+  bridge::Image image(const std::vector<std::unique_ptr<Thread>>& threads) const;
   // Null if the image is damaged, or of another version.
-  static std::unique_ptr<Blueprint> restore(Reader& image, Streams& layer, NodeId source);
+  static std::unique_ptr<Blueprint> from(bridge::Origin origin, std::vector<Stream> streams,
+                                         std::vector<Io> unanswered);
 };
 
 }  // namespace vproc::native

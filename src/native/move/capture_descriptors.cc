@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 
 #include <cstring>
+#include <deque>
+#include <set>
 
 #include "native/move/descriptors.h"
 #include "native/process/process.h"
@@ -25,13 +27,14 @@ struct Held {
 
   int fd() const { return numbers.front(); }
   bool is_pipe() const { return inode.type == S_IFIFO && !name.starts_with('/'); }
-  auto has_its_inode() const {
-    return [this](int ours) { return procfs::inode_behind(procfs::self, ours) == inode; };
-  }
   bool is_deleted() const { return name.ends_with(" (deleted)"); }
 };
 
 constexpr int most_looks = 8;
+
+using Descriptions = std::vector<Held*>;  // Those of one inode, in kcmp's order.
+enum class Search : std::uint8_t { found, absent, failed };
+constexpr long is_less = 1;
 
 // 0 if they are the same, and negative if one is closed.
 long compare_descriptions(pid_t one, int one_fd, pid_t other, int other_fd) {
@@ -60,6 +63,7 @@ class Capture {
   explicit Capture(const Process& process)
       : process_(process), services_(process.services()), pid_(process.real_pid()) {
     for (const int fd : procfs::numbers_in(pid_, "fd")) list(fd);
+    find_homes();
   }
 
   DescriptorImage take(std::vector<Stream>& streams) {
@@ -82,9 +86,8 @@ class Capture {
   Stream stream_for(Held& held) {
     refuse_path_only(held);
     if (const auto proxy = services_.proxies.find(held.inode)) return proxy->stream();
-    if (held.name == "/dev/null") return services_.streams.null(held.flags & O_ACCMODE);
+    if (held.name == "/dev/null") return granted(services_.streams.null(held.flags & O_ACCMODE), held);
     if (held.inode.type == S_IFIFO) return export_pipe(held);
-    if (held.inode.type == S_IFREG) held.stream = stream_that_shares(held);
     return export_description(held);
   }
 
@@ -98,16 +101,45 @@ class Capture {
                     .offset = static_cast<std::int64_t>(procfs::field(info, "pos:")),
                     .is_locked = info.find("\nlock:") != info.npos};
     if ((flags & O_CLOEXEC) != 0) image_.close_on_exec.push_back(fd);
-    const auto original = std::ranges::find_if(
-        held_, [&](const Held& other) { return other.inode == held.inode && is_duplicate(fd, other.fd()); });
-    original == held_.end() ? held_.push_back(held) : original->numbers.push_back(fd);
+    Descriptions& known = by_inode_[held.inode];
+    const auto [place, outcome] = search(known, pid_, fd);
+    if (outcome == Search::failed)
+      throw Refusal(fmt::format("its descriptors cannot be compared: kcmp: {}", std::strerror(errno)));
+    if (outcome == Search::found) {
+      (*place)->numbers.push_back(fd);
+    } else {
+      known.insert(place, &held_.emplace_back(held));
+    }
   }
 
-  bool is_duplicate(int fd, int original) const {
-    const long order = compare_descriptions(pid_, fd, pid_, original);
-    if (order < 0)
-      throw Refusal(fmt::format("its descriptors cannot be compared: kcmp: {}", std::strerror(errno)));
-    return order == 0;
+  // kcmp orders descriptions, so a binary search finds the one that `other`'s descriptor has, or its place.
+  std::pair<Descriptions::iterator, Search> search(Descriptions& known, pid_t other, int fd) const {
+    auto low = known.begin(), high = known.end();
+    while (low != high) {
+      const auto middle = low + (high - low) / 2;
+      const long order = compare_descriptions(pid_, (*middle)->fd(), other, fd);
+      if (order <= 0) return {middle, order == 0 ? Search::found : Search::failed};
+      if (order == is_less) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return {low, Search::absent};
+  }
+
+  // What the process shares with the job's streams.
+  void find_homes() {
+    if (is_settled()) return;
+    for (const int home : services_.streams.homes()) {
+      const auto inode = procfs::inode_behind(procfs::self, home);
+      const auto known = inode ? by_inode_.find(*inode) : by_inode_.end();
+      if (known == by_inode_.end()) continue;
+      if (known->second.front()->is_pipe()) pipe_homes_[*inode] = home;
+      if (inode->type != S_IFREG) continue;
+      const auto [place, outcome] = search(known->second, getpid(), home);
+      if (outcome == Search::found) (*place)->stream = services_.streams.find_file(home, (*place)->flags);
+    }
   }
 
   bool may_be_private(const Held& held) const {
@@ -118,9 +150,14 @@ class Capture {
   // A pipe is shared by any end of it, and a file only by the very description. One that the other closes
   // while we compare may have been shared.
   void compare(pid_t other, int fd, const std::optional<procfs::Inode>& inode) {
-    for (Held& held : held_) {
-      if (inode != held.inode) continue;
-      held.is_shared |= inode->type == S_IFIFO || compare_descriptions(pid_, held.fd(), other, fd) <= 0;
+    const auto known = inode ? by_inode_.find(*inode) : by_inode_.end();
+    if (known == by_inode_.end() || shared_wholly_.contains(*inode)) return;
+    const auto [place, outcome] = search(known->second, other, fd);
+    if (inode->type == S_IFIFO || outcome == Search::failed) {
+      shared_wholly_.insert(*inode);
+      for (Held* held : known->second) held->is_shared = true;
+    } else if (outcome == Search::found) {
+      (*place)->is_shared = true;
     }
   }
 
@@ -140,24 +177,14 @@ class Capture {
     return std::ranges::none_of(held_, std::bind_front(&Capture::may_be_private, this));
   }
 
-  Stream stream_that_shares(const Held& held) const {
-    return services_.streams.find_file(process_.self().job().id, held.flags, [&](int ours) {
-      return compare_descriptions(pid_, held.fd(), getpid(), ours) == 0;
-    });
-  }
-
   // Only the job can share them. A process that is forking holds all that its unseen child does.
   void find_sharers() {
     for (const auto& [self, other] : services_.processes) {
       if (is_settled()) break;
-      if (other == &process_ || !other->is_running() || self->job().id != process_.self().job().id) continue;
+      if (other == &process_ || !other->is_running()) continue;
       compare_with(other->threads().back()->tracee.tid());
     }
-    for (Held& held : held_) {
-      if (held.inode.type == S_IFREG) held.stream = stream_that_shares(held);
-      held.is_shared |= held.stream != nullptr || (held.is_pipe() && may_be_private(held) &&
-                                                   services_.streams.has_pipe(held.has_its_inode()));
-    }
+    for (Held& held : held_) held.is_shared |= held.stream != nullptr || pipe_homes_.contains(held.inode);
   }
 
   Source source_of(const Held& held) {
@@ -213,19 +240,27 @@ class Capture {
     RealFd own = reopen_pipe(held, access);
     if (!held.is_pipe()) return adopt(std::move(own), held);
     if (access == O_RDWR) throw Refusal(fmt::format("descriptor {} is both ends of a pipe", held.fd()));
-    return services_.streams.adopt_pipe(process_.self().job().id, take_over(std::move(own), held),
-                                        access == O_RDONLY ? Direction::in : Direction::out,
-                                        held.has_its_inode());
+    const int end = own.get();
+    const int same_pipe = pipe_homes_.try_emplace(held.inode, -1).first->second;
+    const Direction side = access == O_RDONLY ? Direction::in : Direction::out;
+    Stream stream = services_.streams.adopt_pipe(taken_over(std::move(own), held), side, same_pipe);
+    if (same_pipe < 0) pipe_homes_[held.inode] = end;
+    return granted(std::move(stream), held);
   }
 
   Stream adopt(RealFd fd, const Held& held) {
-    return services_.streams.adopt(process_.self().job(), take_over(std::move(fd), held),
-                                   held.flags & O_ACCMODE);
+    return granted(
+        services_.streams.adopt(taken_over(std::move(fd), held), held.inode.type, held.flags & O_ACCMODE), held);
   }
 
-  std::shared_ptr<File> take_over(RealFd fd, const Held& held) {
+  static RealFd taken_over(RealFd fd, const Held& held) {
     if (!fd) throw Refusal(fmt::format("cannot take over {}: {}", held.name, std::strerror(errno)));
-    return services_.files.adopt(process_.self().job(), fd.release());
+    return fd;
+  }
+
+  static Stream granted(Stream stream, const Held& held) {
+    if (stream == nullptr) throw Refusal(fmt::format("the daemon will not take over {}", held.name));
+    return stream;
   }
 
   Source stream_end(Stream stream, const Held& held) {
@@ -242,10 +277,10 @@ class Capture {
   // tee copies the contents and leaves them, should the move be given up.
   DescriptorImage::PrivatePipe peek_pipe(const Held& held) const {
     const RealFd pipe = reopen_pipe(held, O_RDONLY);
-    int size = 0, ends[2] = {-1, -1};
+    const auto [reader, writer] = RealFd::pipe();
+    int size = 0;
     const int capacity = fcntl(pipe.get(), F_GETPIPE_SZ);
-    bool copied = ioctl(pipe.get(), FIONREAD, &size) == 0 && pipe2(ends, O_CLOEXEC | O_NONBLOCK) == 0;
-    const RealFd reader(ends[0]), writer(ends[1]);
+    bool copied = ioctl(pipe.get(), FIONREAD, &size) == 0 && writer;
     std::string contents(size, '\0');
     if (copied && size > 0) {
       fcntl(writer.get(), F_SETPIPE_SZ, capacity);
@@ -266,7 +301,10 @@ class Capture {
   Services& services_;
   pid_t pid_;
   std::vector<Stream> streams_;
-  std::vector<Held> held_;
+  std::deque<Held> held_;
+  std::map<procfs::Inode, Descriptions> by_inode_;
+  std::set<procfs::Inode> shared_wholly_;
+  std::map<procfs::Inode, int> pipe_homes_;  // A descriptor of ours for each pipe that is a stream.
   std::map<procfs::Inode, std::uint32_t> pipes_;
   DescriptorImage image_;
 };

@@ -61,11 +61,10 @@ Clocks read_clocks(pid_t pid) {
 
 }  // namespace
 
-Departure::Departure(Process& process, NodeId to, bool has_just_executed)
+Departure::Departure(Process& process, bool has_just_executed)
     : process_(process),
       leader_(process.threads().front()->tracee),
-      to_(to),
-      turn_timer_(process.services().node.timers(), [this] { next_turn_.notify(); }),
+      turn_timer_(process.services().timers, [this] { next_turn_.notify(); }),
       task_(capture(has_just_executed)) {
   task_->start();
 }
@@ -134,7 +133,7 @@ Task Departure::capture_state(Snapshot& snapshot) {
   Pages pages(leader_, snapshot.own_pages);
   snapshot.first_pages.resize(std::min(pages.size(), pages_in_image));
   if (!pages.read(0, snapshot.first_pages)) throw Refusal("its memory cannot be read");
-  snapshot.page_offer = offer_.emplace(process_.services().pages, to_, std::move(pages)).number();
+  offer_.emplace(process_.self().pages(), std::move(pages));
 }
 
 Task Departure::ask_other_threads(Injector& injector, Snapshot& snapshot) {

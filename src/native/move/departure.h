@@ -10,7 +10,7 @@ namespace vproc::native {
 class Departure {
  public:
   // `has_just_executed`: none of the program has run, so its memory need not travel.
-  Departure(Process& process, NodeId to, bool has_just_executed);
+  Departure(Process& process, bool has_just_executed);
 
   // While it is, the threads are not to be touched. The process is woken afterwards.
   bool is_working() const { return task_ && !task_->is_done(); }
@@ -27,7 +27,6 @@ class Departure {
 
   Process& process_;
   Tracee& leader_;
-  NodeId to_;
   Blueprint blueprint_;
   std::string refusal_;
   std::optional<PageExchange::Offer> offer_;

@@ -47,6 +47,6 @@ DescriptorImage capture_descriptors(const Process& process, std::vector<Stream>&
 Descriptors adopt_descriptors(const Process& process);
 
 // Fills in `request`'s descriptors, and raises its trap level to suit them. Throws Refusal.
-void open_descriptors(Services& services, const Job& job, const Blueprint& blueprint, SpawnRequest& request);
+void open_descriptors(Services& services, const Blueprint& blueprint, SpawnRequest& request);
 
 }  // namespace vproc::native

@@ -8,16 +8,7 @@
 namespace vproc::native {
 namespace {
 
-struct WantChunk {
-  static constexpr std::string_view name = "native.WantChunk";
-  std::uint64_t offer = 0, offset = 0;
-};
-
-struct Chunk {
-  static constexpr std::string_view name = "native.Chunk";
-  std::uint64_t offer = 0;
-  std::string_view bytes;  // Those after the last chunk's. Empty if they are no longer to be had.
-};
+using bridge::chunk_size;
 
 // Slower than Tracee's way, but it passes a page's protection.
 RealFd memory_of(const Tracee& tracee) { return RealFd::open(procfs::path(tracee.tid(), "mem"), O_RDWR); }
@@ -63,41 +54,29 @@ struct PageExchange::Fetch {
   Rendezvous progressed;
 };
 
-PageExchange::PageExchange(Post& post) : post_(post) {
-  post.on<WantChunk>(lifetime_.guard([this](Incarnation from, const WantChunk& want) {
-    const auto found = offers_.find(want.offer);
-    std::string bytes;
-    if (found != offers_.end() && found->second->to_ == from.node &&
-        want.offset < found->second->pages_.size()) {
-      const Pages& pages = found->second->pages_;
-      bytes.resize(std::min(chunk_size, pages.size() - want.offset));
-      if (!pages.read(want.offset, bytes)) bytes.clear();
-    }
-    post_.send(from, Chunk{want.offer, bytes});
-  }));
-  post.on<Chunk>(lifetime_.guard([this](Incarnation from, const Chunk& chunk) {
-    const auto found = fetches_.find({from.node, chunk.offer});
-    if (found == fetches_.end()) return;
-    Fetch& fetch = *found->second;
-    fetch.failed = chunk.bytes.empty() || !fetch.pages.write(fetch.filled, chunk.bytes);
-    fetch.filled += chunk.bytes.size();
-    fetch.progressed.notify();
-  }));
+void PageExchange::on(const bridge::WantChunk& want) {
+  std::string bytes;
+  if (offered_ != nullptr && want.offset < offered_->size()) {
+    bytes.resize(std::min(chunk_size, offered_->size() - want.offset));
+    if (!offered_->read(want.offset, bytes)) bytes.clear();
+  }
+  daemon_.tell(bridge::Chunk{process_, bytes});
 }
 
-PageExchange::Offer::Offer(PageExchange& exchange, NodeId to, Pages pages)
-    : exchange_(exchange), number_(++exchange.last_offer_), to_(to), pages_(std::move(pages)) {
-  exchange_.offers_[number_] = this;
+void PageExchange::on(const bridge::Chunk& chunk) {
+  if (fetch_ == nullptr) return;
+  fetch_->failed = chunk.bytes.empty() || !fetch_->pages.write(fetch_->filled, chunk.bytes);
+  fetch_->filled += chunk.bytes.size();
+  fetch_->progressed.notify();
 }
 
-Task PageExchange::fetch(NodeId from, std::uint64_t offer, const Pages& pages, std::uint64_t offset) {
+Task PageExchange::fetch(const Pages& pages, std::uint64_t offset) {
   Fetch fetch{pages, offset};
-  fetches_[{from, offer}] = &fetch;
-  const absl::Cleanup forget = [&] { fetches_.erase({from, offer}); };
+  fetch_ = &fetch;
+  const absl::Cleanup forget = [this] { fetch_ = nullptr; };
   while (fetch.filled < pages.size()) {
-    for (; offset < std::min(pages.size(), fetch.filled + window); offset += chunk_size) {
-      post_.send(from, WantChunk{offer, offset});
-    }
+    const std::uint64_t end = std::min(pages.size(), fetch.filled + bridge::chunks_in_flight * chunk_size);
+    for (; offset < end; offset += chunk_size) daemon_.tell(bridge::WantChunk{process_, offset});
     co_await fetch.progressed.wait();
     if (fetch.failed) throw Refusal("its memory could not be copied");
   }

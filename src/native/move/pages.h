@@ -1,13 +1,11 @@
 // The memory of a moving process. The destination asks for it a chunk at a time, and writes each straight
-// into the copy, so neither daemon holds the whole or is busy for long.
+// into the copy, so no agent or daemon holds the whole or is busy for long.
 #pragma once
 
 #include <functional>
-#include <map>
 #include <vector>
 
-#include "base/lifetime.h"
-#include "link/post.h"
+#include "native/remote/daemon.h"
 #include "native/trace/tracee.h"
 
 namespace vproc::native {
@@ -35,39 +33,36 @@ class Pages {
   std::vector<std::uint64_t> ends_;
 };
 
+// One process's part in that: as the frozen original, or as the copy.
 class PageExchange {
  public:
-  static constexpr std::uint64_t chunk_size = 256 << 10;
-  static constexpr std::uint64_t window = 4 * chunk_size;  // Little enough to leave room on the link.
+  PageExchange(Daemon& daemon, bridge::Key process) : daemon_(daemon), process_(process) {}
 
-  explicit PageExchange(Post& post);
-
-  // Lets node `to` have the pages, for as long as this lasts.
+  // Lets the destination have the pages, for as long as this lasts.
   class Offer {
    public:
-    Offer(PageExchange& exchange, NodeId to, Pages pages);
+    Offer(PageExchange& exchange, Pages pages) : exchange_(exchange), pages_(std::move(pages)) {
+      exchange_.offered_ = &pages_;
+    }
     Offer(const Offer&) = delete;
-    ~Offer() { exchange_.offers_.erase(number_); }
-    std::uint64_t number() const { return number_; }
+    ~Offer() { exchange_.offered_ = nullptr; }
 
    private:
-    friend class PageExchange;
     PageExchange& exchange_;
-    std::uint64_t number_;
-    NodeId to_;
     Pages pages_;
   };
+  void on(const bridge::WantChunk& want);
 
   // Fills `pages` from `offset` on.
-  Task fetch(NodeId from, std::uint64_t offer, const Pages& pages, std::uint64_t offset);
+  Task fetch(const Pages& pages, std::uint64_t offset);
+  void on(const bridge::Chunk& chunk);
 
  private:
   struct Fetch;
-  Post& post_;
-  std::map<std::uint64_t, Offer*> offers_;
-  std::map<std::pair<NodeId, std::uint64_t>, Fetch*> fetches_;
-  std::uint64_t last_offer_ = 0;
-  Lifetime lifetime_;
+  Daemon& daemon_;
+  bridge::Key process_;
+  const Pages* offered_ = nullptr;
+  Fetch* fetch_ = nullptr;
 };
 
 }  // namespace vproc::native

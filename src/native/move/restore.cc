@@ -87,8 +87,7 @@ class Restoration {
     co_await rebuild_address_space();
     const Pages pages(leader_, snapshot_.own_pages);
     if (!pages.write(0, snapshot_.first_pages)) throw Refusal("its memory could not be copied");
-    co_await process_.services().pages.fetch(blueprint_.source, snapshot_.page_offer, pages,
-                                             snapshot_.first_pages.size());
+    co_await process_.self().pages().fetch(pages, snapshot_.first_pages.size());
 
     for (std::size_t i = 1; i < snapshot_.threads.size(); ++i) co_await clone_thread(snapshot_.threads[i].id);
     for (std::size_t i = snapshot_.threads.size(); i-- > 0;) {

@@ -6,19 +6,13 @@
 namespace vproc::native {
 namespace {
 
-void give_signals_back(Process& process, SignalMask ignored) {
-  Vproc& self = process.self();
-  for (int signal = 1; signal <= max_signal; ++signal) {
-    if ((ignored & bit_of(signal)) == 0) {
-      self.set_disposition(signal, Disposition::default_action);
-    } else if (!is_ignoring(self.disposition(signal))) {
-      self.set_disposition(signal, Disposition::ignored);
-    }
-  }
+std::vector<std::uint8_t> signals_pending_in(const Process& process) {
+  std::vector<std::uint8_t> signals;
   for (const bool of_process : {false, true}) {
     for (const auto& [info] : pending_signals(process.threads().front()->tracee, of_process))
-      self.raise({.signal = static_cast<std::uint8_t>(info.si_signo), .uid = self.job().uid});
+      signals.push_back(static_cast<std::uint8_t>(info.si_signo));
   }
+  return signals;
 }
 
 }  // namespace
@@ -32,17 +26,16 @@ bool become_shell(Process& process) {
   } catch (const Refusal&) {
     return false;
   }
-  Vproc& self = process.self();
+  RemoteVproc& self = process.self();
   self.add_usage(process.accounts.before_moves);
   self.add_usage(time_used_by(process.real_pid()));
-  self.exec(process.services().options.start_shell({.arguments = std::move(setting.arguments),
+  self.become_shell({.arguments = std::move(setting.arguments),
                                                     .environment = std::move(setting.environment),
                                                     .directory = std::move(setting.directory),
                                                     .umask = setting.umask,
                                                     .limits = std::move(setting.limits),
-                                                    .niceness = setting.niceness,
-                                                    .descriptors = std::move(descriptors)}));
-  give_signals_back(process, setting.ignored);
+.niceness = setting.niceness,
+.descriptors = std::move(descriptors)}, setting.ignored, signals_pending_in(process));
   return true;
 }
 

@@ -42,7 +42,9 @@ void Startup::begin() {
 
 Task Startup::bring_up() {
   try {
-    spawn();
+    SpawnRequest request = prepare_request();
+    spawned_.emplace(process_.services().agent.loop());
+    co_await spawned_->start(process_.services().zygote, std::move(request));
     Thread& leader = process_.add_thread(process_.self().pid().number, spawned_->pid());
     co_await leader.tracee.next_stop();
     while (leader.tracee.last_stop().kind != Stop::Kind::executed) {
@@ -55,9 +57,7 @@ Task Startup::bring_up() {
         procfs::inode_behind(leader.tracee.tid(), STDIN_FILENO).value_or(procfs::Inode{}).number;
     leader.mark_parked();
     if (!leader.tracee.load<Address>(leader.tracee.registers().rsp)) {
-      throw Refusal(
-          "the daemon may not read its memory: it must be a readable program, and a daemon that serves other "
-          "users needs CAP_SYS_PTRACE");
+      throw Refusal("its memory may not be read: it must be a program that its user can read");
     }
     if (blueprint_->snapshot) co_await restore(process_, *blueprint_);
     for (std::size_t i = 0; i < blueprint_->unanswered.size(); ++i)
@@ -68,13 +68,13 @@ Task Startup::bring_up() {
   process_.self().wake();
 }
 
-void Startup::spawn() {
+SpawnRequest Startup::prepare_request() {
   Services& services = process_.services();
   const Vproc& self = process_.self();
   Setting& setting = blueprint_->setting;
-  if (services.options.fenced) setting.niceness = std::max(setting.niceness, fenced_niceness);
+  if (services.agent.is_fenced()) setting.niceness = std::max(setting.niceness, fenced_niceness);
   SpawnRequest request{.setting = setting};
-  request.traps.has_listener = services.options.fenced && Listeners::are_supported();
+  request.traps.has_listener = services.agent.is_fenced() && Listeners::are_supported();
   if (blueprint_->stage == Blueprint::Stage::unstarted) {
     request.setting.ignored = ignored_by(self);
     request.setting.blocked = self.blocked();
@@ -87,17 +87,14 @@ void Startup::spawn() {
     request.clock_lead = clock_lead_for(*snapshot);
     request.traps.cpu_clocks = true;
   }
-  const pid_t group = services.tracer().group();
-  open_descriptors(services, self.job(), *blueprint_, request);
+  services.tracer();
+  open_descriptors(services, *blueprint_, request);
   process_.traits.traps = request.traps.level;
   process_.traits.untrapped = request.traps.level == TrapLevel::processes ? Untrapped::all
                               : request.traps.direct == Traps{}.direct    ? Untrapped::none
                                                                           : Untrapped::direct;
   process_.traits.uses_signalfd = false;  // One that holds any cannot move.
-
-  auto spawned = Spawned::start(std::move(request), self.job(), group);
-  if (!spawned) throw Refusal(spawned.error().message);
-  spawned_ = std::move(*spawned);
+  return request;
 }
 
 void Startup::on_ended() {

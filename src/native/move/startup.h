@@ -23,7 +23,7 @@ class Startup {
 
  private:
   Task bring_up();
-  void spawn();
+  SpawnRequest prepare_request();
 
   Process& process_;
   std::unique_ptr<Blueprint> blueprint_;

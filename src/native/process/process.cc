@@ -1,6 +1,5 @@
 #include "native/process/process.h"
 
-#include <absl/strings/str_join.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/stat.h>
@@ -15,7 +14,6 @@
 namespace vproc::native {
 namespace {
 
-constexpr std::size_t longest_command = 1024;
 constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
                                      "/top", "/pstree", "/killall", "/killall5"};
 constexpr int cannot_execute = 126;
@@ -35,13 +33,9 @@ bool is_in_pipeline(const Process& process) {
 
 }  // namespace
 
-std::string command_line(const std::vector<std::string>& arguments) {
-  return absl::StrJoin(arguments, " ").substr(0, longest_command);
-}
-
-Process::Process(std::shared_ptr<Services> services, std::unique_ptr<Blueprint> blueprint)
-    : services_(std::move(services)),
-      wake_timer_(services_->node.timers(), [this] { self_->wake(); }),
+Process::Process(Services& services, std::unique_ptr<Blueprint> blueprint)
+    : services_(&services),
+      wake_timer_(services.timers, [this] { self_->wake(); }),
       signals_(*this) {
   if (blueprint) startup_ = std::make_unique<Startup>(*this, std::move(blueprint));
 }
@@ -52,7 +46,7 @@ Process::~Process() {
 }
 
 void Process::bind(Vproc& self) {
-  self_ = &self;
+  self_ = &static_cast<RemoteVproc&>(self);
   services_->processes[self_] = this;
 }
 
@@ -115,9 +109,6 @@ void Process::check_program() {
 void Process::advance() {
   if (is_killed_ || (departure_ && departure_->is_working())) return;
   if (!freezing_) departure_.reset();
-  // A turn may outlast the lease, and must not then let go of what the fence has stopped.
-  if (!services_->node.has_lease()) return self_->wake();
-  last_advance_ = services_->node.timers().now();
 
   if (awaited_reply_ && (*awaited_reply_ = self_->take_result())) {
     awaited_reply_.reset();
@@ -129,12 +120,10 @@ void Process::advance() {
   signals_.deliver();
 }
 
-// The core asks after every run, when the answer is plain without a look at /proc.
 bool Process::is_busy() const {
-  if (stopped_) return false;
-  return last_advance_ == services_->node.timers().now() ||
-         std::ranges::any_of(
-             threads_, [](const auto& thread) { return procfs::status(thread->tracee.tid()).state == 'R'; });
+  return !stopped_ && std::ranges::any_of(threads_, [](const auto& thread) {
+    return procfs::status(thread->tracee.tid()).state == 'R';
+  });
 }
 
 void Process::stop() {
@@ -159,7 +148,11 @@ void Process::on_signalled(int signal) {
 
 void Process::hurry(bool hurried) {
   if (hurried == haste_.has_value()) return;
-  hurried ? void(haste_.emplace()) : haste_.reset();
+  if (hurried) {
+    haste_.emplace();
+  } else {
+    haste_.reset();
+  }
   for (const auto& thread : threads_) set_hurried(thread->tracee.tid(), hurried);
 }
 
@@ -189,7 +182,7 @@ bool Process::finish() {
   return true;
 }
 
-Pproc::Freeze Process::freeze(NodeId to) {
+Pproc::Freeze Process::freeze(NodeId /*to*/) {
   if (startup_ && !startup_->has_begun()) return {};
   if (startup_ && !startup_->is_done()) return {not_yet};
   if (startup_ && !startup_->failure().empty()) return {Freeze::State::refused, startup_->failure()};
@@ -214,7 +207,7 @@ Pproc::Freeze Process::freeze(NodeId to) {
     advance();
     if (!std::ranges::all_of(threads_, &Thread::is_parked) || (awaited_reply_ && !placing_))
       return await_parking();
-    departure_ = std::make_unique<Departure>(*this, to, placing_);
+    departure_ = std::make_unique<Departure>(*this, placing_);
   }
   if (departure_->is_working() ||
       std::ranges::any_of(threads_, [](const auto& thread) { return thread->unanswered.holds_up(); }))
@@ -233,8 +226,8 @@ Pproc::Freeze Process::await_parking() {
   return {not_yet};
 }
 
-void Process::save(Writer& image, NodeId /*to*/) {
-  (startup_ ? startup_->blueprint() : departure_->blueprint()).save(image, services_->streams, threads_);
+bridge::Image Process::image() const {
+  return (startup_ ? startup_->blueprint() : departure_->blueprint()).image(threads_);
 }
 
 void Process::thaw() {
@@ -281,9 +274,8 @@ void Process::retire(Thread& thread) {
   std::erase_if(threads_, [&](const auto& entry) { return entry.get() == &thread; });
 }
 
-// As in vsh, an only child stays beside its parent, which is most likely just waiting for it.
 std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
-  auto child = std::make_unique<Process>(services_, nullptr);
+  auto child = std::make_unique<Process>(*services_, nullptr);
   child->traits = traits;
   child->traits.lists_processes = false;
   Lineage& born = child->lineage;
@@ -292,11 +284,6 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   born.shares_state = (clone_flags & (CLONE_FILES | CLONE_FS)) != 0 ||
                       ((clone_flags & CLONE_VM) != 0 && !born.borrows_memory);
   lineage.shares_state |= born.shares_state;
-
-  const auto& place = services_->node.kernel().hooks().place;
-  if (place && (accounts.unreaped_children > 0 || self_->job().place == PlacePolicy::random)) {
-    born.place = place(*self_, {.parent = self_->pid(), .family = accounts.unreaped_children + 1});
-  }
   return child;
 }
 
@@ -306,7 +293,7 @@ void Process::on_executed() {
   threads_.front()->unanswered = {};
   threads_.front()->wants_trap = false;
   threads_.front()->awaited_signals = 0;
-  traits.command = command_line(procfs::strings_in(real_pid(), "cmdline"));
+  traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));
   traits.is_vsh = procfs::read_link(real_pid(), "exe").ends_with("/vsh");
   self_->note_exec();
   signals_.reset();

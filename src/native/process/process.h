@@ -1,5 +1,5 @@
-// A real program as the core sees it. Its threads' stops only wake it: all that touches the core happens
-// in `advance`, inside one of the core's own calls.
+// A real program, in its job's agent. Its threads' stops only wake it: all that touches the core happens in
+// `advance`, inside one of Pproc's methods.
 #pragma once
 
 #include <memory>
@@ -59,8 +59,6 @@ struct Accounts {
   std::map<int, FastTimer> fast_timers;
 };
 
-std::string command_line(const std::vector<std::string>& arguments);
-
 // What matters between a fork and the exec that may follow it.
 struct Lineage {
   NodeId place = no_node;  // Where to run the program.
@@ -73,7 +71,7 @@ struct Lineage {
 
 class Process final : public Pproc {
  public:
-  Process(std::shared_ptr<Services> services, std::unique_ptr<Blueprint> blueprint);
+  Process(Services& services, std::unique_ptr<Blueprint> blueprint);
   ~Process() override;
 
   HostKind kind() const override { return HostKind::native; }
@@ -84,22 +82,25 @@ class Process final : public Pproc {
   void stop() override;
   bool finish() override;
   Freeze freeze(NodeId to) override;
-  void save(Writer& image, NodeId to) override;
+  void save(Writer& out, NodeId /*to*/) override { out(image()); }
   void thaw() override;
   Freeze prepare() override;
+
+  bridge::Image image() const;  // Once it is frozen.
 
   Traits traits;
   Accounts accounts;
   Lineage lineage;
 
   Services& services() const { return *services_; }
-  Vproc& self() const { return *self_; }
+  RemoteVproc& self() const { return *self_; }
   SignalGate& signals() { return signals_; }
   void wake_within(Duration delay) { wake_timer_.set_within(delay); }
 
   // The first thread is the leader.
   const std::vector<std::unique_ptr<Thread>>& threads() const { return threads_; }
   bool is_running() const { return !threads_.empty(); }
+  bool is_in_hand() const { return !startup_ && std::ranges::all_of(threads_, &Thread::is_in_hand); }
   pid_t real_pid() const { return threads_.front()->tracee.tid(); }
   // What getpid gives. A tool that lists processes must find itself in /proc, or `pgrep -f` would match
   // itself.
@@ -138,8 +139,8 @@ class Process final : public Pproc {
   void retire(Thread& thread);
   void kill_real() const;
 
-  std::shared_ptr<Services> services_;
-  Vproc* self_ = nullptr;
+  Services* services_;
+  RemoteVproc* self_ = nullptr;
   Timer wake_timer_;
   SignalGate signals_;
   std::vector<std::unique_ptr<Thread>> threads_;
@@ -149,7 +150,6 @@ class Process final : public Pproc {
   Reply awaited_reply_;
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;
-  Instant last_advance_;
   std::set<std::string, std::less<>> complaints_;  // Each is made once.
   bool is_killed_ = false;
   bool stopped_ = false;

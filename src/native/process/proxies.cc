@@ -19,16 +19,15 @@ RealFd open_pty() {
 }
 
 RealFd open_pipe_end(Direction direction) {
-  int ends[2];
-  if (pipe2(ends, O_CLOEXEC | O_NONBLOCK) != 0) return RealFd();
-  RealFd reader(ends[0]), writer(ends[1]);
-  fcntl(ends[0], F_SETPIPE_SZ, page_size);
+  auto [reader, writer] = RealFd::pipe();
+  if (!reader) return RealFd();
+  fcntl(reader.get(), F_SETPIPE_SZ, page_size);
   return direction == Direction::in ? std::move(reader) : std::move(writer);
 }
 
 }  // namespace
 
-Proxy::Proxy(boost::asio::io_context& loop, Stream stream, Uid owner, Direction direction)
+Proxy::Proxy(boost::asio::io_context& loop, Stream stream, Direction direction)
     : stream_(std::move(stream)), our_end_(loop), direction_(direction) {
   RealFd ours = stream_->is_terminal() ? open_pty() : RealFd();
   is_pty_ = static_cast<bool>(ours);
@@ -37,8 +36,6 @@ Proxy::Proxy(boost::asio::io_context& loop, Stream stream, Uid owner, Direction 
   boost::system::error_code error;
   if (!ours || our_end_.assign(ours.get(), error)) return;
   ours.release();
-  // So that the program can open /dev/stdout and the like.
-  std::ignore = fchown(open().get(), static_cast<uid_t>(owner), -1);
 }
 
 RealFd Proxy::open(int flags) {
@@ -66,32 +63,28 @@ void Proxy::show_ready(Direction direction, bool ready) {
   if (!ready) std::ranges::for_each(pollers, &Vproc::wake);
 }
 
-RealFd Proxies::open(const Job& job, const Stream& stream, Direction direction, int flags) {
-  const Key key{job.id, stream.get()};
-  if (const auto known = by_stream_.find(key); known != by_stream_.end()) return known->second->open(flags);
-  const auto proxy = std::make_shared<Proxy>(loop_, stream, job.uid, direction);
+RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
+  if (const auto known = by_stream_.find(stream.get()); known != by_stream_.end())
+    return known->second->open(flags);
+  const auto proxy = std::make_shared<Proxy>(loop_, stream, direction);
   RealFd theirs = proxy->open(flags);
   const auto inode = procfs::inode_behind(procfs::self, theirs.get());
   if (!inode) return RealFd();
-  by_stream_[key] = by_inode_[*inode] = proxy;
-  await_last_close(key, *inode, proxy);
+  by_stream_[stream.get()] = by_inode_[*inode] = proxy;
+  await_last_close(*inode, proxy);
   return theirs;
 }
 
-void Proxies::await_last_close(const Key& key, const procfs::Inode& inode,
-                               const std::shared_ptr<Proxy>& proxy) {
-  proxy->our_end_.async_wait(proxy->our_end_.wait_error,
-                             [this, key, inode, weak = std::weak_ptr(proxy)](auto error) {
-                               if (error || weak.expired()) return;
-                               submit_([this, key, inode] {
-                                 const std::shared_ptr<Proxy> proxy = by_inode_.at(inode);
-                                 pollfd ours{.fd = proxy->our_end_.native_handle()};
-                                 if (poll(&ours, 1, 0) != 1)
-                                   return await_last_close(key, inode, proxy);  // It has been opened again.
-                                 by_stream_.erase(key);
-                                 by_inode_.erase(inode);
-                               });
-                             });
+void Proxies::await_last_close(const procfs::Inode& inode, const std::shared_ptr<Proxy>& proxy) {
+  const auto on_hang_up = [this, inode, weak = std::weak_ptr(proxy)](const boost::system::error_code& error) {
+    const std::shared_ptr<Proxy> proxy = weak.lock();
+    if (error || proxy == nullptr) return;
+    pollfd ours{.fd = proxy->our_end_.native_handle()};
+    if (poll(&ours, 1, 0) != 1) return await_last_close(inode, proxy);  // It has been opened again.
+    by_stream_.erase(proxy->stream().get());
+    by_inode_.erase(inode);
+  };
+  proxy->our_end_.async_wait(proxy->our_end_.wait_error, on_hang_up);
 }
 
 std::shared_ptr<Proxy> Proxies::find(const procfs::Inode& inode) const {
@@ -104,13 +97,10 @@ std::shared_ptr<Proxy> Proxies::behind(pid_t tid, int fd) const {
   return inode ? find(*inode) : nullptr;
 }
 
-std::shared_ptr<Proxy> Proxies::terminal_of(JobId job) const {
+std::shared_ptr<Proxy> Proxies::terminal() const {
   std::shared_ptr<Proxy> best;
-  for (auto entry = by_stream_.lower_bound({job, nullptr});
-       entry != by_stream_.end() && entry->first.first == job; ++entry) {
-    const Stream& stream = entry->second->stream();
-    if (stream->is_terminal() && (!best || (stream->is_readable() && stream->is_writable())))
-      best = entry->second;
+  for (const auto& [stream, proxy] : by_stream_) {
+    if (stream->is_terminal() && (!best || (stream->is_readable() && stream->is_writable()))) best = proxy;
   }
   return best;
 }

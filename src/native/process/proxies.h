@@ -7,7 +7,6 @@
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>
-#include <functional>
 #include <map>
 #include <set>
 
@@ -21,7 +20,7 @@ namespace vproc::native {
 
 class Proxy {
  public:
-  Proxy(boost::asio::io_context& loop, Stream stream, Uid owner, Direction direction);
+  Proxy(boost::asio::io_context& loop, Stream stream, Direction direction);
 
   const Stream& stream() const { return stream_; }
   // Another open description for a program. Invalid if we are out of descriptors.
@@ -46,22 +45,19 @@ class Proxy {
 
 class Proxies {
  public:
-  using Submit = std::function<void(std::function<void()>)>;
-  Proxies(boost::asio::io_context& loop, Submit submit) : loop_(loop), submit_(std::move(submit)) {}
+  explicit Proxies(boost::asio::io_context& loop) : loop_(loop) {}
 
   // `direction` is how the program is likelier to use it.
-  RealFd open(const Job& job, const Stream& stream, Direction direction, int flags);
+  RealFd open(const Stream& stream, Direction direction, int flags);
   std::shared_ptr<Proxy> find(const procfs::Inode& inode) const;
   std::shared_ptr<Proxy> behind(pid_t tid, int fd) const;
-  std::shared_ptr<Proxy> terminal_of(JobId job) const;
+  std::shared_ptr<Proxy> terminal() const;
 
  private:
-  using Key = std::pair<JobId, const Description*>;
-  void await_last_close(const Key& key, const procfs::Inode& inode, const std::shared_ptr<Proxy>& proxy);
+  void await_last_close(const procfs::Inode& inode, const std::shared_ptr<Proxy>& proxy);
 
   boost::asio::io_context& loop_;
-  Submit submit_;
-  std::map<Key, std::shared_ptr<Proxy>> by_stream_;
+  std::map<const Description*, std::shared_ptr<Proxy>> by_stream_;
   std::map<procfs::Inode, std::shared_ptr<Proxy>> by_inode_;
 };
 

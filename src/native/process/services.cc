@@ -1,5 +1,7 @@
 #include "native/process/services.h"
 
+#include <boost/asio/post.hpp>
+
 #include "native/process/process.h"
 
 namespace vproc::native {
@@ -10,50 +12,98 @@ Duration read_clock(clockid_t clock) {
   return now.tv_sec * 1s + now.tv_nsec * 1ns;
 }
 
-Services::Services(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files,
-                   NativeOptions options)
-    : loop(loop),
-      node(node),
-      streams(streams),
-      files(files),
-      options(std::move(options)),
-      proxies(loop, [this](std::function<void()> task) { submit(std::move(task)); }),
-      pages(node.post()) {}
-
-Tracer& Services::tracer() {
-  if (!tracer_) {
-    tracer_.emplace(loop, getpgrp(), [this] { submit([this] { tracer_->dispatch(); }); });
-    node.kernel().hooks().signalled = lifetime_.guard([this](const Vproc& target, const SignalInfo& info) {
-      const auto found = processes.find(&target);
-      if (found != processes.end() && !info.child) found->second->on_signalled(info.signal);
-    });
-  }
-  if (options.fenced && !fence_) {
-    fence_.emplace(lease_deadline_);
-    for (const Fence::Guard guard : Fence::guards) watch(guard);
-  }
-  return *tracer_;
+// A message may cross the end of its process, and is then dropped.
+template <class Message>
+auto Services::to_process() {
+  return [this](Message message) {
+    if (RemoteVproc* process = find(message.process)) process->on(std::move(message));
+  };
 }
 
-// If one that was killed cannot be replaced, the exception ends the daemon, and so its unfenced programs.
-void Services::watch(Fence::Guard guard) {
-  tracer_->set_group(fence_->group());
-  guards_.at(guard).emplace(*tracer_, fence_->pid_of(guard), [this, guard](const Stop&) {
-    fence_->post(guard);
-    watch(guard);
+Services::Services(agent::Agent& agent, files::FileServer& files)
+    : agent(agent),
+      daemon(agent.channel()),
+      streams(daemon, files),
+      proxies(agent.loop()),
+      zygote(agent),
+      alarm_(agent.loop()) {
+  agent::Channel& channel = agent.channel();
+  channel.on_urgent<bridge::Start>([this](bridge::Start start) {
+    auto& process = vprocs_[start.process];
+    process = std::make_unique<RemoteVproc>(*this, start.process);
+    process->on(std::move(start));
+  });
+  channel.on_urgent<bridge::State>(to_process<bridge::State>());
+  channel.on_urgent<bridge::Hold>(to_process<bridge::Hold>());
+  channel.on<bridge::WantChunk>([this](const bridge::WantChunk& want) {
+    if (RemoteVproc* process = find(want.process)) process->pages().on(want);
+  });
+  channel.on<bridge::Chunk>([this](const bridge::Chunk& chunk) {
+    if (RemoteVproc* process = find(chunk.process)) process->pages().on(chunk);
   });
 }
 
+Services::~Services() = default;
+
+Tracer& Services::tracer() {
+  if (tracer_) return *tracer_;
+  if (const auto kept = agent.start_keeper(); !kept)
+    throw Refusal(fmt::format("cannot start a process: {}", describe_errno(kept.error())));
+  return tracer_.emplace(agent.loop(), [this] { turn_soon(); });
+}
+
 void Services::listen_to(RealFd listener) {
-  if (!listener) throw Refusal("the daemon is out of descriptors");
+  if (!listener) throw Refusal("the job's agent is out of descriptors");
   tracer_->listeners().add(std::move(listener));
 }
 
-void Services::renew_lease(Duration deadline) {
-  lease_deadline_ = deadline;
-  if (fence_) fence_->renew(deadline);
+RemoteVproc* Services::find(bridge::Key process) const {
+  const auto found = vprocs_.find(process);
+  return found == vprocs_.end() ? nullptr : found->second.get();
 }
 
-void Services::submit(std::function<void()> task) { node.submit(lifetime_.guard(std::move(task))); }
+RemoteVproc& Services::add_child() {
+  const bridge::Key key = 2 * children_++ + 1;
+  return *vprocs_.emplace(key, std::make_unique<RemoteVproc>(*this, key)).first->second;
+}
+
+void Services::forget(bridge::Key process) { vprocs_.erase(process); }
+
+void Services::queue_step(bridge::Key process) {
+  runnable_.push_back(process);
+  turn_soon();
+}
+
+void Services::turn_soon() {
+  if (!std::exchange(will_turn_, true)) boost::asio::post(agent.loop(), lifetime_.guard([this] { turn(); }));
+}
+
+// A process gets one step in a turn, and the event loop runs between any two turns.
+void Services::turn() {
+  timers.set_now(std::chrono::steady_clock::now());
+  if (tracer_) tracer_->dispatch();
+  timers.fire_due();
+  for (const bridge::Key key : std::exchange(runnable_, {})) {
+    RemoteVproc* process = find(key);
+    if (process != nullptr && !process->step()) forget(key);
+  }
+  agent.channel().flush();
+  will_turn_ = false;
+  if (!runnable_.empty() || (tracer_ && tracer_->has_news())) turn_soon();
+  set_alarm();
+}
+
+// An alarm that is too early stays: one idle turn costs less than moving it after every call.
+void Services::set_alarm() {
+  const std::optional<Instant> deadline = timers.next_deadline();
+  if (!deadline || (alarm_at_ && *alarm_at_ <= *deadline)) return;
+  alarm_at_ = deadline;
+  alarm_.expires_at(*deadline);
+  alarm_.async_wait(lifetime_.guard([this](const boost::system::error_code& cancelled) {
+    if (cancelled) return;
+    alarm_at_.reset();
+    turn_soon();
+  }));
+}
 
 }  // namespace vproc::native

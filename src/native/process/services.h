@@ -1,15 +1,18 @@
-// What the real programs of one node share. Each of them keeps it alive, since the core may outlast the host.
+// What the real programs of one agent share, and the turn that moves them.
 #pragma once
 
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
 #include <map>
 #include <optional>
 
+#include "agent/agent.h"
 #include "base/lifetime.h"
-#include "native/move/pages.h"
-#include "native/native_host.h"
 #include "native/process/proxies.h"
-#include "native/trace/fence.h"
+#include "native/remote/remote_vproc.h"
+#include "native/remote/streams.h"
 #include "native/trace/tracer.h"
+#include "native/trace/zygote.h"
 
 namespace vproc::native {
 
@@ -18,33 +21,40 @@ class Process;
 Duration read_clock(clockid_t clock);
 
 struct Services {
-  Services(boost::asio::io_context& loop, Node& node, Streams& streams, RealFiles& files,
-           NativeOptions options);
+  Services(agent::Agent& agent, files::FileServer& files);
+  ~Services();
 
-  // Made for the first program. Throws std::system_error.
+  // Made for the first program. Throws std::runtime_error.
   Tracer& tracer();
-  void listen_to(RealFd listener);  // Only when fenced. Throws Refusal.
-  void renew_lease(Duration deadline);
-  // How the event loop reaches a process: `task` runs inside a turn.
-  void submit(std::function<void()> task);
+  void listen_to(RealFd listener);  // Throws Refusal.
 
-  boost::asio::io_context& loop;
-  Node& node;
-  Streams& streams;
-  RealFiles& files;
-  const NativeOptions options;
+  RemoteVproc& add_child();
+  void forget(bridge::Key process);
+  void queue_step(bridge::Key process);
+
+  agent::Agent& agent;
+  Timers timers;
+  Daemon daemon;
+  RemoteStreams streams;
   Proxies proxies;
-  PageExchange pages;
+  Zygote zygote;
   std::map<const Vproc*, Process*> processes;
 
  private:
-  void watch(Fence::Guard guard);
+  RemoteVproc* find(bridge::Key process) const;
+  template <class Message>
+  auto to_process();
+  void turn_soon();
+  void turn();
+  void set_alarm();
 
-  Duration lease_deadline_{};
-  std::optional<Fence> fence_;
   std::optional<Tracer> tracer_;
-  std::array<std::optional<Tracee>, Fence::guards.size()>
-      guards_;  // Not traced: only their ends are reported.
+  std::map<bridge::Key, std::unique_ptr<RemoteVproc>> vprocs_;
+  std::vector<bridge::Key> runnable_;
+  bridge::Key children_ = 0;
+  bool will_turn_ = false;
+  boost::asio::steady_timer alarm_;
+  std::optional<Instant> alarm_at_;
   Lifetime lifetime_;
 };
 

@@ -83,7 +83,7 @@ void SignalGate::deliver() {
     // A signal waits while one of its number is pending, lest they merge. SIGCHLDs may, as in Linux.
     if (!must_wait(status)) next = self.take_signal_in(~status.pending_for_process | bit_of(SIGCHLD));
     if (!next) {
-      const Duration waited = process_.services().node.timers().now() - since_;
+      const Duration waited = process_.services().timers.now() - since_;
       return process_.wake_within(std::clamp<Duration>(waited / 2, 1ms, longest_poll));
     }
     if (is_surely_fatal(next->signal, status)) return process_.kill_by(next->signal);
@@ -128,7 +128,7 @@ procfs::ThreadStatus SignalGate::read_status() const {
 // A signal that is sent before the last one's handler has begun nests inside it, and so overtakes it. Hence
 // we are patient only for as long as the program could have got on: not while it starved, or we were paused.
 Duration SignalGate::count_wait(const procfs::ThreadStatus& status) {
-  const Instant now = process_.services().node.timers().now();
+  const Instant now = process_.services().timers.now();
   const Duration step = std::min(now - std::exchange(looked_at_, now), 2 * longest_poll);
   const Duration used = processor_time(process_.real_pid());
   if (std::exchange(processor_used_, used) != used || status.state != 'R') waited_ += step;
@@ -136,7 +136,7 @@ Duration SignalGate::count_wait(const procfs::ThreadStatus& status) {
 }
 
 void SignalGate::restart_wait() {
-  since_ = looked_at_ = process_.services().node.timers().now();
+  since_ = looked_at_ = process_.services().timers.now();
   waited_ = {};
 }
 
@@ -211,14 +211,8 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
   }
   if (is_ignored(signal, status)) return Fate::dropped;
   if ((stop_signals & bit_of(signal)) == 0) return Fate::left_to_kernel;
-  stop_by_default(signal);
-  return Fate::dropped;
-}
-
-void SignalGate::stop_by_default(int signal) {
-  Vproc& self = process_.self();
-  if ((self.pending() & bit_of(SIGCONT)) != 0) return;  // Sent later, so it has already undone this stop.
   process_.stop_by(signal);
+  return Fate::dropped;
 }
 
 void SignalGate::on_handler_returned() {

@@ -70,7 +70,6 @@ class SignalGate {
   bool is_surely_fatal(int signal, const procfs::ThreadStatus& status) const;
   void send(const SignalInfo& info, const procfs::ThreadStatus& status);
   void unpack(siginfo_t& info) const;
-  void stop_by_default(int signal);
 
   Process& process_;
   State state_;

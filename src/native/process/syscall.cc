@@ -75,7 +75,7 @@ Task Syscall::ask(std::function<void()> start_call, Vproc::CallResult* reply) {
 Task Syscall::perform(Io io, bool on_terminal, IoResult& result) {
   if (!thread.io) thread.io = std::move(io);
   thread.io.forget_interrupt();
-  for (const Instant began = process.services().node.timers().now();; co_await changed()) {
+  for (const Instant began = process.services().timers.now();; co_await changed()) {
     if (was_interrupted()) thread.io.interrupt();
     if (auto ended =
             on_terminal ? process.poll_terminal(thread) : process.services().streams.poll(thread.io, self)) {
@@ -95,7 +95,7 @@ Task Syscall::perform(Io io, bool on_terminal, IoResult& result) {
 bool Syscall::must_set_aside(Instant began) const {
   if (state_ != State::asked) return thread.io.is_stalled() && process.is_freezing() && !is_running();
   return !thread.io.holds_up() && !thread.io.awaits_core() &&
-         (process.is_held() || process.services().node.timers().now() - began >= longest_question);
+         (process.is_held() || process.services().timers.now() - began >= longest_question);
 }
 
 void Syscall::on_stop(Stop::Kind kind) {

@@ -5,10 +5,9 @@
 #include <functional>
 
 #include "base/timers.h"
+#include "native/remote/remote_vproc.h"
 #include "native/trace/injector.h"
 #include "native/trace/tracee.h"
-#include "streams/io.h"
-#include "vproc/vproc.h"
 
 namespace vproc::native {
 
@@ -24,7 +23,7 @@ class Syscall {
   Process& process;
   Thread& thread;
   Tracee& tracee;
-  Vproc& self;
+  RemoteVproc& self;
   // As the program made the call. It gets these back, whatever is done to `rewritten`.
   const Registers entry;
   // What the kernel is to run.

@@ -1,4 +1,4 @@
-// A descriptor of the daemon's own.
+// A descriptor of the agent's own.
 #pragma once
 
 #include <fcntl.h>
@@ -28,7 +28,12 @@ class RealFd {
   }
   // Another open description of the same pipe, with flags of its own. Either end may be had from the other.
   static RealFd reopen(int fd, int flags) { return open(fmt::format("/proc/self/fd/{}", fd), flags); }
-  static RealFd duplicate(int fd) { return RealFd(fcntl(fd, F_DUPFD_CLOEXEC, 0)); }
+  // The read end and the write end of a new pipe. Neither blocks.
+  static std::pair<RealFd, RealFd> pipe() {
+    int ends[2] = {-1, -1};
+    std::ignore = pipe2(ends, O_CLOEXEC | O_NONBLOCK);
+    return {RealFd(ends[0]), RealFd(ends[1])};
+  }
   // The same open description as another process's descriptor.
   static RealFd borrow(pid_t pid, int fd) {
     const RealFd process(static_cast<int>(syscall(SYS_pidfd_open, pid, 0)));

@@ -1,7 +1,9 @@
-// Starts a real program as a tracee. The child does all that might block, and does it as the job's user.
+// Starts a real program as a tracee. Nothing here waits: the child does all that might.
 #pragma once
 
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <optional>
+#include <span>
 #include <string>
 #include <variant>
 #include <vector>
@@ -10,6 +12,8 @@
 #include "native/trace/filter.h"
 #include "native/trace/real_fd.h"
 #include "native/trace/scheduling.h"
+#include "native/trace/task.h"
+#include "native/trace/zygote.h"
 #include "streams/launcher.h"
 #include "vproc/types.h"
 
@@ -31,21 +35,26 @@ struct Setting {
   std::uint32_t umask = 022;
   std::vector<ResourceLimit> limits;
   SignalMask ignored = 0, blocked = 0;
-  int niceness = 0;  // The least: it is never below the daemon's own.
+  int niceness = 0;  // The least: it is never below the agent's own.
   Scheduling scheduling;
+};
+
+// A descriptor that something else keeps open until the program has started. We make no copy, since closing
+// one may wait for a file server.
+struct LentFd {
+  int fd = -1;
 };
 
 struct SpawnRequest {
   struct Open {  // An open description, and its numbers in the program.
-    std::variant<RealFd, FileAtPath> source;
+    std::variant<RealFd, LentFd, FileAtPath> source;
     std::vector<int> numbers;
   };
   Setting setting;
   std::vector<Open> opens;
   Traps traps;
   bool is_hurried = false;
-  // How far its monotonic clocks are to be ahead of the daemon's. Without the privilege for that, they may
-  // still jump forward, but never back.
+  // How far its monotonic clocks are to be ahead of ours.
   Duration clock_lead{};
 };
 
@@ -56,8 +65,10 @@ struct SpawnError {
 
 class Spawned {
  public:
-  // The child joins the real process `group`. Its next stop, apart from traps, is `executed` or `ended`.
-  static tl::expected<Spawned, SpawnError> start(SpawnRequest request, const Job& job, pid_t group);
+  explicit Spawned(boost::asio::io_context& loop) : loop_(loop) {}
+
+  // Ends once the child is traced. Its next stop, apart from traps, is `executed` or `ended`. Throws Refusal.
+  Task start(Zygote& zygote, SpawnRequest request);
 
   pid_t pid() const { return pid_; }
   // Once it has executed the program. Empty if it has had to do without.
@@ -66,6 +77,12 @@ class Spawned {
   std::optional<SpawnError> failure() const;
 
  private:
+  static void fork(Zygote& zygote, const os::Fd& childs_end, Duration clock_lead);
+  Task send_plan(std::string_view plan, std::span<const int> descriptors);
+  Task seize();
+  Task until_ready(boost::asio::posix::descriptor_base::wait_type how);
+
+  boost::asio::io_context& loop_;
   pid_t pid_ = 0;
   RealFd channel_;
 };

@@ -39,9 +39,8 @@ Stop decode_stop(int status, const rusage& used) {
 
 }  // namespace
 
-Tracer::Tracer(boost::asio::io_context& io, pid_t group, std::function<void()> on_ready)
-    : group_(group),
-      on_ready_(std::move(on_ready)),
+Tracer::Tracer(boost::asio::io_context& io, std::function<void()> on_ready)
+    : on_ready_(std::move(on_ready)),
       children_changed_(io, eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
       listeners_(io, [this](pid_t tid, Question question) {
         stops_.emplace_back(tid, Stop{.kind = Stop::Kind::asked, .question = std::move(question)});
@@ -81,7 +80,7 @@ void Tracer::dispatch() {
   int status = 0;
   rusage used{};
   while (has_child_news_) {
-    const pid_t tid = wait4(-group_, &status, __WALL | WNOHANG, &used);
+    const pid_t tid = wait4(0, &status, __WALL | WNOHANG, &used);
     has_child_news_ = tid > 0;
     if (tid > 0) stops_.emplace_back(tid, decode_stop(status, used));
   }

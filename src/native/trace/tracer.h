@@ -1,5 +1,5 @@
-// Collects the stops of every tracee. All of them are real children of this process, in one real process
-// group: their family tree exists only in the core. A process has at most one Tracer at a time.
+// Collects the stops of every tracee. All of them are in this process's real group, and have one real
+// parent: their family tree exists only in the core. A process has at most one Tracer at a time.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -17,11 +17,10 @@ namespace vproc::native {
 class Tracer {
  public:
   // `on_ready` asks for a call of `dispatch`.
-  Tracer(boost::asio::io_context& io, pid_t group, std::function<void()> on_ready);
+  Tracer(boost::asio::io_context& io, std::function<void()> on_ready);
   ~Tracer();
 
-  pid_t group() const { return group_; }
-  void set_group(pid_t group) { group_ = group; }
+  bool has_news() const { return has_child_news_ || !stops_.empty(); }
   // Reports the stops that are ready. Each tracee gets at most one, so none can starve the rest.
   void dispatch();
   Listeners& listeners() { return listeners_; }
@@ -51,7 +50,6 @@ class Tracer {
   void await_children();
   void dismiss_strangers();
 
-  pid_t group_;
   std::function<void()> on_ready_;
   boost::asio::posix::stream_descriptor children_changed_;
   bool has_child_news_ = false;

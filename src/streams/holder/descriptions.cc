@@ -55,16 +55,15 @@ Stream Descriptions::adopt(OpenFile file, int flags) {
   return holdings_.add(file_reference(homes_.add_file(std::move(file)), type, flags));
 }
 
-Stream Descriptions::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side,
-                                const std::function<bool(int fd)>& is_same) {
-  const Home& pipe = homes_.hold_in_kernel(homes_.find_in_kernel(is_same), job, side, std::move(end));
+Stream Descriptions::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe) {
+  const Home& pipe = homes_.hold_in_kernel(homes_.find_in_kernel(job, same_pipe), job, side, std::move(end));
   return holdings_.share_here(pipe_reference(pipe.id, side), pipe.moves);
 }
 
-Stream Descriptions::find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted) {
+Stream Descriptions::find_file(JobId job, int descriptor, int flags) {
   for (const auto& [id, home] : homes_.all()) {
     if (!home->open || !home->open->file || home->open->job.id != job) continue;
-    if (!wanted(home->open->file->kernel_descriptor())) continue;
+    if (descriptor < 0 || home->open->file->kernel_descriptor() != descriptor) continue;
     return holdings_.share_here(file_reference(id, home->open->file->type(), flags), home->moves);
   }
   return nullptr;
@@ -94,14 +93,28 @@ void Descriptions::put_in_kernel(JobId job, const Description& stream, const Mak
   if (stream.kind() == Description::Kind::pipe) homes_.put_in_kernel(job, reference_of(stream).end, make);
 }
 
-int Descriptions::kernel_descriptor(const Description& stream) const {
+std::vector<int> Descriptions::kernel_descriptors(JobId job) const {
+  std::vector<int> all;
+  for (const auto& [id, home] : homes_.all()) {
+    if (home->open && home->open->file && home->open->job.id == job)
+      all.push_back(home->open->file->kernel_descriptor());
+    if (!home->in_kernel || home->in_kernel->job != job) continue;
+    for (const Direction side : both_sides) all.push_back(home->in_kernel->descriptor(side));
+  }
+  std::erase(all, -1);
+  return all;
+}
+
+int Descriptions::kernel_descriptor(JobId job, const Description& stream) const {
   if (as_plain(stream) != nullptr) return -1;
   const End& end = reference_of(stream).end;
   const auto home = homes_.find(end.stream);
   if (home == nullptr || !home->is_serving() || home->moved_from) return -1;
-  if (const KernelPipe* pipe = home->in_kernel.get())
+  if (const KernelPipe* pipe = home->in_kernel.get()) {
+    if (pipe->job != job || pipe->fetching == KernelPipe::Fetching::everything) return -1;
     return end.side == Direction::out || pipe->has_real_reader ? pipe->descriptor(end.side) : -1;
-  const int fd = home->open ? home->open->file->kernel_descriptor() : -1;
+  }
+  const int fd = home->open && home->open->job.id == job ? home->open->file->kernel_descriptor() : -1;
   if (fd >= 0) homes_.deputies().note_lent(home);
   return fd;
 }

@@ -30,15 +30,15 @@ class Descriptions {
   std::pair<Stream, Stream> make_pipe(MemoryAccount::Ptr payer = nullptr);
   Stream make_text(std::string_view text, MemoryAccount::Ptr payer = nullptr);
   Stream adopt(OpenFile file, int flags);
-  Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side,
-                    const std::function<bool(int fd)>& is_same);
-  Stream find_file(JobId job, int flags, const std::function<bool(int fd)>& wanted);
+  Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
+  Stream find_file(JobId job, int descriptor, int flags);
   Stream null(int flags);
   Stream client(Channel channel, bool is_terminal);
 
   static std::uint32_t type_of(const Description& stream);
   void put_in_kernel(JobId job, const Description& stream, const MakePipe& make);
-  int kernel_descriptor(const Description& stream) const;
+  std::vector<int> kernel_descriptors(JobId job) const;
+  int kernel_descriptor(JobId job, const Description& stream) const;
 
   static void save(Writer& image, const Stream& stream);
   Stream restore(Reader& image);

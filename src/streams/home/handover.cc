@@ -110,7 +110,8 @@ void Handover::follow_readers() {
 }
 
 void Handover::offer(const std::shared_ptr<Home>& home, const Member& to) {
-  if (home->in_kernel) homes_.take_from_kernel(*home);
+  if (home->in_kernel) homes_.take_from_kernel(home);
+  if (home->in_kernel) return;  // It is offered in a later round.
   home->moving_to = {to.node, to.since};
   if (!home->open) return send_offer(*home, {});
   const auto if_still_moving = [this, weak = std::weak_ptr(home), view = roster_.view().number] {

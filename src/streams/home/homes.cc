@@ -17,16 +17,16 @@ constexpr Duration turn_patience = 20ms;
 constexpr int forward_life = 20;
 constexpr int linger = 2;
 
+Direction opposite(Direction side) { return side == Direction::in ? Direction::out : Direction::in; }
+
+}  // namespace
+
 Direction side_of(const Operation& operation) {
   if (const auto* await = std::get_if<Await>(&operation);
       await != nullptr && await->direction != Direction::in)
     return Direction::out;
   return std::holds_alternative<Write>(operation) ? Direction::out : Direction::in;
 }
-
-Direction opposite(Direction side) { return side == Direction::in ? Direction::out : Direction::in; }
-
-}  // namespace
 
 Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::size_t memory_budget)
     : roster_(roster),
@@ -79,49 +79,6 @@ StreamId Homes::add_pipe(std::string_view contents, bool has_writer, MemoryAccou
   return pipe.id;
 }
 
-Home* Homes::find_in_kernel(const std::function<bool(int fd)>& wanted) const {
-  for (const auto& [id, home] : homes_) {
-    if (home->in_kernel && std::ranges::any_of(both_sides, [&](Direction side) {
-          return wanted(home->in_kernel->descriptor(side));
-        }))
-      return home.get();
-  }
-  return nullptr;
-}
-
-Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_ptr<File> end) {
-  Home& pipe = known != nullptr ? *known : add();
-  if (known == nullptr) {
-    pipe.holders = {};
-    pipe.in_kernel = std::make_unique<KernelPipe>(KernelPipe{job});
-  }
-  if (!pipe.in_kernel->ends[side]) pipe.in_kernel->ends[side] = std::move(end);
-  pipe.holders[side].insert(roster_.self());
-  return pipe;
-}
-
-void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
-  const auto pipe = find(end.stream);
-  if (pipe == nullptr || pipe->moving_to || pipe->moved_from) return;
-  if (!pipe->in_kernel) {
-    if (pipe->bytes.size() > PIPE_BUF) return;  // All that any kernel pipe is sure to take.
-    auto [in, out] = make();
-    KernelPipe made{job, {std::move(in), std::move(out)}, false};
-    if (made.perform(Direction::out, Write{std::string(pipe->bytes.view())}).error != 0) return;
-    buffered_ -= std::exchange(pipe->bytes, {}).size();
-    pipe->in_kernel = std::make_unique<KernelPipe>(std::move(made));
-    after_release(*pipe);
-  }
-  pipe->in_kernel->has_real_reader |= end.side == Direction::in && pipe->bytes.empty();
-}
-
-void Homes::take_from_kernel(Home& pipe) {
-  buffered_ -= pipe.bytes.size();
-  std::exchange(pipe.in_kernel, nullptr)->empty_into(pipe.bytes);
-  buffered_ += pipe.bytes.size();
-  wake_for_pipe(pipe, true);
-}
-
 StreamId Homes::add_file(OpenFile file) {
   Home& home = add();
   home.open = std::make_unique<OpenFile>(std::move(file));
@@ -136,6 +93,8 @@ void Homes::serve(Incarnation from, Request request) {
   }
   if (!home->is_serving()) return home->deferred.push_back([=, this] { serve(from, request); });
   if (home->moved_from) confirm_arrival(home);  // Nobody learns this address before the old home has let go.
+  if (home->in_kernel && home->in_kernel->fetching != KernelPipe::Fetching::nothing)
+    return home->in_kernel->deferred.push_back([=, this] { serve(from, request); });
   if (!roster_.is_alive(from)) return;  // It died while this was deferred, and may have been reported dead.
   if (home->open) return perform_on_file(home, from, std::move(request));
 
@@ -144,15 +103,21 @@ void Homes::serve(Incarnation from, Request request) {
     return reply(from, request.ticket, {.error = lost_answer});
   const Direction side = side_of(request.operation);
   if (home->watchers[side].woken == from) home->watchers[side].woken.reset();
+  if (home->in_kernel && (side == Direction::out || home->bytes.empty()))
+    return perform_in_kernel(home, from, std::move(request));
   const std::size_t before = home->bytes.size();
   Answer answer = perform_on_pipe(*home, request.operation);
   buffered_ += home->bytes.size() - before;
-  home->charge.set(bytes_per_pipe + home->bytes.size());
-  if (answer.is_wait()) add_watcher(*home, side, from);
+  answer_for_pipe(*home, from, request, std::move(answer));
+}
+
+void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, Answer answer) {
+  pipe.charge.set(bytes_per_pipe + pipe.bytes.size());
+  if (answer.is_wait()) add_watcher(pipe, side_of(request.operation), to);
   if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation))
-    home->served[from] = std::max(home->served[from], request.ticket);
-  reply(from, request.ticket, std::move(answer));
-  wake_for_pipe(*home);
+    pipe.served[to] = std::max(pipe.served[to], request.ticket);
+  reply(to, request.ticket, std::move(answer));
+  wake_for_pipe(pipe);
 }
 
 // A write that finds room may add this much again, so that none is split before PIPE_BUF.
@@ -162,12 +127,6 @@ std::size_t Homes::pipe_capacity(const Home& pipe) const {
 
 Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
   const Direction side = side_of(operation);
-  if (const KernelPipe* rest = pipe.in_kernel.get()) {
-    const auto* read = std::get_if<Read>(&operation);
-    if (read != nullptr && read->until == Until::newline && pipe.bytes.empty() && !rest->has_real_reader)
-      pipe.bytes.push(rest->perform(side, Read{chunk_size}).data);
-    if (side == Direction::out || pipe.bytes.empty()) return rest->perform(side, operation);
-  }
   const bool is_usable =
       side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() < pipe_capacity(pipe);
   const bool is_over = pipe.is_closed(opposite(side));
@@ -258,11 +217,7 @@ void Homes::wake_all(Home& home, Direction side) {
 bool Homes::is_ready_or_watched(const Home& pipe, Direction side) {
   if (!pipe.in_kernel)
     return side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() + PIPE_BUF <= pipe_capacity(pipe);
-  if ((side == Direction::in && !pipe.bytes.empty()) || pipe.in_kernel->is_ready(side)) return true;
-  pipe.in_kernel->ends[side]->watch(side, [this, weak = std::weak_ptr(find(pipe.id))] {
-    if (const auto still_open = weak.lock()) wake_for_pipe(*still_open);
-  });
-  return false;
+  return (side == Direction::in && !pipe.bytes.empty()) || seems_ready_in_kernel(pipe, side);
 }
 
 // Waking hundreds of nodes for room that one will take makes them all send their data again. So many

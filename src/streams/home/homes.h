@@ -8,6 +8,8 @@
 
 namespace vproc::streams {
 
+Direction side_of(const Operation& operation);  // Of a pipe.
+
 class Homes {
  public:
   Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
@@ -29,12 +31,13 @@ class Homes {
   StreamId add_pipe(std::string_view contents, bool has_writer, MemoryAccount::Ptr payer);
   StreamId add_file(OpenFile file);
 
-  Home* find_in_kernel(const std::function<bool(int fd)>& wanted) const;
+  Home* find_in_kernel(JobId job, int descriptor) const;
   // For an end that a real program here has open. `known` is that pipe's home, if it has one.
   Home& hold_in_kernel(Home* known, JobId job, Direction side, std::shared_ptr<File> end);
   // For a real program that is to have that end. `make` gives a new kernel pipe, or nothing.
   void put_in_kernel(JobId job, const End& end, const MakePipe& make);
-  void take_from_kernel(Home& pipe);  // Once no real program can have it open.
+  // Once no real program can have it open. It may take a while, and `in_kernel` is then null.
+  void take_from_kernel(const std::shared_ptr<Home>& pipe);
 
   void serve(Incarnation from, Request request);
   void hold(Incarnation from, const Hold& message);
@@ -64,6 +67,11 @@ class Homes {
   bool redirect(Incarnation to, Ticket ticket, const StreamId& id);
   std::size_t pipe_capacity(const Home& pipe) const;
   Answer perform_on_pipe(Home& pipe, const Operation& operation) const;
+  void answer_for_pipe(Home& pipe, Incarnation to, const Request& request, Answer answer);
+  void perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation from, Request request);
+  void stop_fetching(Home& pipe, bool has_everything);
+  void empty_kernel_pipe(const std::shared_ptr<Home>& pipe);
+  bool seems_ready_in_kernel(const Home& pipe, Direction side);
   void perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request);
   void answer_from_file(Home& home, Direction side, Incarnation to, Ticket ticket, Answer answer);
   static void add_watcher(Home& home, Direction side, Incarnation node);

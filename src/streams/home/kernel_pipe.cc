@@ -1,30 +1,154 @@
-#include "streams/home/kernel_pipe.h"
+// The part of Homes that serves pipes whose bytes are in the kernel.
+#include <climits>
 
 #include "base/callbacks.h"
+#include "streams/home/homes.h"
 
 namespace vproc::streams {
+namespace {
 
-Answer KernelPipe::perform(Direction side, const Operation& operation) const {
-  File* end = ends[side].get();
-  if (end == nullptr) return {.error = EBADF};
-  Answer answer;
-  const auto done = [&]<class T>(OrErrno<T> result) { answer = answer_for(std::move(result)); };
-  std::visit(
-      Overloaded{
-          [&](const Read& op) { end->read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
-          [&](const Write& op) { end->write(op.data, done); }, [&](const Await&) { done(end->probe(side)); },
-          [&](const Seek&) { answer.error = ESPIPE; }, [&](const auto&) { answer.error = ENOTTY; }},
-      operation);
+using Fetching = KernelPipe::Fetching;
+using Readiness = KernelPipe::Readiness;
+
+// The pipe's bytes were lost with the agent that held it.
+Answer unless_lost(Answer answer) {
+  if (answer.error == agent_lost) answer.error = lost_stream;
   return answer;
 }
 
-bool KernelPipe::is_ready(Direction side) const { return ends[side] == nullptr || ends[side]->probe(side); }
+void perform(File& end, Direction side, const Operation& operation, const std::function<void(Answer)>& give) {
+  const auto done = [give]<class T>(OrErrno<T> result) { give(unless_lost(answer_for(std::move(result)))); };
+  std::visit(
+      Overloaded{[&](const Read& op) { end.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
+                 [&](const Write& op) { end.write(op.data, done); },
+                 [&](const Await&) { end.check(side, done); }, [&](const Seek&) { give({.error = ESPIPE}); },
+                 [&](const auto&) { give({.error = ENOTTY}); }},
+      operation);
+}
 
-int KernelPipe::descriptor(Direction side) const { return ends[side] ? ends[side]->kernel_descriptor() : -1; }
+}  // namespace
 
-void KernelPipe::empty_into(ByteQueue& bytes) const {
-  for (std::string piece; !(piece = perform(Direction::in, Read{chunk_size}).data).empty();)
-    bytes.push(piece);
+Home* Homes::find_in_kernel(JobId job, int descriptor) const {
+  if (descriptor < 0) return nullptr;
+  for (const auto& [id, home] : homes_) {
+    const KernelPipe* pipe = home->in_kernel.get();
+    if (pipe == nullptr || pipe->job != job) continue;
+    if (pipe->descriptor(Direction::in) == descriptor || pipe->descriptor(Direction::out) == descriptor)
+      return home.get();
+  }
+  return nullptr;
+}
+
+Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_ptr<File> end) {
+  Home& pipe = known != nullptr ? *known : add();
+  if (known == nullptr) {
+    pipe.holders = {};
+    pipe.in_kernel = std::make_unique<KernelPipe>(KernelPipe{job});
+  }
+  if (!pipe.in_kernel->ends[side]) {
+    pipe.in_kernel->ends[side] = std::move(end);
+    pipe.in_kernel->readiness[side] = Readiness::likely;
+  }
+  pipe.holders[side].insert(roster_.self());
+  return pipe;
+}
+
+void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
+  const auto pipe = find(end.stream);
+  if (pipe == nullptr || pipe->moving_to || pipe->moved_from) return;
+  if (!pipe->in_kernel) {
+    if (pipe->bytes.size() > PIPE_BUF) return;  // All that any kernel pipe is sure to take.
+    auto [in, out] = make();
+    if (out == nullptr) return;
+    if (!pipe->bytes.empty()) out->write(std::string(pipe->bytes.view()), [](const OrErrno<std::size_t>&) {});
+    buffered_ -= std::exchange(pipe->bytes, {}).size();
+    pipe->in_kernel = std::make_unique<KernelPipe>(KernelPipe{job, {std::move(in), std::move(out)}, false});
+    after_release(*pipe);
+  }
+  KernelPipe& rest = *pipe->in_kernel;
+  rest.has_real_reader |= end.side == Direction::in && pipe->bytes.empty() && rest.fetching == Fetching::nothing;
+}
+
+void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation from, Request request) {
+  KernelPipe& rest = *pipe->in_kernel;
+  const Direction side = side_of(request.operation);
+  const std::shared_ptr<File> end = rest.ends[side];
+  if (end == nullptr) return answer_for_pipe(*pipe, from, request, {.error = EBADF});
+  const auto* read = std::get_if<Read>(&request.operation);
+  const bool reads_ahead = read != nullptr && read->until == Until::newline && !rest.has_real_reader;
+  if (reads_ahead) rest.fetching = Fetching::ahead;
+  ++rest.calls;
+
+  const auto asked = std::make_shared<Request>(std::move(request));
+  const auto give = [=, this, weak = std::weak_ptr(pipe)](Answer answer) {
+    const auto home = weak.lock();
+    if (home == nullptr) return;
+    KernelPipe& kernel = *home->in_kernel;
+    --kernel.calls;
+    if (answer.is_wait() && kernel.readiness[side] == Readiness::likely)
+      kernel.readiness[side] = Readiness::unlikely;
+    if (reads_ahead && !answer.data.empty()) {
+      home->bytes.push(answer.data);
+      answer = perform_on_pipe(*home, asked->operation);
+      buffered_ += home->bytes.size();
+    }
+    const bool must_empty = kernel.fetching == Fetching::everything && kernel.calls == 0;
+    answer_for_pipe(*home, from, *asked, std::move(answer));
+    if (must_empty) {
+      empty_kernel_pipe(home);
+    } else if (reads_ahead && kernel.fetching == Fetching::ahead) {
+      stop_fetching(*home, false);
+    }
+  };
+  perform(*end, side, reads_ahead ? Read{chunk_size} : asked->operation, give);
+}
+
+void Homes::stop_fetching(Home& pipe, bool has_everything) {
+  pipe.in_kernel->fetching = Fetching::nothing;
+  const auto deferred = std::exchange(pipe.in_kernel->deferred, {});
+  if (has_everything) {
+    pipe.in_kernel.reset();
+    wake_for_pipe(pipe, true);
+    if (pipe.is_stray_at(roster_.self())) stray_pipe_(pipe.id);
+  }
+  for (const auto& handle : deferred) handle();
+}
+
+void Homes::take_from_kernel(const std::shared_ptr<Home>& pipe) {
+  KernelPipe& rest = *pipe->in_kernel;
+  if (rest.fetching == Fetching::everything) return;
+  rest.fetching = Fetching::everything;
+  if (rest.calls == 0) empty_kernel_pipe(pipe);
+}
+
+// It gives up on a pipe that seems to have no end to its bytes, or whose agent is lost.
+void Homes::empty_kernel_pipe(const std::shared_ptr<Home>& pipe) {
+  constexpr std::size_t largest_pipe = 16 << 20;
+  const std::shared_ptr<File> end = pipe->in_kernel->ends[Direction::in];
+  if (end == nullptr) return stop_fetching(*pipe, true);
+  if (pipe->bytes.size() > largest_pipe) return stop_fetching(*pipe, false);
+  end->read(chunk_size, Until::any, [this, weak = std::weak_ptr(pipe)](const OrErrno<std::string>& piece) {
+    const auto home = weak.lock();
+    if (home == nullptr) return;
+    if (!piece || piece->empty()) return stop_fetching(*home, piece || piece.error() == EAGAIN);
+    home->bytes.push(*piece);
+    buffered_ += piece->size();
+    empty_kernel_pipe(home);
+  });
+}
+
+bool Homes::seems_ready_in_kernel(const Home& pipe, Direction side) {
+  KernelPipe& rest = *pipe.in_kernel;
+  if (rest.ends[side] == nullptr || rest.readiness[side] == Readiness::likely) return true;
+  if (rest.readiness[side] == Readiness::watched) return false;
+  rest.readiness[side] = Readiness::watched;
+  rest.ends[side]->watch(side, [this, side, weak = std::weak_ptr(find(pipe.id))] {
+    const auto home = weak.lock();
+    if (home == nullptr || !home->in_kernel) return;
+    home->in_kernel->readiness[side] = Readiness::likely;
+    wake_for_pipe(*home);
+  });
+  return false;
 }
 
 }  // namespace vproc::streams

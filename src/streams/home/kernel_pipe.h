@@ -1,8 +1,11 @@
 // A pipe whose bytes are in this node's kernel, where real programs read and write them unseen.
 //
 // Those programs are not counted as holders. Instead we keep each end open for as long as it has a holder, so
-// the kernel knows when it is closed.
+// the kernel knows when it is closed. The ends are files of the job's agent, and so answer later.
 #pragma once
+
+#include <functional>
+#include <vector>
 
 #include "streams/byte_queue.h"
 #include "streams/home/by_side.h"
@@ -11,16 +14,21 @@
 namespace vproc::streams {
 
 struct KernelPipe {
+  // While bytes are on their way from the kernel to the home's own queue, later requests wait.
+  enum class Fetching : std::uint8_t { nothing, ahead, everything };
+  enum class Readiness : std::uint8_t { likely, unlikely, watched };
+
   JobId job;
   BySide<std::shared_ptr<File>> ends;
   // Until there may be one, the home can read ahead, and so spare a shell's `read` a call for each byte.
   bool has_real_reader = true;
 
-  Answer perform(Direction side, const Operation& operation) const;
-  bool is_ready(Direction side) const;
-  int descriptor(Direction side) const;  // Or -1.
-  // Only when no real program can have it open.
-  void empty_into(ByteQueue& bytes) const;
+  BySide<Readiness> readiness{};
+  std::size_t calls = 0;  // That have not been answered.
+  Fetching fetching = Fetching::nothing;
+  std::vector<std::function<void()>> deferred;
+
+  int descriptor(Direction side) const { return ends[side] ? ends[side]->kernel_descriptor() : -1; }
 };
 
 }  // namespace vproc::streams

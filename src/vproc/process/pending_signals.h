@@ -20,6 +20,11 @@ class PendingSignals {
   SignalMask mask() const { return mask_; }
   const std::deque<SignalInfo>& all() const { return queue_; }
 
+  SignalMask mask_after_first() const {
+    const int first = queue_.front().signal;
+    return counts_.at(first - 1) > 1 ? mask_ : mask_ & ~bit_of(first);
+  }
+
   void push(const SignalInfo& info) {
     queue_.push_back(info);
     ++count(info.signal);

@@ -1,0 +1,401 @@
+// All that a daemon and a job's agent say to each other about real programs. docs/native.md, "Inside", tells
+// the story.
+//
+// The daemon never waits. It sends a process's State whenever that changes, and the agent acts on the latest.
+// The agent sends most calls one way. A message that names an `Answer` is a question: the agent then does
+// nothing else until `Answered` comes.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/timers.h"
+#include "files/protocol.h"
+#include "streams/launcher.h"
+#include "streams/terminal.h"
+#include "vproc/kernel.h"
+
+namespace vproc::bridge {
+
+// Names a process on one channel. A PID would not do: a process may return while its old copy is still here.
+// The daemon chooses even keys, and the agent chooses odd ones, for the children that it forks.
+using Key = std::uint64_t;
+using StreamKey = std::uint64_t;  // Chosen by the daemon.
+using IoKey = std::uint64_t;      // Within a process. Those that arrived with it are numbered from 1.
+
+struct Answered {
+  std::string answer;  // Encoded.
+};
+
+// ---- Streams
+
+// The daemon keeps a stream open for the agent until each of these has been given back.
+struct Grant {
+  StreamKey key = 0;
+  Description::Kind kind = Description::Kind::null;
+  bool readable = false, writable = false, terminal = false;
+  std::uint32_t type = 0;  // The S_IFMT bits.
+};
+
+struct GiveBack {
+  StreamKey stream = 0;
+  std::uint64_t grants = 0;
+};
+
+// Whether a program may have the real thing in place of a proxy.
+struct Loan {
+  int descriptor = -1;      // The agent's own.
+  bool needs_pipe = false;  // It may, if the agent offers a kernel pipe to hold the stream's bytes.
+};
+
+struct OfferPipe {
+  struct Answer {
+    int descriptor = -1;
+  };
+  StreamKey stream = 0;
+  files::AdoptedFile read_end, write_end;
+};
+
+struct OpenNull {
+  using Answer = std::optional<Grant>;
+  int flags = 0;
+};
+
+// For the agent's descriptors that are behind the job's streams.
+struct ListHomes {
+  using Answer = std::vector<int>;
+};
+
+struct FindFile {
+  using Answer = std::optional<Grant>;
+  int descriptor = -1;
+  int flags = 0;
+};
+
+struct AdoptFile {
+  using Answer = std::optional<Grant>;
+  files::AdoptedFile file;
+  int flags = 0;
+};
+
+struct AdoptPipe {
+  using Answer = std::optional<Grant>;
+  files::AdoptedFile end;
+  Direction side = Direction::in;
+  int same_pipe = -1;  // One of ListHomes's descriptors, if the pipe has a home already.
+};
+
+// ---- Calls on streams. Each is one of Io's.
+
+namespace io {
+struct Read {
+  std::uint64_t limit = 0;
+};
+struct Write {
+  std::string data;
+};
+struct Await {
+  Direction direction = Direction::in;
+};
+struct Seek {
+  std::int64_t offset = 0;
+  int whence = 0;
+};
+struct Lock {
+  int how = 0;
+};
+struct GetTerminal {};
+struct SetForeground {
+  std::uint32_t group = 0;
+};
+struct SetModes {
+  TerminalModes modes;
+  bool discard_input = false;
+};
+struct SetWindow {
+  WindowSize window;
+};
+}  // namespace io
+
+struct IoRequest {
+  StreamKey stream = 0;
+  std::variant<io::Read, io::Write, io::Await, io::Seek, io::Lock, io::GetTerminal, io::SetForeground,
+               io::SetModes, io::SetWindow>
+      operation;
+  bool may_wait = true;
+  bool raises_sigpipe = true;
+};
+
+// The daemon takes the call as far as it can go without waiting, and no further until it is polled again. So
+// a call that is not `busy` can be dropped or saved with no byte lost.
+struct PollIo {
+  Key process = 0;
+  IoKey io = 0;
+  std::optional<IoRequest> request;  // The first time.
+  bool interrupted = false;
+  SignalMask blocked = 0;  // For a terminal's SIGTTIN and SIGTTOU.
+};
+
+struct DropIo {
+  Key process = 0;
+  IoKey io = 0;
+};
+
+enum class IoStage : std::uint8_t {
+  ready,        // To be polled.
+  busy,         // Being polled, or in flight.
+  awaits_core,  // It has made a Vproc call for a terminal.
+  stalled,      // In flight to a silent client.
+  waiting,      // For data or room.
+  done,
+};
+
+struct IoOutcome {  // As in IoResult.
+  int error = 0;
+  std::uint64_t count = 0;
+  bool needs_sigpipe = false;
+  std::string data;
+  TerminalState terminal;
+};
+
+struct IoNews {
+  IoKey io = 0;
+  std::uint64_t polls = 0;  // That the daemon has had. News that crossed a later one is out of date.
+  IoStage stage = IoStage::ready;
+  std::optional<IoOutcome> outcome;  // When it is done.
+};
+
+// ---- From the daemon, about a process
+
+// Which of Pproc's methods the core is calling. `forget` stands for its destructor.
+enum class Order : std::uint8_t { prepare, run, freeze, finish, forget };
+
+struct State {
+  Key process = 0;
+  Order order = Order::run;
+  std::uint64_t freezes = 0;  // So far. A new number, like another order, thaws the process.
+  NodeId destination = no_node;
+  bool must_yield = false;
+  // Signals stay in the core's queue until they are taken, so those that are left move with the process.
+  std::optional<NextSignal> next_signal;
+  std::uint64_t signals_taken = 0;  // By TookSignal. If the agent has taken more, `next_signal` is stale.
+  std::optional<Vproc::CallResult> result;
+  std::vector<IoNews> ios;
+};
+
+// A signal has just reached the process, and the agent must stop it before handling any later message, which
+// may be an effect of that signal. A State follows, and the process stays stopped until then.
+struct Hold {
+  Key process = 0;
+  std::uint8_t signal = 0;
+};
+
+// What the core knows of how a process takes signals. Only the process's host changes it.
+struct SignalHandling {
+  SignalMask caught = 0, ignored = 0, ignored_in_background = 0, blocked = 0;
+
+  bool operator==(const SignalHandling&) const = default;
+  Disposition of(int signal) const;
+  void set(int signal, Disposition disposition);
+};
+
+// A Program, as a message.
+struct Launch {
+  std::string path;
+  std::vector<std::string> arguments, environment;
+  std::string directory;
+  std::uint32_t umask = 022;
+  std::vector<ResourceLimit> limits;
+  int niceness = 0;
+  std::vector<int> descriptors;  // In order. Each has a stream among those that go with this.
+
+  static Launch of(Program program, std::vector<Stream>& streams);
+  // Empty if the streams do not fit the descriptors.
+  std::optional<Program> into_program(const std::vector<Stream>& streams) &&;
+};
+
+// A shell's request, or what an agent saved. Only an agent reads the latter.
+using Origin = std::variant<Launch, std::string>;
+
+// A State follows.
+struct Start {
+  Key process = 0;
+  Pid pid;
+  NodeId node = no_node;
+  SignalHandling handling;
+  Origin origin;
+  std::vector<std::pair<Grant, Loan>> streams;
+  // For each thread: 0, or one more than the index of the stream on which it has a call set aside.
+  std::vector<std::uint64_t> unanswered;
+};
+
+// ---- From the agent, about a process. Most stand for a method of Vproc.
+
+struct Facts {
+  Key process = 0;
+  std::int32_t real_pid = 0;
+  bool is_busy = false;
+};
+
+struct Executed {
+  Key process = 0;
+  std::string command;
+};
+
+struct SetHandling {
+  Key process = 0;
+  SignalHandling handling;
+};
+
+struct SetChildFlags {
+  Key process = 0;
+  bool no_stop_signals = false, no_zombies = false;
+};
+
+struct SetParentDeathSignal {
+  Key process = 0;
+  std::uint8_t signal = 0;
+};
+
+struct AddNotice {
+  Key process = 0;
+  std::string text;
+  bool forbids_success = false;
+};
+
+// Of State::next_signal.
+struct TookSignal {
+  Key process = 0;
+  std::uint8_t signal = 0;
+};
+
+struct TakeSignal {
+  using Answer = std::optional<SignalInfo>;
+  Key process = 0;
+  SignalMask wanted = 0;
+};
+
+struct Raise {
+  struct Answer {};  // The State that comes with it says whether the process has been stopped.
+  Key process = 0;
+  std::uint8_t signal = 0;
+};
+
+struct Identify {
+  struct Answer {
+    Pid ppid;
+    bool is_sure_of_ppid = false;
+    Pgid pgid;
+    Sid sid;
+  };
+  Key process = 0;
+};
+
+struct Fork {
+  struct Answer {
+    std::optional<Error> error = Error::interrupted;
+    Pid child;
+    NodeId place = no_node;  // Where the child should run the program that it executes.
+  };
+  Key process = 0, child = 0;
+  SignalMask deferred = 0;   // Pending signals that the agent knows of, and that the process cannot take yet.
+  std::uint32_t family = 1;  // As in Birth.
+  bool as_sibling = false;
+};
+
+struct Wait {
+  struct Answer {
+    std::optional<Error> error;
+    std::optional<Waited> child;  // With neither, a State comes when it is worth asking again.
+  };
+  Key process = 0;
+  WaitFor what;
+};
+
+namespace call {
+struct Kill {
+  Scope target;
+  int signal = 0;
+  std::optional<std::uint64_t> value;
+};
+struct SetGroup {
+  std::uint32_t pid = 0, pgid = 0;
+};
+struct SetSession {};
+struct Migrate {  // The caller.
+  NodeId to = no_node;
+};
+struct Inspect {
+  std::uint32_t pid = 0;
+};
+struct AskForPpid {};
+}  // namespace call
+
+// Its result comes in a State.
+struct Call {
+  Key process = 0;
+  std::variant<call::Kill, call::SetGroup, call::SetSession, call::Migrate, call::Inspect, call::AskForPpid>
+      what;
+};
+
+// The process has executed vsh. The agent forgets it, and a managed shell takes its place.
+struct BecomeShell {
+  Key process = 0;
+  Launch program;
+  std::vector<StreamKey> streams;
+  SignalMask ignored = 0;
+  std::vector<std::uint8_t> pending;
+};
+
+struct Exit {
+  Key process = 0;
+  Status status;
+};
+
+struct AddUsage {
+  Key process = 0;
+  Usage usage;
+};
+
+// The real process is gone, and the agent has forgotten it.
+struct Finished {
+  Key process = 0;
+};
+
+// ---- Moves
+
+struct Image {
+  std::string body;
+  std::vector<StreamKey> streams;
+  std::vector<IoKey> unanswered;  // For each thread. 0 for none.
+};
+
+// The end of Order::freeze or of Order::prepare.
+struct Verdict {
+  Key process = 0;
+  std::uint64_t freezes = 0;
+  std::optional<std::string> refusal;
+  Image image;  // After a freeze.
+};
+
+// The destination's agent asks for memory a chunk at a time, and the two daemons pass these on.
+inline constexpr std::uint64_t chunk_size = 256 << 10;
+inline constexpr std::uint64_t chunks_in_flight = 4;  // Few enough to leave room on the link.
+
+struct WantChunk {
+  Key process = 0;
+  std::uint64_t offset = 0;
+};
+
+struct Chunk {
+  Key process = 0;
+  std::string_view bytes;  // Those after the last chunk's. Empty if they are no longer to be had.
+};
+
+inline constexpr std::size_t most_descriptors = 1 << 15;  // Of streams, in an image or a new shell.
+inline constexpr std::size_t longest_command = 1024;
+std::string command_line(const std::vector<std::string>& arguments);
+
+}  // namespace vproc::bridge

@@ -1,0 +1,139 @@
+// The calls that an agent makes for a process. They act on that process alone and with its rights, so an agent
+// that lies can do no more than one of its programs could.
+#include <sys/resource.h>
+
+#include "base/callbacks.h"
+#include "native/host/stand_in.h"
+
+namespace vproc::stand_in {
+namespace {
+
+// A process can know only its own IDs whole. It names any other by number, and never a session or the cluster.
+Scope as_named_by(const Vproc& self, Scope target) {
+  if (target.kind == Scope::Kind::job) return Scope::of(self.job().id);
+  if (target == Scope::of(self.pid()) || target == Scope::of(self.pgid())) return target;
+  return {target.kind == Scope::Kind::group ? Scope::Kind::group : Scope::Kind::process, {target.id.number}};
+}
+
+}  // namespace
+
+void StandIn::act(bridge::Executed executed) {
+  command_ = executed.command.substr(0, bridge::longest_command);
+  self_->note_exec();
+}
+
+void StandIn::act(const bridge::SetHandling& change) {
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    const Disposition wanted = change.handling.of(signal);
+    if (wanted != self_->disposition(signal)) self_->set_disposition(signal, wanted);
+  }
+  self_->set_blocked(change.handling.blocked);
+}
+
+void StandIn::act(const bridge::SetChildFlags& flags) {
+  self_->set_child_flags(flags.no_stop_signals, flags.no_zombies);
+}
+
+void StandIn::act(const bridge::SetParentDeathSignal& change) {
+  self_->set_parent_death_signal(is_signal(change.signal) ? change.signal : 0);
+}
+
+// If the core has discarded that signal meanwhile, it is as if the process had taken it first.
+void StandIn::act(const bridge::TookSignal& taken) {
+  ++state_.signals_taken;
+  if (is_signal(taken.signal)) self_->take_signal_in(bit_of(taken.signal));
+  told_.pending = self_->pending();
+}
+
+bridge::TakeSignal::Answer StandIn::act(const bridge::TakeSignal& question) {
+  owes_state_ = true;
+  return self_->take_signal_in(question.wanted);
+}
+
+bridge::Raise::Answer StandIn::act(const bridge::Raise& raise) {
+  owes_state_ = true;
+  if (!is_signal(raise.signal)) return {};
+  // A SIGCONT that is still queued was sent after the stop signal that the process has taken, and undoes it.
+  if (default_action(raise.signal) == DefaultAction::stop && (self_->pending() & bit_of(SIGCONT)) != 0)
+    return {};
+  self_->raise({.signal = raise.signal, .uid = self_->job().uid});
+  return {};
+}
+
+bridge::Identify::Answer StandIn::act(const bridge::Identify& /*question*/) {
+  return {self_->ppid(), self_->is_sure_of_ppid(), self_->pgid(), self_->sid()};
+}
+
+// A signal that the agent had not heard of interrupts the fork, so that no fork escapes a group's signal.
+bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
+  if (fork.child % 2 == 0 || agent_->find(fork.child) != nullptr) {
+    agent_->reject("a key that is not its to choose");
+    return {};
+  }
+  std::unique_ptr<StandIn> made(new StandIn(*this, fork.child));
+  StandIn& child = *made;
+  const Result<Vproc*> forked = self_->fork(std::move(made), {.as_sibling = fork.as_sibling}, (self_->pending() & ~fork.deferred) == 0);
+  if (!forked) return {forked.error()};
+  child.join(agent_, fork.child);
+  child.send_state();
+
+  // As in vsh, an only child stays beside its parent, which is most likely just waiting for it.
+  bridge::Fork::Answer answer{std::nullopt, (*forked)->pid()};
+  const auto& place = services_->node.kernel().hooks().place;
+  const std::uint32_t family = std::clamp<std::uint32_t>(fork.family, 1, self_->job().max_processes);
+  if (place && (family > 1 || self_->job().place == PlacePolicy::random))
+    answer.place = place(*self_, {.parent = self_->pid(), .family = family});
+  return answer;
+}
+
+bridge::Wait::Answer StandIn::act(const bridge::Wait& wait) {
+  if (wait.what.kind > WaitFor::Kind::group) return {Error::invalid};
+  const auto found = self_->wait(wait.what);
+  if (!found) return {found.error()};
+  awaits_child_ |= !*found;
+  return {std::nullopt, *found};
+}
+
+void StandIn::act(const bridge::Call& call) {
+  queued_call_ = call;
+  self_->wake();
+}
+
+void StandIn::start_call(const bridge::Call& call) {
+  namespace calls = bridge::call;
+  Vproc& self = *self_;
+  std::visit(Overloaded{[&](const calls::Kill& kill) {
+                          self.kill(as_named_by(self, kill.target), kill.signal, kill.value);
+                        },
+                        [&](const calls::SetGroup& change) { self.setpgid(change.pid, change.pgid); },
+                        [&](const calls::SetSession&) { self.setsid(); },
+                        [&](const calls::Migrate& move) { self.migrate(0, is_valid(move.to) ? move.to : self.node()); },
+                        [&](const calls::Inspect& query) { self.inspect(query.pid); },
+                        [&](const calls::AskForPpid&) { self.ask_for_ppid(); }},
+             call.what);
+}
+
+void StandIn::act(bridge::BecomeShell shell) {
+  if (std::max(shell.streams.size(), shell.pending.size()) > bridge::most_descriptors || awaits_result_)
+    return agent_->reject("an impossible shell");
+  std::vector<Stream> streams;
+  streams.reserve(shell.streams.size());
+  for (const bridge::StreamKey key : shell.streams) streams.push_back(agent_->stream(key));
+  std::erase_if(shell.program.limits,
+                [](const ResourceLimit& limit) { return limit.resource < 0 || limit.resource >= RLIM_NLIMITS; });
+  auto program = std::move(shell.program).into_program(streams);
+  if (!program) return agent_->reject("a shell with descriptors that it was not given");
+
+  is_gone_ = true;
+  self_->exec(services_->start_shell(std::move(*program)));
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((shell.ignored & bit_of(signal)) == 0) {
+      self_->set_disposition(signal, Disposition::default_action);
+    } else if (!is_ignoring(self_->disposition(signal))) {
+      self_->set_disposition(signal, Disposition::ignored);
+    }
+  }
+  for (const std::uint8_t signal : shell.pending) self_->raise({.signal = signal, .uid = self_->job().uid});
+}
+
+}  // namespace vproc::stand_in

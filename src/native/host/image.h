@@ -1,0 +1,29 @@
+// A real process as a daemon holds it, before it has been started or while it moves.
+#pragma once
+
+#include "native/bridge/messages.h"
+#include "streams/streams.h"
+
+namespace vproc::stand_in {
+
+// The frozen original of a process that is moving, or its copy.
+struct Peer {
+  NodeId node = no_node;
+  bridge::Key key = 0;
+  std::uint64_t freezes = 0;  // The original's, which tells one attempt at a move from the next.
+};
+
+struct Image {
+  std::string command;
+  bridge::Origin origin;
+  std::vector<Stream> streams;
+  // Only at the destination.
+  std::vector<Io> unanswered;  // Of each thread.
+  Peer source;
+
+  // `calls` are the unanswered ones of the original's threads.
+  void save(Writer& out, const Streams& layer, const Peer& original, const std::vector<const Io*>& calls) const;
+  static std::optional<Image> restore(Reader& in, Streams& layer, NodeId from);
+};
+
+}  // namespace vproc::stand_in

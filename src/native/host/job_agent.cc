@@ -1,0 +1,137 @@
+#include "native/host/job_agent.h"
+
+#include "base/invariant.h"
+#include "native/host/stand_in.h"
+
+namespace vproc::stand_in {
+namespace {
+
+constexpr std::size_t most_charged = std::size_t{1} << 30;
+
+}  // namespace
+
+OrErrno<std::shared_ptr<JobAgent>> JobAgent::of(const std::shared_ptr<Services>& services, const Job& job) {
+  auto link = services->agents.of(job);
+  if (!link) return tl::unexpected(link.error());
+  if (auto known = behind(*services, **link)) return known;
+  // The last agent may have been lost so lately that we have not been told.
+  if (const auto last = services->jobs.find(job.id); last != services->jobs.end()) last->second->on_lost();
+  return std::make_shared<JobAgent>(services, std::move(*link));
+}
+
+std::shared_ptr<JobAgent> JobAgent::behind(const Services& services, const agent::AgentLink& link) {
+  const auto found = services.jobs.find(link.job().id);
+  if (found == services.jobs.end() || found->second->link_.get() != &link) return nullptr;
+  return found->second->shared_from_this();
+}
+
+JobAgent::JobAgent(std::shared_ptr<Services> services, std::shared_ptr<agent::AgentLink> link)
+    : services_(std::move(services)), link_(std::move(link)) {
+  services_->jobs[job()] = this;
+}
+
+JobAgent::~JobAgent() { withdraw(); }
+
+void JobAgent::withdraw() {
+  const auto entry = services_->jobs.find(job());
+  if (entry != services_->jobs.end() && entry->second == this) services_->jobs.erase(entry);
+}
+
+void JobAgent::reject(std::string_view what) const { link_->dismiss(fmt::format("it sent {}", what)); }
+
+void JobAgent::on_lost() {
+  withdraw();
+  keys_.clear();
+  granted_.clear();
+  for (const auto& [key, process] : processes_) process->on_agent_lost();
+}
+
+void JobAgent::add(bridge::Key key, StandIn& process) {
+  const bool is_new = processes_.try_emplace(key, &process).second;
+  INVARIANT(is_new, "two programs have the key {}", key);
+}
+
+StandIn* JobAgent::find(bridge::Key key) const {
+  const auto found = processes_.find(key);
+  return found == processes_.end() ? nullptr : found->second;
+}
+
+bridge::Grant JobAgent::grant(const Stream& stream) {
+  bridge::StreamKey& key = keys_[stream.get()];
+  if (key == 0) key = services_->new_key();
+  Granted& granted = granted_[key];
+  granted.stream = stream;
+  ++granted.grants;
+  return {key,
+          stream->kind(),
+          stream->is_readable(),
+          stream->is_writable(),
+          stream->is_terminal(),
+          services_->streams.type_of(stream)};
+}
+
+Stream JobAgent::stream(bridge::StreamKey key) const {
+  const auto found = granted_.find(key);
+  return found == granted_.end() ? nullptr : found->second.stream;
+}
+
+// An agent may give back what was granted to it before all its programs had ended, and so was taken already.
+void JobAgent::on(const bridge::GiveBack& message) {
+  const auto found = granted_.find(message.stream);
+  if (found == granted_.end()) return;
+  found->second.grants -= std::min(message.grants, found->second.grants);
+  if (found->second.grants != 0) return;
+  keys_.erase(found->second.stream.get());
+  granted_.erase(found);
+}
+
+bridge::Loan JobAgent::lend(const Stream& stream) const {
+  bridge::Loan loan;
+  services_->streams.put_in_kernel(job(), stream, [&] {
+    loan.needs_pipe = true;
+    return MakePipe::result_type();
+  });
+  loan.descriptor = services_->streams.kernel_descriptor(job(), stream);
+  return loan;
+}
+
+void JobAgent::charge(std::size_t bytes) {
+  charged_ += bytes;
+  if (charged_ > most_charged) reject("more calls on streams than a node will hold");
+}
+
+bridge::OfferPipe::Answer JobAgent::on(const bridge::OfferPipe& offer) {
+  MakePipe::result_type ends{services_->files.adopt(*link_, offer.read_end),
+                                   services_->files.adopt(*link_, offer.write_end)};
+  const Stream pipe = stream(offer.stream);
+  if (pipe == nullptr) return {};
+  services_->streams.put_in_kernel(job(), pipe, [&] { return std::move(ends); });
+  return {services_->streams.kernel_descriptor(job(), pipe)};
+}
+
+bridge::OpenNull::Answer JobAgent::on(const bridge::OpenNull& question) {
+  return grant(services_->streams.null(question.flags));
+}
+
+bridge::ListHomes::Answer JobAgent::on(const bridge::ListHomes& /*question*/) {
+  return services_->streams.kernel_descriptors(job());
+}
+
+bridge::FindFile::Answer JobAgent::on(const bridge::FindFile& question) {
+  const Stream found = services_->streams.find_file(job(), question.descriptor, question.flags);
+  if (found == nullptr) return std::nullopt;
+  return grant(found);
+}
+
+bridge::AdoptFile::Answer JobAgent::on(const bridge::AdoptFile& question) {
+  auto file = services_->files.adopt(*link_, question.file);
+  return grant(services_->streams.adopt(link_->job(), std::move(file), question.flags));
+}
+
+bridge::AdoptPipe::Answer JobAgent::on(const bridge::AdoptPipe& question) {
+  auto end = services_->files.adopt(*link_, question.end);
+  if (question.side > Direction::out) return std::nullopt;
+  return grant(services_->streams.adopt_pipe(job(), std::move(end), question.side, question.same_pipe));
+}
+
+}  // namespace vproc::stand_in

@@ -1,0 +1,70 @@
+// What the daemon holds on behalf of one job's agent: the stand-ins of its programs, and the streams that it
+// has been granted. The agent can name nothing else. This lasts for as long as one of those stand-ins.
+#pragma once
+
+#include <set>
+
+#include "native/host/services.h"
+
+namespace vproc::stand_in {
+
+class JobAgent : public std::enable_shared_from_this<JobAgent> {
+ public:
+  // Starts the agent if need be.
+  static OrErrno<std::shared_ptr<JobAgent>> of(const std::shared_ptr<Services>& services, const Job& job);
+  // Null if none of that agent's programs is left.
+  static std::shared_ptr<JobAgent> behind(const Services& services, const agent::AgentLink& link);
+
+  JobAgent(std::shared_ptr<Services> services, std::shared_ptr<agent::AgentLink> link);
+  JobAgent(const JobAgent&) = delete;
+  ~JobAgent();
+
+  agent::AgentLink& link() const { return *link_; }
+  // For a message that no honest agent sends.
+  void reject(std::string_view what) const;
+  void on_lost();
+
+  void add(bridge::Key key, StandIn& process);
+  void remove(bridge::Key key) { processes_.erase(key); }
+  StandIn* find(bridge::Key key) const;
+
+  bridge::Grant grant(const Stream& stream);
+  Stream stream(bridge::StreamKey key) const;  // Null unless it has been granted.
+  bridge::Loan lend(const Stream& stream) const;
+
+  // Counts the memory of the programs' calls on streams. It dismisses an agent that has taken too much.
+  void charge(std::size_t bytes);
+  void refund(std::size_t bytes) { charged_ -= bytes; }
+
+  // Whether the notice is new, and the agent has not yet given as many as a job's record keeps.
+  bool admit_notice(const std::string& text) {
+    return notices_.size() < Notices::max_notices && notices_.insert(text).second;
+  }
+
+  void on(const bridge::GiveBack& message);
+  bridge::OfferPipe::Answer on(const bridge::OfferPipe& offer);
+  bridge::OpenNull::Answer on(const bridge::OpenNull& question);
+  bridge::ListHomes::Answer on(const bridge::ListHomes& question);
+  bridge::FindFile::Answer on(const bridge::FindFile& question);
+  bridge::AdoptFile::Answer on(const bridge::AdoptFile& question);
+  bridge::AdoptPipe::Answer on(const bridge::AdoptPipe& question);
+
+ private:
+  struct Granted {
+    Stream stream;
+    std::uint64_t grants = 0;
+  };
+
+  JobId job() const { return link_->job().id; }
+  void withdraw();
+
+  std::shared_ptr<Services> services_;
+  std::shared_ptr<agent::AgentLink> link_;
+  std::map<bridge::Key, StandIn*> processes_;
+  absl::flat_hash_map<bridge::StreamKey, Granted> granted_;
+  absl::flat_hash_map<const Description*, bridge::StreamKey> keys_;
+  std::set<std::string> notices_;
+  std::size_t charged_ = 0;
+};
+
+}  // namespace vproc::stand_in

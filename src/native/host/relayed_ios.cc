@@ -1,0 +1,141 @@
+#include "native/host/relayed_ios.h"
+
+#include "base/callbacks.h"
+
+namespace vproc::stand_in {
+namespace {
+
+using bridge::IoStage;
+
+constexpr std::size_t cost_of_a_call = 1 << 10;
+constexpr std::size_t most_calls = 1 << 15;  // Each run of the process looks at them all.
+
+Io make_io(const Stream& stream, bridge::IoRequest request) {
+  namespace io = bridge::io;
+  Io made = std::visit(
+      Overloaded{[&](io::Read& op) { return Io::read(stream, op.limit); },
+                 [&](io::Write& op) { return Io::write(stream, std::move(op.data)); },
+                 [&](io::Await& op) {
+                   return Io::await(stream, op.direction == Direction::in ? Direction::in : Direction::out);
+                 },
+                 [&](io::Seek& op) { return Io::seek(stream, op.offset, op.whence); },
+                 [&](io::Lock& op) { return Io::lock(stream, op.how); },
+                 [&](io::GetTerminal&) { return Io::get_terminal(stream); },
+                 [&](io::SetForeground& op) { return Io::set_foreground(stream, op.group); },
+                 [&](io::SetModes& op) { return Io::set_modes(stream, op.modes, op.discard_input); },
+                 [&](io::SetWindow& op) { return Io::set_window(stream, op.window); }},
+      request.operation);
+  if (!request.may_wait) made = std::move(made).without_waiting();
+  if (!request.raises_sigpipe) made = std::move(made).without_sigpipe();
+  return made;
+}
+
+IoStage stage_of(const Io& io) {
+  if (io.awaits_core()) return IoStage::awaits_core;
+  if (io.in_flight()) return io.holds_up() ? IoStage::busy : IoStage::stalled;
+  return io.is_waiting() ? IoStage::waiting : IoStage::ready;
+}
+
+bridge::IoOutcome outcome_of(IoResult result) {
+  return {result.error, result.count, result.needs_sigpipe, std::move(result.data), result.terminal};
+}
+
+}  // namespace
+
+RelayedIos::~RelayedIos() {
+  for (const auto& [key, entry] : entries_) agent_.refund(entry.charge);
+}
+
+void RelayedIos::add(bridge::IoKey key, Io io, bool on_terminal) {
+  drop(key);
+  const std::size_t charge = cost_of_a_call + io.footprint();
+  entries_[key] = {std::move(io), on_terminal, charge};
+  agent_.charge(charge);
+  if (entries_.size() > most_calls) agent_.reject("more calls on streams than a process can make");
+}
+
+void RelayedIos::on(bridge::PollIo poll) {
+  if (poll.request) {
+    const Stream stream = agent_.stream(poll.request->stream);  // A null one gives EBADF.
+    add(poll.io, make_io(stream, std::move(*poll.request)), stream != nullptr && stream->is_terminal());
+  }
+  const auto found = entries_.find(poll.io);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  entry.io.forget_interrupt();
+  if (poll.interrupted) entry.io.interrupt();
+  ++entry.polls;
+  entry.blocked = poll.blocked;
+  entry.believed = IoStage::busy;
+}
+
+void RelayedIos::drop(bridge::IoKey key) {
+  const auto entry = entries_.extract(key);
+  if (entry) agent_.refund(entry.mapped().charge);
+}
+
+const Io& RelayedIos::get(bridge::IoKey key) const {
+  static const Io none;
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? none : found->second.io;
+}
+
+std::optional<IoResult> RelayedIos::poll(Entry& entry, Vproc& self) {
+  if (!entry.on_terminal) return streams_.poll(entry.io, self);
+  const SignalMask before = self.blocked();
+  self.set_blocked(entry.blocked);
+  auto result = streams_.poll(entry.io, self);
+  self.set_blocked(before);
+  return result;
+}
+
+std::vector<bridge::IoNews> RelayedIos::advance(Vproc& self, bool core_is_busy) {
+  std::vector<bridge::IoNews> news;
+  core_is_busy |= awaits_core();
+  for (auto& [key, entry] : entries_) {
+    const bool is_asked_for = entry.believed == IoStage::busy || entry.believed == IoStage::awaits_core;
+    if (is_asked_for) {
+      const bool had_core = entry.io.awaits_core();
+      if (entry.on_terminal && core_is_busy && !had_core) continue;
+      auto result = poll(entry, self);
+      if (had_core || entry.io.awaits_core()) core_is_busy = entry.io.awaits_core();
+      if (had_core && !core_is_busy) self.wake();  // For the calls that waited their turn.
+      if (result) {
+        news.push_back({key, entry.polls, IoStage::done, outcome_of(std::move(*result))});
+        continue;
+      }
+    }
+    const IoStage stage = stage_of(entry.io);
+    if (stage == entry.believed || (!is_asked_for && stage == IoStage::busy)) continue;
+    entry.believed = stage;
+    news.push_back({key, entry.polls, stage});
+  }
+  drop_ended(news);
+  return news;
+}
+
+std::vector<bridge::IoNews> RelayedIos::abandon() {
+  std::vector<bridge::IoNews> news;
+  for (const auto& [key, entry] : entries_) {
+    streams_.lose_patience(entry.io);
+    if (!entry.io.holds_up()) news.push_back({key, entry.polls, IoStage::done, bridge::IoOutcome{EINTR}});
+  }
+  drop_ended(news);
+  return news;
+}
+
+void RelayedIos::drop_ended(const std::vector<bridge::IoNews>& news) {
+  for (const bridge::IoNews& item : news) {
+    if (item.stage == IoStage::done) drop(item.io);
+  }
+}
+
+bool RelayedIos::holds_up() const {
+  return std::ranges::any_of(entries_, [](const auto& entry) { return entry.second.io.holds_up(); });
+}
+
+bool RelayedIos::awaits_core() const {
+  return std::ranges::any_of(entries_, [](const auto& entry) { return entry.second.io.awaits_core(); });
+}
+
+}  // namespace vproc::stand_in

@@ -1,0 +1,46 @@
+// The calls on streams that the daemon makes for one real process. Its agent holds a native::Io for each.
+#pragma once
+
+#include "native/host/job_agent.h"
+
+namespace vproc::stand_in {
+
+class RelayedIos {
+ public:
+  RelayedIos(Streams& streams, JobAgent& agent) : streams_(streams), agent_(agent) {}
+  RelayedIos(const RelayedIos&) = delete;
+  ~RelayedIos();
+
+  void add(bridge::IoKey key, Io io, bool on_terminal);
+  void on(bridge::PollIo poll);
+  void drop(bridge::IoKey key);
+  const Io& get(bridge::IoKey key) const;  // Empty if there is no such call.
+
+  // Polls the calls that the agent has asked for, and gives what it does not know yet. A call on a terminal
+  // may make a Vproc call, and so it waits while `core_is_busy` with another.
+  std::vector<bridge::IoNews> advance(Vproc& self, bool core_is_busy);
+  // For a process that is ending: ends each call that is not in flight, and makes no new request.
+  std::vector<bridge::IoNews> abandon();
+
+  bool holds_up() const;
+  bool awaits_core() const;
+
+ private:
+  struct Entry {
+    Io io;
+    bool on_terminal = false;
+    std::size_t charge = 0;
+    std::uint64_t polls = 0;
+    SignalMask blocked = 0;
+    bridge::IoStage believed = bridge::IoStage::ready;  // By the agent.
+  };
+
+  std::optional<IoResult> poll(Entry& entry, Vproc& self);
+  void drop_ended(const std::vector<bridge::IoNews>& news);
+
+  Streams& streams_;
+  JobAgent& agent_;
+  std::map<bridge::IoKey, Entry> entries_;
+};
+
+}  // namespace vproc::stand_in

@@ -1,0 +1,127 @@
+#include "native/host/routing.h"
+
+#include "base/callbacks.h"
+#include "native/host/pages.h"
+#include "native/host/stand_in.h"
+
+namespace vproc::stand_in {
+namespace {
+
+template <class Message>
+concept Question = requires {
+  typename Message::Answer;
+};
+
+template <class Message>
+concept AboutProcess = requires(Message message) {
+  message.process;
+};
+
+template <class Message>
+concept Act = requires(StandIn& process, Message message) {
+  process.act(std::move(message));
+};
+
+// A message may cross the end of its process, and is then dropped.
+template <class Message>
+void handle(JobAgent& agent, Message message) {
+  if constexpr (!AboutProcess<Message>) {
+    agent.on(message);
+  } else if (StandIn* process = agent.find(message.process)) {
+    if constexpr (Act<Message>) {
+      if (process->may_act()) process->act(std::move(message));
+    } else {
+      process->on(std::move(message));
+    }
+  }
+}
+
+template <Question Message>
+typename Message::Answer answer(JobAgent& agent, const Message& question) {
+  if constexpr (AboutProcess<Message>) {
+    StandIn* process = agent.find(question.process);
+    if (process == nullptr || !process->may_act()) return {};
+    auto given = process->act(question);
+    process->send_state();
+    return given;
+  } else {
+    return agent.on(question);
+  }
+}
+
+// An agent that has no program left may still be handing over descriptors. Adopting one and dropping it has
+// the agent close it.
+template <class Message>
+void close_descriptors_in(const Services& services, agent::AgentLink& link, const Message& message) {
+  if constexpr (std::is_same_v<Message, bridge::OfferPipe>) {
+    services.files.adopt(link, message.read_end);
+    services.files.adopt(link, message.write_end);
+  } else if constexpr (std::is_same_v<Message, bridge::AdoptFile>) {
+    services.files.adopt(link, message.file);
+  } else if constexpr (std::is_same_v<Message, bridge::AdoptPipe>) {
+    services.files.adopt(link, message.end);
+  }
+}
+
+// Every question is answered, since the agent waits.
+template <class Message>
+void route(Services& services) {
+  services.agents.on<Message>(services.lifetime.guard([&services](agent::AgentLink& link, Message message) {
+    const auto agent = JobAgent::behind(services, link);
+    if (agent == nullptr) close_descriptors_in(services, link, message);
+    if constexpr (Question<Message>) {
+      link.send(bridge::Answered{encode(agent ? answer(*agent, message) : typename Message::Answer{})});
+    } else if (agent != nullptr) {
+      handle(*agent, std::move(message));
+    }
+  }));
+}
+
+template <class... Messages>
+void route_all(Services& services) {
+  (route<Messages>(services), ...);
+}
+
+StandIn* find(const Services& services, JobId job, bridge::Key key) {
+  const auto agent = services.jobs.find(job);
+  return agent == services.jobs.end() ? nullptr : agent->second->find(key);
+}
+
+void route_pages(Services& services) {
+  Post& post = services.node.post();
+  post.on<WantChunk>(services.lifetime.guard([&](Incarnation from, const WantChunk& want) {
+    StandIn* original = find(services, want.job, want.original);
+    if (original == nullptr || !original->pass_on_want({from.node, want.copy, want.freezes}, want.offset))
+      post.send(from, Chunk{want.job, want.copy});
+  }));
+  post.on<Chunk>(services.lifetime.guard([&services](Incarnation from, const Chunk& chunk) {
+    if (StandIn* copy = find(services, chunk.job, chunk.copy)) copy->pass_on_chunk(from.node, chunk.bytes);
+  }));
+}
+
+}  // namespace
+
+void route_messages(Services& services) {
+  namespace b = bridge;
+  route_all<b::GiveBack, b::OfferPipe, b::OpenNull, b::ListHomes, b::FindFile, b::AdoptFile, b::AdoptPipe,
+            b::PollIo, b::DropIo, b::Facts, b::Executed, b::SetHandling, b::SetChildFlags, b::SetParentDeathSignal, b::AddNotice, b::TookSignal,
+            b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::Call, b::BecomeShell, b::Exit,
+            b::AddUsage, b::Finished, b::Verdict, b::WantChunk, b::Chunk>(services);
+  route_pages(services);
+  services.agents.on_lost(services.lifetime.guard([&services](agent::AgentLink& link) {
+    if (const auto agent = JobAgent::behind(services, link)) agent->on_lost();
+  }));
+}
+
+// Not before the first program, so that signals cost a node of managed processes nothing more.
+void route_signals(Services& services) {
+  if (std::exchange(services.hears_signals, true)) return;
+  const std::function<void(const Vproc&, const SignalInfo&)> listener =
+      services.lifetime.guard([&services](const Vproc& target, const SignalInfo& info) {
+        const auto found = services.started.find(&target);
+        if (found != services.started.end()) found->second->on_signalled(info);
+      });
+  add_listener(services.node.kernel().hooks().signalled, listener);
+}
+
+}  // namespace vproc::stand_in

@@ -1,0 +1,290 @@
+#include "native/host/stand_in.h"
+
+#include "base/invariant.h"
+#include "native/host/routing.h"
+
+namespace vproc::stand_in {
+namespace {
+
+using bridge::Order;
+
+// How long an agent has to end a program before the spawner is asked to kill it, and then how long before the
+// program counts as gone. It may be blocked in the kernel, but it cannot run again.
+constexpr Duration finish_patience = 1s;
+// Programs start no faster than their agent reads, so that the daemon need not hold many copies of each.
+constexpr std::size_t longest_backlog = 4 << 20;
+constexpr Duration start_delay = 50ms;
+
+constexpr std::size_t longest_refusal = 4 << 10;
+
+bridge::SignalHandling handling_of(const Vproc& self) {
+  bridge::SignalHandling handling{.blocked = self.blocked()};
+  for (int signal = 1; signal <= max_signal; ++signal) handling.set(signal, self.disposition(signal));
+  return handling;
+}
+
+bool is_own_end(Status status) {
+  const bool is_by_signal = status.kind == Status::Kind::killed || status.kind == Status::Kind::dumped_core;
+  return is_by_signal ? is_signal(status.code) : status.kind == Status::Kind::exited;
+}
+
+}  // namespace
+
+StandIn::StandIn(std::shared_ptr<Services> services, Image image)
+    : services_(std::move(services)),
+      command_(image.command),
+      image_(std::move(image)),
+      timer_(services_->node.timers(), [this] { on_timer(); }) {}
+
+StandIn::StandIn(const StandIn& parent, bridge::Key key)
+    : services_(parent.services_),
+      command_(parent.command_),
+      state_{.process = key},
+      timer_(services_->node.timers(), [this] { on_timer(); }) {}
+
+StandIn::~StandIn() {
+  if (agent_ == nullptr) return;
+  if (!is_gone_ || has_asked_spawner_) agent_->link().send(bridge::State{state_.process, Order::forget});
+  agent_->remove(state_.process);
+  services_->started.erase(self_);
+}
+
+void StandIn::join(std::shared_ptr<JobAgent> agent, bridge::Key key) {
+  agent_ = std::move(agent);
+  state_.process = key;
+  ios_.emplace(services_->streams, *agent_);
+  agent_->add(key, *this);
+  services_->started[self_] = this;
+  route_signals(*services_);
+}
+
+void StandIn::start() {
+  auto agent = JobAgent::of(services_, self_->job());
+  if (agent && (*agent)->link().backlog() > longest_backlog) return timer_.set(start_delay);
+  Image image = *std::exchange(image_, std::nullopt);
+  if (!agent) return fail_to_start(agent.error());
+  join(std::move(*agent), services_->new_key());
+  peer_ = image.source;
+
+  bridge::Start start{state_.process, self_->pid(), self_->node(), handling_of(*self_),
+                      std::move(image.origin)};
+  // A call that was set aside alone knows how far it has got, so its stream must not be lent.
+  std::vector<bool> is_in_use(image.streams.size());
+  for (Io& io : image.unanswered) {
+    const auto stream = std::ranges::find_if(image.streams, [&](const Stream& one) { return io.is_on(one); });
+    const auto index = static_cast<std::size_t>(stream - image.streams.begin());
+    start.unanswered.push_back(stream == image.streams.end() ? 0 : index + 1);
+    if (stream == image.streams.end()) continue;
+    is_in_use[index] = true;
+    ios_->add(start.unanswered.size(), std::move(io), (*stream)->is_terminal());
+  }
+  for (std::size_t i = 0; i < image.streams.size(); ++i) {
+    const Stream& stream = image.streams[i];
+    start.streams.emplace_back(agent_->grant(stream), is_in_use[i] ? bridge::Loan{} : agent_->lend(stream));
+  }
+  agent_->link().send(start);
+  owes_state_ = true;
+  send_state();
+}
+
+void StandIn::fail_to_start(int error) {
+  const std::string why = fmt::format("a program could not be started: {}", describe_errno(error));
+  if (state_.order == Order::run)
+    services_->node.kernel().add_notice(self_->job().id, {.text = why, .nodes = {self_->node()}});
+  end(Status::exited(126), why);
+}
+
+void StandIn::on_agent_lost() {
+  end(Status::killed(SIGKILL), fmt::format("its agent was lost: {}", agent_->link().loss()->why));
+}
+
+// The first cause of death wins. The core ignores the exit of a copy that has not landed: that is refused, or
+// ends when it is first run.
+void StandIn::end(Status status, std::string why) {
+  if (is_gone_) return;
+  is_gone_ = true;
+  refusal_ = std::move(why);
+  self_->exit(status);
+  self_->wake();
+}
+
+bool StandIn::may_act() const {
+  return !is_gone_ && (state_.order == Order::run || (state_.order == Order::freeze && !is_ready_));
+}
+
+void StandIn::send_state() {
+  if (is_gone_) return;
+  const Told now{state_.order, state_.freezes, self_->must_yield(), self_->pending()};
+  if (now == told_ && !owes_state_ && !state_.result && state_.ios.empty()) return;
+  state_.must_yield = now.must_yield;
+  state_.next_signal = Kernel::next_signal(*self_);
+  agent_->link().send(state_);
+  told_ = now;
+  owes_state_ = false;
+  state_.result.reset();
+  state_.ios.clear();
+}
+
+// The core takes one call at a time from a process, and calls on a terminal make some of their own.
+void StandIn::serve() {
+  if (queued_call_ && !awaits_result_ && !ios_->awaits_core()) {
+    awaits_result_ = true;
+    start_call(*std::exchange(queued_call_, std::nullopt));
+  }
+  if (awaits_result_) {
+    state_.result = self_->take_result();
+    awaits_result_ = !state_.result;
+  }
+  state_.ios = ios_->advance(*self_, awaits_result_);
+  owes_state_ |= std::exchange(awaits_child_, false);
+  send_state();
+}
+
+void StandIn::run() {
+  thaw();
+  if (is_gone_) return self_->exit(Status::killed(SIGKILL));
+  if (is_unstarted()) return start();
+  serve();
+}
+
+void StandIn::stop() {
+  thaw();
+  is_busy_ = false;
+  if (agent_ != nullptr) send_state();
+}
+
+// The wake brings the State for which the agent then waits.
+void StandIn::on_signalled(const SignalInfo& info) {
+  owes_state_ = true;
+  if (info.child || !may_act()) return;
+  agent_->link().send(bridge::Hold{state_.process, info.signal});
+  agent_->link().keep_in_step();
+  self_->wake();
+}
+
+bool StandIn::finish() {
+  if (agent_ == nullptr) return true;
+  state_.order = Order::finish;
+  state_.ios = ios_->abandon();
+  send_state();
+  if (!is_gone_ && !timer_.is_set()) timer_.set(finish_patience);
+  return is_gone_ && !ios_->holds_up();
+}
+
+void StandIn::on_timer() {
+  self_->wake();
+  if (is_gone_ || state_.order != Order::finish) return;
+  is_gone_ = has_asked_spawner_;
+  if (!has_asked_spawner_ && real_pid_ > 0) agent_->link().kill(real_pid_);
+  has_asked_spawner_ = true;
+}
+
+Pproc::Freeze StandIn::verdict() const {
+  if (refusal_) return {Freeze::State::refused, *refusal_};
+  return {is_ready_ && !ios_->holds_up() ? Freeze::State::frozen : Freeze::State::not_yet};
+}
+
+Pproc::Freeze StandIn::freeze(NodeId to) {
+  if (is_unstarted()) return {};
+  if (is_gone_) return {Freeze::State::refused, "it has ended"};
+  if (state_.order != Order::freeze) {
+    thaw();
+    state_.order = Order::freeze;
+    state_.destination = to;
+    ++state_.freezes;
+    haste_.emplace();
+  }
+  if (!is_ready_ && !refusal_) serve();
+  return verdict();
+}
+
+void StandIn::save(Writer& image, NodeId /*to*/) {
+  std::vector<const Io*> calls;
+  calls.reserve(unanswered_.size());
+  for (const bridge::IoKey key : unanswered_) calls.push_back(&ios_->get(key));
+  image_->save(image, services_->streams, {self_->node(), state_.process, state_.freezes}, calls);
+}
+
+// Also for a copy that has landed. The agent hears of it with the next State, which the core's wake brings.
+void StandIn::thaw() {
+  if (state_.order == Order::run || is_unstarted()) return;
+  state_.order = Order::run;
+  refusal_.reset();
+  is_ready_ = false;
+  unanswered_.clear();
+  image_.reset();
+  haste_.reset();
+  peer_ = {};
+  chunks_wanted_ = 0;
+}
+
+Pproc::Freeze StandIn::prepare() {
+  if (is_unstarted() && std::holds_alternative<bridge::Launch>(image_->origin)) return {};
+  if (is_unstarted()) {
+    state_.order = Order::prepare;
+    if (!haste_) haste_.emplace();
+    start();
+  }
+  return verdict();
+}
+
+void StandIn::on(const bridge::Facts& facts) {
+  real_pid_ = facts.real_pid;
+  // The core asks whether a process is busy only once it has seen it so after a run.
+  if (facts.is_busy && !is_busy_) self_->wake();
+  is_busy_ = facts.is_busy;
+}
+
+void StandIn::on(bridge::PollIo poll) {
+  if (is_ready_) return agent_->reject("a call of a frozen process");
+  ios_->on(std::move(poll));
+  self_->wake();
+}
+
+void StandIn::on(const bridge::DropIo& drop) {
+  if (is_ready_) return;  // The image needs it until the copy has landed.
+  ios_->drop(drop.io);
+  if (queued_call_) self_->wake();
+}
+
+void StandIn::on(const bridge::Exit& exit) {
+  if (!is_own_end(exit.status)) return agent_->reject("an impossible exit status");
+  if (!is_gone_) self_->exit(exit.status);
+}
+
+void StandIn::on(const bridge::AddUsage& more) { self_->add_usage(more.usage); }
+
+void StandIn::on(bridge::AddNotice notice) {
+  notice.text = notice.text.substr(0, Notices::max_text);
+  if (agent_->admit_notice(notice.text)) self_->add_notice({std::move(notice.text), notice.forbids_success});
+}
+
+// An honest agent has given the status already.
+void StandIn::on(const bridge::Finished& /*finished*/) { end(Status::killed(SIGKILL), "it has ended"); }
+
+void StandIn::on(bridge::Verdict verdict) {
+  const bool is_moving = state_.order == Order::freeze || state_.order == Order::prepare;
+  if (!is_moving || verdict.freezes != state_.freezes || is_ready_ || refusal_) return;
+  self_->wake();
+  if (verdict.refusal) {
+    refusal_ = verdict.refusal->substr(0, longest_refusal);
+    return;
+  }
+  if (state_.order == Order::freeze) {
+    Image image{command_, std::move(verdict.image.body)};
+    for (const bridge::StreamKey key : verdict.image.streams) image.streams.push_back(agent_->stream(key));
+    // Each call is saved once, or a short list could make a long image.
+    std::vector<bridge::IoKey> calls = verdict.image.unanswered;
+    std::erase(calls, 0);
+    std::ranges::sort(calls);
+    if (std::ranges::count(image.streams, nullptr) != 0 || std::ranges::adjacent_find(calls) != calls.end() ||
+        std::max(image.streams.size(), verdict.image.unanswered.size()) > bridge::most_descriptors) {
+      return agent_->reject("a damaged image");
+    }
+    image_ = std::move(image);
+    unanswered_ = std::move(verdict.image.unanswered);
+  }
+  is_ready_ = true;
+}
+
+}  // namespace vproc::stand_in

@@ -1,0 +1,115 @@
+// A real program as the core sees it. The program itself is in the care of its job's agent: the stand-in
+// passes the core's orders on, and makes the calls that the agent asks for, once it has checked them.
+#pragma once
+
+#include "native/host/image.h"
+#include "native/host/relayed_ios.h"
+#include "native/trace/haste.h"
+
+namespace vproc::stand_in {
+
+class StandIn final : public Pproc {
+ public:
+  // No agent hears of it until it is to run, or to be restored from a real process's image.
+  StandIn(std::shared_ptr<Services> services, Image image);
+  ~StandIn() override;
+
+  HostKind kind() const override { return HostKind::native; }
+  std::string command() const override { return command_; }
+  void bind(Vproc& self) override { self_ = &self; }
+  void run() override;
+  bool is_busy() const override { return is_busy_; }
+  void stop() override;
+  bool finish() override;
+  Freeze freeze(NodeId to) override;
+  void save(Writer& image, NodeId to) override;
+  void thaw() override;
+  Freeze prepare() override;
+
+  void on_signalled(const SignalInfo& info);
+  void on_agent_lost();
+  // Whether the process may make calls: it is neither frozen, nor a copy that has not landed, nor ending.
+  bool may_act() const;
+  // Sends the agent what has changed. It goes ahead of each answer, which may be an effect of it.
+  void send_state();
+
+  // stand_in.cc: what an agent may say at any time.
+  void on(const bridge::Facts& facts);
+  void on(bridge::PollIo poll);
+  void on(const bridge::DropIo& drop);
+  void on(const bridge::Exit& exit);
+  void on(const bridge::AddUsage& more);
+  void on(bridge::AddNotice notice);
+  void on(const bridge::Finished& finished);
+  void on(bridge::Verdict verdict);
+
+  // calls.cc: what it may say only while the process `may_act`.
+  void act(bridge::Executed executed);
+  void act(const bridge::SetHandling& change);
+  void act(const bridge::SetChildFlags& flags);
+  void act(const bridge::SetParentDeathSignal& change);
+  void act(const bridge::TookSignal& taken);
+  void act(const bridge::Call& call);
+  void act(bridge::BecomeShell shell);
+  bridge::TakeSignal::Answer act(const bridge::TakeSignal& question);
+  bridge::Raise::Answer act(const bridge::Raise& raise);
+  bridge::Identify::Answer act(const bridge::Identify& question);
+  bridge::Fork::Answer act(const bridge::Fork& fork);
+  bridge::Wait::Answer act(const bridge::Wait& wait);
+
+  // pages.cc
+  void on(const bridge::WantChunk& want);
+  void on(const bridge::Chunk& chunk);
+  bool pass_on_want(Peer copy, std::uint64_t offset);  // False if it is not frozen for that copy.
+  void pass_on_chunk(NodeId from, std::string_view bytes);
+
+ private:
+  StandIn(const StandIn& parent, bridge::Key key);
+
+  void start();
+  void join(std::shared_ptr<JobAgent> agent, bridge::Key key);
+  void fail_to_start(int error);
+  void end(Status status, std::string why);
+  void serve();
+  void start_call(const bridge::Call& call);
+  void on_timer();
+  bool is_unstarted() const { return agent_ == nullptr && image_.has_value(); }
+  Freeze verdict() const;
+
+  std::shared_ptr<Services> services_;
+  Vproc* self_ = nullptr;
+  std::string command_;
+  std::optional<Image> image_;  // Until it is started, and while it is frozen.
+  std::shared_ptr<JobAgent> agent_;
+  std::optional<RelayedIos> ios_;
+  std::int32_t real_pid_ = 0;
+  bool is_busy_ = false;
+  bool is_gone_ = false;  // The real process is, or it can never run again.
+
+  bridge::State state_;  // With what is yet to be sent.
+  // What the agent has been told, and whether it is owed a State even if none of that has changed.
+  struct Told {
+    bridge::Order order = bridge::Order::run;
+    std::uint64_t freezes = 0;
+    bool must_yield = false;
+    SignalMask pending = 0;
+    bool operator==(const Told&) const = default;
+  } told_;
+  bool owes_state_ = false;
+  bool awaits_child_ = false;  // The core does not say why it runs a process, so any run may be for a child.
+
+  std::optional<bridge::Call> queued_call_;
+  bool awaits_result_ = false;
+
+  std::optional<std::string> refusal_;  // Of the move under way.
+  bool is_ready_ = false;               // For that move: frozen, or prepared.
+  std::vector<bridge::IoKey> unanswered_;
+  std::optional<native::Haste> haste_;
+  Peer peer_;
+  std::uint64_t chunks_wanted_ = 0;
+
+  Timer timer_;  // For a start that must wait, or for an end that is overdue.
+  bool has_asked_spawner_ = false;
+};
+
+}  // namespace vproc::stand_in

@@ -1,0 +1,126 @@
+#include "base/invariant.h"
+#include "native/process/process.h"
+
+namespace vproc::native {
+
+void RemoteVproc::not_for_programs() {
+  INVARIANT(false, "a real program has made a call that is not relayed to its daemon");
+  std::abort();
+}
+
+// Changes in the handling of signals are gathered, and go ahead of whatever might depend on them.
+void RemoteVproc::send_handling() {
+  if (handling_ == sent_handling_) return;
+  sent_handling_ = handling_;
+  services_.daemon.tell(bridge::SetHandling{key_, handling_});
+}
+
+template <class Message>
+void RemoteVproc::tell(const Message& message) {
+  send_handling();
+  services_.daemon.tell(message);
+}
+
+template <class Question>
+typename Question::Answer RemoteVproc::ask(const Question& question) {
+  send_handling();
+  return services_.daemon.ask(question);
+}
+
+const Job& RemoteVproc::job() const { return services_.agent.job(); }
+
+const bridge::Identify::Answer& RemoteVproc::identity() const {
+  if (!identity_) identity_ = services_.daemon.ask(bridge::Identify{key_});
+  return *identity_;
+}
+
+// The child is made before the question, since news of it may come ahead of the answer.
+Result<Vproc*> RemoteVproc::fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
+                                 bool signals_deferred) {
+  RemoteVproc& born = services_.add_child();
+  const auto answer = ask(bridge::Fork{key_, born.key_, signals_deferred ? pending_ : 0,
+                                       process_->accounts.unreaped_children + 1, options.as_sibling});
+  if (answer.error) {
+    services_.forget(born.key_);
+    return fail(*answer.error);
+  }
+  born.pid_ = answer.child;
+  born.node_ = node_;
+  born.handling_ = born.sent_handling_ = handling_;
+  born.adopt(std::unique_ptr<Process>(static_cast<Process*>(child.release())));
+  born.process_->lineage.place = answer.place;
+  born.wake();
+  fruitless_wait_.reset();
+  return &born;
+}
+
+void RemoteVproc::note_exec() { tell(bridge::Executed{key_, process_->command()}); }
+
+// The core ignores the exit of a copy that has not landed. That exits when it is first run.
+void RemoteVproc::exit(Status status) {
+  if (order_ == bridge::Order::prepare || has_exited_) return;
+  has_exited_ = true;
+  tell(bridge::Exit{key_, status});
+  wake();
+}
+
+void RemoteVproc::add_usage(const Usage& usage) { tell(bridge::AddUsage{key_, usage}); }
+
+void RemoteVproc::add_notice(const Notice& notice) {
+  tell(bridge::AddNotice{key_, notice.text, notice.forbids_success});
+}
+
+void RemoteVproc::set_parent_death_signal(int signal) {
+  tell(bridge::SetParentDeathSignal{key_, static_cast<std::uint8_t>(signal)});
+}
+
+Result<std::optional<Waited>> RemoteVproc::wait(const WaitFor& what) {
+  std::string question = encode(what);
+  if (fruitless_wait_ == question) return std::nullopt;
+  const auto answer = ask(bridge::Wait{key_, what});
+  if (answer.error) return fail(*answer.error);
+  fruitless_wait_ = answer.child ? std::nullopt : std::optional(std::move(question));
+  return answer.child;
+}
+
+void RemoteVproc::set_child_flags(bool no_stop_signals, bool no_zombies) {
+  tell(bridge::SetChildFlags{key_, no_stop_signals, no_zombies});
+}
+
+std::optional<SignalInfo> RemoteVproc::take_signal_in(SignalMask wanted) {
+  if ((pending_ & wanted) == 0) return std::nullopt;
+  if (!next_signal_ || (bit_of(next_signal_->info.signal) & wanted) == 0) {
+    pending_ &= ~wanted;  // Unless the State that comes with the answer says otherwise.
+    return ask(bridge::TakeSignal{key_, wanted});
+  }
+  const NextSignal taken = *std::exchange(next_signal_, std::nullopt);
+  pending_ = taken.others;
+  ++signals_taken_;
+  tell(bridge::TookSignal{key_, taken.info.signal});
+  return taken.info;
+}
+
+void RemoteVproc::raise(const SignalInfo& info) { ask(bridge::Raise{key_, info.signal}); }
+
+void RemoteVproc::kill(Scope target, int signal, std::optional<std::uint64_t> value) {
+  tell(bridge::Call{key_, bridge::call::Kill{target, signal, value}});
+}
+
+void RemoteVproc::setpgid(std::uint32_t pid, std::uint32_t pgid) {
+  tell(bridge::Call{key_, bridge::call::SetGroup{pid, pgid}});
+}
+
+void RemoteVproc::setsid() { tell(bridge::Call{key_, bridge::call::SetSession{}}); }
+
+void RemoteVproc::migrate(std::uint32_t pid, NodeId to) {
+  if (pid != 0) not_for_programs();
+  tell(bridge::Call{key_, bridge::call::Migrate{to}});
+}
+
+void RemoteVproc::inspect(std::uint32_t pid) { tell(bridge::Call{key_, bridge::call::Inspect{pid}}); }
+
+void RemoteVproc::ask_for_ppid() { tell(bridge::Call{key_, bridge::call::AskForPpid{}}); }
+
+std::optional<Vproc::CallResult> RemoteVproc::take_result() { return std::exchange(result_, std::nullopt); }
+
+}  // namespace vproc::native

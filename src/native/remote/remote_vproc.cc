@@ -1,0 +1,161 @@
+#include "native/remote/remote_vproc.h"
+
+#include "native/move/blueprint.h"
+
+namespace vproc::native {
+namespace {
+
+using bridge::Order;
+
+// Listings and the balancer learn whether a program is busy soon after it has done something that we see, and
+// otherwise at intervals.
+constexpr Duration busy_delay = 20ms;
+constexpr Duration busy_interval = 250ms;
+
+constexpr std::size_t largest_image = agent::largest_message - (2 << 20);
+
+}  // namespace
+
+RemoteVproc::RemoteVproc(Services& services, bridge::Key key)
+    : services_(services),
+      key_(key),
+      busy_timer_(services.timers, [this] { look_if_busy(); }),
+      ios_(services.daemon, key),
+      pages_(services.daemon, key) {}
+
+RemoteVproc::~RemoteVproc() = default;
+
+void RemoteVproc::adopt(std::unique_ptr<Process> process) {
+  process_ = std::move(process);
+  process_->bind(*this);
+}
+
+void RemoteVproc::on(bridge::Start start) {
+  pid_ = start.pid;
+  node_ = start.node;
+  handling_ = sent_handling_ = start.handling;
+  awaits_state_ = true;
+  std::vector<Stream> streams;
+  streams.reserve(start.streams.size());
+  for (const auto& [grant, loan] : start.streams) streams.push_back(services_.streams.accept(grant, loan));
+  std::vector<Io> unanswered;
+  unanswered.reserve(start.unanswered.size());
+  for (const std::uint64_t stream : start.unanswered)
+    unanswered.push_back(Io::arrived(ios_, stream == 0 ? nullptr : streams.at(stream - 1)));
+  auto blueprint = Blueprint::from(std::move(start.origin), std::move(streams), std::move(unanswered));
+  if (blueprint) adopt(std::make_unique<Process>(services_, std::move(blueprint)));
+}
+
+void RemoteVproc::on(bridge::State state) {
+  order_ = state.order;
+  freezes_ = state.freezes;
+  destination_ = state.destination;
+  must_yield_ = state.must_yield;
+  pending_ = state.next_signal ? bit_of(state.next_signal->info.signal) | state.next_signal->others : 0;
+  next_signal_ = state.signals_taken == signals_taken_ ? state.next_signal : std::nullopt;
+  if (state.result) result_ = std::move(state.result);
+  for (bridge::IoNews& news : state.ios) ios_.on(std::move(news));
+  fruitless_wait_.reset();
+  awaits_state_ = false;
+  wake();
+}
+
+void RemoteVproc::on(const bridge::Hold& hold) {
+  awaits_state_ = true;
+  if (process_) process_->on_signalled(hold.signal);
+}
+
+void RemoteVproc::wake() {
+  if (!std::exchange(is_queued_, true)) services_.queue_step(key_);
+}
+
+bool RemoteVproc::step() {
+  is_queued_ = false;
+  identity_.reset();
+  if (order_ == Order::forget) return false;
+  if (frozen_for_ && (order_ != Order::freeze || *frozen_for_ != freezes_)) {
+    frozen_for_.reset();
+    process_->thaw();
+  }
+  if (!has_exited_ && order_ != Order::finish && !awaits_state_) obey();
+  if (is_shell_) return false;
+  if (has_exited_ || order_ == Order::finish) return !finish();
+  send_handling();
+  send_facts(sent_facts_.is_busy);
+  busy_timer_.set_within(busy_delay);
+  return true;
+}
+
+void RemoteVproc::obey() {
+  if (process_ == nullptr && order_ == Order::prepare)
+    return conclude_move({Pproc::Freeze::State::refused, "the destination cannot read its image"});
+  if (process_ == nullptr) return exit(Status::killed(SIGKILL));
+  if (order_ == Order::run) return run();
+  if (order_ == Order::freeze && !frozen_for_) {
+    frozen_for_ = freezes_;
+    has_given_verdict_ = false;
+  }
+  if (!has_given_verdict_)
+    conclude_move(order_ == Order::freeze ? process_->freeze(destination_) : process_->prepare());
+}
+
+void RemoteVproc::run() {
+  const bool was_stopped = std::exchange(is_stopped_, must_yield_);
+  if (!is_stopped_) return process_->run();
+  if (!was_stopped) process_->stop();
+}
+
+void RemoteVproc::conclude_move(const Pproc::Freeze& freeze) {
+  if (freeze.state == Pproc::Freeze::State::not_yet) return;
+  has_given_verdict_ = true;
+  bridge::Verdict verdict{key_, frozen_for_.value_or(0)};
+  if (freeze.state == Pproc::Freeze::State::refused) {
+    verdict.refusal = freeze.reason;
+  } else if (frozen_for_) {
+    verdict.image = process_->image();
+  }
+  if (verdict.image.body.size() > largest_image || verdict.image.streams.size() > bridge::most_descriptors) {
+    verdict.refusal = "it has too many mappings, threads or descriptors";
+    verdict.image = {};
+  }
+  send_handling();
+  services_.daemon.tell(verdict);
+}
+
+// The process goes first, so that the daemon has its streams back before it reports the exit.
+bool RemoteVproc::finish() {
+  if (process_ && !process_->finish()) {
+    send_facts(false);
+    return false;
+  }
+  process_.reset();
+  services_.daemon.tell(bridge::Finished{key_});
+  return true;
+}
+
+void RemoteVproc::become_shell(Program program, SignalMask ignored, std::vector<std::uint8_t> pending) {
+  std::vector<Stream> streams;
+  bridge::BecomeShell shell{key_, bridge::Launch::of(std::move(program), streams), {}, ignored,
+                            std::move(pending)};
+  for (const Stream& stream : streams) shell.streams.push_back(RemoteStreams::key_of(stream));
+  send_handling();
+  services_.daemon.tell(shell);
+  is_shell_ = true;
+}
+
+void RemoteVproc::send_facts(bool is_busy) {
+  const pid_t real_pid = process_ && process_->is_running() ? process_->real_pid() : 0;
+  if (real_pid == sent_facts_.real_pid && is_busy == sent_facts_.is_busy) return;
+  sent_facts_ = {key_, real_pid, is_busy};
+  services_.daemon.tell(sent_facts_);
+}
+
+// All processes are looked at together, so that an agent of sleepers seldom wakes.
+void RemoteVproc::look_if_busy() {
+  if (process_ == nullptr) return;
+  send_facts(process_->is_busy());
+  if (sent_facts_.is_busy || !process_->is_in_hand())
+    busy_timer_.set(busy_interval - services_.timers.now().time_since_epoch() % busy_interval);
+}
+
+}  // namespace vproc::native

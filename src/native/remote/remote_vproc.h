@@ -1,0 +1,127 @@
+// A process's vproc, as its agent sees it. It answers from the daemon's latest State where that is sure to be
+// right, and otherwise asks. Toward the Process it plays the core's part, and calls the methods of Pproc that
+// the core has called on the stand-in.
+#pragma once
+
+#include "native/move/pages.h"
+#include "native/remote/io.h"
+
+namespace vproc::native {
+
+class Process;
+struct Services;
+
+class RemoteVproc final : public Vproc {
+ public:
+  RemoteVproc(Services& services, bridge::Key key);
+  ~RemoteVproc();
+
+  // remote_vproc.cc. The handlers of messages only take note, since they may run in the middle of a step.
+  void on(bridge::Start start);
+  void on(bridge::State state);
+  void on(const bridge::Hold& hold);
+  // Carries out the latest order as far as it can. False once the process is gone.
+  bool step();
+
+  RemoteIos& ios() { return ios_; }
+  PageExchange& pages() { return pages_; }
+  // Has a managed shell take the place of the real process, which is then killed.
+  void become_shell(Program program, SignalMask ignored, std::vector<std::uint8_t> pending);
+
+  // core_calls.cc
+  Pid pid() const override { return pid_; }
+  Pid ppid() const override { return identity().ppid; }
+  bool is_sure_of_ppid() const override { return identity().is_sure_of_ppid; }
+  Pgid pgid() const override { return identity().pgid; }
+  Sid sid() const override { return identity().sid; }
+  const Job& job() const override;
+  NodeId node() const override { return node_; }
+  void wake() override;
+  bool must_yield() const override { return must_yield_ || has_exited_; }
+  Result<Vproc*> fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
+                      bool signals_deferred) override;
+  void note_exec() override;
+  void exit(Status status) override;
+  void add_usage(const Usage& usage) override;
+  void add_notice(const Notice& notice) override;
+  void set_parent_death_signal(int signal) override;
+  Result<std::optional<Waited>> wait(const WaitFor& what) override;
+  Disposition disposition(int signal) const override { return handling_.of(signal); }
+  void set_disposition(int signal, Disposition disposition) override { handling_.set(signal, disposition); }
+  SignalMask blocked() const override { return handling_.blocked; }
+  void set_blocked(SignalMask mask) override { handling_.blocked = mask; }
+  void set_child_flags(bool no_stop_signals, bool no_zombies) override;
+  SignalMask pending() const override { return pending_; }
+  std::optional<SignalInfo> take_signal_in(SignalMask wanted) override;
+  void raise(const SignalInfo& info) override;
+  void kill(Scope target, int signal, std::optional<std::uint64_t> value = {}) override;
+  void setpgid(std::uint32_t pid, std::uint32_t pgid) override;
+  void setsid() override;
+  void migrate(std::uint32_t pid, NodeId to) override;
+  void inspect(std::uint32_t pid) override;
+  void ask_for_ppid() override;
+  std::optional<CallResult> take_result() override;
+
+  // Only shells and the stream layer make these calls, and both are in the daemon.
+  bool is_slice_over() const override { not_for_programs(); }
+  MemoryAccount& memory() const override { not_for_programs(); }
+  Pgid kin_group(std::uint32_t /*number*/) const override { not_for_programs(); }
+  void exec(std::unique_ptr<Pproc> /*replacement*/) override { not_for_programs(); }
+  bool has_signal() const override { not_for_programs(); }
+  std::optional<SignalInfo> take_signal() override { not_for_programs(); }
+  void kill_each(std::vector<std::uint32_t> /*pids*/, int /*signal*/) override { not_for_programs(); }
+  void ask_if_orphaned() override { not_for_programs(); }
+
+ private:
+  [[noreturn]] static void not_for_programs();
+  const bridge::Identify::Answer& identity() const;
+  template <class Message>
+  void tell(const Message& message);
+  template <class Question>
+  typename Question::Answer ask(const Question& question);
+  void send_handling();
+
+  void adopt(std::unique_ptr<Process> process);
+  void obey();
+  void run();
+  void conclude_move(const Pproc::Freeze& freeze);
+  bool finish();
+  void send_facts(bool is_busy);
+  void look_if_busy();
+
+  Services& services_;
+  const bridge::Key key_;
+  Pid pid_;
+  NodeId node_ = no_node;
+
+  // From the latest State.
+  bridge::Order order_ = bridge::Order::run;
+  std::uint64_t freezes_ = 0;
+  NodeId destination_ = no_node;
+  bool must_yield_ = false;
+  SignalMask pending_ = 0;  // The core may have had more since, and may have fewer left.
+  std::optional<NextSignal> next_signal_;
+  std::uint64_t signals_taken_ = 0;
+  std::optional<CallResult> result_;
+  bool awaits_state_ = false;  // After a Hold or a Start.
+
+  bridge::SignalHandling handling_, sent_handling_;
+  bridge::Facts sent_facts_;
+  mutable std::optional<bridge::Identify::Answer> identity_;  // For one step: others can change it.
+  std::optional<std::string> fruitless_wait_;                 // Encoded. It stays so until the next State.
+
+  // What the Process has been told.
+  std::optional<std::uint64_t> frozen_for_;
+  bool has_given_verdict_ = false;
+  bool is_stopped_ = false;
+  bool has_exited_ = false;
+  bool is_shell_ = false;
+  bool is_queued_ = false;
+
+  Timer busy_timer_;
+  RemoteIos ios_;
+  PageExchange pages_;
+  std::unique_ptr<Process> process_;  // Null if its image was damaged.
+};
+
+}  // namespace vproc::native

@@ -1,0 +1,90 @@
+#include "native/remote/streams.h"
+
+#include <sys/stat.h>
+
+#include "native/remote/remote_vproc.h"
+
+namespace vproc::native {
+
+struct RemoteStreams::Granted final : Description {
+  Granted(RemoteStreams& streams, const bridge::Grant& grant)
+      : Description(grant.kind, grant.readable, grant.writable, grant.terminal),
+        streams(streams),
+        key(grant.key),
+        type(grant.type) {}
+  Granted(const Granted&) = delete;
+  ~Granted() {
+    streams.granted_.erase(key);
+    streams.daemon_.tell(bridge::GiveBack{key, grants});
+  }
+
+  RemoteStreams& streams;
+  const bridge::StreamKey key;
+  const std::uint32_t type;
+  std::uint64_t grants = 0;
+  bridge::Loan loan;
+};
+
+Stream RemoteStreams::accept(const std::optional<bridge::Grant>& grant) {
+  if (!grant) return nullptr;
+  std::weak_ptr<Granted>& known = granted_[grant->key];
+  std::shared_ptr<Granted> stream = known.lock();
+  if (stream == nullptr) known = stream = std::make_shared<Granted>(*this, *grant);
+  ++stream->grants;
+  return stream;
+}
+
+Stream RemoteStreams::accept(const bridge::Grant& grant, const bridge::Loan& loan) {
+  Stream stream = accept(grant);
+  static_cast<Granted&>(*stream).loan = loan;
+  return stream;
+}
+
+bridge::StreamKey RemoteStreams::key_of(const Stream& stream) {
+  return stream == nullptr ? 0 : static_cast<const Granted&>(*stream).key;
+}
+
+std::uint32_t RemoteStreams::type_of(const Stream& stream) {
+  return stream == nullptr ? 0 : static_cast<const Granted&>(*stream).type;
+}
+
+std::optional<IoResult> RemoteStreams::poll(Io& io, RemoteVproc& self) {
+  if (!io) return IoResult{.error = EINVAL};
+  return io.poll(self.ios(), self.blocked());
+}
+
+int RemoteStreams::lend(const Stream& stream) {
+  auto& granted = static_cast<Granted&>(*stream);
+  if (granted.loan.needs_pipe) {
+    const int made = offer_pipe(granted.key);
+    granted.loan = {made};
+  }
+  return granted.loan.descriptor < 0 ? -1 : files_.lend(granted.loan.descriptor);
+}
+
+// The daemon has the pipe's first bytes written by an ordinary call, which is served before a program can start.
+int RemoteStreams::offer_pipe(bridge::StreamKey stream) {
+  auto [reader, writer] = RealFd::pipe();
+  if (!writer || !writer.leaves_plenty(2)) return -1;  // Each end may yet need one to be watched.
+  const bridge::OfferPipe offer{stream, files_.adopt(reader.release(), S_IFIFO),
+                                files_.adopt(writer.release(), S_IFIFO)};
+  return daemon_.ask(offer).descriptor;
+}
+
+Stream RemoteStreams::null(int flags) { return accept(daemon_.ask(bridge::OpenNull{flags})); }
+
+std::vector<int> RemoteStreams::homes() { return daemon_.ask(bridge::ListHomes{}); }
+
+Stream RemoteStreams::find_file(int home, int flags) {
+  return accept(daemon_.ask(bridge::FindFile{home, flags}));
+}
+
+Stream RemoteStreams::adopt(RealFd file, std::uint32_t type, int flags) {
+  return accept(daemon_.ask(bridge::AdoptFile{files_.adopt(file.release(), type), flags}));
+}
+
+Stream RemoteStreams::adopt_pipe(RealFd end, Direction side, int same_pipe) {
+  return accept(daemon_.ask(bridge::AdoptPipe{files_.adopt(end.release(), S_IFIFO), side, same_pipe}));
+}
+
+}  // namespace vproc::native

@@ -1,0 +1,49 @@
+// The cluster's streams, as an agent sees them. They live in the daemon, which makes each call.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "files/file_server.h"
+#include "native/remote/daemon.h"
+#include "native/remote/io.h"
+#include "native/trace/real_fd.h"
+
+namespace vproc::native {
+
+class RemoteVproc;
+
+// Functions that give a Stream ask the daemon, and give null if it refuses.
+class RemoteStreams {
+ public:
+  RemoteStreams(Daemon& daemon, files::FileServer& files) : daemon_(daemon), files_(files) {}
+
+  // The daemon closes a stream once we have no reference to it.
+  Stream accept(const bridge::Grant& grant, const bridge::Loan& loan);
+  static bridge::StreamKey key_of(const Stream& stream);
+  static std::uint32_t type_of(const Stream& stream);  // The S_IFMT bits.
+
+  // As Streams::poll.
+  static std::optional<IoResult> poll(Io& io, RemoteVproc& self);
+
+  // For a program that is starting: our real descriptor behind the stream, which stays ours, or -1.
+  int lend(const Stream& stream);
+
+  Stream null(int flags);
+  // Our descriptors that are behind streams. They stay open until the event loop next runs.
+  std::vector<int> homes();
+  Stream find_file(int home, int flags);
+  Stream adopt(RealFd file, std::uint32_t type, int flags);
+  // `same_pipe` is the one of `homes` that is an end of the same pipe, or -1.
+  Stream adopt_pipe(RealFd end, Direction side, int same_pipe);
+
+ private:
+  struct Granted;
+  Stream accept(const std::optional<bridge::Grant>& grant);
+  int offer_pipe(bridge::StreamKey stream);
+
+  Daemon& daemon_;
+  files::FileServer& files_;
+  absl::flat_hash_map<bridge::StreamKey, std::weak_ptr<Granted>> granted_;
+};
+
+}  // namespace vproc::native
