@@ -25,6 +25,11 @@ struct Job {
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
 
+// The user IDs of a process of root's job that has changed them.
+struct UserIds {
+  Uid real{}, effective{}, saved{};
+};
+
 // A process, or all the members of a group, session or job. `cluster` is for listings only.
 struct Scope {
   enum class Kind : std::uint8_t { process, group, session, job, cluster };

@@ -259,6 +259,11 @@ struct SetParentDeathSignal {
   std::uint8_t signal = 0;
 };
 
+struct SetUser {
+  Key process = 0;
+  UserIds user;
+};
+
 struct AddNotice {
   Key process = 0;
   std::string text;

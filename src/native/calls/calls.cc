@@ -41,6 +41,9 @@ Task handle(Syscall& call) {
     case SYS_getsid: return group_or_session_of(call);
     case SYS_setpgid: return setpgid(call);
     case SYS_setsid: return setsid(call);
+    case SYS_setuid:
+    case SYS_setreuid:
+    case SYS_setresuid: return set_user(call);
     case SYS_perf_event_open: return with_pid(call, 1);
     case SYS_getpriority:
     case SYS_setpriority: return with_kind_and_pid(call, PRIO_PROCESS);

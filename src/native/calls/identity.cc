@@ -94,6 +94,13 @@ Task setsid(Syscall& call) {
   if (call.result() == 0) call.answer(call.self.pid().number);
 }
 
+Task set_user(Syscall& call) {
+  co_await call.run();
+  if (call.result() != 0) co_return;
+  call.process.traits.has_changed_user = true;
+  call.self.set_user(procfs::user_ids(call.tracee.tid()));
+}
+
 Task with_pid(Syscall& call, int index) {
   const int pid = call.int_arg(index);
   if (pid <= 0) co_return;  // Names no other process.

@@ -14,9 +14,14 @@ constexpr Address default_handler = 0, ignoring_handler = 1;  // SIG_DFL, SIG_IG
 
 bool is_signal_or_probe(int signal) { return signal == 0 || is_signal(signal); }
 
-std::optional<std::uint64_t> value_in(const Syscall& call, Address info) {
+// The value that sigqueue is to send. Only a thread that signals itself may claim to be kill or the kernel, as on
+// Linux. Whatever it claims, the signal shows its true sender.
+OrErrno<std::uint64_t> value_in(const Syscall& call, Address info, int target) {
   const auto queued = call.tracee.load<siginfo_t>(info);
-  return queued ? std::optional(std::bit_cast<std::uint64_t>(queued->si_value)) : std::nullopt;
+  if (!queued) return tl::unexpected(EFAULT);
+  const bool is_forged = queued->si_code >= 0 || queued->si_code == SI_TKILL;
+  if (is_forged && std::cmp_not_equal(target, call.thread.id)) return tl::unexpected(EPERM);
+  return std::bit_cast<std::uint64_t>(queued->si_value);
 }
 
 bool is_machines_pid(const Syscall& call, std::int64_t pid) {
@@ -53,7 +58,9 @@ Task kill(Syscall& call) {
   if (!is_signal_or_probe(signal)) co_return call.fail(EINVAL);
   std::optional<std::uint64_t> value;
   if (call.number() == SYS_rt_sigqueueinfo) {
-    if (!(value = value_in(call, call.arg(2)))) co_return call.fail(EFAULT);
+    const auto queued = value_in(call, call.arg(2), call.int_arg(0));
+    if (!queued) co_return call.fail(queued.error());
+    value = *queued;
     if (pid <= 0) co_return call.fail(ESRCH);
   }
   if (signal != 0 && is_machines_pid(call, pid)) {
@@ -65,7 +72,8 @@ Task kill(Syscall& call) {
   if (pid == -1 && signal != 0)
     call.process.complain(
         "signalled all processes (PID -1), which here means its whole job, itself included");
-  Scope target = Scope::of(call.self.pgid());
+  Scope target;
+  if (pid == 0) target = Scope::of(call.self.pgid());
   if (pid > 0)
     target = Scope::of(call.process.find_thread(pid) != nullptr ? call.self.pid()
                                                                 : Pid{static_cast<std::uint32_t>(pid)});
@@ -84,8 +92,11 @@ Task kill_thread(Syscall& call) {
   const int pid = call.int_arg(0), id = call.int_arg(first), signal = call.int_arg(first + 1);
   if (pid <= 0 || id <= 0 || !is_signal_or_probe(signal)) co_return call.fail(EINVAL);
   std::optional<std::uint64_t> value;
-  if (call.number() == SYS_rt_tgsigqueueinfo && !(value = value_in(call, call.arg(3))))
-    co_return call.fail(EFAULT);
+  if (call.number() == SYS_rt_tgsigqueueinfo) {
+    const auto queued = value_in(call, call.arg(3), id);
+    if (!queued) co_return call.fail(queued.error());
+    value = *queued;
+  }
 
   const bool is_own = call.number() == SYS_tkill || std::cmp_equal(pid, call.process.own_pid());
   const Thread* thread = is_own ? call.process.find_thread(id) : nullptr;

@@ -296,6 +296,7 @@ void Process::on_executed() {
   traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));
   traits.is_vsh = procfs::read_link(real_pid(), "exe").ends_with("/vsh");
   self_->note_exec();
+  if (traits.has_changed_user) self_->set_user(procfs::user_ids(real_pid()));  // The saved one has changed.
   signals_.reset();
   calls::forget_posix_timers(*this);
   check_program();

@@ -39,6 +39,7 @@ struct Traits {
   bool is_vsh = false;           // It has executed vsh, and has run none of it.
   bool lists_processes = false;  // It is one of the tools that do so from /proc.
   bool uses_signalfd = false;    // Or its ancestor did.
+  bool has_changed_user = false;
   Untrapped untrapped = Untrapped::all;
   Address pi_routine = 0;         // Where calls/locks.cc last mapped its code.
   std::uint64_t given_input = 0;  // The inode of the stdin that it, or its ancestor, began with on this node.

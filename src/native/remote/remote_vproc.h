@@ -45,6 +45,7 @@ class RemoteVproc final : public Vproc {
   void add_usage(const Usage& usage) override;
   void add_notice(const Notice& notice) override;
   void set_parent_death_signal(int signal) override;
+  void set_user(const UserIds& user) override;
   Result<std::optional<Waited>> wait(const WaitFor& what) override;
   Disposition disposition(int signal) const override { return handling_.of(signal); }
   void set_disposition(int signal, Disposition disposition) override { handling_.set(signal, disposition); }

@@ -119,6 +119,15 @@ ThreadStatus status(pid_t tid) {
           .caught = field(text, "\nSigCgt:", 16)};
 }
 
+// "Uid:	0	0	0	0". One that has ended is given the kernel's overflow user, and so not root.
+UserIds user_ids(pid_t tid) {
+  constexpr std::uint32_t nobody = 65534;
+  std::istringstream line{std::string(after(read(tid, "status"), "\nUid:"))};
+  std::uint32_t real = 0, effective = 0, saved = 0;
+  if (!(line >> real >> effective >> saved)) real = effective = saved = nobody;
+  return {Uid{real}, Uid{effective}, Uid{saved}};
+}
+
 // A heading, and then a line for each resource in order, with its name in the first 26 columns.
 std::vector<ResourceLimit> limits(pid_t tid) {
   constexpr std::size_t name_width = 26;

@@ -33,6 +33,7 @@ struct ThreadStatus {
   SignalMask pending_for_thread = 0, pending_for_process = 0, blocked = 0, ignored = 0, caught = 0;
 };
 ThreadStatus status(pid_t tid);
+UserIds user_ids(pid_t tid);
 
 // From /proc, as prlimit on another user's process needs a capability that root may lack.
 std::vector<ResourceLimit> limits(pid_t tid);

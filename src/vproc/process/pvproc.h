@@ -92,6 +92,7 @@ struct PvprocExtras {
   std::optional<Call> call;
   std::optional<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;
+  std::optional<UserIds> user;  // If they are not the job's.
 };
 
 }  // namespace vproc

@@ -67,6 +67,19 @@ void Resident::exit(Status status) { core.exits.begin(*this, status); }
 
 void Resident::add_usage(const Usage& usage) { extras().usage.add(usage); }
 
+void Resident::set_user(const UserIds& user) {
+  if (job().uid == root_uid) extras().user = user;
+}
+
+// A signal carries one user. That is the real one, unless the effective one gives the right to signal anybody.
+Uid Resident::user_as_sender() const {
+  return more && more->user && more->user->effective == root_uid ? root_uid : real_user();
+}
+
+bool Resident::takes_signals_from(Uid sender) const {
+  return may_control(sender, real_user()) || (more && more->user && sender == more->user->saved);
+}
+
 Result<std::optional<Waited>> Resident::wait(const WaitFor& what) { return core.children.wait(*this, what); }
 
 Disposition Resident::disposition(int signal) const {
@@ -113,14 +126,14 @@ void Resident::raise(const SignalInfo& info) { core.signals.raise(*this, info); 
 
 void Resident::kill(Scope target, int signal, std::optional<std::uint64_t> value) {
   if (signal != 0 && !is_signal(signal)) return core.calls.finish(*this, {Error::invalid});
-  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, job().uid, std::nullopt, value};
+  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, user_as_sender(), std::nullopt, value};
   core.calls.start(*this,
                    {Call::Signal{{.target = target, .info = info, .begun_in = core.roster.view().number}}});
 }
 
 void Resident::kill_each(std::vector<std::uint32_t> pids, int signal) {
   if (signal != 0 && !is_signal(signal)) return Calls::finish(*this, {Error::invalid});
-  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, job().uid};
+  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, user_as_sender()};
   Call::SignalEach kill{.info = info};
   for (const std::uint32_t pid : pids) kill.pids.push_back({pid});
   core.calls.start(*this, {std::move(kill)});

@@ -41,6 +41,7 @@ class Resident final : public Vproc, public Runnable {
   void note_exec() override { pv.has_execed = true; }
   void exit(Status status) override;
   void add_usage(const Usage& usage) override;
+  void set_user(const UserIds& user) override;
   Result<std::optional<Waited>> wait(const WaitFor& what) override;
   Disposition disposition(int signal) const override;
   void set_disposition(int signal, Disposition disposition) override;
@@ -71,6 +72,9 @@ class Resident final : public Vproc, public Runnable {
   // These keep state on this node that does not travel, and are soon over.
   bool is_pinned() const;
   bool is_in(Scope scope) const;
+  Uid real_user() const { return more && more->user ? more->user->real : job().uid; }
+  Uid user_as_sender() const;
+  bool takes_signals_from(Uid sender) const;
   // For the roles in which a member claims its group: anchor, stopped and stranded.
   static unsigned flag_for(Role role) {
     return 1U << (static_cast<int>(role) - static_cast<int>(Role::anchor));

@@ -100,6 +100,7 @@ Result<Vproc*> Children::fork(Resident& caller, std::unique_ptr<Pproc> pproc, co
     caller.pv.left_orphans = true;
   }
   Resident& child = core_.residents.start(pv, caller.shared_job, std::move(pproc));
+  if (caller.more && caller.more->user) child.extras().user = caller.more->user;
   if (options.group == ForkOptions::Group::join || options.as_sibling)
     core_.groups.on_forked_into_group(child);
   if (options.place) core_.newborns.add(child, caller, options);

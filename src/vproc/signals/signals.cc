@@ -64,7 +64,7 @@ void Signals::kill(RequestId id, const Kill& request, std::function<void(Result<
 }
 
 std::optional<Error> Signals::receive(Resident& target, const request::Signal& signal) {
-  if (!may_control(signal.info.uid, target.job().uid)) return Error::not_permitted;
+  if (!target.takes_signals_from(signal.info.uid)) return Error::not_permitted;
   if (!is_signal(signal.info.signal)) return std::nullopt;
   if (target.more && target.more->marks.covers(signal.id)) {
     RARE("repeated signal is dropped");

@@ -22,7 +22,7 @@ ProcessRow row_of(const Core& core, const Resident& process) {
           pv.sid.number,
           pv.job.number,
           core.roster.here(),
-          process.job().uid,
+          process.real_user(),
           state_of(process),
           process.pproc->command()};
 }
@@ -33,7 +33,7 @@ ProcessRow row_of(const Core& core, const Resident& parent, const Child& zombie)
   const bool in_service = core.roster.is_alive(ended_at) && !core.roster.is_draining(ended_at.node);
   return {zombie.pid,        parent.pv.pid.number, zombie.pgid.number,
           zombie.sid.number, parent.pv.job.number, in_service ? ended_at.node : core.roster.here(),
-          parent.job().uid,  RunState::zombie,     "<defunct>"};
+          parent.real_user(),  RunState::zombie,     "<defunct>"};
 }
 
 }  // namespace vproc

@@ -109,7 +109,11 @@ void Waves::apply(Active& active) {
   // Now, since the claim of a member that has been sent away goes when it lands.
   active.findings.anchored =
       wave.purpose == Wave::Purpose::anchor && core_.claims.holds({wave.scope.id, Role::anchor});
-  if (presence->members() != 0) note_member(active, *presence->job);
+  const bool owns_job = may_control(wave.info.uid, presence->job->uid);
+  if (presence->members() != 0) note_member(active, owns_job);
+  if (wave.purpose == Wave::Purpose::probe && !owns_job) {  // Some members may have changed their user.
+    for (const Resident* member : presence->residents) note_member(active, member->takes_signals_from(wave.info.uid));
+  }
   if (wave.purpose == Wave::Purpose::probe || wave.purpose == Wave::Purpose::join) return;
   const bool had = presence->marks.covers(wave.id, wave.begun_in);
   if (wave.purpose == Wave::Purpose::signal) presence->marks.add(wave.id);
@@ -136,9 +140,12 @@ void Waves::list(Active& active, const Resident& process) {
   }
 }
 
-bool Waves::note_member(Active& active, const Job& job) {
-  const bool permitted = may_control(active.wave.info.uid, job.uid);
-  (permitted ? active.findings.outcome.reached : active.findings.outcome.denied) = true;
+bool Waves::note_member(Active& active, bool permitted) {
+  if (permitted) {
+    active.findings.outcome.reached = true;
+  } else {
+    active.findings.outcome.denied = true;
+  }
   return permitted;
 }
 
@@ -158,7 +165,8 @@ void Waves::on_standing(const Resident& process) {
 void Waves::reach(Active& active, Resident& member, bool had, bool may_refuse) {
   const Wave& wave = active.wave;
   note_standing(active, member);
-  if (!note_member(active, member.job()) || had || wave.purpose != Wave::Purpose::signal) return;
+  const bool permitted = note_member(active, member.takes_signals_from(wave.info.uid));
+  if (!permitted || had || wave.purpose != Wave::Purpose::signal) return;
   if (wave.then_continue) {  // No sender would hear of a refusal.
     core_.signals.deliver(member, wave.info);
     core_.signals.deliver(member, {SIGCONT});
@@ -195,7 +203,7 @@ void Waves::on_zombie(const Resident& parent, const Child& child) {
   for (const std::uint64_t order : index_.near(child.pid, child.pgid, child.sid, parent.pv.job)) {
     Active& active = active_.at(order);
     if (!active.wave.scope.includes(child.pid, child.pgid, child.sid, parent.pv.job)) continue;
-    note_member(active, parent.job());
+    note_member(active, parent.takes_signals_from(active.wave.info.uid));
     if (active.wave.purpose == Wave::Purpose::list)
       active.findings.rows.push_back(row_of(core_, parent, child));
   }

@@ -84,7 +84,7 @@ class Waves {
   void list(Active& active, const Resident& process);
   void reach(Active& active, Resident& member, bool had, bool may_refuse);
   static void note_standing(Active& active, const Resident& member);
-  static bool note_member(Active& active, const Job& job);
+  static bool note_member(Active& active, bool permitted);
   Active* find(RequestId id);
   ScopeIndex::Orders near(const Resident& process) const;
   void on(Incarnation from, const Learn& news);
