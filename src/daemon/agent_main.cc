@@ -21,6 +21,8 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner) {
 
 }  // namespace
 
-void run_spawner(char* title) { spawner::run(title, {.agent = run_agent, .helper = NativeAgent::run_zygote}); }
+void run_spawner(char* title) {
+  spawner::run(title, {.agent = run_agent, .helper = NativeAgent::run_zygote});
+}
 
 }  // namespace vproc

@@ -46,7 +46,6 @@ class RealFiles final : public FileSystem {
   // For each job that has had a call under way for so long, the oldest.
   std::vector<files::FileWait> waits_longer_than(Duration time) const;
 
-
  private:
   void ask(const Job& job, files::PathOperation operation, FileCallback<std::string> done);
 

@@ -1,5 +1,5 @@
-// The half of the native host that runs in a job's agent, under the job's user. It starts and traces the job's
-// real programs on this node. The daemon's half is native_host.h.
+// The half of the native host that runs in a job's agent, under the job's user. It starts and traces the
+// job's real programs on this node. The daemon's half is native_host.h.
 #pragma once
 
 #include <memory>

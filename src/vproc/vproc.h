@@ -49,7 +49,8 @@ class Vproc {
   virtual void exit(Status status) = 0;
   virtual void add_usage(const Usage& usage) = 0;     // Also while finishing.
   virtual void add_notice(const Notice& notice) = 0;  // For its job's user.
-  // For the right to signal, and to be signalled. Children inherit it. Only root's jobs can change their user.
+  // For the right to signal, and to be signalled. Children inherit it. Only root's jobs can change their
+  // user.
   virtual void set_user(const UserIds& user) = 0;
   // Empty if there is such a child but it has nothing to report yet.
   virtual Result<std::optional<Waited>> wait(const WaitFor& what) = 0;

@@ -133,11 +133,13 @@ class Lifecycle(FolderTest):
         self.assert_job_outlives(cluster, 2, mend, node=1)
 
     @needs_root
-    def test_a_restart_waits_for_the_keeper_that_holds_a_dead_daemons_lock(self):
+    def test_a_restart_succeeds_though_a_dead_daemons_keeper_lingers(self):
         cluster = self.up(4)
-        cluster.must("run", "-c", "migrate 2; /bin/true")
+        job = cluster.start("run", "-c", "migrate 2; /bin/sh -c 'echo ready; exec sleep 1000'")
+        self.addCleanup(job.close)
+        job.expect("ready\n")
         daemon = next(row["pid"] for row in cluster.ask("cluster", "status") if row["node"] == 2)
-        keeper = child_named("vpd-keeper", daemon)
+        keeper = child_named("vpd-keeper", child_named("vpd-spawner", daemon))
         # A tracer can hold even a killed process, before it has closed its descriptors.
         ptrace, seize, detach, trace_exit = ctypes.CDLL(None).ptrace, 0x4206, 17, 0x40
         if ptrace(seize, keeper, None, ctypes.c_long(trace_exit)) != 0:

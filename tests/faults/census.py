@@ -28,7 +28,7 @@ def _daemon(pid):
     sockets = sum(link.startswith("socket:") for link in links)
     names = [name for _, name in descendants(pid)]
     return {"pid": pid, "sockets": sockets, "files": len(links) - sockets,
-            "programs": [name for name in names if name not in ("vpd-fence", "vpd-keeper")],
+            "programs": names,
             "kib": int(re.search(r"RssAnon:\s*(\d+)", (folder / "status").read_text())[1])}
 
 

@@ -1,7 +1,6 @@
 """A node's programs do nothing once it may have been declared dead."""
 import os
 import signal
-import subprocess
 import time
 
 from program_test import PYTHON, ProgramTest, eventually
@@ -29,9 +28,9 @@ def is_alive(real_pid):
         return False
 
 
-def sentinel_of(real_pid):
-    found = subprocess.run(["pgrep", "-g", str(os.getpgid(real_pid)), "vpd-fence"], capture_output=True).stdout.split()
-    return int(found[-1]) if found else None
+def parent_of(real_pid):
+    with open(f"/proc/{real_pid}/stat") as stat:
+        return int(stat.read().rpartition(")")[2].split()[1])
 
 
 class Fencing(ProgramTest):
@@ -69,12 +68,16 @@ class Fencing(ProgramTest):
         client.expect("killed by node failure")
         self.assertFalse(any(map(is_alive, real_pids)))
 
+    def test_no_program_outlives_the_spawner_that_fences_it(self):
+        client, real_pids = self.start_writers(3)
+        os.kill(parent_of(real_pids[0]), signal.SIGKILL)
+        client.expect("killed by signal KILL")
+        self.assertFalse(any(self.is_writing()))
+        eventually(lambda: not any(map(is_alive, real_pids)), "the programs to be gone")
+
     def test_every_thread_freezes_before_the_verdict_though_the_daemon_is_stopped(self):
         client, real_pids = self.start_writers(5)
-        killed = sentinel_of(real_pids[0])
-        os.kill(killed, signal.SIGKILL)
-        eventually(lambda: sentinel_of(real_pids[0]) not in (None, killed), "the sentinel to be replaced")
-        eventually(lambda: all(self.is_writing()), "every thread to write under the new sentinel")
+        eventually(lambda: all(self.is_writing()), "every thread to write")
         self.cluster.admin("pause", 5)
         try:
             client.expect("killed by node failure")

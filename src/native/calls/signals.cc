@@ -14,8 +14,8 @@ constexpr Address default_handler = 0, ignoring_handler = 1;  // SIG_DFL, SIG_IG
 
 bool is_signal_or_probe(int signal) { return signal == 0 || is_signal(signal); }
 
-// The value that sigqueue is to send. Only a thread that signals itself may claim to be kill or the kernel, as on
-// Linux. Whatever it claims, the signal shows its true sender.
+// The value that sigqueue is to send. Only a thread that signals itself may claim to be kill or the kernel,
+// as on Linux. Whatever it claims, the signal shows its true sender.
 OrErrno<std::uint64_t> value_in(const Syscall& call, Address info, int target) {
   const auto queued = call.tracee.load<siginfo_t>(info);
   if (!queued) return tl::unexpected(EFAULT);

@@ -1,5 +1,5 @@
-// The calls that an agent makes for a process. They act on that process alone and with its rights, so an agent
-// that lies can do no more than one of its programs could.
+// The calls that an agent makes for a process. They act on that process alone and with its rights, so an
+// agent that lies can do no more than one of its programs could.
 #include <sys/resource.h>
 
 #include "base/callbacks.h"
@@ -8,7 +8,8 @@
 namespace vproc::stand_in {
 namespace {
 
-// A process can know only its own IDs whole. It names any other by number, and never a session or the cluster.
+// A process can know only its own IDs whole. It names any other by number, and never a session or the
+// cluster.
 Scope as_named_by(const Vproc& self, Scope target) {
   if (target.kind == Scope::Kind::job) return Scope::of(self.job().id);
   if (target == Scope::of(self.pid()) || target == Scope::of(self.pgid())) return target;
@@ -72,7 +73,8 @@ bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
   }
   std::unique_ptr<StandIn> made(new StandIn(*this, fork.child));
   StandIn& child = *made;
-  const Result<Vproc*> forked = self_->fork(std::move(made), {.as_sibling = fork.as_sibling}, (self_->pending() & ~fork.deferred) == 0);
+  const Result<Vproc*> forked =
+      self_->fork(std::move(made), {.as_sibling = fork.as_sibling}, (self_->pending() & ~fork.deferred) == 0);
   if (!forked) return {forked.error()};
   child.join(agent_, fork.child);
   child.send_state();
@@ -107,7 +109,9 @@ void StandIn::start_call(const bridge::Call& call) {
                         },
                         [&](const calls::SetGroup& change) { self.setpgid(change.pid, change.pgid); },
                         [&](const calls::SetSession&) { self.setsid(); },
-                        [&](const calls::Migrate& move) { self.migrate(0, is_valid(move.to) ? move.to : self.node()); },
+                        [&](const calls::Migrate& move) {
+                          self.migrate(0, is_valid(move.to) ? move.to : self.node());
+                        },
                         [&](const calls::Inspect& query) { self.inspect(query.pid); },
                         [&](const calls::AskForPpid&) { self.ask_for_ppid(); }},
              call.what);
@@ -119,8 +123,9 @@ void StandIn::act(bridge::BecomeShell shell) {
   std::vector<Stream> streams;
   streams.reserve(shell.streams.size());
   for (const bridge::StreamKey key : shell.streams) streams.push_back(agent_->stream(key));
-  std::erase_if(shell.program.limits,
-                [](const ResourceLimit& limit) { return limit.resource < 0 || limit.resource >= RLIM_NLIMITS; });
+  std::erase_if(shell.program.limits, [](const ResourceLimit& limit) {
+    return limit.resource < 0 || limit.resource >= RLIM_NLIMITS;
+  });
   auto program = std::move(shell.program).into_program(streams);
   if (!program) return agent_->reject("a shell with descriptors that it was not given");
 

@@ -22,7 +22,8 @@ struct Image {
   Peer source;
 
   // `calls` are the unanswered ones of the original's threads.
-  void save(Writer& out, const Streams& layer, const Peer& original, const std::vector<const Io*>& calls) const;
+  void save(Writer& out, const Streams& layer, const Peer& original,
+            const std::vector<const Io*>& calls) const;
   static std::optional<Image> restore(Reader& in, Streams& layer, NodeId from);
 };
 

@@ -102,7 +102,7 @@ void JobAgent::charge(std::size_t bytes) {
 
 bridge::OfferPipe::Answer JobAgent::on(const bridge::OfferPipe& offer) {
   MakePipe::result_type ends{services_->files.adopt(*link_, offer.read_end),
-                                   services_->files.adopt(*link_, offer.write_end)};
+                             services_->files.adopt(*link_, offer.write_end)};
   const Stream pipe = stream(offer.stream);
   if (pipe == nullptr) return {};
   services_->streams.put_in_kernel(job(), pipe, [&] { return std::move(ends); });

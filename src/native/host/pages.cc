@@ -10,7 +10,8 @@ using bridge::Order;
 void StandIn::on(const bridge::WantChunk& want) {
   if (state_.order != Order::prepare) return;
   if (++chunks_wanted_ > bridge::chunks_in_flight) return agent_->reject("too many requests for memory");
-  services_->node.post().send(peer_.node, WantChunk{self_->job().id, peer_.key, state_.process, peer_.freezes, want.offset});
+  services_->node.post().send(
+      peer_.node, WantChunk{self_->job().id, peer_.key, state_.process, peer_.freezes, want.offset});
 }
 
 bool StandIn::pass_on_want(Peer copy, std::uint64_t offset) {

@@ -26,7 +26,7 @@ struct Services {
   RealFiles& files;
   const NativeHost::StartShell start_shell;
 
-  absl::flat_hash_map<JobId, JobAgent*> jobs;            // Those whose agents are not lost.
+  absl::flat_hash_map<JobId, JobAgent*> jobs;           // Those whose agents are not lost.
   absl::flat_hash_map<const Vproc*, StandIn*> started;  // Those that an agent knows of.
   std::uint64_t last_key = 0;
   bool hears_signals = false;

@@ -15,7 +15,7 @@ std::unique_ptr<Blueprint> unstarted(Program program) {
                         .directory = std::move(program.directory),
                         .umask = program.umask,
                         .limits = std::move(program.limits),
-.niceness = program.niceness};
+                        .niceness = program.niceness};
   return blueprint;
 }
 
@@ -44,7 +44,8 @@ std::unique_ptr<Blueprint> Blueprint::from(bridge::Origin origin, std::vector<St
   read->streams = std::move(streams);
   read->unanswered = std::move(unanswered);
   const std::size_t threads = read->snapshot ? read->snapshot->threads.size() : 0;
-  const bool is_whole = read->stage == Stage::running ? threads > 0 : read->stage < Stage::running && !read->snapshot;
+  const bool is_whole =
+      read->stage == Stage::running ? threads > 0 : read->stage < Stage::running && !read->snapshot;
   return body.ok() && is_whole && read->unanswered.size() == threads ? std::move(read) : nullptr;
 }
 

@@ -30,12 +30,13 @@ bool become_shell(Process& process) {
   self.add_usage(process.accounts.before_moves);
   self.add_usage(time_used_by(process.real_pid()));
   self.become_shell({.arguments = std::move(setting.arguments),
-                                                    .environment = std::move(setting.environment),
-                                                    .directory = std::move(setting.directory),
-                                                    .umask = setting.umask,
-                                                    .limits = std::move(setting.limits),
-.niceness = setting.niceness,
-.descriptors = std::move(descriptors)}, setting.ignored, signals_pending_in(process));
+                     .environment = std::move(setting.environment),
+                     .directory = std::move(setting.directory),
+                     .umask = setting.umask,
+                     .limits = std::move(setting.limits),
+                     .niceness = setting.niceness,
+                     .descriptors = std::move(descriptors)},
+                    setting.ignored, signals_pending_in(process));
   return true;
 }
 

@@ -34,9 +34,7 @@ bool is_in_pipeline(const Process& process) {
 }  // namespace
 
 Process::Process(Services& services, std::unique_ptr<Blueprint> blueprint)
-    : services_(&services),
-      wake_timer_(services.timers, [this] { self_->wake(); }),
-      signals_(*this) {
+    : services_(&services), wake_timer_(services.timers, [this] { self_->wake(); }), signals_(*this) {
   if (blueprint) startup_ = std::make_unique<Startup>(*this, std::move(blueprint));
 }
 

@@ -9,7 +9,8 @@ namespace vproc::native {
 class Daemon {
  public:
   explicit Daemon(agent::Channel& channel) : channel_(channel) {
-    channel.on_urgent<bridge::Answered>([this](bridge::Answered given) { answer_ = std::move(given.answer); });
+    channel.on_urgent<bridge::Answered>(
+        [this](bridge::Answered given) { answer_ = std::move(given.answer); });
   }
 
   template <class Message>

@@ -1,5 +1,5 @@
-// One call of a real program on a stream. The daemon makes it with a vproc::Io, and streams/io.h says what each
-// of these methods means.
+// One call of a real program on a stream. The daemon makes it with a vproc::Io, and streams/io.h says what
+// each of these methods means.
 #pragma once
 
 #include <map>

@@ -135,8 +135,8 @@ bool RemoteVproc::finish() {
 
 void RemoteVproc::become_shell(Program program, SignalMask ignored, std::vector<std::uint8_t> pending) {
   std::vector<Stream> streams;
-  bridge::BecomeShell shell{key_, bridge::Launch::of(std::move(program), streams), {}, ignored,
-                            std::move(pending)};
+  bridge::BecomeShell shell{
+      key_, bridge::Launch::of(std::move(program), streams), {}, ignored, std::move(pending)};
   for (const Stream& stream : streams) shell.streams.push_back(RemoteStreams::key_of(stream));
   send_handling();
   services_.daemon.tell(shell);

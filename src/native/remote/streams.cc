@@ -62,7 +62,8 @@ int RemoteStreams::lend(const Stream& stream) {
   return granted.loan.descriptor < 0 ? -1 : files_.lend(granted.loan.descriptor);
 }
 
-// The daemon has the pipe's first bytes written by an ordinary call, which is served before a program can start.
+// The daemon has the pipe's first bytes written by an ordinary call, which is served before a program can
+// start.
 int RemoteStreams::offer_pipe(bridge::StreamKey stream) {
   auto [reader, writer] = RealFd::pipe();
   if (!writer || !writer.leaves_plenty(2)) return -1;  // Each end may yet need one to be watched.

@@ -34,8 +34,7 @@ int load_filter(std::span<const sock_filter> filter, bool has_listener) {
   const sock_fprog program{static_cast<unsigned short>(filter.size()),
                            const_cast<sock_filter*>(filter.data())};
   return static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-                                  SECCOMP_FILTER_FLAG_SPEC_ALLOW | (has_listener ? listening : 0),
-                                  &program));
+                                  SECCOMP_FILTER_FLAG_SPEC_ALLOW | (has_listener ? listening : 0), &program));
 }
 
 class Child {
@@ -132,7 +131,8 @@ class Child {
     std::vector<int> sources;
     sources.reserve(plan_.opens.size());
     auto sent = received_.begin();
-    for (const auto& open : plan_.opens) sources.push_back(set_aside(open.file ? open_file(*open.file) : *sent++));
+    for (const auto& open : plan_.opens)
+      sources.push_back(set_aside(open.file ? open_file(*open.file) : *sent++));
     for (std::size_t i = 0; i < sources.size(); ++i) {
       for (const int number : plan_.opens[i].numbers) {
         require(dup2(sources[i], number) >= 0, "cannot set up descriptors");
@@ -171,7 +171,8 @@ class Child {
       traps.has_listener = false;
       filter = filter_for(traps);
     }
-    require(load_filter(filter, false) == 0, "real programs need seccomp filters, which this machine forbids");
+    require(load_filter(filter, false) == 0,
+            "real programs need seccomp filters, which this machine forbids");
   }
 
   int channel_;

@@ -1,7 +1,8 @@
 // A zygote's child, from its fork to its execve. It does all that might block.
 //
-// It greets the agent on its socket, reads a Plan with the descriptors that go with it, and waits for one more
-// byte, which says that it is traced. It then sends its listener, if it has one, and a SpawnError if it fails.
+// It greets the agent on its socket, reads a Plan with the descriptors that go with it, and waits for one
+// more byte, which says that it is traced. It then sends its listener, if it has one, and a SpawnError if it
+// fails.
 #pragma once
 
 #include "native/trace/spawn.h"

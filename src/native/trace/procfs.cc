@@ -119,7 +119,8 @@ ThreadStatus status(pid_t tid) {
           .caught = field(text, "\nSigCgt:", 16)};
 }
 
-// "Uid:	0	0	0	0". One that has ended is given the kernel's overflow user, and so not root.
+// "Uid:	0	0	0	0". One that has ended is given the kernel's overflow user, and so not
+// root.
 UserIds user_ids(pid_t tid) {
   constexpr std::uint32_t nobody = 65534;
   std::istringstream line{std::string(after(read(tid, "status"), "\nUid:"))};

@@ -57,9 +57,10 @@ void Spawned::fork(Zygote& zygote, const os::Fd& childs_end, Duration clock_lead
   auto forked = zygote.fork(childs_end, clock_lead);
   if (!forked && clock_lead < Duration::zero()) forked = zygote.fork(childs_end, {});
   if (forked) return;
-  refuse(clock_lead > Duration::zero() ? "its monotonic clock would run backward there, and the daemon cannot "
-                                         "make a time namespace"
-                                       : cannot_start,
+  refuse(clock_lead > Duration::zero()
+             ? "its monotonic clock would run backward there, and the daemon cannot "
+               "make a time namespace"
+             : cannot_start,
          forked.error());
 }
 
@@ -93,7 +94,8 @@ Task Spawned::seize() {
       refuse(cannot_start, errno);
     }
   }
-  const Greeting greeting = decode<Greeting>({said, static_cast<std::size_t>(size)}).value_or(Greeting{ESRCH});
+  const Greeting greeting =
+      decode<Greeting>({said, static_cast<std::size_t>(size)}).value_or(Greeting{ESRCH});
   if (greeting.error != 0) refuse(cannot_start, greeting.error == EAGAIN ? out_of_processes : greeting.error);
   if (ptrace(PTRACE_SEIZE, greeting.pid, nullptr, trace_options) != 0) {
     refuse(

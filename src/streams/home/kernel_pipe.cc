@@ -19,10 +19,10 @@ Answer unless_lost(Answer answer) {
 void perform(File& end, Direction side, const Operation& operation, const std::function<void(Answer)>& give) {
   const auto done = [give]<class T>(OrErrno<T> result) { give(unless_lost(answer_for(std::move(result)))); };
   std::visit(
-      Overloaded{[&](const Read& op) { end.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
-                 [&](const Write& op) { end.write(op.data, done); },
-                 [&](const Await&) { end.check(side, done); }, [&](const Seek&) { give({.error = ESPIPE}); },
-                 [&](const auto&) { give({.error = ENOTTY}); }},
+      Overloaded{
+          [&](const Read& op) { end.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
+          [&](const Write& op) { end.write(op.data, done); }, [&](const Await&) { end.check(side, done); },
+          [&](const Seek&) { give({.error = ESPIPE}); }, [&](const auto&) { give({.error = ENOTTY}); }},
       operation);
 }
 
@@ -66,7 +66,8 @@ void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
     after_release(*pipe);
   }
   KernelPipe& rest = *pipe->in_kernel;
-  rest.has_real_reader |= end.side == Direction::in && pipe->bytes.empty() && rest.fetching == Fetching::nothing;
+  rest.has_real_reader |=
+      end.side == Direction::in && pipe->bytes.empty() && rest.fetching == Fetching::nothing;
 }
 
 void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation from, Request request) {

@@ -71,7 +71,8 @@ void Resident::set_user(const UserIds& user) {
   if (job().uid == root_uid) extras().user = user;
 }
 
-// A signal carries one user. That is the real one, unless the effective one gives the right to signal anybody.
+// A signal carries one user. That is the real one, unless the effective one gives the right to signal
+// anybody.
 Uid Resident::user_as_sender() const {
   return more && more->user && more->user->effective == root_uid ? root_uid : real_user();
 }
@@ -126,7 +127,8 @@ void Resident::raise(const SignalInfo& info) { core.signals.raise(*this, info); 
 
 void Resident::kill(Scope target, int signal, std::optional<std::uint64_t> value) {
   if (signal != 0 && !is_signal(signal)) return core.calls.finish(*this, {Error::invalid});
-  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, user_as_sender(), std::nullopt, value};
+  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, user_as_sender(), std::nullopt,
+                        value};
   core.calls.start(*this,
                    {Call::Signal{{.target = target, .info = info, .begun_in = core.roster.view().number}}});
 }

@@ -31,9 +31,9 @@ ProcessRow row_of(const Core& core, const Resident& process) {
 ProcessRow row_of(const Core& core, const Resident& parent, const Child& zombie) {
   const Incarnation ended_at = zombie.where.at;
   const bool in_service = core.roster.is_alive(ended_at) && !core.roster.is_draining(ended_at.node);
-  return {zombie.pid,        parent.pv.pid.number, zombie.pgid.number,
-          zombie.sid.number, parent.pv.job.number, in_service ? ended_at.node : core.roster.here(),
-          parent.real_user(),  RunState::zombie,     "<defunct>"};
+  return {zombie.pid,         parent.pv.pid.number, zombie.pgid.number,
+          zombie.sid.number,  parent.pv.job.number, in_service ? ended_at.node : core.roster.here(),
+          parent.real_user(), RunState::zombie,     "<defunct>"};
 }
 
 }  // namespace vproc

@@ -112,7 +112,8 @@ void Waves::apply(Active& active) {
   const bool owns_job = may_control(wave.info.uid, presence->job->uid);
   if (presence->members() != 0) note_member(active, owns_job);
   if (wave.purpose == Wave::Purpose::probe && !owns_job) {  // Some members may have changed their user.
-    for (const Resident* member : presence->residents) note_member(active, member->takes_signals_from(wave.info.uid));
+    for (const Resident* member : presence->residents)
+      note_member(active, member->takes_signals_from(wave.info.uid));
   }
   if (wave.purpose == Wave::Purpose::probe || wave.purpose == Wave::Purpose::join) return;
   const bool had = presence->marks.covers(wave.id, wave.begun_in);
