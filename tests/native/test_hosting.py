@@ -179,9 +179,9 @@ print("ok")""")
         self.assertRan(self.cluster.vp("run", "-c", "./orphan"), 127, "", "orphan: No such file")
 
     def test_where_ptrace_is_forbidden_the_error_says_so(self):
-        # It is forbidden to the programs that we host, and under another name vsh is one of them.
+        # It is forbidden to the programs that we host, and a vsh of another name that a real program executes is one.
         stranger = shutil.copy(VSH, self.cluster.files / "stranger")
-        self.assertRan(self.cluster.vp("run", stranger, "-c", "/bin/cat"), 126, "", "need ptrace")
+        self.assertRan(self.cluster.vp("run", "env", stranger, "-c", "/bin/cat"), 126, "", "need ptrace")
 
     def test_a_vsh_that_a_real_program_starts_is_a_managed_shell(self):
         vsh = VSH
