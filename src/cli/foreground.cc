@@ -9,7 +9,6 @@
 #include "base/invariant.h"
 #include "cli/report.h"
 #include "cli/table.h"
-#include "client/job_list.h"
 
 namespace vproc::cli {
 namespace {
@@ -20,7 +19,6 @@ using client::Answer;
 constexpr client::ClientOptions steadfast{.persistence = 30s, .outwait_stalls = true};
 constexpr Duration refusal_pause = 200ms;
 constexpr int prompt_refusals = 3, max_refusals = 50;
-constexpr Duration explain_after = 3s;  // Beyond the default grace.
 constexpr Duration shell_linger = 300ms;
 
 // Here a file that cannot be written can be explained, and no job is started in vain.
@@ -43,9 +41,12 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
       relay_(cluster, {.foreground = [this](int signal) { return offer_to_foreground(signal); },
                        .would_lose_stop = [this] { return is_handing_over(); },
                        .interrupted = [this] { on_interrupt(); },
+                       .suspending = [this](bool has_begun) { on_suspending(has_begun); },
                        .stopping = [this] { devices_.restore_terminal(); },
                        .continued = [this] { devices_.resume_terminal(); },
-                       .exasperated = [this] { give_up(); }}) {
+                       .exasperated = [this] { give_up(); }}),
+      explainer_(cluster, {.job = [this] { return job_; }, .own_reason = [this] { return reason_for_waiting(); }}) {
+  cluster_.on_out_of_touch([this] { relay_.on_out_of_touch(); });
   cluster_.on_reconnect([this] { relay_.on_reconnect(); });
 }
 
@@ -95,7 +96,8 @@ void Foreground::on_event(const client::JobEvent& event) {
                           if (keys_ == Keys::line_editor) leave_if_shell_has_ended();
                         },
                         [this](const Notices& notices) { take(notices); },
-                        [this](client::Draining) { change_node([] {}); }},
+                        [this](client::FirstProcessLost) { on_first_process_lost(); },
+[this](client::Draining) { change_node([] {}); }},
              event);
 }
 
@@ -126,7 +128,7 @@ void Foreground::copy_output(OutputFile::Pace pace) {
 void Foreground::on_answer(const Answer<Status>& answer) {
   if (status_) return;
   if (!answer) return on_failure(answer.error());
-  if (answer->kind == Status::Kind::node_failure) warn(first_process_lost);
+  if (answer->kind == Status::Kind::node_failure) notices_.add({std::string(first_process_lost)});
   status_ = answer->shell_code();
 }
 
@@ -188,17 +190,29 @@ std::optional<Pgid> Foreground::offer_to_foreground(int signal) {
 
 void Foreground::on_interrupt() {
   drop_output_ = status_.has_value();  // The job has ended, and only a stalled reader keeps us.
-  if (isatty(STDERR_FILENO) == 0) return;
-  after(explain_after, [this] {
-    client::list_jobs(cluster_, job_, [this](const Answer<std::vector<client::JobRow>>& rows) {
-      if (status_ || !rows || rows->empty() || rows->front().waiting_for.empty()) return;
-      warn("waiting for " + printable(rows->front().waiting_for));
-    });
-  });
+  was_interrupted_ = true;
+  explainer_.start();
+}
+
+void Foreground::on_suspending(bool has_begun) {
+  if (has_begun) explainer_.start();
+  if (!has_begun && !was_interrupted_) explainer_.stop();
+}
+
+std::string Foreground::reason_for_waiting() const {
+  if (status_) return "the job's last output to be read. Another Ctrl-C drops it";
+  if (cluster_.is_out_of_touch()) return "";
+  return relay_.is_suspending() ? "the cluster to record that the job is stopped, so that it is kept" : "";
+}
+
+void Foreground::on_first_process_lost() {
+  if (std::exchange(has_lost_first_process_, true)) return;
+  warn(fmt::format("{}; waiting for its others, which Ctrl-C ends", first_process_lost));
 }
 
 void Foreground::give_up() {
   drop_output_ = true;
+  if (status_) return;
   status_ = complain(try_again, "the cluster is not answering, so the job may not have ended: see 'vp jobs'");
 }
 

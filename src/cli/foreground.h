@@ -4,6 +4,7 @@
 
 #include <boost/asio/steady_timer.hpp>
 
+#include "cli/explainer.h"
 #include "cli/line_editor.h"
 #include "cli/output_file.h"
 #include "cli/signal_relay.h"
@@ -42,6 +43,9 @@ class Foreground {
   bool shell_is_reading() const;
   std::optional<Pgid> offer_to_foreground(int signal);
   void on_interrupt();
+  void on_suspending(bool has_begun);
+  std::string reason_for_waiting() const;
+  void on_first_process_lost();
   void give_up();
   void leave_if_shell_has_ended();
   void after(Duration delay, std::function<void()> action);
@@ -54,6 +58,7 @@ class Foreground {
   LineEditor devices_;
   ClientStreams streams_;
   SignalRelay relay_;
+  Explainer explainer_;
 
   std::optional<client::StartJob> start_;  // Until the job is rejoined.
   std::optional<JobId> job_;
@@ -63,6 +68,7 @@ class Foreground {
   std::set<std::string> told_;  // The prompt notices, which are not repeated at the end.
   Notices notices_;
   std::optional<OutputFile> output_file_;  // Of a job that was started detached.
+  bool was_interrupted_ = false, has_lost_first_process_ = false;
   bool drop_output_ = false;
 };
 

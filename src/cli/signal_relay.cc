@@ -22,6 +22,7 @@ int hold_signals() {
   sigset_t held;
   sigemptyset(&held);
   sigaddset(&held, SIGINT);
+  sigaddset(&held, SIGCONT);
   for (const int signal : {SIGTERM, SIGHUP, SIGQUIT, SIGTSTP, SIGWINCH}) {
     if (!is_ignored(signal)) sigaddset(&held, signal);
   }
@@ -47,11 +48,13 @@ SignalRelay::SignalRelay(client::Client& cluster, Hooks hooks)
       deaf_to_terminal_(is_ignored(SIGINT)),
       suspend_deadline_(cluster.loop()),
       last_queued_{client::random_name(), 0} {
+  cluster.yield_to(signals_.native_handle());
   await_signals();
 }
 
 void SignalRelay::aim(const client::Attached& job) {
   job_ = job;
+  if (suspension_) announce_stop();
   for (const int signal : std::exchange(early_, {})) take(signal, false);
 }
 
@@ -68,6 +71,16 @@ void SignalRelay::await_signals() {
 
 void SignalRelay::take(int signal, bool from_terminal) {
   if (signal == SIGINT && from_terminal && deaf_to_terminal_) return;
+  const bool ends = signal == SIGINT || signal == SIGTERM || signal == SIGHUP;
+  if (suspension_ && (ends || signal == SIGCONT)) {
+    end_suspension();
+    resume_job();
+  }
+  if (signal == SIGCONT) {
+    early_.erase(SIGTSTP);
+    return;
+  }
+  if (!job_ && ends) hooks_.interrupted();
   if (!job_) return hold(signal);
   if (signal == SIGTERM || signal == SIGHUP) return interrupt(signal);
   if (signal == SIGTSTP && hooks_.would_lose_stop()) {
@@ -107,44 +120,84 @@ void SignalRelay::interrupt(int signal) {
     stage_ = Stage::killing;
     killed_at_ = std::chrono::steady_clock::now();
     cluster_.start(client::SendSignal{fresh_request(), Scope::of(job_->job), SIGKILL}, complain_unless_ended);
+    if (cluster_.is_out_of_touch()) on_out_of_touch();
   } else if (std::chrono::steady_clock::now() - killed_at_ > kill_patience) {
     hooks_.exasperated();
   }
 }
 
+void SignalRelay::on_out_of_touch() {
+  if (stage_ == Stage::killing) hooks_.exasperated();
+}
+
 void SignalRelay::on_reconnect() {
+  ++announcements_;
+  if (suspension_) suspension_->is_on_record = false;
   if (stage_ != Stage::in_grace) return;
   cluster_.start(client::InterruptJob{fresh_request(), job_->job, 0, job_->grace}, complain_unless_ended);
 }
 
 // SIGSTOP, since a job's first group is orphaned from its start, and POSIX would discard a SIGTSTP.
 void SignalRelay::suspend() {
-  if (std::exchange(suspending_, true)) return;
-  cluster_.notify(client::ClientStops{true});
-  send_in_turn(Scope::of(job_->job), SIGSTOP, [this] { stop_self(); });
+  if (suspension_) return;
+  suspension_.emplace();
+  hooks_.suspending(true);
+  const auto has_waited = [this, suspension = ++suspensions_] {
+    if (!suspension_ || suspension != suspensions_) return;
+    suspension_->has_waited = true;
+    stop_if_safe();
+  };
+  send_in_turn(Scope::of(job_->job), SIGSTOP, has_waited);
+  announce_stop();  // After the signal, so that its answer shows that a live node has both.
   suspend_deadline_.expires_after(suspend_patience);
-  suspend_deadline_.async_wait([this](boost::system::error_code cancelled) {
-    if (!cancelled) stop_self();
+  suspend_deadline_.async_wait([has_waited](boost::system::error_code cancelled) {
+    if (!cancelled) has_waited();
   });
 }
 
-void SignalRelay::stop_self() {
-  if (!std::exchange(suspending_, false)) return;
+// If it fails the job has ended, or we are changing node and `aim` will say it again.
+void SignalRelay::announce_stop() {
+  const auto answered = [this, announcement = ++announcements_](const client::Answer<client::Done>& answer) {
+    if (!answer || !suspension_ || announcement != announcements_) return;
+    suspension_->is_on_record = true;
+    stop_if_safe();
+  };
+  cluster_.start(client::ClientStops{true}, answered, client::IfLost::forget);
+}
+
+void SignalRelay::stop_if_safe() {
+  if (!suspension_->is_on_record || !suspension_->has_waited) return;
+  end_suspension();
+  stop_self();
+  resume_job();
+}
+
+void SignalRelay::end_suspension() {
+  suspension_.reset();
   suspend_deadline_.cancel();
+  hooks_.suspending(false);
+}
+
+void SignalRelay::stop_self() {
+  // A SIGCONT that has come meanwhile would be discarded by our stop, and nobody would send another.
+  sigset_t pending;
+  if (sigpending(&pending) == 0 && sigismember(&pending, SIGCONT) == 1) return;
   hooks_.stopping();
 
   // SIGTSTP is what a shell expects to see. If our own group is orphaned it does nothing, and no CONT comes.
   sigset_t stop, resume;
   sigemptyset(&stop), sigaddset(&stop, SIGTSTP);
   sigemptyset(&resume), sigaddset(&resume, SIGCONT);
-  sigprocmask(SIG_BLOCK, &resume, nullptr);
   std::raise(SIGTSTP);
   sigprocmask(SIG_UNBLOCK, &stop, nullptr);
   sigprocmask(SIG_BLOCK, &stop, nullptr);
   if (const timespec at_once{}; sigtimedwait(&resume, nullptr, &at_once) < 0) std::raise(SIGSTOP);
 
   hooks_.continued();
-  cluster_.notify(client::ClientStops{false});
+}
+
+void SignalRelay::resume_job() {
+  cluster_.start(client::ClientStops{false}, [](const auto&) {}, client::IfLost::forget);
   send_in_turn(Scope::of(job_->job), SIGCONT);
 }
 

@@ -20,6 +20,7 @@ class SignalRelay {
     // Whether a Ctrl-Z would be lost just now. It is then kept, until `send_kept_stop` or `drop_kept_stop`.
     std::function<bool()> would_lose_stop;
     std::function<void()> interrupted;          // At each INT, TERM or HUP for the whole job.
+    std::function<void(bool)> suspending;  // From a Ctrl-Z, until vp stops or need no longer.
     std::function<void()> stopping, continued;  // Around vp's own stop.
     std::function<void()> exasperated;  // Ctrl-C yet again, when the cluster has not acted on the last.
   };
@@ -32,6 +33,8 @@ class SignalRelay {
   void on_reconnect();
   void send_kept_stop();  // Unless it would still be lost.
   void drop_kept_stop() { has_kept_stop_ = false; }
+  void on_out_of_touch();
+  bool is_suspending() const { return suspension_.has_value(); }
 
  private:
   void await_signals();
@@ -39,7 +42,11 @@ class SignalRelay {
   void hold(int signal);
   void interrupt(int signal);
   void suspend();
+  void announce_stop();
+  void stop_if_safe();
   void stop_self();
+  void end_suspension();
+  void resume_job();
   void send_in_turn(Scope target, int signal, std::function<void()> delivered = {});
   void send_next();
 
@@ -52,8 +59,15 @@ class SignalRelay {
 
   enum class Stage : std::uint8_t { running, interrupting, in_grace, killing } stage_ = Stage::running;
   Instant killed_at_{};
-  bool suspending_ = false;
   bool has_kept_stop_ = false;
+  // Invariant: vp stops only once the job's record says that it has. It cannot go to another node while it is
+  // stopped, and would be taken to have vanished if its own died.
+  struct Suspension {
+    bool is_on_record = false;
+    bool has_waited = false;  // For the job to stop.
+  };
+  std::optional<Suspension> suspension_;
+  std::uint64_t suspensions_ = 0, announcements_ = 0;  // Tell late answers from those that are awaited.
   boost::asio::steady_timer suspend_deadline_;
 
   struct Queued {

@@ -8,6 +8,11 @@
 #include "client/uplink.h"
 
 namespace vproc::client {
+namespace {
+
+bool is_repeated(IfLost if_lost) { return if_lost == IfLost::repeat || if_lost == IfLost::repeat_after_verdict; }
+
+}  // namespace
 
 std::uint64_t random_name() {
   std::uint64_t name = 0;
@@ -20,6 +25,7 @@ Client::Client(const ClientOptions& options)
           options, Uplink::Listener{.on_frame = [this](std::string_view frame) { handle(frame); },
                                     .needs_verdict = [this] { return needs_verdict(); },
                                     .on_reconnect = [this] { reconnected(); },
+                                    .on_out_of_touch = [this] { on_out_of_touch_(); },
                                     .on_give_up = [this](const Failure& why) { fail_all(why); }})) {}
 
 Client::~Client() = default;
@@ -33,6 +39,8 @@ NodeId Client::node() const { return uplink_->node(); }
 boost::asio::io_context& Client::loop() { return uplink_->loop(); }
 void Client::wait() { uplink_->loop().run_one(); }
 void Client::move_on() { uplink_->move_on(); }
+bool Client::is_out_of_touch() const { return uplink_->is_out_of_touch(); }
+void Client::yield_to(int fd) { uplink_->yield_to(fd); }
 void Client::send(std::string_view frame) { uplink_->send(frame); }
 
 tl::unexpected<Failure> Client::damaged() {
@@ -56,19 +64,20 @@ void Client::handle(std::string_view frame) {
 
 bool Client::needs_verdict() const {
   return std::ranges::any_of(pending_, [](const auto& entry) {
-    return entry.second.if_lost != IfLost::repeat && !entry.second.has_begun;
+    const Pending& call = entry.second;
+    return (call.if_lost == IfLost::repeat_after_verdict || call.if_lost == IfLost::fail) && !call.has_begun;
   });
 }
 
 void Client::reconnected() {
   std::vector<CallId> lost;
   for (const auto& [id, call] : pending_) {
-    if (call.if_lost == IfLost::fail) lost.push_back(id);
+    if (!is_repeated(call.if_lost)) lost.push_back(id);
   }
   const CallId last_before = last_call_;
   if (on_reconnect_) on_reconnect_();
   for (const auto& [id, call] : pending_) {
-    if (call.if_lost != IfLost::fail && id <= last_before) send(call.frame);
+    if (is_repeated(call.if_lost) && id <= last_before) send(call.frame);
   }
   for (const CallId id : lost)
     finish(id, failure(Error::outcome_unknown, "the node was lost before it answered"));

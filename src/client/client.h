@@ -24,17 +24,19 @@ struct ClientOptions {
   // How long to look for another node. After that, unanswered calls fail with `outcome_unknown`.
   Duration persistence = 12s;
   // Stay for as long as it takes with a node that is silent but still connected, if no other answers.
+  // Its own link may then be down for minutes, too.
   bool outwait_stalls = false;
 };
 
 class Uplink;
 
-// What becomes of a call whose node is lost. For the last two, a node that is merely silent may yet do the
+// What becomes of a call whose node is lost. For the middle two, a node that is merely silent may yet do the
 // work, so until the call has had an item we leave it only once another node says that it is down.
 enum class IfLost : std::uint8_t {
   repeat,  // It is sent again, so its items start again: see Client::on_reconnect.
   repeat_after_verdict,
   fail,  // With `outcome_unknown`.
+  forget,  // It fails likewise, but means nothing beyond its connection.
 };
 
 class Client {
@@ -85,6 +87,12 @@ class Client {
   void wait();
   // Goes to another node, as if this one were lost. Not from inside a call's callback.
   void move_on();
+  // Whether its node has gone or is silent, and the last search found no other.
+  bool is_out_of_touch() const;
+  // Called after each such search.
+  void on_out_of_touch(std::function<void()> listener) { on_out_of_touch_ = std::move(listener); }
+  // A search for a node blocks the loop, and gives way as soon as this descriptor can be read.
+  void yield_to(int fd);
   // Called on reaching another node, before the unanswered calls are repeated there.
   void on_reconnect(std::function<void()> listener) { on_reconnect_ = std::move(listener); }
 
@@ -129,6 +137,7 @@ class Client {
   std::map<CallId, Pending> pending_;
   CallId last_call_ = no_call;
   std::function<void()> on_reconnect_;
+  std::function<void()> on_out_of_touch_ = [] {};
 };
 
 // For request IDs and tokens, which no other client may share.

@@ -40,8 +40,9 @@ struct StreamFrame {  // Between ClientStreams and Streams. From the client it i
   std::string_view bytes;
 };
 struct Draining {};  // The client should attach through another node.
+struct FirstProcessLost {};  // To node failure. Others of the job's processes live on.
 // Notices come just before the reply, if the job has any.
-using JobEvent = std::variant<Attached, StreamFrame, Draining, Notices>;
+using JobEvent = std::variant<Attached, StreamFrame, Draining, Notices, FirstProcessLost>;
 
 // A connection carries one job at a time. It is answered with the first process's status when no process is
 // left. A detached job gets `Attached` once its record is safe and it no longer depends on the node, and a
@@ -75,8 +76,8 @@ struct DetachJob {
   using Reply = JobRecord;
 };
 
-// A notice: the client is about to stop itself, or has been continued. A stopped client cannot reconnect, so
-// its job is not hung up when its node is lost.
+// The client is about to stop itself, or has been continued. A stopped client cannot reconnect, so its job is
+// not hung up when its node is lost. It is answered once that is on record, and holds for this connection.
 struct ClientStops {
   static constexpr std::string_view name = "stops";
   using Reply = Done;
@@ -92,6 +93,14 @@ struct InterruptJob {
   JobId job;
   std::uint8_t signal = SIGINT;
   Duration grace = 2s;
+};
+
+// What a job that has been told to end or stop is waiting for, as a phrase for its user.
+struct ExplainJob {
+  static constexpr std::string_view name = "explain";
+  static constexpr Duration patience = 150ms;  // With each node of the job.
+  using Reply = std::string;
+  JobId job;
 };
 
 struct WaitJob {

@@ -18,6 +18,7 @@ constexpr Duration tick_period = 250ms;
 constexpr Duration ping_after = 2 * tick_period;
 constexpr Duration dial_timeout = 750ms;  // Dialing blocks, so this bounds how long a signal may wait.
 constexpr Duration longest_silence = 30s;
+constexpr Duration link_persistence = 5min;  // Longer than the cluster keeps a job for a client.
 constexpr std::size_t max_former = 16;
 constexpr CallId ping_call = ~CallId{0};
 
@@ -60,6 +61,9 @@ void Uplink::adopt(net::Dialed dialed) {
   if (line_) former_.push_back({node_, std::move(line_->channel)});
   if (former_.size() > max_former) former_.pop_front();
   node_ = dialed.node;
+  is_out_of_touch_ = false;
+  // Were our kernel to give the line up, it would later reset it, and the node take that for our exit.
+  if (options_.outwait_stalls) net::make_patient(dialed.channel->fd());
   line_ = std::make_shared<Line>(loop_, std::move(dialed.channel));
   silent_for_ = searching_for_ = {};
   await_input();
@@ -69,6 +73,7 @@ void Uplink::await_input() {
   line_->watch.async_wait(stream_descriptor::wait_read, [this, line = std::weak_ptr(line_)](auto) {
     if (line.expired()) return;
     silent_for_ = searching_for_ = {};
+    is_out_of_touch_ = false;
     if (!line_->channel->receive(listener_.on_frame)) {
       line_.reset();
       return await_tick({});
@@ -134,7 +139,7 @@ bool Uplink::is_said_to_be_down() {
 }
 
 bool Uplink::move_on() {
-  net::DialOptions wanted{.avoid = {node_}, .timeout = dial_timeout};
+  net::DialOptions wanted{.avoid = {node_}, .timeout = dial_timeout, .yield_to = yield_to_};
   for (const net::Dialed& left : former_) wanted.avoid.push_back(left.node);
   const Instant began = net::now();
   auto dialed = dialer_.connect(wanted);
@@ -143,9 +148,16 @@ bool Uplink::move_on() {
     listener_.on_reconnect();
     return true;
   }
+  // A search that gave way early has shown nothing.
+  if (!line_ || (silent_for_ >= ping_after && net::now() - began >= dial_timeout)) {
+    is_out_of_touch_ = true;
+    listener_.on_out_of_touch();
+  }
   if (line_ && options_.outwait_stalls) return false;
   searching_for_ += tick_period + std::min(net::now() - began, dial_timeout);
-  if (dialed.error().retryable && searching_for_ < options_.persistence) return false;
+  const bool has_link = dialer_.passport().has_value();
+  const Duration persistence = options_.outwait_stalls && has_link ? link_persistence : options_.persistence;
+  if (dialed.error().retryable && searching_for_ < persistence) return false;
   searching_for_ = {};
   listener_.on_give_up({Error::outcome_unknown, fmt::format("lost node {}, and found no other: {}",
                                                             number_of(node_), dialed.error().reason)});

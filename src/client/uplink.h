@@ -16,6 +16,7 @@ class Uplink {
     std::function<void(std::string_view)> on_frame;
     std::function<bool()> needs_verdict;  // Silence alone is no reason to leave just now.
     std::function<void()> on_reconnect;
+    std::function<void()> on_out_of_touch;
     std::function<void(const Failure&)> on_give_up;  // The search goes on, for the sake of later calls.
   };
 
@@ -27,6 +28,8 @@ class Uplink {
   boost::asio::io_context& loop() { return loop_; }
   void send(std::string_view frame);  // Dropped while there is no line.
   bool move_on();                     // False if no node answered.
+  bool is_out_of_touch() const { return is_out_of_touch_; }
+  void yield_to(int fd) { yield_to_ = fd; }
 
  private:
   struct Line;
@@ -50,6 +53,8 @@ class Uplink {
   std::deque<net::Dialed> former_;
   // Both count ticks, so that time that we spent stopped is not held against the node.
   Duration silent_for_{}, searching_for_{};
+  bool is_out_of_touch_ = false;
+  int yield_to_ = -1;
 };
 
 }  // namespace vproc::client

@@ -116,7 +116,7 @@ EtcdOptions read_etcd(Section etcd) {
 Config read_config(Section top) {
   top.expect(
       {"node", "address", "credentials", "etcd"},
-      {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout", "takes_work",
+      {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout", "takes_work", "client_timeout",
        "user_agents", "user_files", "user_processes", "user_memory_mib", "user_connections"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
@@ -130,6 +130,7 @@ Config read_config(Section top) {
   config.log_level = spdlog::level::from_str(top.choice("log_level", {"info", "debug", "warning", "error"}));
   config.logs_json = top.choice("log_format", {"text", "json"}) == "json";
   config.stop_timeout = 1s * top.integer("stop_timeout", 0, 86'400).value_or(config.stop_timeout / 1s);
+  config.client_timeout = 1s * top.integer("client_timeout", 10, 300).value_or(config.client_timeout / 1s);
   config.takes_work = top.flag("takes_work").value_or(true);
   UserLimits& limits = config.user_limits;
   limits = UserLimits::of_this_machine();

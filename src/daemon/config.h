@@ -24,6 +24,7 @@ struct Config {
   spdlog::level::level_enum log_level = spdlog::level::info;
   bool logs_json = false;
   Duration stop_timeout = 30s;  // For processes to move away after SIGTERM.
+  Duration client_timeout = 110s;  // Of silence from a client's machine, before its job is hung up.
   bool takes_work = true;
   UserLimits user_limits;
   EtcdOptions etcd;

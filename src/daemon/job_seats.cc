@@ -9,7 +9,14 @@ using client::ClientToken;
 
 // A connection can break with both its ends alive. The client then has this long to attach again.
 constexpr Duration comeback_window = 1s;
+// For a client to leave a draining node. One that has not by then is stopped, or its link is down.
+constexpr Duration leaving_patience = 2s;
 constexpr Duration ledger_patience = 10s;
+
+constexpr std::string_view machine_was_silent =
+    "the job was hung up, and its later output lost, because its client's machine stopped answering";
+constexpr std::string_view never_came_back =
+    "the job was hung up, and its later output lost, because its client's node failed and the client did not come back in time";
 
 std::uint64_t number_of(ClientToken client) { return static_cast<std::uint64_t>(client); }
 
@@ -25,12 +32,15 @@ struct JobSeats::Seat {
   JobCall call;
   std::unique_ptr<Attachment> streams;
   std::vector<Ledger::Ticket> questions;
-  bool sent_away = false;
+  bool is_watching_first_process = false;
+  std::unique_ptr<Timer> sent_away;
+  bool is_left_behind = false;  // A drain waits for it no longer.
 };
 
 // A seat whose client has gone without a word.
 struct JobSeats::Vacancy {
   JobRecord job;
+  bool fell_silent = false;
   std::unique_ptr<Timer> timer;
 };
 
@@ -44,12 +54,15 @@ JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interru
       },
       Sessions::notices_only);
   sessions.on<client::ClientStops>(
-      [this](Session& session, auto notice, const auto&) { note_stop(session, notice.stopped); },
-      Sessions::notices_only);
+      [this](Session& session, auto request, const auto& call) { note_stop(session, request.stopped, call); });
   sessions.on<client::DetachJob>([this](Session& session, auto, const auto& call) { detach(session, call); });
   streams_.hooks().locate_client = [this](JobId job, auto done) { locate_client(job, std::move(done)); };
-  ledger_.on_abandoned([this](const JobRecord& job) { abandon(job); });
-  node_.roster().on_change([this](const ViewChange&) { send_away_if_draining(); });
+  ledger_.on_abandoned([this](const JobRecord& job) { abandon(job, never_came_back); });
+  node_.roster().on_change([this](const ViewChange&) {
+    send_away_if_draining();
+    if (node_.roster().last_loss() != node_.roster().view().number) return;
+    for (const auto& [session, seat] : seats_) watch_first_process(*seat);
+  });
 }
 
 JobSeats::~JobSeats() = default;
@@ -61,8 +74,13 @@ void JobSeats::tell_end(const JobRecord& job, const JobCall& call) {
 
 bool JobSeats::is_needed() const {
   return !vacancies_.empty() || std::ranges::any_of(seats_, [](const auto& entry) {
-    return !entry.second->job.client.is_stopped();
+    return !entry.second->job.client.is_stopped() && !entry.second->is_left_behind;
   });
+}
+
+// A node that takes no work is a workstation's, and is declared dead when that machine's link is down.
+SeatTaker JobSeats::taker(const Session& session, ClientToken client) const {
+  return {number_of(client), session.is_remote() || !node_.roster().find(node_.roster().here())->takes_work};
 }
 
 // Invariant: a seat that the ledger does not name is turned out. The job's processes ask the ledger where
@@ -99,15 +117,28 @@ void JobSeats::take_over(const Session& session, ClientToken client, const JobRe
                          const JobCall& call) {
   const auto last = std::ranges::find(seats_, job.id, [](const auto& entry) { return entry.second->job.id; });
   if (last != seats_.end()) turn_out(*last->first, client);
-  seat(session, ledger_.attach(job, number_of(client)), call);
+  seat(session, ledger_.attach(job, taker(session, client)), call);
+  watch_first_process(*seats_.at(&session));
   send_away_if_draining();
 }
 
-void JobSeats::note_stop(const Session& session, bool stopped) {
+// Not asked until a node may have died, so that a job that meets no failure pays nothing for it.
+void JobSeats::watch_first_process(Seat& seat) {
+  if (std::exchange(seat.is_watching_first_process, true)) return;
+  seat.questions.push_back(ledger_.await_status(seat.job.id, [call = seat.call](Result<JobRecord> job) {
+    if (job && !job->ended && job->status == Status::node_failure()) call.send(client::FirstProcessLost{});
+  }));
+}
+
+void JobSeats::note_stop(const Session& session, bool stopped, const ClientCall<client::ClientStops>& call) {
   const auto seat = seats_.find(&session);
-  if (seat == seats_.end() || seat->second->job.client.is_stopped() == stopped) return;
-  ++seat->second->job.client.toggles;
-  ledger_.amend(seat->second->job);
+  if (seat == seats_.end()) return call.fail(Error::unavailable, "this connection has no job");
+  record_stop(*seat->second, stopped, [call] { call.reply(); });
+}
+
+void JobSeats::record_stop(Seat& seat, bool stopped, std::function<void()> stored) {
+  if (seat.job.client.is_stopped() != stopped) ++seat.job.client.toggles;
+  ledger_.amend(seat.job, std::move(stored));
 }
 
 // A client's earlier request may have lain in a paused node, and overtaken its latest. It then tries again.
@@ -139,7 +170,7 @@ void JobSeats::detach(const Session& session, const ClientCall<client::DetachJob
 void JobSeats::vacate(const Session& session) {
   const auto seat = seats_.extract(&session);
   if (!seat) return;
-  const auto vacancy = vacancies_.insert(vacancies_.end(), {seat.mapped()->job});
+  const auto vacancy = vacancies_.insert(vacancies_.end(), {seat.mapped()->job, session.was_given_up()});
   vacancy->timer = std::make_unique<Timer>(node_.timers(), [this, vacancy] { review(vacancy); });
   vacancy->timer->set(comeback_window);
 }
@@ -151,13 +182,23 @@ void JobSeats::review(std::list<Vacancy>::iterator vacancy) {
     const JobRecord& ours = vacancy->job;
     const bool retaken =
         std::ranges::any_of(seats_, [&](const auto& entry) { return entry.second->job.id == ours.id; });
-    if (job && !job->ended && !retaken && !job->client.supersedes(ours.client)) abandon(ours);
+    if (job && !job->ended && !retaken && !job->client.supersedes(ours.client))
+      abandon(ours, vacancy->fell_silent ? machine_was_silent : "");
     vacancies_.erase(vacancy);
   });
 }
 
-void JobSeats::abandon(const JobRecord& job) {
-  job.background ? void(ledger_.attach(job, std::nullopt)) : interrupts_.hang_up(job);
+// A client that has not exited may yet come back, and must then learn why its job has ended.
+void JobSeats::abandon(JobRecord job, std::string_view why) {
+  if (job.background) {
+    ledger_.attach(job, std::nullopt);
+    return;
+  }
+  if (!why.empty()) {
+    job.notices.add({std::string(why), true});
+    ledger_.amend(job);
+  }
+  interrupts_.hang_up(job);
 }
 
 void JobSeats::locate_client(JobId job, std::function<void(ClientPlace)> done) {
@@ -171,8 +212,19 @@ void JobSeats::locate_client(JobId job, std::function<void(ClientPlace)> done) {
 void JobSeats::send_away_if_draining() {
   if (!node_.roster().is_draining(node_.roster().here())) return;
   for (const auto& [session, seat] : seats_) {
-    if (!std::exchange(seat->sent_away, true)) seat->call.send(client::Draining{});
+    if (seat->sent_away != nullptr) continue;
+    seat->call.send(client::Draining{});
+    seat->sent_away = std::make_unique<Timer>(
+        node_.timers(), std::bind_front(&JobSeats::leave_behind, this, std::cref(*session), std::ref(*seat)));
+    seat->sent_away->set(leaving_patience);
   }
+}
+
+// If this node is stopped now, the coordinators give the client the time that its record earns it. One whose
+// machine answers has been stopped without the chance to say so.
+void JobSeats::leave_behind(const Session& session, Seat& seat) {
+  seat.is_left_behind = true;
+  if (session.silence() == Duration::zero()) record_stop(seat, true, nullptr);
 }
 
 }  // namespace vproc

@@ -25,9 +25,11 @@ class JobSeats {
   static void tell_end(const JobRecord& job, const JobCall& call);
 
   bool is_seated(const Session& session) const { return seats_.contains(&session); }
-  // Whether a client, or a hang-up, depends on this node. A stopped client finds another when it goes on.
+  // Whether a client, or a hang-up, depends on this node. A client that is stopped or out of reach finds
+  // another when it can.
   bool is_needed() const;
 
+  SeatTaker taker(const Session& session, client::ClientToken client) const;
   // For a job that was opened, or attached, in this turn, with this session's client.
   void seat(const Session& session, const JobRecord& job, const JobCall& call);
   // Takes an unfinished job over from its last client.
@@ -38,15 +40,18 @@ class JobSeats {
   struct Seat;
   struct Vacancy;
 
-  void note_stop(const Session& session, bool stopped);
   void await_news(const Session& session, const JobRecord& known);
+  void note_stop(const Session& session, bool stopped, const ClientCall<client::ClientStops>& call);
+  void record_stop(Seat& seat, bool stopped, std::function<void()> stored);
+  void watch_first_process(Seat& seat);
   void turn_out(const Session& session, client::ClientToken successor);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
   void vacate(const Session& session);
   void review(std::list<Vacancy>::iterator vacancy);
-  void abandon(const JobRecord& job);
+  void abandon(JobRecord job, std::string_view why);
   void locate_client(JobId job, std::function<void(ClientPlace)> done);
   void send_away_if_draining();
+  void leave_behind(const Session& session, Seat& seat);
 
   Node& node_;
   Ledger& ledger_;

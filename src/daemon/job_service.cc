@@ -71,6 +71,7 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::attach);
   serve(sessions, &JobService::interrupt);
+  serve(sessions, &JobService::explain_job);
   serve(sessions, &JobService::wait);
   serve(sessions, &JobService::list);
   add_listener(node_.kernel().hooks().leader_exited,
@@ -120,7 +121,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   }
   const JobRecord record =
       ledger_.open(job, caller.uid, std::move(request.command), request.grace,
-                   static_cast<std::uint64_t>(request.client), [this, job] { begin(job); });
+                   seats_.taker(session, request.client), [this, job] { begin(job); });
   seats_.seat(session, record, call.as<AttachJob>());
 }
 
@@ -182,6 +183,12 @@ void JobService::interrupt(Session& session, InterruptJob request, const ClientC
                      request.id.sequence};
   interrupts_.interrupt({id, request.job, caller.uid, request.signal, request.grace},
                         [call](Result<> result) { result ? call.reply() : call.fail(result.error()); });
+}
+
+void JobService::explain_job(Session&, ExplainJob request, const ClientCall<ExplainJob>& call) {
+  if (!is_valid(request.job.origin())) return call.fail(Error::invalid);
+  explain_delay(node_.roster(), node_.kernel(), request.job, ExplainJob::patience,
+                [call](const std::string& reason) { call.reply(reason); });
 }
 
 void JobService::wait(Session&, WaitJob request, const ClientCall<WaitJob>& call) {

@@ -26,6 +26,7 @@ class JobService {
   void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);
   void interrupt(Session& session, client::InterruptJob request,
                  const ClientCall<client::InterruptJob>& call);
+  void explain_job(Session& session, client::ExplainJob request, const ClientCall<client::ExplainJob>& call);
   void wait(Session& session, client::WaitJob request, const ClientCall<client::WaitJob>& call);
   void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
   void explain(JobPage page, const ClientCall<client::ListJobs>& call);

@@ -10,6 +10,7 @@
 
 #include "base/ids.h"
 #include "base/memory_account.h"
+#include "base/timers.h"
 #include "client/protocol.h"
 #include "vproc/types.h"
 
@@ -34,6 +35,9 @@ class ClientLine {
   virtual std::size_t unsent() const = 0;  // Bytes. Session::drained is owed when they have gone.
   virtual std::size_t unfinished() const { return 0; }  // Bytes of a frame that has not all come.
   virtual void set_reading(bool reading) = 0;
+  virtual bool is_remote() const { return false; }
+  // For how long the client's machine has failed to answer. That of a stopped client still does.
+  virtual Duration silence() const { return {}; }
 };
 
 class Session : public std::enable_shared_from_this<Session> {
@@ -49,6 +53,9 @@ class Session : public std::enable_shared_from_this<Session> {
   // The rest is for handlers, which run inside a turn.
   const Caller& caller() const { return caller_; }
   std::size_t backlog() const;
+  bool is_remote() const { return line_ && line_->is_remote(); }
+  Duration silence() const { return line_ ? line_->silence() : Duration(); }
+  bool was_given_up() const { return was_given_up_; }  // It ended because its machine stayed silent.
   bool is_open(client::CallId call) const { return calls_.contains(call); }
   void answer(client::CallId call, std::string frame, bool last);
   void on_abandoned(client::CallId call, std::function<void()> action);
@@ -80,7 +87,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t inbox_bytes_ = 0, outbox_bytes_ = 0;
   std::map<client::CallId, OpenCall> calls_;
   std::map<std::string_view, std::size_t> open_by_request_;
-  bool awake_ = false, reading_ = true, disconnected_ = false, dismissed_ = false;
+  bool awake_ = false, reading_ = true, disconnected_ = false, dismissed_ = false, was_given_up_ = false;
 };
 
 // A handler's hold on one call. Copy it freely: it does nothing once answered, or once the client has gone.

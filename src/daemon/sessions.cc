@@ -4,8 +4,13 @@
 #include <algorithm>
 
 namespace vproc {
+namespace {
 
-Sessions::Sessions(Node& node, const SessionLimits& limits) : node_(node), limits_(limits) {
+constexpr Duration silence_check_period = 1s;
+
+}  // namespace
+
+Sessions::Sessions(Node& node, const SessionLimits& limits) : node_(node), limits_(limits), silence_check_(node.timers(), [this] { drop_the_silent(); }) {
   node_.on_flush([this] { flush(); });
   on<client::Ping>([](Session&, client::Ping, const ClientCall<client::Ping>& call) { call.reply(); });
 }
@@ -13,6 +18,7 @@ Sessions::Sessions(Node& node, const SessionLimits& limits) : node_(node), limit
 std::weak_ptr<Session> Sessions::open(Caller caller, std::unique_ptr<ClientLine> line) {
   const auto session = std::make_shared<Session>(*this, std::move(caller), std::move(line));
   sessions_.insert(session);
+  if (session->is_remote()) silence_check_.set_within(silence_check_period);
   Clients& clients = by_user_[session->caller().uid];
   clients.sessions.insert(session.get());
   if (clients.sessions.size() > limits_.per_user) {
@@ -92,6 +98,17 @@ void Sessions::flush() {
     congested |= session->backlog() > limits_.backlog;
   }
   if (congested) shed_backlog();
+}
+
+void Sessions::drop_the_silent() {
+  for (const auto& session : sessions_) {
+    if (!session->is_remote()) continue;
+    silence_check_.set_within(silence_check_period);
+    if (session->silence() < limits_.silence) continue;
+    session->was_given_up_ = true;
+    session->line_.reset();
+    session->disconnected();
+  }
 }
 
 void Sessions::shed_backlog() {

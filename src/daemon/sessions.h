@@ -28,6 +28,8 @@ struct SessionLimits {
   // off. They have a limit of their own so that a user whose jobs are out of memory can still stop those
   // jobs.
   std::size_t bytes_per_user = 256 << 20;
+  // A client whose machine has not answered for this long has vanished.
+  Duration silence = 110s;
 };
 
 // Must be destroyed with its Node, with no turn in between.
@@ -77,6 +79,7 @@ class Sessions {
   void cut_off(Session& session, const client::Failure& why);
   void flush();
   void shed_backlog();
+  void drop_the_silent();
 
   Node& node_;
   SessionLimits limits_;
@@ -84,6 +87,7 @@ class Sessions {
   std::set<std::shared_ptr<Session>> sessions_;
   std::map<Uid, Clients> by_user_;  // Never erased from: users are few.
   std::vector<std::weak_ptr<Session>> to_flush_;
+  Timer silence_check_;  // Runs while any client is remote.
 };
 
 }  // namespace vproc

@@ -1,5 +1,7 @@
 #include "daemon/socket_line.h"
 
+#include "net/socket.h"
+
 namespace vproc {
 namespace {
 
@@ -8,6 +10,7 @@ class SocketLine final : public ClientLine, private net::Connection::Owner {
   explicit SocketLine(std::shared_ptr<net::Connection> connection) : connection_(std::move(connection)) {
     connection_->serve(*this);
     connection_->channel().limit_frames(client::longest_request);
+    if (is_remote()) net::make_patient(connection_->channel().fd());
   }
   ~SocketLine() override { connection_->close(); }
 
@@ -20,6 +23,8 @@ class SocketLine final : public ClientLine, private net::Connection::Owner {
   std::size_t unsent() const override { return connection_->channel().unsent(); }
   std::size_t unfinished() const override { return connection_->channel().unfinished(); }
   void set_reading(bool reading) override { connection_->pause_reading(!reading); }
+  bool is_remote() const override { return connection_->channel().tls() != nullptr; }
+  Duration silence() const override { return net::silence_of(connection_->channel().fd()); }
 
  private:
   void on_frame(net::Connection&, std::string_view frame) override {

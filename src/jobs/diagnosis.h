@@ -14,4 +14,9 @@ namespace vproc {
 void diagnose(const Roster& roster, Kernel& kernel, const JobRecord& job,
               std::function<void(std::string)> done);
 
+// The same for a job that has been told to end or stop, and is slow to. It always has a phrase, and gives it
+// within `patience` whoever is silent.
+void explain_delay(const Roster& roster, Kernel& kernel, JobId job, Duration patience,
+                   std::function<void(std::string)> done);
+
 }  // namespace vproc

@@ -5,6 +5,7 @@
 #include "jobs/ledger/inquirer.h"
 #include "jobs/ledger/keeper.h"
 #include "jobs/ledger/notice_board.h"
+#include "jobs/ledger/orphan_watch.h"
 
 namespace vproc {
 
@@ -30,6 +31,7 @@ struct Ledger::Parts {
   NoticeBoard notice_board{context, scribe};
   Inquirer inquirer{context};
   Shelf shelf{context, [this](JobId job) { keeper->note_expiry(job); }};
+  OrphanWatch orphan_watch{context, scribe, shelf};
   std::optional<Keeper> keeper;
   std::optional<Coroner> coroner;
   Coroner::Listeners listeners;
@@ -59,6 +61,7 @@ void Ledger::Parts::on_view_change() {
     if (!entry.is_stored()) scribe.submit(entry.record());
   }
   inquirer.ask_again();
+  orphan_watch.on_view_change();
 
   const std::vector<NodeId>& coordinators = context.coordinators();
   const auto seat = std::ranges::find(coordinators, context.roster.here());
@@ -103,26 +106,30 @@ Ledger::Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Ker
 Ledger::~Ledger() = default;
 
 JobRecord Ledger::open(JobId job, Uid uid, std::string command, Duration grace,
-                       std::optional<std::uint64_t> session, std::function<void()> done, std::string output) {
+                       std::optional<SeatTaker> client, std::function<void()> done, std::string output) {
   command.resize(std::min(command.size(), JobRecord::max_command));
   return attach({.id = job,
                  .uid = uid,
                  .command = std::move(command),
                  .started = parts_->context.options.wall_clock(),
                  .grace = std::chrono::ceil<WallTime>(grace),
-                 .background = !session,
+                 .background = !client,
                  .output = std::move(output)},
-                session, std::move(done));
+client, std::move(done));
 }
 
-JobRecord Ledger::attach(JobRecord known, std::optional<std::uint64_t> session, std::function<void()> done) {
-  known.client = {known.client.sequence + 1, session ? parts_->context.roster.self() : Incarnation{},
-                  session.value_or(0)};
+JobRecord Ledger::attach(JobRecord known, std::optional<SeatTaker> client, std::function<void()> done) {
+  known.client = {known.client.sequence + 1};
+  if (client) {
+    known.client.node = parts_->context.roster.self();
+    known.client.session = client->session;
+    known.client.is_distant = client->is_distant;
+  }
   parts_->scribe.submit(known, std::move(done));
   return known;
 }
 
-void Ledger::amend(const JobRecord& record) { parts_->scribe.submit(record); }
+void Ledger::amend(const JobRecord& record, std::function<void()> stored) { parts_->scribe.submit(record, std::move(stored)); }
 
 Ledger::Ticket Ledger::get(JobId job, Duration patience, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::client, .job = job}, patience, std::move(done));
@@ -149,6 +156,12 @@ Ledger::Ticket Ledger::await_news(const JobRecord& known, Answer done) {
   return parts_->ask_about_job(question, std::nullopt, std::move(done));
 }
 
+Ledger::Ticket Ledger::await_status(JobId job, Answer done) {
+  return parts_->ask_about_job({.kind = Question::Kind::status, .job = job}, std::nullopt, std::move(done));
+}
+
+const LedgerOptions& Ledger::options() const { return parts_->context.options; }
+
 void Ledger::cancel(Ticket ticket) { parts_->inquirer.cancel(ticket); }
 
 void Ledger::on_abandoned(std::function<void(const JobRecord&)> listener) {
@@ -168,6 +181,7 @@ bool Ledger::is_flushed() const {
 std::map<std::string, std::size_t> Ledger::census() const {
   return {{"ledger.submissions", parts_->scribe.size()},
           {"ledger.notices", parts_->notice_board.size()},
+          {"ledger.orphans", parts_->orphan_watch.size()},
           {"ledger.questions", parts_->inquirer.size()},
           {"ledger.records", parts_->shelf.entries().size()},
           {"ledger.waiting", parts_->keeper ? parts_->keeper->size() : 0},

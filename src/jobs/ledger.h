@@ -17,11 +17,18 @@ struct JobPage {
   std::optional<JobId> next;  // Where the list goes on, if it does.
 };
 
+// A client of this node, as the ledger is told of it.
+struct SeatTaker {
+  std::uint64_t session = 0;
+  bool is_distant = false;
+};
+
 struct LedgerOptions {
   std::function<WallTime()> wall_clock;  // Required.
   Duration retention = 24h;              // Of finished jobs,
   std::size_t max_finished = 1000;       // and of no more than this many.
   Duration reattach_window = 10s;        // For a client to come back, after its node's verdict,
+  Duration distant_window = 110s;        // for a distant one,
   Duration stopped_window = 24h;         // and for one that had said that it was stopping.
   // Records are loaded and listed this many at a time. Each step on the way makes a copy, and the heap stays
   // as large as the copies once made it.
@@ -41,17 +48,17 @@ class Ledger {
          LedgerOptions options);
   ~Ledger();
 
-  // Lists a job and reserves its ID: call it in the same turn as Kernel::start_job. `session` is the client
-  // here, or empty for a detached job. Once `done` is called, the record is in the store.
+  // Lists a job and reserves its ID: call it in the same turn as Kernel::start_job. `client` is
+  // empty for a detached job. Once `done` is called, the record is in the store.
   // Questions from this node need not wait for that.
   JobRecord open(JobId job, Uid uid, std::string command, Duration grace,
-                 std::optional<std::uint64_t> session, std::function<void()> done, std::string output = {});
-  // Says that the job's client is now `session` on this node, or with none that the job is detached.
+                 std::optional<SeatTaker> client, std::function<void()> done, std::string output = {});
+  // Says that the job's client is now this one of ours, or with none that the job is detached.
   // `known` is a recent record, from `get`. Gives the new one; `done` is called once that is in the store.
-  JobRecord attach(JobRecord known, std::optional<std::uint64_t> session,
+  JobRecord attach(JobRecord known, std::optional<SeatTaker> client,
                    std::function<void()> done = nullptr);
   // Merges in a record that came from this class, and has since been added to.
-  void amend(const JobRecord& record);
+  void amend(const JobRecord& record, std::function<void()> stored = nullptr);
 
   // These two give `unavailable` after `patience`. The list is in order of IDs, and begins at {}.
   Ticket get(JobId job, Duration patience, Answer done);
@@ -63,6 +70,8 @@ class Ledger {
   Ticket await_client(JobId job, const ClientSeat& seat, Answer done);
   // The same, or once the job has more prompt notices than `known` has.
   Ticket await_news(const JobRecord& known, Answer done);
+  // Answers once the first process has a status, though others may outlive it.
+  Ticket await_status(JobId job, Answer done);
   void cancel(Ticket ticket);
 
   // Called on one coordinator when a job's client was lost with its node and has not come back, and again
@@ -72,6 +81,7 @@ class Ledger {
   // kept its grace may be gone.
   void on_doomed(std::function<void(const JobRecord&)> listener);
 
+  const LedgerOptions& options() const;
   // False while this node holds news that the store lacks. A daemon that is stopping waits a moment for it.
   bool is_flushed() const;
   // The size of every table, by name. All reach 0 once every job has ended and expired.

@@ -41,7 +41,7 @@ class Dialer::Search {
 
   tl::expected<Dialed, Refusal> run() {
     const Instant deadline = now() + options_.timeout;
-    for (bool first = true; !found_ && (first || now() < deadline); first = false) {
+    for (bool first = true; !found_ && (first || (now() < deadline && !must_yield())); first = false) {
       if (untried_.empty()) {
         // A node that is running may soon be ready, but if all have gone, waiting would not help.
         if (!first && calls_.empty() && !worth_retrying_) break;
@@ -112,11 +112,17 @@ class Dialer::Search {
     return std::make_unique<Channel>(std::move(socket), Tls::client(key_name_of(ticket.claims), ticket.key));
   }
 
+  bool must_yield() const {
+    pollfd urgent{options_.yield_to, POLLIN};
+    return ::poll(&urgent, 1, 0) > 0;
+  }
+
   void listen() {
     std::vector<pollfd> waits;
     for (const Dialed& call : calls_)
       waits.push_back(
           {call.channel->fd(), static_cast<short>(POLLIN | (call.channel->wants_write() ? POLLOUT : 0))});
+    waits.push_back({options_.yield_to, POLLIN});
     ::poll(waits.data(), waits.size(), head_start / 1ms);
     for (std::size_t i = 0; i < calls_.size() && !found_; ++i) {
       if (waits[i].revents != 0) hear(calls_[i]);

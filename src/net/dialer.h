@@ -18,6 +18,7 @@ struct DialOptions {
   std::vector<NodeId> avoid;   // Tried last.
   Duration timeout = 10s;
   bool wants_passport = false;
+  int yield_to = -1;  // The search is given up as soon as this descriptor can be read.
 };
 
 struct Dialed {

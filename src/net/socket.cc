@@ -145,6 +145,27 @@ bool never_got_through(int fd) {
   return info.tcpi_rtt == 0 || info.tcpi_retransmits != 0;
 }
 
+void make_patient(int fd) {
+  constexpr int probe_seconds = 3, most_probes = 127;
+  for (const auto [level, name, value] : {std::array{+IPPROTO_TCP, TCP_USER_TIMEOUT, 0},
+                                          {IPPROTO_TCP, TCP_KEEPIDLE, probe_seconds},
+                                          {IPPROTO_TCP, TCP_KEEPINTVL, probe_seconds},
+                                          {IPPROTO_TCP, TCP_KEEPCNT, most_probes},
+                                          {SOL_SOCKET, SO_KEEPALIVE, 1}}) {
+    ::setsockopt(fd, level, name, &value, sizeof value);
+  }
+}
+
+// The kernel's probes of a full buffer come up to two minutes apart, so one or two that are lost prove little.
+Duration silence_of(int fd) {
+  constexpr int unanswered = 3;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};  // A Unix socket.
+  if (info.tcpi_retransmits < unanswered && info.tcpi_probes < unanswered) return {};
+  return 1ms * std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv);
+}
+
 std::optional<Uid> peer_uid(int fd) {
   const auto credentials = peer_credentials(fd);
   return credentials ? std::optional(Uid{credentials->uid}) : std::nullopt;

@@ -46,6 +46,13 @@ bool is_getting_through(int fd);
 // For a TCP connection that has ended: whether it was never made, or its last bytes never arrived.
 bool never_got_through(int fd);
 
+// For a TCP connection that must outlast a broken link, or a peer that reads nothing. The kernel no longer
+// gives it up within seconds, and probes the other machine while it is idle.
+void make_patient(int fd);
+// How long it is since the other machine last answered on such a connection, or 0 if it owes no answer. Its
+// kernel answers for a process that is stopped.
+Duration silence_of(int fd);
+
 struct Identity {
   Uid uid{};
   std::uint32_t gid = 0;

@@ -25,6 +25,7 @@
 #include "vproc/signals/stops.h"
 #include "vproc/tracking/job_ends.h"
 #include "vproc/tracking/job_sizes.h"
+#include "vproc/tracking/roll_calls.h"
 #include "vproc/waves/echoes.h"
 #include "vproc/waves/sweeps.h"
 #include "vproc/waves/waves.h"
@@ -68,6 +69,7 @@ struct Core {
   Reviews reviews{*this};
   JobEnds job_ends{*this};
   JobSizes job_sizes{*this};
+  RollCalls roll_calls{roster, timers, post, tracker, presences};
 };
 
 }  // namespace vproc

@@ -123,6 +123,10 @@ void Kernel::list(Scope scope, Duration patience, bool partial, std::function<vo
   });
 }
 
+void Kernel::take_roll(JobId job, Duration patience, std::function<void(Roll)> done) {
+  core_->roll_calls.take(job, patience, std::move(done));
+}
+
 std::vector<Vproc*> Kernel::residents() const {
   const std::vector<Resident*> all = core_->residents.in_order();
   return {all.begin(), all.end()};
@@ -180,6 +184,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"residents", core.residents.size()},
           {"resolver", core.resolver.size()},
           {"reviews", core.reviews.size()},
+          {"roll_calls", core.roll_calls.size()},
           {"stops", core.stops.size()},
           {"sweeps", core.sweeps.size()},
           {"waves", core.waves.active()}};

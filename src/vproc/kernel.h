@@ -50,9 +50,11 @@ struct KernelHooks {
   std::function<void(const LeaderExit&)> leader_exited;
   // A leader of a session, and not of a job, has ended here.
   std::function<void(Sid)> session_leader_exited;
-  // A process has moved here, or was reported to its parent here as killed by node failure.
+  // A process has moved here, or its parent here has found that it was killed by node failure.
   std::function<void(const Vproc& process, NodeId from)> moved;
   std::function<void(Pid process, JobId job, NodeId node)> lost;
+  // A job now has, or no longer has, processes here whose parent is init. Its leader does not count.
+  std::function<void(JobId, bool has_orphans)> orphans_changed;
   // For the layer that keeps jobs' records. It calls `stored` once the notice can no longer be lost.
   std::function<void(JobId, const Notice&, std::function<void()> stored)> noticed;
   // For the layer that owns descriptors. Runs `action`, which restores or ends pprocs, and gives a way to
@@ -122,6 +124,8 @@ class Kernel {
   void migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done);
   // After `patience` it gives `unavailable`, or with `partial` a list with named gaps.
   void list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done);
+  // Advice only, and much cheaper than a list. It answers within `patience`, and names the nodes that had not.
+  void take_roll(JobId job, Duration patience, std::function<void(Roll)> done);
 
   // This node's live processes, in order of PID, and their number.
   std::vector<Vproc*> residents() const;

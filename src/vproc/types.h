@@ -125,6 +125,14 @@ struct Listing {
   std::vector<NodeId> gaps;      // Nodes that did not answer, if a partial list was accepted.
 };
 
+// What the nodes of a job said that they have left of it.
+struct Roll {
+  std::uint64_t processes = 0;
+  ProcessRow example;  // Its PID, node and command, if there are any processes.
+  bool example_has_children = false;
+  std::vector<NodeId> silent;
+};
+
 // `no_such_process` means that it has ended. After any error the process is where it was.
 struct MoveError {
   Error error = Error::refused;

@@ -21,13 +21,16 @@ struct RoamingClient::Wire {
 };
 
 struct RoamingClient::Line final : ClientLine {
-  explicit Line(std::shared_ptr<Wire> to) : wire(std::move(to)) {}
+  Line(const RoamingClient& owner, std::shared_ptr<Wire> to) : client(owner), wire(std::move(to)) {}
   void send(std::vector<std::string> frames) override {
     std::ranges::move(frames, std::back_inserter(wire->to_client));
     wire->on_readable();
   }
   std::size_t unsent() const override { return 0; }
   void set_reading(bool /*reading*/) override {}
+  bool is_remote() const override { return client.is_remote; }
+  Duration silence() const override { return client.cluster_.now() - client.unplugged_at_.value_or(client.cluster_.now()); }
+  const RoamingClient& client;
   std::shared_ptr<Wire> wire;
 };
 
@@ -53,11 +56,11 @@ void RoamingClient::move_on(NodeId node) {
   if (node == no_node) node = cluster_.any_node();
   cluster_.on(node, [this, node, dialed = cluster_.now()](Node& host) {
     if (!host.kernel().is_ready() || cluster_.now() - dialed > 3 * tick_period) return;
-    if (frozen_ || gone_ || status || failure) return;
+    if (frozen_ || gone_ || unplugged_at_ || status || failure) return;
     const auto wire = std::make_shared<Wire>(Wire{node});
     wire->on_readable = [this] { cluster_.after(cluster_.random().any_scale(1ms, 6), [this] { read(); }); };
     Sessions& sessions = cluster_.layers<Services>(node).clients.sessions();
-    wire->session = sessions.open({Uid{1000}}, std::make_unique<Line>(wire));
+    wire->session = sessions.open({Uid{1000}}, std::make_unique<Line>(*this, wire));
     adopt(wire);
   });
 }
@@ -93,6 +96,17 @@ void RoamingClient::send(std::string frame) {
 
 void RoamingClient::carry(const std::shared_ptr<Wire>& wire, std::function<void(Session&)> input) {
   wire->to_node.push_back(std::move(input));
+  if (unplugged_at_) return unsent_.push_back(wire);
+  deliver_next(wire);
+}
+
+void RoamingClient::plug_in() {
+  unplugged_at_.reset();
+  for (const auto& wire : std::exchange(unsent_, {})) deliver_next(wire);
+  read();
+}
+
+void RoamingClient::deliver_next(const std::shared_ptr<Wire>& wire) {
   cluster_.after(cluster_.random().any_scale(1ms, 6), [this, wire] {
     cluster_.on(wire->node, [wire](Node&) {
       if (const auto session = wire->session.lock()) wire->to_node.front()(*session);
@@ -102,6 +116,7 @@ void RoamingClient::carry(const std::shared_ptr<Wire>& wire, std::function<void(
 }
 
 void RoamingClient::read() {
+  if (unplugged_at_) return;
   for (auto& frames = wires_.back()->to_client; !frames.empty() && !frozen_ && !gone_; frames.pop_front()) {
     silent_for_ = {};
     handle(decode<AnswerFrame>(frames.front()).value());
@@ -116,7 +131,8 @@ void RoamingClient::handle(const AnswerFrame& answer) {
   if (answer.kind == AnswerFrame::Kind::reply) return void(status = decode<Status>(answer.body).value());
   std::visit(Overloaded{[this](const Attached& attached) { job = attached.job; },
                         [this](const StreamFrame& frame) { streams_.receive(frame.bytes); },
-                        [this](const Notices& given) { notices = given; }, [this](Draining) { move_on(); }},
+                        [this](const Notices& given) { notices = given; }, [this](FirstProcessLost) { has_lost_first_process = true; },
+[this](Draining) { move_on(); }},
              decode<JobEvent>(answer.body).value());
 }
 

@@ -21,9 +21,10 @@ class RoamingClient {
   // SIGSTOP and SIGCONT.
   void freeze() { frozen_ = true; }
   void thaw();
-  void say_stopped(bool stopped) {
-    send(client::request_frame(client::no_call, client::ClientStops{stopped}));
-  }
+  void say_stopped(bool stopped) { ask(client::ClientStops{stopped}); }
+  // For a client on a machine with no node. Nothing passes either way while its link is down.
+  void unplug() { unplugged_at_ = cluster_.now(); }
+  void plug_in();
 
   bool await_output(std::string_view text, Duration limit = 60s);
   std::optional<Status> await_end(Duration limit);
@@ -32,6 +33,8 @@ class RoamingClient {
   std::optional<JobId> job;
   std::optional<Status> status;
   Notices notices;
+  bool has_lost_first_process = false;
+  bool is_remote = false;
   std::optional<Error> failure;  // Why it gave up.
 
  private:
@@ -45,6 +48,7 @@ class RoamingClient {
   }
   void send(std::string frame);
   void carry(const std::shared_ptr<Wire>& wire, std::function<void(Session&)> input);
+  void deliver_next(const std::shared_ptr<Wire>& wire);
   void adopt(std::shared_ptr<Wire> wire);
   void read();
   void handle(const client::AnswerFrame& answer);
@@ -58,6 +62,8 @@ class RoamingClient {
   std::optional<client::InterruptJob> interrupt_;
   Duration grace_{}, silent_for_{};
   client::CallId last_call_ = client::no_call, job_call_ = client::no_call, interrupt_call_ = client::no_call;
+  std::optional<Duration> unplugged_at_;
+  std::vector<std::shared_ptr<Wire>> unsent_;  // One entry for each input that waits for the link.
   bool frozen_ = false, gone_ = false;
 };
 

@@ -138,7 +138,7 @@ class BadInput(ClusterTest):
                     door.sendall(data)
                     door.shutdown(socket.SHUT_WR)
                     self.assert_closed(door)
-        for name in b"run attach detach interrupt stops wait jobs nodes ps resolve kill migrate streams drain balance census".split():
+        for name in b"run attach detach interrupt explain stops wait jobs nodes ps resolve kill migrate streams drain balance census".split():
             for body in (b"", b"\xff" * 40, b"\1" * 3):
                 with self.greet() as door:
                     door.sendall(self.request(1, name, body) + self.request(1, name, body))

@@ -69,7 +69,8 @@ class Office : public Host {
     if (!leader) return fail(leader.error());
     onlooker(plan.code, Step::ran);
     const JobId job = (*leader)->job().id;
-    ledger.open(job, Uid{7}, "nap", 2s, session, [job, listed = std::move(listed)] { listed(job); });
+    const auto client = session ? std::optional(SeatTaker{*session}) : std::nullopt;
+    ledger.open(job, Uid{7}, "nap", 2s, client, [job, listed = std::move(listed)] { listed(job); });
     return job;
   }
 

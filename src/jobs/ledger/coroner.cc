@@ -7,6 +7,7 @@ namespace {
 
 // Nearly always the leader's own node reports the end by then, and no inquest is needed.
 constexpr Duration inquest_delay = 100ms;
+constexpr Duration leader_patience = 60s;
 
 }  // namespace
 
@@ -24,19 +25,24 @@ const JobRecord* Coroner::find_unfinished(JobId job) const {
   return found == shelf_.entries().end() || found->second.record().ended ? nullptr : &found->second.record();
 }
 
-void Coroner::on_view_change() { empty_.merge(std::exchange(inquest_, {})); }
+void Coroner::on_view_change() {
+  for (const auto& [job, finding] : std::exchange(inquest_, {})) {
+    if (finding == Finding::empty) empty_.insert(job);
+  }
+}
 
 void Coroner::on_settled() {
   for (const auto& [job, entry] : shelf_.entries()) {
     const JobRecord& record = entry.record();
     if (record.ended) continue;
     watch(record);
+    if (!record.status) look_for_leader(job);
     if (record.doom) listeners_.doomed(record);
     if (!record.client.is_detached() && !record.background && !context_.roster.is_alive(record.client.node)) {
       await_client(record);
     }
   }
-  if (!empty_.empty()) inquest_timer_.set_within(inquest_delay);
+  if (!empty_.empty() || !leaderless_.empty()) inquest_timer_.set_within(inquest_delay);
 }
 
 void Coroner::watch(const JobRecord& record) {
@@ -50,6 +56,22 @@ void Coroner::watch(const JobRecord& record) {
   }));
 }
 
+// So that its user hears of the loss at once, and not only when the job's other processes have ended.
+void Coroner::look_for_leader(JobId job) {
+  context_.kernel.list(Scope::of(leader_of(job)), leader_patience, /*partial=*/false,
+                       lifetime_.guard([this, job](const Result<Listing>& found) {
+                         if (!found || !found->rows.empty()) return;
+                         leaderless_.insert(job);
+                         inquest_timer_.set_within(inquest_delay);
+                       }));
+}
+
+Duration Coroner::window_for(const ClientSeat& client) const {
+  const LedgerOptions& options = context_.options;
+  if (client.is_stopped()) return options.stopped_window;
+  return client.is_distant ? options.distant_window : options.reattach_window;
+}
+
 void Coroner::await_client(const JobRecord& record) {
   LostClient& lost = lost_clients_[record.id];
   if (std::exchange(lost.seat, record.client) == record.client) return;
@@ -57,8 +79,7 @@ void Coroner::await_client(const JobRecord& record) {
     const JobRecord* latest = find_unfinished(job);
     if (latest != nullptr && latest->client == client) listeners_.abandoned(*latest);
   });
-  const LedgerOptions& options = context_.options;
-  lost.window->set(record.client.is_stopped() ? options.stopped_window : options.reattach_window);
+  lost.window->set(window_for(record.client));
 }
 
 // Invariant: a job is put down to node failure only when no status for it exists anywhere. The settled view
@@ -66,20 +87,21 @@ void Coroner::await_client(const JobRecord& record) {
 // status still on the way, so we wait to hear from every one of those.
 void Coroner::open_inquest() {
   if (!context_.barrier.is_settled() || !inquest_.empty()) return;
-  std::erase_if(empty_, [this](JobId job) { return find_unfinished(job) == nullptr; });
-  if (empty_.empty()) return;
-  inquest_ = std::exchange(empty_, {});
+  for (const JobId job : std::exchange(leaderless_, {})) inquest_[job] = Finding::leaderless;
+  for (const JobId job : std::exchange(empty_, {})) inquest_[job] = Finding::empty;
+  std::erase_if(inquest_, [this](const auto& entry) { return find_unfinished(entry.first) == nullptr; });
+  if (inquest_.empty()) return;
   flush_.start(lifetime_.guard([this] { close_inquest(); }));
 }
 
 void Coroner::close_inquest() {
-  for (const JobId job : std::exchange(inquest_, {})) {
+  for (const auto& [job, finding] : std::exchange(inquest_, {})) {
     const JobRecord* record = find_unfinished(job);
     if (record == nullptr) continue;
     if (!record->status) RARE("a job was put down to node failure");
-    scribe_.submit({.id = job,
-                    .status = record->status.value_or(Status::node_failure()),
-                    .ended = context_.options.wall_clock()});
+    JobRecord verdict{.id = job, .status = record->status.value_or(Status::node_failure())};
+    if (finding == Finding::empty) verdict.ended = context_.options.wall_clock();
+    scribe_.submit(std::move(verdict));
   }
   open_inquest();
 }

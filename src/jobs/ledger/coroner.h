@@ -23,10 +23,11 @@ class Coroner {
   void on_settled();
 
   std::size_t size() const {
-    return watched_.size() + empty_.size() + inquest_.size() + lost_clients_.size();
+    return watched_.size() + empty_.size() + inquest_.size() + leaderless_.size() + lost_clients_.size();
   }
 
  private:
+  enum class Finding : std::uint8_t { leaderless, empty };
   struct LostClient {
     ClientSeat seat;
     std::optional<Timer> window;
@@ -34,6 +35,8 @@ class Coroner {
 
   const JobRecord* find_unfinished(JobId job) const;
   void watch(const JobRecord& record);
+  void look_for_leader(JobId job);
+  Duration window_for(const ClientSeat& client) const;
   void await_client(const JobRecord& record);
   void open_inquest();
   void close_inquest();
@@ -45,7 +48,8 @@ class Coroner {
   const Listeners& listeners_;
   std::set<JobId> watched_;  // Until no process is left,
   std::set<JobId> empty_;    // then here,
-  std::set<JobId> inquest_;  // and here while the nodes flush.
+  std::map<JobId, Finding> inquest_;  // and here while the nodes flush.
+  std::set<JobId> leaderless_;  // Those that have no first process and no status. They go to the inquest too.
   std::map<JobId, LostClient> lost_clients_;
   Timer inquest_timer_;
   Lifetime lifetime_;

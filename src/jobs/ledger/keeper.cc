@@ -58,7 +58,8 @@ bool Keeper::answer(NodeId node, Asker& asker) {
     const bool has_moved =
         question.kind == Question::Kind::client && record.client.supersedes(question.after);
     const bool has_news = question.prompt_notices && record.notices.count_prompt() > *question.prompt_notices;
-    if (!record.is_opened() || (!record.ended && !has_moved && !has_news)) return false;
+    const bool has_status = question.kind == Question::Kind::status && record.status;
+    if (!record.is_opened() || (!record.ended && !has_moved && !has_news && !has_status)) return false;
     reply.page.records.push_back(record);
   } else {
     if (context_.barrier.is_settled() && !std::exchange(asker.denied, true)) context_.post.send(node, reply);

@@ -44,6 +44,7 @@ struct Presence : QueueHook {
   Queue<Runnable> runnable;
   Duration credit{};  // See Scheduler.
   std::uint32_t reported_members = 0;
+  std::uint32_t orphans = 0;
   bool full = false;            // Its tracker says that it has all the processes it may.
   bool is_interrupted = false;  // It has had Ctrl-C, or the like, and its grace is running.
   bool closing = false;         // Somebody is waiting for it to end.

@@ -68,6 +68,7 @@ class Resident final : public Vproc, public Runnable {
   User& user() const { return *presence[in_job]->user; }
   PvprocExtras& extras();
   ChildTable& child_table();
+  bool has_children() const { return children && !children->entries().empty(); }
   Kin as_parent() const { return {pv.pid, pv.pgid, pv.sid, pv.kin_version}; }
   // These keep state on this node that does not travel, and are soon over.
   bool is_pinned() const;

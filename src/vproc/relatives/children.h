@@ -51,6 +51,7 @@ class Children {
 
   Result<Pgid> group_for(Resident& parent, Pid child, const ForkOptions& options) const;
   Entry& enter(Resident& parent, const Child& child);
+  void note_if_lost(Pid parent, Pid child, JobId job, const Whereabouts& where);
   void on_orphaned(Pid parent, Pid child);
   void take(Resident& parent, const request::Report& report, NodeSet& unconfirmed);
   void answer(Resident& parent, ReturnAddress back, const request::Answer& answer, Urgency urgency,

@@ -24,14 +24,24 @@ Parents::Parents(Core& core) : core_(core), timer_(core.timers, [this] { check_s
 }
 
 void Parents::link(Resident& child, Sighting seen) {
-  if (child.ppid() == init_pid) return;
+  if (child.ppid() == init_pid) return count_orphan(child, +1);
   Link& link = parents_[child.ppid()];
   child.sibling_slot = link.children.size();
   link.children.push_back(&child);
   link.seen.update(seen);
 }
 
+void Parents::count_orphan(const Resident& process, int change) {
+  if (process.pv.pid == leader_of(process.pv.job)) return;
+  std::uint32_t& orphans = process.presence[Resident::in_job]->orphans;
+  const bool had_some = orphans != 0;
+  orphans += change;
+  if (had_some != (orphans != 0) && core_.hooks.orphans_changed)
+    core_.hooks.orphans_changed(process.pv.job, !had_some);
+}
+
 void Parents::unlink(const Resident& child) {
+  if (child.ppid() == init_pid) return count_orphan(child, -1);
   const auto link = parents_.find(child.ppid());
   if (link == parents_.end()) return;
   auto& siblings = link->second.children;
@@ -91,7 +101,10 @@ void Parents::report(Resident& child, std::function<void()> done) {
 void Parents::learn(Resident& child, const Kin& parent) {
   Kin& known = child.pv.parent;
   if (parent.pid == init_pid) {
-    unlink(child);
+    if (known.pid != init_pid) {
+      unlink(child);
+      count_orphan(child, +1);
+    }
   } else if (parent.pid != known.pid || parent.version <= known.version) {
     return;
   }

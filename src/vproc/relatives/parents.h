@@ -44,6 +44,7 @@ class Parents {
   void saw(Pid parent, Sighting seen);
   void tell_children(Pid parent, const Kin& news);
   void on(const ViewChange& change);
+  void count_orphan(const Resident& process, int change);
   void check_some();
 
   Core& core_;
