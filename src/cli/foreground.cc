@@ -130,6 +130,7 @@ void Foreground::on_answer(const Answer<Status>& answer) {
   if (!answer) return on_failure(answer.error());
   if (answer->kind == Status::Kind::node_failure) notices_.add({std::string(first_process_lost)});
   status_ = answer->shell_code();
+  relay_.on_job_ended();
 }
 
 void Foreground::on_failure(const client::Failure& failure) {

@@ -130,6 +130,8 @@ void SignalRelay::on_out_of_touch() {
   if (stage_ == Stage::killing) hooks_.exasperated();
 }
 
+void SignalRelay::on_job_ended() { job_has_ended_ = true; }
+
 void SignalRelay::on_reconnect() {
   ++announcements_;
   if (suspension_) suspension_->is_on_record = false;
@@ -166,7 +168,7 @@ void SignalRelay::announce_stop() {
 }
 
 void SignalRelay::stop_if_safe() {
-  if (!suspension_->is_on_record || !suspension_->has_waited) return;
+  if (!suspension_->has_waited || (!suspension_->is_on_record && !job_has_ended_)) return;
   end_suspension();
   stop_self();
   resume_job();

@@ -34,6 +34,7 @@ class SignalRelay {
   void send_kept_stop();  // Unless it would still be lost.
   void drop_kept_stop() { has_kept_stop_ = false; }
   void on_out_of_touch();
+  void on_job_ended();
   bool is_suspending() const { return suspension_.has_value(); }
 
  private:
@@ -67,6 +68,7 @@ class SignalRelay {
     bool has_waited = false;  // For the job to stop.
   };
   std::optional<Suspension> suspension_;
+  bool job_has_ended_ = false;
   std::uint64_t suspensions_ = 0, announcements_ = 0;  // Tell late answers from those that are awaited.
   boost::asio::steady_timer suspend_deadline_;
 

@@ -256,7 +256,7 @@ void Daemon::begin_life(Incarnation self) {
   driver.links.is_connected = [this](NodeId node) { return with_mailbox(node) || peers_.is_connected(node); };
   driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
   life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
-                                 config_.user_limits);
+                                 config_.user_limits, config_.client_timeout);
   turn_watch_.watch(life_->node(), net::now);
   life_->extend_lease(membership_->lease_end());
   if (mailboxes_) mailboxes_->serve(self.since);

@@ -7,7 +7,7 @@
 namespace vproc {
 
 Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-           Store& store, std::uint64_t seed, const UserLimits& limits)
+           Store& store, std::uint64_t seed, const UserLimits& limits, Duration client_timeout)
     : agents_(loop, std::bind_front(&Node::submit, &node_), limits.in_agents),
       files_(loop, std::bind_front(&Node::submit, &node_), agents_),
       node_(self, {.kernel = {.user_memory = limits.memory, .seed = seed}}, std::move(driver)),
@@ -17,7 +17,8 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
               {.wall_clock =
                    [] {
                      return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
-                   }}),
+                   },
+.distant_window = client_timeout}),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_)),
       shell_(node_.timers(), streams_, &programs_),

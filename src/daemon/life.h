@@ -21,7 +21,7 @@ namespace vproc {
 class Life {
  public:
   Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-       Store& store, std::uint64_t seed, const UserLimits& limits);
+       Store& store, std::uint64_t seed, const UserLimits& limits, Duration client_timeout);
   ~Life();
 
   Node& node() { return node_; }

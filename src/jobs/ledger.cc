@@ -85,6 +85,7 @@ void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {
     scribe.submit({.id = exit.job, .status = exit.status, .ended = context.options.wall_clock()});
   };
   if (exit.job_ended) return report_end();
+  orphan_watch.expect_orphans(exit.job);
   scribe.submit({.id = exit.job, .status = exit.status});
   context.kernel.await_job_end(exit.job, true, report_end);
 }

@@ -55,6 +55,8 @@ struct KernelHooks {
   std::function<void(Pid process, JobId job, NodeId node)> lost;
   // A job now has, or no longer has, processes here whose parent is init. Its leader does not count.
   std::function<void(JobId, bool has_orphans)> orphans_changed;
+  // Calls `done`, perhaps at once, when others would know of this node's orphans were it to die.
+  std::function<void(std::function<void()> done)> await_orphans_known = [](const auto& done) { done(); };
   // For the layer that keeps jobs' records. It calls `stored` once the notice can no longer be lost.
   std::function<void(JobId, const Notice&, std::function<void()> stored)> noticed;
   // For the layer that owns descriptors. Runs `action`, which restores or ends pprocs, and gives a way to

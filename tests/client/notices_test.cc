@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "roaming_client.h"
+#include "support/seeds.h"
 
 namespace vproc::test {
 namespace {
@@ -44,6 +45,72 @@ TEST(Notices, AKilledProducerIsNamedThoughTheScriptPassesOverIt) {
   EXPECT_EQ(client.await_end(30s), Status::exited(0));
   EXPECT_EQ(client.notices.describe(),
             Lines{"some of the job's processes were killed by node failure (node 5)"});
+}
+
+TEST(Notices, ALossIsNamedThoughNoParentIsLeftToHearOfIt) {
+  const Lines scripts{"{ migrate 5; sleep 0.5; echo up; sleep 100; } &",        // An orphan.
+                      "{ migrate 5; echo up; sleep 100; } & sleep 2",           // Orphaned before the verdict.
+                      "{ sleep 0.2; migrate 5; sleep 0.3; echo up; sleep 100; } &"};  // An orphan that has moved.
+  for (const std::string& script : scripts) {
+    for (const NodeId origin : {home, away}) {
+      ServedCluster cluster(6);
+      RoamingClient client(cluster);
+      client.run("migrate 4; " + script, origin, PlacePolicy::here);
+      ASSERT_TRUE(client.await_output("up\n"));
+      cluster.crash(away);
+      EXPECT_EQ(client.await_end(30s), Status::exited(0));
+      EXPECT_EQ(client.notices.describe(),
+                Lines{"some of the job's processes were killed by node failure (node 5)"}) << script;
+    }
+  }
+}
+
+TEST(Notices, NoneIsGivenForANodeThatAnOrphanHasLeftOrEndedOn) {
+  ServedCluster cluster(6);
+  RoamingClient client(cluster);
+  client.run("{ migrate 5; sleep 1; } & { migrate 5; sleep 1; migrate 4; sleep 0.1; echo up; sleep 20; } &",
+             home, PlacePolicy::here);
+  ASSERT_TRUE(client.await_output("up\n"));
+  cluster.crash(away);
+  EXPECT_EQ(client.await_end(30s), Status::exited(0));
+  EXPECT_EQ(client.notices.describe(), Lines{});
+}
+
+// Each worker says when it has finished, and the first process waits for only some of them.
+TEST(Notices, UnderRandomFaultsAndMovesNoWorkerIsLostInSilence) {
+  const std::string script = "work() { sleep $1; echo done; }; for i in 3 5 7; do work $i & (work $i &); done; "
+                             "echo up; sleep 4";
+  sim::for_each_seed(sim::Seeds::fixed(300), [&](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 7, .seed = seed, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    cluster.run_for(5s);
+    sim::Random& random = cluster.random();
+    RoamingClient client(cluster);
+    client.run(script, cluster.any_node());
+    ASSERT_TRUE(client.await_output("up\n"));
+    for (int moves = 0; moves < 20; ++moves) {
+      cluster.after(random.between(0s, 7s),
+                    [&] { cluster.on(cluster.any_node(), [&](Node& node) { cluster.move_someone(node); }); });
+    }
+    cluster.after(random.between(0s, 7s), [&] { cluster.crash(cluster.any_node()); });
+    const std::optional<Status> status = client.await_end(60s);
+    ASSERT_TRUE(status);
+    const bool is_whole = std::ranges::count(client.devices.output, '\n') == 7;
+    EXPECT_TRUE(is_whole || status == Status::node_failure() || !client.notices.all().empty());
+  });
+}
+
+TEST(Notices, TheLossOfTheFirstProcessIsToldWhileOthersLiveOn) {
+  for (const NodeId origin : {home, away}) {
+    ServedCluster cluster(6);
+    RoamingClient client(cluster);
+    client.run("migrate 4; sleep 30 & migrate 5; echo up; wait", origin, PlacePolicy::here);
+    ASSERT_TRUE(client.await_output("up\n"));
+    cluster.crash(away);
+    EXPECT_TRUE(cluster.run_until([&] { return client.has_lost_first_process; }, 10s));
+    EXPECT_FALSE(client.status);
+    EXPECT_EQ(client.await_end(60s), Status::node_failure());
+  }
 }
 
 }  // namespace

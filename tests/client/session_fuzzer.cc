@@ -15,7 +15,7 @@ using namespace client;
 constexpr std::array names{Ping::name,        ListNodes::name,    ListProcesses::name, SendSignal::name,
                            Resolve::name,     Migrate::name,      StartJob::name,      AttachJob::name,
                            DetachJob::name,   InterruptJob::name, WaitJob::name,       ListJobs::name,
-                           StreamFrame::name, ClientStops::name};
+                           StreamFrame::name, ClientStops::name, ExplainJob::name};
 constexpr int max_steps = 32;
 
 // A job to aim at, which writes, reads, and has a child on the other node.
@@ -42,7 +42,7 @@ void play(FuzzedDataProvider input) {
     if (action < names.size()) {
       std::string body = with_id(input.ConsumeRandomLengthString(), job);
       if (names[action] == StreamFrame::name) body = encode(body);
-      const bool is_notice = names[action] == StreamFrame::name || names[action] == ClientStops::name;
+      const bool is_notice = names[action] == StreamFrame::name;
       client.send(encode(RequestFrame{
           .call = is_notice ? no_call : CallId(100 + step), .name = names[action], .body = body}));
     } else if (action == names.size()) {

@@ -13,37 +13,74 @@ constexpr Duration telling_delay = 10ms;
 
 struct OrphanWatch::Orphans {
   static constexpr std::string_view name = "JobsWithOrphans";
+  std::uint64_t telling;
   std::set<JobId> jobs;  // All of them, so that each message replaces the last.
+};
+struct OrphanWatch::Noted {
+  static constexpr std::string_view name = "OrphansNoted";
+  std::uint64_t telling;
 };
 
 OrphanWatch::OrphanWatch(Context& context, Scribe& scribe, const Shelf& shelf)
-    : context_(context), scribe_(scribe), shelf_(shelf), timer_(context.timers, [this] { tell(); }) {
+    : context_(context), scribe_(scribe), shelf_(shelf), timer_(context.timers, [this] { tell(here_); }) {
   context.kernel.hooks().orphans_changed = std::bind_front(&OrphanWatch::note, this);
+  context.kernel.hooks().await_orphans_known = std::bind_front(&OrphanWatch::await_known, this);
   context.post.on<Orphans>([this](Incarnation from, Orphans&& news) {
     elsewhere_.erase(from);
-    if (!news.jobs.empty()) elsewhere_[from] = std::move(news.jobs);
+    if (news.jobs.empty()) return;
+    elsewhere_[from] = std::move(news.jobs);
+    context_.post.send(from, Noted{news.telling}, Urgency::prompt, Bearing::none());
+  });
+  context.post.on<Noted>([this](Incarnation from, Noted noted) {
+    if (noted.telling != last_telling_ || std::ranges::count(context_.coordinators(), from.node) == 0) return;
+    noted_.set(number_of(from.node));
+    if (context_.is_majority(noted_)) release_waiters();
   });
 }
 
 void OrphanWatch::note(JobId job, bool has_orphans) {
   if (has_orphans) {
     here_.insert(job);
+    is_known_ = false;
+    ++last_telling_;  // Answers to earlier tellings say nothing of this job.
   } else {
     here_.erase(job);
   }
   timer_.set_within(has_orphans || told_.empty() ? telling_delay : 0ms);
 }
 
-void OrphanWatch::tell() {
-  if (!here_.empty()) told_.insert(context_.coordinators().begin(), context_.coordinators().end());
+void OrphanWatch::await_known(std::function<void()> done) {
+  if (is_known_) return done();
+  waiters_.push_back(std::move(done));
+  if (timer_.is_set()) timer_.set_within(0ms);
+}
+
+void OrphanWatch::expect_orphans(JobId job) {
+  std::set<JobId> jobs = here_;
+  jobs.insert(job);
+  tell(jobs);
+  timer_.set_within(telling_delay);
+}
+
+void OrphanWatch::tell(const std::set<JobId>& jobs) {
+  if (!jobs.empty()) told_.insert(context_.coordinators().begin(), context_.coordinators().end());
+  const Orphans news{++last_telling_, jobs};
+  noted_.reset();
   for (const NodeId node : told_) {
-    if (context_.roster.is_up(node)) context_.post.send(node, Orphans{here_}, Urgency::prompt, Bearing::none());
+    if (context_.roster.is_up(node)) context_.post.send(node, news, Urgency::prompt, Bearing::none());
   }
-  if (here_.empty()) told_.clear();
+  if (!jobs.empty()) return;
+  told_.clear();
+  release_waiters();
+}
+
+void OrphanWatch::release_waiters() {
+  is_known_ = true;
+  for (const auto& waiter : std::exchange(waiters_, {})) waiter();
 }
 
 void OrphanWatch::on_view_change() {
-  tell();
+  if (!here_.empty()) timer_.set_within(0ms);
   const auto is_dead = [this](const auto& entry) { return !context_.roster.is_alive(entry.first); };
   for (const auto& entry : elsewhere_) {
     if (!is_dead(entry)) continue;

@@ -2,6 +2,7 @@
 //
 // A node tells the coordinators which jobs have orphans on it, and they keep that in memory. When the node dies,
 // they put a notice on each of those jobs, before the view settles and so before any of them can end.
+// Until a majority has that news, the orphan's last parent or last node still answers for it.
 #pragma once
 
 #include <set>
@@ -13,23 +14,32 @@ namespace vproc::ledger {
 
 class OrphanWatch {
  public:
-  // Takes KernelHooks::orphans_changed.
+  // Takes KernelHooks::orphans_changed and await_orphans_known.
   OrphanWatch(Context& context, Scribe& scribe, const Shelf& shelf);
 
   void on_view_change();
-  std::size_t size() const { return here_.size() + elsewhere_.size(); }
+  // Ahead of the status of a leader that leaves children: they may be here, and not know yet that they are orphans.
+  void expect_orphans(JobId job);
+  std::size_t size() const { return here_.size() + elsewhere_.size() + waiters_.size(); }
 
  private:
   struct Orphans;
+  struct Noted;
 
   void note(JobId job, bool has_orphans);
-  void tell();
+  void tell(const std::set<JobId>& jobs);
+  void await_known(std::function<void()> done);
+  void release_waiters();
 
   Context& context_;
   Scribe& scribe_;
   const Shelf& shelf_;
   std::set<JobId> here_;
   std::set<NodeId> told_;  // Those that were last told of some.
+  std::uint64_t last_telling_ = 0;
+  NodeSet noted_;  // The coordinators that have the last telling.
+  bool is_known_ = true;  // A majority has heard of all of `here_`.
+  std::vector<std::function<void()>> waiters_;
   Timer timer_;
   std::map<Incarnation, std::set<JobId>> elsewhere_;
 };

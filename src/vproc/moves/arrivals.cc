@@ -131,6 +131,7 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     Resident& process = core_.residents.admit(std::move(copy), parcel.parent);
     unpack(process, parcel, commit);
     origins |= origins_to_confirm(process, from.node);
+    if (process.is_orphan()) unconfirmed.push_back(core_.hooks.await_orphans_known);
     if (!placement || process.pv.changes != 0) core_.parents.report(process);
     if (!placement) {
       core_.parents.announce(process);

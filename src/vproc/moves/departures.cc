@@ -35,6 +35,7 @@ Departures::Departures(Core& core) : core_(core) {
     }
     for (const std::uint64_t ticket : lost) {
       RARE("destination dies before the landing");
+      report_lost_orphans(departures_.at(ticket));
       end(ticket);
     }
   });
@@ -71,6 +72,13 @@ move::Parcel Departures::pack(const Resident& process, move::Commit& commit) con
     }
   }
   return parcel;
+}
+
+// They have no parent to do it, and their destination may not have told anybody that it had them.
+void Departures::report_lost_orphans(const Departure& departure) const {
+  for (const auto& copy : departure.copies) {
+    if (copy->is_orphan() && core_.hooks.lost) core_.hooks.lost(copy->pv.pid, copy->pv.job, departure.to.node);
+  }
 }
 
 void Departures::end(std::uint64_t ticket) {

@@ -32,6 +32,7 @@ class Departures {
   };
 
   move::Parcel pack(const Resident& process, move::Commit& commit) const;
+  void report_lost_orphans(const Departure& departure) const;
   void end(std::uint64_t ticket);
   void check_draining();
 

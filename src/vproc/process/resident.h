@@ -69,6 +69,7 @@ class Resident final : public Vproc, public Runnable {
   PvprocExtras& extras();
   ChildTable& child_table();
   bool has_children() const { return children && !children->entries().empty(); }
+  bool is_orphan() const { return pv.parent.pid == init_pid && pv.pid != leader_of(pv.job); }
   Kin as_parent() const { return {pv.pid, pv.pgid, pv.sid, pv.kin_version}; }
   // These keep state on this node that does not travel, and are soon over.
   bool is_pinned() const;

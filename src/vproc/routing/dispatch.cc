@@ -49,7 +49,11 @@ void serve(Core& core, Resident& target, const request::Any& request, ReturnAddr
                  },
                  [&](const request::Reparent& news) {
                    core.parents.learn(target, news.parent);
-                   core.orphaned_groups.follow_up(target, [&core, back] { core.courier.answer(back, {}); });
+                   // Until it has this answer, a parent that has ended would report the child's loss.
+                   const bool needs_watching = target.is_orphan() && !target.dying;
+                   const auto done = after_all(needs_watching ? 2 : 1, [&core, back] { core.courier.answer(back, {}); });
+                   if (needs_watching) core.hooks.await_orphans_known(done);
+                   core.orphaned_groups.follow_up(target, done);
                  },
                  [&](const request::Move& move) { core.moves.begin(target, move, back); },
                  [&](const request::SetGroup& change) { core.groups.on_request(target, change, back); },
