@@ -32,5 +32,9 @@ seed: the node died 1.2 ms after it had answered the exiting parent. The mend is
 receiver has it. A new orphan's node answers its parent, or the source of its move, only once a majority of the coordinators has the news.
 A process that is already dying is exempt, so a Ctrl-C does not wait for this.
 
+If the node dies before that answer, the parent or the source adds the notice. Our first wording said that the process was killed, and reported it as
+lost. The simulator's model refused 2 schedules in 10,000 for that claim: the process may have ended, or moved on, just before. So this notice
+says "probably", and no loss of a particular process is reported.
+
 What remains: the coordinators keep this in memory, so an orphan that dies together with all of them is not named. And a node that dies within
 moments of an orphan's own exit, or of a leader's that left children, may be blamed for it.

@@ -45,7 +45,8 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
                        .stopping = [this] { devices_.restore_terminal(); },
                        .continued = [this] { devices_.resume_terminal(); },
                        .exasperated = [this] { give_up(); }}),
-      explainer_(cluster, {.job = [this] { return job_; }, .own_reason = [this] { return reason_for_waiting(); }}) {
+      explainer_(cluster,
+                 {.job = [this] { return job_; }, .own_reason = [this] { return reason_for_waiting(); }}) {
   cluster_.on_out_of_touch([this] { relay_.on_out_of_touch(); });
   cluster_.on_reconnect([this] { relay_.on_reconnect(); });
 }
@@ -97,7 +98,7 @@ void Foreground::on_event(const client::JobEvent& event) {
                         },
                         [this](const Notices& notices) { take(notices); },
                         [this](client::FirstProcessLost) { on_first_process_lost(); },
-[this](client::Draining) { change_node([] {}); }},
+                        [this](client::Draining) { change_node([] {}); }},
              event);
 }
 

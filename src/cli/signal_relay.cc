@@ -142,7 +142,7 @@ void SignalRelay::on_reconnect() {
 // SIGSTOP, since a job's first group is orphaned from its start, and POSIX would discard a SIGTSTP.
 void SignalRelay::suspend() {
   if (suspension_) return;
-  suspension_.emplace();
+  suspension_ = Suspension{};
   hooks_.suspending(true);
   const auto has_waited = [this, suspension = ++suspensions_] {
     if (!suspension_ || suspension != suspensions_) return;
@@ -199,7 +199,8 @@ void SignalRelay::stop_self() {
 }
 
 void SignalRelay::resume_job() {
-  cluster_.start(client::ClientStops{false}, [](const auto&) {}, client::IfLost::forget);
+  cluster_.start(
+      client::ClientStops{false}, [](const auto&) {}, client::IfLost::forget);
   send_in_turn(Scope::of(job_->job), SIGCONT);
 }
 

@@ -20,7 +20,7 @@ class SignalRelay {
     // Whether a Ctrl-Z would be lost just now. It is then kept, until `send_kept_stop` or `drop_kept_stop`.
     std::function<bool()> would_lose_stop;
     std::function<void()> interrupted;          // At each INT, TERM or HUP for the whole job.
-    std::function<void(bool)> suspending;  // From a Ctrl-Z, until vp stops or need no longer.
+    std::function<void(bool)> suspending;       // From a Ctrl-Z, until vp stops or need no longer.
     std::function<void()> stopping, continued;  // Around vp's own stop.
     std::function<void()> exasperated;  // Ctrl-C yet again, when the cluster has not acted on the last.
   };

@@ -10,7 +10,9 @@
 namespace vproc::client {
 namespace {
 
-bool is_repeated(IfLost if_lost) { return if_lost == IfLost::repeat || if_lost == IfLost::repeat_after_verdict; }
+bool is_repeated(IfLost if_lost) {
+  return if_lost == IfLost::repeat || if_lost == IfLost::repeat_after_verdict;
+}
 
 }  // namespace
 

@@ -35,7 +35,7 @@ class Uplink;
 enum class IfLost : std::uint8_t {
   repeat,  // It is sent again, so its items start again: see Client::on_reconnect.
   repeat_after_verdict,
-  fail,  // With `outcome_unknown`.
+  fail,    // With `outcome_unknown`.
   forget,  // It fails likewise, but means nothing beyond its connection.
 };
 

@@ -39,7 +39,7 @@ struct StreamFrame {  // Between ClientStreams and Streams. From the client it i
   using Reply = Done;
   std::string_view bytes;
 };
-struct Draining {};  // The client should attach through another node.
+struct Draining {};          // The client should attach through another node.
 struct FirstProcessLost {};  // To node failure. Others of the job's processes live on.
 // Notices come just before the reply, if the job has any.
 using JobEvent = std::variant<Attached, StreamFrame, Draining, Notices, FirstProcessLost>;

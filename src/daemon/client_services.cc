@@ -7,7 +7,8 @@ namespace vproc {
 
 ClientServices::ClientServices(Node& node, Ledger& ledger, Streams& streams, NodeDirectory& directory,
                                ShellHost& shell)
-    : sessions_(node, {.silence = ledger.options().distant_window}), jobs_(sessions_, ledger, streams, shell) {
+    : sessions_(node, {.silence = ledger.options().distant_window}),
+      jobs_(sessions_, ledger, streams, shell) {
   serve_processes(sessions_);
   sessions_.on<client::ListNodes>(
       [&directory](Session&, client::ListNodes, const ClientCall<client::ListNodes>& call) {

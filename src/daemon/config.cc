@@ -114,10 +114,10 @@ EtcdOptions read_etcd(Section etcd) {
 }
 
 Config read_config(Section top) {
-  top.expect(
-      {"node", "address", "credentials", "etcd"},
-      {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout", "takes_work", "client_timeout",
-       "user_agents", "user_files", "user_processes", "user_memory_mib", "user_connections"});
+  top.expect({"node", "address", "credentials", "etcd"},
+             {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout",
+              "takes_work", "client_timeout", "user_agents", "user_files", "user_processes",
+              "user_memory_mib", "user_connections"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);

@@ -23,7 +23,7 @@ struct Config {
   std::filesystem::path faults;  // Empty except in a local cluster.
   spdlog::level::level_enum log_level = spdlog::level::info;
   bool logs_json = false;
-  Duration stop_timeout = 30s;  // For processes to move away after SIGTERM.
+  Duration stop_timeout = 30s;     // For processes to move away after SIGTERM.
   Duration client_timeout = 110s;  // Of silence from a client's machine, before its job is hung up.
   bool takes_work = true;
   UserLimits user_limits;

@@ -16,7 +16,8 @@ constexpr Duration ledger_patience = 10s;
 constexpr std::string_view machine_was_silent =
     "the job was hung up, and its later output lost, because its client's machine stopped answering";
 constexpr std::string_view never_came_back =
-    "the job was hung up, and its later output lost, because its client's node failed and the client did not come back in time";
+    "the job was hung up, and its later output lost, because its client's node failed and the client did not "
+    "come back in time";
 
 std::uint64_t number_of(ClientToken client) { return static_cast<std::uint64_t>(client); }
 
@@ -53,8 +54,9 @@ JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interru
         session.dismiss({Error::invalid, "the node got a damaged stream frame"});
       },
       Sessions::notices_only);
-  sessions.on<client::ClientStops>(
-      [this](Session& session, auto request, const auto& call) { note_stop(session, request.stopped, call); });
+  sessions.on<client::ClientStops>([this](Session& session, auto request, const auto& call) {
+    note_stop(session, request.stopped, call);
+  });
   sessions.on<client::DetachJob>([this](Session& session, auto, const auto& call) { detach(session, call); });
   streams_.hooks().locate_client = [this](JobId job, auto done) { locate_client(job, std::move(done)); };
   ledger_.on_abandoned([this](const JobRecord& job) { abandon(job, never_came_back); });

@@ -119,9 +119,8 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
                  attached.output);
     return;
   }
-  const JobRecord record =
-      ledger_.open(job, caller.uid, std::move(request.command), request.grace,
-                   seats_.taker(session, request.client), [this, job] { begin(job); });
+  const JobRecord record = ledger_.open(job, caller.uid, std::move(request.command), request.grace,
+                                        seats_.taker(session, request.client), [this, job] { begin(job); });
   seats_.seat(session, record, call.as<AttachJob>());
 }
 

@@ -18,7 +18,7 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
                    [] {
                      return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
                    },
-.distant_window = client_timeout}),
+               .distant_window = client_timeout}),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_)),
       shell_(node_.timers(), streams_, &programs_),

@@ -10,7 +10,8 @@ constexpr Duration silence_check_period = 1s;
 
 }  // namespace
 
-Sessions::Sessions(Node& node, const SessionLimits& limits) : node_(node), limits_(limits), silence_check_(node.timers(), [this] { drop_the_silent(); }) {
+Sessions::Sessions(Node& node, const SessionLimits& limits)
+    : node_(node), limits_(limits), silence_check_(node.timers(), [this] { drop_the_silent(); }) {
   node_.on_flush([this] { flush(); });
   on<client::Ping>([](Session&, client::Ping, const ClientCall<client::Ping>& call) { call.reply(); });
 }

@@ -21,14 +21,16 @@ std::string name_silent(const Roster& roster, std::vector<NodeId> nodes) {
   const std::string machine = machine_of(roster, nodes.front());
   if (nodes.size() == 1) return fmt::format("node {} on {}, which is not answering", first, machine);
   if (std::ranges::all_of(nodes, [&](NodeId node) { return machine_of(roster, node) == machine; }))
-    return fmt::format("node {} and {} more on {}, which are not answering", first, nodes.size() - 1, machine);
+    return fmt::format("node {} and {} more on {}, which are not answering", first, nodes.size() - 1,
+                       machine);
   return fmt::format("node {} on {} and {} more, which are not answering", first, machine, nodes.size() - 1);
 }
 
 std::string name_delay(const Roster& roster, const Roll& roll) {
   if (!roll.silent.empty()) return name_silent(roster, roll.silent);
   const ProcessRow& one = roll.example;
-  const std::string example = fmt::format("{} ({}) on node {}", one.pid.number, one.command, number_of(one.node));
+  const std::string example =
+      fmt::format("{} ({}) on node {}", one.pid.number, one.command, number_of(one.node));
   if (roll.processes == 1) return fmt::format("process {}", example);
   if (roll.processes > 1) return fmt::format("{} processes, such as {}", roll.processes, example);
   std::vector<NodeId> suspects;
@@ -80,7 +82,7 @@ void diagnose(const Roster& roster, Kernel& kernel, const JobRecord& job,
               [&roster, &kernel, id = job.id, done = std::move(done)](Result<Listing> listing) {
                 const auto reason = listing ? explain_by_leader(roster, id, *listing) : std::nullopt;
                 if (reason) return done(*reason);
-examine_all(roster, kernel, id, done);
+                examine_all(roster, kernel, id, done);
               });
 }
 

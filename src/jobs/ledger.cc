@@ -116,7 +116,7 @@ JobRecord Ledger::open(JobId job, Uid uid, std::string command, Duration grace,
                  .grace = std::chrono::ceil<WallTime>(grace),
                  .background = !client,
                  .output = std::move(output)},
-client, std::move(done));
+                client, std::move(done));
 }
 
 JobRecord Ledger::attach(JobRecord known, std::optional<SeatTaker> client, std::function<void()> done) {
@@ -130,7 +130,9 @@ JobRecord Ledger::attach(JobRecord known, std::optional<SeatTaker> client, std::
   return known;
 }
 
-void Ledger::amend(const JobRecord& record, std::function<void()> stored) { parts_->scribe.submit(record, std::move(stored)); }
+void Ledger::amend(const JobRecord& record, std::function<void()> stored) {
+  parts_->scribe.submit(record, std::move(stored));
+}
 
 Ledger::Ticket Ledger::get(JobId job, Duration patience, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::client, .job = job}, patience, std::move(done));

@@ -51,12 +51,11 @@ class Ledger {
   // Lists a job and reserves its ID: call it in the same turn as Kernel::start_job. `client` is
   // empty for a detached job. Once `done` is called, the record is in the store.
   // Questions from this node need not wait for that.
-  JobRecord open(JobId job, Uid uid, std::string command, Duration grace,
-                 std::optional<SeatTaker> client, std::function<void()> done, std::string output = {});
+  JobRecord open(JobId job, Uid uid, std::string command, Duration grace, std::optional<SeatTaker> client,
+                 std::function<void()> done, std::string output = {});
   // Says that the job's client is now this one of ours, or with none that the job is detached.
   // `known` is a recent record, from `get`. Gives the new one; `done` is called once that is in the store.
-  JobRecord attach(JobRecord known, std::optional<SeatTaker> client,
-                   std::function<void()> done = nullptr);
+  JobRecord attach(JobRecord known, std::optional<SeatTaker> client, std::function<void()> done = nullptr);
   // Merges in a record that came from this class, and has since been added to.
   void amend(const JobRecord& record, std::function<void()> stored = nullptr);
 

@@ -156,7 +156,8 @@ void make_patient(int fd) {
   }
 }
 
-// The kernel's probes of a full buffer come up to two minutes apart, so one or two that are lost prove little.
+// The kernel's probes of a full buffer come up to two minutes apart, so one or two that are lost prove
+// little.
 Duration silence_of(int fd) {
   constexpr int unanswered = 3;
   tcp_info info{};

@@ -50,9 +50,11 @@ struct KernelHooks {
   std::function<void(const LeaderExit&)> leader_exited;
   // A leader of a session, and not of a job, has ended here.
   std::function<void(Sid)> session_leader_exited;
-  // A process has moved here, or its parent here has found that it was killed by node failure.
+  // A process has moved here, or was reported to its parent here as killed by node failure.
   std::function<void(const Vproc& process, NodeId from)> moved;
   std::function<void(Pid process, JobId job, NodeId node)> lost;
+  // An orphan was last heard of on a node that has died. It may also have ended, or left, just before.
+  std::function<void(JobId job, NodeId node)> perhaps_lost = [](JobId, NodeId) {};
   // A job now has, or no longer has, processes here whose parent is init. Its leader does not count.
   std::function<void(JobId, bool has_orphans)> orphans_changed;
   // Calls `done`, perhaps at once, when others would know of this node's orphans were it to die.
@@ -126,7 +128,8 @@ class Kernel {
   void migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done);
   // After `patience` it gives `unavailable`, or with `partial` a list with named gaps.
   void list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done);
-  // Advice only, and much cheaper than a list. It answers within `patience`, and names the nodes that had not.
+  // Advice only, and much cheaper than a list. It answers within `patience`, and names the nodes that had
+  // not.
   void take_roll(JobId job, Duration patience, std::function<void(Roll)> done);
 
   // This node's live processes, in order of PID, and their number.

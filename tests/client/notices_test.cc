@@ -48,9 +48,10 @@ TEST(Notices, AKilledProducerIsNamedThoughTheScriptPassesOverIt) {
 }
 
 TEST(Notices, ALossIsNamedThoughNoParentIsLeftToHearOfIt) {
-  const Lines scripts{"{ migrate 5; sleep 0.5; echo up; sleep 100; } &",        // An orphan.
-                      "{ migrate 5; echo up; sleep 100; } & sleep 2",           // Orphaned before the verdict.
-                      "{ sleep 0.2; migrate 5; sleep 0.3; echo up; sleep 100; } &"};  // An orphan that has moved.
+  const Lines scripts{
+      "{ migrate 5; sleep 0.5; echo up; sleep 100; } &",              // An orphan.
+      "{ migrate 5; echo up; sleep 100; } & sleep 2",                 // Orphaned before the verdict.
+      "{ sleep 0.2; migrate 5; sleep 0.3; echo up; sleep 100; } &"};  // An orphan that has moved.
   for (const std::string& script : scripts) {
     for (const NodeId origin : {home, away}) {
       ServedCluster cluster(6);
@@ -59,8 +60,8 @@ TEST(Notices, ALossIsNamedThoughNoParentIsLeftToHearOfIt) {
       ASSERT_TRUE(client.await_output("up\n"));
       cluster.crash(away);
       EXPECT_EQ(client.await_end(30s), Status::exited(0));
-      EXPECT_EQ(client.notices.describe(),
-                Lines{"some of the job's processes were killed by node failure (node 5)"}) << script;
+      ASSERT_EQ(client.notices.all().size(), 1U) << script;
+      EXPECT_TRUE(client.notices.describe()[0].ends_with("killed by node failure (node 5)")) << script;
     }
   }
 }
@@ -78,8 +79,9 @@ TEST(Notices, NoneIsGivenForANodeThatAnOrphanHasLeftOrEndedOn) {
 
 // Each worker says when it has finished, and the first process waits for only some of them.
 TEST(Notices, UnderRandomFaultsAndMovesNoWorkerIsLostInSilence) {
-  const std::string script = "work() { sleep $1; echo done; }; for i in 3 5 7; do work $i & (work $i &); done; "
-                             "echo up; sleep 4";
+  const std::string script =
+      "work() { sleep $1; echo done; }; for i in 3 5 7; do work $i & (work $i &); done; "
+      "echo up; sleep 4";
   sim::for_each_seed(sim::Seeds::fixed(300), [&](std::uint64_t seed, bool trace) {
     ServedCluster cluster({.nodes = 7, .seed = seed, .trace = trace});
     ASSERT_TRUE(cluster.await_ready());

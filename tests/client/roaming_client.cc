@@ -29,7 +29,9 @@ struct RoamingClient::Line final : ClientLine {
   std::size_t unsent() const override { return 0; }
   void set_reading(bool /*reading*/) override {}
   bool is_remote() const override { return client.is_remote; }
-  Duration silence() const override { return client.cluster_.now() - client.unplugged_at_.value_or(client.cluster_.now()); }
+  Duration silence() const override {
+    return client.cluster_.now() - client.unplugged_at_.value_or(client.cluster_.now());
+  }
   const RoamingClient& client;
   std::shared_ptr<Wire> wire;
 };
@@ -131,8 +133,9 @@ void RoamingClient::handle(const AnswerFrame& answer) {
   if (answer.kind == AnswerFrame::Kind::reply) return void(status = decode<Status>(answer.body).value());
   std::visit(Overloaded{[this](const Attached& attached) { job = attached.job; },
                         [this](const StreamFrame& frame) { streams_.receive(frame.bytes); },
-                        [this](const Notices& given) { notices = given; }, [this](FirstProcessLost) { has_lost_first_process = true; },
-[this](Draining) { move_on(); }},
+                        [this](const Notices& given) { notices = given; },
+                        [this](FirstProcessLost) { has_lost_first_process = true; },
+                        [this](Draining) { move_on(); }},
              decode<JobEvent>(answer.body).value());
 }
 

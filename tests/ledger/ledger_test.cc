@@ -284,7 +284,9 @@ TEST_F(LedgerTest, OnlyAJobWhoseClientIsLostAndDoesNotComeBackIsAbandoned) {
   cluster->run_for(8s);
   EXPECT_FALSE(seat);
   const JobRecord known = get(others[2], found).value();
-  const auto attach = [&](Office& office, auto done) { done(office.ledger.attach(known, SeatTaker{5}).client); };
+  const auto attach = [&](Office& office, auto done) {
+    done(office.ledger.attach(known, SeatTaker{5}).client);
+  };
   const auto attached = await<ClientSeat>(others[2], attach);
   cluster->run_for(30s);
   EXPECT_EQ(seat, attached);

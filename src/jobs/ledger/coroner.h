@@ -46,8 +46,8 @@ class Coroner {
   Scribe& scribe_;
   Flush& flush_;
   const Listeners& listeners_;
-  std::set<JobId> watched_;  // Until no process is left,
-  std::set<JobId> empty_;    // then here,
+  std::set<JobId> watched_;           // Until no process is left,
+  std::set<JobId> empty_;             // then here,
   std::map<JobId, Finding> inquest_;  // and here while the nodes flush.
   std::set<JobId> leaderless_;  // Those that have no first process and no status. They go to the inquest too.
   std::map<JobId, LostClient> lost_clients_;

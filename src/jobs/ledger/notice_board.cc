@@ -11,6 +11,10 @@ Notice killed_with(NodeId node) {
 NoticeBoard::NoticeBoard(Context& context, Scribe& scribe) : scribe_(scribe) {
   Kernel& kernel = context.kernel;
   kernel.hooks().noticed = std::bind_front(&NoticeBoard::submit, this);
+  kernel.hooks().perhaps_lost = [&kernel](JobId job, NodeId node) {
+    kernel.add_notice(
+        job, {.text = "some of the job's processes were probably killed by node failure", .nodes = {node}});
+  };
   add_listener(kernel.hooks().lost,
                [&kernel](Pid, JobId job, NodeId node) { kernel.add_notice(job, killed_with(node)); });
 }

@@ -7,7 +7,8 @@ namespace vproc::ledger {
 
 class NoticeBoard {
  public:
-  // Takes KernelHooks::noticed, and adds a notice for each process that KernelHooks::lost names.
+  // Takes KernelHooks::noticed and perhaps_lost, and adds a notice for each process that KernelHooks::lost
+  // names.
   NoticeBoard(Context& context, Scribe& scribe);
 
   std::size_t size() const { return unstored_.size(); }

@@ -1,7 +1,7 @@
 // Notices when node failure kills a process that has no parent to report it.
 //
-// A node tells the coordinators which jobs have orphans on it, and they keep that in memory. When the node dies,
-// they put a notice on each of those jobs, before the view settles and so before any of them can end.
+// A node tells the coordinators which jobs have orphans on it, and they keep that in memory. When the node
+// dies, they put a notice on each of those jobs, before the view settles and so before any of them can end.
 // Until a majority has that news, the orphan's last parent or last node still answers for it.
 #pragma once
 
@@ -18,7 +18,8 @@ class OrphanWatch {
   OrphanWatch(Context& context, Scribe& scribe, const Shelf& shelf);
 
   void on_view_change();
-  // Ahead of the status of a leader that leaves children: they may be here, and not know yet that they are orphans.
+  // Ahead of the status of a leader that leaves children: they may be here, and not know yet that they are
+  // orphans.
   void expect_orphans(JobId job);
   std::size_t size() const { return here_.size() + elsewhere_.size() + waiters_.size(); }
 
@@ -37,7 +38,7 @@ class OrphanWatch {
   std::set<JobId> here_;
   std::set<NodeId> told_;  // Those that were last told of some.
   std::uint64_t last_telling_ = 0;
-  NodeSet noted_;  // The coordinators that have the last telling.
+  NodeSet noted_;         // The coordinators that have the last telling.
   bool is_known_ = true;  // A majority has heard of all of `here_`.
   std::vector<std::function<void()>> waiters_;
   Timer timer_;

@@ -77,7 +77,7 @@ move::Parcel Departures::pack(const Resident& process, move::Commit& commit) con
 // They have no parent to do it, and their destination may not have told anybody that it had them.
 void Departures::report_lost_orphans(const Departure& departure) const {
   for (const auto& copy : departure.copies) {
-    if (copy->is_orphan() && core_.hooks.lost) core_.hooks.lost(copy->pv.pid, copy->pv.job, departure.to.node);
+    if (copy->is_orphan()) core_.hooks.perhaps_lost(copy->pv.job, departure.to.node);
   }
 }
 

@@ -272,7 +272,8 @@ void Children::orphan_all(Resident& parent, std::function<void()> done) {
     if (!entry.child.is_zombie()) {
       parent.pv.left_orphans = true;
       farewells_[pid].untold.insert(child);
-      const auto told = [this, pid, child, job = parent.pv.job, where = entry.child.where](const request::Answer& answer, NodeId) {
+      const auto told = [this, pid, child, job = parent.pv.job, where = entry.child.where](
+                            const request::Answer& answer, NodeId) {
         if (answer.error) note_if_lost(pid, child, job, where);
         on_orphaned(pid, child);
       };
@@ -286,12 +287,13 @@ void Children::orphan_all(Resident& parent, std::function<void()> done) {
   farewell->second.done = std::move(done);
 }
 
-// The child was not found, and has sent no report. Its parent ended before the verdict that would have said why.
+// The child was not found, and has sent no report. Its parent ended before the verdict that would have said
+// why.
 void Children::note_if_lost(Pid parent, Pid child, JobId job, const Whereabouts& where) {
   const auto farewell = farewells_.find(parent);
-  if (farewell == farewells_.end() || !farewell->second.untold.contains(child) || !core_.hooks.lost) return;
+  if (farewell == farewells_.end() || !farewell->second.untold.contains(child)) return;
   for (const Incarnation end : {where.moving_to, where.at}) {
-    if (end.node != no_node && !core_.roster.is_alive(end)) return core_.hooks.lost(child, job, end.node);
+    if (end.node != no_node && !core_.roster.is_alive(end)) return core_.hooks.perhaps_lost(job, end.node);
   }
 }
 

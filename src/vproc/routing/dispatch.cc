@@ -51,7 +51,8 @@ void serve(Core& core, Resident& target, const request::Any& request, ReturnAddr
                    core.parents.learn(target, news.parent);
                    // Until it has this answer, a parent that has ended would report the child's loss.
                    const bool needs_watching = target.is_orphan() && !target.dying;
-                   const auto done = after_all(needs_watching ? 2 : 1, [&core, back] { core.courier.answer(back, {}); });
+                   const auto done =
+                       after_all(needs_watching ? 2 : 1, [&core, back] { core.courier.answer(back, {}); });
                    if (needs_watching) core.hooks.await_orphans_known(done);
                    core.orphaned_groups.follow_up(target, done);
                  },

@@ -1,7 +1,7 @@
 // Asks each node of a job what it has left of it, to tell a user what the job is waiting for.
 //
-// It is advice, and promises far less than a listing: one round, to each node directly, which waits for no move,
-// report or view. So only a node that is itself silent fails to answer.
+// It is advice, and promises far less than a listing: one round, to each node directly, which waits for no
+// move, report or view. So only a node that is itself silent fails to answer.
 #pragma once
 
 #include <functional>
