@@ -2,14 +2,20 @@
 import os
 import re
 import resource
+import shlex
+import shutil
 import signal
+import socket
+import struct
 import subprocess
+import time
 from pathlib import Path
 
-from harness import RETRYABLE, VP, ClusterTest, eventually, needs_root
+from harness import PATIENCE, RETRYABLE, VP, VSH, ClusterTest, eventually, needs_root
 from rig import RigTest
 
 ALICE, BOB = 61001, 61002
+LONGER_THAN_A_VERDICT = 10
 
 
 def descendants(pid):
@@ -41,7 +47,7 @@ class OnNode:
 
     def await_idle(self):
         daemon = self.daemon()
-        eventually(lambda: "vpd-spawner" not in descendants(daemon).values(), "the spawner to end")
+        eventually(lambda: not descendants(daemon), "the spawner to end")
 
     def bystander(self, directory):
         """Returns a function that checks that another user's job, old or new, is none the worse."""
@@ -71,7 +77,7 @@ class Agents(OnNode, ClusterTest):
         self.await_idle()
         client = self.job("migrate 3; echo text >/dev/null; sleep 0.1; echo ready; read line", node=1)
         client.expect("ready\n")
-        self.assertNotIn("vpd-spawner", descendants(self.daemon()).values())
+        self.assertEqual(descendants(self.daemon()), {})
 
     def test_an_agent_is_wholly_its_users_and_is_killed_before_the_daemon(self):
         _, agent = self.busy_agent()
@@ -143,7 +149,7 @@ class Shortage(OnNode, ClusterTest):
             with self.subTest(question):
                 done = self.cluster.vp("run", "-c", f"migrate 3; {question}; echo went on", user=user, node=1)
                 self.assertRan(done, RETRYABLE, "", "out of processes")
-        self.assertRan(self.cluster.vp("run", "-c", "migrate 3; echo frame.*", user=BOB, node=1), 0, "frame.1\n")
+        self.assertRan(self.cluster.vp("run", "-c", "migrate 3; echo frame.*", user=user + 30000, node=1), 0, "frame.1\n")
 
 
 class StalledMount(OnNode, RigTest):
@@ -168,3 +174,116 @@ class StalledMount(OnNode, RigTest):
         self.assertRegex(reason, rf"{self.rig.files}/frame\.\d+ on node 3")
         client.signal(signal.SIGINT)
         self.assertEqual(client.finish(), (130, ""))
+
+    def test_a_stalled_log_and_its_close_hold_up_only_their_own_job(self):
+        check = self.bystander(self.rig.plain)
+        holder = self.job_beside_mount("exec 3>$M/held; echo one >&3; echo ready; read line; echo two >&3")
+        closer = self.job_beside_mount("{ echo one; echo ready >&3; read line; } 3>&1 >$M/closed; [ -d / ] && echo closed")
+        writer = self.job_beside_mount("exec 3>$M/written; echo ready; read line; echo one >&3; echo wrote")
+        for client in (holder, closer, writer):
+            client.expect("ready\n")
+        self.rig.stall()
+        closer.send("\n")
+        writer.send("\n")
+        time.sleep(LONGER_THAN_A_VERDICT)
+        check()
+        self.assertIn("/written on node 3", self.cluster.job(writer.job)["waiting_for"])
+        writer.signal(signal.SIGINT)
+        self.assertEqual(writer.finish(), (130, ""))
+        self.rig.unstall()
+        holder.send("\n")
+        self.assertEqual((holder.finish(), closer.finish()), ((0, ""), (0, "closed\n")))
+        self.assertEqual([(self.rig.files / name).read_text() for name in ("held", "closed")], ["one\ntwo\n", "one\n"])
+
+
+@needs_root
+class AwkwardDescriptors(OnNode, ClusterTest):
+    def hand_over(self, make, script):
+        """A program on node 3 makes descriptors by the Python in `make`, and executes vsh with them."""
+        if not (self.cluster.files / "vsh").exists():
+            shutil.copy(VSH, self.cluster.files)
+        program = f"import os, socket, struct\n{make}\nos.execv('./vsh', ['vsh', '-c', {script!r}])"
+        return self.start("run", "-c", 'migrate 3; exec /usr/bin/python3 -c "$1"', "vsh", program, user=ALICE, node=1)
+
+    def test_reads_of_eventfds_hold_up_no_other_job(self):
+        check = self.bystander(self.cluster.files)
+        readers = [self.hand_over("os.dup2(os.eventfd(0), 5)", "echo ready; read -r line <&5") for _ in range(12)]
+        for reader in readers:
+            reader.expect("ready\n")
+        check()
+
+    def test_sockets_that_linger_as_they_close_cost_no_node_its_lease(self):
+        check = self.bystander(self.cluster.files)
+        far_end = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        closer = self.hand_over(f"""for number in range(5, 9):
+    near = socket.create_connection({far_end.getsockname()})
+    near.send(bytes(1 << 26), socket.MSG_DONTWAIT)
+    near.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack('ii', 1, 20))
+    os.dup2(near.fileno(), number); near.close()""", "exec 5>&- 6>&- 7>&- 8>&-; echo closed; read line")
+        closer.expect("closed\n")
+        time.sleep(LONGER_THAN_A_VERDICT)
+        check()
+
+    def test_what_a_shell_writes_to_a_socket_comes_from_its_user(self):
+        service = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        service.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+        service.bind(str(self.cluster.files / "socket"))
+        service.settimeout(PATIENCE)
+        (self.cluster.files / "socket").chmod(0o666)
+        self.hand_over("near = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM); near.connect('socket')\n"
+                       "os.dup2(near.fileno(), 5)", "echo hello >&5")
+        text, credentials, _, _ = service.recvmsg(100, 100)
+        self.assertEqual((text, struct.unpack("iii", credentials[0][2])[1:]), (b"hello\n", (ALICE, ALICE)))
+
+    def test_a_shells_proc_self_is_no_process_of_roots(self):
+        script = 'while read -r key ids; do [ "$key" != Uid: ] || echo $ids; done </proc/self/status'
+        self.assertRan(self.cluster.vp("run", "-c", script, user=ALICE), 0, f"{ALICE} {ALICE} {ALICE} {ALICE}\n")
+
+    def test_the_daemon_holds_no_descriptor_of_a_users_file(self):
+        self.job("migrate 3; exec 3>log; echo ready; read line", user=ALICE).expect("ready\n")
+        held = subprocess.run(["ls", "-l", f"/proc/{self.daemon()}/fd"], capture_output=True, text=True).stdout
+        self.assertIn("socket:", held)
+        self.assertNotIn(str(self.cluster.files), held)
+
+
+@needs_root
+class CostlyPrograms(OnNode, ClusterTest):
+    def python(self, program):
+        client = self.job(f"migrate 3; exec /usr/bin/python3 -uc {shlex.quote(program)}", user=ALICE, node=1)
+        client.expect("ready\n")
+        return client
+
+    def test_thousands_of_descriptors_in_a_move_or_an_exec_cost_no_node_its_lease(self):
+        shutil.copy(VSH, self.cluster.files)
+        check = self.bystander(self.cluster.files)
+        hold = """import os, resource
+most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+for _ in range(min(12000, most - 100)):
+    os.set_inheritable(os.open("/etc/passwd", os.O_RDONLY), True)
+print("ready")
+"""
+        self.python(hold + "os.execv('./vsh', ['vsh', '-c', 'sleep 1000'])")
+        self.start("migrate", self.python(hold + "input()").job, 4, user=ALICE)
+        time.sleep(LONGER_THAN_A_VERDICT)
+        check()
+
+    def test_a_program_whose_memory_map_stays_locked_costs_no_node_its_lease(self):
+        """One thread prefaults a mapping, which takes only page tables, and another waits to change the map."""
+        check = self.bystander(self.cluster.files)
+        client = self.python("""import ctypes, mmap, os, threading, time
+def again(action):
+    while True:
+        action()
+        time.sleep(0.01)
+libc = ctypes.CDLL(None)  # Its calls let other threads run.
+def reserve(size, flags=0):
+    libc.mmap(None, ctypes.c_size_t(size), mmap.PROT_READ, mmap.MAP_PRIVATE | mmap.MAP_ANON | flags, -1, None)
+libc.prctl(41, 1, 0, 0, 0)  # PR_SET_THP_DISABLE
+print("ready")
+threading.Thread(target=again, args=[lambda: os.write(1, b".")]).start()
+threading.Thread(target=again, args=[lambda: reserve(4096)]).start()
+reserve(256 << 30, mmap.MAP_POPULATE)""")
+        time.sleep(LONGER_THAN_A_VERDICT)
+        check()
+        self.assertIsNone(client.process.poll())
