@@ -12,7 +12,10 @@ namespace {
 constexpr Duration sweep_period = 250ms;
 constexpr int agents_idle_sweeps = 4;
 constexpr int spawners_idle_sweeps = 8;
-constexpr std::size_t most_unsent = 4 * largest_message;
+// Thousands of shells may write in one turn, so a long backlog alone proves nothing against an agent.
+constexpr std::size_t long_backlog = 4 * largest_message;
+constexpr int deaf_agents_sweeps = 20;
+constexpr std::size_t most_unsent = 1 << 30;
 
 // The last quarter of our descriptors is kept from agents, so that they cannot cut the node off from its
 // peers.
@@ -187,8 +190,23 @@ void Agents::sweep_later() {
   sweep_timer_.async_wait(lifetime_.guard([this](const auto&) { sweep(); }));
 }
 
+void Agents::dismiss_the_deaf() {
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  const bool are_frozen = now.tv_sec * 1s + now.tv_nsec * 1ns >= lease_deadline_;
+  std::vector<std::shared_ptr<AgentLink>> deaf;
+  for (const auto& [job, link] : links_) {
+    const std::uint64_t written = link->channel_->bytes_written();
+    const bool has_read = std::exchange(link->written_by_last_sweep_, written) != written;
+    link->deaf_sweeps_ = are_frozen || has_read || link->backlog() < long_backlog ? 0 : link->deaf_sweeps_ + 1;
+    if (link->deaf_sweeps_ >= deaf_agents_sweeps) deaf.push_back(link);
+  }
+  for (const auto& link : deaf) link->dismiss(reason_for(Channel::Failure::unread));
+}
+
 void Agents::sweep() {
   will_sweep_ = false;
+  dismiss_the_deaf();
   for (const auto& [job, link] : links_) {
     link->idle_sweeps_ = is_idle(link) ? link->idle_sweeps_ + 1 : 0;
     if (link->idle_sweeps_ > agents_idle_sweeps) link->end({agent_lost, "it was idle"});

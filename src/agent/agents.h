@@ -59,6 +59,8 @@ class AgentLink : public std::enable_shared_from_this<AgentLink> {
   Agent* agent_in_process_ = nullptr;
   std::optional<Loss> loss_;
   int idle_sweeps_ = 0;
+  int deaf_sweeps_ = 0;
+  std::uint64_t written_by_last_sweep_ = 0;
 };
 
 class Agents {
@@ -102,6 +104,7 @@ class Agents {
   void announce_loss(std::shared_ptr<AgentLink> link);
   void sweep_later();
   void sweep();
+  void dismiss_the_deaf();
 
   boost::asio::io_context& loop_;
   Deliver deliver_;

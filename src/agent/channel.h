@@ -120,6 +120,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   // A sender of bulk data keeps this small, by waiting for `when_drained`.
   std::size_t backlog() const { return unsent_.size() - sent_; }
+  std::uint64_t bytes_written() const { return bytes_written_; }
   void when_drained(std::function<void()> callback);
 
   void close();  // No hook is called after this.
@@ -153,6 +154,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
   std::optional<Failure> end_of_input_;
   std::string unsent_;
   std::size_t sent_ = 0;  // The start of `unsent_` that has left.
+  std::uint64_t bytes_written_ = 0;
   std::vector<std::function<void()>> drained_;
   bool will_flush_ = false;
   bool is_closed_ = false;

@@ -2,10 +2,17 @@
 
 #include <spdlog/spdlog.h>
 
+#include <climits>
+
+#include "files/stall_watch.h"
+
 namespace vproc {
 
 AgentReports::AgentReports(Node& node, agent::Agents& agents, const RealFiles& files, Stalls& stalls)
     : node_(node), files_(files), stalls_(stalls) {
+  agents.on<files::ProgramStalled>([this](const agent::AgentLink& link, const files::ProgramStalled& stall) {
+    stalled_programs_[link.job().id] = stall.path.substr(0, PATH_MAX);
+  });
   agents.on_lost([&node](const agent::AgentLink& link) {
     const JobId job = link.job().id;
     spdlog::warn("lost the agent of job {}: {}", job.number, link.loss()->why);
@@ -21,6 +28,7 @@ void AgentReports::look_for_stalls(Instant now) {
   if (now < next_look_) return;
   next_look_ = now + Stalls::period * 3 / 4;
   std::vector<files::FileWait> waits = files_.waits_longer_than(Stalls::period / 2);
+  for (auto& [job, path] : std::exchange(stalled_programs_, {})) waits.push_back({job, std::move(path)});
   if (waits.empty()) return;
   node_.submit([this, waits = std::move(waits)] {
     for (const files::FileWait& wait : waits) stalls_.report(wait.job, wait.path);

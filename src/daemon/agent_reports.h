@@ -18,6 +18,7 @@ class AgentReports {
   Node& node_;
   const RealFiles& files_;
   Stalls& stalls_;
+  std::map<JobId, std::string> stalled_programs_;  // Heard of since the last look.
   Instant next_look_{};
 };
 

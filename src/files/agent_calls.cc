@@ -15,6 +15,9 @@ void AgentCalls::abandon(CallId id) {
 }
 
 void AgentCalls::take_answer(agent::AgentLink& link, Answer answer) {
+  const CallId unfinished = unfinished_.try_emplace(link.weak_from_this(), answer.id).first->second;
+  if (unfinished != answer.id) return link.dismiss("it began an answer in the middle of another");
+  if (answer.is_last) unfinished_.erase(link.weak_from_this());
   const auto found = pending_.find(answer.id);
   if (found == pending_.end()) return;  // It was abandoned.
   Pending& call = found->second;
@@ -29,6 +32,7 @@ void AgentCalls::take_answer(agent::AgentLink& link, Answer answer) {
 }
 
 void AgentCalls::fail_calls_to(const agent::AgentLink& link) {
+  std::erase_if(unfinished_, [](const auto& entry) { return entry.first.expired(); });
   std::vector<CallId> failed;
   for (const auto& [id, call] : pending_) {
     if (call.link.get() == &link) failed.push_back(id);

@@ -56,6 +56,8 @@ class AgentCalls {
 
   std::size_t most_files_;
   std::map<CallId, Pending> pending_;  // The oldest first.
+  // An agent sends one answer at a time, which bounds the pieces that we keep for it.
+  std::map<std::weak_ptr<agent::AgentLink>, CallId, std::owner_less<>> unfinished_;
   CallId next_id_ = 1;
   std::map<Uid, std::weak_ptr<const bool>> open_files_;  // Each file holds its user's pointer.
   Lifetime lifetime_;

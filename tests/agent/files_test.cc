@@ -160,6 +160,13 @@ TEST_F(Files, AFileLargerThanAMessageIsLoadedWhole) {
   EXPECT_TRUE(await<std::string>([&](auto done) { files.load(me, folder + "/f", 1 << 30, done); }) == text);
 }
 
+TEST_F(Files, ABurstOfWritesIsNoOffenceOfTheAgents) {
+  const Opened file = *open("f", O_WRONLY | O_CREAT);
+  int written = 0;
+  for (int n = 0; n < 1500; ++n) file->write(std::string(1 << 16, 'x'), [&](auto count) { written += count == 1 << 16; });
+  EXPECT_TRUE(run_until([&] { return written == 1500; }));
+}
+
 TEST_F(Files, OneUserCannotOpenAnothersFile) {
   ASSERT_TRUE(open("mine", O_WRONLY | O_CREAT));
   const int refusal = geteuid() == 0 ? EACCES : wrong_user;

@@ -175,6 +175,16 @@ class StalledMount(OnNode, RigTest):
         client.signal(signal.SIGINT)
         self.assertEqual(client.finish(), (130, ""))
 
+    def test_the_path_for_which_a_real_program_waits_is_named(self):
+        client = self.job_beside_mount("echo ready; read line; cat $M/texture")
+        client.expect("ready\n")
+        self.rig.stall()
+        client.send("\n")
+        reason = eventually(lambda: self.cluster.job(client.job)["waiting_for"], "vp jobs to give a reason")
+        self.assertIn(f"{self.rig.files}/texture on node 3", reason)
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.finish(), (130, ""))
+
     def test_a_stalled_log_and_its_close_hold_up_only_their_own_job(self):
         check = self.bystander(self.rig.plain)
         holder = self.job_beside_mount("exec 3>$M/held; echo one >&3; echo ready; read line; echo two >&3")
