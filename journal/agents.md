@@ -50,6 +50,7 @@ must stay root's, or users could signal the daemon. That is why the slower side 
 - **A stopped spawner wakes itself,** by a timer whose signal is SIGCONT. The prototype found that trick as an attack on the fence.
 - **A wrong guess: killing an agent the first time that it is continued during a lapse.** Whoever resumes a paused machine's processes continues them all, and a stall must kill nobody. Found by reading, before it ran.
   Now the agent is stopped again at once, and killed only if it goes on waking. A cgroup freezer would close that gap, and is not used yet.
+- **A wrong guess: that 64 MiB of unread messages prove an agent deaf.** A thousand shells that each write 64 KiB in one turn reach that before the agent has had a chance. It is now dismissed only if it also reads nothing for 5 s.
 - **Closes became asynchronous, and that broke two orders** (reasoned, and then tested for the first). A lock was still held by a closed file when the next call came, so later calls now wait up to 250 ms for earlier closes.
   And a process could end before its close had flushed its writes, so a write to a file that may be remote is flushed before it returns. That costs a round trip to the file server for each line that a shell logs; it was not measured on real NFS.
 - **Threads grow only while calls wait.** A thread for each outstanding call would give 2,000 shells that test a file 256 threads on every node, and a thousand nodes on one machine have 32,768 PIDs between them.

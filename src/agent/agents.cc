@@ -198,7 +198,8 @@ void Agents::dismiss_the_deaf() {
   for (const auto& [job, link] : links_) {
     const std::uint64_t written = link->channel_->bytes_written();
     const bool has_read = std::exchange(link->written_by_last_sweep_, written) != written;
-    link->deaf_sweeps_ = are_frozen || has_read || link->backlog() < long_backlog ? 0 : link->deaf_sweeps_ + 1;
+    link->deaf_sweeps_ =
+        are_frozen || has_read || link->backlog() < long_backlog ? 0 : link->deaf_sweeps_ + 1;
     if (link->deaf_sweeps_ >= deaf_agents_sweeps) deaf.push_back(link);
   }
   for (const auto& link : deaf) link->dismiss(reason_for(Channel::Failure::unread));

@@ -152,9 +152,9 @@ void Channel::write() {
   const ssize_t count =
       ::send(socket_.native_handle(), &unsent_[sent_], backlog(), MSG_DONTWAIT | MSG_NOSIGNAL);
   if (count >= 0) {
- sent_ += count;
- bytes_written_ += count;
-}
+    sent_ += count;
+    bytes_written_ += count;
+  }
   if (count < 0 && (errno == EPIPE || errno == ECONNRESET || errno == EBADF)) sent_ = unsent_.size();
   if (sent_ >= backlog()) drop_front(unsent_, std::exchange(sent_, 0));
 }

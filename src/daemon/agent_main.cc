@@ -4,6 +4,7 @@
 
 #include "agent/agent.h"
 #include "files/file_server.h"
+#include "files/stall_watch.h"
 #include "native/native_agent.h"
 #include "spawner/spawner.h"
 
@@ -16,6 +17,7 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner) {
                     {.spawner = std::move(spawner), .on_end = [] { _exit(0); }});
   files::FileServer files(self);
   const NativeAgent programs(self, files);
+  files::StallWatch stalls(self, [&programs] { return programs.real_threads(); });
   loop.run();
 }
 

@@ -17,19 +17,19 @@ constexpr std::string_view unknown = "a file that a program has mapped or closed
 
 // The kernel's functions in which a thread waits for a file server, or for another thread that does.
 constexpr auto file_waits = std::to_array<std::string_view>(
-    {"request_wait_answer", "fuse_", "rpc_", "nfs", "cifs_", "wait_for_response", "ceph_", "ptlrpc_", "autofs_",
-     "folio_wait", "wait_on_page", "d_alloc_parallel"});
+    {"request_wait_answer", "fuse_", "rpc_", "nfs", "cifs_", "wait_for_response", "ceph_", "ptlrpc_",
+     "autofs_", "folio_wait", "wait_on_page", "d_alloc_parallel"});
 
 // System calls, by what their first arguments are.
-constexpr auto on_path = std::to_array<long>({SYS_open, SYS_creat, SYS_stat, SYS_lstat, SYS_access, SYS_execve, SYS_chdir,
-                                              SYS_mkdir, SYS_rmdir, SYS_unlink, SYS_rename, SYS_readlink, SYS_statfs,
-                                              SYS_chmod, SYS_truncate, SYS_getxattr, SYS_lgetxattr});
-constexpr auto on_folder_and_path =
-    std::to_array<long>({SYS_openat, SYS_openat2, SYS_newfstatat, SYS_statx, SYS_faccessat, SYS_faccessat2, SYS_mkdirat,
-                         SYS_unlinkat, SYS_renameat, SYS_renameat2, SYS_readlinkat, SYS_fchmodat, SYS_utimensat});
-constexpr auto on_descriptor = std::to_array<long>({SYS_read, SYS_write, SYS_pread64, SYS_pwrite64, SYS_readv, SYS_writev,
-                                                    SYS_fstat, SYS_fsync, SYS_fdatasync, SYS_ftruncate, SYS_getdents64,
-                                                    SYS_lseek, SYS_flock, SYS_copy_file_range});
+constexpr auto on_path = std::to_array<long>(
+    {SYS_open, SYS_creat, SYS_stat, SYS_lstat, SYS_access, SYS_execve, SYS_chdir, SYS_mkdir, SYS_rmdir,
+     SYS_unlink, SYS_rename, SYS_readlink, SYS_statfs, SYS_chmod, SYS_truncate, SYS_getxattr, SYS_lgetxattr});
+constexpr auto on_folder_and_path = std::to_array<long>(
+    {SYS_openat, SYS_openat2, SYS_newfstatat, SYS_statx, SYS_faccessat, SYS_faccessat2, SYS_mkdirat,
+     SYS_unlinkat, SYS_renameat, SYS_renameat2, SYS_readlinkat, SYS_fchmodat, SYS_utimensat});
+constexpr auto on_descriptor = std::to_array<long>(
+    {SYS_read, SYS_write, SYS_pread64, SYS_pwrite64, SYS_readv, SYS_writev, SYS_fstat, SYS_fsync,
+     SYS_fdatasync, SYS_ftruncate, SYS_getdents64, SYS_lseek, SYS_flock, SYS_copy_file_range});
 
 bool waits_for_files(pid_t thread) {
   std::string place;

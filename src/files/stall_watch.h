@@ -1,5 +1,5 @@
-// The part of an agent that notices a real program waiting for a file system, and tells the daemon for which path.
-// It is advice, for `vp jobs`, and rests on the names that the kernel gives in /proc/PID/wchan.
+// The part of an agent that notices a real program waiting for a file system, and tells the daemon for which
+// path. It is advice, for `vp jobs`, and rests on the names that the kernel gives in /proc/PID/wchan.
 #pragma once
 
 #include <boost/asio/steady_timer.hpp>

@@ -1,5 +1,6 @@
 #include "native/native_agent.h"
 
+#include "native/process/process.h"
 #include "native/process/services.h"
 
 namespace vproc {
@@ -8,6 +9,14 @@ NativeAgent::NativeAgent(agent::Agent& agent, files::FileServer& files)
     : services_(std::make_unique<native::Services>(agent, files)) {}
 
 NativeAgent::~NativeAgent() = default;
+
+std::vector<pid_t> NativeAgent::real_threads() const {
+  std::vector<pid_t> threads;
+  for (const auto& [self, process] : services_->processes) {
+    for (const auto& thread : process->threads()) threads.push_back(thread->tracee.tid());
+  }
+  return threads;
+}
 
 void NativeAgent::run_zygote(os::Fd agent) { native::Zygote::run(agent.get()); }
 

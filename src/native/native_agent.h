@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "agent/agent.h"
 #include "files/file_server.h"
@@ -18,6 +19,8 @@ class NativeAgent {
  public:
   NativeAgent(agent::Agent& agent, files::FileServer& files);
   ~NativeAgent();
+
+  std::vector<pid_t> real_threads() const;  // Of all its programs.
 
   // The main function of the agent's helpers, which fork its programs.
   static void run_zygote(os::Fd agent);

@@ -94,12 +94,29 @@ TEST_F(Fence, AnAgentThatSomebodyStopsIsContinued) {
   EXPECT_TRUE(has_files(me));
 }
 
-TEST_F(Fence, AnAgentThatWakesItselfWithoutALeaseIsKilled) {
+// A SIGSTOP that discards the timer's pending signal ends the timer too, and then there is no need to kill.
+TEST_F(Fence, AnAgentThatWakesItselfWithoutALeaseIsKilledOrStaysStopped) {
   const Ticker ticker = start(me);
   ticker.link->send(WakeSelf{});
   ASSERT_TRUE(has_files(me));
   lapse();
-  EXPECT_TRUE(run_until([&] { return !exists(ticker.pids.child) && !lost.empty(); }));
+  ASSERT_TRUE(comes_to_rest(ticker));
+  std::this_thread::sleep_for(1s);
+  started.reset();
+  ticker.link->send(StartTicker{folder + "/late"});
+  const auto deadline = std::chrono::steady_clock::now() + 2s;
+  run_until([&] { return std::chrono::steady_clock::now() > deadline; });
+  EXPECT_FALSE(started);
+  EXPECT_FALSE(std::filesystem::exists(folder + "/late"));
+}
+
+TEST_F(Fence, AnAgentThatIsWokenAgainAndAgainWithoutALeaseIsKilled) {
+  const Ticker ticker = start(me);
+  lapse();
+  EXPECT_TRUE(run_until([&] {
+    if (lost.empty()) kill(ticker.pids.agent, SIGCONT);
+    return !exists(ticker.pids.child) && !lost.empty();
+  }));
 }
 
 TEST_F(Fence, ResumingAPausedMachinesProcessesNeitherKillsNorFreesThem) {

@@ -163,7 +163,8 @@ TEST_F(Files, AFileLargerThanAMessageIsLoadedWhole) {
 TEST_F(Files, ABurstOfWritesIsNoOffenceOfTheAgents) {
   const Opened file = *open("f", O_WRONLY | O_CREAT);
   int written = 0;
-  for (int n = 0; n < 1500; ++n) file->write(std::string(1 << 16, 'x'), [&](auto count) { written += count == 1 << 16; });
+  for (int n = 0; n < 1500; ++n)
+    file->write(std::string(1 << 16, 'x'), [&](auto count) { written += count == 1 << 16; });
   EXPECT_TRUE(run_until([&] { return written == 1500; }));
 }
 

@@ -203,11 +203,7 @@ Outcome<> Folder::kill(const std::vector<Server>& servers) const {
     if (pid && (::kill(*pid, SIGKILL) == 0 || errno == ESRCH)) dying.emplace_back(server, *pid);
   }
   for (const auto& [server, pid] : dying) {
-    constexpr int patience_ms = 60'000;
-    const bool has_ended = await_end(pid, patience_ms * 1ms);
-    // A daemon's keeper shares its descriptors, and so has its lock for a moment longer.
-    for (int ms = 0; has_ended && ms < patience_ms && pid_of(server) == pid; ++ms) ::poll(nullptr, 0, 1);
-    if (!has_ended || pid_of(server) == pid) return failure(fmt::format("{} will not end", server.name()));
+    if (!await_end(pid, 60s)) return failure(fmt::format("{} will not end", server.name()));
   }
   // A spawner ends when all that it started has. It has killed those, but a stalled mount may hold one up.
   const Instant deadline = net::now() + 2s;
