@@ -74,8 +74,9 @@ class Cluster:
             error.request_id = request_id
             raise
 
-    def migrate(self, pid: int, node: int) -> None:
-        self._output(["migrate", pid, node])
+    def migrate(self, pid: int, node: int, force: bool = False) -> None:
+        """With `force`, even off a machine that the process is tied to."""
+        self._output(["migrate", *(["--force"] if force else []), pid, node])
 
     def drain(self, node: int, timeout: Optional[float] = None) -> None:
         """Returns once the node is safe to stop. `Refused` names whatever cannot move."""

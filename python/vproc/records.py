@@ -21,6 +21,7 @@ class Process(Record):
     origin: int
     user: str
     state: str  # running, sleeping, stopped or zombie
+    why: Optional[str]  # It stays on its machine.
     command: str
 
 

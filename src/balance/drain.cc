@@ -103,9 +103,17 @@ void Drain::start_moves() {
     queue_.pop_back();
     moving_.insert(pid);
     --left_for_destination_;
-    residents_.move(pid, destination_, [this, pid](const MoveResult& result) { moved(pid, result); });
+    residents_.move(pid, destination_for(pid), [this, pid](const MoveResult& result) { moved(pid, result); });
   }
   starting_moves_ = false;
+}
+
+// What cannot leave the machine may still go to another of its nodes, so every second try is to one of those.
+NodeId Drain::destination_for(Pid pid) const {
+  const auto refusal = refusals_.find(pid);
+  if (refusal == refusals_.end() || refusal->second.times % 2 == 0) return destination_;
+  const NodeId neighbour = roster_.peer_on(roster_.machine(), pid.number + refusal->second.times / 2);
+  return neighbour != no_node ? neighbour : destination_;
 }
 
 void Drain::moved(Pid pid, const MoveResult& result) {

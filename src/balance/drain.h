@@ -43,6 +43,7 @@ class Drain {
   DrainProgress take_duties();
   DrainProgress move_processes();
   void start_moves();
+  NodeId destination_for(Pid pid) const;
   void moved(Pid pid, const MoveResult& result);
   DrainProgress hand_over_coordination() const;
 

@@ -75,12 +75,12 @@ class Mover {
 };
 
 // A number that no node can have is still a well-formed request, which the cluster refuses.
-std::optional<Migrate> parse_move(const std::string& line) {
+std::optional<Migrate> parse_move(const std::string& line, bool force) {
   std::string pid, node, extra;
   std::istringstream(line) >> pid >> node >> extra;
   const auto process = parse_id(pid), destination = parse_id(node);
   if (!process || !destination || destination->number > UINT16_MAX || !extra.empty()) return std::nullopt;
-  return Migrate{*process, static_cast<NodeId>(destination->number)};
+  return Migrate{*process, static_cast<NodeId>(destination->number), force};
 }
 
 bool is_unknown(const Outcome& outcome) {
@@ -122,7 +122,7 @@ OrErrno<std::string> next_line(StandardDevices& input, std::string& text) {
   return line;
 }
 
-int move_many(client::Client& cluster) {
+int move_many(client::Client& cluster, bool force) {
   int status = success;
   Mover mover(cluster, [&](const Migrate& move, const Outcome& outcome) {
     const std::string_view word = word_for(outcome);
@@ -141,7 +141,7 @@ int move_many(client::Client& cluster) {
       } else if (!line || line->empty()) {
         ended = true;
         if (!line) status = complain(final_no, fmt::format("cannot read: {}", std::strerror(line.error())));
-      } else if (++line_number; const auto move = parse_move(*line)) {
+      } else if (++line_number; const auto move = parse_move(*line, force)) {
         mover.add(*move);
       } else if (line->find_first_not_of(" \t\r\n") != std::string::npos) {
         status = complain(usage_error, fmt::format("line {} is not 'PID NODE'", line_number));
@@ -152,23 +152,25 @@ int move_many(client::Client& cluster) {
   }
 }
 
-int migrate(const std::vector<std::string>& words) {
+int migrate(const std::vector<std::string>& words, bool force) {
   const bool from_input = words == std::vector<std::string>{"-"};
-  const auto move = words.size() == 2 ? parse_move(words[0] + ' ' + words[1]) : std::nullopt;
+  const auto move = words.size() == 2 ? parse_move(words[0] + ' ' + words[1], force) : std::nullopt;
   if (!from_input && !move) return complain(usage_error, "give 'PID NODE', or '-'. See 'vp migrate --help'.");
   const auto cluster = client::Client::connect(patient);
   if (!cluster) return report(cluster.error());
-  return move ? move_one(**cluster, *move) : move_many(**cluster);
+  return move ? move_one(**cluster, *move) : move_many(**cluster, force);
 }
 
 const Command command("migrate", "Move a running process to another node", [](CLI::App& app) -> Action {
   const auto words = std::make_shared<std::vector<std::string>>();
   app.add_option("MOVE", *words, "PID NODE, or - to read such lines from stdin")->required();
+  const auto* force = app.add_flag("--force")->description(
+      "Even off a machine that it is tied to. What ties it stays behind");
   app.footer(
       "With -, moves run concurrently, and 'PID NODE ok|gone|refused|retry' is printed as each ends.\n"
       "Moves of one process take turns. One that is refused, or may be retried, left the process in place.\n"
       "If the whole cluster is lost during a move, the word is 'unknown' and the status 69.");
-  return [words] { return migrate(*words); };
+  return [words, force] { return migrate(*words, force->count() != 0); };
 });
 
 }  // namespace

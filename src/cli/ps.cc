@@ -30,10 +30,12 @@ struct Options {
 };
 
 void print_rows(const std::vector<ProcessRow>& rows, bool json) {
-  Table table({"pid", "ppid", "pgid", "sid", "job", "node", "origin", "user", "state", "command"}, json);
+  Table table({"pid", "ppid", "pgid", "sid", "job", "node", "origin", "user", "state", "why", "command"},
+              json);
   for (const ProcessRow& row : rows) {
     table.add({row.pid.number, row.ppid, row.pgid, row.sid, row.job, number_of(row.node),
-               number_of(row.pid.origin()), user_name(row.uid), name_of(row.state), row.command});
+               number_of(row.pid.origin()), user_name(row.uid), name_of(row.state),
+               row.why.empty() ? Cell() : Cell(row.why), row.command});
   }
   table.print();
 }

@@ -45,6 +45,7 @@ struct Migrate {
   using Reply = Done;
   Pid pid;
   NodeId to{};
+  bool force = false;  // Even off a machine that it is tied to.
 };
 
 }  // namespace vproc::client

@@ -9,7 +9,8 @@ namespace vproc {
 // Must be destroyed before the parts that it is given, with no turn in between.
 class ClientServices {
  public:
-  ClientServices(Node& node, Ledger& ledger, Streams& streams, NodeDirectory& directory, ShellHost& shell);
+  ClientServices(Node& node, Ledger& ledger, Streams& streams, NodeDirectory& directory, ShellHost& shell,
+                 ScratchFolders& scratch);
 
   Sessions& sessions() { return sessions_; }
   JobService& jobs() { return jobs_; }

@@ -67,15 +67,20 @@ class Section {
     return value ? file_.parent_path() / *value : otherwise;
   }
 
-  std::vector<std::string> texts(std::string_view key) {
+  std::vector<std::string> texts(std::string_view key, bool may_be_empty = false) {
     std::vector<std::string> values;
     if (const auto* array = table_[key].as_array();
         array != nullptr && array->is_homogeneous<std::string>()) {
       for (const toml::node& item : *array) values.push_back(item.ref<std::string>());
     }
-    if (values.empty()) complain(key, R"(must be a list such as ["a", "b"])");
+    const auto* list = table_[key].as_array();
+    const bool is_empty_list = list != nullptr && list->empty();
+    if (values.empty() && !(is_empty_list && may_be_empty))
+      complain(key, R"(must be a list such as ["a", "b"])");
     return values;
   }
+
+  bool has(std::string_view key) const { return table_.contains(key); }
 
   std::optional<Section> section(std::string_view key) {
     if (const auto* table = table_[key].as_table()) return Section(*table, file_, complaint_);
@@ -113,11 +118,26 @@ EtcdOptions read_etcd(Section etcd) {
   return options;
 }
 
+ties::Places read_places(Section& top) {
+  ties::Places places = ties::Places::usual();
+  if (top.has("untied_names")) places.untied = top.texts("untied_names", true);
+  for (const std::string& place :
+       top.has("local_places") ? top.texts("local_places", true) : std::vector<std::string>{}) {
+    places.local.push_back(ties::normal_path(place));
+    if (const auto objection = ties::objection_to_local_place(places.local.back()))
+      top.complain("local_places", fmt::format("has '{}', which {}", place, *objection));
+  }
+  places.scratch = ties::normal_path(top.text("scratch").value_or(""));
+  if (const auto objection = ties::objection_to_scratch(places.scratch); objection && top.has("scratch"))
+    top.complain("scratch", *objection);
+  return places;
+}
+
 Config read_config(Section top) {
   top.expect({"node", "address", "credentials", "etcd"},
              {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout",
               "takes_work", "client_timeout", "user_agents", "user_files", "user_processes",
-              "user_memory_mib", "user_connections"});
+              "user_memory_mib", "user_connections", "scratch", "local_places", "untied_names"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -140,6 +160,11 @@ Config read_config(Section top) {
   outside.agents = top.integer("user_agents", 1, 1 << 16).value_or(outside.agents);
   outside.files = top.integer("user_files", 1, 1 << 24).value_or(outside.files);
   outside.processes = top.integer("user_processes", 16, 1 << 22).value_or(outside.processes);
+  config.places = read_places(top);
+  // Nodes that are called on loopback share one machine.
+  const bool is_on_loopback =
+      config.address.text().starts_with("127.") || config.address.text().starts_with("[::1]");
+  config.heeds_ties = !is_on_loopback || top.has("local_places");
   if (const auto etcd = top.section("etcd")) config.etcd = read_etcd(*etcd);
   return config;
 }

@@ -10,6 +10,7 @@
 #include "etcd/etcd_store.h"
 #include "net/directory.h"
 #include "net/socket.h"
+#include "ties/places.h"
 
 namespace vproc {
 
@@ -27,6 +28,8 @@ struct Config {
   Duration client_timeout = 110s;  // Of silence from a client's machine, before its job is hung up.
   bool takes_work = true;
   UserLimits user_limits;
+  ties::Places places;
+  bool heeds_ties = false;  // Whether other nodes may have other local places.
   EtcdOptions etcd;
 };
 

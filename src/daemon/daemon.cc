@@ -255,8 +255,8 @@ void Daemon::begin_life(Incarnation self) {
   driver.links.is_blocked = [this](NodeId node) { return !with_mailbox(node) && peers_.is_blocked(node); };
   driver.links.is_connected = [this](NodeId node) { return with_mailbox(node) || peers_.is_connected(node); };
   driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
-  life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
-                                 config_.user_limits, config_.client_timeout);
+  life_ =
+      std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed(), config_);
   turn_watch_.watch(life_->node(), net::now);
   life_->extend_lease(membership_->lease_end());
   if (mailboxes_) mailboxes_->serve(self.since);

@@ -45,8 +45,9 @@ struct JobSeats::Vacancy {
   std::unique_ptr<Timer> timer;
 };
 
-JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts)
-    : node_(sessions.node()), ledger_(ledger), streams_(streams), interrupts_(interrupts) {
+JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
+                   ScratchFolders& scratch)
+    : node_(sessions.node()), ledger_(ledger), streams_(streams), interrupts_(interrupts), scratch_(scratch) {
   sessions.on<client::StreamFrame>(
       [this](Session& session, client::StreamFrame frame, const auto&) {
         const auto seat = seats_.find(&session);
@@ -95,7 +96,7 @@ void JobSeats::seat(const Session& session, const JobRecord& job, const JobCall&
       streams_.attach(job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); });
   taken.questions.push_back(ledger_.await_end(job.id, [this, &session, call](Result<JobRecord> ended) {
     if (ended) {
-      tell_end(*ended, call);
+      scratch_.remove(*ended, [ended, call] { tell_end(*ended, call); });
     } else {
       call.fail(ended.error());
     }

@@ -9,6 +9,7 @@
 #include "daemon/sessions.h"
 #include "jobs/interrupts.h"
 #include "jobs/ledger.h"
+#include "jobs/scratch_folders.h"
 #include "streams/streams.h"
 
 namespace vproc {
@@ -19,7 +20,8 @@ class JobSeats {
 
   // Also serves StreamFrame, ClientStops and DetachJob, and takes StreamHooks::locate_client and
   // Ledger::on_abandoned.
-  JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts);
+  JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
+           ScratchFolders& scratch);
   ~JobSeats();
 
   static void tell_end(const JobRecord& job, const JobCall& call);
@@ -57,6 +59,7 @@ class JobSeats {
   Ledger& ledger_;
   Streams& streams_;
   Interrupts& interrupts_;
+  ScratchFolders& scratch_;
   std::map<const Session*, std::unique_ptr<Seat>> seats_;
   std::list<Vacancy> vacancies_;
 };

@@ -59,14 +59,16 @@ void JobService::serve(Sessions& sessions,
   sessions.on<Request>(std::bind_front(handler, this));
 }
 
-JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell)
+JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell,
+                       ScratchFolders& scratch)
     : node_(sessions.node()),
       ledger_(ledger),
       streams_(streams),
       shell_(shell),
+      scratch_(scratch),
       interrupts_(node_.roster(), node_.timers(), node_.kernel(), ledger),
       stalls_(node_.roster(), node_.timers(), node_.post()),
-      seats_(sessions, ledger, streams, interrupts_),
+      seats_(sessions, ledger, streams, interrupts_, scratch),
       send_off_(node_.roster(), node_.kernel(), [this] { return node_.balance().placer().next_peer(); }) {
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::attach);
@@ -96,6 +98,8 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (request.detached)
     request.launch.arguments = with_output_in(request.output, std::move(request.launch.arguments));
   const Caller& caller = session.caller();
+  const Job owner{.uid = caller.uid, .gid = caller.gid, .groups = caller.groups, .place = request.place};
+  const std::optional<JobScratch> scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),
                   .directory = request.launch.directory,
@@ -103,24 +107,25 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
                   .limits = limits_unlike_own(request.launch.limits),
                   .niceness = std::clamp(request.launch.niceness, 0, 19),
                   .descriptors = streams_.client_descriptors(request.layout)};
-  const Result<Vproc*> leader = node_.kernel().start_job(
-      {.uid = caller.uid, .gid = caller.gid, .groups = caller.groups, .place = request.place},
-      shell_.start(std::move(program)));
+  const Result<Vproc*> leader = node_.kernel().start_job(owner, shell_.start(std::move(program)));
   if (!leader) return call.fail(leader.error());
 
   const JobId job = (*leader)->job().id;
   // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
   // only record of a job that has shown its ID and has children elsewhere.
   node_.kernel().hold_back(job);
+  const auto once_prepared = [this, record = JobRecord{.id = job, .uid = caller.uid, .scratch = scratch}](
+                                 auto then) { return [this, record, then] { scratch_.make(record, then); }; };
   if (request.detached) {
     const Attached attached{job, request.grace, output_of(job, request)};
     const auto listed = [=, this, place = request.place] { begin_detached(attached, place, call); };
-    ledger_.open(job, caller.uid, std::move(request.command), request.grace, std::nullopt, listed,
-                 attached.output);
+    ledger_.open(job, caller.uid, std::move(request.command), request.grace, std::nullopt,
+                 once_prepared(listed), attached.output, scratch);
     return;
   }
   const JobRecord record = ledger_.open(job, caller.uid, std::move(request.command), request.grace,
-                                        seats_.taker(session, request.client), [this, job] { begin(job); });
+                                        seats_.taker(session, request.client),
+                                        once_prepared([this, job] { begin(job); }), {}, scratch);
   seats_.seat(session, record, call.as<AttachJob>());
 }
 
@@ -191,8 +196,9 @@ void JobService::explain_job(Session&, ExplainJob request, const ClientCall<Expl
 }
 
 void JobService::wait(Session&, WaitJob request, const ClientCall<WaitJob>& call) {
-  const Ledger::Ticket question = ledger_.await_end(request.job, [call](Result<JobRecord> job) {
-    job ? call.reply(*job) : fail_to_find(call, job.error());
+  const Ledger::Ticket question = ledger_.await_end(request.job, [this, call](Result<JobRecord> job) {
+    if (!job) return fail_to_find(call, job.error());
+    scratch_.remove(*job, [call, job] { call.reply(*job); });
   });
   call.on_abandoned([this, question] { ledger_.cancel(question); });
 }

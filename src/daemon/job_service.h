@@ -10,7 +10,7 @@ namespace vproc {
 
 class JobService {
  public:
-  JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell);
+  JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell, ScratchFolders& scratch);
 
   // False while stopping this node would leave a job without its client, or cut its grace short.
   bool is_idle() const { return !seats_.is_needed() && interrupts_.graces_running() == 0; }
@@ -38,6 +38,7 @@ class JobService {
   Ledger& ledger_;
   Streams& streams_;
   ShellHost& shell_;
+  ScratchFolders& scratch_;
   Interrupts interrupts_;
   Stalls stalls_;
   JobSeats seats_;

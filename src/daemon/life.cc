@@ -7,26 +7,40 @@
 namespace vproc {
 
 Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-           Store& store, std::uint64_t seed, const UserLimits& limits, Duration client_timeout)
-    : agents_(loop, std::bind_front(&Node::submit, &node_), limits.in_agents),
+           Store& store, std::uint64_t seed, const Config& config)
+    : agents_(loop, std::bind_front(&Node::submit, &node_), config.user_limits.in_agents),
       files_(loop, std::bind_front(&Node::submit, &node_), agents_),
-      node_(self, {.kernel = {.user_memory = limits.memory, .seed = seed}}, std::move(driver)),
+      node_(self, {.kernel = {.user_memory = config.user_limits.memory, .seed = seed}}, std::move(driver)),
       store_(store, node_),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
+      locality_(config.heeds_ties
+                    ? std::make_unique<ties::Locality>(node_.roster(), node_.timers(), node_.post(),
+                                                       node_.barrier(), node_.kernel(), files_, config.places)
+                    : nullptr),
       ledger_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), store_,
               {.wall_clock =
                    [] {
                      return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
                    },
-               .distant_window = client_timeout}),
+               .distant_window = config.client_timeout}),
+      scratch_(node_.roster(), node_.timers(), node_.barrier(), node_.kernel(), ledger_, files_,
+               config.places.scratch, seed),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
-      programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_)),
-      shell_(node_.timers(), streams_, &programs_),
-      clients_(node_, ledger_, streams_, directory_, shell_),
+      programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_),
+                config.heeds_ties ? std::optional(config.places) : std::nullopt),
+      shell_(node_.timers(), streams_, &programs_, {.locality = locality_.get()}),
+      clients_(node_, ledger_, streams_, directory_, shell_, scratch_),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()) {
-  sessions().limit_users(limits);
+  sessions().limit_users(config.user_limits);
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
+  node_.balance().drain().add_duty([this] {
+    return balance::DrainProgress{
+        locality_ && locality_->is_carrying() ? "files to reach their processes' parents" : ""};
+  });
+  node_.balance().drain().add_duty([this] {
+    return balance::DrainProgress{scratch_.is_idle() ? "" : "ended jobs' scratch folders to be removed"};
+  });
   node_.kernel().add_host(HostKind::shell, shell_);
 }
 

@@ -4,6 +4,7 @@
 #include "agent/agents.h"
 #include "daemon/agent_reports.h"
 #include "daemon/client_services.h"
+#include "daemon/config.h"
 #include "daemon/farm_service.h"
 #include "daemon/user_limits.h"
 #include "files/real_files.h"
@@ -15,13 +16,14 @@
 #include "node/turn_store.h"
 #include "shell/host.h"
 #include "streams/streams.h"
+#include "ties/locality.h"
 
 namespace vproc {
 
 class Life {
  public:
   Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-       Store& store, std::uint64_t seed, const UserLimits& limits, Duration client_timeout);
+       Store& store, std::uint64_t seed, const Config& config);
   ~Life();
 
   Node& node() { return node_; }
@@ -39,7 +41,9 @@ class Life {
   Node node_;
   TurnStore store_;
   Streams streams_;
+  std::unique_ptr<ties::Locality> locality_;  // Null if there is only one machine.
   Ledger ledger_;
+  ScratchFolders scratch_;
   NodeDirectory directory_;
   NativeHost programs_;
   ShellHost shell_;

@@ -98,9 +98,12 @@ void kill(Kernel& kernel, const Caller& caller, const SendSignal& request,
 
 void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const ClientCall<Migrate>& call) {
   if (!is_valid(request.to)) return call.fail(Error::no_such_node);
-  kernel.migrate(caller.uid, request.pid, request.to, [call](MoveResult result) {
-    result ? call.reply() : call.fail(result.error().error, result.error().reason);
-  });
+  kernel.migrate(
+      caller.uid, request.pid, request.to,
+      [call](MoveResult result) {
+        result ? call.reply() : call.fail(result.error().error, result.error().reason);
+      },
+      request.force);
 }
 
 }  // namespace

@@ -39,7 +39,13 @@ struct HomeOf {
   std::string user;
   OrErrno<std::string> perform() const;
 };
-using PathOperation = std::variant<Stat, Access, List, Resolve, Load, HomeOf>;
+struct Tend {        // See local_things.cc.
+  std::string path;  // The one that is likeliest to keep it waiting.
+  local::Request request;
+  static Tend of(local::Request request);
+  OrErrno<local::Reply> perform() const;
+};
+using PathOperation = std::variant<Stat, Access, List, Resolve, Load, HomeOf, Tend>;
 
 struct Read {
   std::uint64_t limit = 0;

@@ -41,6 +41,9 @@ class RealFiles final : public FileSystem {
   void home_of(const Job& job, std::string user, FileCallback<std::string> done) override {
     ask(job, files::HomeOf{std::move(user)}, files::decoding(std::move(done)));
   }
+  void tend(const Job& job, local::Request request, FileCallback<local::Reply> done) override {
+    ask(job, files::Tend::of(std::move(request)), files::decoding(std::move(done)));
+  }
 
   std::shared_ptr<void> abandonable(const std::function<void()>& make_call) override;
   // For each job that has had a call under way for so long, the oldest.

@@ -16,6 +16,7 @@ void JobRecord::merge(const JobRecord& other) {
   client = std::max(client, other.client);
   if (other.doom) doom = std::min(*other.doom, doom.value_or(*other.doom));
   notices.merge(other.notices);
+  if (!scratch) scratch = other.scratch;
   if (!status) status = other.status;
   // Two nodes may each see the end. All copies must come to agree on one time.
   if (other.ended && status) ended = std::min(*other.ended, ended.value_or(*other.ended));

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 #include <tuple>
+#include <vector>
 
 #include "base/ids.h"
 #include "vproc/notice.h"
@@ -31,6 +32,15 @@ struct ClientSeat {
   auto operator<=>(const ClientSeat&) const = default;
 };
 
+// A job's TMPDIR, and the rights with which to remove it.
+struct JobScratch {
+  std::string path;
+  std::uint32_t gid = 0;
+  std::vector<std::uint32_t> groups;
+  Incarnation keeper;  // Removes it, while it lives.
+  bool operator==(const JobScratch&) const = default;
+};
+
 // Each part is only ever filled in or superseded, so copies can be merged in any order.
 struct JobRecord {
   JobId id;
@@ -45,6 +55,7 @@ struct JobRecord {
   std::optional<WallTime> doom;   // The length of a grace that has begun, and so must end in SIGKILL.
   Notices notices;
   std::string output;  // The file that it goes to, for a job that was started detached.
+  std::optional<JobScratch> scratch;
 
   static constexpr std::size_t max_command = 1024;
   // False while only news of the job has arrived, ahead of the record of its start.

@@ -107,7 +107,8 @@ Ledger::Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Ker
 Ledger::~Ledger() = default;
 
 JobRecord Ledger::open(JobId job, Uid uid, std::string command, Duration grace,
-                       std::optional<SeatTaker> client, std::function<void()> done, std::string output) {
+                       std::optional<SeatTaker> client, std::function<void()> done, std::string output,
+                       std::optional<JobScratch> scratch) {
   command.resize(std::min(command.size(), JobRecord::max_command));
   return attach({.id = job,
                  .uid = uid,
@@ -115,7 +116,8 @@ JobRecord Ledger::open(JobId job, Uid uid, std::string command, Duration grace,
                  .started = parts_->context.options.wall_clock(),
                  .grace = std::chrono::ceil<WallTime>(grace),
                  .background = !client,
-                 .output = std::move(output)},
+                 .output = std::move(output),
+                 .scratch = std::move(scratch)},
                 client, std::move(done));
 }
 

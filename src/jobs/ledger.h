@@ -52,7 +52,7 @@ class Ledger {
   // empty for a detached job. Once `done` is called, the record is in the store.
   // Questions from this node need not wait for that.
   JobRecord open(JobId job, Uid uid, std::string command, Duration grace, std::optional<SeatTaker> client,
-                 std::function<void()> done, std::string output = {});
+                 std::function<void()> done, std::string output = {}, std::optional<JobScratch> scratch = {});
   // Says that the job's client is now this one of ours, or with none that the job is detached.
   // `known` is a recent record, from `get`. Gives the new one; `done` is called once that is in the store.
   JobRecord attach(JobRecord known, std::optional<SeatTaker> client, std::function<void()> done = nullptr);

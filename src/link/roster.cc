@@ -16,6 +16,15 @@ bool Roster::is_alive(Incarnation incarnation) const {
   return member != nullptr && member->since == incarnation.since;
 }
 
+NodeId Roster::peer_on(std::string_view machine, std::size_t choice) const {
+  std::vector<NodeId> peers;
+  for (const Member& member : view_.members) {
+    if (member.machine == machine && member.node != here() && accepts_work(member.node))
+      peers.push_back(member.node);
+  }
+  return peers.empty() ? no_node : peers[choice % peers.size()];
+}
+
 void Roster::install(View view) {
   INVARIANT(view.number > view_.number, "view {} after view {}", view.number, view_.number);
   const View previous = std::exchange(view_, std::move(view));

@@ -54,6 +54,10 @@ class Roster {
   Incarnation incarnation_of(NodeId node) const { return {node, find(node)->since}; }  // It must be up.
   bool is_draining(NodeId node) const { return is_up(node) && find(node)->draining; }
   bool is_open(NodeId node) const { return is_up(node) && find(node)->is_open(); }
+  const std::string& machine() const { return find(here())->machine; }  // Once a view has been installed.
+  bool is_on_this_machine(NodeId node) const { return is_up(node) && find(node)->machine == machine(); }
+  // One of the other nodes there that accept work, or no_node. `choice` picks among them.
+  NodeId peer_on(std::string_view machine, std::size_t choice) const;
   // The last view by which a node may have died. One may have come and gone in views that this node skipped.
   ViewNumber last_loss() const { return last_loss_; }
 

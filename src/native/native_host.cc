@@ -6,8 +6,9 @@
 namespace vproc {
 
 NativeHost::NativeHost(Node& node, Streams& streams, agent::Agents& agents, RealFiles& files,
-                       StartShell start_shell)
+                       StartShell start_shell, std::optional<ties::Places> places)
     : services_(std::make_shared<stand_in::Services>(node, streams, agents, files, std::move(start_shell))) {
+  services_->places = std::move(places);
   stand_in::route_messages(*services_);
   node.kernel().add_host(HostKind::native, *this);
 }

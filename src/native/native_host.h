@@ -11,6 +11,7 @@
 #include "node/node.h"
 #include "streams/launcher.h"
 #include "streams/streams.h"
+#include "ties/places.h"
 
 namespace vproc {
 namespace stand_in {
@@ -23,7 +24,9 @@ class NativeHost final : public Host, public Launcher {
   // Makes the managed shell that takes the place of a program which has executed vsh.
   using StartShell = std::function<std::unique_ptr<Pproc>(Program)>;
 
-  NativeHost(Node& node, Streams& streams, agent::Agents& agents, RealFiles& files, StartShell start_shell);
+  // `places` is empty if there is only one machine.
+  NativeHost(Node& node, Streams& streams, agent::Agents& agents, RealFiles& files, StartShell start_shell,
+             std::optional<ties::Places> places = {});
   ~NativeHost() override;
 
   OrErrno<std::unique_ptr<Pproc>> launch(Program program) override;

@@ -1,1 +1,1 @@
-vproc_library(shell USES vproc_streams xxhash)
+vproc_library(shell USES vproc_streams vproc_ties xxhash)

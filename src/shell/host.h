@@ -14,6 +14,9 @@ namespace vproc {
 namespace shell {
 struct Services;
 }
+namespace ties {
+class Locality;
+}
 
 struct ShellOptions {
   std::uint32_t slice = 2000;        // About this many instructions, before another process gets its turn.
@@ -22,6 +25,7 @@ struct ShellOptions {
   std::size_t max_job_bytes = std::size_t{2} << 30;  // On this node.
   // A larger shell neither moves nor starts on another node: saving and restoring it are one step each.
   std::size_t max_movable_bytes = std::size_t{64} << 20;
+  ties::Locality* locality = nullptr;  // Null if there is only one machine.
   // For tests: before every step, each process is replaced by a copy restored from its image.
   bool restore_every_step = false;
 };

@@ -7,6 +7,7 @@
 #include "shell/run/control.h"
 #include "shell/run/interpreter.h"
 #include "shell/run/jobs.h"
+#include "shell/run/local_things.h"
 #include "shell/state/scales.h"
 
 namespace vproc::shell {
@@ -98,6 +99,8 @@ bool Shell::is_held_up() const {
          (scratch->io.holds_up() || (!scratch->effects.empty() && scratch->effects.front().io.holds_up()));
 }
 
+void Shell::look_around() { note_surroundings(state_, *self_, services_); }
+
 bool Shell::finish() {
   if (is_held_up()) {
     const Scratch& scratch = *state_.scratch;
@@ -121,6 +124,7 @@ bool Shell::finish() {
 }
 
 Pproc::Freeze Shell::freeze(NodeId /*to*/) {
+  look_around();
   if (is_held_up()) return {Freeze::State::not_yet};
   Scales scales(self_->memory(), services_.weighings);
   scales.add(state_);

@@ -18,6 +18,7 @@ class Shell final : public Pproc {
   void run() override;
   bool is_handling_signals() const override;
   void stop() override { state_.waits_through_stops = true; }
+  void look_around() override;
   bool finish() override;
   Freeze freeze(NodeId to) override;
   void save(Writer& image, NodeId to) override;

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/errnos.h"
+#include "streams/local_things.h"
 #include "vproc/types.h"
 
 namespace vproc {
@@ -87,6 +88,10 @@ class FileSystem {
   virtual void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) = 0;
   // A user's home directory, or ENOENT.
   virtual void home_of(const Job& job, std::string user, FileCallback<std::string> done) = 0;
+  // Looks at, copies or removes things of this machine's own. By default there is no way to.
+  virtual void tend(const Job& /*job*/, local::Request /*request*/, FileCallback<local::Reply> done) {
+    done(tl::unexpected(ENOSYS));
+  }
 
   // `make_call` makes one of the calls above. Destroying the result abandons that call: its callback need not
   // be called, and it is not made if it has not begun.

@@ -2,6 +2,7 @@
 
 #include "base/numbers.h"
 #include "streams/holder/call.h"
+#include "streams/streams.h"
 
 namespace vproc {
 
@@ -90,6 +91,15 @@ Io Io::without_sigpipe() && {
 }
 
 bool Io::is_on(const Stream& stream) const { return call_ != nullptr && call_->stream == stream; }
+
+std::string_view Io::path_being_opened() const {
+  if (call_ == nullptr) return {};
+  if (call_->task.opening) return Streams::path_of(call_->stream);
+  const auto* operation = std::get_if<PathOperation>(&call_->task.what);
+  return operation != nullptr && operation->kind == PathOperation::Kind::open
+             ? std::string_view(operation->path)
+             : "";
+}
 
 bool Io::in_flight() const { return call_ != nullptr && call_->task.stage == Task::Stage::in_flight; }
 

@@ -80,6 +80,7 @@ class Io {
 
   explicit operator bool() const { return call_ != nullptr; }
   bool is_on(const Stream& stream) const;
+  std::string_view path_being_opened() const;  // Empty for any other call.
   bool in_flight() const;
   // In flight, and not to a client that has fallen silent. While true, Pproc::freeze and Pproc::finish must
   // say "not yet". The process is woken when it changes.

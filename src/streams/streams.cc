@@ -14,7 +14,8 @@ using namespace streams;
 
 struct Streams::Parts {
   Parts(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& core, FileSystem& files)
-      : kernel(core),
+      : roster(roster),
+        kernel(core),
         homes(roster, timers, post, barrier),
         handover(roster, timers, post, barrier, homes, files),
         arbiter(roster, post, barrier),
@@ -34,6 +35,7 @@ struct Streams::Parts {
     };
   }
 
+  Roster& roster;
   Kernel& kernel;
   StreamHooks hooks;
   Homes homes;
@@ -114,6 +116,16 @@ std::vector<int> Streams::kernel_descriptors(JobId job) const {
 
 std::uint32_t Streams::type_of(const Stream& stream) const {
   return stream == nullptr ? 0 : Descriptions::type_of(*stream);
+}
+
+std::string_view Streams::path_of(const Stream& stream) {
+  if (stream == nullptr || stream->kind() != Description::Kind::file) return {};
+  return static_cast<const Holding&>(*stream).reference.path;
+}
+
+bool Streams::is_on_this_machine(const Stream& stream) const {
+  const Reference& reference = static_cast<const Holding&>(*stream).reference;
+  return parts_->roster.is_on_this_machine(reference.address.home.node);
 }
 
 void Streams::save(Writer& image, const Stream& stream) const { Descriptions::save(image, stream); }

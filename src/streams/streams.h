@@ -58,6 +58,10 @@ class Streams {
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
   // The S_IFMT bits: a pipe or a client's stream is S_IFIFO, a terminal S_IFCHR.
   std::uint32_t type_of(const Stream& stream) const;
+  // The path by which a file or FIFO was opened, if that is known.
+  static std::string_view path_of(const Stream& stream);
+  // Whether the home of such a stream is on this machine.
+  bool is_on_this_machine(const Stream& stream) const;
 
   // Images. Saving changes nothing, and the saved objects must be kept until the copy has landed. A call
   // must not be holding its process up. Damage shows as `!image.ok()`.

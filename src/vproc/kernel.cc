@@ -97,8 +97,15 @@ void Kernel::kill(RequestId id, const Kill& request, std::function<void(Result<>
   core_->signals.kill(id, request, std::move(done));
 }
 
-void Kernel::migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done) {
-  core_->calls.migrate(caller, pid, to, std::move(done));
+void Kernel::migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done, bool force) {
+  core_->calls.migrate(pid, {caller, to, force}, std::move(done));
+}
+
+void Kernel::bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done) {
+  const auto answered = [done = std::move(done)](const request::Answer& answer, NodeId from) {
+    done(answer.error ? fail(*answer.error) : Result<NodeId>(from));
+  };
+  core_->courier.send(parent, std::move(bequest), answered, core_->parents.node_of(parent));
 }
 
 void Kernel::list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done) {
@@ -142,6 +149,22 @@ std::optional<NextSignal> Kernel::next_signal(const Vproc& resident) {
   const auto& signals = static_cast<const Resident&>(resident).signals;
   if (!signals || signals->all().empty()) return std::nullopt;
   return NextSignal{signals->all().front(), signals->mask_after_first()};
+}
+
+Vproc* Kernel::find(Pid resident) const { return core_->residents.find(resident); }
+
+const Ties* Kernel::ties_of(const Vproc& resident) {
+  const auto& more = static_cast<const Resident&>(resident).more;
+  return more ? &more->ties : nullptr;
+}
+
+Ties& Kernel::change_ties(Vproc& resident) { return static_cast<Resident&>(resident).extras().ties; }
+
+bool Kernel::may_have_descendants(const Vproc& resident) {
+  const auto& process = static_cast<const Resident&>(resident);
+  const auto is_alive = [](const ChildTable::Entry& entry) { return !entry.child.is_zombie(); };
+  return process.pv.left_orphans ||
+         (process.children && std::ranges::any_of(process.children->entries(), is_alive));
 }
 
 std::size_t Kernel::resident_count() const { return core_->residents.size(); }

@@ -76,6 +76,7 @@ struct KernelHooks {
   // One piece of work for this job has kept the node from all else for that long, which is more than `stall`.
   static constexpr Duration stall = 100ms;
   std::function<void(const Job&, Duration)> stalled;
+  TieKeeper* ties = nullptr;  // Without one, all machines are taken to be alike.
 };
 
 class Kernel {
@@ -125,7 +126,10 @@ class Kernel {
   // Sees the call through: it waits for a silent node's verdict, and reachable members get the signal
   // meanwhile. So it never fails retryably; a caller that stops waiting does not know the outcome.
   void kill(RequestId id, const Kill& request, std::function<void(Result<>)> done);
-  void migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done);
+  // With `force`, it leaves its machine whatever ties it there.
+  void migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done, bool force = false);
+  // Gives `no_such_process` if the parent has ended, and otherwise its node.
+  void bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done);
   // After `patience` it gives `unavailable`, or with `partial` a list with named gaps.
   void list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done);
   // Advice only, and much cheaper than a list. It answers within `patience`, and names the nodes that had
@@ -139,6 +143,12 @@ class Kernel {
   MemoryAccount& memory_of(Uid user);
   Pproc& pproc_of(Vproc& resident) const;
   static std::optional<NextSignal> next_signal(const Vproc& resident);
+  Vproc* find(Pid resident) const;
+  // The first is null for most processes. The second makes the record.
+  static const Ties* ties_of(const Vproc& resident);
+  static Ties& change_ties(Vproc& resident);
+  // Whether some descendant may be alive.
+  static bool may_have_descendants(const Vproc& resident);
   std::size_t resident_count() const;
   void shrink_to_fit();  // Of the tables that grow while children wait here to be placed.
   // True if stopping this node would lose no process, status or call.

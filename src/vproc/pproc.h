@@ -33,6 +33,9 @@ class Pproc {
   // True while a signal handler is running, or could start now. A fatal signal queues behind it.
   virtual bool is_handling_signals() const { return false; }
 
+  // Tells Vproc::note its Surroundings, now or soon. It must also do so by itself before it is frozen.
+  virtual void look_around() {}
+
   // Job control. `run` is not called between the two.
   virtual void stop() {}
   virtual void resume() {}

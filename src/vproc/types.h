@@ -118,6 +118,7 @@ struct ProcessRow {
   Uid uid{};
   RunState state = RunState::running;
   std::string command;
+  std::string why;  // It stays on its machine. Empty if nothing is known to keep it there.
 };
 
 struct Listing {

@@ -9,6 +9,7 @@
 #include "base/memory_account.h"
 #include "vproc/notice.h"
 #include "vproc/pproc.h"
+#include "vproc/ties.h"
 #include "vproc/types.h"
 
 namespace vproc {
@@ -72,6 +73,9 @@ class Vproc {
   // A signal that arises here, such as SIGPIPE or SIGALRM.
   virtual void raise(const SignalInfo& info) = 0;
 
+  // What the process depends on of its machine's own. Only for a cluster that may have several machines.
+  virtual void note(TieNews news) = 0;
+
   // Calls that may need other nodes. Start one at a time, then ask `take_result` at once and on each
   // run until it has the answer. The answer travels with the process if it moves before taking it.
   virtual void kill(Scope target, int signal, std::optional<std::uint64_t> value = {}) = 0;
@@ -83,6 +87,7 @@ class Vproc {
   virtual void inspect(std::uint32_t pid) = 0;             // getpgid and getsid of another process.
   virtual void ask_if_orphaned() = 0;                      // About the caller's group.
   virtual void ask_for_ppid() = 0;
+  virtual void seek(const Sought& sought) = 0;  // The caller must not move before it has the result.
   struct CallResult {
     std::optional<Error> error;
     std::string reason;                       // migrate

@@ -18,7 +18,8 @@ struct Services {
                {.wall_clock = [&cluster] { return std::chrono::floor<WallTime>(cluster.now()); }}),
         directory(node.roster(), node.timers(), node.post(), [] { return std::vector<NodeRow>(); }),
         shell(node.timers(), streams, nullptr),
-        clients(node, ledger, streams, directory, shell) {
+        scratch(node.roster(), node.timers(), node.barrier(), kernel, ledger, no_files(), "", 0),
+        clients(node, ledger, streams, directory, shell, scratch) {
     kernel.add_host(HostKind::shell, shell);
   }
   ~Services() { kernel.destroy_pprocs(); }
@@ -29,6 +30,7 @@ struct Services {
   Ledger ledger;
   NodeDirectory directory;
   ShellHost shell;
+  ScratchFolders scratch;
   ClientServices clients;
 };
 

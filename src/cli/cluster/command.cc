@@ -12,6 +12,7 @@
 #include "cli/guard/guard.h"
 #include "cli/guard/testimony.h"
 #include "net/dialer.h"
+#include "ties/places.h"
 
 namespace vproc::cli {
 namespace {
@@ -47,6 +48,23 @@ void add_no_work(CLI::App& app, std::vector<Server>& nodes) {
   app.add_option_function<std::string>("--no-work", take, "Nodes that only serve clients, such as 3,7-9");
 }
 
+void add_place_options(CLI::App& app, PlaceOptions& places) {
+  app.add_option("--scratch", places.scratch,
+                 "A folder that all machines share, for each job's private TMPDIR")
+      ->check([](const std::string& path) {
+        return ties::objection_to_scratch(ties::normal_path(path)).value_or("");
+      });
+  app.add_option("--local", places.local,
+                 "A folder that is each machine's own, besides /tmp and the like. May be repeated")
+      ->allow_extra_args(false)
+      ->check([](const std::string& path) {
+        return ties::objection_to_local_place(ties::normal_path(path)).value_or("");
+      });
+  app.add_option("--untied", places.untied,
+                 "A pattern for names that tie no process, in place of the usual ones. May be repeated")
+      ->allow_extra_args(false);
+}
+
 Action up(CLI::App& app) {
   auto options = std::make_shared<UpOptions>();
   app.add_option("-n,--nodes", options->nodes, "How many (default: as before, or 4)")
@@ -55,6 +73,7 @@ Action up(CLI::App& app) {
       ->check(CLI::IsMember({"auto", "tls"}));
   add_no_work(app, options->no_work);
   app.add_option("--timeout", options->timeout, "Seconds to wait for the nodes")->check(CLI::Range(0.0, 1e6));
+  add_place_options(app, options->places);
   return [options] { return cluster_up(*options); };
 }
 
@@ -123,6 +142,7 @@ Action plan(CLI::App& app) {
                  "The first of the ports to use: two for etcd, then one a node")
       ->check(CLI::Range(1, 64000));
   add_no_work(app, options->no_work);
+  add_place_options(app, options->places);
   return [=] {
     return status_of(write_plan(parent->as<std::string>(), *options).map([&] {
       fmt::print(

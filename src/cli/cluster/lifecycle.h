@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/timers.h"
-#include "cli/cluster/folder.h"
+#include "cli/cluster/plan.h"
 
 namespace vproc::cli {
 
@@ -10,6 +10,7 @@ struct UpOptions {
   std::uint16_t nodes = 0;  // 0: as the folder already says, or else a few.
   std::string transport;    // Empty: likewise.
   std::vector<Server> no_work;
+  PlaceOptions places;
   double timeout = 120;  // Seconds.
 
   Duration patience() const { return std::chrono::duration_cast<Duration>(timeout * 1s); }

@@ -47,6 +47,14 @@ Outcome<> check_no_work(const std::vector<Server>& no_work, std::size_t nodes) {
   return {};
 }
 
+std::string settings_for(const PlaceOptions& places) {
+  std::string lines;
+  if (!places.scratch.empty()) lines += fmt::format("scratch = {}\n", Json(places.scratch).dump());
+  if (!places.local.empty()) lines += fmt::format("local_places = {}\n", Json(places.local).dump());
+  if (!places.untied.empty()) lines += fmt::format("untied_names = {}\n", Json(places.untied).dump());
+  return lines;
+}
+
 Json etcd_config(std::size_t index, const std::string& client_url,
                  const std::vector<std::string>& peer_urls) {
   std::vector<std::string> members;
@@ -124,8 +132,9 @@ Files machine_files(const FarmPlan& plan, const std::vector<std::string>& hosts,
       Json(plan.machines[index]).dump(), Json(client_urls).dump());
   for (std::size_t i = 0; i < plan.nodes_each; ++i) {
     const Server node{Server::Kind::node, static_cast<std::uint16_t>(index * plan.nodes_each + i + 1)};
-    files[node.config_name()] = node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
-                                            std::string(work_setting(node, plan.no_work)) + rest);
+    files[node.config_name()] =
+        node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
+                    std::string(work_setting(node, plan.no_work)) + settings_for(plan.places) + rest);
   }
   return files;
 }
@@ -161,8 +170,9 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
   const auto rest = fmt::format("transport = \"{}\"\nfaults = \"faults\"\n\n[etcd]\nendpoints = {}\n",
                                 plan.transport, Json(endpoints).dump());
   for (Server node{Server::Kind::node, 1}; node.number <= plan.nodes; ++node.number)
-    files[node.config_name()] = node_config(node, fmt::format("{}:{}", *host, local_ports + node.number),
-                                            std::string(work_setting(node, plan.no_work)) + rest);
+    files[node.config_name()] =
+        node_config(node, fmt::format("{}:{}", *host, local_ports + node.number),
+                    std::string(work_setting(node, plan.no_work)) + settings_for(plan.places) + rest);
   return write_all(folder, files);
 }
 

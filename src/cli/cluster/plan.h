@@ -6,10 +6,19 @@
 
 namespace vproc::cli {
 
+// The settings of docs/machines.md. Those that are empty are left at their defaults.
+struct PlaceOptions {
+  std::string scratch;
+  std::vector<std::string> local, untied;
+
+  bool empty() const { return scratch.empty() && local.empty() && untied.empty(); }
+};
+
 struct LocalPlan {
   std::uint16_t nodes = 0;
   std::string transport;
   std::vector<Server> no_work;
+  PlaceOptions places;
 };
 
 // Whether the plan in the folder lets that node take work.
@@ -23,6 +32,7 @@ struct FarmPlan {
   std::uint16_t nodes_each = 1;
   std::uint16_t first_port = 7400;
   std::vector<Server> no_work;
+  PlaceOptions places;
 };
 
 // A folder for each machine, below `parent`.

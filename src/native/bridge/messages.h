@@ -15,6 +15,7 @@
 #include "files/protocol.h"
 #include "streams/launcher.h"
 #include "streams/terminal.h"
+#include "ties/places.h"
 #include "vproc/kernel.h"
 
 namespace vproc::bridge {
@@ -183,6 +184,7 @@ struct State {
   std::uint64_t signals_taken = 0;  // By TookSignal. If the agent has taken more, `next_signal` is stale.
   std::optional<Vproc::CallResult> result;
   std::vector<IoNews> ios;
+  bool wants_look = false;  // Stands for Pproc::look_around.
 };
 
 // A signal has just reached the process, and the agent must stop it before handling any later message, which
@@ -229,6 +231,7 @@ struct Start {
   std::vector<std::pair<Grant, Loan>> streams;
   // For each thread: 0, or one more than the index of the stream on which it has a call set aside.
   std::vector<std::uint64_t> unanswered;
+  std::optional<ties::Places> places;  // The same in every Start.
 };
 
 // ---- From the agent, about a process. Most stand for a method of Vproc.
@@ -262,6 +265,11 @@ struct SetParentDeathSignal {
 struct SetUser {
   Key process = 0;
   UserIds user;
+};
+
+struct Note {
+  Key process = 0;
+  TieNews news;
 };
 
 struct AddNotice {
@@ -341,7 +349,8 @@ struct AskForPpid {};
 // Its result comes in a State.
 struct Call {
   Key process = 0;
-  std::variant<call::Kill, call::SetGroup, call::SetSession, call::Migrate, call::Inspect, call::AskForPpid>
+  std::variant<call::Kill, call::SetGroup, call::SetSession, call::Migrate, call::Inspect, call::AskForPpid,
+               Sought>
       what;
 };
 

@@ -21,6 +21,7 @@ Task put_off(Syscall& call) {
 }
 
 Task handle(Syscall& call) {
+  if (std::ranges::count(making_calls, call.number()) != 0) return make(call);
   switch (call.number()) {
     case SYS_fork:
     case SYS_vfork:

@@ -78,6 +78,11 @@ Task splice(Syscall& call, std::array<int, 2> descriptor_arguments);
 bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers);
 bool is_short_write(const Tracee& tracee, const Registers& registers);
 
+// making.cc
+Task make(Syscall& call);
+// `folder_index` is -1 for a call that takes no folder's descriptor.
+Task create(Syscall& call, int folder_index, int path_index, int flags);
+
 // direct.cc
 Task trap_all_transfers(Syscall& call);  // And then has the call made again.
 Task guard_direct(Syscall& call);

@@ -88,7 +88,9 @@ Task ioctl(Syscall& call) {
 
 Task open(Syscall& call, int path_index) {
   using Path = std::array<char, sizeof "/dev/tty">;
-  if (call.tracee.load<Path>(call.arg(path_index)) != std::to_array("/dev/tty")) co_return;
+  if (call.tracee.load<Path>(call.arg(path_index)) != std::to_array("/dev/tty") ||
+      call.process.traits.traps < TrapLevel::terminal)
+    co_return co_await create(call, path_index - 1, path_index, call.int_arg(path_index + 1));
   const auto terminal = call.process.services().proxies.terminal();
   if (terminal == nullptr || terminal->path().empty()) co_return call.fail(ENXIO);
   std::array<char, 32> path{};

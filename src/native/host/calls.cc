@@ -113,7 +113,8 @@ void StandIn::start_call(const bridge::Call& call) {
                           self.migrate(0, is_valid(move.to) ? move.to : self.node());
                         },
                         [&](const calls::Inspect& query) { self.inspect(query.pid); },
-                        [&](const calls::AskForPpid&) { self.ask_for_ppid(); }},
+                        [&](const calls::AskForPpid&) { self.ask_for_ppid(); },
+                        [&](const Sought& sought) { self.seek(sought); }},
              call.what);
 }
 

@@ -15,6 +15,8 @@ constexpr Duration finish_patience = 1s;
 constexpr std::size_t longest_backlog = 4 << 20;
 constexpr Duration start_delay = 50ms;
 
+constexpr Duration look_interval = 500ms;  // However often the process is listed.
+
 constexpr std::size_t longest_refusal = 4 << 10;
 
 bridge::SignalHandling handling_of(const Vproc& self) {
@@ -82,6 +84,7 @@ void StandIn::start() {
     const Stream& stream = image.streams[i];
     start.streams.emplace_back(agent_->grant(stream), is_in_use[i] ? bridge::Loan{} : agent_->lend(stream));
   }
+  start.places = services_->places;
   agent_->link().send(start);
   owes_state_ = true;
   send_state();
@@ -123,6 +126,16 @@ void StandIn::send_state() {
   owes_state_ = false;
   state_.result.reset();
   state_.ios.clear();
+  state_.wants_look = false;
+}
+
+void StandIn::look_around() {
+  const Instant now = services_->node.timers().now();
+  if (agent_ == nullptr || state_.order != Order::run || now < next_look_) return;
+  next_look_ = now + look_interval;
+  state_.wants_look = true;
+  owes_state_ = true;
+  send_state();
 }
 
 // The core takes one call at a time from a process, and calls on a terminal make some of their own.
@@ -257,6 +270,11 @@ void StandIn::on(const bridge::AddUsage& more) { self_->add_usage(more.usage); }
 void StandIn::on(bridge::AddNotice notice) {
   notice.text = notice.text.substr(0, Notices::max_text);
   if (agent_->admit_notice(notice.text)) self_->add_notice({std::move(notice.text), notice.forbids_success});
+}
+
+// What a program made just before it was killed is still its parent's.
+void StandIn::on(bridge::Note note) {
+  if (may_act() || (state_.order == Order::finish && !is_gone_)) self_->note(std::move(note.news));
 }
 
 // An honest agent has given the status already.

@@ -20,6 +20,7 @@ class StandIn final : public Pproc {
   void run() override;
   bool is_busy() const override { return is_busy_; }
   void stop() override;
+  void look_around() override;
   bool finish() override;
   Freeze freeze(NodeId to) override;
   void save(Writer& image, NodeId to) override;
@@ -40,6 +41,7 @@ class StandIn final : public Pproc {
   void on(const bridge::Exit& exit);
   void on(const bridge::AddUsage& more);
   void on(bridge::AddNotice notice);
+  void on(bridge::Note note);
   void on(const bridge::Finished& finished);
   void on(bridge::Verdict verdict);
 
@@ -111,6 +113,7 @@ class StandIn final : public Pproc {
 
   Timer timer_;  // For a start that must wait, or for an end that is overdue.
   bool has_asked_spawner_ = false;
+  Instant next_look_;
 };
 
 }  // namespace vproc::stand_in

@@ -1,5 +1,6 @@
 #include <linux/kcmp.h>
 #include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
@@ -204,13 +205,34 @@ class Capture {
       case S_IFDIR:
         if (held.is_deleted() || held.name.starts_with("/proc/")) break;
         return reopened(held);
-      case S_IFSOCK: throw Refusal(fmt::format("it holds a socket (descriptor {})", held.fd()));
+      case S_IFSOCK: return new_socket(held);
       case S_IFCHR:
         if (is_stateless_device(held.name)) return FileAtPath{held.name, held.flags};
         throw Refusal(fmt::format("it holds the device {}", held.name));
       default: break;
     }
     throw Refusal(fmt::format("it holds {} (descriptor {})", held.name, held.fd()));
+  }
+
+  Source new_socket(const Held& held) const {
+    const RealFd socket =
+        held.fd() == process_.connecting_socket ? RealFd::borrow(pid_, held.fd()) : RealFd();
+    sockaddr_storage name{};
+    socklen_t size = sizeof name, type_size = sizeof(int);
+    DescriptorImage::NewSocket image{.flags = held.flags};
+    if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&name), &size) != 0 ||
+        name.ss_family != AF_UNIX || size != sizeof name.ss_family ||
+        getpeername(socket.get(), reinterpret_cast<sockaddr*>(&name), &size) == 0 ||
+        getsockopt(socket.get(), SOL_SOCKET, SO_TYPE, &image.type, &type_size) != 0) {
+      throw Refusal(fmt::format("it holds a socket (descriptor {})", held.fd()));
+    }
+    for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO, SO_PASSCRED, SO_RCVLOWAT}) {
+      std::array<char, sizeof(timeval)> value{};
+      size = value.size();
+      if (getsockopt(socket.get(), SOL_SOCKET, option, value.data(), &size) == 0)
+        image.options[option].assign(value.data(), size);
+    }
+    return image;
   }
 
   Source reopened(const Held& held) const {

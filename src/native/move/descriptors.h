@@ -1,6 +1,7 @@
 // A program's descriptors, in a form that any node can open.
 #pragma once
 
+#include <map>
 #include <variant>
 #include <vector>
 
@@ -27,8 +28,14 @@ struct DescriptorImage {
     std::uint32_t stream = 0;  // Among those that go with the image.
     int flags = 0;
   };
+  // A UNIX socket that has no name and no peer yet.
+  struct NewSocket {
+    int type = 0;
+    int flags = 0;
+    std::map<int, std::string> options;  // At SOL_SOCKET.
+  };
   struct Open {
-    std::variant<FileAtPath, PipeEnd, StreamEnd> source;
+    std::variant<FileAtPath, PipeEnd, StreamEnd, NewSocket> source;
     std::vector<int> numbers;
   };
   std::vector<Open> opens;

@@ -1,3 +1,4 @@
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <cstring>
@@ -37,6 +38,13 @@ RealFd make_pipe(const DescriptorImage::PrivatePipe& pipe) {
     throw Refusal("a pipe of its own holds more than one may there");
   }
   return reader;
+}
+
+Source open_socket(const DescriptorImage::NewSocket& image) {
+  RealFd made = checked(RealFd(socket(AF_UNIX, image.type | SOCK_CLOEXEC | (image.flags & O_NONBLOCK), 0)));
+  for (const auto& [option, value] : image.options)
+    setsockopt(made.get(), SOL_SOCKET, option, value.data(), value.size());
+  return made;
 }
 
 // At a stream's home the program gets the real thing, if there is one.
@@ -100,7 +108,10 @@ void open_descriptors(Services& services, const Blueprint& blueprint, SpawnReque
     };
     const auto open_file = [](const FileAtPath& file) -> Source { return file; };
     request.opens.push_back(
-        {std::visit(Overloaded{open_file, open_end, open_stream}, open.source), open.numbers});
+        {std::visit(Overloaded{open_file, open_end, open_stream,
+                               [](const DescriptorImage::NewSocket& image) { return open_socket(image); }},
+                    open.source),
+         open.numbers});
   }
   if (request.traps.level == TrapLevel::processes) request.traps.direct = {};
 }

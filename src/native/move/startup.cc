@@ -75,6 +75,7 @@ SpawnRequest Startup::prepare_request() {
   if (services.agent.is_fenced()) setting.niceness = std::max(setting.niceness, fenced_niceness);
   SpawnRequest request{.setting = setting};
   request.traps.has_listener = services.agent.is_fenced() && Listeners::are_supported();
+  request.traps.making = services.places.has_value();
   if (blueprint_->stage == Blueprint::Stage::unstarted) {
     request.setting.ignored = ignored_by(self);
     request.setting.blocked = self.blocked();

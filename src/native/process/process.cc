@@ -10,6 +10,7 @@
 #include "native/move/departure.h"
 #include "native/move/shell_exec.h"
 #include "native/move/startup.h"
+#include "native/process/surroundings.h"
 
 namespace vproc::native {
 namespace {
@@ -130,6 +131,11 @@ void Process::stop() {
   hold_threads();
 }
 
+void Process::look_around() {
+  const auto& places = services_->places;
+  if (places && is_running() && !startup_ && !departure_) self_->note(surroundings_of(*this, *places));
+}
+
 void Process::hold_threads() {
   if (startup_) return;
   for (const auto& thread : threads_) thread->hold();
@@ -205,6 +211,7 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
     advance();
     if (!std::ranges::all_of(threads_, &Thread::is_parked) || (awaited_reply_ && !placing_))
       return await_parking();
+    look_around();
     departure_ = std::make_unique<Departure>(*this, placing_);
   }
   if (departure_->is_working() ||
@@ -282,6 +289,11 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   born.shares_state = (clone_flags & (CLONE_FILES | CLONE_FS)) != 0 ||
                       ((clone_flags & CLONE_VM) != 0 && !born.borrows_memory);
   lineage.shares_state |= born.shares_state;
+  if (services_->places) {
+    born.parents_binary = procfs::read_link(real_pid(), "exe");
+    // A child that may be placed inherits what this finds.
+    if (accounts.unreaped_children > 0 || self_->job().place == PlacePolicy::random) look_around();
+  }
   return child;
 }
 
@@ -307,10 +319,28 @@ void Process::on_executed() {
       (procfs::status(real_pid()).ignored & bit_of(SIGQUIT)) != 0) {
     self_->set_disposition(SIGINT, Disposition::ignored_in_background);
   }
-  if (before.place == no_node || before.place == self_->node() || stopped_ || freezing_ || !can_ask()) return;
+  const bool is_tied = services_->places && note_program(before);
+  if (is_tied || before.place == no_node || before.place == self_->node() || stopped_ || freezing_ ||
+      !can_ask())
+    return;
   if (self_->job().place == PlacePolicy::automatic && is_in_pipeline(*this)) return;
   placing_ = true;
   ask([&] { self_->migrate(0, before.place); });
+}
+
+// True if it is plain already that the program should start here. An argument counts even if nothing has that
+// name yet, since the parent may be watching for it. vsh finds out for itself which arguments are its script.
+bool Process::note_program(const Lineage& before) {
+  const ties::Places& places = *services_->places;
+  const std::string binary = procfs::read_link(real_pid(), "exe");
+  Executed program{.environment = procfs::strings_in(real_pid(), "environ"),
+                   .is_parents_binary = binary == before.parents_binary};
+  if (!traits.is_vsh) program.arguments = procfs::strings_in(real_pid(), "cmdline");
+  if (!program.arguments.empty()) program.arguments.erase(program.arguments.begin());
+  const bool names_local_path = !places.named_in(program.arguments).empty();
+  self_->note(std::move(program));
+  if (before.place == no_node) return true;
+  return names_local_path || surroundings_of(*this, places).ties();
 }
 
 void Process::set_child_handling(const ChildHandling& handling) {

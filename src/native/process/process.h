@@ -62,7 +62,8 @@ struct Accounts {
 
 // What matters between a fork and the exec that may follow it.
 struct Lineage {
-  NodeId place = no_node;  // Where to run the program.
+  NodeId place = no_node;      // Where to run the program.
+  std::string parents_binary;  // Only where there are several machines.
   bool is_forked = false;
   bool has_set_interrupts = false;  // To other than the default.
   bool began_to_ignore_interrupts = false;
@@ -81,6 +82,7 @@ class Process final : public Pproc {
   void run() override;
   bool is_busy() const override;
   void stop() override;
+  void look_around() override;
   bool finish() override;
   Freeze freeze(NodeId to) override;
   void save(Writer& out, NodeId /*to*/) override { out(image()); }
@@ -92,6 +94,7 @@ class Process final : public Pproc {
   Traits traits;
   Accounts accounts;
   Lineage lineage;
+  std::optional<int> connecting_socket;  // Goes along if the process is moved to a listener.
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }
@@ -132,6 +135,7 @@ class Process final : public Pproc {
 
  private:
   void advance();
+  bool note_program(const Lineage& before);
   bool take_over_from_startup();
   void check_program();
   void hold_threads();

@@ -29,6 +29,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       alarm_(agent.loop()) {
   agent::Channel& channel = agent.channel();
   channel.on_urgent<bridge::Start>([this](bridge::Start start) {
+    if (!places) places = std::move(start.places);
     auto& process = vprocs_[start.process];
     process = std::make_unique<RemoteVproc>(*this, start.process);
     process->on(std::move(start));

@@ -38,6 +38,7 @@ struct Services {
   RemoteStreams streams;
   Proxies proxies;
   Zygote zygote;
+  std::optional<ties::Places> places;  // Empty if there is only one machine.
   std::map<const Vproc*, Process*> processes;
 
  private:

@@ -123,6 +123,17 @@ void RemoteVproc::inspect(std::uint32_t pid) { tell(bridge::Call{key_, bridge::c
 
 void RemoteVproc::ask_for_ppid() { tell(bridge::Call{key_, bridge::call::AskForPpid{}}); }
 
+void RemoteVproc::note(TieNews news) {
+  if (const auto* seen = std::get_if<Surroundings>(&news)) {
+    std::string encoded = encode(*seen);
+    if (encoded == sent_surroundings_) return;
+    sent_surroundings_ = std::move(encoded);
+  }
+  tell(bridge::Note{key_, std::move(news)});
+}
+
+void RemoteVproc::seek(const Sought& sought) { tell(bridge::Call{key_, sought}); }
+
 std::optional<Vproc::CallResult> RemoteVproc::take_result() { return std::exchange(result_, std::nullopt); }
 
 }  // namespace vproc::native

@@ -55,6 +55,7 @@ void RemoteVproc::on(bridge::State state) {
   next_signal_ = state.signals_taken == signals_taken_ ? state.next_signal : std::nullopt;
   if (state.result) result_ = std::move(state.result);
   for (bridge::IoNews& news : state.ios) ios_.on(std::move(news));
+  wants_look_ |= state.wants_look;
   fruitless_wait_.reset();
   awaits_state_ = false;
   wake();
@@ -153,7 +154,10 @@ void RemoteVproc::send_facts(bool is_busy) {
 // All processes are looked at together, so that an agent of sleepers seldom wakes.
 void RemoteVproc::look_if_busy() {
   if (process_ == nullptr) return;
-  send_facts(process_->is_busy());
+  const bool is_busy = process_->is_busy();
+  // A program that has gone to sleep may be listed as it is now for a long time.
+  if (std::exchange(wants_look_, false) || (sent_facts_.is_busy && !is_busy)) process_->look_around();
+  send_facts(is_busy);
   if (sent_facts_.is_busy || !process_->is_in_hand())
     busy_timer_.set(busy_interval - services_.timers.now().time_since_epoch() % busy_interval);
 }

@@ -61,6 +61,8 @@ class RemoteVproc final : public Vproc {
   void migrate(std::uint32_t pid, NodeId to) override;
   void inspect(std::uint32_t pid) override;
   void ask_for_ppid() override;
+  void note(TieNews news) override;
+  void seek(const Sought& sought) override;
   std::optional<CallResult> take_result() override;
 
   // Only shells and the stream layer make these calls, and both are in the daemon.
@@ -108,6 +110,8 @@ class RemoteVproc final : public Vproc {
 
   bridge::SignalHandling handling_, sent_handling_;
   bridge::Facts sent_facts_;
+  std::optional<std::string> sent_surroundings_;  // Encoded.
+  bool wants_look_ = true;
   mutable std::optional<bridge::Identify::Answer> identity_;  // For one step: others can change it.
   std::optional<std::string> fruitless_wait_;                 // Encoded. It stays so until the next State.
 

@@ -157,6 +157,12 @@ void trap_terminal(Rules& rules) {
   }
 }
 
+void trap_making(Rules& rules) {
+  for (const int call : making_calls) rules.trap({call});
+  rules.trap({SYS_open}, {{1, SCMP_CMP_MASKED_EQ, O_CREAT, O_CREAT}});
+  rules.trap({SYS_openat}, {{2, SCMP_CMP_MASKED_EQ, O_CREAT, O_CREAT}});
+}
+
 std::vector<sock_filter> compile(const Traps& traps) {
   const TrapLevel level = traps.level;
   Rules rules(traps.has_listener);
@@ -169,6 +175,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   for (const int call : timed_waits) rules.trap({call}, {is_set(timeout_argument)});
   if (level >= TrapLevel::streams) trap_streams(rules, traps);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
+  if (traps.making) trap_making(rules);
   return rules.compile();
 }
 

@@ -38,10 +38,17 @@ inline constexpr int timeout_argument = 3;
 inline constexpr std::array identity_questions{SYS_getpid, SYS_gettid};
 inline constexpr std::array stream_questions{SYS_read, SYS_readv, SYS_write, SYS_writev, SYS_lseek};
 
+// They make or look for something that may be the machine's own.
+inline constexpr std::array making_calls{SYS_creat,   SYS_openat2,  SYS_mkdir,     SYS_mkdirat, SYS_mknod,
+                                         SYS_mknodat, SYS_link,     SYS_linkat,    SYS_symlink, SYS_symlinkat,
+                                         SYS_rename,  SYS_renameat, SYS_renameat2, SYS_shmget,  SYS_semget,
+                                         SYS_msgget,  SYS_mq_open,  SYS_bind,      SYS_listen,  SYS_connect};
+
 struct Traps {
   TrapLevel level = TrapLevel::processes;
   bool cpu_clocks = false;  // For a program that has moved, whose real ones have begun again.
   bool has_listener = false;
+  bool making = false;  // Those of making_calls, and opens that may create.
   // Whether stdin and stdout are *direct*: real, and read and written with no trap. calls/direct.cc guards
   // them.
   std::array<bool, 2> direct{};

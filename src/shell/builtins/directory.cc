@@ -1,4 +1,4 @@
-// `cd` and `pwd`. A shell's directory is a path, which means the same on every node.
+// `cd` and `pwd`. A shell's directory is a path. One in a local place ties the shell to its machine.
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -6,6 +6,7 @@
 
 #include <climits>
 #include "shell/builtins/builtin.h"
+#include "shell/run/local_things.h"
 
 namespace vproc::shell {
 namespace {
@@ -17,7 +18,7 @@ bool wants_physical(Invocation& call) {
 }
 
 const Answer& resolve(Process& process, std::string_view path) {
-  return process.ask([&] { return Io::resolve(process.absolute(path)); });
+  return process.ask([&] { return Io::resolve(process.reach(path)); });
 }
 
 std::string without_dots(Process& process, std::string_view path) {
@@ -88,6 +89,11 @@ Outcome cd(Invocation& call) {
   }
   if (!directory) directory = try_directory(process, target, physical);
   if (!directory) raise_error("can't cd to {}: {}", target, describe_errno(directory.error()));
+
+  if (process.services.options.locality != nullptr) {
+    const Answer& resolved = resolve(process, *directory);
+    note_directory(process, resolved.error == 0 ? resolved.data : *directory);
+  }
 
   if (announces) call.out = *directory + '\n';
   const std::string previous = std::exchange(unshare(process.state.settings).directory, *directory);

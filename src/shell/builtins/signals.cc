@@ -6,6 +6,7 @@
 #include "shell/builtins/job_operands.h"
 #include "shell/run/jobs.h"
 #include "shell/run/traps.h"
+#include "ties/locality.h"
 
 namespace vproc::shell {
 namespace {
@@ -231,6 +232,8 @@ Outcome migrate(Invocation& call) {
   if (node == 0 || node > max_node) throw ShellError{std::string(describe(Error::no_such_node)), 1};
   const auto result = call_core(process, [&] { process.self.migrate(pid, static_cast<NodeId>(node)); });
   if (!result) return Outcome::Kind::blocked;
+  if (!result->error && pid == 0 && process.services.options.locality != nullptr)
+    ties::Locality::make_home(process.self, static_cast<NodeId>(node));
   if (!result->error) return 0;
   call.warn(result->reason.empty() ? describe(*result->error) : result->reason);
   return status_of(*result->error);

@@ -38,7 +38,7 @@ void follow_branch(Process& process, Globbing& globbing) {
     return globbing.branches.pop_back();
   }
   const Answer& listing =
-      process.ask([&] { return Io::list(process.absolute(branch.path.empty() ? "." : branch.path)); });
+      process.ask([&] { return Io::list(process.reach(branch.path.empty() ? "." : branch.path)); });
   globbing.branches.pop_back();
   const std::string_view component = std::string_view(branch.pattern).substr(0, branch.pattern.find('/'));
   const bool wants_hidden = component.starts_with('.') || component.starts_with("\\.");

@@ -8,6 +8,7 @@
 #include "shell/pattern.h"
 #include "shell/run/control.h"
 #include "shell/run/expand.h"
+#include "shell/run/local_things.h"
 #include "shell/run/traps.h"
 #include "shell/shell.h"
 #include "shell/state/scales.h"
@@ -37,6 +38,7 @@ std::string describe_status(Status status) {
 
 // Adds a child to `job`, in the job's own process group if `grouped`.
 Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job, bool grouped, bool place) {
+  refresh_ties(process);
   ForkOptions options{.place = place};
   if (grouped) options.group = job.group == 0 ? ForkOptions::Group::lead : ForkOptions::Group::join;
   options.join = job.group;
@@ -181,11 +183,12 @@ Flow fork_site(Process& process, const ForkSite& site, bool tested) {
   return Flow::next;
 }
 
-void fork_program(Process& process, std::unique_ptr<Pproc> child, std::string_view command) {
+Vproc& fork_program(Process& process, std::unique_ptr<Pproc> child, std::string_view command) {
   const bool grouped = process.has(Option::monitor);
   ShellJob job{.command = Text(grouped ? command : "")};
-  fork_member(process, std::move(child), job, grouped, false);
+  Vproc& member = fork_member(process, std::move(child), job, grouped, false);
   make_foreground(process, std::move(job), false);
+  return member;
 }
 
 void reap(Process& process) {

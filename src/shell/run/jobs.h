@@ -8,7 +8,7 @@ namespace vproc::shell {
 // Starts the stages of a subshell, pipeline or substitution, or else a trap that is due first.
 Flow fork_site(Process& process, const ForkSite& site, bool tested);
 // Starts `child` as the foreground job. No trap may be due.
-void fork_program(Process& process, std::unique_ptr<Pproc> child, std::string_view command);
+Vproc& fork_program(Process& process, std::unique_ptr<Pproc> child, std::string_view command);
 State subshell_state(Process& process, const Needs& needs);
 
 // Takes the news of all our children from the core. Other processes would otherwise see zombies.

@@ -5,6 +5,8 @@
 #include <climits>
 #include <cstring>
 
+#include "shell/run/local_things.h"
+
 namespace vproc::shell {
 namespace {
 
@@ -108,22 +110,29 @@ std::string Process::absolute(std::string_view path) const {
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", path);
 }
 
+std::string Process::reach(std::string_view path) {
+  std::string whole = absolute(path);
+  go_to(*this, whole);
+  return whole;
+}
+
 const Answer& Process::stat(std::string_view path, bool follow_link) {
-  return ask([&] { return Io::stat(absolute(path), follow_link, state.descriptors); });
+  return ask([&] { return Io::stat(reach(path), follow_link, state.descriptors); });
 }
 
 bool Process::can_access(std::string_view path, int mode) {
-  return ask([&] { return Io::access(absolute(path), mode); }).error == 0;
+  return ask([&] { return Io::access(reach(path), mode); }).error == 0;
 }
 
 const Answer& Process::open(std::string_view path, int flags) {
   if (scratch().io && has_signal()) scratch().io.interrupt();
   const Answer& opened = ask([&] {
-    Io io = Io::open(absolute(path), flags, 0666 & ~state.settings->umask, state.descriptors);
+    Io io = Io::open(reach(path), flags, 0666 & ~state.settings->umask, state.descriptors);
     if (has_signal()) io.interrupt();
     return io;
   });
   if (opened.error == EINTR) throw Interrupted{};
+  note_opened(*this, path, flags, opened);
   return opened;
 }
 

@@ -67,6 +67,8 @@ class Process {
   }
   void forget_answers() { scratch().answers.clear(), asked_ = 0; }
   std::string absolute(std::string_view path) const;
+  // The same, for a call that is about to start. Throws Suspended while the shell goes to the path's machine.
+  std::string reach(std::string_view path);
   const Answer& stat(std::string_view path, bool follow_link = true);
   bool can_access(std::string_view path, int mode);
   const Answer& open(std::string_view path, int flags);

@@ -5,6 +5,7 @@
 
 #include "shell/run/control.h"
 #include "shell/run/jobs.h"
+#include "shell/run/local_things.h"
 #include "shell/run/start.h"
 #include "shell/run/traps.h"
 #include "shell/shell.h"
@@ -99,9 +100,11 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
     return std::make_unique<Sleeper>(process.services, std::move(state));
   }
   if (name == "setsid") return executor(process, words);
+  go_to_arguments(process, words);
   if (name == "vsh") return new_shell(process, program_of(process, "", words));
 
   const OrErrno<std::string> path = search(process, name, search_path, X_OK);
+  if (!path) go_to_folders(process, search_path);
   if (!path) cannot_run(name, path.error());
   const Answer header = load_header(process, *path);
   Program program = program_of(process, *path, words);
@@ -179,10 +182,13 @@ OrErrno<std::string> search(Process& process, std::string_view name, std::string
   for (const std::string_view directory : split(as_given ? "" : path, ':')) {
     std::string candidate = directory.empty() ? std::string(name) : fmt::format("{}/{}", directory, name);
     process.effort.add(4 + candidate.size() / 16);
-    const Answer& found = process.stat(candidate);
+    // A local folder on the PATH is no reason to go to another machine, so long as the name is found.
+    const auto whole = [&] { return as_given ? process.reach(candidate) : process.absolute(candidate); };
+    const Answer& found = process.ask([&] { return Io::stat(whole(), true, process.state.descriptors); });
     if (found.error == EIO || (as_given && found.error == EACCES)) return tl::unexpected(found.error);
     if (found.error != 0) continue;
-    if (S_ISREG(found.status.mode) && process.can_access(candidate, mode)) return candidate;
+    if (S_ISREG(found.status.mode) && process.ask([&] { return Io::access(whole(), mode); }).error == 0)
+      return candidate;
     error = EACCES;
   }
   return tl::unexpected(error);
@@ -194,8 +200,10 @@ Flow run_program(Process& process, std::size_t first, std::string_view path) {
   const Words words = Words(process.scratch().words).subspan(first);
   std::unique_ptr<Pproc> child = load_program(process, words, path);
   if (process.has_signal()) return start_trap(process), Flow::again;
-  fork_program(process, std::move(child),
-               process.has(Option::monitor) ? join(words, max_listed_command) : "");
+  const bool is_real = child->kind() == HostKind::native;
+  Vproc& forked = fork_program(process, std::move(child),
+                               process.has(Option::monitor) ? join(words, max_listed_command) : "");
+  if (is_real) note_program(process, forked, words.subspan(1), false);
   return Flow::next;
 }
 
@@ -205,6 +213,8 @@ Flow exec_program(Process& process, std::size_t first, std::string_view path) {
   std::unique_ptr<Pproc> replacement = load_program(process, words, path);
   if (process.has_signal()) return start_trap(process), Flow::again;
   if (process.is_interactive()) reset_dispositions(process, process.self);
+  refresh_ties(process);
+  if (replacement->kind() == HostKind::native) note_program(process, process.self, words.subspan(1), false);
   process.self.exec(std::move(replacement));
   process.has_ended = true;
   return Flow::blocked;

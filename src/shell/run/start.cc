@@ -4,6 +4,7 @@
 
 #include "shell/run/control.h"
 #include "shell/run/interpreter.h"
+#include "shell/run/local_things.h"
 #include "shell/run/traps.h"
 
 namespace vproc::shell {
@@ -127,8 +128,15 @@ State initial_state(Program program, Services& services) {
 
 Flow start_shell(Process& process) {
   State& state = process.state;
+  const bool heeds_ties = process.services.options.locality != nullptr;
+  if (heeds_ties) {
+    const std::string& given = state.settings->directory;
+    const Answer& resolved = process.ask([&] { return Io::resolve(given); });
+    note_directory(process, resolved.error == 0 ? resolved.data : given);
+  }
   std::string directory = logical_directory(process);
   CommandLine command_line = read_command_line(process);
+  if (heeds_ties) note_program(process, process.self, command_line.arguments.list(), true);
 
   Settings& settings = unshare(state.settings);
   settings.name = command_line.name;

@@ -52,7 +52,10 @@ Stream Descriptions::make_text(std::string_view text, MemoryAccount::Ptr payer) 
 
 Stream Descriptions::adopt(OpenFile file, int flags) {
   const std::uint32_t type = file.file->type();
-  return holdings_.add(file_reference(homes_.add_file(std::move(file)), type, flags));
+  std::string path = file.path;
+  Reference reference = file_reference(homes_.add_file(std::move(file)), type, flags);
+  reference.path = std::move(path);
+  return holdings_.add(reference);
 }
 
 Stream Descriptions::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe) {

@@ -19,7 +19,8 @@ struct Reference {
   std::uint32_t type = 0;  // S_IFIFO and the like.
   bool is_file = false;
   bool readable = false, writable = false;
-  int failure = 0;  // Unless 0, lost_stream or damaged_file: every call fails.
+  int failure = 0;   // Unless 0, lost_stream or damaged_file: every call fails.
+  std::string path;  // By which a file was opened.
 };
 
 // A node's share of one end. A home counts nodes, not processes, so fork, dup and most closes send nothing.

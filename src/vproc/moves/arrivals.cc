@@ -175,6 +175,7 @@ void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commi
   if (parcel.more) {
     process.extras() = std::move(*parcel.more);
     core_.waves.age_marks_later();
+    if (process.has_ties() && core_.hooks.ties != nullptr) core_.hooks.ties->watch();
   }
   for (const SignalInfo& info : parcel.signals) {
     if (!process.signals) process.signals = std::make_unique<PendingSignals>(process.memory());

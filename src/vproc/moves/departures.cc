@@ -47,6 +47,7 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
   commit.parcels.reserve(processes.size());
   Departure& departure = departures_[commit.ticket] = {to, {}, std::move(landed)};
   for (Resident* process : processes) {
+    if (process->has_ties() && !core_.roster.is_on_this_machine(to.node)) process->more->ties.leave_machine();
     commit.parcels.push_back(pack(*process, commit));
     core_.children.withdraw(*process);
     departure.copies.push_back(core_.residents.withdraw(*process));

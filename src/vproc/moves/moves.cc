@@ -45,9 +45,27 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
   moves_[pv.pid] = {back, core_.roster.incarnation_of(request.to), attempt};
   watch_.set_within(watch_interval);
   const auto consented = [this, pid = pv.pid, attempt] { consent(pid, attempt); };
+  const bool heeds_ties =
+      core_.hooks.ties != nullptr && !request.force && !core_.roster.is_on_this_machine(request.to);
+  const bool checks_ties = heeds_ties && process.has_ties();
+  moves_[pv.pid].heeds_ties = heeds_ties;
+  if (checks_ties) ++moves_[pv.pid].consents_left;
   core_.post.send(request.to, move::Propose{pv.pid, attempt});
   core_.parents.report(process, consented);
   core_.claims.confirm(unconfirmed_origins(process), consented);
+  if (checks_ties)
+    core_.hooks.ties->check(process, unless_tied(pv.pid, [consented](Resident&) { consented(); }));
+}
+
+TieKeeper::Verdict Moves::unless_tied(Pid pid, std::function<void(Resident&)> go_on) {
+  return [this, pid, attempt = moves_.at(pid).attempt, go_on = std::move(go_on)](const std::string& reason) {
+    Resident* process = moving(pid, attempt);
+    if (process == nullptr) return;
+    if (reason.empty()) return go_on(*process);
+    RARE("tied process stays");
+    abandon(*process,
+            {Error::refused, fmt::format("it is tied to machine {}: {}", core_.roster.machine(), reason)});
+  };
 }
 
 NodeSet Moves::unconfirmed_origins(const Resident& process) const {
@@ -77,11 +95,17 @@ void Moves::consent(Pid pid, move::Attempt attempt) {
 void Moves::advance(Resident& process) {
   Move& move = moves_.at(process.pv.pid);
   if (move.stage != Move::Stage::freezing) return;
-  const NodeId to = move.to.node;
-  const Pproc::Freeze freeze = process.pproc->freeze(to);
+  const Pproc::Freeze freeze = process.pproc->freeze(move.to.node);
   if (freeze.state == Pproc::Freeze::State::not_yet || process.residency != Residency::frozen) return;
   if (freeze.state == Pproc::Freeze::State::refused) return abandon(process, {Error::refused, freeze.reason});
+  if (!move.heeds_ties || !process.has_ties()) return send_image(process);
+  move.stage = Move::Stage::releasing;
+  core_.hooks.ties->release(process, unless_tied(process.pv.pid, std::bind_front(&Moves::send_image, this)));
+}
 
+void Moves::send_image(Resident& process) {
+  Move& move = moves_.at(process.pv.pid);
+  const NodeId to = move.to.node;
   move.stage = Move::Stage::preparing;
   std::string image;
   Writer out(image);

@@ -28,19 +28,22 @@ class Moves {
 
  private:
   struct Move {
-    enum class Stage : std::uint8_t { asking, freezing, preparing };
+    enum class Stage : std::uint8_t { asking, freezing, releasing, preparing };
     ReturnAddress back;
     Incarnation to;
     move::Attempt attempt;
     Stage stage = Stage::asking;
     int consents_left = 3;
     Charge image;
+    bool heeds_ties = false;  // It is to leave its machine, and not by force.
   };
 
   std::optional<request::Answer> objection(const Resident& process, const request::Move& request) const;
   NodeSet unconfirmed_origins(const Resident& process) const;
   Resident* moving(Pid pid, move::Attempt attempt) const;
   void consent(Pid pid, move::Attempt attempt);
+  TieKeeper::Verdict unless_tied(Pid pid, std::function<void(Resident&)> go_on);
+  void send_image(Resident& process);
   void on(const move::Verdict& verdict);
   void commit(Resident& process);
   std::optional<ReturnAddress> undo(Resident& process);

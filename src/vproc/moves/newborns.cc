@@ -40,6 +40,8 @@ void Newborns::send() {
     } else if (child->user().has_many_images_under_way()) {
       retry_.set_within(landing_poll);
       unsent.push_back(newborn);
+    } else if (child->has_ties() && awaits_release(*child, newborn)) {
+      unsent.push_back(newborn);
     } else if (const NodeId to = choose_node(*child, newborn); unconfirmed.none() && can_leave(*child, to)) {
       batches[to].emplace_back(child, newborn.birth);
       ++placed;
@@ -49,11 +51,23 @@ void Newborns::send() {
       child->wake();
     }
   }
-  has_news_ = next != waiting_.end();
+  has_news_ |= next != waiting_.end();
   unsent.insert(unsent.end(), next, waiting_.end());
   waiting_ = std::move(unsent);
   for (const auto& [to, batch] : batches) send(to, batch);
   if (awaited.any()) await_confirmation(awaited);
+}
+
+bool Newborns::awaits_release(Resident& child, Newborn& newborn) {
+  if (core_.hooks.ties == nullptr) return false;
+  if (newborn.is_tied == nullptr) {
+    newborn.is_tied = std::make_shared<std::optional<bool>>();
+    core_.hooks.ties->release(child, [this, is_tied = newborn.is_tied](const std::string& reason) {
+      *is_tied = !reason.empty();
+      has_news_ = true;
+    });
+  }
+  return !newborn.is_tied->has_value();
 }
 
 NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
@@ -62,7 +76,13 @@ NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
     birth.family = std::max(birth.family, static_cast<std::uint32_t>(parent->children->entries().size()));
   }
   child.pv.share = static_cast<std::uint16_t>(birth.parent_share / birth.family);
-  return newborn.to != no_node ? newborn.to : core_.hooks.place(child, birth);
+  const NodeId wanted = newborn.to != no_node ? newborn.to : core_.hooks.place(child, birth);
+  const Roster& roster = core_.roster;
+  const bool is_tied = newborn.is_tied != nullptr && newborn.is_tied->value_or(true);
+  if (!is_tied || roster.is_on_this_machine(wanted)) return wanted;
+  RARE("tied child stays on its machine");
+  const NodeId peer = roster.peer_on(roster.machine(), number_of(wanted));
+  return peer != no_node ? peer : roster.here();
 }
 
 // Its parent's table must record both ends, and can do so without a message only while it is here.

@@ -30,10 +30,13 @@ class Newborns {
     Pid pid;
     Birth birth;
     NodeId to;  // no_node until chosen.
+    // Once the keeper of ties has been asked, and holding a value once it has answered.
+    std::shared_ptr<std::optional<bool>> is_tied;
   };
 
   using Batch = std::vector<std::pair<Resident*, Birth>>;
 
+  bool awaits_release(Resident& child, Newborn& newborn);
   NodeId choose_node(Resident& child, Newborn& newborn);
   bool can_leave(const Resident& child, NodeId to) const;
   bool is_hopeless(const NodeSet& origins) const;

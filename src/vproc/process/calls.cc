@@ -139,7 +139,7 @@ void Calls::run(Resident& caller) {
                                [done](const request::Answer& answer, NodeId) { done({answer.error}); });
           },
           [&](const Call::Migrate& move) {
-            migrate(caller.job().uid, move.process, move.to, [done](const MoveResult& result) {
+            migrate(move.process, {caller.job().uid, move.to}, [done](const MoveResult& result) {
               result ? done({}) : done({result.error().error, result.error().reason});
             });
           },
@@ -199,14 +199,13 @@ void Calls::signal_each(const Resident& caller, RequestId id, const Call::Signal
   one_less();
 }
 
-void Calls::migrate(Uid caller, Pid process, NodeId to, std::function<void(MoveResult)> done) {
-  core_.courier.send(
-      process, request::Move{caller, to}, [done = std::move(done)](const request::Answer& answer, NodeId) {
-        if (!answer.error) return done({});
-        const auto* reason = std::get_if<std::string>(&answer.detail);
-        done(tl::unexpected(
-            MoveError{*answer.error, reason != nullptr ? *reason : std::string(describe(*answer.error))}));
-      });
+void Calls::migrate(Pid process, const request::Move& move, std::function<void(MoveResult)> done) {
+  core_.courier.send(process, move, [done = std::move(done)](const request::Answer& answer, NodeId) {
+    if (!answer.error) return done({});
+    const auto* reason = std::get_if<std::string>(&answer.detail);
+    done(tl::unexpected(
+        MoveError{*answer.error, reason != nullptr ? *reason : std::string(describe(*answer.error))}));
+  });
 }
 
 void Calls::inspect(Pid process, std::function<void(Result<ProcessRow>)> done) {

@@ -24,7 +24,7 @@ class Calls {
   void restart_if_lost(Resident& caller);
   static bool is_sending_stop(const Resident& caller);
 
-  void migrate(Uid caller, Pid process, NodeId to, std::function<void(MoveResult)> done);
+  void migrate(Pid process, const request::Move& move, std::function<void(MoveResult)> done);
   void inspect(Pid process, std::function<void(Result<ProcessRow>)> done);
 
  private:

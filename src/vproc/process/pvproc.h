@@ -93,6 +93,7 @@ struct PvprocExtras {
   std::optional<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;
   std::optional<UserIds> user;  // If they are not the job's.
+  Ties ties;
 };
 
 }  // namespace vproc

@@ -164,6 +164,18 @@ void Resident::ask_if_orphaned() { core.calls.start(*this, {Call::AskIfOrphaned{
 
 void Resident::ask_for_ppid() { core.calls.start(*this, {Call::AskForPpid{}}); }
 
+void Resident::note(TieNews news) {
+  if (core.hooks.ties != nullptr) core.hooks.ties->note(*this, std::move(news));
+}
+
+void Resident::seek(const Sought& sought) {
+  const Calls::Finisher done = core.calls.finisher(*this);
+  if (core.hooks.ties == nullptr) return done({});
+  core.hooks.ties->seek(*this, sought, [done](bool is_moving) {
+    done({is_moving ? std::optional(Error::interrupted) : std::nullopt});
+  });
+}
+
 std::optional<Vproc::CallResult> Resident::take_result() {
   return more ? std::exchange(more->result, std::nullopt) : std::nullopt;
 }

@@ -1,4 +1,4 @@
-// A process on this node: its pvproc, its pproc, and its ties to this node's tables. The Vproc calls only
+// A process on this node: its pvproc, its pproc, and its places in this node's tables. The Vproc calls only
 // route to the protocol that owns each one.
 #pragma once
 
@@ -63,6 +63,8 @@ class Resident final : public Vproc, public Runnable {
   void inspect(std::uint32_t pid) override;
   void ask_if_orphaned() override;
   void ask_for_ppid() override;
+  void note(TieNews news) override;
+  void seek(const Sought& sought) override;
   std::optional<CallResult> take_result() override;
 
   User& user() const { return *presence[in_job]->user; }
@@ -73,6 +75,7 @@ class Resident final : public Vproc, public Runnable {
   Kin as_parent() const { return {pv.pid, pv.pgid, pv.sid, pv.kin_version}; }
   // These keep state on this node that does not travel, and are soon over.
   bool is_pinned() const;
+  bool has_ties() const { return more && more->ties.needs_care(); }
   bool is_in(Scope scope) const;
   Uid real_user() const { return more && more->user ? more->user->real : job().uid; }
   Uid user_as_sender() const;

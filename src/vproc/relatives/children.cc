@@ -101,6 +101,8 @@ Result<Vproc*> Children::fork(Resident& caller, std::unique_ptr<Pproc> pproc, co
   }
   Resident& child = core_.residents.start(pv, caller.shared_job, std::move(pproc));
   if (caller.more && caller.more->user) child.extras().user = caller.more->user;
+  if (caller.more && (caller.has_ties() || caller.more->ties.home != no_node))
+    child.extras().ties = caller.more->ties.for_child();
   if (options.group == ForkOptions::Group::join || options.as_sibling)
     core_.groups.on_forked_into_group(child);
   if (options.place) core_.newborns.add(child, caller, options);
@@ -207,6 +209,7 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
     count_zombie(parent, entry, +1);
     core_.waves.on_zombie(parent, entry.child);
     const Pid child = entry.child.pid;
+    if (parent.more) std::erase(parent.more->ties.awaited, child);
     if (ignores || parent.pv.no_zombies) reap(parent, entry);
     core_.calls.on_child_ended(parent, child);
   }

@@ -27,7 +27,7 @@ void Exits::add_notice(JobId job, const Notice& notice, std::function<void()> st
 }
 
 void Exits::finish(Resident& process) {
-  if (process.finished) return;
+  if (process.finished) return resume(process);
   // Its exit may orphan the group that it is stopping, which is owed a hang-up only if the stop came first.
   if (process.children && Calls::is_sending_stop(process)) {
     RARE("exit waits for its stop to be decided");
@@ -35,6 +35,29 @@ void Exits::finish(Resident& process) {
   }
   const auto closes = core_.hooks.watch_holdings([&] { process.finished = process.pproc->finish(); });
   if (!process.finished) return;
+  if (!process.has_ties() || core_.hooks.ties == nullptr) return conclude(process, closes);
+  const Pid pid = process.pv.pid;
+  bequeathing_[pid] = {closes, process.dying == Status::killed(SIGKILL)};
+  core_.hooks.ties->bequeath(process, [this, pid] {
+    if (Resident* waiting = core_.residents.find(pid)) hurry(*waiting);
+  });
+  resume(process);
+}
+
+void Exits::hurry(Resident& process) {
+  const auto waiting = bequeathing_.find(process.pv.pid);
+  if (waiting == bequeathing_.end()) return;
+  waiting->second.may_go = true;
+  process.wake();
+}
+
+void Exits::resume(Resident& process) {
+  const auto waiting = bequeathing_.find(process.pv.pid);
+  if (waiting == bequeathing_.end() || !waiting->second.may_go) return;
+  conclude(process, bequeathing_.extract(waiting).mapped().closes);
+}
+
+void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
   core_.orphaned_groups.drop_claims(process);
   if (!process.children && !process.pv.is_witness) {
     announce(process);

@@ -24,6 +24,8 @@ class Exits {
   void add_notice(JobId job, const Notice& notice, std::function<void()> stored);
   // Once its pproc has finished, takes it off this node and reports. It may be destroyed by this call.
   void finish(Resident& process);
+  // Its report waits no longer for what it left to reach its parent.
+  void hurry(Resident& process);
 
   // Sends the reports that are ready, siblings together.
   void send_reports();
@@ -34,6 +36,13 @@ class Exits {
   std::size_t size() const { return reporting_.size(); }
 
  private:
+  struct Bequeathing {
+    KernelHooks::Confirm closes;
+    bool may_go = false;
+  };
+
+  void resume(Resident& process);
+  void conclude(Resident& process, const KernelHooks::Confirm& closes);
   void announce(const Resident& process);
   void leave(Resident& process, const KernelHooks::Confirm& closes);
   struct Unsent {
@@ -46,6 +55,7 @@ class Exits {
   void send(std::span<Unsent> siblings);
 
   Core& core_;
+  absl::btree_map<Pid, Bequeathing> bequeathing_;
   absl::btree_map<std::uint64_t, std::unique_ptr<Resident>> reporting_;
   std::vector<Unsent> unsent_;
   std::uint64_t last_ticket_ = 0;

@@ -37,6 +37,21 @@ void inspect(Core& core, const Resident& target, ReturnAddress back) {
   });
 }
 
+// A move that has already been cleared of ties must start over.
+void inherit(Core& core, Resident& parent, const Bequest& bequest) {
+  if (parent.residency == Residency::frozen) core.moves.postpone(parent);
+  Ties& ties = parent.extras().ties;
+  std::erase(ties.awaited, bequest.child);
+  if (bequest.machine == core.roster.machine()) {
+    for (const auto& [thing, bond] : bequest.things) ties.add(thing, {bond.use, bond.whole, parent.pv.pid});
+    if (core.hooks.ties != nullptr) core.hooks.ties->watch();
+    return;
+  }
+  const auto* entry = core.children.find(bequest.child);
+  if (bequest.asks_to_stay && entry != nullptr && !entry->child.is_zombie())
+    ties.awaited.push_back(bequest.child);
+}
+
 void serve(Core& core, Resident& target, const request::Any& request, ReturnAddress back) {
   const auto answer = [&](const request::Answer& reply) { core.courier.answer(back, reply); };
   std::visit(Overloaded{
@@ -58,6 +73,10 @@ void serve(Core& core, Resident& target, const request::Any& request, ReturnAddr
                  },
                  [&](const request::Move& move) { core.moves.begin(target, move, back); },
                  [&](const request::SetGroup& change) { core.groups.on_request(target, change, back); },
+                 [&](const Bequest& bequest) {
+                   inherit(core, target, bequest);
+                   answer({});
+                 },
                  [&](const request::Inspect&) { inspect(core, target, back); },
                  [&](const request::AskKin&) {
                    answer({std::nullopt, target.as_parent()});
@@ -76,6 +95,10 @@ bool dispatch_request(Core& core, Pid target, const request::Any& request, Retur
   if (Resident* resident = core.residents.find(target)) {
     if (resident->dying && !concerns_the_dying(*resident, request)) {
       RARE("request for a dying process");
+      const auto* signal = std::get_if<request::Signal>(&request);
+      if (signal != nullptr && signal->info.signal == SIGKILL &&
+          may_control(signal->info.uid, resident->job().uid))
+        core.exits.hurry(*resident);
       core.courier.answer(back, answer_for_ended(request, row_of(core, *resident)));
     } else {
       serve(core, *resident, request, back);

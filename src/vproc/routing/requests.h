@@ -42,6 +42,7 @@ struct Reparent {
 struct Move {
   Uid caller{};
   NodeId to{};
+  bool force = false;  // Whatever ties it to its machine.
 };
 
 struct SetGroup {
@@ -60,7 +61,8 @@ struct CallReturns {
   Vproc::CallResult result;
 };
 
-using Any = std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskKin, CallReturns, Exited>;
+using Any =
+    std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskKin, CallReturns, Exited, Bequest>;
 
 inline bool is_from_child(const Any& request) {
   return std::holds_alternative<Report>(request) || std::holds_alternative<Exited>(request);

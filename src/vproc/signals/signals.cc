@@ -92,6 +92,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   info.signal = static_cast<std::uint8_t>(as_delivered(target, info.signal, interrupt));
   if (info.sender != 0 && !info.child) core_.waves.on_signal_from_process();
   if (core_.hooks.signalled) core_.hooks.signalled(target, info);
+  if (target.dying && info.signal == SIGKILL) core_.exits.hurry(target);
   if (target.dying) return;
 
   if (target.signals && default_action(info.signal) == DefaultAction::stop)

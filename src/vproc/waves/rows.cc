@@ -12,6 +12,12 @@ RunState state_of(const Resident& process) {
   return process.is_linked() || process.pproc->is_busy() ? RunState::running : RunState::sleeping;
 }
 
+std::string why_it_stays(const Core& core, const Resident& process) {
+  if (core.hooks.ties == nullptr || process.dying) return {};
+  process.pproc->look_around();
+  return process.more ? process.more->ties.reason(process.pv.pid) : "";
+}
+
 }  // namespace
 
 ProcessRow row_of(const Core& core, const Resident& process) {
@@ -24,7 +30,8 @@ ProcessRow row_of(const Core& core, const Resident& process) {
           core.roster.here(),
           process.real_user(),
           state_of(process),
-          process.pproc->command()};
+          process.pproc->command(),
+          why_it_stays(core, process)};
 }
 
 // A zombie is shown where it ended, for as long as that node is in service.

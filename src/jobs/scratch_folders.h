@@ -1,0 +1,56 @@
+// Each job's private TMPDIR, in a folder that all machines share.
+//
+// The folder is made only once the job's record names it, so no failure can leave one that nobody knows of.
+// The node that began the job removes it at the job's end. If that node dies, the first coordinator does
+// instead.
+#pragma once
+
+#include <deque>
+#include <random>
+#include <set>
+
+#include "base/lifetime.h"
+#include "jobs/ledger.h"
+#include "streams/file_system.h"
+
+namespace vproc {
+
+class ScratchFolders {
+ public:
+  // With an empty `root`, jobs that begin here get none.
+  ScratchFolders(Roster& roster, Timers& timers, Barrier& barrier, Kernel& kernel, Ledger& ledger,
+                 FileSystem& files, std::string root, std::uint64_t seed);
+
+  // Picks a folder for a job that is about to begin here, and puts it in the environment.
+  std::optional<JobScratch> choose(const Job& job, std::vector<std::string>& environment);
+  // Call once the record is in the store. If the folder cannot be made, the job is killed, with a notice.
+  void make(const JobRecord& job, std::function<void()> done);
+  // For an ended job. `done` waits for no file server that is slow, and is called at once if it had no
+  // folder.
+  void remove(const JobRecord& job, std::function<void()> done);
+
+  bool is_idle() const { return removals_.empty(); }
+
+ private:
+  struct Removal {
+    std::vector<std::function<void()>> waiters;
+    std::optional<Timer> patience;
+  };
+
+  void adopt_from(JobId first, std::set<JobId> listed);
+  void remove_next_adopted();
+
+  Roster& roster_;
+  Timers& timers_;
+  Kernel& kernel_;
+  Ledger& ledger_;
+  FileSystem& files_;
+  const std::string root_;
+  std::mt19937_64 random_;
+  std::map<JobId, Removal> removals_;
+  std::set<JobId> adopted_;
+  std::deque<JobRecord> to_remove_;  // Adopted, and ended. The first is being removed.
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,45 @@
+#include "native/process/surroundings.h"
+
+#include <sys/stat.h>
+
+#include "native/process/process.h"
+
+namespace vproc::native {
+namespace {
+
+bool is_written(pid_t pid, int fd) {
+  struct stat link {};  // Its mode shows how the file was opened.
+  return lstat(procfs::path(pid, fmt::format("fd/{}", fd)).c_str(), &link) == 0 &&
+         (link.st_mode & S_IWUSR) != 0;
+}
+
+}  // namespace
+
+Thing file_at(std::string path) {
+  return {path.starts_with("/dev/shm/sem.") ? Thing::Kind::semaphore : Thing::Kind::file, std::move(path)};
+}
+
+Surroundings surroundings_of(const Process& process, const ties::Places& places) {
+  const pid_t pid = process.threads().back()->tracee.tid();
+  Surroundings seen;
+  if (std::string directory = procfs::read_link(pid, "cwd"); places.ties(directory))
+    seen.directory = std::move(directory);
+  for (const int fd : procfs::numbers_in(pid, "fd")) {
+    std::string path = procfs::read_link(pid, fmt::format("fd/{}", fd));
+    if (!path.starts_with('/') || path.starts_with("/proc/") || path.starts_with("/sys/") ||
+        places.is_untied(path))
+      continue;
+    const std::uint32_t type = procfs::inode_behind(pid, fd).value_or(procfs::Inode{}).type;
+    if (type != S_IFIFO && !places.is_local(path)) {
+      if (type == S_IFREG && is_written(pid, fd)) seen.written.push_back(std::move(path));
+    } else if (path.ends_with(" (deleted)")) {
+      seen.deleted.push_back(std::move(path));
+    } else {
+      seen.open.push_back(type == S_IFIFO ? Thing{Thing::Kind::fifo, std::move(path)}
+                                          : file_at(std::move(path)));
+    }
+  }
+  return seen;
+}
+
+}  // namespace vproc::native

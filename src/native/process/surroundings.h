@@ -1,0 +1,15 @@
+// What a real program is using of its machine's own, read from /proc.
+#pragma once
+
+#include "ties/places.h"
+#include "vproc/ties.h"
+
+namespace vproc::native {
+
+class Process;
+
+Surroundings surroundings_of(const Process& process, const ties::Places& places);
+// For a path in a local place.
+Thing file_at(std::string path);
+
+}  // namespace vproc::native

@@ -1,0 +1,121 @@
+#include "shell/run/local_things.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include "ties/locality.h"
+
+namespace vproc::shell {
+namespace {
+
+void add(Surroundings& seen, const Services& services, const Stream& stream) {
+  const std::string_view opened_by = services.streams.path_of(stream);
+  if (!opened_by.starts_with('/') || !services.streams.is_on_this_machine(stream)) return;
+  const ties::Places& places = services.options.locality->places();
+  std::string path = ties::normal_path(opened_by);
+  const std::uint32_t type = services.streams.type_of(stream);
+  if (places.is_untied(path)) return;
+  if (type == S_IFIFO) {
+    seen.open.push_back({Thing::Kind::fifo, std::move(path)});
+  } else if (places.is_local(path)) {
+    seen.open.push_back({Thing::Kind::file, std::move(path)});
+  } else if (type == S_IFREG && stream->is_writable()) {
+    seen.written.push_back(std::move(path));
+  }
+}
+
+// A job's first process may be sent away before it has run.
+void add_command_line(Surroundings& seen, const ties::Places& places, const State& state) {
+  if (places.ties(state.settings->directory)) seen.directory = state.settings->directory;
+  for (const Text& word : state.arguments.list()) {
+    if (places.ties(word.view())) seen.given.emplace_back(word.view());
+  }
+}
+
+Surroundings surroundings_of(const Vproc& self) {
+  const Ties* ties = Kernel::ties_of(self);
+  return ties != nullptr ? ties->surroundings : Surroundings{};
+}
+
+}  // namespace
+
+void go_to(Process& process, std::string_view path) {
+  ties::Locality* locality = process.services.options.locality;
+  if (locality == nullptr || !locality->places().is_local(ties::normal_path(path))) return;
+  note_surroundings(process.state, process.self, process.services);
+  if (!locality->is_ready_for(process.self, path)) throw Suspended{};
+}
+
+void go_to_arguments(Process& process, std::span<const Text> words) {
+  const ties::Locality* locality = process.services.options.locality;
+  if (locality == nullptr || process.scratch().io) return;
+  std::vector<std::string> arguments;
+  for (const Text& word : words) arguments.emplace_back(word.view());
+  const std::vector<std::string> paths = locality->places().named_in(arguments);
+  if (!paths.empty()) go_to(process, paths.front());
+}
+
+void go_to_folders(Process& process, std::string_view search_path) {
+  try {
+    for (const std::string_view folder : split(search_path, ':')) go_to(process, folder);
+  } catch (const Suspended&) {
+    process.forget_answers();
+    throw;
+  }
+}
+
+void note_directory(Process& process, const std::string& physical_path) {
+  Surroundings seen = surroundings_of(process.self);
+  seen.directory = process.services.options.locality->places().ties(physical_path) ? physical_path : "";
+  process.self.note(std::move(seen));
+}
+
+void note_opened(Process& process, std::string_view path, int flags, const Answer& opened) {
+  ties::Locality* locality = process.services.options.locality;
+  if (locality == nullptr) return;
+  const std::string name = ties::normal_path(process.absolute(path));
+  if (opened.error == ENOENT) locality->explain_absence(process.self, name);
+  if (opened.error != 0) return;
+  note_surroundings(process.state, process.self, process.services);
+  const bool is_regular = process.services.streams.type_of(opened.stream) == S_IFREG;
+  if ((flags & O_CREAT) == 0 || !is_regular || !locality->places().ties(name)) return;
+  const Bond::Use use = (flags & O_TRUNC) != 0  ? Bond::Use::replaced
+                        : (flags & O_EXCL) != 0 ? Bond::Use::made
+                                                : Bond::Use::touched;
+  process.self.note(Made{{Thing::Kind::file, name}, use});
+}
+
+void note_program(Process& process, Vproc& self, std::span<const Text> operands, bool is_shell) {
+  if (process.services.options.locality == nullptr) return;
+  Executed program{.is_parents_binary = is_shell};
+  for (const Text& word : operands) program.arguments.emplace_back(word.view());
+  for (const Variable* variable : process.state.variables.sorted(&Variable::exported, process.effort)) {
+    if (variable->is_set)
+      program.environment.push_back(fmt::format("{}={}", variable->name.view(), variable->value.view()));
+  }
+  self.note(std::move(program));
+}
+
+void note_surroundings(const State& state, Vproc& self, Services& services) {
+  if (services.options.locality == nullptr) return;
+  const Ties* known = Kernel::ties_of(self);
+  Surroundings seen{.directory = known != nullptr ? known->surroundings.directory : ""};
+  if (!state.started) add_command_line(seen, services.options.locality->places(), state);
+  for (const Descriptors::Entry& entry : state.descriptors.entries()) add(seen, services, entry.stream);
+  for (const auto& frame : state.frames) {
+    if (const auto* scope = std::get_if<Scope>(&frame)) {
+      for (const Scope::Replaced& replaced : scope->descriptors) add(seen, services, replaced.stream);
+    }
+  }
+  if (const Scratch* scratch = state.scratch.get()) {
+    for (const Answer& answer : scratch->answers) {
+      if (state.started) add(seen, services, answer.stream);
+    }
+    const std::string opening = ties::normal_path(scratch->io.path_being_opened());
+    if (state.started && services.options.locality->places().ties(opening))
+      seen.open.push_back({Thing::Kind::file, opening});
+  }
+  if (known != nullptr || !seen.empty()) self.note(std::move(seen));
+}
+
+}  // namespace vproc::shell

@@ -1,0 +1,27 @@
+// What a shell tells the rules for ties, and asks of them. All of it does nothing where there is one machine.
+#pragma once
+
+#include "shell/run/process.h"
+
+namespace vproc::shell {
+
+// These three throw Suspended while the shell is on its way to the machine whose files it means. They must
+// come before the instruction changes anything, and not while it has a call under way.
+void go_to(Process& process, std::string_view path);
+void go_to_arguments(Process& process, std::span<const Text> words);
+// For a search that has failed here, and so starts over there.
+void go_to_folders(Process& process, std::string_view search_path);
+
+void note_directory(Process& process, const std::string& physical_path);
+void note_opened(Process& process, std::string_view path, int flags, const Answer& opened);
+// `self` is the shell's own vproc or its new child's. `operands` leave out the program's name.
+void note_program(Process& process, Vproc& self, std::span<const Text> operands, bool is_shell);
+void note_surroundings(const State& state, Vproc& self, Services& services);
+
+// Before a fork or an exec. A shell with no record of ties has opened nothing that could have been closed.
+inline void refresh_ties(Process& process) {
+  if (process.services.options.locality != nullptr && Kernel::ties_of(process.self) != nullptr)
+    note_surroundings(process.state, process.self, process.services);
+}
+
+}  // namespace vproc::shell

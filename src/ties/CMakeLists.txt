@@ -1,0 +1,1 @@
+vproc_library(ties USES vproc_streams)

@@ -1,0 +1,53 @@
+// Has another node put a piece of a file, or a folder, link or FIFO, on its machine.
+#pragma once
+
+#include <map>
+
+#include "base/lifetime.h"
+#include "link/post.h"
+#include "streams/file_system.h"
+
+namespace vproc::ties {
+
+class Deliveries {
+ public:
+  static constexpr int node_lost = -1;
+  using Done = std::function<void(int error)>;  // 0, an errno or node_lost.
+
+  Deliveries(Roster& roster, Post& post, FileSystem& files);
+
+  // A name for Put::draft that no other delivery has.
+  std::string new_draft();
+  void deliver(NodeId to, const Job& job, local::Put put, Done done);
+  // For a file whose last piece will not come.
+  void abandon(NodeId to, const std::string& draft);
+  std::size_t size() const { return unanswered_.size() + drafts_.size(); }
+
+ private:
+  struct Deliver;
+  struct Delivered;
+  struct Abandon;
+  struct Unanswered {
+    Incarnation to;
+    Done done;
+  };
+  struct Draft {
+    Incarnation from;
+    Job job;
+    std::string path;
+  };
+
+  void on(Incarnation from, Deliver delivery);
+  void discard(const std::string& draft);
+  void on_view_change();
+
+  Roster& roster_;
+  Post& post_;
+  FileSystem& files_;
+  std::uint64_t last_ticket_ = 0;
+  std::map<std::uint64_t, Unanswered> unanswered_;
+  std::map<std::string, Draft> drafts_;  // Here, and waiting for their next piece.
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::ties

@@ -1,0 +1,62 @@
+// Where each job's processes listen, so that one which finds nothing on its own machine can be told.
+//
+// A job's *registrar* is the node that began it, or the next one that is up. Its table is rebuilt in every
+// view, and it says "nowhere" only in a settled one.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "vproc/kernel.h"
+
+namespace vproc::ties {
+
+class Listeners {
+ public:
+  Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel);
+
+  // It is listed until no process of the job on this node is tied to it.
+  void announce(JobId job, const Thing& address, std::function<void()> done);
+  // Gives no_node if the job has no listener there, or has one on this machine.
+  void find(JobId job, const Thing& address, std::function<void(NodeId)> done);
+  std::size_t size() const { return ours_.size() + table_.size() + questions_.size() + deferred_.size(); }
+
+ private:
+  using Key = std::pair<JobId, Thing>;
+  struct Listen;
+  struct Listed;
+  struct Withdraw;
+  struct Find;
+  struct Found;
+  struct Announcement {
+    bool is_listed = false;
+    std::vector<std::function<void()>> waiters;
+  };
+  struct Question {
+    Key key;
+    std::function<void(NodeId)> done;
+  };
+
+  NodeId registrar_of(JobId job) const;
+  bool is_current(ViewNumber view) const { return view == roster_.view().number; }
+  void on(const Listed& listed);
+  void answer(Incarnation asker, const Find& question);
+  void start_view();
+  void finish_recovery();
+  void withdraw_unused();
+
+  Roster& roster_;
+  Post& post_;
+  Barrier& barrier_;
+  Kernel& kernel_;
+  std::map<Key, Announcement> ours_;
+  std::map<std::uint64_t, Question> questions_;
+  std::uint64_t last_ticket_ = 0;
+  Barrier::Done on_recovered_;
+  Timer sweep_timer_;
+
+  std::map<Key, std::set<NodeId>> table_;  // As a registrar.
+  std::vector<std::function<void()>> deferred_;
+};
+
+}  // namespace vproc::ties

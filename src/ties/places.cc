@@ -1,0 +1,91 @@
+#include "ties/places.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+#include <cctype>
+#include <filesystem>
+
+namespace vproc::ties {
+namespace {
+
+constexpr std::string_view separators = " \t\n'\"`;:,|&<>()=@";
+
+bool is_at_or_below(std::string_view path, std::string_view folder) {
+  return !folder.empty() && path.starts_with(folder) &&
+         (path.size() == folder.size() || path[folder.size()] == '/');
+}
+
+// "-I/tmp/include" names "/tmp/include", and "file:///tmp/a" is split before its slashes.
+std::string_view without_option(std::string_view word) {
+  const bool has_option =
+      word.size() > 2 && word[0] == '-' && std::isalpha(static_cast<unsigned char>(word[1])) != 0;
+  return has_option ? word.substr(2) : word;
+}
+
+}  // namespace
+
+std::string normal_path(std::string_view path) {
+  std::string normal = std::filesystem::path(path).lexically_normal();
+  if (normal.size() > 1 && normal.ends_with('/')) normal.pop_back();
+  return normal;
+}
+
+std::optional<std::string> objection_to_local_place(std::string_view path) {
+  if (path.starts_with('/') && path != "/") return std::nullopt;
+  return "must be the absolute path of a folder below /";
+}
+
+// Python's multiprocessing needs 32 of the 107 bytes in a socket's path, and a job's own folder takes 20.
+std::optional<std::string> objection_to_scratch(std::string_view path) {
+  constexpr std::size_t longest = 55;
+  if (!path.starts_with('/') || path == "/")
+    return "must be the absolute path of a folder that all machines share";
+  if (path.size() <= longest) return std::nullopt;
+  return "may have " + std::to_string(longest) + " bytes at most, since sockets are made below it";
+}
+
+Places Places::usual() {
+  return {.local = {"/tmp", "/var/tmp", "/dev/shm", "/run", "/var/run", "/var/lock"},
+          .untied = {"hsperfdata_*", "pulse", "pulse-*", "GMfifo*"}};
+}
+
+bool Places::is_local(std::string_view path) const {
+  return !is_at_or_below(path, scratch) &&
+         std::ranges::any_of(local, [&](const std::string& place) { return is_at_or_below(path, place); });
+}
+
+bool Places::is_inside(std::string_view path) const {
+  return is_local(path) && std::ranges::count(local, path) == 0;
+}
+
+bool Places::is_untied(std::string_view path) const {
+  for (const std::filesystem::path& name : std::filesystem::path(path)) {
+    const auto matches = [&](const std::string& pattern) {
+      return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+    };
+    if (std::ranges::any_of(untied, matches)) return true;
+  }
+  return false;
+}
+
+std::vector<std::string> Places::named_in(std::span<const std::string> arguments) const {
+  std::vector<std::string> paths;
+  const auto consider = [&](std::string_view word) {
+    if (!word.starts_with('/')) return;
+    std::string path = normal_path(word);
+    if (ties(path)) paths.push_back(std::move(path));
+  };
+  for (const std::string_view argument : arguments) {
+    // The name itself may hold a separator.
+    if (argument.find_first_of(separators) != std::string_view::npos) consider(argument);
+    for (std::size_t start = 0; start < argument.size();) {
+      const std::size_t end = std::min(argument.find_first_of(separators, start), argument.size());
+      consider(without_option(argument.substr(start, end - start)));
+      start = end + 1;
+    }
+  }
+  return paths;
+}
+
+}  // namespace vproc::ties

@@ -1,0 +1,38 @@
+// Which paths are a machine's own. It goes by the text of a path, and follows no link.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace vproc::ties {
+
+// Without ".", ".." or a final slash.
+std::string normal_path(std::string_view path);
+
+// What is wrong with a setting's normal path, if anything: the end of a sentence that begins with its name.
+std::optional<std::string> objection_to_local_place(std::string_view path);
+std::optional<std::string> objection_to_scratch(std::string_view path);
+
+struct Places {
+  static Places usual();
+
+  std::vector<std::string> local;
+  // Patterns, as in the shell. A path ties nobody if any of its names matches one.
+  std::vector<std::string> untied;
+  std::string scratch;  // Shared, even if it is inside a local place.
+
+  // These take normal paths.
+  bool is_local(std::string_view path) const;
+  bool is_untied(std::string_view path) const;
+  bool ties(std::string_view path) const { return is_local(path) && !is_untied(path); }
+  // Whether it is strictly below a local place, and so may be missing on some machine.
+  bool is_inside(std::string_view path) const;
+
+  // The paths that tie among a program's arguments, whole or as in "--out=/tmp/a" and "cat /tmp/a >b".
+  std::vector<std::string> named_in(std::span<const std::string> arguments) const;
+};
+
+}  // namespace vproc::ties

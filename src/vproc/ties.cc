@@ -1,0 +1,104 @@
+#include "vproc/ties.h"
+
+#include <fmt/core.h>
+
+namespace vproc {
+
+std::string Thing::describe() const {
+  switch (kind) {
+    case Kind::fifo: return "the FIFO " + name;
+    case Kind::semaphore: return "the semaphore " + name;
+    case Kind::socket: return "the socket " + name;
+    case Kind::port: return "the listener on TCP port " + name;
+    case Kind::sysv_memory: return "System V shared memory " + name;
+    case Kind::sysv_semaphores: return "System V semaphore set " + name;
+    case Kind::sysv_queue: return "System V message queue " + name;
+    case Kind::queue: return "the message queue " + name;
+    case Kind::countless: return "more local things than can be listed";
+    default: return name;
+  }
+}
+
+Things& Ties::own_things() {
+  if (things_ == nullptr) things_ = std::make_shared<Things>();
+  if (things_.use_count() > 1) things_ = std::make_shared<Things>(*things_);
+  return *things_;
+}
+
+void Ties::add(const Thing& thing, Bond bond) {
+  Things& things = own_things();
+  const bool fits = things.size() < most_things || things.contains(thing);
+  const auto [entry, is_new] = things.try_emplace(fits ? thing : Thing{Thing::Kind::countless}, bond);
+  if (is_new) return;
+  const Bond earlier = entry->second;
+  if (earlier.owner == bond.owner) bond.use = std::max(bond.use, earlier.use);
+  bond.whole |= earlier.whole;
+  bond.version = earlier.version + 1;
+  entry->second = bond;
+}
+
+void Ties::remove(const Thing& thing) {
+  if (things_ == nullptr || !things_->contains(thing)) return;
+  own_things().erase(thing);
+  if (things_->empty()) things_.reset();
+}
+
+Ties Ties::for_child() const {
+  Ties child;
+  child.things_ = things_;
+  child.surroundings = surroundings;
+  child.home = home;
+  child.size_when_swept = size_when_swept;
+  child.unflushed = unflushed;
+  for (const Thing& thing : surroundings.open) {
+    if (things_ == nullptr || !things_->contains(thing)) child.add(thing, {.use = Bond::Use::open});
+  }
+  return child;
+}
+
+void Ties::leave_machine() {
+  const NodeId kept = home;
+  *this = {};
+  home = kept;
+}
+
+std::string Ties::certain_reason() const {
+  if (!surroundings.directory.empty()) return "its working directory is " + surroundings.directory;
+  if (!surroundings.open.empty()) return fmt::format("it has {} open", surroundings.open.front().describe());
+  if (!surroundings.deleted.empty()) return fmt::format("it has {} open", surroundings.deleted.front());
+  if (!surroundings.given.empty()) return "it was given " + surroundings.given.front();
+  if (!awaited.empty())
+    return fmt::format("it is being brought what process {} left", awaited.front().number);
+  return {};
+}
+
+std::string Ties::reason(Pid process) const {
+  std::string certain = certain_reason();
+  if (!certain.empty() || things_ == nullptr) return certain;
+  return reason(things_->begin()->first, things_->begin()->second, process);
+}
+
+std::string Ties::reason(const Thing& thing, const Bond& bond, Pid process) {
+  if (bond.owner != process) return "it inherited " + thing.describe();
+  if (bond.use == Bond::Use::given) return "it was given " + thing.describe();
+  if (bond.use <= Bond::Use::touched) return "it uses " + thing.describe();
+  return "it or a child made " + thing.describe();
+}
+
+void Ties::write(Writer& out) const {
+  const bool is_plain = !needs_care() && home == no_node;
+  out(is_plain);
+  if (is_plain) return;
+  out(surroundings, unflushed, awaited, home, cannot_go_home, size_when_swept);
+  out.shared(things_, [&](const Things& things) { out(things); });
+}
+
+void Ties::read(Reader& in) {
+  *this = {};
+  if (in.take<bool>()) return;
+  in(surroundings, unflushed, awaited, home, cannot_go_home, size_when_swept);
+  things_ = in.shared<Things>([&] { return std::make_shared<Things>(in.take<Things>()); });
+  if (things_ != nullptr && things_->empty()) things_.reset();
+}
+
+}  // namespace vproc

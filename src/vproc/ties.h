@@ -1,0 +1,168 @@
+// A tie is a reason why a process must stay on its machine. The core keeps each process's ties in its pvproc,
+// and consults a TieKeeper before the process leaves the machine or is reported to have ended. src/ties has
+// the rules, and docs/machines.md explains them.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/wire.h"
+
+namespace vproc {
+
+// Something that exists, or works, on one machine only.
+struct Thing {
+  enum class Kind : std::uint8_t {
+    file,  // A file, folder or link. This kind and the next three are named by their paths.
+    fifo,
+    semaphore,  // Of POSIX.
+    socket,     // An abstract name begins with '@'.
+    port,       // A TCP port that is listened on. This kind and the next three are named by their numbers.
+    sysv_memory,
+    sysv_semaphores,
+    sysv_queue,
+    queue,      // Of POSIX.
+    countless,  // Stands for all the things that a full record had no room for.
+  };
+  Kind kind = Kind::file;
+  std::string name;
+
+  std::string describe() const;
+  auto operator<=>(const Thing&) const = default;
+};
+
+// How a process came to depend on a thing. The dependence lasts while the thing has its name.
+struct Bond {
+  enum class Use : std::uint8_t {
+    given,    // As an argument.
+    open,     // An ancestor had it open at the fork.
+    touched,  // It was there already, and was opened or made in a way that would have created it.
+    made,
+    replaced,  // Made in a way that would have overwritten an older file.
+  };
+  Use use = Use::given;
+  bool whole = false;  // A folder, all of whose contents go with it.
+  Pid owner;           // Who answers for it. Others have only inherited the tie.
+  std::uint32_t version = 0;
+
+  bool is_left_by(Pid process) const { return owner == process && use >= Use::touched; }
+  bool operator==(const Bond&) const = default;
+};
+
+using Things = std::map<Thing, Bond>;
+// Shared files that were written and closed, with nobody waiting for the close. Each has a version.
+using Unflushed = std::map<std::string, std::uint64_t>;
+
+// What a process is using at one moment, as its host sees it.
+struct Surroundings {
+  std::string directory;             // Empty unless it is in a local place.
+  std::vector<Thing> open;           // Local things that have names,
+  std::vector<std::string> deleted;  // and local files that have lost theirs.
+  std::vector<std::string> given;    // Local paths among the arguments of a shell that has not read them yet.
+  std::vector<std::string> written;  // Shared files, which must be flushed before it leaves.
+
+  bool ties() const { return !directory.empty() || !open.empty() || !deleted.empty() || !given.empty(); }
+  bool empty() const { return !ties() && written.empty(); }
+};
+
+// What hosts tell, by Vproc::note.
+struct Made {
+  Thing thing;
+  Bond::Use use = Bond::Use::made;
+  bool whole = false;
+};
+struct Executed {
+  std::vector<std::string> arguments, environment;
+  bool is_parents_binary = false;
+};
+using TieNews = std::variant<Surroundings, Made, Executed>;
+
+// What hosts ask, by Vproc::seek. The call succeeds if the caller should go on where it is, and gives
+// `interrupted` while the caller is being moved to the thing: it should then try its system call again.
+struct Sought {
+  enum class Aim : std::uint8_t {
+    listen,   // The caller listens there, and others of its job should be able to find it.
+    connect,  // Nothing listens there on this machine.
+    create,   // This machine lacks the folder for a new file.
+  };
+  Aim aim = Aim::listen;
+  Thing thing;
+};
+
+class Ties {
+ public:
+  static constexpr std::size_t most_things = 1 << 16;
+
+  // Relatives share one table until one of them changes it. Null if there are none.
+  const std::shared_ptr<Things>& things() const { return things_; }
+  void add(const Thing& thing, Bond bond);
+  void remove(const Thing& thing);
+  void forget_things() { things_.reset(); }
+
+  Ties for_child() const;
+  void leave_machine();
+  // Whether there is anything to look at or flush before it leaves, or as it ends.
+  bool needs_care() const { return may_be_tied() || !surroundings.written.empty() || !unflushed.empty(); }
+  // Some of the things may have ended since anybody looked.
+  bool may_be_tied() const { return things_ != nullptr || surroundings.ties() || !awaited.empty(); }
+  // For the user. The first needs no look at the machine. Both are empty if there is no such reason.
+  std::string certain_reason() const;
+  std::string reason(Pid process) const;
+  static std::string reason(const Thing& thing, const Bond& bond, Pid process);
+
+  void write(Writer& out) const;
+  void read(Reader& in);
+
+  Surroundings surroundings;
+  Unflushed unflushed;
+  std::vector<Pid> awaited;  // Children whose things are being brought here.
+  // On the machine whose older local files the process means. If none, that is where its job began.
+  NodeId home = no_node;
+  bool cannot_go_home = false;
+  std::uint32_t size_when_swept = 0;
+
+ private:
+  Things& own_things();
+
+  std::shared_ptr<Things> things_;
+};
+
+class Vproc;
+
+// Callbacks may run before the calls return.
+class TieKeeper {
+ public:
+  // Empty if nothing keeps the process here.
+  using Verdict = std::function<void(std::string reason)>;
+
+  virtual void note(Vproc& process, TieNews news) = 0;
+  virtual void seek(Vproc& process, const Sought& sought, std::function<void(bool is_moving)> done) = 0;
+  // Some process here has been given ties by the core: it has arrived with them, or inherited them.
+  virtual void watch() = 0;
+  // Looks whether the things that the process depends on are still there. The process may be running.
+  virtual void check(Vproc& process, Verdict done) = 0;
+  // The last word, on a process that is frozen or has never run. It also flushes what the process wrote.
+  virtual void release(Vproc& process, Verdict done) = 0;
+  // The process has ended. Gives what it leaves to its parent.
+  virtual void bequeath(Vproc& process, std::function<void()> done) = 0;
+
+ protected:
+  ~TieKeeper() = default;
+};
+
+// An ended child's offer of things that are on `machine`. A parent on that machine takes on the ties. One
+// that is elsewhere stays where it is, if asked to, until the child's next offer or its exit report.
+struct Bequest {
+  Pid child;
+  std::string machine;
+  Things things;
+  bool asks_to_stay = false;
+};
+
+}  // namespace vproc

@@ -1,0 +1,205 @@
+"""A process stays with the things of its machine's own that it needs, and only for as long as it needs them."""
+from harness import eventually
+from ties import FRAMES, MANAGER, PYTHON, TiesTest
+
+
+class WhatTies(TiesTest):
+    machines, rig_options, plan_options = 3, {"nodes_each": 2}, ("--local", "{plain}/disk")
+
+    def test_a_real_program_is_tied_for_as_long_as_the_thing_lasts(self):
+        self.rig.sh(f"mkdir {self.rig.plain}/disk")
+        cases = {
+            "made /tmp/a": ("open('/tmp/a', 'w').close()", "os.remove('/tmp/a')"),
+            "made /dev/shm/d": ("os.mkdir('/dev/shm/d')", "os.rmdir('/dev/shm/d')"),
+            "made /var/tmp/new": ("os.symlink('x', '/tmp/l'); os.rename('/tmp/l', '/tmp/m'); os.remove('/tmp/m');"
+                                  "os.symlink('x', '/var/tmp/new')", "os.remove('/var/tmp/new')"),
+            "made .*/disk/a": ("open('../plain/disk/a', 'w').close()", "os.remove('../plain/disk/a')"),
+            "made /tmp/b": ("os.symlink('/tmp', 'link'); open('link/b', 'w').close()", "os.remove('link/b')"),
+            "working directory is /run": ("here = os.getcwd(); os.chdir('/' + 'run')", "os.chdir(here)"),
+            "has /tmp/c .deleted. open": ("f = open('/tmp/c', 'w'); os.remove('/tmp/c')", "f.close()"),
+            "FIFO .*/files/fifo": ("os.mkfifo('fifo')", "os.remove('fifo')"),
+            "socket .*/files/sock": ("s = socket.socket(socket.AF_UNIX); s.bind('sock'); s.close()", "os.remove('sock')"),
+            "System V message queue": ("c = ctypes.CDLL(None); q = c.msgget(0, 0o600)", "c.msgctl(q, 0, 0)"),
+        }
+        for why, (make, remove) in cases.items():
+            with self.subTest(why):
+                self.write("maker.py", f"import ctypes, os, socket\n{make}\nprint(os.getpid())\ninput()\n{remove}\n"
+                           "print('next')\ninput()")
+                client = self.held(PYTHON, "-u", "maker.py", node=1)
+                self.assertRan(self.rig.vp("migrate", client.pid, 3), 1, "", why)
+                self.assertRegex(self.rig.process(client.pid)["why"], why)
+                client.send("\n")
+                client.expect("next")
+                self.assertFree(client.pid)
+
+    def test_an_older_file_ties_while_it_is_open_or_an_argument(self):
+        self.rig.sh("echo scene >/tmp/older")
+        self.write("reader.py", "import os\nf = open('/tmp/older')\nprint(os.getpid())\ninput()\nf.close()\nprint('next')\ninput()")
+        reader = self.held(PYTHON, "-u", "reader.py", node=1)
+        self.assertRan(self.rig.vp("migrate", reader.pid, 3), 1, "", "has /tmp/older open")
+        reader.send("\n")
+        reader.expect("next")
+        self.assertFree(reader.pid)
+        given = self.held("bash", "-c", "echo $$; read", "--scene=/tmp/older", node=1)
+        self.assertTied(given.pid, "given /tmp/older")
+        self.rig.sh("rm /tmp/older")
+        eventually(lambda: self.rig.process(given.pid)["why"] is None, "the listing to notice")
+
+    def test_a_managed_shell_is_tied_for_as_long_as_the_thing_lasts(self):
+        self.rig.sh("echo scene >/tmp/older")
+        cases = {"made /tmp/a": (": >/tmp/a", "rm /tmp/a"),
+                 "made /tmp/tmp": ("d=$(mktemp -d)", "rmdir $d"),
+                 "working directory is /tmp": ("cd /tmp", "cd $OLDPWD"),
+                 "has /tmp/older open": ("exec 3</tmp/older", "exec 3<&-"),
+                 "has /tmp/b open": ("exec 3>/tmp/b; rm /tmp/b", "exec 3>&-")}
+        for why, (make, remove) in cases.items():
+            with self.subTest(why):
+                client = self.held("-c", f"{make}; echo $$; read _; {remove}; echo next; read _", node=1)
+                self.assertTied(client.pid, why)
+                client.send("\n")
+                client.expect("next")
+                self.assertFree(client.pid)
+
+    def test_children_stay_while_the_tie_lasts_and_then_spread(self):
+        frames = "for i in 1 2 3 4 5 6 7 8; do hostname & done; wait; echo"
+        for shell in ("vsh", "bash"):
+            with self.subTest(shell):
+                done = self.rig.must("run", shell, "-c", f"d=$(mktemp -d); {frames}; rmdir $d; {frames}", node=1)
+                tied, free = (set(part.split()) for part in done.split("\n\n")[:2])
+                self.assertEqual(tied, {"render1"})
+                self.assertGreater(len(free), 1)
+
+    def test_a_tied_process_moves_within_its_machine_and_off_it_only_by_force(self):
+        client = self.held("-c", "echo kept >/tmp/a; echo $$; read _; cat /tmp/a; read _", node=1)
+        self.assertRan(self.rig.vp("migrate", client.pid, 2), 0)
+        self.assertTied(client.pid, "made /tmp/a")
+        client.send("\n")
+        client.expect("kept")
+        self.assertRan(self.rig.vp("migrate", "--force", client.pid, 3), 0)
+        self.assertEqual([self.rig.process(client.pid)[field] for field in ("node", "why")], [3, None])
+
+    def test_a_drain_uses_the_machines_other_node_and_then_names_what_stays(self):
+        client = self.held("-c", "migrate 5; echo kept >/tmp/a; echo $$; read _; cat /tmp/a", node=1)
+        for node in (5, 6):
+            self.addCleanup(self.rig.must, "undrain", node)
+        self.assertRan(self.rig.vp("drain", 5), 0)
+        self.assertRan(self.rig.vp("drain", 6), 1, stderr=f"keeps process {client.pid}: .*made /tmp/a")
+        client.send("\n")
+        self.assertEqual(client.finish(), (0, "kept\n"))
+
+    def test_a_listener_ties_only_the_children_that_can_know_of_it(self):
+        done = self.script("""
+            #!/usr/bin/python3
+            import socket, subprocess, sys
+            server = socket.create_server(("127.0.0.1", 0))
+            def machines(*command):
+                children = [subprocess.Popen(command, stdout=subprocess.PIPE) for _ in range(6)]
+                return len({child.communicate()[0] for child in children})
+            print(machines(sys.executable, "-c", "import os; print(os.uname()[1])"),
+                  machines("bash", "-c", "echo $HOSTNAME", str(server.getsockname()[1])), machines("hostname") > 1)
+            """)
+        self.assertRan(done, 0, "1 1 True\n")
+
+    def test_background_commands_of_a_managed_shell_find_an_older_file(self):
+        self.rig.sh("echo scene >/tmp/older")
+        for command in ("cat /tmp/older", "cat </tmp/older", "{ [ -e /tmp/older ] && echo scene; }", "cat /tmp/old*"):
+            with self.subTest(command):
+                done = self.rig.vp("run", "-c", f"for i in 1 2 3 4 5 6; do {command} & done; wait", node=1)
+                self.assertRan(done, 0, "scene\n" * 6, "^$")
+
+    def test_a_cause_that_cannot_be_foreseen_is_named(self):
+        self.write("server.py", "import socket, sys\ns = socket.create_server(('127.0.0.1', 7878))\nprint(flush=True)\nsys.stdin.read()")
+        done = self.rig.vp("run", "-c", f"sleep 3 | {PYTHON} server.py | {{ read _; migrate 3; bash -c ': </dev/tcp/127.0.0.1/7878'; }}", node=1)
+        self.assertRan(done, 1, stderr="port 7878 .* refused on machine 198.18.0.2; the job listens there on machine 198.18.0.1")
+
+
+class RealSoftware(TiesTest):
+    def test_a_build_survives_a_drain(self):
+        self.rig.sh("""for unit in $(seq 24); do
+            seq -f "int f${unit}_%g(int n) { int s = 0; while (n--) s += n * n %% 7; return s; }" 150 >unit$unit.c; done""")
+        make = self.start("run", "make", "-s", "-j8", "CFLAGS=-O2", *(f"unit{unit}.o" for unit in range(1, 25)))
+        node = eventually(lambda: max((row["node"] for row in self.rig.ask("ps") if "cc1" in row["command"]), default=0),
+                          "a compiler")
+        self.addCleanup(self.rig.must, "undrain", node)
+        self.assertIn(self.rig.vp("drain", "--timeout", 20, node).returncode, (0, 1, 75))
+        self.assertEqual(make.finish(), (0, ""))
+        self.assertEqual(self.rig.sh("nm unit*.o | grep -c ' T '").stdout, "3600\n")
+
+    def test_the_balancer_leaves_frames_with_their_folders(self):
+        done = self.script("""
+            #!/usr/bin/python3
+            import os, tempfile, time
+            for frame in range(4):
+                if os.fork() == 0:
+                    tile = tempfile.mkdtemp() + "/tile"
+                    open(tile, "w").close()
+                    end = time.time() + 6
+                    while time.time() < end:
+                        pass
+                    os.write(1, b"kept\\n" if os.path.exists(tile) else b"lost\\n")
+                    os._exit(0)
+            for frame in range(4):
+                os.wait()
+            """)
+        self.assertRan(done, 0, "kept\n" * 4)
+
+    def test_a_temporary_folder_is_made_beside_a_running_child(self):
+        done = self.script("""
+            #!/bin/bash
+            sleep 1 &
+            for try in 1 2 3 4; do folder=$(mktemp -d); [ -d "$folder" ] && echo found; rmdir $folder; done
+            wait
+            """)
+        self.assertRan(done, 0, "found\n" * 4, "^$")
+        self.assertEqual([self.rig.on(machine).sh("ls -A /tmp").stdout for machine in self.rig.machines], [""] * 4)
+
+    def test_frames_find_the_scripts_temporary_folder(self):
+        done = self.script("""
+            #!/bin/bash
+            export folder=$(mktemp -d)
+            for frame in {1..8}; do sh -c 'sleep 0.2; echo pixels >$folder/$0' $frame & done
+            wait
+            ls "$folder"
+            """)
+        self.assertRan(done, 0, FRAMES, "^$")
+
+    def test_process_substitutions_find_a_temporary_file(self):
+        done = self.script("""
+            #!/bin/bash
+            for round in 1 2 3; do
+                file=$(mktemp)
+                seq 1000 >"$file"
+                cat <(sort "$file") <(tac "$file") | wc -l
+            done
+            """)
+        self.assertRan(done, 0, "2000\n" * 3, "^$")
+
+    def test_a_script_finds_output_that_it_redirected(self):
+        done = self.rig.vp("run", "-c", "for f in 1 2 3 4 5 6 7 8; do { sleep 0.3; echo $f; } >/tmp/out.$f & done; wait; cat /tmp/out.*")
+        self.assertRan(done, 0, FRAMES, "^$")
+
+    def test_spawned_python_workers_find_their_semaphores(self):
+        done = self.script("""
+            #!/usr/bin/python3
+            import concurrent.futures, multiprocessing, time
+
+            def square(n):
+                time.sleep(0.3)
+                return n * n
+
+            if __name__ == "__main__":
+                with concurrent.futures.ProcessPoolExecutor(8, multiprocessing.get_context("spawn")) as pool:
+                    print(sum(pool.map(square, range(8))))
+            """)
+        self.assertRan(done, 0, "140\n", "^$")
+
+    def test_spawned_python_workers_reach_their_manager(self):
+        self.assertRan(self.script(MANAGER), 0, "8\n", "^$")
+
+    def test_frames_spread_after_a_jvm_has_left_its_folder(self):
+        done = self.script("""
+            #!/bin/bash
+            mkdir /tmp/hsperfdata_root
+            for i in {1..8}; do sh -c 'sleep 0.3; hostname' & done; wait
+            """)
+        self.assertGreaterEqual(len(set(done.stdout.split())), 3)
