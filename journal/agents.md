@@ -58,3 +58,9 @@ must stay root's, or users could signal the daemon. That is why the slower side 
 - **A shortage ends the shell.** Any status of `[` is "no" to an `if`, and a pattern has no status at all. One check, where every answer enters the shell, covers them all.
 - **A confined root is refused, and not given a job with fewer capabilities.** Root may also signal any job, drain nodes and take tickets, so masking the job's capabilities would have closed one door of several.
 - **Limits travel only where they differ from the daemon's.** All sixteen would add about a hundred bytes to every message that places a shell (reasoned).
+
+## Under faults
+
+The fault campaigns gained a hostile second user (`tests/faults/neighbour.py`). One campaign of 10 nodes, 20 faults and 79 s ran beside eight of its attacks, at least one of each of
+the seven kinds, and broke no promise in 137 jobs. Its memory attacks take about a GiB. They do not bring the machine itself to the OOM killer, so the order in which the kernel kills is
+checked only by reading the scores.

@@ -15,4 +15,4 @@ faults-scripts: faults-programs
 
 faults-programs: all
 	@tools/install-packages tools/packages/test.txt
-	cmake --build $(BUILD) --target witness
+	cmake --build $(BUILD) --target witness nfs-like

@@ -16,7 +16,8 @@ AgentReports::AgentReports(Node& node, agent::Agents& agents, const RealFiles& f
   agents.on_lost([&node](const agent::AgentLink& link) {
     const JobId job = link.job().id;
     spdlog::warn("lost the agent of job {}: {}", job.number, link.loss()->why);
-    if (!link.loss()->was_in_use) return;
+    // One that could not be started held nothing, and each call to it has failed with the reason.
+    if (!link.loss()->was_in_use || link.loss()->error != agent_lost) return;
     node.kernel().add_notice(
         job,
         {.text = "the job's files and programs on a node were lost with its agent there: " + link.loss()->why,

@@ -27,9 +27,10 @@ template <class... Arguments>
 // A script must not go on as if a file were missing, or at its end, when a shortage or a fault left that
 // unknown.
 inline void require_answer(int error) {
-  if (is_no_answer(error)) [[unlikely]]
-    throw ShellError{fmt::format("cannot use files: {}", describe_errno(error)),
-                     status_of(Error::unavailable), true};
+  if (!is_no_answer(error)) [[likely]]
+    return;
+  const int status = status_of(error == wrong_user ? Error::not_permitted : Error::unavailable);
+  throw ShellError{fmt::format("cannot use files: {}", describe_errno(error)), status, /*is_fatal=*/true};
 }
 
 // A well-formed image may still pair a position with stacks that do not fit it. That process alone fails.

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "os/fd.h"
+
 namespace vproc::vsh {
 namespace {
 
@@ -42,19 +44,12 @@ std::vector<InheritedDescriptor> take_descriptors() {
   }
   for (const auto& [fd, flags, copy] : taken) {
     if (fd > STDERR_FILENO) close(fd);
-    if (fd < STDERR_FILENO && copy >= 0) blank_descriptor(fd);  // We keep stderr for our own last words.
+    if (fd < STDERR_FILENO && copy >= 0) os::blank(fd);  // We keep stderr for our own last words.
   }
   return taken;
 }
 
 }  // namespace
-
-void blank_descriptor(int fd) {
-  const int null = open("/dev/null", O_RDWR);
-  if (null < 0 || null == fd) return;
-  dup2(null, fd);
-  if (null > STDERR_FILENO) close(null);
-}
 
 Inheritance take_inheritance(char** arguments) {
   std::error_code error;

@@ -22,7 +22,4 @@ struct Inheritance {
 // Call it before opening anything, or changing the umask.
 Inheritance take_inheritance(char** arguments);
 
-// Points one of this process's descriptors at /dev/null, which keeps its number from being used again.
-void blank_descriptor(int fd);
-
 }  // namespace vproc::vsh

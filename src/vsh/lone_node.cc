@@ -51,7 +51,7 @@ void LoneNode::run(Inheritance inheritance) {
   devices_.restore_terminal();
   if (has_job_ended_) front_.end_both(*status_);
 
-  blank_descriptor(STDERR_FILENO);
+  os::blank(STDERR_FILENO);
   front_.release(*status_);
   for (; !has_job_ended_ || !terminal_.is_flushed(); turn()) wait_for_work();
   front_.end_both(*status_);  // A front that is slow hears of our end before it reads of its release.

@@ -27,6 +27,7 @@ import report
 from client import WITNESS, Clients, Mover, OutOfPatience, Run, must, vp
 from history import History, now
 from nemesis import Nemesis
+from neighbour import Neighbours
 from workloads import SCRIPTS, Episodes, uneven
 
 PATIENCE = 120  # Seconds after the last fault, by which everything must have finished.
@@ -44,10 +45,11 @@ class Size:
     moves: int  # A minute.
     spared: int = 1  # Nodes that no fault strikes. A leak shows only in a daemon that lives long.
     calm: int = 5  # Seconds of load before the first fault.
+    neighbours: int = 1  # Hostile users. They need root.
 
 
 SIZES = {
-    "short": Size(nodes=10, faults=20, seconds=60, clients=4, workers=200, others=0, moves=600),
+    "short": Size(nodes=10, faults=20, seconds=60, clients=4, workers=200, others=0, moves=600, neighbours=0),
     "default": Size(nodes=40, faults=120, seconds=180, clients=12, workers=2000, others=8000, moves=3000),
     "farm": Size(nodes=1000, faults=500, seconds=600, clients=12, workers=20000, others=780000, moves=3000, calm=20),
     "soak": Size(nodes=30, faults=600, seconds=1800, clients=8, workers=1000, others=0, moves=3000, spared=10, calm=60),
@@ -125,6 +127,7 @@ def take_census(history, name):
 def run_locally(options, size, history):
     scratch = Path(tempfile.mkdtemp(prefix="vp-faults-"))
     os.environ["VP_CLUSTER"] = str(scratch / "cluster")
+    neighbours = Neighbours(history, size.neighbours, options.seed, scratch)
     try:
         must("cluster", "up", "--nodes", size.nodes, "--transport", options.transport, "--timeout", 300)
         workers = [row["node"] for row in json.loads(must("nodes", "--json")) if row["role"] != "coordinator"]
@@ -142,10 +145,13 @@ def run_locally(options, size, history):
         nemesis.coordinators = load.coordinators
         load.start()
         time.sleep(size.calm)
+        neighbours.start(nemesis.nodes)
         nemesis.campaign(size.faults, size.seconds)
+        neighbours.finish()
         load.finish()
         take_census(history, "after soak" if options.size == "soak" else "after")
     finally:
+        neighbours.remove_mount()
         shutil.copytree(scratch / "cluster/private/logs", options.folder / "logs", dirs_exist_ok=True)
         if not options.keep:
             vp("cluster", "down")
