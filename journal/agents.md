@@ -64,3 +64,6 @@ must stay root's, or users could signal the daemon. That is why the slower side 
 The fault campaigns gained a hostile second user (`tests/faults/neighbour.py`). One campaign of 10 nodes, 20 faults and 79 s ran beside eight of its attacks, at least one of each of
 the seven kinds, and broke no promise in 137 jobs. Its memory attacks take about a GiB. They do not bring the machine itself to the OOM killer, so the order in which the kernel kills is
 checked only by reading the scores.
+
+On 50 nodes without root, 3,000 shells of one job each tested, read and appended to a file. Just afterwards there were 50 spawners and 439 agents' threads, and 4.5 s later only the 50 daemons.
+So a burst costs about ten PIDs a node for a second or two, and three such jobs at once on 1,000 nodes of one machine would come near its 32,768 (reasoned).
