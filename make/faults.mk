@@ -1,4 +1,4 @@
-.PHONY: faults faults-farm faults-soak faults-silent-origin faults-scripts faults-programs
+.PHONY: faults faults-farm faults-soak faults-rig faults-silent-origin faults-scripts faults-programs
 
 # For example: make faults FAULTS='--seed 7 --transport tls'. See docs/promises.md.
 faults: SIZE = default
@@ -6,6 +6,11 @@ faults-farm: SIZE = farm
 faults-soak: SIZE = soak
 faults faults-farm faults-soak: faults-programs
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/campaign.py run $(SIZE) --folder $(BUILD)/$@ $(FAULTS)
+
+# For example: make faults-rig RIG=farm, or FAULTS='--faults 0' for the neighbours alone.
+RIG ?= default
+faults-rig: faults-programs
+	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/on_rig.py $(RIG) --folder $(BUILD)/$@ $(FAULTS)
 
 faults-silent-origin: all
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/silent_origin.py $(FAULTS)

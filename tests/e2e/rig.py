@@ -41,6 +41,10 @@ def address(machine):
     return f"198.18.0.{machine}"  # From the range for benchmarks. The switch leads nowhere else.
 
 
+def real_user_of(pid):
+    return int(Path(f"/proc/{pid}/status").read_text().partition("\nUid:")[2].split()[0])
+
+
 class Space:
     """A set of namespaces, kept in being by one sleeping process."""
 
@@ -60,12 +64,12 @@ class Space:
     def sh(self, text):
         subprocess.run([*self.enter(), "sh", "-ec", text], check=True)
 
-    def signal_all(self, number):
-        """Signals all that runs here but the holder. A process is pinned before it is judged, as PIDs are reused."""
+    def signal_all(self, number, user=None):
+        """Signals all that runs here but the holder, or all of one user's. A process is pinned before it is judged, as PIDs are reused."""
         count = 0
         for pid in (int(name) for name in os.listdir("/proc") if name.isdigit() and int(name) != self.holder.pid):
             with contextlib.suppress(OSError), open(os.pidfd_open(pid), "rb", buffering=0) as process:
-                if os.readlink(f"/proc/{pid}/ns/net") == self.network:
+                if os.readlink(f"/proc/{pid}/ns/net") == self.network and user in (None, real_user_of(pid)):
                     signal.pidfd_send_signal(process.fileno(), number)
                     count += 1
         return count
@@ -128,10 +132,10 @@ class Rig(Cluster):
             ip link set port{machine} master switch up""")
         space.sh(f"ip address add {address(machine)}/24 dev eth0; ip link set eth0 up")
         if self.nfs:
-            mount = self.mounts[machine] = subprocess.Popen([*space.enter(), self.bin / NFS_LIKE.name, self.files],
-                                                            stdout=subprocess.PIPE)
+            mount = subprocess.Popen([*space.enter(), self.bin / NFS_LIKE.name, self.files], stdout=subprocess.PIPE)
             with mount.stdout:
                 assert mount.stdout.readline() == b"mounted\n", "cannot mount the shared folder"
+            self.mounts[machine] = mount
 
     def down(self):
         for machine in list(self.spaces):
@@ -184,6 +188,10 @@ class Rig(Cluster):
         """Runs shell text under plain Linux, in `files` on this machine."""
         options = {"capture_output": True, "text": True, "timeout": 3 * PATIENCE, **more}
         return subprocess.run(self._command(["sh", "-c", text], user=user), env=self.environment(), **options)
+
+    def spawn(self, *command, **env):
+        """Starts a command under plain Linux, in `plain` on this machine."""
+        return subprocess.Popen(self._command(command, directory=self.plain), env=self.environment(**env))
 
     def admin(self, verb, *words):
         """`vp cluster`, on the machine of the one node that it names, if it does."""
@@ -240,12 +248,15 @@ class Rig(Cluster):
 
     def stall(self, *machines):
         """The file server stops answering these machines, or all of them. It needs `nfs`."""
-        for machine in machines or self.mounts:
-            self.mounts[machine].send_signal(signal.SIGSTOP)
+        self._signal_mounts(machines, signal.SIGSTOP)
 
     def unstall(self, *machines):
-        for machine in machines or self.mounts:
-            self.mounts[machine].send_signal(signal.SIGCONT)
+        self._signal_mounts(machines, signal.SIGCONT)
+
+    def _signal_mounts(self, machines, number):
+        for machine, mount in list(self.mounts.items()):
+            if machine in machines or not machines:
+                mount.send_signal(number)
 
 
 class RigTest(ClusterTest):

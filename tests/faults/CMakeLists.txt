@@ -5,4 +5,8 @@ add_test(NAME faults_short COMMAND ${PYTHON} -B campaign.py run short --folder $
          WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(faults_short PROPERTIES ENVIRONMENT VP=$<TARGET_FILE:vp> PROCESSORS 4 TIMEOUT 900)
 
+add_test(NAME faults_on_rig COMMAND ${PYTHON} -B on_rig.py short --folder ${CMAKE_CURRENT_BINARY_DIR}/on_rig
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(faults_on_rig PROPERTIES ENVIRONMENT VP=$<TARGET_FILE:vp> PROCESSORS 8 TIMEOUT 900 SKIP_RETURN_CODE 77)
+
 vproc_script_tests(faults)

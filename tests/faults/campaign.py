@@ -116,11 +116,16 @@ class Load:
         self._guarded(self.canaries.finish)
 
 
-def take_census(history, name):
+def quiet_census():
     """Housekeeping is lazy, so the cluster has some time to become quiet."""
     deadline = now() + 30
     while not ((found := census.take()) and census.is_quiet(found)) and now() < deadline:
         time.sleep(1)
+    return found
+
+
+def take_census(history, name):
+    found = quiet_census()
     history.add("census", name=name, **found) if found else history.add("hang", what="the census")
 
 

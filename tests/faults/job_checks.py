@@ -19,6 +19,7 @@ def jobs_end_with_their_status(record):
         kind, status = job.start.kind, job.end.status
         never_began = status == RETRYABLE and not job.texts and record.faults_between(job.start.t, job.end.t)
         broken = record.could_lose(job) and (status == LOST or kind == "pipeline" and status != RETRYABLE)
+        broken = broken and kind != "canaries"  # Their parents are on a node that no fault strikes.
         yield unless(status == STATUSES[kind] or never_began or broken, f"{job} ended with {job.end}")
         for call in job.asked("wait"):
             if call.status != RETRYABLE:
@@ -120,6 +121,14 @@ def no_healthy_node_dies(record):
         if canary.reported:
             yield unless(record.could_die(canary.perched, canary.reported, canary.node), f"{canary} died of nothing")
     yield from (f"{death.name} died by itself before {death.t}" for death in record.events["daemon died"])
+
+
+@check
+def neighbours_get_their_due(record):
+    """Work on a file server that stalled comes out whole, an attacker is refused, and an attacker's jobs can be ended."""
+    for seen in record.events["neighbour"]:
+        excused = seen.saw in seen.if_nodes_died and record.could_die(seen.start, seen.t)
+        yield unless(seen.saw in seen.right or excused, f"{seen.what} gave {seen.saw!r} at {seen.t}")
 
 
 @check

@@ -181,6 +181,10 @@ PLANTS = {
         "a process": lambda h: h.all("census")[-1].update(processes=[{"pid": 7}]),
         "an ID": lambda h: h.all("census")[-1].update(reserved_ids=h.all("census")[-1]["listed_jobs"] + 1),
     },
+    "neighbours_get_their_due": {
+        "an attack that worked": lambda h: h.events.append(
+            {"event": "neighbour", "t": h.record.end, "start": h.record.end, "what": "kill", "saw": 0, "right": [1], "if_nodes_died": [75]}),
+    },
     "nothing_leaks": {
         "memory": lambda h: h.leak("kib", 10000),
         "a file": lambda h: h.leak("files", 1),
@@ -193,7 +197,7 @@ class Planted(unittest.TestCase):
     def test_the_history_as_recorded_breaks_nothing(self):
         for name, (cases, complaints) in report.verdicts(Tampering().record).items():
             self.assertEqual(complaints, [])
-            self.assertTrue(cases or name == "nothing_leaks", name)
+            self.assertTrue(cases or name in ("nothing_leaks", "neighbours_get_their_due"), name)
 
     def test_each_check_catches_its_errors(self):
         for check in CHECKS:
