@@ -163,6 +163,34 @@ TEST_F(LedgerTest, AStatusThatIsSlowToReachTheCoordinatorsIsNotTakenForNodeFailu
   EXPECT_EQ(wait(others[0], job), Status::exited(9));
 }
 
+TEST_F(LedgerTest, AnEndIsToldOnTheWritersWordAndNoLaterQuestionMissesIt) {
+  form();
+  const JobId job = start(others[0], {.leader_lives = 1s, .code = 4});
+  cluster->run_for(900ms);
+  // Only the second coordinator hears of the end besides the writer, and it does not hear that it is stored.
+  cluster->network().slow_data(coordinators[0], coordinators[1], 1s);
+  cluster->network().slow_data(coordinators[0], coordinators[2], 1s);
+  cluster->network().slow_data(others[0], coordinators[2], 1s);
+  cluster->network().slow_data(coordinators[0], others[1], 1s);
+  const Duration asked = cluster->now();
+  EXPECT_EQ(wait(others[0], job), Status::exited(4));
+  EXPECT_LT(cluster->now() - asked, 200ms);
+  EXPECT_EQ(get(others[1], job).value().status, Status::exited(4));
+}
+
+TEST_F(LedgerTest, AnEndIsNotToldWhileOnlyTheWriterHasHeardOfIt) {
+  form();
+  const JobId job = start(others[0], {.leader_lives = 1s, .code = 4});
+  cluster->run_for(900ms);
+  for (const NodeId other : {coordinators[1], coordinators[2]}) {
+    cluster->network().slow_data(coordinators[0], other, 400ms);
+    cluster->network().slow_data(others[0], other, 400ms);
+  }
+  cluster->network().slow_data(coordinators[0], others[1], 1s);
+  EXPECT_EQ(wait(others[2], job), Status::exited(4));
+  EXPECT_EQ(get(others[1], job).value().status, Status::exited(4));
+}
+
 TEST_F(LedgerTest, RecordsAndTheirIdsSurviveARestartOfEverything) {
   ClusterOptions tiny{.nodes = 4};
   tiny.node.kernel.serials = 8;

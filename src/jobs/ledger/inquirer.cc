@@ -24,7 +24,7 @@ Ledger::Ticket Inquirer::ask(Question question, std::optional<Duration> patience
 void Inquirer::ask_again() {
   for (auto& [ticket, inquiry] : open_) {
     inquiry.question.view = context_.view();
-    inquiry.answered = inquiry.denied = {};
+    inquiry.answered = inquiry.denied = inquiry.heard_more = {};
     inquiry.records.clear();
     inquiry.next.reset();
     context_.tell_coordinators(inquiry.question);
@@ -35,18 +35,32 @@ void Inquirer::cancel(Ledger::Ticket ticket) {
   if (open_.erase(ticket) != 0) context_.tell_coordinators(Withdraw{context_.view(), ticket}, Urgency::lazy);
 }
 
+bool Inquirer::is_settled(const Inquiry& inquiry) const {
+  // Each coordinator expires records by itself, so a job may be known to a minority for good.
+  if (context_.is_everyone(inquiry.answered | inquiry.denied)) return true;
+  switch (inquiry.question.kind) {
+    case Question::Kind::status:
+    case Question::Kind::client: return context_.is_majority(inquiry.answered & ~inquiry.heard_more);
+    case Question::Kind::end:
+      return inquiry.answered.any() && context_.is_majority(inquiry.answered | inquiry.heard_more);
+    case Question::Kind::list: break;
+  }
+  return false;
+}
+
 void Inquirer::on_reply(NodeId from, const Reply& reply) {
   const auto found = open_.find(reply.ticket);
   if (found == open_.end()) return;
   Inquiry& inquiry = found->second;
   const bool is_list = inquiry.question.kind == Question::Kind::list;
-  (is_list || !reply.page.records.empty() ? inquiry.answered : inquiry.denied).set(number_of(from));
+  const bool is_answer = is_list || !reply.page.records.empty();
+  inquiry.heard_more[number_of(from)] = reply.has_heard_more;
+  inquiry.denied[number_of(from)] = !is_answer && !reply.has_heard_more;
+  if (is_answer) inquiry.answered.set(number_of(from));
   for (const JobRecord& record : reply.page.records)
     inquiry.records.try_emplace(record.id, JobRecord{.id = record.id}).first->second.merge(record);
   if (const auto next = reply.page.next) inquiry.next = std::min(*next, inquiry.next.value_or(*next));
-  // Each coordinator expires records by itself, so a job may be known to a minority for good.
-  const bool all_spoke = context_.is_everyone(inquiry.answered | inquiry.denied);
-  if (!all_spoke && (is_list || !context_.is_majority(inquiry.answered))) return;
+  if (!is_settled(inquiry)) return;
   if (inquiry.answered.none()) return finish(reply.ticket, fail(Error::no_such_process));
 
   JobPage page{.next = inquiry.next};

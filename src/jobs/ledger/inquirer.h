@@ -25,10 +25,12 @@ class Inquirer {
     Question question{};
     Done done;
     NodeSet answered, denied;
+    NodeSet heard_more;  // As they last said.
     std::map<JobId, JobRecord> records;
     std::optional<JobId> next;  // Every reply is complete up to here.
     std::optional<Timer> patience;
   };
+  bool is_settled(const Inquiry& inquiry) const;
   void on_reply(NodeId from, const Reply& reply);
   void finish(Ledger::Ticket ticket, Result<JobPage> answer);
 

@@ -1,6 +1,16 @@
 #include "jobs/ledger/keeper.h"
 
 namespace vproc::ledger {
+namespace {
+
+bool settles(const JobRecord& record, const Question& question) {
+  const bool has_moved = question.kind == Question::Kind::client && record.client.supersedes(question.after);
+  const bool has_news = question.prompt_notices && record.notices.count_prompt() > *question.prompt_notices;
+  const bool has_status = question.kind == Question::Kind::status && record.status;
+  return record.ended || has_moved || has_news || has_status;
+}
+
+}  // namespace
 
 Keeper::Keeper(Context& context, Shelf& shelf, std::size_t rank)
     : context_(context), shelf_(shelf), archive_(context, shelf, rank, [this] { respond(); }) {}
@@ -14,7 +24,10 @@ void Keeper::on(NodeId from, const Submit& submit) {
   shelf_.merge(submit.record);
   if (!shelf_.entries().at(submit.record.id).is_stored()) archive_.note_change(submit.record.id);
   const Submitter submitter{from, submit.submission, submit.record.id};
-  if (!acknowledge(submitter)) submitters_.push_back(submitter);
+  if (acknowledge(submitter)) return;
+  submitters_.push_back(submitter);
+  context_.post.send(from, Heard{context_.view(), submit.submission});
+  if (submit.record.ended) answer_askers();
 }
 
 void Keeper::on(NodeId from, const Stored& stored) {
@@ -30,10 +43,14 @@ void Keeper::on(NodeId from, const Question& question) {
 
 void Keeper::respond() {
   std::erase_if(submitters_, [this](const Submitter& submitter) { return acknowledge(submitter); });
+  answer_askers();
+  if (recovered_ && archive_.is_loaded()) context_.kernel.await_claims(std::exchange(recovered_, nullptr));
+}
+
+void Keeper::answer_askers() {
   for (auto each = askers_.begin(); each != askers_.end();) {
     each = answer(each->first.first, each->second) ? askers_.erase(each) : std::next(each);
   }
-  if (recovered_ && archive_.is_loaded()) context_.kernel.await_claims(std::exchange(recovered_, nullptr));
 }
 
 bool Keeper::acknowledge(const Submitter& submitter) {
@@ -54,19 +71,30 @@ bool Keeper::answer(NodeId node, Asker& asker) {
     if (!context_.barrier.is_settled()) return false;
     reply.page = shelf_.list(question.job);
   } else if (const Shelf::Entry* entry = shelf_.find(question.job)) {
-    const JobRecord& record = entry->stored;
-    const bool has_moved =
-        question.kind == Question::Kind::client && record.client.supersedes(question.after);
-    const bool has_news = question.prompt_notices && record.notices.count_prompt() > *question.prompt_notices;
-    const bool has_status = question.kind == Question::Kind::status && record.status;
-    if (!record.is_opened() || (!record.ended && !has_moved && !has_news && !has_status)) return false;
-    reply.page.records.push_back(record);
+    return answer_from(*entry, node, asker);
   } else {
     if (context_.barrier.is_settled() && !std::exchange(asker.denied, true)) context_.post.send(node, reply);
     return false;
   }
   context_.post.send(node, reply);
   return true;
+}
+
+bool Keeper::answer_from(const Shelf::Entry& entry, NodeId node, Asker& asker) {
+  const Question& question = asker.question;
+  const JobRecord& stored = entry.stored;
+  if (!stored.is_opened()) return false;
+  const bool is_about_end = question.kind == Question::Kind::end;
+  const bool has_answer = settles(stored, question);
+  const bool has_heard_more = is_about_end ? entry.record().ended && !stored.ended : !entry.is_stored();
+  if (!has_answer && !(is_about_end && has_heard_more)) return false;
+  if (has_heard_more && asker.was_told_of_more) return false;
+
+  asker.was_told_of_more = has_heard_more;
+  Reply reply{.view = context_.view(), .ticket = question.ticket, .has_heard_more = has_heard_more};
+  if (has_answer) reply.page.records.push_back(stored);
+  context_.post.send(node, reply);
+  return !has_heard_more;
 }
 
 }  // namespace vproc::ledger

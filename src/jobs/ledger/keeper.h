@@ -31,10 +31,13 @@ class Keeper {
   struct Asker {
     Question question;
     bool denied = false;
+    bool was_told_of_more = false;
   };
 
+  void answer_askers();
   bool acknowledge(const Submitter& submitter);
   bool answer(NodeId node, Asker& asker);
+  bool answer_from(const Shelf::Entry& entry, NodeId node, Asker& asker);
 
   Context& context_;
   Shelf& shelf_;

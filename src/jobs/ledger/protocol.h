@@ -2,6 +2,11 @@
 //
 // Each message names its view and counts only in that view. After a view change, every node says again
 // whatever it still needs said, to the coordinators of the new one.
+//
+// Invariant: news is acted on only when one coordinator knows that the store has it, and a majority has heard
+// it. A coordinator that has heard news which it does not know to be stored says so in its replies, and such
+// a reply does not count toward a majority. So any later majority has a member that gives the news, and
+// nobody waits for the writer's word to travel by way of a second coordinator.
 #pragma once
 
 #include <algorithm>
@@ -42,7 +47,13 @@ struct Submit {
   std::uint64_t submission;
   JobRecord record;
 };
-// This coordinator knows that the store has the record. Once a majority does, every question will find it.
+// This coordinator has the record, and does not know that the store has.
+struct Heard {
+  static constexpr std::string_view name = "JobRecordHeard";
+  ViewNumber view;
+  std::uint64_t submission;
+};
+// This coordinator knows that the store has the record.
 struct Held {
   static constexpr std::string_view name = "JobRecordHeld";
   ViewNumber view;
@@ -77,7 +88,10 @@ struct Reply {
   Ledger::Ticket ticket;
   // No record means that the job is not listed here. The question then stays open, as its record may be on
   // its way.
-  JobPage page;
+  JobPage page;  // Only what the store holds.
+  // The coordinator has heard more of this job (to a question about its end: that it has ended), and will
+  // reply again when that is stored.
+  bool has_heard_more = false;
 };
 struct Withdraw {
   static constexpr std::string_view name = "WithdrawQuestion";

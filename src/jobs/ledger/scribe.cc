@@ -3,20 +3,21 @@
 namespace vproc::ledger {
 
 Scribe::Scribe(Context& context) : context_(context) {
-  context.on<Held>([this](NodeId from, Held held) { on_held(from, held.submission); });
+  context.on<Heard>([this](NodeId from, Heard heard) { on_heard(from, heard.submission, false); });
+  context.on<Held>([this](NodeId from, Held held) { on_heard(from, held.submission, true); });
   context.on<Filed>([this](NodeId from, Filed filed) { on_filed(from, filed.submission); });
 }
 
-void Scribe::submit(JobRecord record, std::function<void()> held_by_majority) {
+void Scribe::submit(JobRecord record, std::function<void()> on_safe) {
   context_.tell_coordinators(Submit{context_.view(), ++last_submission_, record});
   if (record.is_opened()) context_.kernel.reserve(record.id);
-  pending_[last_submission_] = {std::move(record), std::move(held_by_majority)};
+  pending_[last_submission_] = {std::move(record), std::move(on_safe)};
 }
 
 void Scribe::resubmit() {
   on_filed_ = nullptr;
   for (auto& [submission, pending] : pending_) {
-    pending.held = pending.filed = {};
+    pending.heard = pending.held = pending.filed = {};
     context_.tell_coordinators(Submit{context_.view(), submission, pending.record});
   }
 }
@@ -27,13 +28,15 @@ void Scribe::await_filing(std::function<void()> done) {
   check_filing();
 }
 
-void Scribe::on_held(NodeId from, std::uint64_t submission) {
+void Scribe::on_heard(NodeId from, std::uint64_t submission, bool is_stored) {
   const auto found = pending_.find(submission);
   if (found == pending_.end()) return;
   Pending& pending = found->second;
-  pending.held.set(number_of(from));
-  if (pending.on_majority && context_.is_majority(pending.held))
-    std::exchange(pending.on_majority, nullptr)();
+  pending.heard.set(number_of(from));
+  if (is_stored) pending.held.set(number_of(from));
+  if (!pending.on_safe || pending.held.none() || !context_.is_majority(pending.heard)) return;
+  const std::function<void()> on_safe = std::exchange(pending.on_safe, nullptr);
+  on_safe();
 }
 
 void Scribe::on_filed(NodeId from, std::uint64_t submission) {

@@ -10,7 +10,7 @@ class Scribe {
   explicit Scribe(Context& context);
 
   // The job's ID stays reserved here until the coordinators have reserved it.
-  void submit(JobRecord record, std::function<void()> held_by_majority = nullptr);
+  void submit(JobRecord record, std::function<void()> on_safe = nullptr);
   void resubmit();
   // Calls `done` once all that was submitted before now is filed, unless the view changes first.
   // One at a time: the barrier asks before a view settles, and flushes ask after.
@@ -20,10 +20,10 @@ class Scribe {
  private:
   struct Pending {
     JobRecord record;
-    std::function<void()> on_majority;
-    NodeSet held, filed;
+    std::function<void()> on_safe;
+    NodeSet heard, held, filed;
   };
-  void on_held(NodeId from, std::uint64_t submission);
+  void on_heard(NodeId from, std::uint64_t submission, bool is_stored);
   void on_filed(NodeId from, std::uint64_t submission);
   void check_filing();
 
