@@ -144,6 +144,9 @@ class Reader {
     return value;
   }
 
+  // Between values that different Writers wrote.
+  void forget_shared() { shared_.clear(); }
+
   // The counterpart of Writer::shared. `read` returns a std::shared_ptr<T>.
   template <class T, class Read>
   std::shared_ptr<T> shared(Read&& read) {

@@ -74,6 +74,7 @@ class Post {
   void on(Handler handler) {
     add_handler(tag_of<M>(), M::name, [handler = std::move(handler)](Incarnation from, Reader& in) mutable {
       auto message = in.take<M>();
+      in.forget_shared();
       if (in.ok()) handler(from, std::move(message));
     });
   }
