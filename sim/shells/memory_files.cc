@@ -7,6 +7,8 @@
 #include <filesystem>
 #include <set>
 
+#include "base/callbacks.h"
+
 namespace vproc::sim {
 namespace {
 
@@ -36,7 +38,7 @@ std::optional<std::vector<std::string>> Disk::list(const std::string& directory)
     const std::string below = file->first.substr(prefix.size());
     names.insert(below.substr(0, below.find('/')));
   }
-  if (names.empty() && prefix != "/tmp/") return std::nullopt;
+  if (names.empty() && prefix != "/tmp/" && prefix != "/local/") return std::nullopt;
   return std::vector(names.begin(), names.end());
 }
 
@@ -84,23 +86,23 @@ class MemoryFiles::OpenFile final : public File {
 void MemoryFiles::open(const Job&, std::string path, int flags, std::uint32_t,
                        FileCallback<std::shared_ptr<File>> done) {
   const auto refuse = [&](int error) { answer(std::move(done), tl::unexpected(error)); };
-  auto inode = disk_.find(path);
-  if (disk_.list(path)) return refuse(EISDIR);
+  auto inode = disk_for(path).find(path);
+  if (disk_for(path).list(path)) return refuse(EISDIR);
   if (inode != nullptr && (flags & O_EXCL) != 0) return refuse(EEXIST);
   if (inode == nullptr) {
-    if ((flags & O_CREAT) == 0 || !disk_.list(std::filesystem::path(path).parent_path()))
+    if ((flags & O_CREAT) == 0 || !disk_for(path).list(std::filesystem::path(path).parent_path()))
       return refuse(ENOENT);
-    inode = disk_.create(path);
+    inode = disk_for(path).create(path);
   }
   if ((flags & O_TRUNC) != 0) inode->bytes.clear();
   answer(std::move(done), std::make_shared<OpenFile>(*this, inode, path, flags));
 }
 
 OrErrno<FileStatus> MemoryFiles::status_of(const std::string& path) const {
-  if (path.ends_with('/') && disk_.find(path)) return tl::unexpected(ENOTDIR);
-  if (const auto inode = disk_.find(path))
+  if (path.ends_with('/') && disk_for(path).find(path)) return tl::unexpected(ENOTDIR);
+  if (const auto inode = disk_for(path).find(path))
     return FileStatus{.mode = S_IFREG | 0644, .size = inode->bytes.size(), .inode = inode->number};
-  if (disk_.list(path)) return FileStatus{.mode = S_IFDIR | 0755};
+  if (disk_for(path).list(path)) return FileStatus{.mode = S_IFDIR | 0755};
   if (path == "/dev/null") return FileStatus{.mode = S_IFCHR | 0666};
   return tl::unexpected(ENOENT);
 }
@@ -117,7 +119,7 @@ void MemoryFiles::access(const Job&, std::string path, int mode, FileCallback<vo
 }
 
 void MemoryFiles::list(const Job&, std::string path, FileCallback<std::vector<std::string>> done) {
-  if (auto names = disk_.list(path)) return answer(std::move(done), std::move(*names));
+  if (auto names = disk_for(path).list(path)) return answer(std::move(done), std::move(*names));
   answer(std::move(done), tl::unexpected(ENOENT));
 }
 
@@ -126,12 +128,52 @@ void MemoryFiles::resolve(const Job&, std::string path, FileCallback<std::string
 }
 
 void MemoryFiles::load(const Job&, std::string path, std::size_t limit, FileCallback<std::string> done) {
-  if (const auto inode = disk_.find(path)) return answer(std::move(done), inode->bytes.substr(0, limit));
-  answer(std::move(done), tl::unexpected(disk_.list(path) ? EISDIR : ENOENT));
+  if (const auto inode = disk_for(path).find(path))
+    return answer(std::move(done), inode->bytes.substr(0, limit));
+  answer(std::move(done), tl::unexpected(disk_for(path).list(path) ? EISDIR : ENOENT));
 }
 
 void MemoryFiles::home_of(const Job&, std::string, FileCallback<std::string> done) {
   answer(std::move(done), tl::unexpected(ENOENT));
+}
+
+OrErrno<local::Reply> MemoryFiles::put(const local::Put& piece) {
+  const std::string draft = std::filesystem::path(piece.entry.path).parent_path() / piece.draft;
+  const auto gathered = piece.offset == 0 ? own_.create(draft) : own_.find(draft);
+  if (gathered == nullptr) return tl::unexpected(ENOENT);
+  gathered->bytes += piece.bytes;
+  if (!piece.is_last()) return {};
+  own_.remove(draft);
+  const auto older = own_.find(piece.entry.path);
+  if (older != nullptr && older->bytes != gathered->bytes) return tl::unexpected(EEXIST);
+  own_.create(piece.entry.path)->bytes = gathered->bytes;
+  return {};
+}
+
+// Things that are not files last for ever.
+void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::Reply> done) {
+  OrErrno<local::Reply> reply = local::Reply{};
+  std::visit(
+      Overloaded{[&](const local::Look& look) {
+                   for (const Thing& thing : look.things)
+                     reply->exist.push_back(thing.kind != Thing::Kind::file || status_of(thing.name) ? 1 : 0);
+                 },
+                 [&](const local::Survey& survey) {
+                   if (const auto file = own_.find(survey.path))
+                     reply->entries.push_back({survey.path, S_IFREG | 0644, file->bytes.size()});
+                 },
+                 [&](const local::Read& read) {
+                   if (const auto file = own_.find(read.path))
+                     reply->bytes = file->bytes.substr(read.offset, read.limit);
+                 },
+                 [&](const local::Put& piece) { reply = put(piece); },
+                 [&](const local::Take& take) {
+                   for (const local::Entry& entry : take.entries) own_.remove(entry.path);
+                 },
+                 [&](const local::MakeFolder&) { reply = tl::unexpected(ENOSYS); },
+                 [&](const local::Remove& removal) { own_.remove(removal.path); }},
+      request);
+  answer(std::move(done), std::move(reply));
 }
 
 }  // namespace vproc::sim

@@ -17,6 +17,7 @@ class Disk {
 
   std::shared_ptr<Inode> find(const std::string& path) const;
   std::shared_ptr<Inode> create(const std::string& path);
+  void remove(const std::string& path) { files_.erase(path); }
   std::optional<std::vector<std::string>> list(const std::string& directory) const;
 
  private:
@@ -28,7 +29,9 @@ class MemoryFiles final : public FileSystem {
  public:
   // Calls take effect at once. `later` runs their callbacks, in order.
   using Later = std::function<void(std::function<void()>)>;
-  MemoryFiles(Disk& disk, Later later) : disk_(disk), later_(std::move(later)) {}
+  // `own` has the paths below `local_place`.
+  static constexpr std::string_view local_place = "/local";
+  MemoryFiles(Disk& shared, Disk& own, Later later) : shared_(shared), own_(own), later_(std::move(later)) {}
 
   void open(const Job& job, std::string path, int flags, std::uint32_t mode,
             FileCallback<std::shared_ptr<File>> done) override;
@@ -38,6 +41,7 @@ class MemoryFiles final : public FileSystem {
   void resolve(const Job& job, std::string path, FileCallback<std::string> done) override;
   void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) override;
   void home_of(const Job& job, std::string user, FileCallback<std::string> done) override;
+  void tend(const Job& job, local::Request request, FileCallback<local::Reply> done) override;
 
  private:
   class OpenFile;
@@ -47,7 +51,11 @@ class MemoryFiles final : public FileSystem {
   }
   OrErrno<FileStatus> status_of(const std::string& path) const;
 
-  Disk& disk_;
+  Disk& disk_for(const std::string& path) const { return path.starts_with(local_place) ? own_ : shared_; }
+  OrErrno<local::Reply> put(const local::Put& piece);
+
+  Disk& shared_;
+  Disk& own_;
   Later later_;
 };
 

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/invariant.h"
+#include "ties/locality.h"
 
 namespace vproc::sim {
 
@@ -13,18 +14,29 @@ struct ShellCluster::Layers {
                    [this] {
                      for (const auto& callback : std::exchange(disk_answers, {})) callback();
                    }),
-        files(farm.disk,
+        files(farm.disk, farm.own_disk(node.roster().here()),
               [this, &farm](std::function<void()> callback) {
                 disk_answers.push_back(std::move(callback));
                 disk_timer.set_within(farm.cluster_.random().any_scale(2ms));
               }),
         streams(node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), files),
-        shell(node.timers(), streams, nullptr, farm.shell_options_) {}
+        locality(farm.machines_ == Machines::alike
+                     ? nullptr
+                     : std::make_unique<ties::Locality>(
+                           node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), files,
+                           ties::Places{.local = {std::string(MemoryFiles::local_place)}})),
+        shell(node.timers(), streams, nullptr, with_locality(farm.shell_options_)) {}
+
+  ShellOptions with_locality(ShellOptions options) const {
+    options.locality = locality.get();
+    return options;
+  }
 
   std::vector<std::function<void()>> disk_answers;
   Timer disk_timer;
   MemoryFiles files;
   Streams streams;
+  std::unique_ptr<ties::Locality> locality;
   ShellHost shell;
   std::weak_ptr<Connection> connection;
   std::unique_ptr<Attachment> attachment;
@@ -35,8 +47,10 @@ struct ShellCluster::Connection {
   std::array<std::deque<std::string>, 2> frames;  // On their way, by Direction as the client sees it.
 };
 
-ShellCluster::ShellCluster(const ClusterOptions& options, const ShellOptions& shell)
+ShellCluster::ShellCluster(const ClusterOptions& options, const ShellOptions& shell, Machines machines)
     : shell_options_(shell),
+      machines_(machines),
+      nodes_per_machine_(options.nodes_per_machine),
       cluster_(options, [this](Node& node) { return equip(node); }),
       client_(devices, [this](std::string frame) { carry(connection_, Direction::out, std::move(frame)); }) {}
 
@@ -58,6 +72,8 @@ std::shared_ptr<ShellCluster::Layers> ShellCluster::equip(Node& node) {
   layers->streams.hooks().locate_client = [this](JobId, const auto& done) { done(place_); };
   return layers;
 }
+
+Disk& ShellCluster::own_disk(NodeId node) { return own_disks_[(number_of(node) - 1) / nodes_per_machine_]; }
 
 Streams& ShellCluster::streams(NodeId node) const { return cluster_.layers<Layers>(node).streams; }
 
@@ -174,6 +190,8 @@ std::map<std::string, std::size_t> ShellCluster::leftovers() {
   std::map<std::string, std::size_t> left;
   for (const NodeId id : cluster_.nodes()) {
     if (cluster_.node(id) == nullptr) continue;
+    const auto& locality = cluster_.layers<Layers>(id).locality;
+    if (locality != nullptr && locality->size() > 0) left["ties"] += locality->size();
     for (const auto& [table, size] : streams(id).census()) {
       if (size > 0) left[table] += size;
     }

@@ -16,7 +16,11 @@ namespace vproc::sim {
 
 class ShellCluster {
  public:
-  explicit ShellCluster(const ClusterOptions& options, const ShellOptions& shell = {});
+  // On separate machines, /local is each one's own, and processes have ties.
+  enum class Machines : std::uint8_t { alike, separate };
+
+  explicit ShellCluster(const ClusterOptions& options, const ShellOptions& shell = {},
+                        Machines machines = Machines::alike);
   ~ShellCluster();
 
   Cluster& cluster() { return cluster_; }
@@ -49,6 +53,8 @@ class ShellCluster {
   // Lets the cluster go quiet, and gives the stream tables that are not empty.
   std::map<std::string, std::size_t> leftovers();
 
+  Disk& own_disk(NodeId node);  // That of the node's machine.
+
   Disk disk;
   MemoryDevices devices;
 
@@ -61,6 +67,9 @@ class ShellCluster {
   bool has_processes() const;
 
   ShellOptions shell_options_;
+  Machines machines_;
+  std::map<int, Disk> own_disks_;
+  int nodes_per_machine_;
   Cluster cluster_;
   ClientStreams client_;
   std::shared_ptr<Connection> connection_;

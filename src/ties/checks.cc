@@ -14,19 +14,15 @@ constexpr std::size_t batches_compared = 16;  // Relatives ask one after another
 using Ended = std::vector<const Things::value_type*>;
 
 // A thing that has been made again since the look has a later version.
-void forget(Ties& ties, const Ended& ended) {
+void forget(Vproc& process, const Ended& ended) {
+  if (Kernel::ties_of(process) == nullptr) return;
+  Ties& ties = Kernel::change_ties(process);
   for (const auto* entry : ended) {
     if (ties.things() == nullptr) return;
     const auto known = ties.things()->find(entry->first);
-    if (known != ties.things()->end() && known->second == entry->second) ties.remove(entry->first);
+    if (known != ties.things()->end() && known->second == entry->second)
+      ties.remove(entry->first, process.memory());
   }
-}
-
-void forget(Ties& ties, const Unflushed& flushed) {
-  std::erase_if(ties.unflushed, [&](const auto& entry) {
-    const auto found = flushed.find(entry.first);
-    return found != flushed.end() && found->second >= entry.second;
-  });
 }
 
 }  // namespace
@@ -39,9 +35,8 @@ Checks::Checks(Timers& timers, Kernel& kernel, FileSystem& files)
 
 void Checks::check(Vproc& process, Purpose purpose, TieKeeper::Verdict done) {
   const Ties& ties = Kernel::change_ties(process);
-  const bool flushes = purpose != Purpose::find_tie;
-  const bool has_writes = !ties.surroundings.written.empty() || !ties.unflushed.empty();
-  if (ties.things() == nullptr && !(flushes && has_writes)) return done({});
+  const bool flushes = purpose == Purpose::leave && !ties.surroundings.written.empty();
+  if (ties.things() == nullptr && !flushes) return done({});
 
   const auto recent =
       waiting_.end() - static_cast<std::ptrdiff_t>(std::min(waiting_.size(), batches_compared));
@@ -53,12 +48,7 @@ void Checks::check(Vproc& process, Purpose purpose, TieKeeper::Verdict done) {
   Batch& batch = same->second;
   batch.askers.push_back({process.pid(), std::move(done)});
   start_timer_.set_within(0s);
-  if (!flushes) return;
-  batch.written.insert(ties.surroundings.written.begin(), ties.surroundings.written.end());
-  for (const auto& [path, version] : ties.unflushed) {
-    batch.written.insert(path);
-    batch.unflushed[path] = std::max(batch.unflushed[path], version);
-  }
+  if (flushes) batch.written.insert(ties.surroundings.written.begin(), ties.surroundings.written.end());
 }
 
 void Checks::start_all() {
@@ -70,15 +60,14 @@ void Checks::start_all() {
       for (const auto& [thing, bond] : *batch->things) look.things.push_back(thing);
     }
     ++under_way_;
-    files_.tend(batch->job, std::move(look),
-                lifetime_.guard([this, batch, sweeps = purpose == Purpose::sweep](const auto& reply) {
-                  --under_way_;
-                  conclude(*batch, reply, sweeps);
-                }));
+    files_.tend(batch->job, std::move(look), lifetime_.guard([this, batch](const auto& reply) {
+      --under_way_;
+      conclude(*batch, reply);
+    }));
   }
 }
 
-void Checks::conclude(const Batch& batch, const OrErrno<local::Reply>& reply, bool has_swept) {
+void Checks::conclude(const Batch& batch, const OrErrno<local::Reply>& reply) {
   if (!reply) {
     const std::string reason =
         "its files cannot be checked or flushed: " + std::generic_category().message(reply.error());
@@ -100,10 +89,7 @@ void Checks::conclude(const Batch& batch, const OrErrno<local::Reply>& reply, bo
     // The parent's record is where later children get theirs.
     Vproc* process = kernel_.find(asker.process);
     for (Vproc* holder : {process, process != nullptr ? kernel_.find(process->ppid()) : nullptr}) {
-      if (holder == nullptr || Kernel::ties_of(*holder) == nullptr) continue;
-      Ties& ties = Kernel::change_ties(*holder);
-      forget(ties, ended);
-      if (has_swept || first_alive == nullptr) forget(ties, batch.unflushed);
+      if (holder != nullptr) forget(*holder, ended);
     }
     asker.done(first_alive != nullptr ? Ties::reason(first_alive->first, first_alive->second, asker.process)
                                       : "");

@@ -19,7 +19,7 @@ class Checks {
   enum class Purpose : std::uint8_t {
     find_tie,  // Stops at the first thing that exists.
     leave,     // The same, and flushes if there is none.
-    sweep,     // Looks at all of them, and flushes.
+    sweep,     // Looks at all of them.
   };
 
   Checks(Timers& timers, Kernel& kernel, FileSystem& files);
@@ -40,12 +40,11 @@ class Checks {
     Job job;
     std::shared_ptr<const Things> things;
     std::set<std::string> written;
-    Unflushed unflushed;
     std::vector<Asker> askers;
   };
 
   void start_all();
-  void conclude(const Batch& batch, const OrErrno<local::Reply>& reply, bool has_swept);
+  void conclude(const Batch& batch, const OrErrno<local::Reply>& reply);
   void review();
 
   Kernel& kernel_;

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "base/callbacks.h"
 #include "base/invariant.h"
 
 namespace vproc::ties {
@@ -14,6 +13,8 @@ using Kind = Thing::Kind;
 using Purpose = Checks::Purpose;
 
 constexpr std::size_t least_worth_sweeping = 256;
+constexpr std::size_t largest_surroundings = 16 << 10;  // In bytes. Each child gets a copy.
+constexpr std::size_t longest_name = 4096;
 constexpr std::string_view temporary_folder = "TMPDIR=";
 
 std::string_view folder_of(std::string_view path) { return path.substr(0, path.rfind('/')); }
@@ -73,22 +74,17 @@ void Locality::note(Vproc& process, TieNews news) {
   std::visit([&](auto& one) { on(process, std::move(one)); }, news);
 }
 
-// A real program's close has flushed the file by the time that it returns. A shell does not wait for its own.
 void Locality::on(Vproc& process, Surroundings now) {
   if (now.empty() && Kernel::ties_of(process) == nullptr) return;
-  Ties& ties = Kernel::change_ties(process);
-  const Surroundings before = std::exchange(ties.surroundings, std::move(now));
-  if (kernel_.pproc_of(process).kind() != HostKind::shell) return;
-  for (const std::string& path : before.written) {
-    if (std::ranges::count(ties.surroundings.written, path) == 0) ties.unflushed[path] = ++last_version_;
-  }
-  sweep_if_grown(process);
+  if (encode(now).size() > largest_surroundings) now = {.open = {{Kind::countless}}};
+  Kernel::change_ties(process).surroundings = std::move(now);
 }
 
 void Locality::on(Vproc& process, const Made& made) {
+  if (made.thing.name.size() > longest_name) return;
   Ties& ties = Kernel::change_ties(process);
   if (made.thing.kind == Kind::file && is_in_whole_folder(ties, made.thing.name)) return;
-  ties.add(made.thing, {made.use, made.whole, process.pid()});
+  ties.add(made.thing, {made.use, made.whole, process.pid()}, process.memory());
   sweep_if_grown(process);
   watch();
 }
@@ -99,7 +95,7 @@ void Locality::on(Vproc& process, const Executed& program) {
     const std::shared_ptr<const Things> things = known->things();
     for (const auto& [thing, bond] : *things) {
       if (needs_naming(thing.kind) && bond.owner != process.pid() && !is_named_by(program, thing))
-        Kernel::change_ties(process).remove(thing);
+        Kernel::change_ties(process).remove(thing, process.memory());
     }
   }
   // A file that is yet to be made needs its folder.
@@ -112,11 +108,12 @@ void Locality::on(Vproc& process, const Executed& program) {
     std::string folder = normal_path(variable.substr(temporary_folder.size()));
     if (places_.is_inside(folder)) paths.push_back(std::move(folder));
   }
+  std::erase_if(paths, [](const std::string& path) { return path.size() > longest_name; });
   for (std::string& path : paths) {
     Ties& ties = Kernel::change_ties(process);
     const Thing thing{Kind::file, std::move(path)};
     if (ties.things() == nullptr || !ties.things()->contains(thing))
-      ties.add(thing, {.owner = process.pid()});
+      ties.add(thing, {.owner = process.pid()}, process.memory());
     watch();
   }
 }
@@ -124,8 +121,7 @@ void Locality::on(Vproc& process, const Executed& program) {
 // A process may make and remove files for days without ever being asked to move.
 void Locality::sweep_if_grown(Vproc& process) {
   const auto size_of = [](const Ties& ties) {
-    return static_cast<std::uint32_t>((ties.things() != nullptr ? ties.things()->size() : 0) +
-                                      ties.unflushed.size());
+    return static_cast<std::uint32_t>(ties.things() != nullptr ? ties.things()->size() : 0);
   };
   Ties& ties = Kernel::change_ties(process);
   if (size_of(ties) < std::max<std::size_t>(2 * std::size_t{ties.size_when_swept}, least_worth_sweeping))
@@ -149,23 +145,12 @@ void Locality::release(Vproc& process, Verdict done) {
 
 void Locality::bequeath(Vproc& process, std::function<void()> done) {
   const Pid pid = process.pid();
-  const auto one_less = after_all(2, std::move(done));
-  Estate& estate =
-      *(estates_[pid] = std::make_unique<Estate>(context_, process, home_of(process), [this, pid, one_less] {
-          estates_.erase(pid);
-          one_less();
-        }));
-  on(process, Surroundings{});
-  Ties& ties = Kernel::change_ties(process);
-  ties.forget_things();
-  checks_.check(
-      process, Purpose::leave, [this, one_less, job = process.job().id, pid](const std::string& failure) {
-        if (!failure.empty())
-          kernel_.add_notice(
-              job, {.text = fmt::format("process {}: {}", pid.number, failure), .forbids_success = true});
-        one_less();
-      });
-  estate.settle();
+  auto settled = [this, pid, done = std::move(done)] {
+    estates_.erase(pid);
+    done();
+  };
+  estates_[pid] = std::make_unique<Estate>(context_, process, home_of(process), std::move(settled));
+  estates_[pid]->settle();
 }
 
 NodeId Locality::home_of(const Vproc& process) {
@@ -217,8 +202,11 @@ std::optional<std::string> Locality::travel(const Vproc& process, NodeId to) {
 
 void Locality::seek(Vproc& process, const Sought& sought, std::function<void(bool is_moving)> done) {
   const JobId job = process.job().id;
+  if (sought.thing.name.size() > longest_name) return done(false);
   if (sought.aim == Sought::Aim::listen) {
     on(process, Made{sought.thing});
+    const auto& things = Kernel::change_ties(process).things();
+    if (things == nullptr || !things->contains(sought.thing)) return done(false);
     return listeners_.announce(job, sought.thing, [done = std::move(done)] { done(false); });
   }
   if (sought.aim == Sought::Aim::create) {

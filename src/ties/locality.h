@@ -61,7 +61,6 @@ class Locality final : public TieKeeper {
   Estate::Context context_;
   std::map<Pid, std::unique_ptr<Estate>> estates_;
   std::map<Pid, Trip> trips_;
-  std::uint64_t last_version_ = 0;
   Lifetime lifetime_;
 };
 

@@ -3,6 +3,13 @@
 #include <fmt/core.h>
 
 namespace vproc {
+namespace {
+
+constexpr std::size_t always_listed = 16;
+
+std::size_t footprint(const Thing& thing) { return sizeof(Things::value_type) + 48 + thing.name.size(); }
+
+}  // namespace
 
 std::string Thing::describe() const {
   switch (kind) {
@@ -19,17 +26,24 @@ std::string Thing::describe() const {
   }
 }
 
-Things& Ties::own_things() {
-  if (things_ == nullptr) things_ = std::make_shared<Things>();
-  if (things_.use_count() > 1) things_ = std::make_shared<Things>(*things_);
+Things& Ties::own_things(MemoryAccount& account) {
+  if (things_ != nullptr && things_.use_count() == 1 && charge_ != nullptr) return *things_;
+  things_ = things_ != nullptr ? std::make_shared<Things>(*things_) : std::make_shared<Things>();
+  std::size_t bytes = 0;
+  for (const auto& [thing, bond] : *things_) bytes += footprint(thing);
+  charge_ = std::make_shared<Charge>(&account, bytes);
   return *things_;
 }
 
-void Ties::add(const Thing& thing, Bond bond) {
-  Things& things = own_things();
-  const bool fits = things.size() < most_things || things.contains(thing);
-  const auto [entry, is_new] = things.try_emplace(fits ? thing : Thing{Thing::Kind::countless}, bond);
-  if (is_new) return;
+void Ties::add(const Thing& thing, Bond bond, MemoryAccount& account) {
+  const Thing countless{Thing::Kind::countless};
+  const bool is_short = account.is_full() && things_ != nullptr && things_->size() > always_listed;
+  if (is_short && things_.use_count() > 1) things_.reset();  // Rather than copy it.
+  Things& things = own_things(account);
+  const bool fits = !is_short && (things.size() < most_things || things.contains(thing));
+  if (!fits) bond.use = Bond::Use::made;
+  const auto [entry, is_new] = things.try_emplace(fits ? thing : countless, bond);
+  if (is_new) return charge_->set(charge_->bytes() + footprint(entry->first));
   const Bond earlier = entry->second;
   if (earlier.owner == bond.owner) bond.use = std::max(bond.use, earlier.use);
   bond.whole |= earlier.whole;
@@ -37,21 +51,23 @@ void Ties::add(const Thing& thing, Bond bond) {
   entry->second = bond;
 }
 
-void Ties::remove(const Thing& thing) {
+void Ties::remove(const Thing& thing, MemoryAccount& account) {
   if (things_ == nullptr || !things_->contains(thing)) return;
-  own_things().erase(thing);
+  const std::size_t bytes = footprint(thing);
+  own_things(account).erase(thing);
+  charge_->set(charge_->bytes() - bytes);
   if (things_->empty()) things_.reset();
 }
 
-Ties Ties::for_child() const {
+Ties Ties::for_child(MemoryAccount& account) const {
   Ties child;
   child.things_ = things_;
+  child.charge_ = charge_;
   child.surroundings = surroundings;
   child.home = home;
   child.size_when_swept = size_when_swept;
-  child.unflushed = unflushed;
   for (const Thing& thing : surroundings.open) {
-    if (things_ == nullptr || !things_->contains(thing)) child.add(thing, {.use = Bond::Use::open});
+    if (things_ == nullptr || !things_->contains(thing)) child.add(thing, {.use = Bond::Use::open}, account);
   }
   return child;
 }
@@ -89,14 +105,14 @@ void Ties::write(Writer& out) const {
   const bool is_plain = !needs_care() && home == no_node;
   out(is_plain);
   if (is_plain) return;
-  out(surroundings, unflushed, awaited, home, cannot_go_home, size_when_swept);
+  out(surroundings, awaited, home, cannot_go_home, size_when_swept);
   out.shared(things_, [&](const Things& things) { out(things); });
 }
 
 void Ties::read(Reader& in) {
   *this = {};
   if (in.take<bool>()) return;
-  in(surroundings, unflushed, awaited, home, cannot_go_home, size_when_swept);
+  in(surroundings, awaited, home, cannot_go_home, size_when_swept);
   things_ = in.shared<Things>([&] { return std::make_shared<Things>(in.take<Things>()); });
   if (things_ != nullptr && things_->empty()) things_.reset();
 }

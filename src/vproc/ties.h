@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "base/memory_account.h"
 #include "base/wire.h"
 
 namespace vproc {
@@ -56,8 +57,6 @@ struct Bond {
 };
 
 using Things = std::map<Thing, Bond>;
-// Shared files that were written and closed, with nobody waiting for the close. Each has a version.
-using Unflushed = std::map<std::string, std::uint64_t>;
 
 // What a process is using at one moment, as its host sees it.
 struct Surroundings {
@@ -101,14 +100,14 @@ class Ties {
 
   // Relatives share one table until one of them changes it. Null if there are none.
   const std::shared_ptr<Things>& things() const { return things_; }
-  void add(const Thing& thing, Bond bond);
-  void remove(const Thing& thing);
-  void forget_things() { things_.reset(); }
+  // If there is no room for it, here or in `account`, the process is tied for good instead.
+  void add(const Thing& thing, Bond bond, MemoryAccount& account);
+  void remove(const Thing& thing, MemoryAccount& account);
 
-  Ties for_child() const;
+  Ties for_child(MemoryAccount& account) const;
   void leave_machine();
-  // Whether there is anything to look at or flush before it leaves, or as it ends.
-  bool needs_care() const { return may_be_tied() || !surroundings.written.empty() || !unflushed.empty(); }
+  // Whether there is anything to look at or flush before it leaves.
+  bool needs_care() const { return may_be_tied() || !surroundings.written.empty(); }
   // Some of the things may have ended since anybody looked.
   bool may_be_tied() const { return things_ != nullptr || surroundings.ties() || !awaited.empty(); }
   // For the user. The first needs no look at the machine. Both are empty if there is no such reason.
@@ -120,7 +119,6 @@ class Ties {
   void read(Reader& in);
 
   Surroundings surroundings;
-  Unflushed unflushed;
   std::vector<Pid> awaited;  // Children whose things are being brought here.
   // On the machine whose older local files the process means. If none, that is where its job began.
   NodeId home = no_node;
@@ -128,9 +126,10 @@ class Ties {
   std::uint32_t size_when_swept = 0;
 
  private:
-  Things& own_things();
+  Things& own_things(MemoryAccount& account);
 
   std::shared_ptr<Things> things_;
+  std::shared_ptr<Charge> charge_;  // For the table. Null for one that has come in a message and not changed.
 };
 
 class Vproc;

@@ -27,6 +27,14 @@ TEST(Config, FiveLinesAreEnough) {
   EXPECT_EQ(complaint_with("10.0.0.7", "[fd00::7]"), "none");
 }
 
+TEST(Config, OnlyNodesOnLoopbackIgnoreTies) {
+  std::string text(least);
+  EXPECT_TRUE(parse_config(text, "/etc/vpd.toml")->heeds_ties);
+  text.replace(text.find("10.0.0.7"), 8, "127.0.0.7");
+  EXPECT_FALSE(parse_config(text, "/etc/vpd.toml")->heeds_ties);
+  EXPECT_TRUE(parse_config("local_places = []\n" + text, "/etc/vpd.toml")->heeds_ties);
+}
+
 TEST(Config, EveryErrorNamesItsLine) {
   const std::vector<std::array<std::string_view, 3>> cases{
       {"= 7", "= 1021", "/etc/vpd.toml:1: 'node' must be a whole number from 1 to 1020"},
@@ -38,6 +46,8 @@ TEST(Config, EveryErrorNamesItsLine) {
       {"\"secret\"", "secret", "/etc/vpd.toml:3: "},
       {"credentials", "credential", "/etc/vpd.toml:3: 'credential' is not a setting here"},
       {"[etcd]", "transport = \"udp\"\n[etcd]", "/etc/vpd.toml:4: 'transport' must be one of auto, tls"},
+      {"[etcd]", "scratch = \"mnt\"\n[etcd]", "/etc/vpd.toml:4: 'scratch' must be the absolute path"},
+      {"[etcd]", "local_places = [\"/\"]\n[etcd]", "/etc/vpd.toml:4: 'local_places' has '/', which must be"},
       {"https://", "", "/etc/vpd.toml:5: 'endpoints' has '10.0.0.1:2379'"},
       {"\"https://10.0.0.1:2379\"", "", "/etc/vpd.toml:5: 'endpoints' must be a list"}};
   for (const auto& [before, after, start] : cases)

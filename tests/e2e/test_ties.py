@@ -107,6 +107,29 @@ class WhatTies(TiesTest):
                 done = self.rig.vp("run", "-c", f"for i in 1 2 3 4 5 6; do {command} & done; wait", node=1)
                 self.assertRan(done, 0, "scene\n" * 6, "^$")
 
+    def test_a_program_moves_with_counters_mapped_as_a_jvm_has_them(self):
+        self.write("jvm.py", """import ctypes, os
+os.mkdir('/tmp/hsperfdata_root')
+fd = os.open('/tmp/hsperfdata_root/1', os.O_CREAT | os.O_RDWR)
+os.write(fd, b'counted'.ljust(4096, b'\\0'))
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+counters = libc.mmap(None, 4096, 3, 1, fd, None)
+os.close(fd)
+print(os.getpid())
+input()
+print(ctypes.string_at(counters).decode())""")
+        client = self.held(PYTHON, "-u", "jvm.py", node=1)
+        self.assertFree(client.pid)
+        client.send("\n")
+        self.assertEqual(client.finish(), (0, "counted\n"))
+
+    def test_a_local_program_goes_only_where_its_path_means_the_same(self):
+        for machine, program in ((1, "hostname"), (2, "hostname"), (3, "false")):
+            self.rig.on(machine).sh(f"cp -p /bin/{program} /tmp/program")
+        done = self.script("#!/bin/bash\nfor i in {1..12}; do /tmp/program & done; wait", node=1)
+        self.assertEqual((len(done.stdout.split()), set(done.stdout.split())), (12, {"render1", "render2"}))
+
     def test_a_cause_that_cannot_be_foreseen_is_named(self):
         self.write("server.py", "import socket, sys\ns = socket.create_server(('127.0.0.1', 7878))\nprint(flush=True)\nsys.stdin.read()")
         done = self.rig.vp("run", "-c", f"sleep 3 | {PYTHON} server.py | {{ read _; migrate 3; bash -c ': </dev/tcp/127.0.0.1/7878'; }}", node=1)

@@ -12,7 +12,7 @@ constexpr Incarnation only_node{NodeId{1}, 1};
 Workbench::Workbench(const ShellOptions& options, std::uint32_t max_processes,
                      const KernelOptions& kernel_options)
     : node_(only_node, {.kernel = kernel_options, .slices_per_turn = 1}, {}),
-      files_(disk_, [](const std::function<void()>& callback) { callback(); }),
+      files_(disk_, disk_, [](const std::function<void()>& callback) { callback(); }),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
       host_(node_.timers(), streams_, nullptr, options),
       job_{.uid = Uid{1000}, .max_processes = max_processes} {

@@ -80,6 +80,9 @@ struct Snapshot {
   std::vector<ThreadImage> threads;
 };
 
+// Empty unless the process's program is in a local place, where another machine may have a different one.
+std::optional<FileVersion> local_program_of(const Process& process);
+
 struct Blueprint {
   enum class Stage : std::uint8_t {
     unstarted,  // As a shell asked for it. Its signals are still the core's to handle.
@@ -92,8 +95,9 @@ struct Blueprint {
   std::vector<Stream> streams;
   Traits traits;
   Accounts accounts;
-  std::optional<Snapshot> snapshot;  // When running.
-  std::vector<Io> unanswered;        // Of each thread. Only at the destination.
+  std::optional<Snapshot> snapshot;          // When running.
+  std::optional<FileVersion> local_program;  // When executed, if its file is in a local place.
+  std::vector<Io> unanswered;                // Of each thread. Only at the destination.
 
   bridge::Image image(const std::vector<std::unique_ptr<Thread>>& threads) const;
   // Null if the image is damaged, or of another version.

@@ -15,6 +15,20 @@ namespace {
 constexpr std::uint64_t pages_in_image = 1 << 20;
 constexpr std::size_t pages_scanned_at_once = 1 << 16;
 
+// Nobody depends on a file with an untied name, such as a JVM's counters, so the program can do with a copy
+// of its own. Gives the memory to copy.
+std::vector<Extent> unshare_untied(std::vector<procfs::Mapping>& mappings, const ties::Places& places) {
+  std::vector<Extent> copies;
+  for (procfs::Mapping& mapping : mappings) {
+    const bool is_in_use = (mapping.protection & (PROT_READ | PROT_WRITE)) == (PROT_READ | PROT_WRITE);
+    if (!mapping.shared || !is_in_use || !places.is_local(mapping.name) || !places.is_untied(mapping.name))
+      continue;
+    mapping = {.start = mapping.start, .end = mapping.end, .protection = mapping.protection};
+    copies.push_back({mapping.start, mapping.size()});
+  }
+  return copies;
+}
+
 void check_mapping(const procfs::Mapping& mapping) {
   const bool is_deleted = mapping.name.ends_with(" (deleted)");
   if (mapping.shared && (is_deleted || !mapping.is_file() || (mapping.protection & PROT_WRITE) != 0)) {
@@ -86,6 +100,7 @@ Task Departure::capture(bool has_just_executed) {
       if (!pending_signals(leader_, true).empty() || !pending_signals(leader_, false).empty())
         throw Refusal("it has signals pending");
       blueprint_.accounts.before_moves.add(time_used_by(leader_.tid()));
+      blueprint_.local_program = local_program_of(process_);
     } else {
       co_await capture_state(blueprint_.snapshot.emplace());
     }
@@ -99,6 +114,8 @@ Task Departure::capture_state(Snapshot& snapshot) {
   const auto& threads = process_.threads();
   co_await Injector::park(leader_);  // It may still be inside execve.
   snapshot.mappings = procfs::mappings(leader_.tid());
+  const std::vector<Extent> copies =
+      unshare_untied(snapshot.mappings, process_.services().places.value_or(ties::Places::usual()));
   std::ranges::for_each(snapshot.mappings, check_mapping);
   Injector injector(leader_, snapshot.mappings);
   snapshot.platform = Platform::here();
@@ -130,6 +147,7 @@ Task Departure::capture_state(Snapshot& snapshot) {
   if (failure) std::rethrow_exception(failure);
 
   co_await find_own_pages(snapshot);
+  snapshot.own_pages.insert(snapshot.own_pages.end(), copies.begin(), copies.end());
   Pages pages(leader_, snapshot.own_pages);
   snapshot.first_pages.resize(std::min(pages.size(), pages_in_image));
   if (!pages.read(0, snapshot.first_pages)) throw Refusal("its memory cannot be read");

@@ -59,6 +59,8 @@ Task Startup::bring_up() {
     if (!leader.tracee.load<Address>(leader.tracee.registers().rsp)) {
       throw Refusal("its memory may not be read: it must be a program that its user can read");
     }
+    if (blueprint_->local_program && blueprint_->local_program != local_program_of(process_))
+      throw Refusal(fmt::format("{} is a different file there", blueprint_->setting.path));
     if (blueprint_->snapshot) co_await restore(process_, *blueprint_);
     for (std::size_t i = 0; i < blueprint_->unanswered.size(); ++i)
       process_.threads()[i]->unanswered = std::move(blueprint_->unanswered[i]);

@@ -8,6 +8,7 @@
 namespace vproc::shell {
 namespace {
 
+// A shell's writes to shared files are flushed as they are made, so it lists none.
 void add(Surroundings& seen, const Services& services, const Stream& stream) {
   const std::string_view opened_by = services.streams.path_of(stream);
   if (!opened_by.starts_with('/') || !services.streams.is_on_this_machine(stream)) return;
@@ -19,8 +20,6 @@ void add(Surroundings& seen, const Services& services, const Stream& stream) {
     seen.open.push_back({Thing::Kind::fifo, std::move(path)});
   } else if (places.is_local(path)) {
     seen.open.push_back({Thing::Kind::file, std::move(path)});
-  } else if (type == S_IFREG && stream->is_writable()) {
-    seen.written.push_back(std::move(path));
   }
 }
 

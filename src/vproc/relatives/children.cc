@@ -102,7 +102,7 @@ Result<Vproc*> Children::fork(Resident& caller, std::unique_ptr<Pproc> pproc, co
   Resident& child = core_.residents.start(pv, caller.shared_job, std::move(pproc));
   if (caller.more && caller.more->user) child.extras().user = caller.more->user;
   if (caller.more && (caller.has_ties() || caller.more->ties.home != no_node))
-    child.extras().ties = caller.more->ties.for_child();
+    child.extras().ties = caller.more->ties.for_child(child.memory());
   if (options.group == ForkOptions::Group::join || options.as_sibling)
     core_.groups.on_forked_into_group(child);
   if (options.place) core_.newborns.add(child, caller, options);

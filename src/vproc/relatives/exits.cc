@@ -35,7 +35,8 @@ void Exits::finish(Resident& process) {
   }
   const auto closes = core_.hooks.watch_holdings([&] { process.finished = process.pproc->finish(); });
   if (!process.finished) return;
-  if (!process.has_ties() || core_.hooks.ties == nullptr) return conclude(process, closes);
+  if (!process.more || process.more->ties.things() == nullptr || core_.hooks.ties == nullptr)
+    return conclude(process, closes);
   const Pid pid = process.pv.pid;
   bequeathing_[pid] = {closes, process.dying == Status::killed(SIGKILL)};
   core_.hooks.ties->bequeath(process, [this, pid] {

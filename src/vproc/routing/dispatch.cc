@@ -43,7 +43,8 @@ void inherit(Core& core, Resident& parent, const Bequest& bequest) {
   Ties& ties = parent.extras().ties;
   std::erase(ties.awaited, bequest.child);
   if (bequest.machine == core.roster.machine()) {
-    for (const auto& [thing, bond] : bequest.things) ties.add(thing, {bond.use, bond.whole, parent.pv.pid});
+    for (const auto& [thing, bond] : bequest.things)
+      ties.add(thing, {bond.use, bond.whole, parent.pv.pid}, parent.memory());
     if (core.hooks.ties != nullptr) core.hooks.ties->watch();
     return;
   }

@@ -1,0 +1,1 @@
+vproc_test(ties USES vproc_sim_shells)

@@ -1,0 +1,164 @@
+// Ties on simulated machines, each with two nodes and a /local of its own, under moves and failures.
+#include "streams/scripts.h"
+
+namespace vproc::sim {
+namespace {
+
+constexpr std::size_t large = 1 << 20;  // Several pieces.
+
+template <class Test>
+void on_four_machines(std::uint64_t seeds, Test test) {
+  for_seeds(seeds, [&](ClusterOptions options) {
+    options.nodes = 8;
+    options.nodes_per_machine = 2;
+    ShellCluster farm(options, {}, ShellCluster::Machines::separate);
+    test(farm);
+  });
+}
+
+std::vector<std::string> names_on(ShellCluster& farm, int node) {
+  return farm.own_disk(static_cast<NodeId>(node)).list("/local").value();
+}
+
+// `leave NODE NAME` writes a large local file on that node's machine.
+const std::string leave =
+    tools + fmt::format("leave() {{ migrate $1; widen {}; echo $2 $pad >/local/$2; }}\n", large);
+
+TEST(Ties, KeepAFamilyOnItsMachineWhileItIsShuffled) {
+  on_four_machines(20, [](ShellCluster& farm) {
+    farm.start(R"(migrate 3; echo scene >/local/scene; echo tied
+      for i in 1 2 3 4 5 6; do { sleep 0.1; whereami; } & done; wait; whereami)");
+    ASSERT_TRUE(await_output(farm, "tied\n"));
+    farm.shuffle(1ms);
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output.size(), 19);
+    EXPECT_EQ(farm.devices.output.find_first_not_of("34\n", 5), std::string::npos) << farm.devices.output;
+  });
+}
+
+TEST(Ties, EndWhenAStrangerRemovesTheThing) {
+  on_four_machines(4, [](ShellCluster& farm) {
+    farm.start(": >/local/a; migrate 5 2>&1; echo asked; sleep 0.2; migrate 5; whereami");
+    ASSERT_TRUE(await_output(farm, "asked\n"));
+    farm.own_disk(NodeId{1}).remove("/local/a");
+    expect_clean_end(farm);
+    EXPECT_TRUE(farm.devices.output.ends_with("made /local/a\nasked\n5\n")) << farm.devices.output;
+  });
+}
+
+TEST(Ties, FreeCommandsGoHomeForAnOlderFile) {
+  on_four_machines(20, [](ShellCluster& farm) {
+    farm.own_disk(NodeId{1}).create("/local/scene")->bytes = "old\n";
+    farm.start(
+        "for i in 1 2 3 4 5 6; do { read -r x </local/scene; [ -f /local/scene ] && echo $x; } & done; wait");
+    farm.shuffle(5ms);
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, "old\nold\nold\nold\nold\nold\n");
+  });
+}
+
+TEST(Bringing, ReachesAParentThatKeepsMoving) {
+  on_four_machines(20, [](ShellCluster& farm) {
+    farm.start(leave + R"(for n in 2 3 5 7; do (leave $n f$n) & done; wait
+      for n in 2 3 5 7; do read -r name rest </local/f$n; echo $name ${#rest}; done)");
+    farm.shuffle(5ms);
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, fmt::format("f2 {0}\nf3 {0}\nf5 {0}\nf7 {0}\n", large));
+    std::size_t copies = 0;
+    for (const int node : {1, 3, 5, 7}) copies += names_on(farm, node).size();
+    EXPECT_EQ(copies, 4);
+    EXPECT_TRUE(farm.notices().all().empty());
+  });
+}
+
+TEST(Bringing, NamesWhatWouldOverwriteASiblingsWork) {
+  on_four_machines(10, [](ShellCluster& farm) {
+    farm.start("for n in 3 5; do (migrate $n; echo $n >/local/same; sleep 1) & done; wait");
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.notices().exit_code(0), 1);
+    EXPECT_EQ(names_on(farm, 1).size(), 1);
+    EXPECT_EQ(names_on(farm, 3).size() + names_on(farm, 5).size(), 1);
+  });
+}
+
+// Calls `fault` at some moment of the copying, or just after it.
+void while_it_is_brought(ShellCluster& farm, const std::function<void()>& fault) {
+  ASSERT_TRUE(farm.cluster().run_until([&] { return !names_on(farm, 3).empty(); }, 60s));
+  farm.cluster().run_for(farm.cluster().random().any_scale(20ms));
+  fault();
+}
+
+TEST(Bringing, LeavesAWholeFileOrReportsTheChildLost) {
+  on_four_machines(30, [](ShellCluster& farm) {
+    farm.start(leave + "migrate 3; (leave 7 f) & wait $!; echo $?; migrate 1 2>/dev/null; whereami");
+    while_it_is_brought(farm, [&] { farm.cluster().crash(NodeId{7}); });
+    expect_clean_end(farm);
+    const auto file = farm.own_disk(NodeId{3}).find("/local/f");
+    EXPECT_EQ(names_on(farm, 3).size(), file != nullptr ? 1 : 0) << "a draft is left";
+    if (file == nullptr) {
+      EXPECT_EQ(farm.devices.output, "137\n1\n");
+    } else {
+      EXPECT_EQ(file->bytes.size(), large + 3);
+      EXPECT_TRUE(farm.devices.output == "0\n3\n" || farm.devices.output.starts_with("137\n"))
+          << farm.devices.output;
+    }
+  });
+}
+
+TEST(Bringing, LosesNothingWithTheParentsNode) {
+  on_four_machines(30, [](ShellCluster& farm) {
+    farm.start(leave + "(migrate 3; (leave 7 f) & wait; sleep 20) & wait");
+    while_it_is_brought(farm, [&] { farm.cluster().crash(NodeId{3}); });
+    expect_clean_end(farm);
+    const auto is_whole_on = [&](int node) {
+      const auto file = farm.own_disk(static_cast<NodeId>(node)).find("/local/f");
+      return file != nullptr && file->bytes.size() == large + 3;
+    };
+    EXPECT_TRUE(is_whole_on(3) || is_whole_on(7));
+  });
+}
+
+TEST(Bringing, DoesNotHoldUpSigkill) {
+  on_four_machines(10, [](ShellCluster& farm) {
+    farm.start(leave +
+               "migrate 3; (migrate 7; widen 16000000; echo $pad >/local/f) & echo $!; wait $!; echo ended");
+    ASSERT_TRUE(await_output(farm, "\n"));
+    farm.cluster().network().slow(NodeId{7}, NodeId{3}, 100ms);  // So the copy takes over 6 s.
+    const Pid child{static_cast<std::uint32_t>(std::stoul(farm.devices.output))};
+    while_it_is_brought(farm, [&] { farm.signal(Scope::of(child), SIGKILL); });
+    ASSERT_TRUE(await_output(farm, "ended\n"));
+    EXPECT_EQ(farm.own_disk(NodeId{3}).find("/local/f"), nullptr);
+    expect_clean_end(farm);
+  });
+}
+
+// Makes a call for the one process on that node, as a real program's host would.
+void seek(ShellCluster& farm, NodeId node, Sought::Aim aim, std::optional<bool>& is_moving) {
+  farm.cluster().on(node, [&, aim](Node& self) {
+    self.kernel().hooks().ties->seek(*self.kernel().residents().at(0), {aim, {Thing::Kind::socket, "@farm"}},
+                                     [&](bool answer) { is_moving = answer; });
+  });
+}
+
+TEST(Listeners, AreFoundWhileTheirRegistrarDies) {
+  on_four_machines(20, [](ShellCluster& farm) {
+    farm.start(
+        "(migrate 5; echo listener; exec sleep 30) & migrate 7; echo caller; sleep 0.5; exec sleep 30");
+    ASSERT_TRUE(await_output(farm, "listener\n") && await_output(farm, "caller\n"));
+    Cluster& cluster = farm.cluster();
+    cluster.run_for(1s);
+    cluster.after(cluster.random().any_scale(5ms), [&] { cluster.crash(NodeId{1}); });
+    std::optional<bool> listening, moving;
+    seek(farm, NodeId{5}, Sought::Aim::listen, listening);
+    ASSERT_TRUE(cluster.run_until([&] { return listening.has_value(); }, 20s));
+    seek(farm, NodeId{7}, Sought::Aim::connect, moving);
+    ASSERT_TRUE(cluster.run_until([&] { return moving.has_value(); }, 20s));
+    EXPECT_TRUE(*moving);
+    EXPECT_TRUE(
+        cluster.run_until([&] { return cluster.node(NodeId{5})->kernel().resident_count() == 2; }, 15s));
+    expect_clean_end(farm);
+  });
+}
+
+}  // namespace
+}  // namespace vproc::sim
