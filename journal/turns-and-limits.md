@@ -82,8 +82,5 @@ Three nodes. The bystander, another user, starts a job that visits all three and
 | 20,000 shells glob a large folder | 0.21 s, but once over 12 s | 0.10 s | Agents list folders now, and not the daemon |
 
 The large busy shells logged no stall, and yet each of the bystander's moves took about 3 s. Turning the balancer off gave 6.2 s for the whole. Making
-a user's large shells rest after each long step, for a time counted from its fuel, gave 9.3 s, and was taken out again. What is left is reasoned and
-not traced: each child's image is 4 MB or more, and a busy node moves one socket buffer of it in a turn, so those few megabytes take seconds.
-
-A link is one queue, so another user's message still waits behind an image that is already in it. The cure is to send large images in pieces
-beside the link's other traffic, as real programs' memory is sent.
+a user's large shells rest after each long step, for a time counted from its fuel, gave 9.3 s, and was taken out again.
+[Large shells beside small jobs](large-shells.md) found why, and also raised the bounds above, which had stopped scripts that used to work.

@@ -34,6 +34,7 @@ ClusterOptions draw_options(Random& random, Climate climate) {
     options.node.links.grid = {.width = 2 + options.seed / 2 % 2, .least_members = 0};
   options.node.kernel.fanout = random.one_of({2, 2, 32});
   if (random.percent(35)) options.node.kernel.serials = random.between(3, 10);
+  if (options.seed % 4 == 0) options.node.kernel.image_window = 4;  // Every image is sent ahead.
   if (random.percent(10)) options.node.kernel.signal_queue = random.between(1, 4);
   return options;
 }

@@ -5,7 +5,10 @@
 #include <boost/smart_ptr/intrusive_ref_counter.hpp>
 #include <cstddef>
 #include <limits>
+#include <optional>
 #include <utility>
+
+#include "base/ids.h"
 
 namespace vproc {
 
@@ -19,6 +22,11 @@ class MemoryAccount : public boost::intrusive_ref_counter<MemoryAccount, boost::
   explicit MemoryAccount(Ptr parent = nullptr, std::size_t pool = unlimited)
       : parent_(std::move(parent)), pool_(pool) {}
 
+  // A user's account.
+  MemoryAccount(Ptr parent, Uid user) : parent_(std::move(parent)), pool_(unlimited), user_(user) {}
+
+  // Whose account this is, or lies beneath.
+  std::optional<Uid> user() const { return user_ || parent_ == nullptr ? user_ : parent_->user(); }
   std::size_t used() const { return used_; }
   // Whether this account, or one above it, holds more than is still free in its pool. So one user can have
   // half of the node's pool, a second half of the rest, and there is always room for a newcomer.
@@ -41,6 +49,7 @@ class MemoryAccount : public boost::intrusive_ref_counter<MemoryAccount, boost::
 
   Ptr parent_;
   std::size_t pool_;
+  std::optional<Uid> user_;
   std::size_t used_ = 0;
 };
 
@@ -66,6 +75,7 @@ class Charge {
   }
   std::size_t bytes() const { return bytes_; }
   bool has_account() const { return account_ != nullptr; }
+  std::optional<Uid> payer() const { return account_ != nullptr ? account_->user() : std::nullopt; }
   bool is_account_full() const { return account_ != nullptr && account_->is_full(); }
 
  private:

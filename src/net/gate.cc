@@ -1,7 +1,9 @@
 #include "net/gate.h"
 
 #include <fmt/core.h>
+#include <netinet/in.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,8 +15,26 @@ namespace vproc::net {
 namespace {
 
 constexpr Duration time_to_greet = 30s;
-constexpr std::size_t most_strangers = 2048;    // All nodes at once, and as many again.
-constexpr std::size_t longest_hello = 400'000;  // A user may be in 65,536 groups.
+constexpr std::size_t cost_of_connection = 32 << 10;
+constexpr std::size_t most_cost = 2048 * cost_of_connection;  // All nodes at once, and as many again.
+constexpr std::size_t longest_hello = 400'000;                // A user may be in 65,536 groups.
+
+std::string origin_of(int socket, bool is_local) {
+  if (is_local)
+    return fmt::format("user {}", static_cast<std::uint32_t>(peer_uid(socket).value_or(root_uid)));
+  sockaddr_in6 peer{};
+  socklen_t size = sizeof peer;
+  if (::getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) != 0) return "gone";
+  std::string_view address(reinterpret_cast<const char*>(&peer.sin6_addr), sizeof peer.sin6_addr);
+  if (peer.sin6_family == AF_INET) {
+    address = {reinterpret_cast<const char*>(&peer) + offsetof(sockaddr_in, sin_addr), sizeof(in_addr)};
+  } else if (IN6_IS_ADDR_V4MAPPED(&peer.sin6_addr)) {
+    address.remove_prefix(address.size() - sizeof(in_addr));
+  }
+  // Any user of this machine may call from any of the loopback addresses.
+  const bool is_loopback = address.size() == sizeof(in_addr) && address.front() == IN_LOOPBACKNET;
+  return is_loopback ? "loopback" : std::string(address);
+}
 
 }  // namespace
 
@@ -63,33 +83,71 @@ bool Gate::accept(const Fd& listener) {
     }
     return false;
   }
-  if (strangers_.size() >= most_strangers) {
-    strangers_.erase(
-        std::ranges::min_element(strangers_, {}, [](const auto& entry) { return entry.second.came; }));
-  }
   const bool local = &listener == &listeners_.local;
   const auto connection = std::make_shared<Connection>(
       poller_, std::move(socket), local ? nullptr : Tls::server(credentials_), static_cast<Owner&>(*this));
   connection->channel().limit_frames(longest_hello);
-  strangers_[connection.get()] = {connection, now()};
+  Stranger& stranger = strangers_[connection.get()];
+  stranger = {connection, now(), origin_of(connection->channel().fd(), local)};
+  set_cost(stranger, cost_of_connection);
   if (local) connection->on_ready(EPOLLIN);  // Its first packets are usually there, and belong in this turn.
+  shed_strangers();
   if (!strangers_.empty()) sweep_timer_.set_within(time_to_greet);
   return true;
 }
 
+void Gate::on_read(Connection& connection) {
+  const auto stranger = strangers_.find(&connection);
+  if (stranger == strangers_.end()) return;
+  set_cost(stranger->second, cost_of_connection + connection.channel().unfinished());
+  shed_strangers();
+}
+
+void Gate::set_cost(Stranger& stranger, std::size_t cost) {
+  const auto origin = cost_by_origin_.try_emplace(stranger.origin).first;
+  origin->second += cost - stranger.cost;
+  cost_ += cost - stranger.cost;
+  stranger.cost = cost;
+  if (origin->second == 0) cost_by_origin_.erase(origin);
+}
+
+void Gate::forget(const Connection& connection) {
+  const auto stranger = strangers_.find(&connection);
+  if (stranger == strangers_.end()) return;
+  set_cost(stranger->second, 0);
+  strangers_.erase(stranger);
+}
+
+// Whoever costs most loses its oldest, so callers that never greet push out only their own.
+void Gate::shed_strangers() {
+  while (cost_ > most_cost) {
+    const std::string& origin =
+        std::ranges::max_element(cost_by_origin_, {}, [](const auto& entry) { return entry.second; })->first;
+    const auto oldest = std::ranges::min_element(strangers_, {}, [&](const auto& entry) {
+      return entry.second.origin == origin ? entry.second.came : Instant::max();
+    });
+    forget(*oldest->first);
+  }
+}
+
 void Gate::drop_strangers_from_before(Instant limit) {
-  std::erase_if(strangers_, [&](const auto& entry) { return entry.second.came < limit; });
+  for (auto next = strangers_.begin(); next != strangers_.end();) {
+    const Stranger& stranger = next->second;
+    ++next;
+    if (stranger.came < limit) forget(*stranger.connection);
+  }
   if (!strangers_.empty()) sweep_timer_.set(time_to_greet);
 }
 
 void Gate::on_close(Connection& connection) {
   if (connection.channel().tls() != nullptr)
     hooks_.turned_away("it did not complete a TLS handshake with our credentials");
-  strangers_.erase(&connection);
+  forget(connection);
 }
 
 void Gate::on_frame(Connection& connection, std::string_view frame) {
-  const auto stranger = std::move(strangers_.extract(&connection).mapped().connection);
+  const auto stranger = connection.shared_from_this();
+  forget(connection);
   const auto admitted = admit(stranger, frame);
   if (admitted) return;
   hooks_.turned_away(admitted.error());

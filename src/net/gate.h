@@ -31,11 +31,17 @@ class Gate final : private Connection::Owner, private Poller::Watcher {
   struct Stranger {
     std::shared_ptr<Connection> connection;
     Instant came;
+    std::string origin;    // The user, or for TCP the machine.
+    std::size_t cost = 0;  // In bytes.
   };
 
   void on_ready(std::uint32_t events) override;
   void on_frame(Connection& connection, std::string_view frame) override;
   void on_close(Connection& connection) override;
+  void on_read(Connection& connection) override;
+  void set_cost(Stranger& stranger, std::size_t cost);
+  void forget(const Connection& connection);
+  void shed_strangers();
   void listen(std::uint32_t events);
   bool accept(const Fd& listener);
   void drop_strangers_from_before(Instant limit);
@@ -50,6 +56,8 @@ class Gate final : private Connection::Owner, private Poller::Watcher {
   std::uint64_t cluster_;
   GateHooks hooks_;
   std::map<const Connection*, Stranger> strangers_;  // Those whose Hello has yet to come.
+  std::map<std::string, std::size_t> cost_by_origin_;
+  std::size_t cost_ = 0;
   Timer sweep_timer_, reopen_timer_;
 };
 

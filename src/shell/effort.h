@@ -15,7 +15,7 @@ namespace vproc::shell {
 // string at the speed of memcpy, or adds its cost here before it runs.
 class Effort {
  public:
-  static constexpr std::size_t most = std::size_t{1} << 21;
+  static constexpr std::size_t most = std::size_t{1} << 23;
 
   // Both throw ShellError once the step has done too much.
   void add(std::size_t units) {

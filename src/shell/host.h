@@ -23,8 +23,8 @@ struct ShellOptions {
   std::uint32_t max_depth = 20'000;  // Of calls, loops and redirections, one inside another.
   std::size_t max_process_bytes = std::size_t{256} << 20;
   std::size_t max_job_bytes = std::size_t{2} << 30;  // On this node.
-  // A larger shell neither moves nor starts on another node: saving and restoring it are one step each.
-  std::size_t max_movable_bytes = std::size_t{64} << 20;
+  // A larger child starts beside its parent, where it shares what it has inherited. It can still move.
+  std::size_t max_placed_bytes = std::size_t{64} << 20;
   ties::Locality* locality = nullptr;  // Null if there is only one machine.
   // For tests: before every step, each process is replaced by a copy restored from its image.
   bool restore_every_step = false;

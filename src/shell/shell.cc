@@ -14,7 +14,8 @@ namespace vproc::shell {
 namespace {
 
 constexpr std::size_t uncharged_bytes = 1024;  // The core's charge for any process covers this much.
-constexpr std::uint32_t small_kib = 64, large_kib = 1024;
+constexpr std::uint32_t small_kib = 64, large_kib = 1024, huge_kib = 8192;
+constexpr std::int64_t fuel_of_long_step = 1 << 17;
 
 }  // namespace
 
@@ -30,11 +31,15 @@ void Shell::run() {
     flow = interpret(process);
     if (process.has_ended) return;
     unweighed_fuel_ += static_cast<std::uint32_t>(std::min<std::int64_t>(fuel - process.fuel, 1 << 30));
+    has_taken_long_step_ = fuel - process.fuel > fuel_of_long_step;
     is_waiting_ = flow == Flow::blocked && process.scratch().effects.empty();
   }
   if (is_due_for_weighing()) weigh();
   if (flow == Flow::again || (excess_ != Excess::none && !is_held_up())) self_->wake();
 }
+
+// Weighing a huge shell, or letting one of its tables grow, is long too, and burns no fuel.
+bool Shell::takes_long_steps() const { return has_taken_long_step_ || state_.most_kib > huge_kib; }
 
 // No unit of fuel allocates much, so weighing this seldom keeps both its cost and the overshoot small.
 bool Shell::is_due_for_weighing() const {
@@ -56,6 +61,8 @@ void Shell::weigh() {
 
   // Only a shell that has grown is to blame. The others may be waiting for it, or cleaning up after it.
   const auto kib = static_cast<std::uint32_t>(scales.reach() / 1024 + 1);
+  // One that has shrunk must answer for growing again, or many could each return to an old size unchecked.
+  if (kib < state_.most_kib / 2 && state_.most_kib > large_kib) state_.most_kib = std::max(kib, large_kib);
   if (kib <= state_.most_kib) return;
   state_.most_kib = kib;
   const ShellOptions& limits = services_.options;
@@ -125,12 +132,7 @@ bool Shell::finish() {
 
 Pproc::Freeze Shell::freeze(NodeId /*to*/) {
   look_around();
-  if (is_held_up()) return {Freeze::State::not_yet};
-  Scales scales(self_->memory(), services_.weighings);
-  scales.add(state_);
-  const std::size_t most = services_.options.max_movable_bytes;
-  if (scales.reach() <= most) return {};
-  return {Freeze::State::refused, fmt::format("a shell that holds more than {} MiB cannot move", most >> 20)};
+  return {is_held_up() ? Freeze::State::not_yet : Freeze::State::frozen};
 }
 
 void Shell::save(Writer& image, NodeId /*to*/) { save_image(image, state_, services_); }

@@ -21,6 +21,7 @@ class Shell final : public Pproc {
   void look_around() override;
   bool finish() override;
   Freeze freeze(NodeId to) override;
+  bool takes_long_steps() const override;
   void save(Writer& image, NodeId to) override;
 
  private:
@@ -43,7 +44,8 @@ class Shell final : public Pproc {
     of_user
   } excess_ = Excess::none;    // Not yet reported.
   std::uint8_t warnings_ = 0;  // How many times in a row an interactive shell has grown beyond a limit.
-  bool is_waiting_ = false;    // For something that may take any time.
+  bool has_taken_long_step_ = false;  // In its last slice.
+  bool is_waiting_ = false;           // For something that may take any time.
 };
 
 }  // namespace vproc::shell

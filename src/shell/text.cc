@@ -58,7 +58,9 @@ void Text::append(std::string_view tail) {
 }
 
 void Text::write(Writer& out) const {
-  if (size() <= short_limit || buffer()->references == 1) return out(false, view());
+  // Noting a shared buffer costs more than copying a short string twice.
+  const std::uint32_t most_copies = size() < 256 ? 3 : 1;
+  if (size() <= short_limit || buffer()->references <= most_copies) return out(false, view());
   out(true, size());
   // The writer will not look at this buffer again, so it must not grow.
   buffer()->capacity = buffer()->used;

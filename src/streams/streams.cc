@@ -17,7 +17,7 @@ struct Streams::Parts {
       : roster(roster),
         kernel(core),
         homes(roster, timers, post, barrier),
-        handover(roster, timers, post, barrier, homes, files),
+        handover(roster, timers, post, barrier, homes, files, std::bind_front(&Kernel::memory_of, &core)),
         arbiter(roster, post, barrier),
         recovery(roster, post, barrier, homes, files),
         gateway(roster, timers, post),

@@ -6,6 +6,7 @@
 #include "vproc/kernel.h"
 #include "vproc/moves/arrivals.h"
 #include "vproc/moves/departures.h"
+#include "vproc/moves/large_images.h"
 #include "vproc/moves/moves.h"
 #include "vproc/moves/newborns.h"
 #include "vproc/process/calls.h"
@@ -57,6 +58,7 @@ struct Core {
   Echoes echoes{*this};
   Sweeps sweeps{*this};
   Calls calls{*this};
+  LargeImages large_images{roster, post, options.image_window};
   Arrivals arrivals{*this};
   Departures departures{*this};
   Newborns newborns{*this};

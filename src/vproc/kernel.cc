@@ -42,7 +42,7 @@ bool Kernel::run(std::size_t slices) {
 
 void Kernel::place_children() { core_->newborns.send(); }
 
-bool Kernel::has_work() const { return core_->scheduler.runnable() != 0 || core_->newborns.has_news(); }
+bool Kernel::has_work() const { return core_->scheduler.has_work() || core_->newborns.has_news(); }
 
 bool Kernel::is_ready() const { return core_->tracker.can_allocate(); }
 
@@ -187,6 +187,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
   std::size_t marks = core.waves.marks();
   for (const auto& [scope, presence] : core.presences.all()) marks += presence->marks.size();
   return {{"arrivals", core.arrivals.size()},
+          {"large images", core.large_images.size()},
           {"children", core.children.size()},
           {"claims", core.claims.size()},
           {"departures", core.departures.size()},

@@ -23,6 +23,7 @@ struct KernelOptions {
   std::uint32_t max_residents = 250'000;
   // Of this node's memory, for one user. See MemoryAccount.
   std::size_t user_memory = std::size_t{4} << 30;
+  std::size_t image_window = 256 << 10;  // See LargeImages.
   std::size_t fanout = 32;
   std::uint64_t seed = 0;
 };

@@ -30,6 +30,8 @@ class Pproc {
   virtual void run() = 0;
   // Whether listings should show it as running, though it has not asked to be run.
   virtual bool is_busy() const { return false; }
+  // Whether its last slice may have been long by its own doing, and not for want of a processor.
+  virtual bool takes_long_steps() const { return false; }
   // True while a signal handler is running, or could start now. A fatal signal queues behind it.
   virtual bool is_handling_signals() const { return false; }
 
@@ -52,7 +54,8 @@ class Pproc {
   };
   virtual Freeze freeze(NodeId /*to*/) { return {}; }
   virtual void save(Writer& image, NodeId to) = 0;
-  virtual void thaw() {}  // Follows any freeze, finished or not, whose move is given up.
+  // Follows any freeze, finished or not, whose move is given up; and the `save` of a new child that stays.
+  virtual void thaw() {}
 
   // A move, at the destination. `prepare` is asked until the copy is ready (frozen) or refused; the copy
   // must do nothing until the first `run` or `stop`, and is destroyed if the move is given up.

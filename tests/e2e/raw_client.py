@@ -34,6 +34,9 @@ def frame(payload):
     return struct.pack("<I", len(payload)) + payload
 
 
+GREETING = frame(encode(WIRE_VERSION, 0, 0, 0))
+
+
 def request(call, name, *fields):
     return frame(encode(PROTOCOL_VERSION, call, name.encode(), encode(*fields)))
 
@@ -52,5 +55,5 @@ def connect(cluster, node, user, greet=True):
     finally:
         os.seteuid(0)
     if greet:
-        line.sendall(frame(encode(WIRE_VERSION, 0, 0, 0)))
+        line.sendall(GREETING)
     return line

@@ -88,6 +88,21 @@ class Neighbours(ClusterTest):
             self.assertIn(b"one user may have 50", answers.read())
         self.assertUnharmed()
 
+    def test_connections_that_never_greet(self):
+        slow = raw_client.connect(self.cluster, LIMITED, BOB, greet=False)
+        self.addCleanup(slow.close)
+        slow.settimeout(PATIENCE)
+        mute = [self.connect(greet=False) for _ in range(2200)]
+        self.assertEqual(mute[0].recv(1), b"")
+        for line in mute[-400:]:
+            with contextlib.suppress(ConnectionError):
+                line.sendall(struct.pack("<I", 399_000) + bytes(390_000))
+        with contextlib.suppress(ConnectionError):
+            self.assertEqual(mute[-400].recv(1), b"")
+        slow.sendall(raw_client.GREETING)
+        self.assertNotEqual(slow.recv(1), b"")
+        self.assertUnharmed()
+
     def test_requests_that_never_end(self):
         lines = [self.connect() for _ in range(20)]
         for line in lines:

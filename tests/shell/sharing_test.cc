@@ -7,6 +7,7 @@ namespace vproc {
 namespace {
 
 constexpr Uid alice{1}, bob{2};
+constexpr Duration long_step = 40ms;  // A Worker says so if its slices cost this.
 
 // Always busy. Each of its slices moves the clock on by `cost`.
 class Worker final : public Pproc {
@@ -20,6 +21,7 @@ class Worker final : public Pproc {
     used_ += cost_;
     self_->wake();
   }
+  bool takes_long_steps() const override { return cost_ == long_step; }
   void save(Writer& /*image*/, NodeId /*to*/) override {}
 
  private:
@@ -68,6 +70,20 @@ TEST_F(SharingTime, OneCostlySliceEndsTheRunAndIsReportedWithItsJob) {
   const JobId job = start(alice, 150ms, first);
   EXPECT_FALSE(bench.kernel().run(32));
   EXPECT_EQ(stalls, (std::vector<std::pair<JobId, Duration>>{{job, 150ms}}));
+}
+
+TEST_F(SharingTime, AfterALongStepAllJobsThatTakeThemRestAndOthersRun) {
+  for (int job = 0; job < 3; ++job) start(alice, long_step, first);
+  bench.run(100, 0s);
+  EXPECT_EQ(first, 3 * long_step);
+  EXPECT_FALSE(bench.kernel().has_work());
+  EXPECT_EQ(bench.kernel().running().size(), 3);
+  bench.start("echo served");
+  bench.run(100, 0s);
+  EXPECT_EQ(bench.output(), "served\n");
+  EXPECT_EQ(first, 3 * long_step);
+  bench.run(100);
+  EXPECT_GT(first, 6 * long_step);
 }
 
 class SharingMemory : public testing::Test {
@@ -149,6 +165,23 @@ TEST(SharingPlaces, AUserWhoHasAllItMayLeavesPlacesForOthers) {
   bench.start("(:) & (:) & (:) & wait; echo served");
   bench.run();
   EXPECT_TRUE(bench.output().ends_with("served\n"));
+}
+
+TEST(SharingPlaces, AUserWhoHasAllItMayLeavesPidsForOthers) {
+  Workbench bench({}, Job{}.max_processes, {.serials = 1000});
+  const auto overrun = [&] {
+    bench.become(alice);
+    bench.start("while :; do sleep 100 & done");
+    bench.run();
+    return bench.kernel().resident_count();
+  };
+  EXPECT_EQ(overrun(), 899);
+  bench.become(bob);
+  bench.start("(:) & (:) & (:) & wait; echo served");
+  bench.run(1000, 0s);
+  EXPECT_TRUE(bench.output().ends_with("served\n"));
+  bench.run(1'000'000, 1h);
+  EXPECT_EQ(overrun(), 899);
 }
 
 TEST(SharingPlaces, TheLeastDefaultLimitAllowsAJobAllItsProcessesOnOneNode) {

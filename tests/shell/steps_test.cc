@@ -52,31 +52,36 @@ TEST(ShellSteps, ASearchForLiteralTextTakesLinearTime) {
 
 TEST(ShellSteps, ACostlyStepIsAnError) {
   for (const std::string& script : {
-           grow("a ", 1 << 20) + "export $x",
-           grow("a -a ", 6 << 20) + "test $x a",
-           grow(":", 8 << 20) + "PATH=$x; a",
-           grow(":", 8 << 20) + "CDPATH=$x; cd a",
-           grow("a+r,", 8 << 20) + "umask $x",
-           grow("\\\\", 8 << 20) + "echo \"$x\"",
-           grow("y+", 1 << 16) + "y=$(printf %100000s); : $((${x}y))",
-           grow(":|", 1 << 15) + "eval \"$x :\"",
-           grow("[", 1 << 16) + "case a in $x) esac",
-           std::string("printf %.9000000f 1"),
+           grow("a ", 4 << 20) + "export $x",
+           grow("a ", 4 << 20) + "unset $x",
+           grow(":", 32 << 20) + "PATH=$x; a",
+           grow(":", 32 << 20) + "CDPATH=$x; cd a",
+           grow("a+r,", 32 << 20) + "umask $x",
+           grow("\\\\", 32 << 20) + "echo \"$x\"",
+           grow("y+", 1 << 16) + "y=$(printf %400000s); : $((${x}y))",
+           grow(":|", 1 << 17) + "eval \"$x :\"",
+           grow("[", 1 << 18) + "case a in $x) esac",
+           std::string("printf %.36000000f 1"),
        }) {
     EXPECT_NE(output_of(script).find("too costly"), std::string::npos) << script;
   }
-  EXPECT_NE(output_of(grow("a", 32 << 20) + "eval \"#$x\"").find("too long"), std::string::npos);
+  EXPECT_NE(output_of(grow("a", 32 << 20) + "eval \": $x\"").find("too long"), std::string::npos);
   EXPECT_NE(output_of(grow("a ", 2 << 20) + "vsh -c : $x").find("Argument list too long"), std::string::npos);
 }
 
-TEST(ShellSteps, AShellThatIsTooLargeToSaveInAStepRefusesToMove) {
-  Workbench bench({.max_movable_bytes = 1 << 20});
-  Vproc& small = bench.start(grow("a", 100'000) + "sleep 999; :");
-  Vproc& large = bench.start(grow("a", 2'000'000) + "sleep 999; :");
-  bench.run();
-  EXPECT_EQ(bench.kernel().pproc_of(small).freeze(NodeId{2}).state, Pproc::Freeze::State::frozen);
-  EXPECT_EQ(bench.kernel().pproc_of(large).freeze(NodeId{2}).reason,
-            "a shell that holds more than 1 MiB cannot move");
+TEST(ShellSteps, ACommandMayNameMoreProcessesThanAJobCanHave) {
+  const std::string pids = grow("1234567890 ", 11 << 18);
+  for (const std::string_view command : {
+           "wait $x; echo 262144",
+           "kill -0 $x 2>/dev/null; echo 262144",
+           "for p in $x; do n=$((n + 1)); done; echo $n",
+           "set -- $x; echo $#",
+           "eval \"set -- $x\"; echo $#",
+           "for p in $x; do eval a$((n += 1))=1 b$n=1 c$n=1; done; (echo $n)",
+           "for p in $x; do eval a$((n += 1))=1; done; set >/dev/null; echo $n",
+       }) {
+    EXPECT_EQ(output_of(pids + std::string(command)), "262144\n") << command;
+  }
 }
 
 }  // namespace

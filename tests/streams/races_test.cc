@@ -20,7 +20,7 @@ struct Part {
   Post post{roster, timers};
   Barrier barrier{roster, post};
   Homes homes{roster, timers, post, barrier, 1 << 20};
-  Handover handover{roster, timers, post, barrier, homes, no_files()};
+  Handover handover{roster, timers, post, barrier, homes, no_files(), nullptr};
   Arbiter arbiter{roster, post, barrier};
   Recovery recovery{roster, post, barrier, homes, no_files()};
   Holdings holdings{roster, post, barrier, homes};

@@ -6,8 +6,6 @@
 namespace vproc::shell {
 namespace {
 
-constexpr std::size_t max_line = 16 << 20;
-
 // A line without its backslashes, which hands out fields from the front.
 class Line {
  public:
@@ -92,11 +90,8 @@ Outcome read(Invocation& call) {
     throw ShellError{.message = std::string(describe_errno(EIO)), .is_fatal = !stream->is_terminal()};
   }
 
-  if (scratch.input.size() > max_line) {
-    scratch.input.clear();
-    throw ShellError{.message = "Out of space: a line is too long", .is_fatal = true};
-  }
   Line line(scratch.input, raw, field_separators(process));
+  process.burn(scratch.input.size());
   scratch.input.clear();
   for (const Text& variable : call.operands) {
     process.assign(name_operand(variable),

@@ -14,7 +14,7 @@ namespace {
 
 using Op = Formula::Op;
 constexpr int max_nesting = 500;
-constexpr std::size_t max_text = 1 << 18;
+constexpr std::size_t max_text = 1 << 20;
 constexpr int or_level = 1, and_level = 2;
 
 struct Binary {

@@ -86,7 +86,7 @@ const Needs& needs_of(Process& process, const ForkSite& site) {
 
 bool may_start_elsewhere(Process& process, const State& child) {
   // The parent may have grown by half since it was weighed, and by whatever this slice has burnt.
-  const std::size_t most = process.services.options.max_movable_bytes;
+  const std::size_t most = process.services.options.max_placed_bytes;
   if (std::size_t{process.state.most_kib} * 1024 < most / 4) return true;
   Scales scales(process.self.memory(), process.services.weighings);
   scales.add(child);

@@ -53,7 +53,8 @@ struct State {
   Options options;
   int status = 0;
   std::uint32_t last_background = 0;
-  std::uint32_t most_kib = 0;   // The most that it has been weighed at, on any node.
+  std::uint32_t most_kib =
+      0;  // The most that it has been weighed at, on any node, since it last shrank by half.
   std::uint8_t due_signal = 0;  // Taken by `wait`; its trap runs next.
   bool started = false;
   bool tested = false;      // Inside a command whose failure does not count for `set -e`.

@@ -8,7 +8,7 @@ namespace vproc::shell {
 namespace {
 
 constexpr std::size_t max_unindexed = 12;
-constexpr std::size_t max_variables = 500'000;  // So that one step can copy or index them all.
+constexpr std::size_t max_variables = 2'000'000;  // So that one step can copy or index them all.
 // A fork copies up to this many small variables. With more, they go to the frozen layer first.
 constexpr std::size_t max_copied = 24;
 // Longer values are never frozen, so that a child that does not need them can leave them behind.

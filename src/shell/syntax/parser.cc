@@ -9,7 +9,7 @@ namespace {
 
 constexpr int max_nesting = 250;
 constexpr std::size_t max_function_name = 255;
-constexpr std::size_t max_bytes = std::size_t{64} << 20;
+constexpr std::size_t max_bytes = std::size_t{192} << 20;  // Enough for the PIDs of the largest job as words.
 
 std::optional<ast::Assignment> as_assignment(ast::Word& word) {
   std::string name(ast::assigned_name(word));

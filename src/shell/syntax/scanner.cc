@@ -7,7 +7,7 @@ namespace {
 
 // Aliases that mention each other twice double at every level.
 constexpr std::size_t max_spliced_bytes = 1 << 18, max_splices = 64;
-constexpr std::size_t max_command_bytes = 16 << 20;
+constexpr std::size_t max_command_bytes = 64 << 20;
 
 }  // namespace
 

@@ -135,7 +135,7 @@ void Parser::read_here_documents() {
   for (const HereDocument& document : std::exchange(here_documents_, {})) {
     const std::uint32_t line = in_.line();
     std::string text = awaiting(document.delimiter, [&] { return here_document_text(document); });
-    charge(4 * text.size());
+    charge(2 * text.size());
     if (document.expand) {
       const Nesting nesting(*this);
       *document.body = Parser({context_.inner_texts.emplace_back(std::move(text)), line, false}, context_)

@@ -52,7 +52,7 @@ void Parser::scan_word(ast::Word& word, Within within, bool quoted) {
   const Nesting nesting(*this);
   const bool expands = within != Within::delimiter;
   const std::size_t cost_of_character = within == Within::arithmetic      ? 64
-                                        : within == Within::here_document ? 4
+                                        : within == Within::here_document ? 1
                                                                           : 16;
   for (int parentheses = 0; !ends_word(in_.peek(), within, parentheses);) {
     const int c = in_.take_raw();

@@ -26,6 +26,7 @@ struct Handover::Adopt {
   Holders holders;
   std::variant<ByteQueue, File> contents;
   LastServed served;
+  std::optional<Uid> payer;
 };
 struct Handover::Adopted {
   static constexpr std::string_view name = "StreamAdopted";
@@ -38,12 +39,13 @@ struct Handover::Departed {
 };
 
 Handover::Handover(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes,
-                   FileSystem& files)
+                   FileSystem& files, MemoryOf memory_of)
     : roster_(roster),
       post_(post),
       barrier_(barrier),
       homes_(homes),
       files_(files),
+      memory_of_(std::move(memory_of)),
       stray_timer_(timers, [this] { follow_readers(); }) {
   post.on<Adopt>([this](Incarnation from, Adopt offer) { adopt(from, std::move(offer)); });
   post.on<Adopted>([this](Incarnation from, Adopted outcome) { conclude(from, outcome); });
@@ -132,7 +134,8 @@ void Handover::send_offer(Home& home, const OrErrno<FilePlace>& place) {
   const Incarnation to = *home.moving_to;
   sent_[home.id] = to;
   if (!place) return conclude(to, {home.id, place.error()});
-  Adopt offer{home.id, roster_.view().number, home.moves + 1, home.holders, home.bytes, home.served};
+  Adopt offer{home.id,    roster_.view().number, home.moves + 1,     home.holders,
+              home.bytes, home.served,           home.charge.payer()};
   if (home.open) offer.contents = Adopt::File{home.open->job, *place, home.open->record.answers};
   post_.send(to, offer);
 }
@@ -149,6 +152,7 @@ void Handover::adopt(Incarnation from, Adopt offer) {
   };
   if (auto* bytes = std::get_if<ByteQueue>(&offer.contents)) {
     home->bytes = std::move(*bytes);
+    if (offer.payer) home->charge = Charge(&memory_of_(*offer.payer));
     home->served = home->served_elsewhere = std::move(offer.served);
     return accept();
   }

@@ -14,7 +14,9 @@ namespace vproc::streams {
 
 class Handover {
  public:
-  Handover(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes, FileSystem& files);
+  using MemoryOf = std::function<MemoryAccount&(Uid)>;
+  Handover(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes, FileSystem& files,
+           MemoryOf memory_of);
 
   void evacuate(const std::function<NodeId()>& choose);
   std::vector<std::string> homes_here() const;
@@ -42,6 +44,7 @@ class Handover {
   Barrier& barrier_;
   Homes& homes_;
   FileSystem& files_;
+  MemoryOf memory_of_;
   absl::btree_set<StreamId> strays_;  // Pipes that may have readers only on other nodes.
   Timer stray_timer_;
   Offers sent_;       // Ours, whose outcome we have not heard.

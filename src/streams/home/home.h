@@ -52,7 +52,7 @@ struct Home {
   Holders holders;
   BySide<Watchers> watchers;
   ByteQueue bytes;                        // A pipe's.
-  Charge charge;                          // For those, to whoever made the pipe here.
+  Charge charge;                          // For those, to whoever made the pipe.
   std::unique_ptr<KernelPipe> in_kernel;  // Those that follow, if any.
   std::unique_ptr<OpenFile> open;         // Null for a pipe.
 

@@ -301,6 +301,7 @@ void Homes::arrive(const std::shared_ptr<Home>& home) {
   forwards_.erase(home->id);
   homes_[home->id] = home;
   buffered_ += home->bytes.size();
+  home->charge.set(bytes_per_pipe + home->bytes.size());
   drop_dead_holders(*home);
 }
 

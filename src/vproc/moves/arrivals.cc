@@ -52,13 +52,14 @@ std::unique_ptr<Pproc> Arrivals::restore(HostKind kind, Reader& image, NodeId fr
 }
 
 void Arrivals::on(Incarnation from, const move::Image& message) {
+  const std::string sent_ahead = core_.large_images.take(from, message.sent_ahead);
   move::Verdict refused{message.pv.pid, message.attempt, refusal()};
   if (const auto error = core_.users.refusal(core_.users.of(message.job.uid), core_.residents.size())) {
     refused.refusal = fmt::format("on node {}, {}", number_of(core_.roster.here()), describe(*error));
     return core_.post.send(from, refused);
   }
   const Scheduler::Stopwatch stopwatch(core_.scheduler, message.job);
-  Reader image(message.image);
+  Reader image(message.sent_ahead != 0 ? sent_ahead : message.image);
   KernelHooks::Confirm holdings;
   std::unique_ptr<Pproc> pproc = restore(message.host, image, from.node, holdings);
   if (pproc == nullptr) refused.refusal = "the destination cannot read its image";
@@ -116,8 +117,10 @@ std::unique_ptr<Resident> Arrivals::copy_for(Incarnation from, const move::Commi
 
 void Arrivals::on(Incarnation from, move::Commit&& commit) {
   const bool placement = commit.attempt == 0;
+  const std::string sent_ahead = core_.large_images.take(from, commit.sent_ahead);
+  if (commit.sent_ahead != 0) commit.images = sent_ahead;
   std::optional<Scheduler::Stopwatch> stopwatch;
-  if (commit.images.size() > Newborns::large_image && commit.jobs.size() == 1) {
+  if (commit.images.size() > User::small_image && commit.jobs.size() == 1) {
     stopwatch.emplace(core_.scheduler, commit.jobs.begin()->second);
   }
   Reader images(commit.images);

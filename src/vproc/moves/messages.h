@@ -1,9 +1,11 @@
 // A move, in order: Propose, Verdict, Image, Verdict, Commit, Landed. Until Commit the source may send Abort
-// instead. Placement is a Commit alone, of many newborn children and their images.
+// instead. Placement is a Commit alone, of many newborn children and their images. Large images go ahead of
+// the message that uses them, which then has only their number.
 #pragma once
 
 #include <string_view>
 
+#include "vproc/moves/large_images.h"
 #include "vproc/process/child_table.h"
 
 namespace vproc::move {
@@ -23,6 +25,7 @@ struct Image {
   Job job;
   HostKind host;
   std::string_view image;
+  LargeImages::Number sent_ahead = 0;
 };
 
 struct Verdict {
@@ -56,6 +59,7 @@ struct Commit {
   absl::btree_map<Scope, Marks> marks;  // Of every group, session and job that the parcels name.
   std::vector<Parcel> parcels;
   std::string_view images;  // For placement.
+  LargeImages::Number sent_ahead = 0;
 };
 
 struct Landed {

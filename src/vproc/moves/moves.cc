@@ -85,10 +85,9 @@ Resident* Moves::moving(Pid pid, move::Attempt attempt) const {
 void Moves::consent(Pid pid, move::Attempt attempt) {
   Resident* process = moving(pid, attempt);
   if (process == nullptr || --moves_.at(pid).consents_left != 0) return;
-  if (process->is_pinned() || process->user().has_many_images_under_way()) return postpone(*process);
+  if (process->is_pinned() || process->must_wait_to_be_saved()) return postpone(*process);
   moves_.at(pid).stage = Move::Stage::freezing;
   process->residency = Residency::frozen;
-  const Scheduler::Stopwatch stopwatch(core_.scheduler, *process->presence[Resident::in_job]->job);
   advance(*process);
 }
 
@@ -107,11 +106,21 @@ void Moves::send_image(Resident& process) {
   Move& move = moves_.at(process.pv.pid);
   const NodeId to = move.to.node;
   move.stage = Move::Stage::preparing;
+  const Scheduler::Stopwatch stopwatch(core_.scheduler, process.job());
   std::string image;
   Writer out(image);
   process.pproc->save(out, to);
-  move.image = Charge(process.user().images_under_way, image.size());
-  core_.post.send(to, move::Image{move.attempt, process.pv, process.job(), process.pproc->kind(), image});
+  move.image = process.charge_for_image(image.size());
+  if (!core_.large_images.is_large(image)) return post_image(process, image);
+  // The process outlasts the sending, since `undo` cancels that.
+  move.sent_ahead = core_.large_images.send(
+      move.to, std::move(image), [this, &process](LargeImages::Number) { post_image(process, {}); });
+}
+
+void Moves::post_image(const Resident& process, std::string_view image) {
+  const Move& move = moves_.at(process.pv.pid);
+  core_.post.send(move.to, move::Image{move.attempt, process.pv, process.job(), process.pproc->kind(), image,
+                                       move.sent_ahead});
 }
 
 void Moves::on(const move::Verdict& verdict) {
@@ -142,6 +151,7 @@ std::optional<ReturnAddress> Moves::undo(Resident& process) {
     process.residency = Residency::settled;
     process.pproc->thaw();
     process.wake();
+    if (move.sent_ahead != 0) core_.large_images.cancel(move.to, move.sent_ahead);
     core_.post.send(move.to, move::Abort{move.attempt});
   }
   if (!process.dying) core_.parents.report(process);

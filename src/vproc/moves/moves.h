@@ -35,6 +35,7 @@ class Moves {
     Stage stage = Stage::asking;
     int consents_left = 3;
     Charge image;
+    LargeImages::Number sent_ahead = 0;
     bool heeds_ties = false;  // It is to leave its machine, and not by force.
   };
 
@@ -45,6 +46,7 @@ class Moves {
   TieKeeper::Verdict unless_tied(Pid pid, std::function<void(Resident&)> go_on);
   void send_image(Resident& process);
   void on(const move::Verdict& verdict);
+  void post_image(const Resident& process, std::string_view image);
   void commit(Resident& process);
   std::optional<ReturnAddress> undo(Resident& process);
   void give_up_on_silent_nodes();

@@ -6,7 +6,10 @@
 
 namespace vproc {
 
-Newborns::Newborns(Core& core) : core_(core), retry_(core.timers, [this] { has_news_ = true; }) {}
+Newborns::Newborns(Core& core)
+    : core_(core),
+      retry_(core.timers, [this] { has_news_ = true; }),
+      watch_(core.timers, [this] { give_up_on_silent_nodes(); }) {}
 
 void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& options) {
   const bool may_choose = core_.hooks.place && parent.job().place != PlacePolicy::here;
@@ -30,14 +33,14 @@ void Newborns::send() {
   auto next = waiting_.begin();
   for (std::size_t placed = 0; next != waiting_.end() && placed < most_placed; ++next) {
     Newborn& newborn = *next;
-    Resident* child = core_.residents.find(newborn.pid);
-    if (child == nullptr || child->residency != Residency::newborn) continue;
+    Resident* child = find_newborn(newborn.pid);
+    if (child == nullptr) continue;
     // Waves must find this node before it sends members on, or they could outrun one hop after another.
     const NodeSet unconfirmed = core_.presences.unconfirmed_origins(child->presence);
     if (unconfirmed.any() && !is_hopeless(unconfirmed)) {
       awaited |= unconfirmed;
       unsent.push_back(newborn);
-    } else if (child->user().has_many_images_under_way()) {
+    } else if (child->must_wait_to_be_saved()) {
       retry_.set_within(landing_poll);
       unsent.push_back(newborn);
     } else if (child->has_ties() && awaits_release(*child, newborn)) {
@@ -106,7 +109,7 @@ void Newborns::send(NodeId to, const Batch& batch) {
   saved.reserve(batch.size());
   std::vector<Charge> charges;
   for (const auto& [child, birth] : batch) {
-    if (child->user().has_many_images_under_way()) {
+    if (child->must_wait_to_be_saved()) {
       retry_.set_within(landing_poll);
       waiting_.push_back({child->pv.pid, birth, to});
       continue;
@@ -114,11 +117,29 @@ void Newborns::send(NodeId to, const Batch& batch) {
     const std::size_t before = images.size();
     child->pproc->save(out, to);
     saved.push_back(child);
-    if (const std::size_t size = images.size() - before; size > large_image) {
-      charges.emplace_back(child->user().images_under_way, size);
-    }
+    Charge charge = child->charge_for_image(images.size() - before);
+    if (charge.has_account()) charges.push_back(std::move(charge));
+  }
+  if (saved.empty()) return;
+  if (!core_.large_images.is_large(images))
+    return depart(destination, {.images = images}, saved, std::move(charges));
+
+  Shipment shipment{destination, {}, std::move(charges)};
+  for (const auto& [child, birth] : batch) {
+    const std::size_t next = shipment.children.size();
+    if (next < saved.size() && saved[next] == child) shipment.children.push_back({child->pv.pid, birth, to});
+  }
+  const auto number =
+      core_.large_images.send(destination, std::move(images), std::bind_front(&Newborns::conclude, this));
+  shipments_.emplace(number, std::move(shipment));
+  watch_.set_within(watch_interval);
+}
+
+void Newborns::depart(Incarnation to, move::Commit commit, const std::vector<Resident*>& children,
+                      std::vector<Charge> charges) {
+  for (Resident* child : children) {
     if (auto* entry = core_.children.find(child->pv.pid)) {
-      entry->child.where.moving_to = destination;
+      entry->child.where.moving_to = to;
       entry->child.version = ++child->pv.report_version;  // Outdates any report made before it first ran.
     }
   }
@@ -126,7 +147,57 @@ void Newborns::send(NodeId to, const Batch& batch) {
   if (!charges.empty()) {
     landed = [this, held = std::make_shared<std::vector<Charge>>(std::move(charges))] { has_news_ = true; };
   }
-  if (!saved.empty()) core_.departures.send(destination, {.images = images}, saved, std::move(landed));
+  core_.departures.send(to, std::move(commit), children, std::move(landed));
+}
+
+// The images of a batch can only be read together, so either all of its children leave, or none.
+void Newborns::conclude(LargeImages::Number number) {
+  Shipment& shipment = shipments_.at(number);
+  std::vector<Resident*> children;
+  for (const Newborn& newborn : shipment.children) {
+    Resident* child = find_newborn(newborn.pid);
+    INVARIANT(child != nullptr, "a child has gone while its image was being sent ahead");
+    if (!can_leave(*child, shipment.to.node) || core_.presences.unconfirmed_origins(child->presence).any()) {
+      return recall(number, shipment.to.node);
+    }
+    children.push_back(child);
+  }
+  depart(shipment.to, {.sent_ahead = number}, children, std::move(shipment.charges));
+  shipments_.erase(number);
+}
+
+void Newborns::recall(LargeImages::Number number, NodeId next_choice) {
+  RARE("children are recalled while their images are sent ahead");
+  const Shipment shipment = std::move(shipments_.extract(number).mapped());
+  core_.large_images.cancel(shipment.to, number);
+  for (const Newborn& newborn : shipment.children) {
+    find_newborn(newborn.pid)->pproc->thaw();
+    waiting_.push_back({newborn.pid, newborn.birth, next_choice});
+  }
+  has_news_ = true;
+}
+
+void Newborns::keep(const Resident& child) {
+  for (const auto& [number, shipment] : shipments_) {
+    if (std::ranges::count(shipment.children, child.pv.pid, &Newborn::pid) != 0)
+      return recall(number, shipment.to.node);
+  }
+}
+
+// Their children start here instead.
+void Newborns::give_up_on_silent_nodes() {
+  std::vector<LargeImages::Number> stuck;
+  for (const auto& [number, shipment] : shipments_) {
+    if (!core_.roster.is_alive(shipment.to) || core_.roster.is_suspect(shipment.to.node))
+      stuck.push_back(number);
+  }
+  for (const LargeImages::Number number : stuck) recall(number, core_.roster.here());
+  if (!shipments_.empty()) watch_.set(watch_interval);
+}
+
+Resident* Newborns::find_newborn(Pid pid) const {
+  Resident* child = core_.residents.find(pid);
+  return child != nullptr && child->residency == Residency::newborn ? child : nullptr;
 }
 
 void Newborns::await_confirmation(const NodeSet& origins) {

@@ -4,27 +4,28 @@
 // placement knows how large the family is, and the images of a batch share what the children share.
 #pragma once
 
+#include "vproc/moves/messages.h"
 #include "vproc/process/resident.h"
 
 namespace vproc {
 
 class Newborns {
  public:
-  static constexpr std::size_t large_image = 16 << 10;
-
   explicit Newborns(Core& core);
 
   void add(Resident& child, const Resident& parent, const ForkOptions& options);
   void send();
+  void keep(const Resident& child);  // It is about to die, so it must not leave.
   // A long burst of forks ends the turn, and its children wait here for the rest of it. A signal that has
   // come meanwhile is then taken before they are sent away, and stops the burst.
   bool is_bursting() const { return added_ >= burst; }
   bool has_news() const { return has_news_; }
-  std::size_t size() const { return waiting_.size(); }
+  std::size_t size() const { return waiting_.size() + shipments_.size(); }
 
  private:
   static constexpr std::size_t burst = 128, most_held = 4096, most_placed = 512;
   static constexpr Duration landing_poll = 20ms;  // The images under way may be those of moves.
+  static constexpr Duration watch_interval = 100ms;
 
   struct Newborn {
     Pid pid;
@@ -35,20 +36,33 @@ class Newborns {
   };
 
   using Batch = std::vector<std::pair<Resident*, Birth>>;
+  // A batch whose images are being sent ahead. Its children are still here, and have not run.
+  struct Shipment {
+    Incarnation to;
+    std::vector<Newborn> children;
+    std::vector<Charge> charges;
+  };
 
   bool awaits_release(Resident& child, Newborn& newborn);
   NodeId choose_node(Resident& child, Newborn& newborn);
   bool can_leave(const Resident& child, NodeId to) const;
   bool is_hopeless(const NodeSet& origins) const;
   void send(NodeId to, const Batch& batch);
+  void depart(Incarnation to, move::Commit commit, const std::vector<Resident*>& children,
+              std::vector<Charge> charges);
+  void conclude(LargeImages::Number number);
+  void recall(LargeImages::Number number, NodeId next_choice);
+  void give_up_on_silent_nodes();
+  Resident* find_newborn(Pid pid) const;
   void await_confirmation(const NodeSet& origins);
 
   Core& core_;
   std::vector<Newborn> waiting_;
+  std::map<LargeImages::Number, Shipment> shipments_;
   bool has_news_ = false;  // Since `send` last looked at them.
   NodeSet confirming_;
   std::size_t added_ = 0;  // In this turn.
-  Timer retry_;
+  Timer retry_, watch_;
 };
 
 }  // namespace vproc

@@ -42,7 +42,9 @@ struct Presence : QueueHook {
   User* user = nullptr;
   MemoryAccount::Ptr memory;
   Queue<Runnable> runnable;
-  Duration credit{};  // See Scheduler.
+  Duration credit{};                 // See Scheduler.
+  Instant takes_long_steps_until{};  // The same.
+  bool has_large_images = false;
   std::uint32_t reported_members = 0;
   std::uint32_t orphans = 0;
   bool full = false;            // Its tracker says that it has all the processes it may.

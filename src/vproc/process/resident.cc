@@ -45,6 +45,16 @@ void Resident::wake() { core.scheduler.wake(*this); }
 
 bool Resident::must_yield() const { return dying || pv.stopped_by != 0 || asking_to_stop; }
 
+bool Resident::must_wait_to_be_saved() const {
+  return presence[in_job]->has_large_images && user().has_many_images_under_way();
+}
+
+Charge Resident::charge_for_image(std::size_t size) {
+  if (size <= User::small_image) return {};
+  presence[in_job]->has_large_images = true;
+  return Charge(user().images_under_way, size);
+}
+
 bool Resident::is_slice_over() const { return core.scheduler.is_slice_over(); }
 
 Result<Vproc*> Resident::fork(std::unique_ptr<Pproc> child, const ForkOptions& options,

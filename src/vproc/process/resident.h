@@ -68,6 +68,8 @@ class Resident final : public Vproc, public Runnable {
   std::optional<CallResult> take_result() override;
 
   User& user() const { return *presence[in_job]->user; }
+  bool must_wait_to_be_saved() const;  // See User::has_many_images_under_way.
+  Charge charge_for_image(std::size_t size);
   PvprocExtras& extras();
   ChildTable& child_table();
   bool has_children() const { return children && !children->entries().empty(); }

@@ -10,6 +10,7 @@ constexpr Duration longest_slice = 1ms;  // For hosts that ask.
 constexpr Duration longest_run = 10ms;
 // A slice may seem to take any time on a machine that was paused, so debts have a bound.
 constexpr Duration greatest_debt = 1s;
+constexpr Duration longest_rest = 250ms, lately = 2s;
 
 // The user or job whose turn it is. Each round that one is passed over pays for a quantum that it has used.
 template <class T>
@@ -36,13 +37,19 @@ void debit(Duration& credit, Duration time) { credit = std::max(credit - time, -
 
 }  // namespace
 
+Scheduler::Scheduler(Core& core) : core_(core), rest_(core.timers, [this] { end_rest(); }) {}
+
 void Scheduler::wake(Resident& resident) {
   if (resident.residency == Residency::arriving) return core_.arrivals.wake();
   if (resident.residency == Residency::departed || resident.is_linked()) return;
   Presence& job = *resident.presence[Resident::in_job];
   job.runnable.push_back(resident);
   ++runnable_;
-  if (!job.is_linked()) job.user->runnable.push_back(job);
+  if (!job.is_linked()) enqueue(job);
+}
+
+void Scheduler::enqueue(Presence& job) {
+  job.user->runnable.push_back(job);
   if (!job.user->is_linked()) users_.push_back(*job.user);
 }
 
@@ -62,13 +69,15 @@ void Scheduler::remove(Resident& resident) {
 
 std::vector<Vproc*> Scheduler::running() const {
   std::vector<Vproc*> all;
-  for (const User& user : users_) {
-    for (const Presence& job : user.runnable) {
+  const auto add = [&](const Queue<Presence>& jobs) {
+    for (const Presence& job : jobs) {
       for (const Runnable& queued : job.runnable) {
         all.push_back(core_.residents.find(static_cast<const Resident&>(queued).pv.pid));
       }
     }
-  }
+  };
+  for (const User& user : users_) add(user.runnable);
+  add(resting_);
   for (const auto& [pid, resident] : ever_busy_) {
     if (!resident->is_linked() && resident->pproc->is_busy()) all.push_back(resident);
   }
@@ -82,7 +91,14 @@ bool Scheduler::run(std::size_t slices) {
   for (; slices > 0 && !users_.empty() && !core_.newborns.is_bursting(); --slices) {
     User& user = next_with_credit(users_);
     Presence& job = next_with_credit(user.runnable);  // A presence lingers after its last member.
+    if (rest_.is_set() && slice_began_ < job.takes_long_steps_until) {
+      job.unlink();
+      resting_.push_back(job);
+      if (user.runnable.empty()) user.unlink();
+      continue;
+    }
     auto& resident = static_cast<Resident&>(job.runnable.front());
+    const Pid pid = resident.pv.pid;
     forget(resident);
     step(resident);
     const Instant slice_ended = now();
@@ -92,9 +108,28 @@ bool Scheduler::run(std::size_t slices) {
     charge(user, *job.job, time);
     keep_turn(user.runnable, job);
     keep_turn(users_, user);
+    if (time > longest_run) rest_after(job, pid, time);
     if (slice_ended > end) return false;
   }
   return true;
+}
+
+void Scheduler::rest_after(Presence& job, Pid process, Duration slice) {
+  const Resident* resident = core_.residents.find(process);
+  if (resident == nullptr || !resident->pproc || !resident->pproc->takes_long_steps()) return;
+  const Instant ended = now();
+  job.takes_long_steps_until = ended + lately;
+  const Duration turn_so_far =
+      std::max<Duration>(ended - core_.timers.now(), 0s);  // Timers count from its start.
+  rest_.set(turn_so_far + std::min(slice, longest_rest));
+}
+
+void Scheduler::end_rest() {
+  while (!resting_.empty()) {
+    Presence& job = resting_.front();
+    job.unlink();
+    enqueue(job);
+  }
 }
 
 bool Scheduler::is_slice_over() const { return now() > slice_began_ + longest_slice; }

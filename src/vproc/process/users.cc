@@ -7,7 +7,7 @@ Users::Users(std::size_t user_memory, std::size_t max_residents)
 
 User& Users::of(Uid uid) {
   User& user = users_[uid];
-  if (user.memory == nullptr) user.memory = new MemoryAccount(memory_);
+  if (user.memory == nullptr) user.memory = new MemoryAccount(memory_, uid);
   return user;
 }
 

@@ -10,8 +10,10 @@
 namespace vproc {
 
 struct User : QueueHook {
-  // While this is true, the user's processes wait to be moved or placed. That bounds the time that one turn
-  // spends saving them, and what another user's message may find ahead of it in a link.
+  static constexpr std::size_t small_image = 16 << 10;  // Such images are not counted as under way.
+
+  // While this is true, the processes of the user's jobs that have larger images wait to be moved or placed.
+  // That bounds the time that one turn spends saving them, and the memory that their images take.
   bool has_many_images_under_way() const { return images_under_way->used() > 4 << 20; }
 
   MemoryAccount::Ptr memory;

@@ -42,7 +42,7 @@ Children::Children(Core& core) : core_(core) {
 Result<Vproc*> Children::start_job(Job job, std::unique_ptr<Pproc> leader) {
   if (const auto refusal = core_.users.refusal(core_.users.of(job.uid), core_.residents.size()))
     return fail(*refusal);
-  const Result<Pid> pid = core_.tracker.allocate();
+  const Result<Pid> pid = core_.tracker.allocate(job.uid);
   if (!pid) return fail(pid.error());
   job.id = job_led_by(*pid);
   const Pvproc pv{.pid = *pid, .pgid = group_led_by(*pid), .sid = session_led_by(*pid), .job = job.id};
@@ -75,7 +75,7 @@ Result<Vproc*> Children::fork(Resident& caller, std::unique_ptr<Pproc> pproc, co
   const Presence& job = *caller.presence[Resident::in_job];
   if (job.full || job.members() >= caller.job().max_processes) return fail(Error::limit_reached);
   if (const auto refusal = core_.users.refusal(*job.user, core_.residents.size())) return fail(*refusal);
-  const Result<Pid> pid = core_.tracker.allocate();
+  const Result<Pid> pid = core_.tracker.allocate(caller.job().uid);
   if (!core_.tracker.can_allocate()) awaiting_pids_.insert(caller.pv.pid);
   if (!pid) return fail(pid.error());
   const Result<Pgid> pgid = group_for(caller, *pid, options);

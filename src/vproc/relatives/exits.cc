@@ -10,6 +10,7 @@ void Exits::begin(Resident& process, Status status) {
   if (process.dying || process.residency >= Residency::arriving) return;
   process.dying = status;
   core_.moves.abandon(process, {Error::no_such_process});
+  if (process.residency == Residency::newborn) core_.newborns.keep(process);
   process.residency = Residency::settled;
   process.wake();
 }

@@ -3,12 +3,17 @@
 // A wave costs every node time for each member there, and nodes take their messages in order. So 20,000
 // members that all signalled their group at once would keep every other user's messages waiting for minutes.
 // Instead, each user has a bounded weight of waves under way from here, and its other calls wait their turn.
+//
+// A wave that waits for a silent node costs nothing more, and must keep no signal from reachable members. So
+// when none has ended for a while, the weight of those under way is written off.
 #pragma once
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <map>
 
+#include "base/timers.h"
 #include "vproc/process/presences.h"
 #include "vproc/process/users.h"
 
@@ -19,8 +24,8 @@ class SignalLanes {
   using Done = std::function<void(Result<>)>;
   using Send = std::function<void(RequestId, const Kill&, Done)>;
 
-  SignalLanes(const Presences& presences, Users& users, Send send)
-      : presences_(presences), users_(users), send_(std::move(send)) {}
+  SignalLanes(Timers& timers, const Presences& presences, Users& users, Send send)
+      : timers_(timers), presences_(presences), users_(users), send_(std::move(send)) {}
 
   void add(RequestId id, const Kill& request, Done done);
 
@@ -35,14 +40,22 @@ class SignalLanes {
     Charge charge;
   };
   struct Lane {
-    std::size_t weight = 0;  // Of the waves under way. None waits unless some are.
-    std::deque<Waiting> waiting;
+    explicit Lane(SignalLanes& lanes);
+    Waiting take_next();
+
+    std::size_t weight = 0;   // Of the waves under way. None waits unless some are.
+    std::uint64_t epoch = 0;  // How often the weight has been written off.
+    std::map<Scope, std::list<Waiting>> waiting;
+    std::deque<Scope> targets;  // They take turns, so that a storm in one job does not hold up another.
+    std::size_t calls_waiting = 0;
+    Timer stuck;  // Set while any call waits.
     bool is_advancing = false;
   };
 
   void start(Lane& lane, RequestId id, const Kill& request, Done done);
   void advance(Lane& lane);
 
+  Timers& timers_;
   const Presences& presences_;
   Users& users_;
   Send send_;

@@ -28,7 +28,7 @@ int as_delivered(const Resident& target, int signal, bool interrupt) {
 
 Signals::Signals(Core& core)
     : core_(core),
-      lanes_(core.presences, core.users,
+      lanes_(core.timers, core.presences, core.users,
              [&core](RequestId id, const Kill& request, SignalLanes::Done done) {
                core.sweeps.signal(id, request, std::move(done));
              }),

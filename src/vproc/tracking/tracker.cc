@@ -57,8 +57,12 @@ ViewNumber Tracker::term_of(NodeId origin) const {
   return member != nullptr ? member->since : roster_.view().number;
 }
 
-Result<Pid> Tracker::allocate() {
+Result<Pid> Tracker::allocate(Uid user) {
   if (!recovered_) return fail(Error::unavailable);
+  constexpr std::uint32_t anybody_may_have = 64;
+  const std::uint32_t free = serials_ - std::min(given_, serials_);
+  if (free < serials_ / 2 && given_to_[user] >= std::max(9 * free, anybody_may_have))
+    return fail(Error::limit_reached);
   for (std::uint32_t tried = 0; tried < serials_; ++tried) {
     if (++next_serial_ >= serials_) {
       RARE("PIDs wrap around");
@@ -68,7 +72,8 @@ Result<Pid> Tracker::allocate() {
     const std::uint32_t number = first_pid_of(roster_.here()) + next_serial_;
     const auto next = records_.lower_bound(Pid{number, 0});
     if (next == records_.end() || next->first.number != number) {
-      return Pid{number, roster_.self().since << lap_bits | (lap_ + 1)};
+      unclaimed_ = {Pid{number, roster_.self().since << lap_bits | (lap_ + 1)}, user};
+      return unclaimed_.first;
     }
   }
   RARE("PIDs exhausted");
@@ -84,7 +89,14 @@ void Tracker::apply(NodeId from, const ClaimChange& change) {
   const auto [id, role] = change.claim;
   const Holder holder{role, from};
   if (change.op == ClaimChange::Op::add) {
-    auto& holders = records_[id].holders;
+    Record& record = records_[id];
+    if (id == unclaimed_.first && !record.is_counted) {
+      record.is_counted = true;
+      record.user = unclaimed_.second;
+      ++given_to_[record.user];
+      ++given_;
+    }
+    auto& holders = record.holders;
     auto* const place = std::lower_bound(holders.begin(), holders.end(), holder);
     if (place == holders.end() || *place != holder) holders.insert(place, holder);
     if (role > Role::parent) on_claimed(change.claim, from);
@@ -99,6 +111,10 @@ void Tracker::apply(NodeId from, const ClaimChange& change) {
   if (place == record.holders.end() || *place != holder) return;
   record.holders.erase(place);
   const bool emptied = role > Role::parent && !record.has(role);
+  if (record.holders.empty() && record.is_counted) {
+    --given_to_[record.user];
+    --given_;
+  }
   if (record.holders.empty()) records_.erase(found);
   if (emptied) on_emptied(change.claim);
 }

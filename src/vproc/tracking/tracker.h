@@ -26,8 +26,9 @@ class Tracker {
   ViewNumber term_of(NodeId origin) const;
 
   bool can_allocate() const { return recovered_; }
-  // Next-fit. The caller must claim the PID before allocating another.
-  Result<Pid> allocate();
+  // Next-fit. The caller must claim the PID before allocating another. A user may take nine tenths of the
+  // PIDs that the others leave, wherever its processes have gone.
+  Result<Pid> allocate(Uid user);
 
   void apply(NodeId from, const ClaimChange& change);
 
@@ -61,6 +62,8 @@ class Tracker {
   struct Record {
     absl::InlinedVector<Holder, 4> holders;  // Sorted.
     bool reaped = false;
+    bool is_counted = false;  // This incarnation gave the PID out,
+    Uid user{};               // to this user.
     bool has(Role role) const;
   };
 
@@ -74,6 +77,9 @@ class Tracker {
   absl::btree_map<Pid, Record> records_;
   mutable absl::flat_hash_map<NodeId, NodeId> surrogates_;  // For this view.
   std::vector<std::function<void()>> deferred_;
+  std::pair<Pid, Uid> unclaimed_;  // The latest allocation.
+  absl::btree_map<Uid, std::uint32_t> given_to_;
+  std::uint32_t given_ = 0;
   bool recovered_ = false;
   bool has_dead_holders_ = false;
   std::uint32_t serials_, next_serial_, lap_ = 0;
