@@ -70,4 +70,14 @@ nobody waits for. That was deleted once agents came to flush each of a shell's w
 
 ## What it costs
 
-A cluster on loopback builds none of this, and its programs have no more traps than before.
+A cluster on loopback builds none of this, and its programs have no more traps than before. Elsewhere a plain managed worker pays a test of a null pointer at its fork and its exit, and a move's request has one more byte. That is reasoned: the main job was not timed again.
+
+These were measured on one node, with ties off and on, five times each in turn, on a machine whose 32 cores had a load of about 50.
+
+| | Off | On |
+|---|---|---|
+| 5,000 opens that may create a file | 0.42 to 0.57 s | 0.82 to 1.07 s, so about 80 µs more for each |
+| `make -j4` of 200 one-line files | 2.7 to 6.3 s, median 3.0 | 2.6 to 4.6 s, median 3.2: lost in the noise |
+
+Eleven scripts (gcc, `sort`, `xargs -P`, FIFOs, `flock`, git, and Python's pools and managers under all three start methods) were run once each under `vsh` and bash on four machines with NFS's caching,
+while random moves were asked for without pause. All gave what plain Linux gives. Without a scratch folder 1,080 moves were made and 578 refused; with one, 1,490 and 144.

@@ -114,6 +114,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
   // only record of a job that has shown its ID and has children elsewhere.
   node_.kernel().hold_back(job);
+  if (session.is_remote()) warn_of_local_directory(job, request.launch.directory);
   const auto once_prepared = [this, record = JobRecord{.id = job, .uid = caller.uid, .scratch = scratch}](
                                  auto then) { return [this, record, then] { scratch_.make(record, then); }; };
   if (request.detached) {
@@ -127,6 +128,15 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
                                         seats_.taker(session, request.client),
                                         once_prepared([this, job] { begin(job); }), {}, scratch);
   seats_.seat(session, record, call.as<AttachJob>());
+}
+
+void JobService::warn_of_local_directory(JobId job, const std::string& directory) {
+  const TieKeeper* ties = node_.kernel().hooks().ties;
+  if (ties == nullptr || !ties->is_local(directory)) return;
+  node_.kernel().add_notice(
+      job,
+      {fmt::format("the job runs on machine {}, whose {} is not the client's: start it in a shared folder",
+                   node_.roster().machine(), directory)});
 }
 
 bool JobService::takes_work() const { return node_.roster().find(node_.roster().here())->takes_work; }

@@ -22,6 +22,7 @@ class JobService {
   void begin_detached(const client::Attached& job, PlacePolicy place,
                       const ClientCall<client::StartJob>& call);
   std::string turn_back(JobId job, const std::string& reason);
+  void warn_of_local_directory(JobId job, const std::string& directory);
   bool takes_work() const;
   void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);
   void interrupt(Session& session, client::InterruptJob request,

@@ -4,7 +4,7 @@ from ties import FRAMES, MANAGER, PYTHON, TiesTest
 
 
 class WhatTies(TiesTest):
-    machines, rig_options, plan_options = 3, {"nodes_each": 2}, ("--local", "{plain}/disk")
+    machines, rig_options, plan_options = 3, {"nodes_each": 2, "workstations": 1}, ("--local", "{plain}/disk")
 
     def test_a_real_program_is_tied_for_as_long_as_the_thing_lasts(self):
         self.rig.sh(f"mkdir {self.rig.plain}/disk")
@@ -129,6 +129,11 @@ print(ctypes.string_at(counters).decode())""")
             self.rig.on(machine).sh(f"cp -p /bin/{program} /tmp/program")
         done = self.script("#!/bin/bash\nfor i in {1..12}; do /tmp/program & done; wait", node=1)
         self.assertEqual((len(done.stdout.split()), set(done.stdout.split())), (12, {"render1", "render2"}))
+
+    def test_a_client_with_no_node_is_told_that_its_local_directory_is_not_the_jobs(self):
+        workstation = self.rig.on(4)
+        self.assertRan(workstation.vp("run", "-c", ":", env={"PWD": "/tmp"}), 0, "", "whose /tmp is not the client's")
+        self.assertRan(workstation.vp("run", "-c", ":"), 0, "", "^$")
 
     def test_a_cause_that_cannot_be_foreseen_is_named(self):
         self.write("server.py", "import socket, sys\ns = socket.create_server(('127.0.0.1', 7878))\nprint(flush=True)\nsys.stdin.read()")

@@ -119,13 +119,17 @@ TEST(Bringing, LosesNothingWithTheParentsNode) {
 }
 
 TEST(Bringing, DoesNotHoldUpSigkill) {
-  on_four_machines(10, [](ShellCluster& farm) {
-    farm.start(leave +
-               "migrate 3; (migrate 7; widen 16000000; echo $pad >/local/f) & echo $!; wait $!; echo ended");
+  on_four_machines(8, [](ShellCluster& farm) {
+    farm.start(
+        leave +
+        "set -m; migrate 3; (migrate 7; widen 16000000; echo $pad >/local/f) & echo $!; wait $!; echo ended");
     ASSERT_TRUE(await_output(farm, "\n"));
     farm.cluster().network().slow(NodeId{7}, NodeId{3}, 100ms);  // So the copy takes over 6 s.
     const Pid child{static_cast<std::uint32_t>(std::stoul(farm.devices.output))};
-    while_it_is_brought(farm, [&] { farm.signal(Scope::of(child), SIGKILL); });
+    while_it_is_brought(farm, [&] {
+      farm.signal(farm.cluster().options().seed % 4 < 2 ? Scope::of(child) : Scope::of(group_led_by(child)),
+                  SIGKILL);
+    });
     ASSERT_TRUE(await_output(farm, "ended\n"));
     EXPECT_EQ(farm.own_disk(NodeId{3}).find("/local/f"), nullptr);
     expect_clean_end(farm);
