@@ -39,7 +39,8 @@ daemon, so the shell must agree: it burnt much fuel, or it holds over 8 MiB. The
 | 20 busy shells of two million words | 5.8 s | 0.32 s |
 | 40 shells of 32 MB that move for ever | 1.9 s (the earlier measurement) | 0.17 s |
 
-The two changes were not measured apart.
+Beside nine loops of a 100 ms pattern match it took 0.22 s. The two changes were not measured apart. A long slice during a rest does not prolong it,
+or a stream of new jobs could starve the resting ones.
 
 ## Bounds that were too tight
 
@@ -58,3 +59,8 @@ bounds, and the limits on commands, here-documents, lines and arithmetic are bac
 - **PIDs.** One user's processes, placed elsewhere, could hold all the PIDs of their origin. The tracker now counts them by user.
 - **Pipes** carry their payer to a new home.
 - **A shell that had shrunk** could return to its greatest size without blame, so many shells could pass their user's limit one after another.
+
+## What turns and limits cost a plain worker
+
+In a profile of `bench/shot.sh` (20,000 workers, eight nodes), all readings of the clock came to 2% of the daemons' time, `Scheduler::run` to 0.8%, and weighing
+and accounts to under 0.5%. The reading after each slice stays: without it, nothing could end a turn after one long slice.

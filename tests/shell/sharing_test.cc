@@ -86,6 +86,19 @@ TEST_F(SharingTime, AfterALongStepAllJobsThatTakeThemRestAndOthersRun) {
   EXPECT_GT(first, 6 * long_step);
 }
 
+TEST_F(SharingTime, NewJobsOfLongStepsDoNotProlongARest) {
+  start(bob, long_step, second);
+  for (int job = 0; job < 20; ++job) {
+    bench.run(100, 0s);
+    const Duration before = first;
+    start(alice, long_step, first);
+    while (first == before) bench.run(1);
+    bench.start("sleep 0.03");
+    bench.run(100, 30ms);
+  }
+  EXPECT_GT(second, 2 * long_step);
+}
+
 class SharingMemory : public testing::Test {
  protected:
   static constexpr std::size_t limit = 8 << 20, cached_code = 16 << 10;

@@ -119,6 +119,7 @@ void Scheduler::rest_after(Presence& job, Pid process, Duration slice) {
   if (resident == nullptr || !resident->pproc || !resident->pproc->takes_long_steps()) return;
   const Instant ended = now();
   job.takes_long_steps_until = ended + lately;
+  if (rest_.is_set()) return;  // Or a stream of new jobs could keep the resting ones from ever running.
   const Duration turn_so_far =
       std::max<Duration>(ended - core_.timers.now(), 0s);  // Timers count from its start.
   rest_.set(turn_so_far + std::min(slice, longest_rest));
