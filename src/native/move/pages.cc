@@ -35,14 +35,14 @@ bool Pages::for_each_piece(std::uint64_t offset, std::uint64_t size,
 
 bool Pages::read(std::uint64_t offset, std::span<char> into) const {
   return for_each_piece(offset, into.size(), [&](Address at, std::size_t done, std::size_t size) {
-    return tracee_.read(at, into.subspan(done, size)) ||
+    return tracee_.read_at_once(at, into.subspan(done, size)) ||
            std::cmp_equal(size, pread(memory_of(tracee_).get(), &into[done], size, static_cast<off_t>(at)));
   });
 }
 
 bool Pages::write(std::uint64_t offset, std::string_view bytes) const {
   return for_each_piece(offset, bytes.size(), [&](Address at, std::size_t done, std::size_t size) {
-    return tracee_.write(at, bytes.substr(done, size)) ||
+    return tracee_.write_at_once(at, bytes.substr(done, size)) ||
            std::cmp_equal(size, pwrite(memory_of(tracee_).get(), &bytes[done], size, static_cast<off_t>(at)));
   });
 }

@@ -110,6 +110,7 @@ class Restoration {
     CallTable table = injector_.new_table();
     const std::map<std::string, Address> files = add_file_checks(table, snapshot_.mappings);
     add_mappings(table);
+    add_file_reads(table);
     add_barriers(table);
     // Before any signal is queued, since setting an action can discard one.
     for (int signal = 1; signal <= max_signal; ++signal) {
@@ -153,6 +154,18 @@ class Restoration {
         table.add("mmap", SYS_mmap, mapping.start, mapping.size(), mapping.protection,
                   flags | MAP_ANONYMOUS | (mapping.grows_down ? MAP_GROWSDOWN : 0), -1, 0);
       }
+    }
+  }
+
+  // A page that the process has changed in a file's mapping is first read from the file. The copy does that
+  // itself, so that we need not wait for a file server as we write the page.
+  void add_file_reads(CallTable& table) const {
+    constexpr int populate_read = 22;  // MADV_POPULATE_READ, since Linux 5.14.
+    auto mapping = snapshot_.mappings.begin();
+    for (const Extent& extent : snapshot_.own_pages) {
+      while (mapping != snapshot_.mappings.end() && mapping->end <= extent.start) ++mapping;
+      if (mapping != snapshot_.mappings.end() && mapping->is_file() && (mapping->protection & PROT_READ) != 0)
+        table.add(mapping->name, SYS_madvise, extent.start, extent.size, populate_read);
     }
   }
 

@@ -47,6 +47,16 @@ Process::~Process() {
 void Process::bind(Vproc& self) {
   self_ = &static_cast<RemoteVproc&>(self);
   services_->processes[self_] = this;
+  group_.emplace(self_->strand(), [this] { return is_memory_contended(); });
+}
+
+bool Process::is_memory_contended() const {
+  if (startup_ || departure_ || is_killed_) return false;
+  return threads_.size() > 1 || lineage.shares_state || lineage.lender_has_threads;
+}
+
+void Process::take_signals_while_waiting() {
+  if (!startup_ && owns_signals_ && !is_killed_ && is_running()) signals_.deliver();
 }
 
 void Process::kill_real() const {
@@ -286,6 +296,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   Lineage& born = child->lineage;
   born.is_forked = true;
   born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;
+  born.lender_has_threads = born.borrows_memory && is_memory_contended();
   born.shares_state = (clone_flags & (CLONE_FILES | CLONE_FS)) != 0 ||
                       ((clone_flags & CLONE_VM) != 0 && !born.borrows_memory);
   lineage.shares_state |= born.shares_state;

@@ -68,6 +68,7 @@ struct Lineage {
   bool has_set_interrupts = false;  // To other than the default.
   bool began_to_ignore_interrupts = false;
   bool borrows_memory = false;  // After vfork.
+  bool lender_has_threads = false;
   bool shares_state = false;    // After a clone that shares memory or tables with another process.
 };
 
@@ -98,6 +99,7 @@ class Process final : public Pproc {
 
   Services& services() const { return *services_; }
   RemoteVproc& self() const { return *self_; }
+  const ThreadGroup& group() const { return *group_; }
   SignalGate& signals() { return signals_; }
   void wake_within(Duration delay) { wake_timer_.set_within(delay); }
 
@@ -122,6 +124,9 @@ class Process final : public Pproc {
   void complain(std::string_view predicate);
   // At once, and before it is run.
   void on_signalled(int signal);
+  // While its strand waits for memory. It may be given a signal, or be killed.
+  void take_signals_while_waiting();
+  void kill_real() const;
   void set_child_handling(const ChildHandling& handling);
   void stop_by(int signal);
   // Ends it as `signal` would, but saves it a stop.
@@ -142,10 +147,11 @@ class Process final : public Pproc {
   void hurry(bool hurried);
   Freeze await_parking();
   void retire(Thread& thread);
-  void kill_real() const;
+  bool is_memory_contended() const;
 
   Services* services_;
   RemoteVproc* self_ = nullptr;
+  std::optional<ThreadGroup> group_;
   Timer wake_timer_;
   SignalGate signals_;
   std::vector<std::unique_ptr<Thread>> threads_;

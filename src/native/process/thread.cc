@@ -23,7 +23,7 @@ bool is_among(std::span<const int> calls, long call) { return std::ranges::count
 
 Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
     : id(id),
-      tracee(process.services().tracer(), tid,
+      tracee(process.services().tracer(), process.group(), tid,
              [this](const Stop& stop) {
                if (stop.kind == Stop::Kind::ended) return process_.on_thread_ended(*this, stop);
                if (stop.kind == Stop::Kind::exiting) return RobustList(tracee, this->id).show_to_kernel();

@@ -12,6 +12,9 @@ using bridge::Order;
 constexpr Duration busy_delay = 20ms;
 constexpr Duration busy_interval = 250ms;
 
+// For the memory of a process that has been killed, which we may still have to read for its robust mutexes.
+constexpr Duration memory_patience = 200ms;
+
 constexpr std::size_t largest_image = agent::largest_message - (2 << 20);
 
 }  // namespace
@@ -20,6 +23,8 @@ RemoteVproc::RemoteVproc(Services& services, bridge::Key key)
     : services_(services),
       key_(key),
       busy_timer_(services.timers, [this] { look_if_busy(); }),
+      wait_timer_(services.timers, [this] { wake(); }),
+      strand_(services.agent.workers(), [this] { wake(); }),
       ios_(services.daemon, key),
       pages_(services.daemon, key) {}
 
@@ -72,6 +77,26 @@ void RemoteVproc::wake() {
 
 bool RemoteVproc::step() {
   is_queued_ = false;
+  if (strand_.is_waiting()) attend_to_wait();
+  if (!strand_.is_waiting() && !is_gone_) strand_.run([this] { is_gone_ = !advance(); });
+  return strand_.is_waiting() || !is_gone_;
+}
+
+// As on Linux, a process that waits for a page can still be killed. We go on only once it has been, since its
+// call then seems to have failed.
+void RemoteVproc::attend_to_wait() {
+  const bool is_ordered_to_end = order_ == Order::finish || order_ == Order::forget;
+  if (awaits_state_ && !is_ordered_to_end) return;
+  strand_.resume();
+  if (!strand_.is_waiting() || process_ == nullptr) return;
+  if (order_ == Order::run && !must_yield()) process_->take_signals_while_waiting();
+  if (!is_ordered_to_end && !has_exited_) return;
+  process_->kill_real();
+  if (strand_.time_waited() < memory_patience) return wait_timer_.set_within(memory_patience);
+  strand_.give_up();
+}
+
+bool RemoteVproc::advance() {
   identity_.reset();
   if (order_ == Order::forget) return false;
   if (frozen_for_ && (order_ != Order::freeze || *frozen_for_ != freezes_)) {

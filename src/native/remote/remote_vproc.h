@@ -23,6 +23,7 @@ class RemoteVproc final : public Vproc {
   // Carries out the latest order as far as it can. False once the process is gone.
   bool step();
 
+  Strand& strand() { return strand_; }
   RemoteIos& ios() { return ios_; }
   PageExchange& pages() { return pages_; }
   // Has a managed shell take the place of the real process, which is then killed.
@@ -85,6 +86,8 @@ class RemoteVproc final : public Vproc {
   void send_handling();
 
   void adopt(std::unique_ptr<Process> process);
+  void attend_to_wait();
+  bool advance();
   void obey();
   void run();
   void conclude_move(const Pproc::Freeze& freeze);
@@ -121,9 +124,11 @@ class RemoteVproc final : public Vproc {
   bool is_stopped_ = false;
   bool has_exited_ = false;
   bool is_shell_ = false;
+  bool is_gone_ = false;
   bool is_queued_ = false;
 
-  Timer busy_timer_;
+  Timer busy_timer_, wait_timer_;
+  Strand strand_;
   RemoteIos ios_;
   PageExchange pages_;
   std::unique_ptr<Process> process_;  // Null if its image was damaged.

@@ -59,7 +59,7 @@ Address CallTable::put_bytes(std::string_view bytes) {
 Injector::Injector(const Tracee& tracee, const std::vector<procfs::Mapping>& mappings) {
   const auto vdso = std::ranges::find(mappings, "[vdso]", &procfs::Mapping::name);
   std::string text(vdso == mappings.end() ? 0 : vdso->size(), '\0');
-  if (text.empty() || !tracee.read(vdso->start, text) ||
+  if (text.empty() || !tracee.read_at_once(vdso->start, text) ||
       (instruction_offset_ = text.find("\x0f\x05")) == text.npos) {
     throw Refusal("its memory cannot be read, or it has no vDSO");
   }
@@ -76,7 +76,7 @@ Task Injector::map_scratch(Tracee& tracee, Address where) {
     throw Refusal(fmt::format("cannot map memory in it: {}", std::strerror(static_cast<int>(-map.result))));
   }
   scratch_ = map.result;
-  tracee.write(scratch_, {vproc_call_loop, vproc_call_loop_end});
+  tracee.write_at_once(scratch_, {vproc_call_loop, vproc_call_loop_end});
 }
 
 Task Injector::unmap_scratch(Tracee& tracee) {
@@ -98,8 +98,8 @@ Task Injector::run(Tracee& tracee, CallTable& table) const {
   const Address calls_at = table.base_ + table.data_.size();
   const std::span calls(reinterpret_cast<char*>(table.calls_.data()),
                         table.calls_.size() * sizeof(RemoteCall));
-  if (calls_at + calls.size() > scratch_ + scratch_size || !tracee.write(table.base_, table.data_) ||
-      !tracee.write(calls_at, {calls.data(), calls.size()})) {
+  if (calls_at + calls.size() > scratch_ + scratch_size || !tracee.write_at_once(table.base_, table.data_) ||
+      !tracee.write_at_once(calls_at, {calls.data(), calls.size()})) {
     throw Refusal("it has too many mappings or signals");
   }
   Registers registers = tracee.registers();
@@ -113,8 +113,8 @@ Task Injector::run(Tracee& tracee, CallTable& table) const {
     refuse_if_faulted(tracee);
   } while (tracee.last_stop().kind != Stop::Kind::trapped || tracee.registers().call() != SYS_getpgrp);
 
-  tracee.read(table.base_, table.data_);
-  tracee.read(calls_at, calls);
+  tracee.read_at_once(table.base_, table.data_);
+  tracee.read_at_once(calls_at, calls);
   for (std::size_t i = 0; i < table.calls_.size(); ++i) {
     if (!is_error(table.result(i))) continue;
     throw Refusal(

@@ -15,6 +15,18 @@ constexpr unsigned quick_questions_to_share = 8;
 
 iovec remote(Address at, std::size_t size) { return {reinterpret_cast<void*>(at), size}; }
 
+bool read_memory(pid_t tid, Address at, std::span<char> into) {
+  const iovec here{into.data(), into.size()};
+  const iovec there = remote(at, into.size());
+  return process_vm_readv(tid, &here, 1, &there, 1, 0) == std::ssize(into);
+}
+
+bool write_memory(pid_t tid, Address at, std::string_view bytes) {
+  const iovec here{const_cast<char*>(bytes.data()), bytes.size()};
+  const iovec there = remote(at, bytes.size());
+  return process_vm_writev(tid, &here, 1, &there, 1, 0) == std::ssize(bytes);
+}
+
 }  // namespace
 
 Usage usage_in(const rusage& used) {
@@ -25,8 +37,8 @@ Usage usage_in(const rusage& used) {
           static_cast<std::uint64_t>(used.ru_maxrss)};
 }
 
-Tracee::Tracee(Tracer& tracer, pid_t tid, std::function<void(const Stop&)> on_stop)
-    : tracer_(tracer), tid_(tid), on_stop_(std::move(on_stop)) {
+Tracee::Tracee(Tracer& tracer, const ThreadGroup& group, pid_t tid, std::function<void(const Stop&)> on_stop)
+    : tracer_(tracer), group_(group), tid_(tid), on_stop_(std::move(on_stop)) {
   tracer_.add(*this);
 }
 
@@ -49,7 +61,8 @@ void Tracee::report(const Stop& stop) {
     const bool is_quick = std::chrono::steady_clock::now() - answered_at_ < Listeners::quick;
     quick_questions_ = is_quick ? quick_questions_ + 1 : 0;
   }
-  if (stop.kind == Stop::Kind::exiting) return on_stop_(stop);
+  is_exiting_ = stop.kind == Stop::Kind::exiting;
+  if (is_exiting_) return on_stop_(stop);
   last_stop_ = stop;
   if (stop.kind != Stop::Kind::ended && stopped_.notify()) return;
   const auto on_stop = on_stop_;  // It may destroy this object.
@@ -126,16 +139,27 @@ bool Tracee::write_code(Address at, std::string_view bytes) const {
   return true;
 }
 
+// Threads that exit mostly do so together, and then none of them holds the lock for long.
+bool Tracee::may_be_slow(Address at, std::size_t size, bool writes) const {
+  if (at < page_size || size == 0) return false;
+  return (!is_exiting_ && group_.is_memory_contended()) || !tracer_.page_map().is_at_hand(tid_, at, size, writes);
+}
+
 bool Tracee::read(Address at, std::span<char> into) const {
-  const iovec here{into.data(), into.size()};
-  const iovec there = remote(at, into.size());
-  return process_vm_readv(tid_, &here, 1, &there, 1, 0) == std::ssize(into);
+  if (!may_be_slow(at, into.size(), false)) return read_at_once(at, into);
+  const auto bytes = std::make_shared<std::string>(into.size(), '\0');
+  if (!strand().call_on_thread([tid = tid_, at, bytes] { return read_memory(tid, at, *bytes); })) return false;
+  bytes->copy(into.data(), into.size());
+  return true;
 }
 
 bool Tracee::write(Address at, std::string_view bytes) const {
-  const iovec here{const_cast<char*>(bytes.data()), bytes.size()};
-  const iovec there = remote(at, bytes.size());
-  return process_vm_writev(tid_, &here, 1, &there, 1, 0) == std::ssize(bytes);
+  if (!may_be_slow(at, bytes.size(), true)) return write_at_once(at, bytes);
+  return strand().call_on_thread([tid = tid_, at, own = std::string(bytes)] { return write_memory(tid, at, own); });
 }
+
+bool Tracee::read_at_once(Address at, std::span<char> into) const { return read_memory(tid_, at, into); }
+
+bool Tracee::write_at_once(Address at, std::string_view bytes) const { return write_memory(tid_, at, bytes); }
 
 }  // namespace vproc::native

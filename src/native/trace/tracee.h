@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "native/trace/listener.h"
+#include "native/trace/strand.h"
 #include "native/trace/task.h"
 #include "vproc/signal.h"
 
@@ -49,14 +50,22 @@ struct Stop {
 
 Usage usage_in(const rusage& used);
 
+// What the threads of one process have in common.
+struct ThreadGroup {
+  Strand& strand;  // Their stops are reported on it.
+  // Whether some thread may be running in their address space, and so may hold its lock for long.
+  std::function<bool()> is_memory_contended;
+};
+
 class Tracee {
  public:
   // `on_stop` gets `exiting` and the exit, and every other stop that no task is waiting for.
-  Tracee(Tracer& tracer, pid_t tid, std::function<void(const Stop&)> on_stop);
+  Tracee(Tracer& tracer, const ThreadGroup& group, pid_t tid, std::function<void(const Stop&)> on_stop);
   Tracee(const Tracee&) = delete;
   ~Tracee();
 
   pid_t tid() const { return tid_; }
+  Strand& strand() const { return group_.strand; }
 
   void resume(int signal = 0) const;
   void resume_to_call_boundary(int signal = 0) const;
@@ -83,8 +92,12 @@ class Tracee {
   // Whether it, and the threads and processes that it makes from now on, stop once more before they end.
   void watch_exit(bool watches) const;
 
+  // If the memory may be slow to reach, these set the strand aside, and other processes are served meanwhile.
   bool read(Address at, std::span<char> into) const;
   bool write(Address at, std::string_view bytes) const;
+  // For pages that need no file server, of a process whose threads are all stopped.
+  bool read_at_once(Address at, std::span<char> into) const;
+  bool write_at_once(Address at, std::string_view bytes) const;
   bool write_code(Address at, std::string_view bytes) const;  // Into a private page that it may not write.
   template <class T>
   std::optional<T> load(Address at) const {
@@ -97,12 +110,16 @@ class Tracee {
   }
 
  private:
+  bool may_be_slow(Address at, std::size_t size, bool writes) const;
+
   Tracer& tracer_;
+  const ThreadGroup& group_;
   pid_t tid_;
   std::function<void(const Stop&)> on_stop_;
   Stop last_stop_;
   Rendezvous stopped_;
   Instant answered_at_;
+  bool is_exiting_ = false;
   unsigned quick_questions_ = 0;  // In a row.
 };
 

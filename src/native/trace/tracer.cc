@@ -85,16 +85,27 @@ void Tracer::dispatch() {
     if (tid > 0) stops_.emplace_back(tid, decode_stop(status, used));
   }
   while (!stops_.empty()) {
-    const auto [tid, stop] = stops_.front();
+    const pid_t tid = stops_.front().first;
+    const Stop stop = std::move(stops_.front().second);
     stops_.pop_front();
+    if (stop.kind == Stop::Kind::ended || stop.kind == Stop::Kind::executed) page_map_.forget();
     if (const auto known = tracees_.find(tid); known != tracees_.end()) {
-      known->second->report(stop);
-    } else if (stop.kind != Stop::Kind::asked && stop.kind != Stop::Kind::exiting) {  // Those we have killed.
+      Strand* strand = &known->second->strand();
+      strand->run([=, this] { report(tid, strand, stop); });
+    } else if (stop.kind == Stop::Kind::exiting) {
+      report(tid, nullptr, stop);
+    } else if (stop.kind != Stop::Kind::asked) {  // If it is, we have killed it since.
       strangers_[tid] = {stop, next_birth_};
     }
-    if (stop.kind == Stop::Kind::exiting) ptrace(PTRACE_CONT, tid, nullptr, nullptr);
   }
   dismiss_strangers();
+}
+
+// The tracee may have gone while the stop waited on its strand.
+void Tracer::report(pid_t tid, const Strand* strand, const Stop& stop) {
+  const auto known = tracees_.find(tid);
+  if (known != tracees_.end() && &known->second->strand() == strand) known->second->report(stop);
+  if (stop.kind == Stop::Kind::exiting) ptrace(PTRACE_CONT, tid, nullptr, nullptr);
 }
 
 void Tracer::add(Tracee& tracee) {

@@ -10,6 +10,7 @@
 #include <map>
 #include <set>
 
+#include "native/trace/page_map.h"
 #include "native/trace/tracee.h"
 
 namespace vproc::native {
@@ -23,6 +24,7 @@ class Tracer {
   bool has_news() const { return has_child_news_ || !stops_.empty(); }
   // Reports the stops that are ready. Each tracee gets at most one, so none can starve the rest.
   void dispatch();
+  PageMap& page_map() { return page_map_; }
   Listeners& listeners() { return listeners_; }
 
   // Held while a clone is under way, because its child may stop before its parent names it. A child that is
@@ -45,6 +47,7 @@ class Tracer {
     std::uint64_t births_before;
   };
 
+  void report(pid_t tid, const Strand* strand, const Stop& stop);
   void add(Tracee& tracee);
   void remove(const Tracee& tracee);
   void await_children();
@@ -54,6 +57,7 @@ class Tracer {
   boost::asio::posix::stream_descriptor children_changed_;
   bool has_child_news_ = false;
   Listeners listeners_;
+  PageMap page_map_;
   absl::flat_hash_map<pid_t, Tracee*> tracees_;
   std::deque<std::pair<pid_t, Stop>> stops_;
   std::map<pid_t, Stranger> strangers_;

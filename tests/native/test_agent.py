@@ -1,0 +1,164 @@
+"""A job's real programs share one agent on a node, and what befalls one of them, or it, gives no wrong answer."""
+import os
+import signal
+from pathlib import Path
+
+from program_test import NOBODY, PYTHON, ProgramTest, eventually, needs_root
+from rig import RigTest
+
+# usage: stuck.py FILE THREADS. It writes from a page of the file that it has never touched.
+STUCK_ON_PAGE = """
+import mmap, os, signal, sys, threading, time
+signal.signal(signal.SIGINT, signal.SIG_DFL)
+pages = memoryview(mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ))
+for _ in range(int(sys.argv[2]) - 1):
+    threading.Thread(target=time.sleep, args=(1000,), daemon=True).start()
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print("mapped", os.getpid(), os.readlink("/proc/self"), file=sys.stderr, flush=True)
+signal.sigwait([signal.SIGUSR1])
+os.write(1, pages[4 << 20:(4 << 20) + 5])
+"""
+
+STUCK_IN_CLOSE = """
+import os, signal, sys
+signal.signal(signal.SIGINT, signal.SIG_DFL)
+log = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+os.write(log, b"line")
+print("opened", flush=True)
+signal.pause()
+"""
+
+LISTENER = """
+import os, signal
+signal.signal(signal.SIGUSR1, lambda *_: os.write(1, b"heard\\n"))
+signal.signal(signal.SIGINT, lambda *_: (os.write(1, b"cleaned up\\n"), os._exit(0)))
+os.write(1, b"listening %d\\n" % os.getpid())
+while True:
+    signal.pause()
+"""
+
+CHANGED_USER = f"""
+import os, signal, time
+
+def outcome(target, number):
+    try:
+        os.kill(target, number)
+        return "allowed"
+    except PermissionError:
+        return "refused"
+
+def sleeper():
+    return os.fork() or time.sleep(1000)
+
+os.setpgid(0, 0)
+roots, (reader, writer) = sleeper(), os.pipe()
+if os.fork() == 0:
+    os.setresuid({NOBODY}, {NOBODY}, 0)
+    print("saved root", outcome(roots, 0))
+    os.seteuid(0)
+    print("effective root", outcome(roots, 0))
+    os.setuid({NOBODY})
+    own = sleeper()
+    print("root's", outcome(roots, signal.SIGKILL), "own", outcome(own, signal.SIGKILL), os.wait()[1])
+    print("group", outcome(0, 0), flush=True)
+    os.kill(0, signal.SIGTERM)
+print("child", os.wait()[1])
+os.kill(roots, signal.SIGUSR1)
+print("root's", os.wait()[1])
+"""
+
+FORGER = """
+import ctypes, errno, os, signal, struct
+libc, rt_sigqueueinfo, rt_tgsigqueueinfo = ctypes.CDLL(None, use_errno=True), 129, 297
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+child = os.fork()
+if child == 0:
+    got = signal.sigwaitinfo([signal.SIGUSR1])
+    os._exit(0 if (got.si_code, got.si_pid, got.si_uid) == (-1, os.getppid(), os.getuid()) else 1)
+
+def claiming(code):
+    return struct.pack("iiiiii", signal.SIGUSR1, 0, code, 0, 1, 4321).ljust(128, b"\\0")
+
+for code in (0, 0x80, -6):  # kill, the kernel and tkill.
+    for target in ((rt_sigqueueinfo, child), (rt_tgsigqueueinfo, child, child)):
+        assert libc.syscall(*target, signal.SIGUSR1, claiming(code)) < 0 and ctypes.get_errno() == errno.EPERM
+assert libc.syscall(rt_sigqueueinfo, child, signal.SIGUSR1, claiming(-1)) == 0
+print(os.wait()[1])
+"""
+
+
+def field_of(real_pid, name):
+    with open(f"/proc/{real_pid}/status") as status:
+        return next(line.split()[1] for line in status if line.startswith(name))
+
+
+class Agent(ProgramTest):
+    @needs_root
+    def test_the_right_to_signal_follows_a_change_of_user(self):
+        done = self.cluster.vp("run", "-c", '"$0" -c "$1"; true', PYTHON, CHANGED_USER)
+        self.assertRan(done, 0, "saved root refused\neffective root allowed\nroot's refused own allowed 9\n"
+                                "group allowed\nchild 15\nroot's 10\n")
+
+    def test_a_signals_sender_cannot_be_forged(self):
+        self.assertRan(self.cluster.vp("run", PYTHON, "-c", FORGER), 0, "0\n")
+
+    def test_the_programs_of_a_killed_agent_read_no_end_of_file_and_are_reported_killed(self):
+        client = self.job(f"""exec 3<&0
+            (migrate 2; exec {PYTHON} -uc 'import os
+print("real", os.readlink("/proc/self")); os.read(0, 1); os.mkdir("failed")' <&3) &
+            for i in $(seq 40); do (migrate 2; exec {self.program('endless_read')} <&3) & pids="$pids $!"; done
+            for pid in $pids; do wait $pid; echo "$? $WAIT_REASON"; done >reasons
+            migrate 2; sort -u reasons""",
+                          "--place", "here", node=1)
+        lines = [client.line() for _ in range(41)]
+        real_pid = next(line.split()[1] for line in lines if line.startswith("real"))
+        os.kill(int(field_of(real_pid, "TracerPid")), signal.SIGKILL)
+        self.assertEqual(client.finish()[1], "137 killed by signal KILL\n")
+        self.assertFalse((self.cluster.files / "failed").exists())
+
+
+class StalledMount(RigTest):
+    machines, rig_options = 1, {"nodes_each": 3, "nfs": True}
+
+    def beside_a_listener(self, source, *arguments):
+        """Starts a job with two programs on one node, and gives it and the PID of the one that listens."""
+        (self.rig.plain / "stuck.py").write_text(source)
+        (self.rig.plain / "listener.py").write_text(LISTENER)
+        client = self.job(f"""trap : INT; migrate 2
+            (trap - INT; exec {PYTHON} listener.py) &
+            read -r line
+            (trap - INT; exec {PYTHON} stuck.py {" ".join(map(str, arguments))} 2>&1) & stuck=$!
+            until wait $stuck || [ "$WAIT_REASON" ]; do :; done; reason=$WAIT_REASON; wait; echo $reason""",
+                          "--place", "here", "--grace", 30, node=1, env={"PWD": str(self.rig.plain)})
+        listener = int(client.expect(r"listening (\d+)\n")[1])
+        client.send("\n")
+        return client, listener
+
+    def stall_on_a_page(self, threads):
+        scene = self.rig.files / f"scene-{self._testMethodName}"
+        scene.write_bytes(bytes(4 << 20) + b"text\n" + bytes(4 << 20))
+        client, listener = self.beside_a_listener(STUCK_ON_PAGE, scene, threads)
+        stuck, real_pid = client.expect(r"mapped (\d+) (\d+)\n").groups()
+        self.rig.stall()
+        self.cluster.must("kill", "-s", "USR1", stuck)
+        eventually(lambda: Path(f"/proc/{real_pid}/syscall").read_text().startswith("1 "), "the write to begin")
+        self.cluster.must("kill", "-s", "USR1", listener)
+        self.assertEqual(client.line(), "heard")
+        return client
+
+    def test_a_program_that_waits_for_a_page_holds_up_no_other_and_yields_to_ctrl_c(self):
+        client = self.stall_on_a_page(threads=1)
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.finish()[1], "cleaned up\nkilled by signal INT\n")
+
+    def test_a_program_that_waited_for_a_page_goes_on_when_the_mount_does(self):
+        client = self.stall_on_a_page(threads=3)
+        self.rig.unstall()
+        self.assertEqual(client.line(), "text")
+
+    def test_a_program_whose_exit_waits_for_a_close_holds_up_no_other(self):
+        client, _ = self.beside_a_listener(STUCK_IN_CLOSE, self.rig.files / "log")
+        client.expect("opened\n")
+        self.rig.stall()
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.finish()[1], "cleaned up\nkilled by signal INT\n")
