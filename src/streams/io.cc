@@ -90,7 +90,7 @@ Io Io::without_sigpipe() && {
   return std::move(*this);
 }
 
-bool Io::is_on(const Stream& stream) const { return call_ != nullptr && call_->stream == stream; }
+Stream Io::stream() const { return call_ != nullptr ? call_->stream : nullptr; }
 
 std::string_view Io::path_being_opened() const {
   if (call_ == nullptr) return {};

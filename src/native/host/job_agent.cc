@@ -6,7 +6,9 @@
 namespace vproc::stand_in {
 namespace {
 
-constexpr std::size_t most_charged = std::size_t{1} << 30;
+constexpr std::size_t always_allowed = 64 << 20;  // Bytes in calls on streams.
+constexpr std::size_t most_granted = 1 << 17;
+constexpr int searches_in_a_turn = 8;
 
 }  // namespace
 
@@ -62,6 +64,7 @@ bridge::Grant JobAgent::grant(const Stream& stream) {
   Granted& granted = granted_[key];
   granted.stream = stream;
   ++granted.grants;
+  if (granted_.size() > most_granted) reject("more streams than a node will hold for it");
   return {key,
           stream->kind(),
           stream->is_readable(),
@@ -95,9 +98,22 @@ bridge::Loan JobAgent::lend(const Stream& stream) const {
   return loan;
 }
 
-void JobAgent::charge(std::size_t bytes) {
-  charged_ += bytes;
-  if (charged_ > most_charged) reject("more calls on streams than a node will hold");
+Charge JobAgent::charge(MemoryAccount& job, std::size_t bytes) {
+  if (memory_ == nullptr) memory_ = new MemoryAccount(&job);
+  Charge charge(memory_, bytes);
+  if (memory_->used() > always_allowed && job.is_overfull())
+    link_->dismiss("its programs' reads and writes took more of the daemon's memory than the job may have");
+  return charge;
+}
+
+// For a question that makes us look at every stream on the node. An honest agent awaits each answer, and so
+// asks only one in a turn.
+bool JobAgent::may_search() {
+  const Instant now = services_->node.timers().now();
+  searches_ = now == searched_at_ ? searches_ + 1 : 1;
+  searched_at_ = now;
+  if (searches_ > searches_in_a_turn) reject("questions without awaiting the answers");
+  return searches_ <= searches_in_a_turn;
 }
 
 bridge::OfferPipe::Answer JobAgent::on(const bridge::OfferPipe& offer) {
@@ -114,10 +130,12 @@ bridge::OpenNull::Answer JobAgent::on(const bridge::OpenNull& question) {
 }
 
 bridge::ListHomes::Answer JobAgent::on(const bridge::ListHomes& /*question*/) {
+  if (!may_search()) return {};
   return services_->streams.kernel_descriptors(job());
 }
 
 bridge::FindFile::Answer JobAgent::on(const bridge::FindFile& question) {
+  if (!may_search()) return std::nullopt;
   const Stream found = services_->streams.find_file(job(), question.descriptor, question.flags);
   if (found == nullptr) return std::nullopt;
   return grant(found);
@@ -130,7 +148,7 @@ bridge::AdoptFile::Answer JobAgent::on(const bridge::AdoptFile& question) {
 
 bridge::AdoptPipe::Answer JobAgent::on(const bridge::AdoptPipe& question) {
   auto end = services_->files.adopt(*link_, question.end);
-  if (question.side > Direction::out) return std::nullopt;
+  if (question.side > Direction::out || !may_search()) return std::nullopt;
   return grant(services_->streams.adopt_pipe(job(), std::move(end), question.side, question.same_pipe));
 }
 

@@ -32,9 +32,8 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   Stream stream(bridge::StreamKey key) const;  // Null unless it has been granted.
   bridge::Loan lend(const Stream& stream) const;
 
-  // Counts the memory of the programs' calls on streams. It dismisses an agent that has taken too much.
-  void charge(std::size_t bytes);
-  void refund(std::size_t bytes) { charged_ -= bytes; }
+  // Charges the job for a call on a stream. It dismisses an agent that asks for much when the job has too much.
+  Charge charge(MemoryAccount& job, std::size_t bytes);
 
   // Whether the notice is new, and the agent has not yet given as many as a job's record keeps.
   bool admit_notice(const std::string& text) {
@@ -57,6 +56,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
 
   JobId job() const { return link_->job().id; }
   void withdraw();
+  bool may_search();
 
   std::shared_ptr<Services> services_;
   std::shared_ptr<agent::AgentLink> link_;
@@ -64,7 +64,9 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   absl::flat_hash_map<bridge::StreamKey, Granted> granted_;
   absl::flat_hash_map<const Description*, bridge::StreamKey> keys_;
   std::set<std::string> notices_;
-  std::size_t charged_ = 0;
+  MemoryAccount::Ptr memory_;  // Beneath the job's.
+  Instant searched_at_;
+  int searches_ = 0;  // In the turn of that time.
 };
 
 }  // namespace vproc::stand_in

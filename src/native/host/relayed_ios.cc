@@ -42,22 +42,17 @@ bridge::IoOutcome outcome_of(IoResult result) {
 
 }  // namespace
 
-RelayedIos::~RelayedIos() {
-  for (const auto& [key, entry] : entries_) agent_.refund(entry.charge);
-}
-
-void RelayedIos::add(bridge::IoKey key, Io io, bool on_terminal) {
-  drop(key);
-  const std::size_t charge = cost_of_a_call + io.footprint();
-  entries_[key] = {std::move(io), on_terminal, charge};
-  agent_.charge(charge);
+void RelayedIos::add(bridge::IoKey key, Io io) {
+  const bool on_terminal = io.stream() != nullptr && io.stream()->is_terminal();
+  Charge charge = agent_.charge(self_.memory(), cost_of_a_call + io.footprint());
+  entries_[key] = {std::move(io), on_terminal, std::move(charge)};
   if (entries_.size() > most_calls) agent_.reject("more calls on streams than a process can make");
 }
 
 void RelayedIos::on(bridge::PollIo poll) {
   if (poll.request) {
     const Stream stream = agent_.stream(poll.request->stream);  // A null one gives EBADF.
-    add(poll.io, make_io(stream, std::move(*poll.request)), stream != nullptr && stream->is_terminal());
+    add(poll.io, make_io(stream, std::move(*poll.request)));
   }
   const auto found = entries_.find(poll.io);
   if (found == entries_.end()) return;
@@ -69,27 +64,22 @@ void RelayedIos::on(bridge::PollIo poll) {
   entry.believed = IoStage::busy;
 }
 
-void RelayedIos::drop(bridge::IoKey key) {
-  const auto entry = entries_.extract(key);
-  if (entry) agent_.refund(entry.mapped().charge);
-}
-
 const Io& RelayedIos::get(bridge::IoKey key) const {
   static const Io none;
   const auto found = entries_.find(key);
   return found == entries_.end() ? none : found->second.io;
 }
 
-std::optional<IoResult> RelayedIos::poll(Entry& entry, Vproc& self) {
-  if (!entry.on_terminal) return streams_.poll(entry.io, self);
-  const SignalMask before = self.blocked();
-  self.set_blocked(entry.blocked);
-  auto result = streams_.poll(entry.io, self);
-  self.set_blocked(before);
+std::optional<IoResult> RelayedIos::poll(Entry& entry) {
+  if (!entry.on_terminal) return streams_.poll(entry.io, self_);
+  const SignalMask before = self_.blocked();
+  self_.set_blocked(entry.blocked);
+  auto result = streams_.poll(entry.io, self_);
+  self_.set_blocked(before);
   return result;
 }
 
-std::vector<bridge::IoNews> RelayedIos::advance(Vproc& self, bool core_is_busy) {
+std::vector<bridge::IoNews> RelayedIos::advance(bool core_is_busy) {
   std::vector<bridge::IoNews> news;
   core_is_busy |= awaits_core();
   for (auto& [key, entry] : entries_) {
@@ -97,9 +87,9 @@ std::vector<bridge::IoNews> RelayedIos::advance(Vproc& self, bool core_is_busy) 
     if (is_asked_for) {
       const bool had_core = entry.io.awaits_core();
       if (entry.on_terminal && core_is_busy && !had_core) continue;
-      auto result = poll(entry, self);
+      auto result = poll(entry);
       if (had_core || entry.io.awaits_core()) core_is_busy = entry.io.awaits_core();
-      if (had_core && !core_is_busy) self.wake();  // For the calls that waited their turn.
+      if (had_core && !core_is_busy) self_.wake();  // For the calls that waited their turn.
       if (result) {
         news.push_back({key, entry.polls, IoStage::done, outcome_of(std::move(*result))});
         continue;

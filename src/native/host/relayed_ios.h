@@ -7,18 +7,16 @@ namespace vproc::stand_in {
 
 class RelayedIos {
  public:
-  RelayedIos(Streams& streams, JobAgent& agent) : streams_(streams), agent_(agent) {}
-  RelayedIos(const RelayedIos&) = delete;
-  ~RelayedIos();
+  RelayedIos(Streams& streams, JobAgent& agent, Vproc& self) : streams_(streams), agent_(agent), self_(self) {}
 
-  void add(bridge::IoKey key, Io io, bool on_terminal);
+  void add(bridge::IoKey key, Io io);
   void on(bridge::PollIo poll);
-  void drop(bridge::IoKey key);
+  void drop(bridge::IoKey key) { entries_.erase(key); }
   const Io& get(bridge::IoKey key) const;  // Empty if there is no such call.
 
   // Polls the calls that the agent has asked for, and gives what it does not know yet. A call on a terminal
   // may make a Vproc call, and so it waits while `core_is_busy` with another.
-  std::vector<bridge::IoNews> advance(Vproc& self, bool core_is_busy);
+  std::vector<bridge::IoNews> advance(bool core_is_busy);
   // For a process that is ending: ends each call that is not in flight, and makes no new request.
   std::vector<bridge::IoNews> abandon();
 
@@ -29,17 +27,18 @@ class RelayedIos {
   struct Entry {
     Io io;
     bool on_terminal = false;
-    std::size_t charge = 0;
+    Charge charge;
     std::uint64_t polls = 0;
     SignalMask blocked = 0;
     bridge::IoStage believed = bridge::IoStage::ready;  // By the agent.
   };
 
-  std::optional<IoResult> poll(Entry& entry, Vproc& self);
+  std::optional<IoResult> poll(Entry& entry);
   void drop_ended(const std::vector<bridge::IoNews>& news);
 
   Streams& streams_;
   JobAgent& agent_;
+  Vproc& self_;
   std::map<bridge::IoKey, Entry> entries_;
 };
 

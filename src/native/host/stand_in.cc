@@ -54,7 +54,7 @@ StandIn::~StandIn() {
 void StandIn::join(std::shared_ptr<JobAgent> agent, bridge::Key key) {
   agent_ = std::move(agent);
   state_.process = key;
-  ios_.emplace(services_->streams, *agent_);
+  ios_.emplace(services_->streams, *agent_, *self_);
   agent_->add(key, *this);
   services_->started[self_] = this;
   route_signals(*services_);
@@ -70,21 +70,20 @@ void StandIn::start() {
 
   bridge::Start start{state_.process, self_->pid(), self_->node(), handling_of(*self_),
                       std::move(image.origin)};
+  std::map<Stream, std::uint64_t> numbers;
+  for (std::size_t i = 0; i < image.streams.size(); ++i) numbers[image.streams[i]] = i + 1;
   // A call that was set aside alone knows how far it has got, so its stream must not be lent.
-  std::vector<bool> is_in_use(image.streams.size());
+  std::set<Stream> in_use;
   for (Io& io : image.unanswered) {
-    const auto stream = std::ranges::find_if(image.streams, [&](const Stream& one) { return io.is_on(one); });
-    const auto index = static_cast<std::size_t>(stream - image.streams.begin());
-    start.unanswered.push_back(stream == image.streams.end() ? 0 : index + 1);
-    if (stream == image.streams.end()) continue;
-    is_in_use[index] = true;
-    ios_->add(start.unanswered.size(), std::move(io), (*stream)->is_terminal());
-  }
-  for (std::size_t i = 0; i < image.streams.size(); ++i) {
-    const Stream& stream = image.streams[i];
-    start.streams.emplace_back(agent_->grant(stream), is_in_use[i] ? bridge::Loan{} : agent_->lend(stream));
+    const Stream stream = io.stream();
+    start.unanswered.push_back(numbers[stream]);
+    if (start.unanswered.back() == 0) continue;
+    in_use.insert(stream);
+    ios_->add(start.unanswered.size(), std::move(io));
   }
   start.places = services_->places;
+  for (const Stream& stream : image.streams)
+    start.streams.emplace_back(agent_->grant(stream), in_use.contains(stream) ? bridge::Loan{} : agent_->lend(stream));
   agent_->link().send(start);
   owes_state_ = true;
   send_state();
@@ -148,7 +147,7 @@ void StandIn::serve() {
     state_.result = self_->take_result();
     awaits_result_ = !state_.result;
   }
-  state_.ios = ios_->advance(*self_, awaits_result_);
+  state_.ios = ios_->advance(awaits_result_);
   owes_state_ |= std::exchange(awaits_child_, false);
   send_state();
 }
@@ -216,6 +215,7 @@ void StandIn::save(Writer& image, NodeId /*to*/) {
   calls.reserve(unanswered_.size());
   for (const bridge::IoKey key : unanswered_) calls.push_back(&ios_->get(key));
   image_->save(image, services_->streams, {self_->node(), state_.process, state_.freezes}, calls);
+  if (!is_unstarted()) image_->origin = std::string();  // Only its streams are needed until the copy lands.
 }
 
 // Also for a copy that has landed. The agent hears of it with the next State, which the core's wake brings.
