@@ -113,7 +113,7 @@ Task clone(Syscall& call) {
   const Untrapped untrapped = call.process.traits.untrapped;
   if (untrapped == Untrapped::direct && !is_thread && (flags & CLONE_FILES) != 0)
     co_return co_await trap_all_transfers(call);
-  // Every real process is the daemon's child, and none may slip out of its sight.
+  // All real processes have one real parent, and none may slip out of the agent's sight.
   call.rewritten.set_arg(0, (flags | (is_thread ? 0 : CLONE_PARENT)) & ~std::uint64_t{CLONE_UNTRACED});
   if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM) call.tracee.watch_exit(true);  // For robust mutexes.
 

@@ -22,18 +22,16 @@ bool has_only_id(std::string_view status, std::string_view kind, std::uint32_t i
 
 // A copy must not get back what the program has given up.
 void check_rights(const Process& process, std::string_view status) {
-  const Job& job = process.self().job();
-  static const std::string daemons = procfs::read(procfs::self, "status");
-  const auto uid = static_cast<std::uint32_t>(job.uid);
-  const bool is_daemons_user = uid == geteuid();
-  if (!has_only_id(status, "Uid", uid) || !has_only_id(status, "Gid", is_daemons_user ? getegid() : job.gid))
+  static const std::string agents = procfs::read(procfs::self, "status");
+  const uid_t uid = geteuid();
+  if (!has_only_id(status, "Uid", uid) || !has_only_id(status, "Gid", getegid()))
     throw Refusal("it has changed its user or group");
   const auto differs = [&](std::string_view key) {
-    return procfs::field(status, key, 16) != procfs::field(daemons, key, 16);
+    return procfs::field(status, key, 16) != procfs::field(agents, key, 16);
   };
   if (differs("CapBnd:") || (uid == 0 && differs("CapEff:"))) throw Refusal("it has given up capabilities");
   const int our_filters = process.traits.untrapped == Untrapped::no_longer ? 2 : 1;
-  if (procfs::field(status, "Seccomp_filters:") > procfs::field(daemons, "Seccomp_filters:") + our_filters)
+  if (procfs::field(status, "Seccomp_filters:") > procfs::field(agents, "Seccomp_filters:") + our_filters)
     throw Refusal("it has a seccomp filter of its own");
 }
 

@@ -1,4 +1,4 @@
-// The seccomp filter, which says which calls stop for the daemon. The rest run at full speed.
+// The seccomp filter, which says which calls stop for the agent. The rest run at full speed.
 #pragma once
 
 #include <fcntl.h>
@@ -34,7 +34,7 @@ inline constexpr std::uint32_t fixed_clocks = 32;
 inline constexpr std::array timed_waits{SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_semtimedop};
 inline constexpr int timeout_argument = 3;
 
-// The commonest trapped calls. With a listener they are *asked* of the daemon, and need no ptrace stop.
+// The commonest trapped calls. With a listener they are *asked* of the agent, and need no ptrace stop.
 inline constexpr std::array identity_questions{SYS_getpid, SYS_gettid};
 inline constexpr std::array stream_questions{SYS_read, SYS_readv, SYS_write, SYS_writev, SYS_lseek};
 

@@ -39,7 +39,7 @@ static_assert(sizeof(RemoteCall) == 64 && SYS_getpgrp == 111, "the loop relies o
 
 bool is_error(long result) { return result < 0 && result > -4096; }
 
-// The fence's SIGSTOP can be dropped: the tracee runs none of its own code until the daemon lets it go.
+// The fence's SIGSTOP can be dropped: the tracee runs none of its own code until the agent lets it go.
 void refuse_if_faulted(const Tracee& tracee) {
   const Stop& stop = tracee.last_stop();
   if (stop.kind == Stop::Kind::signalled && stop.signal != SIGSTOP) {

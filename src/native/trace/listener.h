@@ -4,7 +4,7 @@
 // and the call looks as if it had waited and been interrupted.
 //
 // Waking an idle processor costs far more than a call does. So while a thread asks in quick succession, it
-// and the daemon take turns on one processor. The kernel arranges that only if we wait in poll, not in epoll.
+// and the agent take turns on one processor. The kernel arranges that only if we wait in poll, not in epoll.
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>

@@ -9,7 +9,7 @@ namespace vproc::native {
 
 struct Scheduling {
   int policy = SCHED_OTHER, priority = 0;
-  std::string processors;  // A cpu_set_t. Empty if they are the daemon's, and so will be the next daemon's.
+  std::string processors;  // A cpu_set_t. Empty if they are the agent's, and so will be the next agent's.
 
   static Scheduling of(pid_t tid);
   // To the calling thread. If false, errno says why.

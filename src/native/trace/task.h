@@ -1,4 +1,4 @@
-// A coroutine for steps that each wait for a tracee to stop. The daemon never blocks on a tracee, which is
+// A coroutine for steps that each wait for a tracee to stop. The agent never blocks on a tracee, which is
 // niced and may be stuck in a file system. Destroying a task cancels it.
 #pragma once
 

@@ -23,7 +23,7 @@ namespace vproc::native {
 
 class Tracer;
 
-// EXITKILL passes to every descendant, so all of them die with the daemon.
+// EXITKILL passes to every descendant, so all of them die with the agent.
 inline constexpr long trace_options = PTRACE_O_EXITKILL | PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD |
                                       PTRACE_O_TRACEEXEC | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
                                       PTRACE_O_TRACECLONE;
