@@ -79,7 +79,7 @@ class Io {
   Io without_sigpipe() &&;
 
   explicit operator bool() const { return call_ != nullptr; }
-  Stream stream() const;  // Null if it is empty, or is on a path.
+  Stream stream() const;                       // Null if it is empty, or is on a path.
   std::string_view path_being_opened() const;  // Empty for any other call.
   bool in_flight() const;
   // In flight, and not to a client that has fallen silent. While true, Pproc::freeze and Pproc::finish must

@@ -1,4 +1,5 @@
-// An agent runs as its job's user, who may take it over. Here the test is such an agent, beside another job's.
+// An agent runs as its job's user, who may take it over. Here the test is such an agent, beside another
+// job's.
 #include <fcntl.h>
 #include <gtest/gtest.h>
 
@@ -104,7 +105,8 @@ class Liar : public testing::Test {
                        agent::Agents::InProcess{.make_parts = std::bind_front(&Liar::listen, this)}};
   RealFiles files{loop, std::bind_front(&Node::submit, &node), agents};
   Streams streams{node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), files};
-  NativeHost host{node, streams, agents, files, [this](Program program) { return shell.start(std::move(program)); }};
+  NativeHost host{node, streams, agents, files,
+                  [this](Program program) { return shell.start(std::move(program)); }};
   ShellHost shell{node.timers(), streams, &host};
 };
 
@@ -150,11 +152,11 @@ TEST_F(Liar, CannotKeepAKilledProcessAliveBySayingNothing) {
 TEST_F(Liar, HarmsNoOtherJobWhateverItSays) {
   std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same lies in every run.
   for (int lies = 0; lies < 20'000; ++lies) {
-    lie_in_any_of<b::GiveBack, b::OfferPipe, b::OpenNull, b::ListHomes, b::FindFile, b::AdoptFile, b::AdoptPipe,
-                  b::PollIo, b::DropIo, b::Facts, b::Executed, b::SetHandling, b::SetChildFlags,
-                  b::SetParentDeathSignal, b::SetUser, b::AddNotice, b::TookSignal, b::TakeSignal, b::Raise,
-                  b::Identify, b::Fork, b::Wait, b::Call, b::BecomeShell, b::Exit, b::AddUsage, b::Finished,
-                  b::Verdict, b::WantChunk, b::Chunk>(random);
+    lie_in_any_of<b::GiveBack, b::OfferPipe, b::OpenNull, b::ListHomes, b::FindFile, b::AdoptFile,
+                  b::AdoptPipe, b::PollIo, b::DropIo, b::Facts, b::Executed, b::SetHandling, b::SetChildFlags,
+                  b::SetParentDeathSignal, b::SetUser, b::AddNotice, b::Note, b::TookSignal, b::TakeSignal,
+                  b::Raise, b::Identify, b::Fork, b::Wait, b::Call, b::BecomeShell, b::Exit, b::AddUsage,
+                  b::Finished, b::Verdict, b::WantChunk, b::Chunk>(random);
     if (ends.contains(liars_user) || liar().channel == nullptr) start(liars_user);
   }
   expect_bystander_unharmed();

@@ -32,7 +32,8 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   Stream stream(bridge::StreamKey key) const;  // Null unless it has been granted.
   bridge::Loan lend(const Stream& stream) const;
 
-  // Charges the job for a call on a stream. It dismisses an agent that asks for much when the job has too much.
+  // Charges the job for a call on a stream. It dismisses an agent that asks for much when the job has too
+  // much.
   Charge charge(MemoryAccount& job, std::size_t bytes);
 
   // Whether the notice is new, and the agent has not yet given as many as a job's record keeps.

@@ -42,9 +42,8 @@ bridge::IoOutcome outcome_of(IoResult result) {
 
 }  // namespace
 
-void RelayedIos::add(bridge::IoKey key, Io io) {
+void RelayedIos::add(bridge::IoKey key, Io io, Charge charge) {
   const bool on_terminal = io.stream() != nullptr && io.stream()->is_terminal();
-  Charge charge = agent_.charge(self_.memory(), cost_of_a_call + io.footprint());
   entries_[key] = {std::move(io), on_terminal, std::move(charge)};
   if (entries_.size() > most_calls) agent_.reject("more calls on streams than a process can make");
 }
@@ -52,7 +51,9 @@ void RelayedIos::add(bridge::IoKey key, Io io) {
 void RelayedIos::on(bridge::PollIo poll) {
   if (poll.request) {
     const Stream stream = agent_.stream(poll.request->stream);  // A null one gives EBADF.
-    add(poll.io, make_io(stream, std::move(*poll.request)));
+    Io io = make_io(stream, std::move(*poll.request));
+    Charge charge = agent_.charge(self_.memory(), cost_of_a_call + io.footprint());
+    add(poll.io, std::move(io), std::move(charge));
   }
   const auto found = entries_.find(poll.io);
   if (found == entries_.end()) return;

@@ -7,9 +7,11 @@ namespace vproc::stand_in {
 
 class RelayedIos {
  public:
-  RelayedIos(Streams& streams, JobAgent& agent, Vproc& self) : streams_(streams), agent_(agent), self_(self) {}
+  RelayedIos(Streams& streams, JobAgent& agent, Vproc& self)
+      : streams_(streams), agent_(agent), self_(self) {}
 
-  void add(bridge::IoKey key, Io io);
+  // A call that came with a copy is not charged, since a copy has no account until it has landed.
+  void add(bridge::IoKey key, Io io, Charge charge = {});
   void on(bridge::PollIo poll);
   void drop(bridge::IoKey key) { entries_.erase(key); }
   const Io& get(bridge::IoKey key) const;  // Empty if there is no such call.

@@ -83,7 +83,8 @@ void StandIn::start() {
   }
   start.places = services_->places;
   for (const Stream& stream : image.streams)
-    start.streams.emplace_back(agent_->grant(stream), in_use.contains(stream) ? bridge::Loan{} : agent_->lend(stream));
+    start.streams.emplace_back(agent_->grant(stream),
+                               in_use.contains(stream) ? bridge::Loan{} : agent_->lend(stream));
   agent_->link().send(start);
   owes_state_ = true;
   send_state();
@@ -110,9 +111,7 @@ void StandIn::end(Status status, std::string why) {
   self_->wake();
 }
 
-bool StandIn::may_act() const {
-  return !is_gone_ && (state_.order == Order::run || (state_.order == Order::freeze && !is_ready_));
-}
+bool StandIn::may_act() const { return !is_gone_ && state_.order != Order::finish && !is_in_transit(); }
 
 void StandIn::send_state() {
   if (is_gone_) return;
@@ -249,7 +248,7 @@ void StandIn::on(const bridge::Facts& facts) {
 }
 
 void StandIn::on(bridge::PollIo poll) {
-  if (is_ready_) return agent_->reject("a call of a frozen process");
+  if (is_in_transit()) return agent_->reject("a call of a frozen process");
   ios_->on(std::move(poll));
   self_->wake();
 }
@@ -269,7 +268,8 @@ void StandIn::on(const bridge::AddUsage& more) { self_->add_usage(more.usage); }
 
 void StandIn::on(bridge::AddNotice notice) {
   notice.text = notice.text.substr(0, Notices::max_text);
-  if (agent_->admit_notice(notice.text)) self_->add_notice({std::move(notice.text), notice.forbids_success});
+  if (!is_in_transit() && agent_->admit_notice(notice.text))
+    self_->add_notice({std::move(notice.text), notice.forbids_success});
 }
 
 // What a program made just before it was killed is still its parent's.

@@ -77,6 +77,10 @@ class StandIn final : public Pproc {
   void start_call(const bridge::Call& call);
   void on_timer();
   bool is_unstarted() const { return agent_ == nullptr && image_.has_value(); }
+  // It is a frozen original or a copy that has not landed, and so may be in none of the core's tables.
+  bool is_in_transit() const {
+    return state_.order == bridge::Order::prepare || (state_.order == bridge::Order::freeze && is_ready_);
+  }
   Freeze verdict() const;
 
   std::shared_ptr<Services> services_;

@@ -69,7 +69,7 @@ struct Lineage {
   bool began_to_ignore_interrupts = false;
   bool borrows_memory = false;  // After vfork.
   bool lender_has_threads = false;
-  bool shares_state = false;    // After a clone that shares memory or tables with another process.
+  bool shares_state = false;  // After a clone that shares memory or tables with another process.
 };
 
 class Process final : public Pproc {

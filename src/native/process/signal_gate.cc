@@ -210,8 +210,13 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
     return Fate::handled;
   }
   if (is_ignored(signal, status)) return Fate::dropped;
-  if ((stop_signals & bit_of(signal)) == 0) return Fate::left_to_kernel;
-  process_.stop_by(signal);
+  // A thread that is no longer stopped is ending already, and /proc may have forgotten its handlers.
+  if ((core_signals & bit_of(signal)) != 0 || status.state != 't') return Fate::left_to_kernel;
+  if ((stop_signals & bit_of(signal)) != 0) {
+    process_.stop_by(signal);
+  } else {
+    process_.kill_by(signal);  // So the core knows of its death even if its exit waits for a file server.
+  }
   return Fate::dropped;
 }
 

@@ -122,6 +122,7 @@ class Child {
       while (std::ranges::binary_search(wanted, fd)) {
         while (std::ranges::binary_search(wanted, from)) ++from;
         const int copy = fcntl(fd, F_DUPFD_CLOEXEC, from++);
+        if (copy < 0 && errno == EINVAL) errno = EMFILE;  // It would be beyond the limit.
         require(copy >= 0, "cannot set up descriptors");
         close(std::exchange(fd, copy));
       }

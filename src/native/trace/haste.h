@@ -1,6 +1,6 @@
-// A move is a dozen short turns of daemons, agents and a tracee, and on a busy machine each would wait for a tick of
-// the scheduler. Since Linux 6.12, a thread that asks for short slices may go ahead of others when it wakes.
-// That needs no privilege, and gives it no more than its share.
+// A move is a dozen short turns of daemons, agents and a tracee, and on a busy machine each would wait for a
+// tick of the scheduler. Since Linux 6.12, a thread that asks for short slices may go ahead of others when it
+// wakes. That needs no privilege, and gives it no more than its share.
 #pragma once
 
 #include <sys/types.h>

@@ -1,6 +1,7 @@
-// Runs all the work for one process, a piece at a time, on a stack of its own. A piece that has to touch memory
-// which may be slow hands that call to another thread, and is set aside if it does not return at once. So a page
-// on a stalled mount holds up its own process, and the tracing thread goes on serving the job's others.
+// Runs all the work for one process, a piece at a time, on a stack of its own. A piece that has to touch
+// memory which may be slow hands that call to another thread, and is set aside if it does not return at once.
+// So a page on a stalled mount holds up its own process, and the tracing thread goes on serving the job's
+// others.
 #pragma once
 
 #include <deque>

@@ -142,20 +142,23 @@ bool Tracee::write_code(Address at, std::string_view bytes) const {
 // Threads that exit mostly do so together, and then none of them holds the lock for long.
 bool Tracee::may_be_slow(Address at, std::size_t size, bool writes) const {
   if (at < page_size || size == 0) return false;
-  return (!is_exiting_ && group_.is_memory_contended()) || !tracer_.page_map().is_at_hand(tid_, at, size, writes);
+  return (!is_exiting_ && group_.is_memory_contended()) ||
+         !tracer_.page_map().is_at_hand(tid_, at, size, writes);
 }
 
 bool Tracee::read(Address at, std::span<char> into) const {
   if (!may_be_slow(at, into.size(), false)) return read_at_once(at, into);
   const auto bytes = std::make_shared<std::string>(into.size(), '\0');
-  if (!strand().call_on_thread([tid = tid_, at, bytes] { return read_memory(tid, at, *bytes); })) return false;
+  if (!strand().call_on_thread([tid = tid_, at, bytes] { return read_memory(tid, at, *bytes); }))
+    return false;
   bytes->copy(into.data(), into.size());
   return true;
 }
 
 bool Tracee::write(Address at, std::string_view bytes) const {
   if (!may_be_slow(at, bytes.size(), true)) return write_at_once(at, bytes);
-  return strand().call_on_thread([tid = tid_, at, own = std::string(bytes)] { return write_memory(tid, at, own); });
+  return strand().call_on_thread(
+      [tid = tid_, at, own = std::string(bytes)] { return write_memory(tid, at, own); });
 }
 
 bool Tracee::read_at_once(Address at, std::span<char> into) const { return read_memory(tid_, at, into); }
