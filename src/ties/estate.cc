@@ -234,7 +234,8 @@ void Estate::finish() {
         complaints_.front() + (more > 0 ? fmt::format("; {} more things stay too", more) : "");
     // A job does not depend on the node that began it.
     const bool had_heir = parent_ != init_pid || context_.roster.is_up(home_);
-    context_.kernel.add_notice(job_.id, {.text = text, .forbids_success = had_heir, .nodes = {context_.roster.here()}});
+    context_.kernel.add_notice(
+        job_.id, {.text = text, .forbids_success = had_heir, .nodes = {context_.roster.here()}});
   }
   std::exchange(done_, nullptr)();
 }
