@@ -50,7 +50,7 @@ or of 100 moves. At this load only large differences mean anything.
 |---|---|---|
 | `getpid`, µs | 25, 24, 21 | 20, 22, 19 |
 | A trapped `read` of a real descriptor, µs | 28, 32, 28 | 25, 25, 26 |
-| The probe's trapped `write`, µs | 67, 94, 78 | **119, 84, 114** |
+| A `write` to the client, µs | 67, 94, 78 | **119, 84, 114** |
 | `usleep(100)`, µs | 228, 226, 237 | 231, 226, 248 |
 | `fork`, `exec` and `wait`, ms | 18, 28, 25 | 7.3, 8.3, 5.9 |
 | Frozen for a move, ms | 9.4, 9.4, 8.0 | 10.2, 9.2, 8.9 |
