@@ -28,9 +28,13 @@ machine has owed an answer. At 110 s the client has vanished.
 - The client's end must be as patient. Had its kernel given the connection up, it would answer the node's next probe with a reset, which looks like an exit.
 - 110 s leaves room below the promised 120 s. It is also above the kernel's ninth retransmission, at about 103 s on a LAN, which is the first after a
   60 s outage if the client is stopped and cannot call again. On a link with a long round trip that may come too late.
-- If a stopped client's buffer is full, the kernel's probes are up to two minutes apart. Three must be lost, so the loss of its machine may then take
-  six minutes to notice. We chose late over wrong.
-- If the client's node dies during the outage, the coordinators give a distant client the same 110 s, and a local one 10 s.
+- If a stopped client's buffer is full, our kernel's probes are up to two minutes apart. At first we waited for three to be lost, which could take
+  six minutes. Capping their spacing needs Linux 6.15. But the client's kernel probes too, every 3 s, and though its probes move none of TCP's clocks
+  they are counted (`tcpi_segs_in`). The node watches that count.
+- If the client's node dies, the coordinators give it the same 110 s. A local client had 10 s at first, which hung up one that SIGSTOP had stopped.
+  Giving every client 110 s would keep the job of one that had exited. So each client binds an abstract socket named after its token, and another node of its
+  machine looks for that name every 10 s. A standby connection to a second node would also serve a machine with one node, but cost every `vp run`
+  a handshake; we did not build it.
 - A drain waits 2 s for a client to leave, and then leaves it to the coordinators.
 
 ## Ctrl-Z

@@ -21,6 +21,8 @@ class Process(Record):
     origin: int
     user: str
     state: str  # running, sleeping, stopped or zombie
+    cpu_seconds: float
+    memory: int  # Resident bytes.
     why: Optional[str]  # It stays on its machine.
     command: str
 

@@ -8,6 +8,7 @@
 #include "cli/line_editor.h"
 #include "cli/output_file.h"
 #include "cli/signal_relay.h"
+#include "net/socket.h"
 
 namespace vproc::cli {
 
@@ -55,6 +56,8 @@ class Foreground {
   client::Client& cluster_;
   const Keys keys_;
   const client::ClientToken token_{client::random_name()};
+  const net::Fd flag_ =
+      net::raise_flag(static_cast<std::uint64_t>(token_));  // Shows that we have not exited.
   LineEditor devices_;
   ClientStreams streams_;
   SignalRelay relay_;

@@ -18,15 +18,17 @@ struct Options {
 };
 
 // Returns once the job has ended.
-int follow(client::Client& cluster, JobId job, OutputFile& output) {
+int follow(client::Client& cluster, JobRecord& job, OutputFile& output) {
   std::optional<client::Answer<JobRecord>> end;
-  cluster.start(client::WaitJob{job}, [&](client::Answer<JobRecord> given) { end = std::move(given); });
+  cluster.start(client::WaitJob{job.id}, [&](client::Answer<JobRecord> given) { end = std::move(given); });
   while (!end) {
     if (const auto copied = output.copy(OutputFile::Pace::whole); !copied)
       return complain(final_no, copied.error());
     cluster.loop().run_one_for(OutputFile::poll_period);
   }
-  return *end ? success : report(end->error(), std::to_string(job.number));
+  if (!*end) return report(end->error(), std::to_string(job.id.number));
+  job = **end;
+  return success;
 }
 
 int print_log(const Options& options) {
@@ -34,7 +36,7 @@ int print_log(const Options& options) {
   if (!cluster) return report(cluster.error());
   const auto listed = (*cluster)->call(client::ListJobs{job_led_by(*options.job)});
   if (!listed) return report(listed.error(), std::to_string(options.job->number));
-  const JobRecord& job = listed->rows.at(0).record;
+  JobRecord job = listed->rows.at(0).record;
   if (job.output.empty()) {
     return complain(
         final_no,
@@ -42,10 +44,11 @@ int print_log(const Options& options) {
   }
 
   OutputFile output(job.output);
-  const int status = options.follow ? follow(**cluster, job.id, output) : success;
+  const int status = options.follow ? follow(**cluster, job, output) : success;
   if (status != success) return status;
   const auto copied = output.copy(OutputFile::Pace::whole);
   if (!copied) return complain(final_no, copied.error());
+  report(job.notices);
   if (output.was_found()) return success;
   return complain(final_no,
                   fmt::format("{} has been removed, or is not on this machine", printable(job.output)));

@@ -30,11 +30,13 @@ struct Options {
 };
 
 void print_rows(const std::vector<ProcessRow>& rows, bool json) {
-  Table table({"pid", "ppid", "pgid", "sid", "job", "node", "origin", "user", "state", "why", "command"},
+  Table table({"pid", "ppid", "pgid", "sid", "job", "node", "origin", "user", "state", "cpu_seconds",
+               "memory", "why", "command"},
               json);
   for (const ProcessRow& row : rows) {
     table.add({row.pid.number, row.ppid, row.pgid, row.sid, row.job, number_of(row.node),
                number_of(row.pid.origin()), user_name(row.uid), name_of(row.state),
+               seconds_in(row.footprint.cpu_us), Bytes{row.footprint.memory},
                row.why.empty() ? Cell() : Cell(row.why), row.command});
   }
   table.print();

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <boost/asio/ip/host_name.hpp>
 #include <filesystem>
 #include <fstream>
 #include <sstream>
@@ -88,8 +89,21 @@ std::string working_directory() {
   return fs::current_path();
 }
 
+Words files_among(const Words& arguments) {
+  Words paths{fs::current_path()};
+  for (const std::string& argument : arguments) {
+    if (!argument.starts_with('/')) continue;
+    std::error_code error;
+    const fs::path path = fs::canonical(argument, error);
+    if (!error) paths.push_back(path);
+  }
+  return paths;
+}
+
 int launch(Options& options, Words arguments, Keys keys) {
   client::Launch& launch = options.request.launch;
+  launch.host = boost::asio::ip::host_name();
+  launch.own_paths = files_among(arguments);
   launch.arguments = std::move(arguments);
   launch.arguments.insert(launch.arguments.begin(), shell_name);
   for (char** variable = environ; *variable != nullptr; ++variable)

@@ -31,6 +31,14 @@ void put(std::string_view text) { std::fwrite(text.data(), 1, text.size(), stdou
 
 }  // namespace
 
+std::string Bytes::text() const {
+  if (count < 1024) return fmt::to_string(count);
+  std::string_view units = "KMGTPE";
+  double size = static_cast<double>(count) / 1024;
+  for (; size >= 1000; units.remove_prefix(1)) size /= 1024;
+  return fmt::format("{:.{}f}{}", size, size < 10 ? 1 : 0, units.front());
+}
+
 std::string printable(std::string_view text) {
   std::string clean(text);
   std::ranges::replace_if(
@@ -60,12 +68,13 @@ void Table::add(std::initializer_list<Cell> row) {
   if (json_) return add_json(row);
   std::size_t column = 0;
   for (const Cell& cell : row) {
-    if (std::holds_alternative<std::int64_t>(cell) || std::holds_alternative<double>(cell)) {
+    if (!std::holds_alternative<std::monostate>(cell) && !std::holds_alternative<std::string_view>(cell)) {
       numeric_[column] = true;
     }
     add_text(column++, std::visit(Overloaded{[](std::monostate) { return std::string("-"); },
                                              [](std::int64_t number) { return fmt::to_string(number); },
                                              [](double number) { return fmt::format("{:.2f}", number); },
+                                             [](Bytes size) { return size.text(); },
                                              [](std::string_view text) { return printable(text); }},
                                   cell));
   }
@@ -80,6 +89,7 @@ void Table::add_json(std::initializer_list<Cell> row) {
     std::visit(Overloaded{[&](std::monostate) { body_ += "null"; },
                           [&](std::int64_t number) { append_number(body_, number); },
                           [&](double number) { body_ += fmt::format("{:.2f}", number); },
+                          [&](Bytes size) { body_ += fmt::to_string(size.count); },
                           [&](std::string_view text) { append_json_string(body_, text); }},
                cell);
   }

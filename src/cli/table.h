@@ -10,8 +10,15 @@
 
 namespace vproc::cli {
 
+struct Bytes {  // A number in JSON, and such as "1.5G" in text.
+  std::uint64_t count = 0;
+  std::string text() const;
+};
+
+inline double seconds_in(std::uint64_t microseconds) { return static_cast<double>(microseconds) / 1e6; }
+
 // An empty cell is `null` in JSON and "-" in text.
-using Cell = std::variant<std::monostate, std::int64_t, double, std::string_view>;
+using Cell = std::variant<std::monostate, std::int64_t, double, std::string_view, Bytes>;
 
 // Rows are turned to text as they come, so a listing of 800,000 costs no more memory than its output.
 class Table {

@@ -24,6 +24,10 @@ struct Launch {
   std::uint32_t umask = 022;
   std::vector<ResourceLimit> limits;
   int niceness = 0;
+  // For a node on another machine, which must not take its own /tmp for the client's.
+  std::string host;
+  std::vector<std::string>
+      own_paths;  // The directory, and the arguments that name files, with no links in them.
 };
 
 // Random, and the same on all of one client's connections.

@@ -62,8 +62,9 @@ void Uplink::adopt(net::Dialed dialed) {
   if (former_.size() > max_former) former_.pop_front();
   node_ = dialed.node;
   is_out_of_touch_ = false;
-  // Were our kernel to give the line up, it would later reset it, and the node take that for our exit.
-  if (options_.outwait_stalls) net::make_patient(dialed.channel->fd());
+  // Were our kernel to give the line up, it would later reset it, and the node take that for our exit. Its
+  // probes also tell the node that this machine lives, while we are stopped.
+  net::make_patient(dialed.channel->fd());
   line_ = std::make_shared<Line>(loop_, std::move(dialed.channel));
   silent_for_ = searching_for_ = {};
   await_input();

@@ -6,9 +6,9 @@
 namespace vproc {
 
 ClientServices::ClientServices(Node& node, Ledger& ledger, Streams& streams, NodeDirectory& directory,
-                               ShellHost& shell, ScratchFolders& scratch)
-    : sessions_(node, {.silence = ledger.options().distant_window}),
-      jobs_(sessions_, ledger, streams, shell, scratch) {
+                               ShellHost& shell, ScratchFolders& scratch, HostFacts host)
+    : sessions_(node, {.silence = ledger.options().silent_window}),
+      jobs_(sessions_, ledger, streams, shell, scratch, std::move(host)) {
   serve_processes(sessions_);
   sessions_.on<client::ListNodes>(
       [&directory](Session&, client::ListNodes, const ClientCall<client::ListNodes>& call) {

@@ -10,7 +10,7 @@ namespace vproc {
 class ClientServices {
  public:
   ClientServices(Node& node, Ledger& ledger, Streams& streams, NodeDirectory& directory, ShellHost& shell,
-                 ScratchFolders& scratch);
+                 ScratchFolders& scratch, HostFacts host = {});
 
   Sessions& sessions() { return sessions_; }
   JobService& jobs() { return jobs_; }

@@ -81,9 +81,8 @@ bool JobSeats::is_needed() const {
   });
 }
 
-// A node that takes no work is a workstation's, and is declared dead when that machine's link is down.
-SeatTaker JobSeats::taker(const Session& session, ClientToken client) const {
-  return {number_of(client), session.is_remote() || !node_.roster().find(node_.roster().here())->takes_work};
+SeatTaker JobSeats::taker(const Session& session, ClientToken client) {
+  return {number_of(client), !session.is_remote()};
 }
 
 // Invariant: a seat that the ledger does not name is turned out. The job's processes ask the ledger where

@@ -31,7 +31,7 @@ class JobSeats {
   // another when it can.
   bool is_needed() const;
 
-  SeatTaker taker(const Session& session, client::ClientToken client) const;
+  static SeatTaker taker(const Session& session, client::ClientToken client);
   // For a job that was opened, or attached, in this turn, with this session's client.
   void seat(const Session& session, const JobRecord& job, const JobCall& call);
   // Takes an unfinished job over from its last client.

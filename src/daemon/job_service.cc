@@ -26,14 +26,6 @@ bool is_sane_output(const std::string& path) {
   return path.empty() || (path.starts_with('/') && path.size() < PATH_MAX);
 }
 
-// The first process opens the file itself, wherever it starts, and then becomes the shell that was asked for.
-std::vector<std::string> with_output_in(const std::string& path, std::vector<std::string> arguments) {
-  const char* script = path.empty() ? R"(: >"vp-$$.out"; exec >>"vp-$$.out" 2>&1; shift; exec vsh "$@")"
-                                    : R"(exec >>"$1" 2>&1; shift; exec vsh "$@")";
-  arguments.insert(arguments.begin() + 1, {"-c", script, arguments.front(), path});
-  return arguments;
-}
-
 std::string output_of(JobId job, const StartJob& request) {
   if (!request.output.empty()) return request.output;
   return std::filesystem::path(request.launch.directory) / fmt::format("vp-{}.out", job.number);
@@ -47,8 +39,7 @@ void fail_to_find(const ClientCall<Request>& call, Error error) {
 void add_stall(JobRow& row, const Stalls::Table& stalls) {
   const auto stall = stalls.find(row.record.id);
   if (row.record.ended || stall == stalls.end()) return;
-  row.waiting_for += fmt::format("{}the file system, for {} on node {}", row.waiting_for.empty() ? "" : "; ",
-                                 stall->second.path, number_of(stall->second.node));
+  row.waiting_for += (row.waiting_for.empty() ? "" : "; ") + stall->second.describe();
 }
 
 }  // namespace
@@ -60,12 +51,13 @@ void JobService::serve(Sessions& sessions,
 }
 
 JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell,
-                       ScratchFolders& scratch)
+                       ScratchFolders& scratch, HostFacts host)
     : node_(sessions.node()),
       ledger_(ledger),
       streams_(streams),
       shell_(shell),
       scratch_(scratch),
+      host_(std::move(host)),
       interrupts_(node_.roster(), node_.timers(), node_.kernel(), ledger),
       stalls_(node_.roster(), node_.timers(), node_.post()),
       seats_(sessions, ledger, streams, interrupts_, scratch),
@@ -94,9 +86,11 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
     return call.fail(Error::unavailable, fmt::format("node {} is starting", here));
   if (!takes_work() && node_.balance().placer().next_peer() == no_node)
     return call.fail(Error::unavailable, fmt::format("node {} takes no work, and no other does now", here));
+  const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
+  if (const auto objection = is_from_afar ? object_to_paths(request.launch, host_) : std::nullopt)
+    return call.fail(Error::refused, *objection);
 
-  if (request.detached)
-    request.launch.arguments = with_output_in(request.output, std::move(request.launch.arguments));
+  if (request.detached || is_from_afar || !takes_work()) add_prologue(request);
   const Caller& caller = session.caller();
   const Job owner{.uid = caller.uid, .gid = caller.gid, .groups = caller.groups, .place = request.place};
   const std::optional<JobScratch> scratch = scratch_.choose(owner, request.launch.environment);
@@ -125,7 +119,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
     return;
   }
   const JobRecord record = ledger_.open(job, caller.uid, std::move(request.command), request.grace,
-                                        seats_.taker(session, request.client),
+                                        JobSeats::taker(session, request.client),
                                         once_prepared([this, job] { begin(job); }), {}, scratch);
   seats_.seat(session, record, call.as<AttachJob>());
 }
@@ -201,8 +195,21 @@ void JobService::interrupt(Session& session, InterruptJob request, const ClientC
 
 void JobService::explain_job(Session&, ExplainJob request, const ClientCall<ExplainJob>& call) {
   if (!is_valid(request.job.origin())) return call.fail(Error::invalid);
+  struct Causes {
+    std::string delay, stall;
+  };
+  const auto causes = std::make_shared<Causes>();
+  const auto one_less = after_all(2, [call, causes] { call.reply(causes->stall + causes->delay); });
   explain_delay(node_.roster(), node_.kernel(), request.job, ExplainJob::patience,
-                [call](const std::string& reason) { call.reply(reason); });
+                [causes, one_less](std::string reason) {
+                  causes->delay = std::move(reason);
+                  one_less();
+                });
+  stalls_.list(ExplainJob::patience, [causes, one_less, job = request.job](const Stalls::Table& stalls) {
+    if (const auto stall = stalls.find(job); stall != stalls.end())
+      causes->stall = stall->second.describe() + ", and for ";
+    one_less();
+  });
 }
 
 void JobService::wait(Session&, WaitJob request, const ClientCall<WaitJob>& call) {
@@ -229,7 +236,7 @@ void JobService::explain(JobPage page, const ClientCall<ListJobs>& call) {
       std::make_shared<ListJobs::Reply>(ListJobs::Reply{std::vector<JobRow>(jobs.size()), page.next});
   if (jobs.empty()) return call.reply(*reply);
   const auto explained = after_all(jobs.size(), [this, reply, call] {
-    stalls_.list([reply, call](const Stalls::Table& stalls) {
+    stalls_.list(500ms, [reply, call](const Stalls::Table& stalls) {
       for (JobRow& row : reply->rows) add_stall(row, stalls);
       call.reply(*reply);
     });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "daemon/job_seats.h"
+#include "daemon/job_start.h"
 #include "jobs/send_off.h"
 #include "jobs/stalls.h"
 #include "shell/host.h"
@@ -10,7 +11,8 @@ namespace vproc {
 
 class JobService {
  public:
-  JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell, ScratchFolders& scratch);
+  JobService(Sessions& sessions, Ledger& ledger, Streams& streams, ShellHost& shell, ScratchFolders& scratch,
+             HostFacts host);
 
   // False while stopping this node would leave a job without its client, or cut its grace short.
   bool is_idle() const { return !seats_.is_needed() && interrupts_.graces_running() == 0; }
@@ -40,6 +42,7 @@ class JobService {
   Streams& streams_;
   ShellHost& shell_;
   ScratchFolders& scratch_;
+  const HostFacts host_;
   Interrupts interrupts_;
   Stalls stalls_;
   JobSeats seats_;

@@ -2,7 +2,10 @@
 
 #include <unistd.h>
 
+#include <boost/asio/ip/host_name.hpp>
+
 #include "daemon/drain_duties.h"
+#include "net/socket.h"
 
 namespace vproc {
 
@@ -22,14 +25,16 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
                    [] {
                      return std::chrono::floor<WallTime>(std::chrono::system_clock::now().time_since_epoch());
                    },
-               .distant_window = config.client_timeout}),
+               .silent_window = config.client_timeout,
+               .has_client = net::is_flag_raised}),
       scratch_(node_.roster(), node_.timers(), node_.barrier(), node_.kernel(), ledger_, files_,
                config.places.scratch, seed),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_),
                 config.heeds_ties ? std::optional(config.places) : std::nullopt),
       shell_(node_.timers(), streams_, &programs_, {.locality = locality_.get()}),
-      clients_(node_, ledger_, streams_, directory_, shell_, scratch_),
+      clients_(node_, ledger_, streams_, directory_, shell_, scratch_,
+               {boost::asio::ip::host_name(), config.places}),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()) {
   sessions().limit_users(config.user_limits);

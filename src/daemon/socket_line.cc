@@ -24,7 +24,7 @@ class SocketLine final : public ClientLine, private net::Connection::Owner {
   std::size_t unfinished() const override { return connection_->channel().unfinished(); }
   void set_reading(bool reading) override { connection_->pause_reading(!reading); }
   bool is_remote() const override { return connection_->channel().tls() != nullptr; }
-  Duration silence() const override { return net::silence_of(connection_->channel().fd()); }
+  Duration silence() const override { return silence_.read(connection_->channel().fd()); }
 
  private:
   void on_frame(net::Connection&, std::string_view frame) override {
@@ -45,6 +45,7 @@ class SocketLine final : public ClientLine, private net::Connection::Owner {
 
   std::shared_ptr<net::Connection> connection_;
   std::weak_ptr<Session> session_;
+  mutable net::SilenceGauge silence_;
 };
 
 }  // namespace

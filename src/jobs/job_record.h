@@ -22,7 +22,7 @@ struct ClientSeat {
   Incarnation node;            // no_node if the job is detached.
   std::uint64_t session = 0;   // Tells apart that node's clients.
   std::uint32_t toggles = 0;   // How often the client has said that it stops, or goes on again.
-  bool is_distant = false;     // Its link to the farm may be down, so it has longer to come back.
+  std::string machine;         // Its own, if that is also its node's.
 
   bool is_detached() const { return node.node == no_node; }
   bool is_stopped() const { return toggles % 2 == 1; }

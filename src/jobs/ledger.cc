@@ -42,6 +42,14 @@ Ledger::Parts::Parts(Context given) : context(std::move(given)) {
   route_to_keeper<Stored>();
   route_to_keeper<Question>();
   route_to_keeper<Withdraw>();
+  context.on<SeekClient>([this](NodeId from, const SeekClient& sought) {
+    const auto& has_client = context.options.has_client;
+    context.post.send(from, ClientSought{sought.view, sought.job, sought.client,
+                                         has_client && has_client(sought.client.session)});
+  });
+  context.on<ClientSought>([this](NodeId, const ClientSought& answer) {
+    if (coroner) coroner->on(answer);
+  });
   context.roster.on_change([this](const ViewChange&) { on_view_change(); });
   context.barrier.add_participant([this](const Barrier::Done& done) { recover(done); });
   context.barrier.on_settled([this] {
@@ -126,7 +134,7 @@ JobRecord Ledger::attach(JobRecord known, std::optional<SeatTaker> client, std::
   if (client) {
     known.client.node = parts_->context.roster.self();
     known.client.session = client->session;
-    known.client.is_distant = client->is_distant;
+    if (client->is_local) known.client.machine = parts_->context.roster.machine();
   }
   parts_->scribe.submit(known, std::move(done));
   return known;

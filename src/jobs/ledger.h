@@ -20,16 +20,18 @@ struct JobPage {
 // A client of this node, as the ledger is told of it.
 struct SeatTaker {
   std::uint64_t session = 0;
-  bool is_distant = false;
+  bool is_local = false;  // It is on this machine.
 };
 
 struct LedgerOptions {
   std::function<WallTime()> wall_clock;  // Required.
   Duration retention = 24h;              // Of finished jobs,
   std::size_t max_finished = 1000;       // and of no more than this many.
-  Duration reattach_window = 10s;        // For a client to come back, after its node's verdict,
-  Duration distant_window = 110s;        // for a distant one,
-  Duration stopped_window = 24h;         // and for one that had said that it was stopping.
+  // After its node's verdict, a client that nobody can see has this long to come back,
+  Duration silent_window = 110s;
+  Duration stopped_window = 24h;  // or this long if it had said that it was stopping.
+  // Whether a client still exists on this machine, stopped or not. If unset, none does.
+  std::function<bool(std::uint64_t session)> has_client;
   // Records are loaded and listed this many at a time. Each step on the way makes a copy, and the heap stays
   // as large as the copies once made it.
   std::size_t page_size = 100;

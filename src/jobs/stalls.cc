@@ -1,5 +1,7 @@
 #include "jobs/stalls.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace vproc {
@@ -22,6 +24,10 @@ struct Stalls::Reply {
   static constexpr std::string_view name = "Stalls";
   Table table;
 };
+
+std::string Stalls::Stall::describe() const {
+  return fmt::format("the file system, for {} on node {}", path, number_of(node));
+}
 
 Stalls::Stalls(Roster& roster, Timers& timers, Post& post)
     : roster_(roster),
@@ -56,11 +62,10 @@ void Stalls::age() {
   if (!older_.empty()) aging_.set(half_life);
 }
 
-void Stalls::list(std::function<void(const Table&)> done) {
+void Stalls::list(Duration patience, std::function<void(const Table&)> done) {
+  if (waiting_.empty()) post_.send(collector(), Ask{});
   waiting_.push_back(std::move(done));
-  if (patience_.is_set()) return;
-  patience_.set(500ms);
-  post_.send(collector(), Ask{});
+  patience_.set_within(patience);
 }
 
 void Stalls::answer(const Table& table) {

@@ -18,6 +18,7 @@ class Stalls {
   struct Stall {
     NodeId node{};
     std::string path;
+    std::string describe() const;
   };
   using Table = std::map<JobId, Stall>;
 
@@ -26,7 +27,7 @@ class Stalls {
   // Call it once a period, for as long as the job waits on this node.
   void report(JobId job, std::string_view path);
   // The table is empty if no coordinator answers in time.
-  void list(std::function<void(const Table&)> done);
+  void list(Duration patience, std::function<void(const Table&)> done);
 
  private:
   struct Report;

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 #include <linux/capability.h>
+#include <linux/tcp.h>
 #include <netdb.h>
-#include <netinet/tcp.h>
 #include <sys/syscall.h>
 #include <sys/un.h>
 #include <unistd.h>
@@ -15,6 +15,9 @@
 
 namespace vproc::net {
 namespace {
+
+constexpr int probe_seconds = 3;
+constexpr int established = 1;  // Of tcpi_state. The header that names it has too short a tcp_info.
 
 Fd open_socket(int family, int type) { return Fd(::socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)); }
 
@@ -46,6 +49,8 @@ class LocalName {
   sockaddr_un raw_{.sun_family = AF_UNIX};
   socklen_t size_;
 };
+
+LocalName flag_name(std::uint64_t token) { return LocalName(fmt::format("client/{}", token)); }
 
 Fd listen_at(Fd socket, const auto& name) {
   if (!socket || ::bind(socket.get(), name.data(), name.size()) != 0) return Fd();
@@ -135,7 +140,7 @@ bool is_getting_through(int fd) {
   tcp_info info{};
   socklen_t size = sizeof info;
   if (::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return true;  // A Unix socket.
-  return info.tcpi_state == TCP_ESTABLISHED && info.tcpi_retransmits == 0;
+  return info.tcpi_state == established && info.tcpi_retransmits == 0;
 }
 
 bool never_got_through(int fd) {
@@ -146,7 +151,7 @@ bool never_got_through(int fd) {
 }
 
 void make_patient(int fd) {
-  constexpr int probe_seconds = 3, most_probes = 127;
+  constexpr int most_probes = 127;
   for (const auto [level, name, value] : {std::array{+IPPROTO_TCP, TCP_USER_TIMEOUT, 0},
                                           {IPPROTO_TCP, TCP_KEEPIDLE, probe_seconds},
                                           {IPPROTO_TCP, TCP_KEEPINTVL, probe_seconds},
@@ -156,15 +161,35 @@ void make_patient(int fd) {
   }
 }
 
-// The kernel's probes of a full buffer come up to two minutes apart, so one or two that are lost prove
-// little.
-Duration silence_of(int fd) {
+// Our probes of a full buffer come up to two minutes apart, so they cannot show a silence in time. The other
+// end's own probes go on, and show only in the count of segments.
+Duration SilenceGauge::read(int fd) {
   constexpr int unanswered = 3;
   tcp_info info{};
   socklen_t size = sizeof info;
   if (::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return {};  // A Unix socket.
-  if (info.tcpi_retransmits < unanswered && info.tcpi_probes < unanswered) return {};
-  return 1ms * std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv);
+  const Instant time = now();
+  if (info.tcpi_segs_in != segments_) {
+    segments_ = info.tcpi_segs_in;
+    last_segment_ = time;
+  }
+  const Duration unheard = time - last_segment_;
+  const bool owes_answer = info.tcpi_retransmits >= unanswered || info.tcpi_probes >= unanswered;
+  const Duration unacknowledged = 1ms * std::min(info.tcpi_last_ack_recv, info.tcpi_last_data_recv);
+  if (owes_answer) return unacknowledged;
+  return unheard > unanswered * probe_seconds * 1s ? unheard : Duration();
+}
+
+Fd raise_flag(std::uint64_t token) {
+  Fd socket = open_socket(AF_UNIX, SOCK_DGRAM);
+  const LocalName name = flag_name(token);
+  if (!socket || ::bind(socket.get(), name.data(), name.size()) != 0) return Fd();
+  return socket;
+}
+
+// If we are short of descriptors, we cannot tell that it is not.
+bool is_flag_raised(std::uint64_t token) {
+  return connect_to(open_socket(AF_UNIX, SOCK_DGRAM), flag_name(token)) || errno != ECONNREFUSED;
 }
 
 std::optional<Uid> peer_uid(int fd) {

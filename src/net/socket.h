@@ -49,9 +49,22 @@ bool never_got_through(int fd);
 // For a TCP connection that must outlast a broken link, or a peer that reads nothing. The kernel no longer
 // gives it up within seconds, and probes the other machine while it is idle.
 void make_patient(int fd);
-// How long it is since the other machine last answered on such a connection, or 0 if it owes no answer. Its
-// kernel answers for a process that is stopped.
-Duration silence_of(int fd);
+
+// Tells how long the other machine has been silent on a connection that both ends have made patient, or 0 if
+// nothing is overdue. Its kernel speaks for a process that is stopped. Read it about once a second.
+class SilenceGauge {
+ public:
+  Duration read(int fd);
+
+ private:
+  std::uint32_t segments_ = 0;
+  Instant last_segment_ = now();
+};
+
+// A name that others on this machine can see for as long as the descriptor is open, even if its process is
+// stopped.
+Fd raise_flag(std::uint64_t token);
+bool is_flag_raised(std::uint64_t token);
 
 struct Identity {
   Uid uid{};

@@ -77,6 +77,8 @@ struct KernelHooks {
   // One piece of work for this job has kept the node from all else for that long, which is more than `stall`.
   static constexpr Duration stall = 100ms;
   std::function<void(const Job&, Duration)> stalled;
+  // A real program here has used more of the processor, or its memory has changed by that many bytes.
+  std::function<void(const Vproc& process, std::uint64_t more_cpu_us, std::int64_t more_memory)> metered;
   TieKeeper* ties = nullptr;  // Without one, all machines are taken to be alike.
 };
 

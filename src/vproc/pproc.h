@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -13,6 +14,12 @@ namespace vproc {
 class Vproc;
 
 enum class HostKind : std::uint8_t { shell, native, probe };
+
+// What a real program uses. A managed process runs inside its daemon, and has none of its own.
+struct Footprint {
+  std::uint64_t cpu_us = 0;  // On all the nodes that it has run on.
+  std::uint64_t memory = 0;  // Resident bytes.
+};
 
 // The methods that return "not yet" are asked again after the next Vproc::wake, and `run` is not called
 // meanwhile. A pproc may be destroyed at any time outside its own methods, and must then stop for good.
@@ -37,6 +44,12 @@ class Pproc {
 
   // Tells Vproc::note its Surroundings, now or soon. It must also do so by itself before it is frozen.
   virtual void look_around() {}
+
+  virtual Footprint footprint() const { return {}; }
+  // Asks for a fresh `weight`, which is empty meanwhile: the bytes that no file backs, with each page divided
+  // among the processes that share it.
+  virtual void weigh() {}
+  virtual std::optional<std::uint64_t> weight() const { return 0; }
 
   // Job control. `run` is not called between the two.
   virtual void stop() {}

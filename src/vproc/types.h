@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "vproc/pproc.h"
 #include "vproc/signal.h"
 
 namespace vproc {
@@ -119,6 +120,7 @@ struct ProcessRow {
   RunState state = RunState::running;
   std::string command;
   std::string why;  // It stays on its machine. Empty if nothing is known to keep it there.
+  Footprint footprint;
 };
 
 struct Listing {

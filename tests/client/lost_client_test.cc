@@ -101,7 +101,26 @@ TEST_F(LostClient, OneThatWentOnAgainIsMissedAsSoonAsAnyOther) {
   cluster.run_for(1s);
   client.freeze();
   cluster.crash(home);
-  EXPECT_EQ(status_within(20s), Status::killed(SIGHUP));
+  EXPECT_EQ(status_within(105s), std::nullopt);
+  EXPECT_EQ(status_within(15s), Status::killed(SIGHUP));
+}
+
+TEST(LostClientWithANeighbour, KeepsItsJobForAsLongAsItsMachineSeesIt) {
+  for (const Duration lives : {Duration(0s), Duration(5min)}) {
+    ServedCluster cluster({.nodes = 6, .nodes_per_machine = 2});
+    ASSERT_TRUE(cluster.await_ready());
+    RoamingClient client(cluster);
+    client.run("migrate 5; echo up; sleep 10000", home, PlacePolicy::here);
+    ASSERT_TRUE(client.await_output("up\n"));
+    FrameClient other(cluster, away);
+    const CallId end = other.start(WaitJob{*client.job});
+    cluster.clients_exist = true;
+    client.freeze();
+    cluster.crash(home);
+    EXPECT_FALSE(other.await<JobRecord>(end, Kind::reply, lives));
+    cluster.clients_exist = false;
+    EXPECT_EQ(other.await<JobRecord>(end, Kind::reply, 20s).value().status, Status::killed(SIGHUP));
+  }
 }
 
 TEST_F(LostClient, AProcessThatIsWritingToAStoppedOneCanBeKilled) {

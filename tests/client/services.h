@@ -6,16 +6,25 @@
 #include "daemon/client_services.h"
 #include "node/turn_store.h"
 #include "sim/cluster/cluster.h"
+#include "sim/shells/memory_files.h"
 
 namespace vproc::test {
 
+// What the nodes see outside the cluster.
+struct Outside {
+  sim::Disk disk;
+  bool clients_exist = false;  // For a node that is asked to look for one on its machine.
+};
+
 struct Services {
-  Services(sim::Cluster& cluster, Node& node)
+  Services(sim::Cluster& cluster, Outside& outside, Node& node)
       : kernel(node.kernel()),
         store(cluster.store(node.roster().here()), node),
-        streams(node.roster(), node.timers(), node.post(), node.barrier(), kernel, no_files()),
+        files(outside.disk, outside.disk, std::bind_front(&Node::submit, &node)),
+        streams(node.roster(), node.timers(), node.post(), node.barrier(), kernel, files),
         ledger(node.roster(), node.timers(), node.post(), node.barrier(), kernel, store,
-               {.wall_clock = [&cluster] { return std::chrono::floor<WallTime>(cluster.now()); }}),
+               {.wall_clock = [&cluster] { return std::chrono::floor<WallTime>(cluster.now()); },
+                .has_client = [&outside](std::uint64_t) { return outside.clients_exist; }}),
         directory(node.roster(), node.timers(), node.post(), [] { return std::vector<NodeRow>(); }),
         shell(node.timers(), streams, nullptr),
         scratch(node.roster(), node.timers(), node.barrier(), kernel, ledger, no_files(), "", 0),
@@ -26,6 +35,7 @@ struct Services {
 
   Kernel& kernel;
   TurnStore store;
+  sim::MemoryFiles files;
   Streams streams;
   Ledger ledger;
   NodeDirectory directory;
@@ -34,10 +44,10 @@ struct Services {
   ClientServices clients;
 };
 
-class ServedCluster : public sim::Cluster {
+class ServedCluster : public Outside, public sim::Cluster {
  public:
   explicit ServedCluster(const sim::ClusterOptions& options)
-      : Cluster(options, [this](Node& node) { return std::make_shared<Services>(*this, node); }) {}
+      : Cluster(options, [this](Node& node) { return std::make_shared<Services>(*this, *this, node); }) {}
   explicit ServedCluster(int nodes) : ServedCluster(sim::ClusterOptions{.nodes = nodes}) { await_ready(); }
 };
 

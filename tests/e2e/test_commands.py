@@ -19,7 +19,8 @@ class Listings(ClusterTest):
         client = self.job("set -m; sleep 1000 & echo $!; wait", "--place", "here", node=3)
         child, job = int(client.line()), client.job
         wanted = {"pid": child, "ppid": job, "pgid": child, "sid": job, "job": job, "node": 3, "origin": 3,
-                  "user": getpass.getuser(), "state": "sleeping", "why": None, "command": "sleep 1000"}
+                  "user": getpass.getuser(), "state": "sleeping", "cpu_seconds": 0, "memory": 0, "why": None,
+                  "command": "sleep 1000"}
         eventually(lambda: self.cluster.process(child) == wanted, wanted)
         self.assertRegex(self.cluster.must("ps", "--pid", child), rf"PID +PPID.*COMMAND\n *{child} .* sleep 1000\n")
 

@@ -80,3 +80,40 @@ class Workstation(RigTest):
         self.rig.on(1).sh(f": >end-{job}")
         self.assertRan(self.rig.on(1).vp("logs", "-f", job), 0, "begun\n" + "frame\n" * 8)
         self.assertRan(self.rig.on(1).vp("wait", job), 0, "", r"\A\Z")
+
+    def test_a_programs_lines_can_be_followed_while_it_keeps_its_log_open(self):
+        job = int(self.rig.on(5).must("run", "--detach", "/usr/bin/python3", "-uc", "import time; print(1); time.sleep(1000)"))
+        self.addCleanup(self.rig.vp, "kill", "-s", "KILL", "--job", job)
+        follower = self.rig.on(5).start("logs", "-f", job)
+        self.addCleanup(follower.close)
+        self.assertEqual(follower.line(), "1")
+
+    def test_a_job_that_is_tied_to_it_is_turned_back_with_the_reason(self):
+        self.rig.on(5).sh("mkdir -p /tmp/own; echo data >/tmp/own/input")
+        said = "takes no work, and the job cannot leave it: .*/tmp/own"
+        for detach, status in (((), 126), (("--detach",), 1)):
+            self.assertRan(self.rig.vp("run", *detach, "-c", "echo ran", node=5, env={"PWD": "/tmp/own"}), status, "", said)
+            self.assertRan(self.rig.vp("run", *detach, "cat", "/tmp/own/input", node=5), status, "", said)
+
+    def test_a_detached_job_that_is_tied_to_a_working_machine_stays_and_says_so(self):
+        self.rig.on(2).sh("mkdir -p /tmp/own; echo data >/tmp/own/input")
+        for words, env in ((("cat", "input"), {"PWD": "/tmp/own"}), (("cat", "/tmp/own/input"), {}),
+                           (("--output", "/tmp/own/log", "echo", "data"), {})):
+            started = self.rig.vp("run", "--detach", *words, node=2, env=env)
+            self.assertRan(started, 0, stderr="depends on this machine, since .*/tmp/own")
+            self.assertRan(self.rig.vp("logs", "-f", int(started.stdout), node=2), 0, "data\n")
+
+
+class StalledServer(RigTest):
+    machines, rig_options = 1, {"nfs": True, "nodes_each": 3}
+
+    def test_a_slow_ctrl_c_names_the_file_system(self):
+        script = f"trap '' INT; echo up; read go; : <{self.rig.files}/scene"
+        terminal = self.rig.terminal("sh", "-c", f"cd {self.rig.plain}; exec vp run --grace 1000 -c \"{script}\"")
+        self.addCleanup(terminal.close)
+        terminal.expect("up\n")
+        self.rig.stall()
+        terminal.type("\n")
+        eventually(lambda: any(job["waiting_for"] for job in self.rig.ask("jobs")), "the stall")
+        terminal.type("\x03")
+        terminal.expect("waiting for the file system, for .*/scene on node")

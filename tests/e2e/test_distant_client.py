@@ -84,6 +84,28 @@ class DistantClient(RigTest):
         clients[stopped].signal(signal.SIGINT)
         self.assertEqual(clients[stopped].finish(), (3, "bye\n"))
 
+    def test_the_machine_of_a_stopped_client_with_a_full_buffer_is_missed_in_time(self):
+        client = self.run_at(DESKS[1], f"trap ': >hung-up-$$; exit' HUP; {FLOOD.replace('-e go', '-e go-$$')}", node=1)
+        client.signal(signal.SIGSTOP)
+        self.write(f"go-{client.job}", "")
+        time.sleep(OUTAGE + 5)  # The probes of the full buffer grow far apart.
+        self.assertEqual(self.rig.job(client.job)["state"], "running")
+        self.rig.unplug(DESKS[1])
+        eventually((self.rig.files / f"hung-up-{client.job}").exists, "the hang-up", NOTICED_WITHIN)
+
+    def test_a_job_never_takes_a_nodes_files_for_the_workstations(self):
+        desk = self.rig.on(DESKS[0])
+        desk.sh("echo 'echo ran' >/tmp/shot.sh; mount -t tmpfs tmpfs /mnt; mkdir /mnt/private")
+        for detach in ((), ("--detach",)):
+            self.assertRan(desk.vp("run", *detach, "-c", "echo ran", env={"PWD": "/tmp"}), 1, "", "/tmp is render5's own")
+        self.assertRan(desk.vp("run", "/tmp/shot.sh"), 1, "", "/tmp/shot.sh is render5's own")
+        self.assertRan(desk.vp("run", "-c", "echo ran", env={"PWD": "/mnt/private"}), 126, "",
+                       "/mnt/private, cannot be found on node")
+        job = desk.must("run", "--detach", "--output", "/mnt/private/log", "-c", "echo ran").strip()
+        said = "cannot write the job's output to /mnt/private/log: .*(No such|nonexistent)"
+        self.assertRan(desk.vp("wait", job), 126, "", said)
+        self.assertRan(desk.vp("logs", job), 0, "", said)
+
     def test_a_client_that_exits_has_vanished_at_once(self):
         client = self.run_at(DESKS[0], QUIET)
         client.expect("up\n")

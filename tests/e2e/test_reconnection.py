@@ -106,6 +106,14 @@ class Clients(FaultTest):
         client.signal(signal.SIGCONT)
         self.check_carries_on(client)
 
+    def test_a_client_stopped_by_sigstop_keeps_its_job_though_its_node_dies(self):
+        client = self.echo_job()
+        client.signal(signal.SIGSTOP)
+        self.crash(VICTIM)
+        time.sleep(2 * PROMISED)  # The verdict, and the time in which a client that has exited is missed.
+        client.signal(signal.SIGCONT)
+        self.check_carries_on(client)
+
     def test_a_move_whose_outcome_is_lost_with_the_cluster_is_not_called_retryable(self):
         job = self.launch("echo up; read line").job
         mover = self.start("migrate", "-", node=VICTIM)

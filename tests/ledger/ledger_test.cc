@@ -318,6 +318,9 @@ TEST_F(LedgerTest, OnlyAJobWhoseClientIsLostAndDoesNotComeBackIsAbandoned) {
   const auto attached = await<ClientSeat>(others[2], attach);
   cluster->run_for(30s);
   EXPECT_EQ(seat, attached);
+  cluster->run_for(70s);
+  EXPECT_TRUE(abandoned.empty());
+  cluster->run_for(12s);
   EXPECT_EQ(abandoned, std::vector{lost});
 }
 

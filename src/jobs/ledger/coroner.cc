@@ -8,6 +8,7 @@ namespace {
 // Nearly always the leader's own node reports the end by then, and no inquest is needed.
 constexpr Duration inquest_delay = 100ms;
 constexpr Duration leader_patience = 60s;
+constexpr Duration longest_search_period = 10s;
 
 }  // namespace
 
@@ -67,19 +68,52 @@ void Coroner::look_for_leader(JobId job) {
 }
 
 Duration Coroner::window_for(const ClientSeat& client) const {
-  const LedgerOptions& options = context_.options;
-  if (client.is_stopped()) return options.stopped_window;
-  return client.is_distant ? options.distant_window : options.reattach_window;
+  return client.is_stopped() ? context_.options.stopped_window : context_.options.silent_window;
+}
+
+Duration Coroner::search_period() const {
+  return std::min(longest_search_period, context_.options.silent_window / 2);
 }
 
 void Coroner::await_client(const JobRecord& record) {
   LostClient& lost = lost_clients_[record.id];
-  if (std::exchange(lost.seat, record.client) == record.client) return;
-  lost.window.emplace(context_.timers, [this, job = record.id, client = record.client] {
-    const JobRecord* latest = find_unfinished(job);
-    if (latest != nullptr && latest->client == client) listeners_.abandoned(*latest);
-  });
+  if (lost.seat == record.client) return;
+  lost.seat = record.client;
+  lost.window.emplace(context_.timers, [this, job = record.id] { give_up_client(job); });
   lost.window->set(window_for(record.client));
+  lost.search.emplace(context_.timers, [this, job = record.id] { seek_client(job); });
+  if (!record.client.machine.empty()) lost.search->set(search_period());
+}
+
+// A client that SIGSTOP has stopped cannot come back, and could not say so. Only its machine can tell it from
+// one that has exited.
+void Coroner::seek_client(JobId job) {
+  LostClient& lost = lost_clients_.at(job);
+  const JobRecord* latest = find_unfinished(job);
+  if (latest == nullptr || latest->client != lost.seat) return;
+  lost.search->set(search_period());
+  const auto& members = context_.roster.view().members;
+  const auto neighbour = std::ranges::find_if(members, [&](const Member& member) {
+    return member.machine == lost.seat.machine && !context_.roster.is_suspect(member.node);
+  });
+  if (neighbour != members.end())
+    context_.post.send(neighbour->node, SeekClient{context_.view(), job, lost.seat});
+}
+
+void Coroner::on(const ClientSought& answer) {
+  const auto lost = lost_clients_.find(answer.job);
+  if (lost == lost_clients_.end() || lost->second.seat != answer.client || !lost->second.window->is_set())
+    return;
+  if (!answer.exists) return give_up_client(answer.job);
+  lost->second.window->set(window_for(answer.client));
+}
+
+void Coroner::give_up_client(JobId job) {
+  LostClient& lost = lost_clients_.at(job);
+  lost.window->cancel();
+  lost.search->cancel();
+  const JobRecord* latest = find_unfinished(job);
+  if (latest != nullptr && latest->client == lost.seat) listeners_.abandoned(*latest);
 }
 
 // Invariant: a job is put down to node failure only when no status for it exists anywhere. The settled view

@@ -21,6 +21,7 @@ class Coroner {
   void on_view_change();
   // A death always brings a view, so the jobs unfinished at its settling are all that it can have hurt.
   void on_settled();
+  void on(const ClientSought& answer);
 
   std::size_t size() const {
     return watched_.size() + empty_.size() + inquest_.size() + leaderless_.size() + lost_clients_.size();
@@ -30,14 +31,17 @@ class Coroner {
   enum class Finding : std::uint8_t { leaderless, empty };
   struct LostClient {
     ClientSeat seat;
-    std::optional<Timer> window;
+    std::optional<Timer> window, search;
   };
 
   const JobRecord* find_unfinished(JobId job) const;
   void watch(const JobRecord& record);
   void look_for_leader(JobId job);
   Duration window_for(const ClientSeat& client) const;
+  Duration search_period() const;
   void await_client(const JobRecord& record);
+  void seek_client(JobId job);
+  void give_up_client(JobId job);
   void open_inquest();
   void close_inquest();
 

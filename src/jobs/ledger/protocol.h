@@ -99,4 +99,19 @@ struct Withdraw {
   Ledger::Ticket ticket;
 };
 
+// From the coroner, to a node on the machine of a client whose own node has died.
+struct SeekClient {
+  static constexpr std::string_view name = "SeekClient";
+  ViewNumber view;
+  JobId job;
+  ClientSeat client;
+};
+struct ClientSought {
+  static constexpr std::string_view name = "ClientSought";
+  ViewNumber view;
+  JobId job;
+  ClientSeat client;
+  bool exists = false;
+};
+
 }  // namespace vproc::ledger

@@ -184,7 +184,8 @@ struct State {
   std::uint64_t signals_taken = 0;  // By TookSignal. If the agent has taken more, `next_signal` is stale.
   std::optional<Vproc::CallResult> result;
   std::vector<IoNews> ios;
-  bool wants_look = false;  // Stands for Pproc::look_around.
+  bool wants_look = false;    // Stands for Pproc::look_around,
+  bool wants_weight = false;  // and this for Pproc::weigh.
 };
 
 // A signal has just reached the process, and the agent must stop it before handling any later message, which
@@ -240,6 +241,16 @@ struct Facts {
   Key process = 0;
   std::int32_t real_pid = 0;
   bool is_busy = false;
+};
+
+struct Metered {
+  Key process = 0;
+  Footprint footprint;
+};
+
+struct Weighed {
+  Key process = 0;
+  std::uint64_t bytes = 0;
 };
 
 struct Executed {
@@ -368,6 +379,7 @@ struct Exit {
   Status status;
 };
 
+// Sent once, with all that the program has used.
 struct AddUsage {
   Key process = 0;
   Usage usage;

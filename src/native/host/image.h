@@ -17,6 +17,7 @@ struct Image {
   std::string command;
   bridge::Origin origin;
   std::vector<Stream> streams;
+  std::uint64_t cpu_us = 0;  // What its job has been charged for it so far.
   // Only at the destination.
   std::vector<Io> unanswered;  // Of each thread.
   Peer source;

@@ -104,10 +104,10 @@ void route_pages(Services& services) {
 void route_messages(Services& services) {
   namespace b = bridge;
   route_all<b::GiveBack, b::OfferPipe, b::OpenNull, b::ListHomes, b::FindFile, b::AdoptFile, b::AdoptPipe,
-            b::PollIo, b::DropIo, b::Facts, b::Executed, b::SetHandling, b::SetChildFlags,
-            b::SetParentDeathSignal, b::AddNotice, b::SetUser, b::Note, b::TookSignal, b::TakeSignal,
-            b::Raise, b::Identify, b::Fork, b::Wait, b::Call, b::BecomeShell, b::Exit, b::AddUsage,
-            b::Finished, b::Verdict, b::WantChunk, b::Chunk>(services);
+            b::PollIo, b::DropIo, b::Facts, b::Metered, b::Weighed, b::Executed, b::SetHandling,
+            b::SetChildFlags, b::SetParentDeathSignal, b::AddNotice, b::SetUser, b::Note, b::TookSignal,
+            b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::Call, b::BecomeShell, b::Exit,
+            b::AddUsage, b::Finished, b::Verdict, b::WantChunk, b::Chunk>(services);
   route_pages(services);
   services.agents.on_lost(services.lifetime.guard([&services](agent::AgentLink& link) {
     if (const auto agent = JobAgent::behind(services, link)) agent->on_lost();

@@ -36,6 +36,7 @@ StandIn::StandIn(std::shared_ptr<Services> services, Image image)
     : services_(std::move(services)),
       command_(image.command),
       image_(std::move(image)),
+      footprint_{image_->cpu_us},
       timer_(services_->node.timers(), [this] { on_timer(); }) {}
 
 StandIn::StandIn(const StandIn& parent, bridge::Key key)
@@ -46,6 +47,7 @@ StandIn::StandIn(const StandIn& parent, bridge::Key key)
 
 StandIn::~StandIn() {
   if (agent_ == nullptr) return;
+  set_footprint({});
   if (!is_gone_ || has_asked_spawner_) agent_->link().send(bridge::State{state_.process, Order::forget});
   agent_->remove(state_.process);
   services_->started.erase(self_);
@@ -125,6 +127,29 @@ void StandIn::send_state() {
   state_.result.reset();
   state_.ios.clear();
   state_.wants_look = false;
+  state_.wants_weight = false;
+}
+
+void StandIn::weigh() {
+  if (agent_ == nullptr || is_gone_) return;
+  weight_.reset();
+  state_.wants_weight = true;
+  owes_state_ = true;
+  send_state();
+}
+
+// Time never goes back.
+void StandIn::set_footprint(Footprint latest) {
+  latest = {std::max(latest.cpu_us, footprint_.cpu_us), std::min(latest.memory, most_memory)};
+  const Footprint before = std::exchange(footprint_, latest);
+  const auto& metered = services_->node.kernel().hooks().metered;
+  if (!metered || (latest.cpu_us == before.cpu_us && latest.memory == before.memory)) return;
+  metered(*self_, latest.cpu_us - before.cpu_us, static_cast<std::int64_t>(latest.memory - before.memory));
+}
+
+// A copy that has yet to land is charged nothing, since its original still counts.
+void StandIn::on(const bridge::Metered& reading) {
+  if (may_act()) set_footprint(reading.footprint);
 }
 
 void StandIn::look_around() {
@@ -213,6 +238,7 @@ void StandIn::save(Writer& image, NodeId /*to*/) {
   std::vector<const Io*> calls;
   calls.reserve(unanswered_.size());
   for (const bridge::IoKey key : unanswered_) calls.push_back(&ios_->get(key));
+  image_->cpu_us = footprint_.cpu_us;
   image_->save(image, services_->streams, {self_->node(), state_.process, state_.freezes}, calls);
   if (!is_unstarted()) image_->origin = std::string();  // Only its streams are needed until the copy lands.
 }
@@ -264,7 +290,10 @@ void StandIn::on(const bridge::Exit& exit) {
   if (!is_gone_) self_->exit(exit.status);
 }
 
-void StandIn::on(const bridge::AddUsage& more) { self_->add_usage(more.usage); }
+void StandIn::on(const bridge::AddUsage& more) {
+  self_->add_usage(more.usage);
+  set_footprint({more.usage.user_us + more.usage.system_us});
+}
 
 void StandIn::on(bridge::AddNotice notice) {
   notice.text = notice.text.substr(0, Notices::max_text);

@@ -21,6 +21,9 @@ class StandIn final : public Pproc {
   bool is_busy() const override { return is_busy_; }
   void stop() override;
   void look_around() override;
+  Footprint footprint() const override { return footprint_; }
+  void weigh() override;
+  std::optional<std::uint64_t> weight() const override { return weight_; }
   bool finish() override;
   Freeze freeze(NodeId to) override;
   void save(Writer& image, NodeId to) override;
@@ -36,6 +39,8 @@ class StandIn final : public Pproc {
 
   // stand_in.cc: what an agent may say at any time.
   void on(const bridge::Facts& facts);
+  void on(const bridge::Metered& reading);
+  void on(const bridge::Weighed& reading) { weight_ = std::min(reading.bytes, most_memory); }
   void on(bridge::PollIo poll);
   void on(const bridge::DropIo& drop);
   void on(const bridge::Exit& exit);
@@ -67,12 +72,15 @@ class StandIn final : public Pproc {
   void pass_on_chunk(NodeId from, std::string_view bytes);
 
  private:
+  static constexpr std::uint64_t most_memory = std::uint64_t{1} << 46;  // So that no sum overflows.
+
   StandIn(const StandIn& parent, bridge::Key key);
 
   void start();
   void join(std::shared_ptr<JobAgent> agent, bridge::Key key);
   void fail_to_start(int error);
   void end(Status status, std::string why);
+  void set_footprint(Footprint latest);
   void serve();
   void start_call(const bridge::Call& call);
   void on_timer();
@@ -90,6 +98,8 @@ class StandIn final : public Pproc {
   std::shared_ptr<JobAgent> agent_;
   std::optional<RelayedIos> ios_;
   std::int32_t real_pid_ = 0;
+  Footprint footprint_;
+  std::optional<std::uint64_t> weight_ = 0;
   bool is_busy_ = false;
   bool is_gone_ = false;  // The real process is, or it can never run again.
 

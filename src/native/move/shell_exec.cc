@@ -27,8 +27,9 @@ bool become_shell(Process& process) {
     return false;
   }
   RemoteVproc& self = process.self();
-  self.add_usage(process.accounts.before_moves);
-  self.add_usage(time_used_by(process.real_pid()));
+  Usage used = process.accounts.before_moves;
+  used.add(time_used_by(process.real_pid()));
+  self.add_usage(used);
   self.become_shell({.arguments = std::move(setting.arguments),
                      .environment = std::move(setting.environment),
                      .directory = std::move(setting.directory),

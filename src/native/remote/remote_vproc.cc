@@ -25,6 +25,7 @@ RemoteVproc::RemoteVproc(Services& services, bridge::Key key)
       busy_timer_(services.timers, [this] { look_if_busy(); }),
       wait_timer_(services.timers, [this] { wake(); }),
       strand_(services.agent.workers(), [this] { wake(); }),
+      meter_(services.agent.workers()),
       ios_(services.daemon, key),
       pages_(services.daemon, key) {}
 
@@ -61,6 +62,7 @@ void RemoteVproc::on(bridge::State state) {
   if (state.result) result_ = std::move(state.result);
   for (bridge::IoNews& news : state.ios) ios_.on(std::move(news));
   wants_look_ |= state.wants_look;
+  if (state.wants_weight) send_weight();
   fruitless_wait_.reset();
   awaits_state_ = false;
   wake();
@@ -183,8 +185,31 @@ void RemoteVproc::look_if_busy() {
   // A program that has gone to sleep may be listed as it is now for a long time.
   if (std::exchange(wants_look_, false) || (sent_facts_.is_busy && !is_busy)) process_->look_around();
   send_facts(is_busy);
-  if (sent_facts_.is_busy || !process_->is_in_hand())
+  const bool may_meter = services_.timers.now() >= next_metering_;
+  if (may_meter) send_footprint();
+  if (sent_facts_.is_busy || !process_->is_in_hand() || !may_meter || meter_.wants_another_look())
     busy_timer_.set(busy_interval - services_.timers.now().time_since_epoch() % busy_interval);
+}
+
+void RemoteVproc::send_footprint() {
+  if (!process_->is_running()) return;
+  next_metering_ = services_.timers.now() + busy_interval / 2;
+  const Duration before = meter_.time();
+  meter_.look(process_->real_pid(), services_.timers.now());
+  if (meter_.time() == before) return;
+  const Usage& elsewhere = process_->accounts.before_moves;
+  const std::uint64_t cpu_us = elsewhere.user_us + elsewhere.system_us + meter_.time() / 1us;
+  services_.daemon.tell(bridge::Metered{key_, {cpu_us, meter_.resident_bytes()}});
+}
+
+// A vfork's child has no memory of its own.
+void RemoteVproc::send_weight() {
+  const auto send = [this](std::uint64_t bytes) {
+    services_.daemon.tell(bridge::Weighed{key_, bytes});
+    wake();
+  };
+  if (process_ == nullptr || !process_->is_running() || process_->lineage.borrows_memory) return send(0);
+  meter_.weigh(process_->real_pid(), send);
 }
 
 }  // namespace vproc::native

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "native/move/pages.h"
+#include "native/process/meter.h"
 #include "native/remote/io.h"
 
 namespace vproc::native {
@@ -94,6 +95,8 @@ class RemoteVproc final : public Vproc {
   bool finish();
   void send_facts(bool is_busy);
   void look_if_busy();
+  void send_footprint();
+  void send_weight();
 
   Services& services_;
   const bridge::Key key_;
@@ -129,6 +132,8 @@ class RemoteVproc final : public Vproc {
 
   Timer busy_timer_, wait_timer_;
   Strand strand_;
+  Meter meter_;
+  Instant next_metering_;
   RemoteIos ios_;
   PageExchange pages_;
   std::unique_ptr<Process> process_;  // Null if its image was damaged.

@@ -244,6 +244,13 @@ Outcome whereami(Invocation& call) {
   return 0;
 }
 
+Outcome notice(Invocation& call) {
+  const bool forbids_success = call.next_option("f") != 0;
+  if (call.operands.size() != 1) raise_error("usage: vpnotice [-f] TEXT");
+  call.process.self.add_notice({std::string(call.operands.front().view()), forbids_success});
+  return 0;
+}
+
 }  // namespace
 
 std::span<const Builtin> signal_builtins() {
@@ -254,6 +261,7 @@ std::span<const Builtin> signal_builtins() {
       {"bg", continue_job},
       {"migrate", migrate},
       {"whereami", whereami},
+      {"vpnotice", notice},
   });
   return table;
 }

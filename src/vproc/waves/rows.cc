@@ -31,7 +31,8 @@ ProcessRow row_of(const Core& core, const Resident& process) {
           process.real_user(),
           state_of(process),
           process.pproc->command(),
-          why_it_stays(core, process)};
+          why_it_stays(core, process),
+          process.pproc->footprint()};
 }
 
 // A zombie is shown where it ended, for as long as that node is in service.

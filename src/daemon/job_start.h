@@ -1,0 +1,22 @@
+// The care that a job needs when its first process will not run on its client's machine.
+#pragma once
+
+#include "client/job_requests.h"
+#include "ties/places.h"
+
+namespace vproc {
+
+// Of the machine that this node runs on.
+struct HostFacts {
+  std::string name;
+  ties::Places places;
+};
+
+// For a client on another machine: why its job cannot run here, if it names a file of that machine's own.
+std::optional<std::string> object_to_paths(const client::Launch& launch, const HostFacts& here);
+
+// Makes the first process check its directory wherever it starts, and open a detached job's output file. If
+// it cannot, it leaves a notice and exits with 126. Otherwise it becomes the shell that was asked for.
+void add_prologue(client::StartJob& request);
+
+}  // namespace vproc

@@ -1,0 +1,38 @@
+// Measures what a real program uses, and keeps its log flushed.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+
+#include "agent/workers.h"
+#include "base/lifetime.h"
+#include "base/timers.h"
+
+namespace vproc::native {
+
+class Meter {
+ public:
+  explicit Meter(agent::Workers& workers) : workers_(workers) {}
+
+  // One that has not run since the last look costs one reading of its clock.
+  void look(pid_t pid, Instant now);
+  bool wants_another_look() const { return owes_flush_; }
+
+  Duration time() const { return time_; }  // Of the processor, since the real process began.
+  std::uint64_t resident_bytes() const { return resident_bytes_; }
+
+  // Gives the memory that no file backs, with each page divided among the processes that share it. That takes
+  // a walk of the page tables.
+  void weigh(pid_t pid, std::function<void(std::uint64_t bytes)> done);
+
+ private:
+  agent::Workers& workers_;
+  Duration time_{};
+  std::uint64_t resident_bytes_ = 0;
+  Instant next_flush_;
+  bool owes_flush_ = false, is_flushing_ = false, is_weighing_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::native
