@@ -1,5 +1,7 @@
 # A grid, so that a job meets no cold connection
 
+Since [gateways](gateways.md), the grid is used only among more than 256 machines.
+
 **The problem.** With `--transport tls`, as between real machines, the main job's launch took 520 ms against 83, and the worst of 40 Ctrl-Cs
 226 ms against a median of 37. We guessed at handshakes, and counted TCP's connections in each phase of 20 shots (1,000 nodes on 16 cores of a
 busy machine, beside 100,000 other processes).

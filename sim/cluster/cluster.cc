@@ -14,7 +14,7 @@ Cluster::Cluster(const ClusterOptions& options, Equip equip)
     : options_(options),
       equip_(std::move(equip)),
       random_(options.seed),
-      network_(agenda_, random_, options.weather),
+      network_(agenda_, random_, options.weather, options.nodes_per_machine),
       admitted_(options.nodes + 1),
       store_(std::make_unique<MemoryStore>(agenda_, random_, network_)) {
   for (const NodeId id : nodes()) machines_.emplace_back(std::make_unique<Machine>(*this, id))->boot();

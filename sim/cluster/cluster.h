@@ -100,6 +100,10 @@ class Cluster {
 
   // Sees each message of the layers above Links as it is sent. Call it before the cluster first runs.
   void observe(std::function<void(const Sent&)> observer) { observers_.push_back(std::move(observer)); }
+  // Sees each hop of each packet as it leaves.
+  void observe_packets(std::function<void(NodeId from, NodeId to)> observer) {
+    packet_observer_ = std::move(observer);
+  }
 
   template <class... Arguments>
   void trace(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -122,6 +126,7 @@ class Cluster {
   View view_;
   std::vector<ViewNumber> admitted_;  // By node: its incarnation in view_, or 0.
   std::vector<std::function<void(const Sent&)>> observers_;
+  std::function<void(NodeId, NodeId)> packet_observer_;
   std::unique_ptr<MemoryStore> store_;
   std::vector<std::unique_ptr<Machine>> machines_;
 };

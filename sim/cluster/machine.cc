@@ -28,7 +28,7 @@ void Machine::boot() {
   store_ = cluster_.store_->connect(id_, [this, boot = boots_](std::function<void()> answer) {
     if (boot == boots_) enqueue(std::move(answer));
   });
-  const int host = (number_of(id_) - 1) / cluster_.options().nodes_per_machine + 1;
+  const int host = cluster_.network().host_of(id_);
   const MembershipOptions options{.node = id_,
                                   .machine = fmt::format("host{}", host),
                                   .address = fmt::format("node{}", number_of(id_)),
@@ -82,7 +82,9 @@ void Machine::admit(Incarnation self) {
     outbox_.push_back({to, false, std::string(packet)});
     connected_until_[to] = cluster_.now() + connection_life;
   };
-  driver.links.is_connected = [this](NodeId to) { return cluster_.now() < connected_until_[to]; };
+  driver.links.is_connected = [this](NodeId to) {
+    return cluster_.network().are_together(id_, to) || cluster_.now() < connected_until_[to];
+  };
   driver.links.catch_up = [this](ViewNumber view, NodeId peer) { membership_->catch_up(view, peer); };
   node_ = std::make_unique<Node>(self, options, std::move(driver));
   if (cluster_.options().trace || !cluster_.observers_.empty()) {
@@ -216,6 +218,7 @@ void Machine::transmit() {
   for (Outgoing& outgoing : outbox_) {
     const NodeId to = outgoing.to;
     const bool is_datagram = outgoing.is_datagram;
+    if (!is_datagram && cluster_.packet_observer_) cluster_.packet_observer_(id_, to);
     const std::size_t size = outgoing.bytes.size();
     auto arrive = [&peer = cluster_.machine(to), outgoing = std::move(outgoing)] {
       peer.receive(outgoing.is_datagram, outgoing.bytes);

@@ -21,6 +21,7 @@ void Network::carry(Wire path, std::function<void()> arrive) {
 void Network::carry_data(NodeId from, NodeId to, std::size_t size, std::function<void()> arrive) {
   Wire path = wire(from, to);
   path.extra += skew(from, to) + path.extra_for_data;
+  if (!are_together(from, to)) path.extra += weather_.between_machines;
   if (size <= path.most_data.value_or(size)) carry(path, std::move(arrive));
 }
 

@@ -22,12 +22,16 @@ struct Weather {
   // Each wire is always slower by an amount of its own, up to this. So news can go round a slow wire in many
   // hops.
   Duration skew{};
+  Duration between_machines{};  // More, for data that leaves its machine.
 };
 
 class Network {
  public:
-  Network(Agenda& agenda, Random& random, const Weather& weather)
-      : agenda_(agenda), random_(random), weather_(weather) {}
+  Network(Agenda& agenda, Random& random, const Weather& weather, int nodes_per_machine = 1)
+      : agenda_(agenda), random_(random), weather_(weather), nodes_per_machine_(nodes_per_machine) {}
+
+  int host_of(NodeId id) const { return (number_of(id) - 1) / nodes_per_machine_ + 1; }
+  bool are_together(NodeId one, NodeId other) const { return host_of(one) == host_of(other); }
 
   // Calls `arrive` once for each copy that gets through.
   void carry(NodeId from, NodeId to, std::function<void()> arrive);
@@ -66,6 +70,7 @@ class Network {
   Agenda& agenda_;
   Random& random_;
   Weather weather_;
+  int nodes_per_machine_;
   Duration last_slow_arrival_{};
   absl::flat_hash_map<std::pair<NodeId, NodeId>, Duration> skews_;
   absl::flat_hash_map<std::pair<NodeId, NodeId>, Wire> wires_;  // Only those that are not sound.

@@ -26,7 +26,10 @@ Setting read_setting(const Scenario& scenario, std::uint64_t seed, bool trace) {
     for (Words words(line); words.skip("given");) {
       if (words.skip("nodes")) setting.cluster.nodes = words.number();
       if (words.skip("pids")) setting.cluster.node.kernel.serials = words.number();
-      if (words.skip("fanout")) setting.cluster.node.kernel.fanout = words.number();
+      if (words.skip("fanout")) {
+        setting.cluster.node.kernel.fanout = words.number();
+        setting.cluster.node.kernel.most_machines = 0;  // So that even a few machines have relays.
+      }
       if (words.skip("queue")) setting.cluster.node.kernel.signal_queue = words.number();
       if (words.skip("limit")) setting.quirks.max_processes = words.number();
       if (words.skip("refusals")) setting.quirks.refuse_percent = words.number();

@@ -31,8 +31,13 @@ ClusterOptions draw_options(Random& random, Climate climate) {
   options.node.slices_per_turn = random.one_of({1, 4, 256});
   options.node.links.piece_size = random.one_of({48, 60'000, 60'000});
   if (options.seed % 2 == 0)
-    options.node.links.grid = {.width = 2 + options.seed / 2 % 2, .least_members = 0};
+    options.node.links.grid = {.width = 2 + options.seed / 2 % 2, .least_machines = 0};
   options.node.kernel.fanout = random.one_of({2, 2, 32});
+  if (options.seed % 2 == 0 || options.seed % 8 == 1) {
+    options.node.kernel.most_machines = 0;
+  } else {
+    options.nodes_per_machine = static_cast<int>(options.seed % 8 + 1) / 2;  // From 2 to 4, behind gateways.
+  }
   if (random.percent(35)) options.node.kernel.serials = random.between(3, 10);
   if (options.seed % 4 == 0) options.node.kernel.image_window = 4;  // Every image is sent ahead.
   if (random.percent(10)) options.node.kernel.signal_queue = random.between(1, 4);

@@ -12,7 +12,7 @@ NodeId Grid::corner(const Roster& roster, NodeId to, NodeId avoided) const {
   const NodeId here = roster.here();
   const NodeId in_row = crossing(here, to);
   const NodeId in_column = crossing(to, here);
-  if (roster.view().members.size() < least_members || in_row == here || in_row == to) return no_node;
+  if (!is_used(roster) || in_row == here || in_row == to) return no_node;
 
   const auto will_do = [&](NodeId node) { return node != avoided && roster.accepts_work(node); };
   if (!will_do(in_column)) return will_do(in_row) ? in_row : no_node;

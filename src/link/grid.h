@@ -1,4 +1,4 @@
-// How a node reaches a large cluster over few connections.
+// How a node reaches a cluster of very many machines over few connections.
 //
 // Node numbers are laid out in rows. Two nodes that share no row or column have two corners, which share one
 // with each. So 62 connections, which all traffic keeps open, reach 1,000 nodes in two hops.
@@ -10,7 +10,9 @@ namespace vproc {
 
 struct Grid {
   std::size_t width = 32;
-  std::size_t least_members = 129;  // A smaller cluster can keep a connection for every pair.
+  std::size_t least_machines = Machines::most_in_mesh + 1;
+
+  bool is_used(const Roster& roster) const { return roster.machines().count() >= least_machines; }
 
   // The corner to take from here to a live node, other than `avoided`. None if the packet should go directly.
   NodeId corner(const Roster& roster, NodeId to, NodeId avoided) const;

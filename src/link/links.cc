@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "link/detours.h"
+#include "link/gateways.h"
 
 namespace vproc {
 namespace {
@@ -12,8 +14,6 @@ namespace {
 constexpr std::size_t most_held = 32 << 20;  // Beyond it packets are dropped, and so sent again later.
 constexpr std::size_t small_piece = 2 << 10;
 constexpr std::uint32_t patient_probes = 9;  // They take about 10 s.
-constexpr std::size_t few_attempts = 3;      // In which one relay is tried at a time.
-constexpr std::size_t most_relays = 8;       // Tried at once, besides those on the two machines.
 
 struct Piece {
   PacketKind kind;
@@ -37,7 +37,7 @@ struct Links::Peer {
   std::vector<Piece> queue;
   std::uint64_t acknowledged = 0;
   std::size_t in_flight = 0, bytes_in_flight = 0;
-  NodeId via = no_node;     // A relay that answered when the usual way did not.
+  Way detour;               // One that answered when the usual way did not.
   Timer probe_timer;        // Set while anything is in flight.
   Instant waiting_since{};  // For an acknowledgement, while anything is in flight.
   std::uint32_t silent_probes = 0;
@@ -46,9 +46,11 @@ struct Links::Peer {
   std::uint64_t sent_before = 0;  // How many pieces had been sent before round `first_open`.
   Instant retry_direct{};
   Instant wary_until{};
-  NodeId corner = no_node;   // Taken by the first piece in flight, or by the latest probe.
-  NodeId doubted = no_node;  // The corner that last kept us waiting.
-  std::size_t toll = 0;      // What the corners have cost, in small pieces, in the span that ends then.
+  Way shared;   // Taken by the first piece in flight, or by the latest probe.
+  Way doubted;  // The shared way that last kept us waiting,
+  Instant doubted_at{};
+  bool is_blocked = false;  // and whether a node on one has said that it cannot pass our probes on.
+  std::size_t toll = 0;     // What shared ways have cost, in small pieces, in the span that ends then.
   Instant toll_ends{};
 
   // Receiving.
@@ -56,22 +58,26 @@ struct Links::Peer {
   std::string partial;  // The pieces so far of an unfinished batch.
   absl::btree_map<std::uint64_t, Piece> early;
   std::size_t early_bytes = 0, bytes_to_ack = 0;
-  NodeId came_via = no_node;
+  Way way_back;   // Of the latest piece,
+  Way probed_by;  // and of a probe since then.
   Timer ack_timer;
 };
 
 Links::Links(Roster& roster, Timers& timers, Post& post, const LinkOptions& options, LinkHooks hooks)
     : roster_(roster), timers_(timers), post_(post), options_(options), hooks_(std::move(hooks)) {
-  roster.on_change([this](const ViewChange& change) {
-    for (auto& peer : peers_) {
-      if (peer == nullptr) continue;
-      if (change.has_died(peer->who.node)) {
-        peer.reset();
-      } else if (peer->via != no_node && change.has_died(peer->via)) {
-        peer->via = no_node;
-      }
-    }
-  });
+  roster.on_change([this](const ViewChange& change) { forget_the_dead(change); });
+}
+
+void Links::forget_the_dead(const ViewChange& change) {
+  const auto has_died = [&](Way way) { return change.has_died(way.first) || change.has_died(way.second); };
+  for (auto& peer : peers_) {
+    if (peer != nullptr && change.has_died(peer->who.node)) peer.reset();
+    if (peer == nullptr) continue;
+    if (!has_died(peer->detour) && !has_died(peer->shared)) continue;
+    peer->detour = peer->doubted = {};
+    peer->silent_probes = 0;
+    if (peer->in_flight != 0) peer->probe_timer.set(0s);
+  }
 }
 
 Links::~Links() = default;
@@ -83,8 +89,8 @@ Links::Peer& Links::peer_at(NodeId node) {
   return *peer;
 }
 
-void Links::emit(Peer& peer, PacketKind kind, NodeId via, std::uint64_t sequence, std::string_view payload) {
-  outgoing_.push({kind, roster_.self(), peer.who, via, roster_.view().number, peer.received, sequence},
+void Links::emit(Peer& peer, PacketKind kind, Way way, std::uint64_t sequence, std::string_view payload) {
+  outgoing_.push({kind, roster_.self(), peer.who, way, roster_.view().number, peer.received, sequence},
                  payload);
   peer.ack_timer.cancel();
   peer.bytes_to_ack = 0;
@@ -98,7 +104,7 @@ void Links::set_loosely(Timer& timer, Duration from_now) const {
 }
 
 Duration Links::patience_with(const Peer& peer) const {
-  if (peer.corner != no_node && peer.silent_probes == 0) return options_.corner_patience;
+  if (!peer.shared.is_direct() && peer.silent_probes == 0) return options_.shared_patience;
   return timers_.now() < peer.wary_until ? options_.wary_patience : options_.patience;
 }
 
@@ -128,39 +134,48 @@ void Links::enqueue(Peer& peer, std::string batch) {
   peer.queue.push_back({PacketKind::last_piece, offset == 0 ? std::move(batch) : batch.substr(offset)});
   fill_window(peer);
 
-  if (peer.via != no_node && timers_.now() >= peer.retry_direct) {
+  if (!peer.detour.is_direct() && timers_.now() >= peer.retry_direct) {
     peer.retry_direct = timers_.now() + options_.longest_back_off;
     // Round 0 tests the way, and says nothing of losses.
-    emit(peer, PacketKind::probe, no_node, 0, padding(options_.piece_size));
+    emit(peer, PacketKind::probe, {}, 0, padding(options_.piece_size));
   }
 }
 
 void Links::fill_window(Peer& peer) {
   if (peer.in_flight == 0) peer.waiting_since = timers_.now();
   for (; peer.in_flight < peer.queue.size() && peer.bytes_in_flight < options_.window; ++peer.in_flight) {
-    const NodeId corner = peer.bytes_in_flight < options_.most_by_corner ? corner_to(peer) : no_node;
-    send_piece(peer, peer.in_flight, corner);
+    const Way shared = peer.bytes_in_flight < options_.most_by_shared_way ? shared_way_to(peer) : Way{};
+    send_piece(peer, peer.in_flight, shared);
     peer.bytes_in_flight += cost_of(peer.queue[peer.in_flight].bytes);
     ++counters_.pieces_sent;
   }
   if (peer.in_flight != 0 && !peer.probe_timer.is_set()) set_loosely(peer.probe_timer, patience_with(peer));
 }
 
-NodeId Links::corner_to(const Peer& peer) const {
-  if (peer.via != no_node || hooks_.is_connected(peer.who.node)) return no_node;
-  return options_.grid.corner(roster_, peer.who.node, peer.doubted);
+bool Links::is_open(Way way) const {
+  return (way.first == no_node || roster_.is_up(way.first)) &&
+         (way.second == no_node || roster_.is_up(way.second));
 }
 
-void Links::send_piece(Peer& peer, std::size_t index, NodeId corner) {
+// Direct if there is none, or the peer has a better way.
+Way Links::shared_way_to(const Peer& peer) const {
+  const NodeId to = peer.who.node;
+  if (!peer.detour.is_direct() || hooks_.is_connected(to)) return {};
+  if (options_.grid.is_used(roster_)) return {options_.grid.corner(roster_, to, peer.doubted.first)};
+  const bool is_doubted = timers_.now() < peer.doubted_at + options_.gateway_doubt;
+  return way_by_gateways(roster_, to, is_doubted ? peer.doubted : Way{});
+}
+
+void Links::send_piece(Peer& peer, std::size_t index, Way shared) {
   const Piece& piece = peer.queue[index];
-  emit(peer, piece.kind, corner != no_node ? corner : peer.via, peer.acknowledged + index, piece.bytes);
-  if (index == 0) peer.corner = corner;
-  if (corner == no_node) return;
-  RARE("link: piece goes by a corner");
+  emit(peer, piece.kind, shared.is_direct() ? peer.detour : shared, peer.acknowledged + index, piece.bytes);
+  if (index == 0) peer.shared = shared;
+  if (shared.is_direct()) return;
+  RARE("link: piece goes by a shared way");
   pay_toll(peer, piece.bytes.size());
 }
 
-// The probe makes the transport connect. Pieces keep to the corner until it has.
+// The probe makes the transport connect. Pieces keep to the shared way until it has.
 void Links::pay_toll(Peer& peer, std::size_t bytes) {
   if (timers_.now() >= peer.toll_ends) {
     peer.toll = 0;
@@ -169,7 +184,7 @@ void Links::pay_toll(Peer& peer, std::size_t bytes) {
   const std::size_t before = std::exchange(peer.toll, peer.toll + 1 + bytes / small_piece);
   if (before >= options_.worth_a_connection || peer.toll < options_.worth_a_connection) return;
   RARE("link: a busy pair connects");
-  emit(peer, PacketKind::probe, no_node, 0);
+  emit(peer, PacketKind::probe, {}, 0);
 }
 
 void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
@@ -182,13 +197,14 @@ void Links::take_ack(Peer& peer, std::uint64_t acknowledged) {
   peer.in_flight -= count;
   peer.waiting_since = timers_.now();
   peer.silent_probes = 0;
+  peer.is_blocked = false;
   peer.probe_timer.cancel();
   fill_window(peer);
 }
 
 void Links::connection_lost(NodeId node) {
   for (const auto& peer : peers_) {
-    if (peer == nullptr || (peer->who.node != node && peer->corner != node)) continue;
+    if (peer == nullptr || (peer->who.node != node && peer->shared.first != node)) continue;
     // Only the first probe is hastened, or a refused connection would make us spin.
     if (peer->in_flight != 0 && peer->silent_probes == 0) peer->probe_timer.set(0s);
   }
@@ -202,19 +218,19 @@ void Links::probe(Peer& peer) {
   ++peer.round;
   ++counters_.probes_sent;
   post_.recorder().note(Recorder::Kind::moment, "no acknowledgement", peer.who.node, peer.silent_probes);
-  if (peer.corner != no_node) change_corner(peer);
-  std::vector<NodeId> relays;
-  if (peer.corner == no_node) {
+  if (!peer.shared.is_direct()) change_shared_way(peer);
+  std::vector<Way> detours;
+  if (peer.shared.is_direct()) {
     // No relay would reach a node that has crashed, and its many callers would all be connecting to them.
     const bool seems_dead = roster_.is_suspect(peer.who.node) && peer.silent_probes < patient_probes;
     const bool patient = peer.silent_probes == 0 || seems_dead || is_only_slow(peer, peer.who.node);
-    if (!patient) relays = choose_relays(peer, peer.silent_probes);
-    if (patient && peer.via != no_node) relays = {peer.via};
+    if (!patient) detours = detours_to(peer, peer.silent_probes);
+    if (patient && !peer.detour.is_direct()) detours = {peer.detour};
   }
-  const bool doubts_the_way = !relays.empty() || timers_.now() < peer.wary_until;
+  const bool doubts_the_way = !detours.empty() || timers_.now() < peer.wary_until;
   const std::string filler = padding(doubts_the_way ? peer.bytes_in_flight : 0);
-  emit(peer, PacketKind::probe, peer.corner, peer.round, filler);
-  for (const NodeId relay : relays) emit(peer, PacketKind::probe, relay, peer.round, filler);
+  emit(peer, PacketKind::probe, peer.shared, peer.round, filler);
+  for (const Way detour : detours) emit(peer, PacketKind::probe, detour, peer.round, filler);
 
   const int doublings = static_cast<int>(std::min(peer.silent_probes++ / 2, 8U));
   set_loosely(peer.probe_timer,
@@ -226,87 +242,64 @@ std::string Links::padding(std::size_t size) const {
 }
 
 bool Links::is_only_slow(const Peer& peer, NodeId hop) const {
-  return peer.silent_probes < patient_probes && hooks_.reaches(hop);
+  return peer.silent_probes < patient_probes && !peer.is_blocked && hooks_.reaches(hop);
 }
 
-// Probes keep to the corners while those can be reached, or all the callers of a node that is merely busy
+// Probes keep to the shared ways while those seem well, or all the callers of a node that is merely busy
 // would connect to it at once.
-void Links::change_corner(Peer& peer) {
-  RARE("link: probing round a silent corner");
-  const bool patient =
-      peer.silent_probes == 0 || (is_only_slow(peer, peer.corner) && is_only_slow(peer, peer.doubted));
-  peer.doubted = peer.corner;
-  peer.corner = patient ? corner_to(peer) : no_node;
+void Links::change_shared_way(Peer& peer) {
+  RARE("link: probing round a silent shared way");
+  const bool seem_well = is_only_slow(peer, peer.shared.first) && is_only_slow(peer, peer.doubted.first);
+  if (is_open(peer.shared)) doubt(peer, peer.shared);
+  peer.shared = peer.silent_probes == 0 || seem_well ? shared_way_to(peer) : Way{};
 }
 
-// Depends on the peer and not on us, so that a silent node's many callers open few new connections.
-// What breaks is usually the way between two machines, so the first tries are through a third, and
-// by the way that the peer's own data came. Later ones
-// are through several nodes at once, among them one on the machine of each end.
-std::vector<NodeId> Links::choose_relays(const Peer& peer, std::size_t attempt) const {
-  const auto& members = roster_.view().members;
-  const Member* source = roster_.find(roster_.here());
-  const Member* target = roster_.find(peer.who.node);
-  constexpr std::size_t stride = 1031;  // A prime above max_node, so every member has its turn.
-  const std::size_t start = static_cast<std::size_t>(target - members.data()) + attempt * most_relays;
-  std::vector<NodeId> relays;
-  const auto add = [&](std::size_t count, auto will_do) {
-    for (std::size_t i = 0; i < members.size() && count > 0; ++i) {
-      const Member& member = members[(start + i) * stride % members.size()];
-      if (&member == source || &member == target || !will_do(member)) continue;
-      if (std::ranges::count(relays, member.node) != 0) continue;
-      relays.push_back(member.node);
-      --count;
-    }
-  };
-
-  add(1, [&](const Member& member) { return member.node == peer.came_via; });
-  if (attempt <= few_attempts) {
-    const auto is_heard = [&](const Member& member) { return !roster_.is_suspect(member.node); };
-    add(1, [&](const Member& member) {
-      return is_heard(member) && member.machine != source->machine && member.machine != target->machine;
-    });
-    if (relays.empty()) add(1, is_heard);
-    if (!relays.empty()) return relays;
-  }
-  add(most_relays, [](const Member&) { return true; });
-  if (source->machine != target->machine) {
-    add(1, [&](const Member& member) { return member.machine == source->machine; });
-    add(1, [&](const Member& member) { return member.machine == target->machine; });
-  }
-  return relays;
+void Links::doubt(Peer& peer, Way way) {
+  peer.doubted = way;
+  peer.doubted_at = timers_.now();
 }
 
-// If only the way back is blocked, the prober's transport sees nothing wrong. So we look for a relay for it.
+// The way by which the peer's own data has come is the likeliest.
+std::vector<Way> Links::detours_to(const Peer& peer, std::size_t attempt) const {
+  std::vector<Way> ways = choose_detours(roster_, peer.who.node, attempt);
+  const bool is_new = !peer.way_back.is_direct() && std::ranges::count(ways, peer.way_back) == 0;
+  if (is_new && is_open(peer.way_back)) ways.push_back(peer.way_back);
+  return ways;
+}
+
+// If only the way back is blocked, the prober's transport sees nothing wrong. So we look for a detour for it.
 void Links::answer(Peer& peer, const PacketHeader& probe) {
-  if (probe.via != no_node && !roster_.is_up(probe.via)) return;
-  emit(peer, PacketKind::answer, probe.via, probe.sequence);
-  if (probe.via != no_node || probe.sequence == 0 || !hooks_.is_blocked(peer.who.node)) return;
-  for (const NodeId relay : choose_relays(peer, few_attempts + probe.sequence))
-    emit(peer, PacketKind::answer, relay, probe.sequence);
+  if (!is_open(probe.way)) return;
+  peer.probed_by = probe.way.reversed();
+  emit(peer, PacketKind::answer, peer.probed_by, probe.sequence);
+  if (!probe.way.is_direct() || probe.sequence == 0 || !hooks_.is_blocked(peer.who.node)) return;
+  for (const Way detour : detours_to(peer, single_detours + probe.sequence))
+    emit(peer, PacketKind::answer, detour, probe.sequence);
 }
 
 void Links::take_answer(Peer& peer, const PacketHeader& answer) {
   const bool fresh = answer.sequence >= peer.first_open && answer.sequence <= peer.round;
-  const NodeId corner = corner_to(peer);
-  const bool by_corner = corner != no_node && answer.via != no_node &&
-                         (answer.via == corner || answer.via == peer.doubted) && roster_.is_up(answer.via);
-  if (answer.via == no_node || (fresh && !by_corner && roster_.is_up(answer.via))) peer.via = answer.via;
+  const Way way = answer.way.reversed();
+  const Way usual = shared_way_to(peer);
+  const bool is_shared =
+      !usual.is_direct() && !way.is_direct() && (way == usual || way == peer.doubted) && is_open(way);
+  if (way.is_direct() || (fresh && !is_shared && is_open(way))) peer.detour = way;
   if (!fresh) return;
-  if (by_corner && answer.via != corner) peer.doubted = corner;
+  if (is_shared && way != usual) doubt(peer, usual);
   peer.first_open = peer.round + 1;
   peer.silent_probes = 0;
-  if (peer.via != no_node) {
+  peer.is_blocked = false;
+  if (!peer.detour.is_direct()) {
     RARE("link: relaying round a silent link");
     peer.retry_direct = timers_.now() + options_.longest_back_off;
   }
   peer.probe_timer.cancel();
   if (peer.acknowledged < peer.sent_before) {
     RARE("link: resending lost pieces");
-    for (std::size_t i = 0; i < peer.in_flight; ++i) send_piece(peer, i, by_corner ? answer.via : no_node);
+    for (std::size_t i = 0; i < peer.in_flight; ++i) send_piece(peer, i, is_shared ? way : Way{});
     counters_.pieces_resent += peer.in_flight;
-    // By another corner, the probe may only have overtaken them.
-    if (!by_corner) peer.wary_until = timers_.now() + options_.wary_span;
+    // By another shared way, the probe may only have overtaken them.
+    if (!is_shared) peer.wary_until = timers_.now() + options_.wary_span;
   }
   fill_window(peer);
 }
@@ -323,17 +316,14 @@ void Links::receive(std::string_view packet) {
     if (held_.bytes() < most_held) held_.push(no_node, packet);
     return hooks_.catch_up(header.view, header.from.node);
   }
-  const bool to_relay = header.via == roster_.here() && header.to.node != roster_.here();
+  const bool to_relay = header.way.includes(roster_.here()) && header.to.node != roster_.here();
   if (!roster_.is_alive(header.from) || !roster_.is_alive(header.to) ||
       (header.to != roster_.self() && !to_relay)) {
     RARE("link: packet from or to a dead incarnation");
     ++counters_.refused;
     return;
   }
-  if (to_relay) {
-    ++counters_.relayed;
-    return outgoing_.push(header.to.node, packet);
-  }
+  if (to_relay) return pass_on(header, packet);
 
   ++counters_.received;
   Peer& peer = peer_at(header.from.node);
@@ -341,12 +331,28 @@ void Links::receive(std::string_view packet) {
   switch (header.kind) {
     case PacketKind::last_piece:
     case PacketKind::piece: return take_piece(peer, header, in.rest());
-    case PacketKind::ack: return;
+    case PacketKind::ack:
+      // It comes back by the way that pieces arrived, so it was the peer that kept us waiting.
+      if (header.way.reversed() == peer.doubted) peer.doubted = {};
+      return;
+    case PacketKind::blocked: peer.is_blocked = peer.in_flight != 0; return;
     case PacketKind::probe: return answer(peer, header);
     case PacketKind::answer: return take_answer(peer, header);
     case PacketKind::path_probe: break;
   }
   ++counters_.damaged;
+}
+
+void Links::pass_on(const PacketHeader& header, std::string_view packet) {
+  const bool is_last = header.way.second == no_node || header.way.second == roster_.here();
+  const NodeId next = is_last ? header.to.node : header.way.second;
+  if (!roster_.is_up(next)) return;
+  ++counters_.relayed;
+  outgoing_.push(next, packet);
+  if (header.kind != PacketKind::probe || !hooks_.is_blocked(next)) return;
+  const Way back{header.way.first == roster_.here() ? no_node : header.way.first};
+  if (is_open(back))
+    outgoing_.push({PacketKind::blocked, header.to, header.from, back, roster_.view().number}, {});
 }
 
 void Links::release_held() {
@@ -357,9 +363,15 @@ void Links::release_held() {
 }
 
 void Links::take_piece(Peer& peer, const PacketHeader& header, std::string_view piece) {
-  peer.came_via = header.via;
+  peer.way_back = header.way.reversed();
+  // Pieces that follow a probe by another way show that the usual one is silent, so our replies avoid it too.
+  if (!peer.probed_by.is_direct() && peer.probed_by == peer.way_back) {
+    const Way usual = shared_way_to(peer);
+    if (usual != peer.way_back) doubt(peer, usual);
+  }
+  peer.probed_by = {};
   if (!peer.ack_timer.is_set())
-    set_loosely(peer.ack_timer, header.via == no_node ? options_.ack_delay : options_.relayed_ack_delay);
+    set_loosely(peer.ack_timer, header.way.is_direct() ? options_.ack_delay : options_.relayed_ack_delay);
   if (header.sequence < peer.received) return;
   if (header.sequence > peer.received) {
     RARE("link: piece out of order");
@@ -389,7 +401,8 @@ void Links::accept(Peer& peer, PacketKind kind, std::string_view piece) {
 
 void Links::acknowledge(Peer& peer) {
   ++counters_.acks_sent;
-  emit(peer, PacketKind::ack, roster_.is_up(peer.came_via) ? peer.came_via : peer.via, 0);
+  const bool retraces = !peer.way_back.is_direct() && is_open(peer.way_back);
+  emit(peer, PacketKind::ack, retraces ? peer.way_back : peer.detour, 0);
 }
 
 }  // namespace vproc

@@ -5,8 +5,9 @@
 // way that answered, so a broken link between two healthy nodes costs under a second. Those probes are as
 // large as the data that waits, since a way may lose only large packets.
 //
-// A connection costs as much as dozens of packets. So a peer to which we have none is reached by a corner of
-// the grid, until it has been sent enough to be worth one.
+// A connection costs as much as dozens of packets. So a peer to which we have none is reached by a *shared
+// way*, until it has been sent enough to be worth one. That is through the gateways of the two machines, or,
+// among very many machines, through a corner of the grid.
 #pragma once
 
 #include <functional>
@@ -32,12 +33,13 @@ struct LinkOptions {
   Duration longest_back_off = 2s;
 
   Grid grid;
-  // A silent corner must not hold up a healthy pair for long, so these two are shorter than those above.
+  // A silent shared way must not hold up a healthy pair for long, so these two are shorter than those above.
   Duration relayed_ack_delay = 50ms;
-  Duration corner_patience = 125ms;
-  std::size_t most_by_corner = 256 << 10;  // Bytes in flight. The rest wait for a connection.
-  std::size_t worth_a_connection = 32;     // So many small pieces
-  Duration toll_span = 2s;                 // within this long.
+  Duration shared_patience = 125ms;
+  Duration gateway_doubt = 30s;                // How long a pair avoids gateways that kept it waiting.
+  std::size_t most_by_shared_way = 256 << 10;  // Bytes in flight. The rest wait for a connection.
+  std::size_t worth_a_connection = 32;         // So many small pieces
+  Duration toll_span = 2s;                     // within this long.
 };
 
 struct LinkCounters {
@@ -82,25 +84,29 @@ class Links {
 
  private:
   struct Peer;
+  void forget_the_dead(const ViewChange& change);
   Peer& peer_at(NodeId node);
-  void emit(Peer& peer, PacketKind kind, NodeId via, std::uint64_t sequence, std::string_view payload = {});
+  void emit(Peer& peer, PacketKind kind, Way way, std::uint64_t sequence, std::string_view payload = {});
   void set_loosely(Timer& timer, Duration from_now) const;
   Duration patience_with(const Peer& peer) const;
 
   void enqueue(Peer& peer, std::string batch);
   void fill_window(Peer& peer);
-  NodeId corner_to(const Peer& peer) const;
-  void send_piece(Peer& peer, std::size_t index, NodeId corner);
+  bool is_open(Way way) const;
+  Way shared_way_to(const Peer& peer) const;
+  void send_piece(Peer& peer, std::size_t index, Way shared);
   void pay_toll(Peer& peer, std::size_t bytes);
   void take_ack(Peer& peer, std::uint64_t acknowledged);
   void probe(Peer& peer);
   std::string padding(std::size_t size) const;
   bool is_only_slow(const Peer& peer, NodeId hop) const;
-  void change_corner(Peer& peer);
+  void change_shared_way(Peer& peer);
+  void doubt(Peer& peer, Way way);
   void answer(Peer& peer, const PacketHeader& probe);
   void take_answer(Peer& peer, const PacketHeader& answer);
-  std::vector<NodeId> choose_relays(const Peer& peer, std::size_t attempt) const;
+  std::vector<Way> detours_to(const Peer& peer, std::size_t attempt) const;
 
+  void pass_on(const PacketHeader& header, std::string_view packet);
   void take_piece(Peer& peer, const PacketHeader& header, std::string_view piece);
   void accept(Peer& peer, PacketKind kind, std::string_view piece);
   void acknowledge(Peer& peer);

@@ -21,7 +21,7 @@ void PacketQueue::push(const PacketHeader& header, std::string_view payload) {
   Writer out(bytes_);
   out(header);
   bytes_.append(payload);
-  const NodeId hop = header.via == no_node ? header.to.node : header.via;
+  const NodeId hop = header.way.is_direct() ? header.to.node : header.way.first;
   entries_.push_back({hop, static_cast<std::uint32_t>(bytes_.size() - start)});
 }
 

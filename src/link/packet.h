@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "base/ids.h"
+#include "link/way.h"
 
 namespace vproc {
 
@@ -15,8 +15,9 @@ enum class PacketKind : std::uint8_t {
   last_piece,  // Ends a batch, and is usually all of it.
   piece,
   ack,
-  probe,   // Asks for an answer at once, by the way it came.
-  answer,  // Its `acknowledged` shows whether anything sent before the probe was lost.
+  probe,    // Asks for an answer at once, by the way it came.
+  answer,   // Its `acknowledged` shows whether anything sent before the probe was lost.
+  blocked,  // From a node on a probe's way, in the name of its receiver: the next hop is not getting through.
   // Not for Links, and with no header after this byte: a probe of the data path, for membership.
   path_probe,
 };
@@ -24,7 +25,7 @@ enum class PacketKind : std::uint8_t {
 struct PacketHeader {
   PacketKind kind{};
   Incarnation from, to;
-  NodeId via = no_node;            // The relay, which passes the packet on unchanged.
+  Way way;
   ViewNumber view = 0;             // The sender's.
   std::uint64_t acknowledged = 0;  // How many pieces the sender has had from `to`, with no gap.
   std::uint64_t sequence = 0;      // Pieces count from 0. A probe and its answer carry the round instead.

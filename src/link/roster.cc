@@ -31,6 +31,7 @@ void Roster::install(View view) {
   slots_.assign(view_.members.empty() ? 0 : number_of(view_.members.back().node) + 1, 0);
   std::uint16_t place = 0;
   for (const Member& member : view_.members) slots_.at(number_of(member.node)) = ++place;
+  machines_ = Machines(view_, share_memory_);
   INVARIANT(is_alive(self_), "view {} leaves out its own node", view_.number);
 
   ViewChange change;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "link/machines.h"
 
 namespace vproc {
 
@@ -43,11 +44,12 @@ struct ViewChange {
 // A Roster, and everything built on it, lasts for one incarnation.
 class Roster {
  public:
-  explicit Roster(Incarnation self) : self_(self) {}
+  explicit Roster(Incarnation self, bool share_memory = true) : self_(self), share_memory_(share_memory) {}
 
   Incarnation self() const { return self_; }
   NodeId here() const { return self_.node; }
   const View& view() const { return view_; }
+  const Machines& machines() const { return machines_; }
   const Member* find(NodeId node) const;
   bool is_up(NodeId node) const { return find(node) != nullptr; }
   bool is_alive(Incarnation incarnation) const;
@@ -72,7 +74,9 @@ class Roster {
 
  private:
   Incarnation self_;
+  bool share_memory_;
   View view_;
+  Machines machines_;
   ViewNumber last_loss_ = 0;
   std::vector<std::uint16_t> slots_;  // By node: one more than its place among the members, or 0.
   NodeSet suspects_;

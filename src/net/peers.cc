@@ -97,6 +97,7 @@ Peers::Line* Peers::dial(NodeId to) {
     }
   } else if (const auto address = Address::parse(route->address)) {
     socket = connect_tcp(*address);
+    if (socket && route->is_kept) keep_warm(socket);
   }
   failed_[number_of(to)] = !socket && is_unreachable(errno);
   if (!socket) return nullptr;
@@ -169,7 +170,13 @@ void Peers::close_idle() {
     const Duration allowed = lines_.size() > options_.regulars ? options_.crowd_idle : options_.regular_idle;
     const Duration left = lines_.front().used + allowed - poller_.timers().now();
     if (left > 0s) return idle_timer_.set(std::max(left, options_.crowd_idle / 16));
-    remove(lines_.front());
+    Line& line = lines_.front();
+    const auto route = hooks_.route(line.node);
+    if (route && route->is_kept && chosen_[number_of(line.node)] == &line) {
+      line.touch();
+    } else {
+      remove(line);
+    }
   }
 }
 

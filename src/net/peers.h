@@ -14,7 +14,8 @@ namespace vproc::net {
 
 struct PeerRoute {
   std::string_view address;
-  bool local = false;  // By Unix socket, and not TLS.
+  bool local = false;    // By Unix socket, and not TLS.
+  bool is_kept = false;  // However long it is idle, since it is the one between two machines.
 };
 
 struct PeerHooks {

@@ -126,14 +126,14 @@ Fd bind_udp(const Address& address) {
   return socket && ::bind(socket.get(), address.data(), address.size()) == 0 ? std::move(socket) : Fd();
 }
 
-Fd listen_local(std::string_view address) {
-  return listen_at(open_socket(AF_UNIX, SOCK_STREAM), LocalName(address));
+Fd listen_local(std::string_view address, int type) {
+  return listen_at(open_socket(AF_UNIX, type), LocalName(address));
 }
 
 Fd connect_tcp(const Address& address) { return connect_to(open_tcp(address), address); }
 
-Fd connect_local(std::string_view address) {
-  return connect_to(open_socket(AF_UNIX, SOCK_STREAM), LocalName(address));
+Fd connect_local(std::string_view address, int type) {
+  return connect_to(open_socket(AF_UNIX, type), LocalName(address));
 }
 
 bool is_getting_through(int fd) {
@@ -141,6 +141,11 @@ bool is_getting_through(int fd) {
   socklen_t size = sizeof info;
   if (::getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return true;  // A Unix socket.
   return info.tcpi_state == established && info.tcpi_retransmits == 0;
+}
+
+void keep_warm(const Fd& socket) {
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 120);
 }
 
 bool never_got_through(int fd) {

@@ -36,13 +36,15 @@ class Address {
 
 Fd listen_tcp(const Address& address);
 Fd bind_udp(const Address& address);
-Fd listen_local(std::string_view address);
+Fd listen_local(std::string_view address, int type = SOCK_STREAM);
 // The connection may still be under way. If it fails, so does the first read or write.
 Fd connect_tcp(const Address& address);
-Fd connect_local(std::string_view address);
+Fd connect_local(std::string_view address, int type = SOCK_STREAM);
 
 // False if the kernel is still connecting, or resending: the way to the other machine may be broken.
 bool is_getting_through(int fd);
+// So that no firewall forgets an idle TCP connection.
+void keep_warm(const Fd& socket);
 // For a TCP connection that has ended: whether it was never made, or its last bytes never arrived.
 bool never_got_through(int fd);
 

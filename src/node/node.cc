@@ -16,7 +16,7 @@ constexpr std::size_t rounds_per_turn = 8;
 Node::Node(Incarnation self, const NodeOptions& options, NodeDriver driver)
     : driver_(std::move(driver)),
       slices_per_turn_(options.slices_per_turn),
-      roster_(self),
+      roster_(self, driver_.share_memory),
       post_(roster_, timers_, driver_.spell_ends),
       links_(roster_, timers_, post_, options.links, driver_.links),
       barrier_(roster_, post_),

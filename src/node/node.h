@@ -31,6 +31,7 @@ struct NodeDriver {
   // May lose the packet. Must not call back into the node, except for its inputs.
   std::function<void(NodeId to, std::string_view packet)> transmit = [](NodeId, std::string_view) {};
   LinkHooks links;
+  bool share_memory = true;  // Whether packets for the other nodes of this machine go that way.
   std::function<void(bool)> set_draining = [](bool) {};
 };
 

@@ -25,6 +25,7 @@ struct KernelOptions {
   std::size_t user_memory = std::size_t{4} << 30;
   std::size_t image_window = 256 << 10;  // See LargeImages.
   std::size_t fanout = 32;
+  std::size_t most_machines = Machines::most_in_mesh;  // That a wave reaches in one crossing.
   std::uint64_t seed = 0;
 };
 

@@ -11,7 +11,7 @@ constexpr NodeId caller{5}, callee{10}, in_row{6}, in_column{9};
 
 class GridTest : public LinksTest {
  protected:
-  GridTest() { start({.grid = {.width = 4, .least_members = 13}}, 13); }
+  GridTest() { start({.grid = {.width = 4, .least_machines = 13}}, 13); }
 
   Member& member(NodeId node) { return view.members.at(number_of(node) - 1); }
   void publish() {
@@ -19,7 +19,7 @@ class GridTest : public LinksTest {
     for (auto& [node, station] : stations) station.install(view);
   }
   NodeId corner(NodeId from, NodeId to) {
-    return Grid{.width = 4, .least_members = 13}.corner(at(from).roster, to, no_node);
+    return Grid{.width = 4, .least_machines = 12}.corner(at(from).roster, to, no_node);
   }
   std::size_t arrived() { return at(callee).heard[caller].size(); }
   bool went_direct() { return at(caller).connected.contains(callee); }

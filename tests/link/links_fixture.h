@@ -48,9 +48,10 @@ struct Station {
 
 class LinksTest : public testing::Test {
  protected:
-  void start(const LinkOptions& options = {}, std::uint16_t nodes = 4) {
+  void start(const LinkOptions& options = {}, std::uint16_t nodes = 4, int per_machine = 1) {
     for (std::uint16_t number = 1; number <= nodes; ++number)
-      view.members.push_back({.node = NodeId{number}, .since = 1, .machine = std::to_string(number)});
+      view.members.push_back(
+          {.node = NodeId{number}, .since = 1, .machine = std::to_string((number - 1) / per_machine + 1)});
     for (const Member& member : view.members)
       stations.try_emplace(member.node, Incarnation{member.node, 1}, options).first->second.install(view);
   }

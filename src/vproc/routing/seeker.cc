@@ -46,7 +46,8 @@ void Seeker::broadcast() {
   for (const Scope scope : std::exchange(wanted_, {})) {
     doubtful.set(number_of(core_.tracker.tracker_of(scope.id.origin())));
   }
-  for (Branch& branch : branches_for(core_.roster, all_members(core_.roster), core_.options.fanout)) {
+  for (Branch& branch : branches_for(core_.roster, all_members(core_.roster), core_.options.fanout,
+                                     core_.options.most_machines)) {
     const auto trusted = std::ranges::find_if(branch.nodes, [&](NodeId node) {
       return !doubtful.test(number_of(node)) && !core_.roster.is_suspect(node);
     });

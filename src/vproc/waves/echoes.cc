@@ -57,7 +57,7 @@ Echoes::Token Echoes::start(const Wave& wave, Round round, const NodeSet& target
   bool relayed = false;
   // A relay could let the search for an anchor overtake what the tracker has told a node before.
   const std::size_t fanout = wave.purpose == Wave::Purpose::anchor ? targets.size() : core_.options.fanout;
-  for (Branch& branch : branches_for(core_.roster, targets, fanout)) {
+  for (Branch& branch : branches_for(core_.roster, targets, fanout, core_.options.most_machines)) {
     if (branch.nodes == std::vector{branch.via}) branch.nodes.clear();
     relayed |= !branch.nodes.empty();
     visit.relay_to = std::move(branch.nodes);

@@ -1,0 +1,41 @@
+"""Machines of several nodes, which share one connection to each other machine."""
+import re
+import signal
+
+from faults import PROMISED
+from harness import sleepers
+from rig import RigTest, address
+
+
+class Gateways(RigTest):
+    machines, rig_options = 4, {"nodes_each": 5}
+
+    def connected_nodes(self, machine):
+        """The nodes of this machine that other machines have called."""
+        lines = self.rig.on(machine).sh("ss -Htn state established '( sport >= :7402 and sport < :7407 )'").stdout
+        return set(re.findall(rf"{address(machine)}:(\d+)", lines))
+
+    def stop_a_shot_after(self, fault):
+        shot = self.job(sleepers(60), node=4)
+        shot.expect("ready\n")
+        fault()
+        shot.signal(signal.SIGINT)
+        self.assertEqual(shot.process.wait(PROMISED), 130)
+        self.assertEqual({row["state"] for row in self.rig.ask("nodes")}, {"up"})
+
+    def test_a_shot_on_every_node_calls_few_of_them(self):
+        self.stop_a_shot_after(lambda: None)
+        for machine in self.rig.machines:  # A second gateway is called whenever a busy host makes the first slow.
+            self.assertLessEqual(len(self.connected_nodes(machine)), 3)
+
+    def test_ctrl_c_goes_round_a_break_between_two_machines(self):
+        self.stop_a_shot_after(lambda: self.rig.drop(f"ip saddr {address(1)} ip daddr {address(4)} ip protocol tcp"))
+
+    def test_ctrl_c_goes_round_a_gateway_that_a_firewall_has_cut_off(self):
+        rows = [row for row in self.rig.ask("nodes") if self.rig.machine_of(row["node"]) == 4]
+        port = 7402 + next(index for index, row in enumerate(rows) if row["role"] != "coordinator")
+
+        def cut():
+            self.rig.drop(f"ip daddr {address(4)} tcp dport {port}")
+            self.rig.drop(f"ip saddr {address(4)} tcp sport {port}")
+        self.stop_a_shot_after(cut)
