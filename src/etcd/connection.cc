@@ -30,6 +30,13 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
 
   bool takes_calls() const { return !closed_ && session_.takes_calls(); }
 
+  // It asks the kernel, since a daemon that is short of CPU may not have heard yet.
+  bool is_connecting() const {
+    error_code error;
+    socket_.remote_endpoint(error);
+    return error == asio::error::not_connected;
+  }
+
   void call(const Request& request, std::function<void(Outcome)> done) {
     done_ = std::move(done);
     session_.call(request);
@@ -148,6 +155,8 @@ Connection::Connection(asio::io_context& io, Endpoint endpoint, std::shared_ptr<
 Connection::~Connection() { line_->close(); }
 
 bool Connection::takes_calls() const { return line_->takes_calls(); }
+
+bool Connection::is_connecting() const { return line_->is_connecting(); }
 
 void Connection::call(const Request& request, std::function<void(Outcome)> done) {
   line_->call(request, std::move(done));

@@ -37,6 +37,8 @@ class Connection {
 
   // It listens between calls too, and so knows when the member has closed it.
   bool takes_calls() const;
+  // Whether the member's machine has yet to accept the connection.
+  bool is_connecting() const;
   // One at a time. The first connects.
   void call(const Request& request, std::function<void(Outcome)> done);
 

@@ -17,6 +17,7 @@ namespace asio = boost::asio;
 using namespace etcd;
 
 constexpr std::size_t attempts_per_call = 4;
+constexpr Duration time_to_connect = 50ms;  // A machine that is up does that at once, however busy etcd is.
 constexpr Duration idle_limit = 3s;
 constexpr Duration search_pause = 1s;
 
@@ -90,15 +91,19 @@ class EtcdStore final : public Store {
   void attempt(CallIterator call) {
     const std::size_t turn = call->attempts.size();
     const bool is_last = turn + 1 == attempts_per_call;
-    call->timer.expires_after(is_last ? 2 * options_.timeout : options_.timeout);
     const std::size_t member = (call->first_member + turn) % members_.size();
-    call->timer.async_wait(call->lifetime.guard([=, this](boost::system::error_code cancelled) {
-      if (cancelled || call->attempts.size() != turn + 1) return;
-      if (call->attempts[turn]) note_trouble(member, "no answer");
-      is_last ? finish(call, std::nullopt) : attempt(call);
-    }));
-
     auto& connection = call->attempts.emplace_back();
+    const auto give_up = [=, this] {
+      if (call->attempts[turn]) note_trouble(member, "no answer");
+      if (is_last) return finish(call, std::nullopt);
+      attempt(call);
+    };
+    wait(call, time_to_connect, [=, this] {
+      const bool has_untried = !is_last && turn + 1 < members_.size();
+      if (has_untried && call->attempts[turn] && call->attempts[turn]->is_connecting()) return give_up();
+      wait(call, (is_last ? 2 * options_.timeout : options_.timeout) - time_to_connect, give_up);
+    });
+
     if (is_cut()) return;
     connection = connect(member);
     connection->call(call->request, [=, this](Outcome outcome) {
@@ -114,6 +119,17 @@ class EtcdStore final : public Store {
       // Go straight on to a member not yet tried. Those that were get time to elect a leader.
       if (call->attempts.size() == turn + 1 && !is_last && turn + 1 < members_.size()) attempt(call);
     });
+  }
+
+  // Calls `then` after `delay`, unless the call has ended or begun another attempt than the one that it is
+  // making.
+  static void wait(CallIterator call, Duration delay, std::function<void()> then) {
+    call->timer.expires_after(delay);
+    call->timer.async_wait(
+        call->lifetime.guard([call, attempts = call->attempts.size(),
+                              then = std::move(then)](boost::system::error_code cancelled) {
+          if (!cancelled && call->attempts.size() == attempts) then();
+        }));
   }
 
   void finish(CallIterator call, std::optional<std::string> body) {
