@@ -10,14 +10,14 @@ from shot import now, require
 
 
 @contextlib.contextmanager
-def started(options):
+def started(options, *up_options):
     """Runs a cluster in a folder of its own, and gives the time that it took to start."""
     with tempfile.TemporaryDirectory(prefix="vp-bench-") as folder:
         os.environ["VP_CLUSTER"] = folder
         transport = ["--transport", options.transport] if options.transport else []
         try:
             began = now()
-            up = subprocess.run([options.vp, "cluster", "up", "--nodes", str(options.nodes), *transport],
+            up = subprocess.run([options.vp, "cluster", "up", "--nodes", str(options.nodes), *transport, *up_options],
                                 stdout=subprocess.DEVNULL)
             require(up.returncode == 0, "the cluster did not start")
             yield {"cluster_up_s": round(now() - began, 2)}

@@ -38,7 +38,8 @@ def parse_options():
     parser.add_argument("--moves", type=int, default=3000, help="a minute")
     parser.add_argument("--trials", type=int, default=300)
     parser.add_argument("--place", help="passed to vp run, such as 'random'")
-    parser.add_argument("--fault", choices=("kill", "pause", "partition"), default="kill", help="for --mode fault")
+    parser.add_argument("--fault", choices=("kill", "pause", "partition", "daemon"), default="kill",
+                        help="for --mode fault: a silent one, or a daemon's death that its machine announces")
     parser.add_argument("--fail-machine", nargs=3, metavar=("NAME", "FAIL", "REPAIR"),
                         help="for --mode fault: a machine, and commands that return once it has failed and is mended")
     parser.add_argument("--trace-over", type=float, metavar="MS", help="save a trace of each Ctrl-C that takes longer")

@@ -21,6 +21,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 
 - [Leases and verdicts](leases.md)
 - [A node with heartbeats but no data path](data-paths.md)
+- [A daemon that dies on a living machine, and the length of the lease](obituaries.md)
 - [An etcd member cannot know that its disk is old](old-disks.md)
 - [When to tell a client that its job has ended](job-status.md)
 - [A grace that stops for a silent node](grace.md)
@@ -59,6 +60,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [What every job pays: the commit, and vp's start and exit](fixed-tail.md)
 - [Scripts that are not the main job](other-shapes.md)
 - [A grid, so that a job meets no cold connection](grid.md)
+- [One connection for each pair of machines](gateways.md)
 - [On fifty machines](real-machines.md)
 - [Placement: how long a run?](placement.md)
 - [The balancer and the drain](balancer.md)

@@ -1,5 +1,7 @@
 """Ctrl-C at the moment that a node, or a whole machine, fails."""
 import collections
+import os
+import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -63,7 +65,7 @@ def await_return(cluster, victims):
 
 
 class NodeFault:
-    """Strikes one of the shot's nodes, in a cluster on this machine."""
+    """Strikes one of the shot's nodes, in a cluster on this machine. All faults but "daemon" are silent."""
 
     def __init__(self, farm, how):
         self.farm, self.name, self.victims = farm, how, set()
@@ -71,12 +73,17 @@ class NodeFault:
     def aim(self, shot, others):
         spared = {job.entry for job in [shot, *others]}
         self.victims = {self.farm.rng.choice(sorted({row["node"] for row in shot.rows} - spared))}
+        self.pid = next(row["pid"] for row in self.farm.system.ask("cluster", "status") if row["node"] in self.victims)
 
     def strike(self):
-        self.farm.system.do("cluster", self.name, *self.victims)
+        if self.name == "daemon":
+            os.kill(self.pid, signal.SIGKILL)
+        else:
+            self.farm.system.do("cluster", self.name, *self.victims)
 
     def repair(self):
         words = {"kill": ("restart", *self.victims), "pause": ("resume", *self.victims), "partition": ("heal",)}
+        words["daemon"] = words["kill"]
         self.farm.system.do("cluster", *words[self.name])
 
 

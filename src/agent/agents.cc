@@ -57,8 +57,8 @@ void AgentLink::end(Loss loss) {
   in_process_.reset();
 }
 
-Agents::Agents(boost::asio::io_context& loop, Deliver deliver, UserLimits limits)
-    : loop_(loop), deliver_(std::move(deliver)), limits_(limits), sweep_timer_(loop) {
+Agents::Agents(boost::asio::io_context& loop, Deliver deliver, UserLimits limits, int lifeline)
+    : loop_(loop), deliver_(std::move(deliver)), limits_(limits), lifeline_(lifeline), sweep_timer_(loop) {
   on<NotStarted>([](AgentLink& link, NotStarted report) {
     const int error = is_no_answer(report.error) ? report.error : agent_lost;
     link.lose({error, fmt::format("it could not be started: {}", describe_errno(report.error))});
@@ -108,7 +108,7 @@ OrErrno<void> Agents::make_room(Uid user) {
 
 OrErrno<void> Agents::start_process(AgentLink& link, os::Fd agents_end) {
   if (!spawner_) {
-    auto started = SpawnerLink::start(loop_, lease_deadline_, [this] { lose_spawner(); });
+    auto started = SpawnerLink::start(loop_, lease_deadline_, lifeline_, [this] { lose_spawner(); });
     if (!started) return tl::unexpected(started.error());
     spawner_ = std::move(*started);
     sweep_later();

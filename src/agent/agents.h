@@ -66,7 +66,8 @@ class AgentLink : public std::enable_shared_from_this<AgentLink> {
 class Agents {
  public:
   // Agents are processes, started by a spawner. The binary's main function must know spawner_name.
-  Agents(boost::asio::io_context& loop, Deliver deliver, UserLimits limits);
+  // Spawners hold `lifeline`, the held end of an os::Lifeline, until their programs have ended.
+  Agents(boost::asio::io_context& loop, Deliver deliver, UserLimits limits, int lifeline = -1);
   // Agents are objects in this process and on this loop, for a node that serves only its own user.
   struct InProcess {
     MakeParts make_parts;
@@ -109,6 +110,7 @@ class Agents {
   boost::asio::io_context& loop_;
   Deliver deliver_;
   UserLimits limits_;
+  int lifeline_;
   std::optional<InProcess> in_process_;
   Handlers<AgentLink&> handlers_;
   std::vector<std::function<void(AgentLink&)>> listeners_;

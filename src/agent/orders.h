@@ -8,10 +8,11 @@
 
 namespace vproc::agent {
 
-// The daemon starts the spawner by executing its own binary under this name, with these two descriptors.
+// The daemon starts the spawner by executing its own binary under this name, with these descriptors.
 inline constexpr std::string_view spawner_name = "vpd-spawner";
-inline constexpr int orders_fd = 3;  // SOCK_SEQPACKET. Each message is an Order.
-inline constexpr int lease_fd = 4;   // A timerfd, which expires when the node's lease does.
+inline constexpr int orders_fd = 3;    // SOCK_SEQPACKET. Each message is an Order.
+inline constexpr int lease_fd = 4;     // A timerfd, which expires when the node's lease does.
+inline constexpr int lifeline_fd = 5;  // The daemon's os::Lifeline.
 
 // Comes with three descriptors: the agent's end of its channel, the spawner's end of its tripwire, and a copy
 // of the daemon's end. A tripwire is a pair of sockets, set so that when either end is closed the kernel

@@ -136,7 +136,7 @@ ties::Places read_places(Section& top) {
 Config read_config(Section top) {
   top.expect({"node", "address", "credentials", "etcd"},
              {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout",
-              "takes_work", "client_timeout", "user_agents", "user_files", "user_processes",
+              "takes_work", "lease_ms", "client_timeout", "user_agents", "user_files", "user_processes",
               "user_memory_mib", "user_connections", "scratch", "local_places", "untied_names"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
@@ -151,6 +151,9 @@ Config read_config(Section top) {
   config.logs_json = top.choice("log_format", {"text", "json"}) == "json";
   config.stop_timeout = 1s * top.integer("stop_timeout", 0, 86'400).value_or(config.stop_timeout / 1s);
   config.client_timeout = 1s * top.integer("client_timeout", 10, 300).value_or(config.client_timeout / 1s);
+  const auto lease_ms =
+      top.integer("lease_ms", MembershipTiming::shortest_lease / 1ms, MembershipTiming::longest_lease / 1ms);
+  config.lease = 1ms * lease_ms.value_or(config.lease / 1ms);
   config.takes_work = top.flag("takes_work").value_or(true);
   UserLimits& limits = config.user_limits;
   limits = UserLimits::of_this_machine();

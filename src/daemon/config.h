@@ -8,6 +8,7 @@
 
 #include "daemon/user_limits.h"
 #include "etcd/etcd_store.h"
+#include "membership/types.h"
 #include "net/directory.h"
 #include "net/socket.h"
 #include "ties/places.h"
@@ -26,6 +27,7 @@ struct Config {
   bool logs_json = false;
   Duration stop_timeout = 30s;     // For processes to move away after SIGTERM.
   Duration client_timeout = 110s;  // Of silence from a client's machine, before its job is hung up.
+  Duration lease = MembershipTiming().lease;
   bool takes_work = true;
   UserLimits user_limits;
   ties::Places places;

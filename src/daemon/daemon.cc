@@ -7,7 +7,9 @@
 
 #include "daemon/life.h"
 #include "daemon/socket_line.h"
+#include "daemon/spare_buffers.h"
 #include "daemon/turn_record.h"
+#include "link/gateways.h"
 
 namespace vproc {
 namespace {
@@ -30,6 +32,7 @@ struct Daemon::Resources {
   net::Listeners listeners;
   net::Fd udp;
   std::shared_ptr<net::Faults> faults;
+  os::Lifeline lifeline;
 };
 
 net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_coordinators) {
@@ -41,9 +44,12 @@ net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_c
   if (!udp) return net::system_failure("cannot take heartbeats at " + config.address.text());
   auto faults = config.faults.empty() ? nullptr : net::Faults::map(config.faults);
   if (!faults) return net::failure(faults.error());
+  auto lifeline = os::Lifeline::make();
+  if (!lifeline) return net::system_failure("cannot make a pipe");
 
   std::unique_ptr<Daemon> daemon(new Daemon(
-      std::move(config), {*credentials, std::move(*listeners), std::move(udp), std::move(*faults)}));
+      std::move(config),
+      {*credentials, std::move(*listeners), std::move(udp), std::move(*faults), std::move(*lifeline)}));
   return daemon->join(replace_coordinators).map([&] { return std::move(daemon); });
 }
 
@@ -58,6 +64,7 @@ Daemon::Daemon(Config config, Resources resources)
                   .rejected = [this](std::string_view why) { warn_rarely("ignored a datagram", why); }}),
       peers_(poller_, config_.node, credentials_, peer_hooks()),
       gate_(poller_, std::move(resources.listeners), config_.node, credentials_, gate_hooks()),
+      watcher_(loop_, credentials_, std::move(resources.lifeline)),
       stop_timer_(timers_, [this] { continue_stopping(); }) {
   timers_.set_now(net::now());
   if (config_.always_tls) return;
@@ -84,6 +91,7 @@ net::Outcome<> Daemon::join(bool replace_coordinators) {
                                   .address = config_.address.text(),
                                   .seed = random_seed(),
                                   .replace_coordinators = replace_coordinators,
+                                  .lease = config_.lease,
                                   .takes_work = config_.takes_work};
   membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
   return net::Directory(config_.folder)
@@ -96,7 +104,8 @@ net::PeerHooks Daemon::peer_hooks() {
       .route = [this](NodeId node) -> std::optional<net::PeerRoute> {
         const Member* member = membership_->on_record(node);
         if (member == nullptr) return std::nullopt;
-        return net::PeerRoute{member->address, !config_.always_tls && member->machine == config_.machine};
+        return net::PeerRoute{member->address, !config_.always_tls && member->machine == config_.machine,
+                              joins_machines(node)};
       },
       .packet = std::bind_front(&Daemon::receive, this),
       .lost =
@@ -105,6 +114,16 @@ net::PeerHooks Daemon::peer_hooks() {
           },
       .refused = [this](NodeId node,
                         auto why) { warn_rarely(fmt::format("cannot call node {}", number_of(node)), why); }};
+}
+
+// Whether our connection to `node` is the one that its machine and ours share. A job may run for hours, and
+// its Ctrl-C should not begin with handshakes.
+bool Daemon::joins_machines(NodeId node) const {
+  if (!life_) return false;
+  const Roster& roster = life_->node().roster();
+  if (!roster.is_up(node) || Grid().is_used(roster)) return false;
+  return !roster.machines().are_together(roster.here(), node) &&
+         way_by_gateways(roster, node, {}).is_direct();
 }
 
 net::GateHooks Daemon::gate_hooks() {
@@ -131,6 +150,9 @@ MembershipHooks Daemon::membership_hooks() {
   };
   hooks.load = [this] { return heartbeat(); };
   hooks.log = [](std::string_view line) { spdlog::info("{}", line); };
+  hooks.will_changed = [this](std::string_view obituary, std::vector<std::string> addresses) {
+    watcher_.leave({config_.node, datagrams_.sign(obituary), std::move(addresses)});
+  };
   hooks.data_path = data_path_hooks();
   return hooks;
 }
@@ -224,6 +246,7 @@ void Daemon::wait() {
 bool Daemon::has_lease() const { return net::now() < membership_->lease_end(); }
 
 Load Daemon::heartbeat() {
+  if (SpareBuffers::for_new_here != nullptr) SpareBuffers::for_new_here->sweep();
   if (!life_) return {};
   const Kernel& kernel = life_->node().kernel();
   if (trimmer_.observe(kernel.resident_count(), Trimmer::pages_touched(), kernel.has_work()))
@@ -249,14 +272,15 @@ void Daemon::begin_life(Incarnation self) {
     timers_.set_now(net::now());
     membership_->set_draining(draining || phase_ != Phase::serving);
   };
+  driver.share_memory = !config_.always_tls;
   driver.links.reaches = [this](NodeId node) {
     return !weather_.is_broken(node) && (with_mailbox(node) || peers_.reaches(node));
   };
   driver.links.is_blocked = [this](NodeId node) { return !with_mailbox(node) && peers_.is_blocked(node); };
   driver.links.is_connected = [this](NodeId node) { return with_mailbox(node) || peers_.is_connected(node); };
   driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
-  life_ =
-      std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed(), config_);
+  life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
+                                 config_, watcher_.lifeline());
   turn_watch_.watch(life_->node(), net::now);
   life_->extend_lease(membership_->lease_end());
   if (mailboxes_) mailboxes_->serve(self.since);

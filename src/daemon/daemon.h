@@ -17,6 +17,7 @@
 #include "net/gate.h"
 #include "net/mailboxes.h"
 #include "net/peers.h"
+#include "obituary/watcher_link.h"
 
 namespace vproc {
 
@@ -36,6 +37,7 @@ class Daemon {
   Daemon(Config config, Resources resources);
   net::Outcome<> join(bool replace_coordinators);
   net::PeerHooks peer_hooks();
+  bool joins_machines(NodeId node) const;
   net::GateHooks gate_hooks();
   MembershipHooks membership_hooks();
   DataPathHooks data_path_hooks();
@@ -72,6 +74,7 @@ class Daemon {
   net::Peers peers_;
   std::unique_ptr<net::Mailboxes> mailboxes_;  // Null if every packet goes by socket.
   net::Gate gate_;
+  obituary::WatcherLink watcher_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Membership> membership_;
 

@@ -10,8 +10,8 @@
 namespace vproc {
 
 Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-           Store& store, std::uint64_t seed, const Config& config)
-    : agents_(loop, std::bind_front(&Node::submit, &node_), config.user_limits.in_agents),
+           Store& store, std::uint64_t seed, const Config& config, int lifeline)
+    : agents_(loop, std::bind_front(&Node::submit, &node_), config.user_limits.in_agents, lifeline),
       files_(loop, std::bind_front(&Node::submit, &node_), agents_),
       node_(self, {.kernel = {.user_memory = config.user_limits.memory, .seed = seed}}, std::move(driver)),
       store_(store, node_),

@@ -23,7 +23,7 @@ namespace vproc {
 class Life {
  public:
   Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-       Store& store, std::uint64_t seed, const Config& config);
+       Store& store, std::uint64_t seed, const Config& config, int lifeline);
   ~Life();
 
   Node& node() { return node_; }

@@ -11,6 +11,8 @@
 #include "daemon/daemon.h"
 #include "daemon/log.h"
 #include "daemon/small_objects.h"
+#include "daemon/spare_buffers.h"
+#include "obituary/watcher.h"
 
 namespace {
 
@@ -34,10 +36,13 @@ int give_up(int status, std::string_view why) {
 // A sanitizer must see each object by itself.
 #ifndef VPROC_SANITIZED
 using vproc::SmallObjects;
+using vproc::SpareBuffers;
 
 void* operator new(std::size_t size) {
   SmallObjects* const heap = SmallObjects::for_new_here;
   void* object = heap != nullptr ? heap->allocate(size) : nullptr;
+  if (object == nullptr && SpareBuffers::for_new_here != nullptr)
+    object = SpareBuffers::for_new_here->take(size);
   if (object == nullptr) object = std::malloc(size);
   if (object == nullptr) throw std::bad_alloc();
   return object;
@@ -45,7 +50,10 @@ void* operator new(std::size_t size) {
 
 void operator delete(void* object) noexcept {
   SmallObjects* const heap = SmallObjects::for_new;
-  if (heap == nullptr || !heap->owns(object)) return std::free(object);
+  if (heap == nullptr || !heap->owns(object)) {
+    SpareBuffers* const spares = SpareBuffers::for_new_here;
+    return spares != nullptr ? spares->give(object) : std::free(object);
+  }
   heap == SmallObjects::for_new_here ? heap->release(object) : heap->release_later(object);
 }
 
@@ -54,6 +62,7 @@ void operator delete(void* object, std::size_t /*size*/) noexcept { operator del
 
 int main(int argc, char** argv) {
   if (argc == 1 && argv[0] == vproc::agent::spawner_name) vproc::run_spawner(argv[0]);
+  if (argc == 1 && argv[0] == vproc::obituary::watcher_name) vproc::obituary::run_watcher();
 
   constexpr int usage_error = 2;
   std::string path;
@@ -76,6 +85,8 @@ int main(int argc, char** argv) {
 
   prepare_process();
   vproc::SmallObjects::adopt_for_new();
+  static vproc::SpareBuffers spare_buffers;
+  vproc::SpareBuffers::for_new_here = &spare_buffers;
   vproc::open_log(*config);
   const auto daemon = vproc::Daemon::open(std::move(*config), replace_coordinators);
   if (!daemon) return give_up(1, daemon.error());

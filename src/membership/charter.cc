@@ -37,7 +37,7 @@ bool Charter::is_well_formed() const {
   const auto is_filed = [](const auto& entry) {
     return is_valid(entry.first) && entry.second.member.node == entry.first;
   };
-  return std::ranges::all_of(nodes, is_filed) &&
+  return (number == 0 || lease >= MembershipTiming::shortest_lease) && std::ranges::all_of(nodes, is_filed) &&
          std::ranges::all_of(coordinators, [&](NodeId node) { return find_alive(node) != nullptr; });
 }
 
@@ -55,7 +55,7 @@ std::string Charter::describe() const {
 }
 
 Charter Charter::changes_since(ViewNumber base) const {
-  Charter changes{cluster, number, term, coordinators, former, settings, {}};
+  Charter changes{cluster, number, term, coordinators, former, lease, former_lease, settings, {}};
   for (const auto& entry : nodes) {
     if (entry.second.changed > base) changes.nodes.insert(changes.nodes.end(), entry);
   }
@@ -73,10 +73,29 @@ Charter Charter::successor() const {
   return next;
 }
 
-void Charter::admit(Member member, std::uint64_t nonce) {
+void Charter::admit(Member member, std::uint64_t nonce, Duration wanted_lease) {
   member.since = number;
   const NodeId node = member.node;
-  nodes[node] = {.member = std::move(member), .nonce = nonce, .alive = true, .changed = number};
+  nodes[node] = {
+      .member = std::move(member), .nonce = nonce, .lease = wanted_lease, .alive = true, .changed = number};
+}
+
+void Charter::choose_lease() {
+  Duration longest{};
+  for (const auto& [node, enrolment] : nodes) {
+    if (enrolment.alive) longest = std::max(longest, enrolment.lease);
+  }
+  if (longest == 0s) return;
+  if (longest < lease) {
+    former_lease = std::max(former_lease, lease);
+    end_term();
+  }
+  lease = longest;
+}
+
+void Charter::forget_former_terms() {
+  former.clear();
+  former_lease = 0s;
 }
 
 Enrolment& Charter::amend(NodeId node) {
@@ -87,8 +106,13 @@ Enrolment& Charter::amend(NodeId node) {
 
 void Charter::appoint(std::vector<NodeId> successors) {
   if (successors == coordinators) return;
-  if (!coordinators.empty() && std::ranges::count(former, coordinators) == 0) former.push_back(coordinators);
+  end_term();
   coordinators = std::move(successors);
+}
+
+void Charter::end_term() {
+  if (term == number) return;
+  if (!coordinators.empty() && std::ranges::count(former, coordinators) == 0) former.push_back(coordinators);
   term = number;
 }
 

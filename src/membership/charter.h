@@ -4,7 +4,7 @@
 #include <map>
 #include <optional>
 
-#include "link/roster.h"
+#include "membership/types.h"
 
 namespace vproc::membership {
 
@@ -12,8 +12,9 @@ namespace vproc::membership {
 struct Enrolment {
   Member member;
   std::uint64_t nonce = 0;  // Chosen by the joiner, which knows by it that the incarnation is its own.
+  Duration lease{};         // What it asks for.
   bool alive = false;
-  bool left = false;  // Of its own accord.
+  enum class Fate : std::uint8_t { silent, left, daemon_died } fate = Fate::silent;  // If it is not alive.
   // It has no data path. While alive it gets no lease; once dead, it must prove its path to come back.
   bool cut_off = false;
   ViewNumber changed = 0;
@@ -26,6 +27,8 @@ struct Charter {
   std::vector<NodeId> coordinators;
   // The coordinators of earlier terms, which may not have heard yet and may still be granting leases.
   std::vector<std::vector<NodeId>> former;
+  Duration lease{};
+  Duration former_lease{};  // The longest of those terms, if it was longer.
   std::map<std::string, std::string> settings;
   std::map<NodeId, Enrolment> nodes;
 
@@ -44,9 +47,13 @@ struct Charter {
 
   // For building the next charter.
   Charter successor() const;
-  void admit(Member member, std::uint64_t nonce);
+  void admit(Member member, std::uint64_t nonce, Duration wanted_lease);
+  // Takes the longest lease that a member asks for. A shorter one begins a new term.
+  void choose_lease();
+  void forget_former_terms();
   Enrolment& amend(NodeId node);
   void appoint(std::vector<NodeId> successors);
+  void end_term();
 };
 
 constexpr std::size_t majority_of(std::size_t count) { return count / 2 + 1; }

@@ -24,7 +24,13 @@ class Context {
 
   NodeId here() const { return options.node; }
   Instant now() const { return timers.now(); }
-  const MembershipTiming& timing() const { return options.timing; }
+  MembershipTiming timing() const {
+    return MembershipTiming::with_lease(charter.number == 0 ? options.lease : charter.lease);
+  }
+  // For waiting out what was granted, perhaps before the lease was shortened.
+  MembershipTiming longest_timing() const {
+    return MembershipTiming::with_lease(std::max(charter.lease, charter.former_lease));
+  }
   std::uint64_t random() { return random_(); }
   // From `least` up to `least + spread`, so that nodes do not act in step.
   Duration jittered(Duration least, Duration spread);

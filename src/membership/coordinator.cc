@@ -62,13 +62,23 @@ void Coordinator::on(const Votes& votes, ViewNumber view, NodeId from) {
   if (fresh.any()) propose();
 }
 
+void Coordinator::on(const Obituary& obituary, NodeId node) {
+  const Enrolment* enrolment = context_.charter.find_alive(node);
+  if (enrolment == nullptr || enrolment->member.since != obituary.since) return;
+  RARE("a daemon's death was announced");
+  watch_.note_death(node);
+  propose();
+}
+
 void Coordinator::tick() {
   const Duration period = context_.timing().heartbeat / ticks_per_heartbeat;
   ticker_.set(period);
   if (context_.now() - last_tick_ > context_.timing().heartbeat / 2) late_tick_ = context_.now();
   // A late tick means that we were stalled, and what others sent meanwhile may be lost or still unread.
   const Duration ran = std::min(context_.now() - std::exchange(last_tick_, context_.now()), 2 * period);
-  watch_.advance(ran);
+  const MembershipTiming in_force =
+      former_mandates_have_ended() ? context_.timing() : context_.longest_timing();
+  watch_.advance(ran, in_force.lease);
   mandate_.renew();
   const bool has_store = mandate_.remaining() > context_.timing().mandate / 2;
   alone_ = watch_.hears_coordinators() ? 0s : alone_ + (has_store ? ran : 0s);
@@ -105,7 +115,7 @@ Duration Coordinator::deference() const {
 
 std::optional<Charter> Coordinator::next_charter() {
   Charter next = context_.charter.successor();
-  if (former_mandates_have_ended()) next.former.clear();
+  if (former_mandates_have_ended()) next.forget_former_terms();
   bool wanted = watch_.regrets().any() || !mandate_.is_steady();
   wanted |= apply_verdicts(next);
   wanted |= apply_wishes(next);
@@ -115,6 +125,7 @@ std::optional<Charter> Coordinator::next_charter() {
     wanted |= apply_joins(next);
   }
   apply_succession(next);
+  next.choose_lease();
   if (!wanted && next.term == term_) return std::nullopt;
   return next;
 }
@@ -147,20 +158,20 @@ bool Coordinator::is_condemned(NodeId node) const {
 }
 
 bool Coordinator::former_mandates_have_ended() const {
-  return context_.now() - term_seen_ >= MembershipTiming::outlasting(context_.timing().mandate);
+  return context_.now() - term_seen_ >= MembershipTiming::outlasting(context_.longest_timing().mandate);
 }
 
 bool Coordinator::apply_wishes(Charter& next) const {
   bool changed = false;
   for (const auto& [node, watched] : watch_.members()) {
-    if (!watched.latest) continue;
-    const Heartbeat& wish = *watched.latest;
-    if (wish.leaving) {  // It has given up its lease, so it needs no vote.
-      next.amend(node).left = true;
+    // Neither can use its lease any more, so neither needs a vote.
+    if (watched.has_died || (watched.latest && watched.latest->leaving)) {
+      next.amend(node).fate = watched.has_died ? Enrolment::Fate::daemon_died : Enrolment::Fate::left;
       next.amend(node).alive = false;
       changed = true;
     }
-    if (watch_.suspects().test(number_of(node))) continue;
+    if (!watched.latest || watch_.suspects().test(number_of(node))) continue;
+    const Heartbeat& wish = *watched.latest;
     if (wish.cut_off && !watched.is_cut_off && next.may_cut_off_another()) {
       next.amend(node).cut_off = true;
       changed = true;
@@ -190,7 +201,8 @@ bool Coordinator::apply_joins(Charter& next) const {
   for (const auto& [node, applicant] : applicants_) {
     if (!is_admissible(node, applicant)) continue;
     const Join& join = applicant.join;
-    next.admit({node, 0, join.draining, join.machine, applicant.address, join.takes_work}, join.nonce);
+    next.admit({node, 0, join.draining, join.machine, applicant.address, join.takes_work}, join.nonce,
+               join.lease);
     changed = true;
   }
   return changed;

@@ -18,6 +18,7 @@ class Coordinator {
   bool on(const Heartbeat& heartbeat, const Peer& from);
   void on(const Acknowledgement& ack, NodeId from) { mandate_.on(ack, from); }
   void on(const Votes& votes, ViewNumber view, NodeId from);
+  void on(const Obituary& obituary, NodeId node);
 
   const Watch& watch() const { return watch_; }
 

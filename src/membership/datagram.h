@@ -13,6 +13,7 @@ namespace vproc::membership {
 struct Join {
   std::string machine;
   std::uint64_t nonce = 0;
+  Duration lease{};
   ViewNumber replaces = 0;  // The incarnation that an earlier daemon at this address left in the view.
   bool draining = false;
   bool invited = false;
@@ -41,6 +42,11 @@ struct Acknowledgement {
   bool steady = false;  // It has not tried to end this term.
   PackedNodes suspects;
   LoadHints hints;
+};
+
+// From the watcher on the node's machine: this incarnation's daemon and programs have ended.
+struct Obituary {
+  ViewNumber since = 0;
 };
 
 // The sender will grant these nodes nothing in the datagram's view, and its earlier grants have run out.
@@ -99,7 +105,7 @@ struct Peer {
 };
 
 using Body = std::variant<Join, Invitation, Heartbeat, Acknowledgement, Votes, Notice, Fetch, Piece,
-                          Complaint, Probe, ProbeAnswer, ProbeRequest, ProbeReport>;
+                          Complaint, Probe, ProbeAnswer, ProbeRequest, ProbeReport, Obituary>;
 struct Datagram {
   std::uint64_t cluster = 0;
   ViewNumber view = 0;

@@ -10,7 +10,21 @@ namespace vproc {
 
 using namespace membership;
 
+namespace {
+
 constexpr std::string_view no_data_path = "no data path: check its MTU and its firewall";
+
+std::string_view why_absent(const Enrolment& enrolment) {
+  if (enrolment.cut_off) return no_data_path;
+  switch (enrolment.fate) {
+    case Enrolment::Fate::left: return "it left";
+    case Enrolment::Fate::daemon_died: return "its daemon died";
+    case Enrolment::Fate::silent: break;
+  }
+  return "no heartbeats";
+}
+
+}  // namespace
 
 // Follows the charter: a node is a joiner until one admits it, then holds a Lease, and while it has a seat
 // is a Coordinator too.
@@ -44,6 +58,7 @@ class Membership::Agent {
 
  private:
   void follow_charter();
+  void revise_will();
   void follow_path_check();
   void end_incarnation();
   void join();
@@ -57,6 +72,7 @@ class Membership::Agent {
   std::uint64_t nonce_;
   bool may_replace_coordinators_;
   ViewNumber complained_of_ = 0;
+  ViewNumber will_made_in_ = 0;
   std::function<void()> left_;
   Timer join_timer_;
   Timer lost_timer_;
@@ -92,6 +108,9 @@ void Membership::Agent::receive(std::string_view bytes) {
                  },
                  [](const Notice&) {}, [&](const Fetch& fetch) { chronicle_.on(fetch, view, from); },
                  [&](Piece& piece) { chronicle_.on(std::move(piece), view, from); },
+                 [&](const Obituary& obituary) {
+                   if (coordinator) coordinator->on(obituary, from.node);
+                 },
                  [&](const Complaint& complaint) { path_check_.on(complaint, from); },
                  [&](const Probe& probe) { path_check_.on(probe, from); },
                  [&](const ProbeAnswer& answer) { path_check_.on(answer, from.node); },
@@ -131,6 +150,7 @@ void Membership::Agent::follow_charter() {
     coordinator->on_new_charter();
   }
   lease->on_new_charter();
+  revise_will();
   const auto is_granted = [&](const auto& wish) {
     const auto found = charter.settings.find(wish.first);
     return found != charter.settings.end() && found->second == wish.second;
@@ -138,6 +158,16 @@ void Membership::Agent::follow_charter() {
   if (std::erase_if(wishes.settings, is_granted) != 0) lease->beat();
   if (context.hooks.log) context.hooks.log(charter.describe());
   if (context.hooks.view_changed) context.hooks.view_changed(charter.view());
+}
+
+void Membership::Agent::revise_will() {
+  const Charter& charter = context.charter;
+  const ViewNumber needed_since = std::max(charter.term, lease->since());
+  if (std::exchange(will_made_in_, charter.number) >= needed_since || !context.hooks.will_changed) return;
+  std::vector<std::string> addresses;
+  addresses.reserve(charter.coordinators.size());
+  for (const NodeId node : charter.coordinators) addresses.push_back(charter.nodes.at(node).member.address);
+  context.hooks.will_changed(context.sealed(Obituary{lease->since()}), std::move(addresses));
 }
 
 void Membership::Agent::follow_path_check() {
@@ -178,7 +208,7 @@ void Membership::Agent::join() {
 
 Join Membership::Agent::application(bool invited) const {
   const Enrolment* old = context.charter.find_alive(context.here());
-  return {context.options.machine, nonce_,  old != nullptr ? old->member.since : 0,
+  return {context.options.machine, nonce_,  context.options.lease,     old != nullptr ? old->member.since : 0,
           wishes.draining,         invited, context.options.takes_work};
 }
 
@@ -188,9 +218,10 @@ void Membership::Agent::admit_self() {
   const MembershipOptions& options = context.options;
   Charter next = context.charter.successor();
   if (next.number == 1) next.cluster = context.random();
-  next.admit({options.node, 0, wishes.draining, options.machine, options.address, options.takes_work},
-             nonce_);
+  next.admit({options.node, 0, wishes.draining, options.machine, options.address, options.takes_work}, nonce_,
+             options.lease);
   if (!next.is_coordinator(options.node)) next.appoint({options.node});
+  next.choose_lease();
   chronicle_.commit(std::move(next));
 }
 
@@ -272,8 +303,7 @@ std::vector<NodeRow> Membership::table() const {
     NodeRow& row = rows.emplace_back(NodeRow{node, NodeState::down, charter.is_coordinator(node),
                                              member.machine, member.address, member.since});
     row.takes_work = member.takes_work;
-    row.why = enrolment.left ? "it left" : "no heartbeats";
-    if (enrolment.cut_off) row.why = no_data_path;
+    row.why = why_absent(enrolment);
     if (!enrolment.alive) continue;
     row.state = member.draining ? NodeState::draining : NodeState::up;
     if (suspects.test(number_of(node))) row.state = NodeState::suspect;

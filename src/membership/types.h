@@ -67,13 +67,22 @@ struct NodeRow {
   std::string why;  // It is suspect or down.
 };
 
-// The same on every node. Clocks may run at rates that differ by up to a tenth.
+// The same on every node, since the charter gives the lease. Clocks may run at rates that differ by up to a
+// tenth.
 struct MembershipTiming {
   Duration heartbeat = 500ms;
   Duration suspicion = 1200ms;  // Of silence, before a node is a suspect.
   Duration lease = 3500ms;      // From the sending of a heartbeat.
   Duration verdict = 4s;        // Of silence, before a coordinator votes a node dead.
   Duration mandate = 6s;        // How long a coordinator may go on without proof that it still is one.
+
+  static constexpr Duration shortest_lease = 500ms;
+  static constexpr Duration longest_lease = 30s;
+  // Heartbeats are never rarer than by default, nor a mandate shorter, since etcd's elections are no faster.
+  static constexpr MembershipTiming with_lease(Duration lease) {
+    const Duration heartbeat = std::min<Duration>(lease / 7, 500ms);
+    return {heartbeat, heartbeat * 12 / 5, lease, lease * 8 / 7, std::max<Duration>(lease * 12 / 7, 6s)};
+  }
 
   // Long enough on any clock for `span` to have passed on any other.
   static constexpr Duration outlasting(Duration span) { return span + span / 8; }
@@ -87,7 +96,7 @@ struct MembershipOptions {
   // The operator's word that all the coordinators on record have stopped for good, so that this node may
   // replace them. Never needed if any one of them is started again.
   bool replace_coordinators = false;
-  MembershipTiming timing;
+  Duration lease = MembershipTiming().lease;  // The cluster uses the longest that any member asks for.
   bool takes_work = true;
 };
 
@@ -117,6 +126,9 @@ struct MembershipHooks {
   std::function<void(const NodeSet&)> suspects_changed;
   std::function<Load()> load;  // Asked at each heartbeat.
   std::function<void(std::string_view line)> log;
+  // A datagram that ends this incarnation at once, and where to send it. Only whoever knows that the daemon
+  // and all its programs have ended may do so.
+  std::function<void(std::string_view obituary, std::vector<std::string> addresses)> will_changed;
   DataPathHooks data_path;
 };
 

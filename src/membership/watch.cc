@@ -25,7 +25,8 @@ void Watch::on_new_charter() {
 void Watch::list_avoided() {
   avoided_ = suspects_;
   for (const auto& [node, watched] : members_) {
-    if (watched.is_cut_off || (watched.latest && watched.latest->cut_off)) avoided_.set(number_of(node));
+    const bool has_no_path = watched.is_cut_off || (watched.latest && watched.latest->cut_off);
+    if (has_no_path || watched.has_died) avoided_.set(number_of(node));
   }
   packed_avoided_ = PackedNodes(avoided_);
 }
@@ -36,7 +37,7 @@ bool Watch::hears_coordinators() const {
   return static_cast<std::size_t>(heard) >= majority_of(coordinators.size());
 }
 
-void Watch::advance(Duration ran) {
+void Watch::advance(Duration ran, Duration lease) {
   const MembershipTiming& timing = context_.timing();
   const bool counts = hears_coordinators();
   // When most nodes fall silent at once, the fault is more likely a stall, or ours.
@@ -47,7 +48,7 @@ void Watch::advance(Duration ran) {
     if (counts) watched.held_against += ran;
     suspects_[number_of(node)] = watched.silence >= timing.suspicion;
     // Invariant: a vote follows the end of every lease that we granted, whatever the holder's clock.
-    const bool lapsed = context_.now() - watched.granted_at >= MembershipTiming::outlasting(timing.lease);
+    const bool lapsed = context_.now() - watched.granted_at >= MembershipTiming::outlasting(lease);
     if (lapsed && (watched.is_cut_off || watched.held_against >= limit)) votes_.set(number_of(node));
   }
   list_avoided();
@@ -76,6 +77,11 @@ bool Watch::take_turn_to_answer(NodeId node, bool behind) {
 }
 
 void Watch::hear_joiner(NodeId node) { break_silence(node, members_.at(node)); }
+
+void Watch::note_death(NodeId node) {
+  members_.at(node).has_died = true;
+  list_avoided();
+}
 
 void Watch::break_silence(NodeId node, Watched& watched) {
   watched.silence = watched.held_against = 0s;

@@ -11,6 +11,7 @@ class Watch {
     ViewNumber since = 0;
     std::optional<Heartbeat> latest;
     bool is_cut_off = false;  // By the charter.
+    bool has_died = false;    // By its obituary.
     Instant granted_at;       // Or when the watch began, since an earlier one may have granted.
     Instant answered_at = Instant::min();
     Duration silence{};       // Counts only while this node runs,
@@ -21,8 +22,9 @@ class Watch {
 
   // Votes lapse with their view.
   void on_new_charter();
-  // Counts `ran` against the silent, and votes on those silent for too long.
-  void advance(Duration ran);
+  // Counts `ran` against the silent, and votes on those silent for too long. No grant that may still run was
+  // for longer than `lease`.
+  void advance(Duration ran, Duration lease);
 
   // Notes a live incarnation's heartbeat, and says whether it may be granted a lease.
   bool hear(NodeId node, const Heartbeat& heartbeat);
@@ -30,11 +32,12 @@ class Watch {
   // would have every node asking all the time, and it would never catch up.
   bool take_turn_to_answer(NodeId node, bool behind);
   void hear_joiner(NodeId node);
+  void note_death(NodeId node);
   LoadHints sample_hints();
 
   const std::map<NodeId, Watched>& members() const { return members_; }
   const NodeSet& suspects() const { return suspects_; }
-  // The suspects, and the nodes that are heard but have no data path. Others are advised to avoid both.
+  // The suspects, and the nodes that are known to have died or to have no data path. Others avoid them.
   const NodeSet& avoided() const { return avoided_; }
   const PackedNodes& packed_avoided() const { return packed_avoided_; }
   const NodeSet& votes() const { return votes_; }

@@ -29,9 +29,14 @@ void Datagrams::send(const std::string& address, std::string_view payload) {
   const auto [entry, fresh] = parsed_.try_emplace(address);
   if (fresh) entry->second = Address::parse(address);
   if (!entry->second) return;
+  const std::string datagram = sign(payload);
+  ::sendto(socket_.get(), datagram.data(), datagram.size(), 0, entry->second->data(), entry->second->size());
+}
+
+std::string Datagrams::sign(std::string_view payload) {
   std::string datagram = encode(wire_version).append(payload);
   datagram.append(reinterpret_cast<const char*>(signer_.sign(datagram).data()), tag_size);
-  ::sendto(socket_.get(), datagram.data(), datagram.size(), 0, entry->second->data(), entry->second->size());
+  return datagram;
 }
 
 void Datagrams::receive() {

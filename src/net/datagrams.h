@@ -24,6 +24,8 @@ class Datagrams final : private Poller::Watcher {
   ~Datagrams();
 
   void send(const std::string& address, std::string_view payload);
+  // The bytes that `send` would send.
+  std::string sign(std::string_view payload);
   // Takes all that have arrived.
   void receive();
 

@@ -1,1 +1,1 @@
-vproc_library(os)
+vproc_library(os USES vproc_base)

@@ -15,6 +15,7 @@
 #include "agent/channel.h"
 #include "agent/orders.h"
 #include "base/errnos.h"
+#include "os/lifeline.h"
 #include "spawner/become.h"
 #include "spawner/fence.h"
 
@@ -237,12 +238,13 @@ void run(char* title, Mains mains) {
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, nullptr);
   signal(SIGCHLD, SIG_DFL);
-  close_range(lease_fd + 1, ~0U, 0);
+  close_range(lifeline_fd + 1, ~0U, 0);
   prctl(PR_SET_NAME, title);
   prctl(PR_SET_CHILD_SUBREAPER, 1);
   setpgid(0, 0);
   leave_daemons_ways();
   Spawner(title, mains, os::Fd(signalfd(-1, &all, SFD_NONBLOCK | SFD_CLOEXEC))).serve_daemon();
+  os::Lifeline::remove_holder(lifeline_fd);
   _exit(0);
 }
 

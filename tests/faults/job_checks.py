@@ -6,7 +6,7 @@ from checks import LOST, RETRYABLE, check, unless
 from record import AFTERMATH, NODE_FAILURE
 
 PROMISED = 10  # Seconds from a crash to its report.
-CRASHES = ("crash", "restart", "power loss")
+CRASHES = ("crash", "restart", "power loss", "daemon dies")
 INTERRUPTED, TERMINATED, HUNG_UP = (128 + number for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP))
 STATUSES = {"crowd": 42, "family": 42, "hoppers": 42, "sender": 0, "pipeline": 0, "detached": 0, "shot": INTERRUPTED,
             "storm": 128 + signal.SIGUSR1, "canaries": TERMINATED, "killed client": -signal.SIGKILL}

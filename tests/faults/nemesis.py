@@ -19,8 +19,9 @@ from history import now
 MOMENTS = ("origin", "origin and surrogate", "group leader", "move source", "move destination", "relay",
            "client's node", "mid-launch", "mid-Ctrl-C")
 ON_ONE_MACHINE = ("crash", "crash", "restart", "short pause", "long pause")
-NODE_FAULTS = (*ON_ONE_MACHINE, "partition", "one-way partition", "broken link", "delay", "loss",
-               "no data path")
+NODE_FAULTS = (*ON_ONE_MACHINE, "partition", "one-way partition", "broken link", "delay", "loss")
+# In each round, on top of the faults that are counted, so that they take the place of no silent crash.
+EXTRA_FAULTS = ("no data path", "daemon dies", "daemon dies", "daemon dies")
 FAKETIME = next(iter(glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")), None)
 ETCD = ("etcd1", "etcd2", "etcd3")
 
@@ -75,6 +76,8 @@ class Nemesis:
             gap = 0.5 * length / max(1, wanted - self.count)
             if wide:
                 threading.Timer(self.rng.uniform(0, 0.4 * length), wide_faults[turn % len(wide_faults)]).start()
+            for kind in EXTRA_FAULTS if wide else EXTRA_FAULTS[1:]:
+                threading.Timer(self.rng.uniform(0, 0.5 * length), self._extra, [kind, wide]).start()
             while self.count < wanted:
                 deck = deck or self._shuffled_deck(wide)
                 deck.pop()()
@@ -119,6 +122,13 @@ class Nemesis:
             else:
                 self.strike(kind, aim, [node])
 
+    def _extra(self, kind, wide):
+        aim = self.rng.choice(("any", "coordinator", self.rng.choice(MOMENTS))) if wide else "any"
+        if aim in MOMENTS:
+            self._armed.setdefault(aim, kind)
+        else:
+            self.strike(kind, aim, self._some(self.coordinators if aim == "coordinator" else self.nodes, 1))
+
     def _tenth(self):
         self.strike(self.rng.choice(("crash", "partition", "long pause")), "a tenth",
                     self._some(self.nodes, max(2, len(self.nodes) // 10)))
@@ -148,6 +158,7 @@ class Nemesis:
         rng, where = self.rng, listed(names)
         fault, seconds = {
             "crash": lambda: (self._crashed(names), rng.uniform(5, 11)),
+            "daemon dies": lambda: (self._crashed(names, announced=True), rng.uniform(0, 8)),
             "restart": lambda: (self._crashed(names), rng.uniform(0, 2)),
             "wipe": lambda: (self._crashed(names, "--wipe"), rng.uniform(0, 3)),
             "short pause": lambda: (self._frozen(names), rng.uniform(0.2, 2)),
@@ -171,7 +182,7 @@ class Nemesis:
 
     def _begin(self, kind, aim, names, fault, seconds):
         start, stack = now(), contextlib.ExitStack()
-        self.count += 1
+        self.count += kind not in EXTRA_FAULTS
         stack.enter_context(fault)
 
         def end():
@@ -219,9 +230,11 @@ class Nemesis:
         self.pids.update({name: found[name] or self.pids[name] for name in names})
 
     @contextlib.contextmanager
-    def _crashed(self, names, *options):
+    def _crashed(self, names, *options, announced=False):
         self.note_deaths(names)
-        self._signal(names, signal.SIGKILL)
+        self._signal(names, signal.SIGKILL if announced else signal.SIGSTOP)
+        if not announced:  # It has stopped at the moment aimed at, and `vp cluster kill` keeps its death a secret.
+            must("cluster", "kill", *names)
         yield
         self._restart(names, *options)
 

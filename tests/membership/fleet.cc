@@ -4,6 +4,11 @@
 #include <gtest/gtest.h>
 
 namespace vproc::sim {
+namespace {
+
+std::string address_of(NodeId node) { return fmt::format("192.168.100.100:{}", 20000 + number_of(node)); }
+
+}  // namespace
 
 struct Fleet::Daemon {
   NodeId node{};
@@ -14,6 +19,8 @@ struct Fleet::Daemon {
   Duration wake_at = Duration::max();
   ViewNumber since = 0, view = 0;
   NodeSet suspects;
+  std::string obituary;
+  std::vector<std::string> heirs;  // Their addresses.
   Timers timers;
   std::unique_ptr<Store> store;
   std::unique_ptr<Membership> membership;
@@ -52,9 +59,10 @@ void Fleet::start(NodeId node, bool replace_coordinators) {
   const MembershipOptions options{
       .node = node,
       .machine = fmt::format("host{}", (number_of(node) - 1) / options_.per_machine),
-      .address = fmt::format("192.168.100.100:{}", 20000 + number_of(node)),
+      .address = address_of(node),
       .seed = daemon.boot,
-      .replace_coordinators = replace_coordinators};
+      .replace_coordinators = replace_coordinators,
+      .lease = options_.lease};
   daemon.membership = std::make_unique<Membership>(options, daemon.timers, *daemon.store, hooks_for(daemon));
   turn(daemon);
 }
@@ -80,6 +88,10 @@ MembershipHooks Fleet::hooks_for(Daemon& daemon) {
   hooks.lease_extended = [this, &daemon] { check_lease(daemon); };
   hooks.suspects_changed = [&daemon](const NodeSet& suspects) { daemon.suspects = suspects; };
   hooks.load = [&daemon] { return Load{.processes = 10U * number_of(daemon.node)}; };
+  hooks.will_changed = [&daemon](std::string_view obituary, std::vector<std::string> addresses) {
+    daemon.obituary = obituary;
+    daemon.heirs = std::move(addresses);
+  };
   hooks.data_path = data_path_for(daemon.node);
   if (options_.trace) {
     hooks.log = [this, &daemon](std::string_view line) {
@@ -116,6 +128,17 @@ void Fleet::cut_data(NodeId node, Duration span) {
 }
 
 void Fleet::crash(NodeId node) { daemons_.erase(node); }
+
+void Fleet::crash_announced(NodeId node) {
+  const auto dead = daemons_.extract(node);
+  if (!dead) return;
+  for (const NodeId to : nodes()) {
+    if (std::ranges::count(dead.mapped()->heirs, address_of(to)) == 0) continue;
+    network_.carry(node, to, [this, to, bytes = dead.mapped()->obituary] {
+      on(to, [bytes](Membership& membership) { membership.receive(bytes); });
+    });
+  }
+}
 
 void Fleet::pause(NodeId node) {
   if (daemons_.contains(node)) daemons_[node]->paused = true;

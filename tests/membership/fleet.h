@@ -16,6 +16,7 @@ struct FleetOptions {
   int per_machine = 1;
   std::uint64_t seed = 1;
   int drift_percent = 0;  // Each clock runs up to this much fast or slow.
+  Duration lease = MembershipTiming().lease;
   bool trace = false;
 };
 
@@ -32,8 +33,11 @@ class Fleet {
   void run_for(Duration span);
   bool run_until(const std::function<bool()>& done, Duration limit);
 
+  // For daemons that start from now on.
+  void set_lease(Duration lease) { options_.lease = lease; }
   void start(NodeId node, bool replace_coordinators = false);  // Crashes it first if need be.
   void crash(NodeId node);
+  void crash_announced(NodeId node);  // Its machine sends its obituary.
   void pause(NodeId node);
   void resume(NodeId node);
   // Cuts the wires between `side` and the other nodes. Both sides still reach the store.

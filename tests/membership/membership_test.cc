@@ -191,6 +191,59 @@ TEST_F(MembershipTest, ARestartedNodeReplacesItsOldIncarnationWithoutWaitingForA
   }
 }
 
+TEST_F(MembershipTest, AnObituaryIsAVerdictAtOnceEvenForACoordinator) {
+  form({.nodes = 7});
+  for (const NodeId victim : {fleet->any_bystander(), coordinators()[0], coordinators()[1]}) {
+    fleet->crash_announced(victim);
+    EXPECT_TRUE(becomes_whole(100ms));
+  }
+}
+
+TEST_F(MembershipTest, AnObituaryThatComesLateLeavesTheNextIncarnationAlone) {
+  form({});
+  const NodeId victim = fleet->any_bystander();
+  for (const NodeId coordinator : coordinators()) fleet->network().slow(victim, coordinator, 5s);
+  fleet->crash_announced(victim);
+  fleet->network().heal();
+  fleet->start(victim);
+  ASSERT_TRUE(becomes_whole(1s));
+  EXPECT_FALSE(is_dropped(victim, 10s));
+}
+
+TEST_F(MembershipTest, TheVerdictFollowsTheLease) {
+  for (const Duration lease : {500ms, 1000ms, 7000ms}) {
+    form({.drift_percent = 0, .lease = lease});
+    const NodeId victim = fleet->any_bystander();
+    fleet->pause(victim);
+    fleet->run_for(lease * 3 / 4);
+    fleet->resume(victim);
+    EXPECT_FALSE(is_dropped(victim, 2 * lease));
+    fleet->crash(victim);
+    EXPECT_TRUE(is_dropped(victim, lease * 5 / 4));
+  }
+}
+
+// The cut-off node still holds a long lease when the last member that asked for one is replaced.
+TEST_F(MembershipTest, AShorterLeaseWaitsOutTheLongerOnesThatWereGranted) {
+  form({.lease = 20s});
+  const NodeId victim = fleet->any_bystander();
+  const NodeId last = coordinators()[0];
+  fleet->set_lease(1s);
+  for (const NodeId node : fleet->nodes()) {
+    if (node == last) continue;
+    fleet->start(node);
+    ASSERT_TRUE(becomes_whole(2s));
+  }
+  fleet->split({victim});
+  fleet->start(last);
+  EXPECT_TRUE(is_dropped(victim, 25s));
+
+  fleet->run_for(60s);
+  const NodeId next_victim = fleet->any_bystander();
+  fleet->crash(next_victim);
+  EXPECT_TRUE(is_dropped(next_victim, 1300ms));
+}
+
 TEST_F(MembershipTest, EverythingRestartsEvenIfOnlyOneCoordinatorComesBack) {
   for (const int nodes : {1, 2, 3, 9}) {
     form({.nodes = nodes});

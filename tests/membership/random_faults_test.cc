@@ -55,6 +55,14 @@ void strike(Fleet& fleet) {
   }
 }
 
+void die_and_change_lease(Fleet& fleet) {
+  Random& random = fleet.random();
+  const NodeId victim = random.pick(fleet.nodes());
+  fleet.crash_announced(victim);
+  fleet.set_lease(random.one_of<Duration>({1s, 3500ms, 8s}));
+  fleet.after(random.any_scale(20s, 4), [&fleet, victim] { fleet.start(victim); });
+}
+
 void run(std::uint64_t seed, bool trace) {
   Fleet fleet({.nodes = static_cast<int>(1 + seed % 8),
                .per_machine = 2,
@@ -63,6 +71,10 @@ void run(std::uint64_t seed, bool trace) {
                .trace = trace});
   for (int faults = fleet.random().between(1, 25); faults > 0; --faults) {
     fleet.after(fleet.random().between(0s, storm), [&] { strike(fleet); });
+  }
+  // On top of those: daemons whose deaths are announced, and which come back asking for another lease.
+  for (int deaths = seed % 2 == 0 ? 0 : fleet.random().between(1, 6); deaths > 0; --deaths) {
+    fleet.after(fleet.random().between(0s, storm), [&] { die_and_change_lease(fleet); });
   }
   fleet.run_for(storm + 20s);
   fleet.network().heal();

@@ -1,5 +1,6 @@
 // vp cluster: its verbs and their options.
 #include "cli/command.h"
+#include "membership/types.h"
 
 #include <fmt/core.h>
 
@@ -65,6 +66,12 @@ void add_place_options(CLI::App& app, PlaceOptions& places) {
       ->allow_extra_args(false);
 }
 
+void add_lease(CLI::App& app, unsigned& lease_ms) {
+  app.add_option("--lease-ms", lease_ms,
+                 "How long a silent node may run on; its verdict comes a seventh later")
+      ->check(CLI::Range(MembershipTiming::shortest_lease / 1ms, MembershipTiming::longest_lease / 1ms));
+}
+
 Action up(CLI::App& app) {
   auto options = std::make_shared<UpOptions>();
   app.add_option("-n,--nodes", options->nodes, "How many (default: as before, or 4)")
@@ -72,6 +79,7 @@ Action up(CLI::App& app) {
   app.add_option("--transport", options->transport, "tls: talk as separate machines would")
       ->check(CLI::IsMember({"auto", "tls"}));
   add_no_work(app, options->no_work);
+  add_lease(app, options->lease_ms);
   app.add_option("--timeout", options->timeout, "Seconds to wait for the nodes")->check(CLI::Range(0.0, 1e6));
   add_place_options(app, options->places);
   return [options] { return cluster_up(*options); };
@@ -143,6 +151,7 @@ Action plan(CLI::App& app) {
       ->check(CLI::Range(1, 64000));
   add_no_work(app, options->no_work);
   add_place_options(app, options->places);
+  add_lease(app, options->lease_ms);
   return [=] {
     return status_of(write_plan(parent->as<std::string>(), *options).map([&] {
       fmt::print(

@@ -16,6 +16,7 @@
 
 #include "cli/guard/testimony.h"
 #include "net/directory.h"
+#include "obituary/watcher.h"
 
 namespace vproc::cli {
 namespace {
@@ -195,6 +196,12 @@ Outcome<> Folder::start(Server server, const std::vector<std::string>& extra_arg
 }
 
 Outcome<> Folder::kill(const std::vector<Server>& servers) const {
+  std::vector<NodeId> nodes;
+  for (const Server server : servers) {
+    if (server.is_node()) nodes.push_back(server.node());
+  }
+  if (const auto credentials = net::Credentials::load(secret("credentials")))
+    obituary::hush(*credentials, nodes);
   std::vector<std::pair<Server, pid_t>> dying;
   std::vector<pid_t> spawners;
   for (const Server server : servers) {

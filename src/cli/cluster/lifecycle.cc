@@ -13,6 +13,7 @@
 #include "cli/table.h"
 #include "net/dialer.h"
 #include "net/mailboxes.h"
+#include "obituary/watcher.h"
 
 namespace vproc::cli {
 namespace {
@@ -169,13 +170,13 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
   const auto earlier = nodes_among(folder.planned());
   const bool is_local = earlier.empty() || exists(folder.secret("host"), ignored);
   if (earlier.empty() || options.nodes != 0 || !options.transport.empty() || !options.no_work.empty() ||
-      !options.places.empty()) {
+      !options.places.empty() || options.lease_ms != 0) {
     if (!is_local)
-      return failure("this folder is part of a farm's plan, which fixes its nodes, transport and places");
+      return failure("this folder is part of a farm's plan, which fixes its nodes and their settings");
     const auto usual = static_cast<std::uint16_t>(earlier.empty() ? default_nodes : earlier.size());
     const LocalPlan plan{options.nodes != 0 ? options.nodes : usual,
                          options.transport.empty() ? "auto" : options.transport, options.no_work,
-                         options.places};
+                         options.places, options.lease_ms};
     if (auto written = write_plan(folder, plan); !written) return written;
   }
   std::filesystem::remove(folder.secret("faults"), ignored);
@@ -202,7 +203,7 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
 // For a cluster that runs in part. Whatever comes of it, nothing is stopped.
 int start_the_rest(const Folder& folder, const UpOptions& options, const Interruption& interruption) {
   auto servers = folder.planned();
-  const bool is_as_planned = options.transport.empty() && options.no_work.empty() &&
+  const bool is_as_planned = options.transport.empty() && options.no_work.empty() && options.lease_ms == 0 &&
                              (options.nodes == 0 || options.nodes == nodes_among(servers).size());
   std::erase_if(servers, [&](Server server) { return folder.pid_of(server).has_value(); });
   if (servers.empty() || !is_as_planned) {
@@ -228,7 +229,10 @@ Outcome<> stop_all(const Folder& folder, bool keep) {
   if (auto killed = folder.kill(folder.planned()); !killed) return killed;
   std::error_code ignored;
   std::filesystem::remove_all(folder.path() / "nodes", ignored);
-  net::Credentials::load(folder.secret("credentials")).map(net::Mailboxes::remove);
+  if (const auto credentials = net::Credentials::load(folder.secret("credentials"))) {
+    net::Mailboxes::remove(*credentials);
+    obituary::await_watchers_end(*credentials);
+  }
   for (const Server server : folder.planned()) {
     if (server.is_node()) continue;
     folder.member(server).map([](const guard::Member& member) { guard::Testimony(member).discard(); });

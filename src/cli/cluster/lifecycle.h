@@ -11,6 +11,7 @@ struct UpOptions {
   std::string transport;    // Empty: likewise.
   std::vector<Server> no_work;
   PlaceOptions places;
+  unsigned lease_ms = 0;
   double timeout = 120;  // Seconds.
 
   Duration patience() const { return std::chrono::duration_cast<Duration>(timeout * 1s); }

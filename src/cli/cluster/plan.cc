@@ -37,6 +37,10 @@ std::string_view work_setting(Server node, const std::vector<Server>& no_work) {
   return std::ranges::count(no_work, node) != 0 ? no_work_setting : "";
 }
 
+std::string lease_setting(unsigned lease_ms) {
+  return lease_ms == 0 ? "" : fmt::format("lease_ms = {}\n", lease_ms);
+}
+
 Outcome<> check_no_work(const std::vector<Server>& no_work, std::size_t nodes) {
   for (const Server server : no_work) {
     if (!server.is_node() || server.number > nodes)
@@ -134,7 +138,8 @@ Files machine_files(const FarmPlan& plan, const std::vector<std::string>& hosts,
     const Server node{Server::Kind::node, static_cast<std::uint16_t>(index * plan.nodes_each + i + 1)};
     files[node.config_name()] =
         node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
-                    std::string(work_setting(node, plan.no_work)) + settings_for(plan.places) + rest);
+                    std::string(work_setting(node, plan.no_work)) + settings_for(plan.places) +
+                        lease_setting(plan.lease_ms) + rest);
   }
   return files;
 }
@@ -172,7 +177,8 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
   for (Server node{Server::Kind::node, 1}; node.number <= plan.nodes; ++node.number)
     files[node.config_name()] =
         node_config(node, fmt::format("{}:{}", *host, local_ports + node.number),
-                    std::string(work_setting(node, plan.no_work)) + settings_for(plan.places) + rest);
+                    std::string(work_setting(node, plan.no_work)) + settings_for(plan.places) +
+                        lease_setting(plan.lease_ms) + rest);
   return write_all(folder, files);
 }
 

@@ -19,6 +19,7 @@ struct LocalPlan {
   std::string transport;
   std::vector<Server> no_work;
   PlaceOptions places;
+  unsigned lease_ms = 0;  // 0: the default.
 };
 
 // Whether the plan in the folder lets that node take work.
@@ -33,6 +34,7 @@ struct FarmPlan {
   std::uint16_t first_port = 7400;
   std::vector<Server> no_work;
   PlaceOptions places;
+  unsigned lease_ms = 0;
 };
 
 // A folder for each machine, below `parent`.

@@ -1,0 +1,1 @@
+vproc_library(obituary USES vproc_net vproc_os)

@@ -1,0 +1,73 @@
+#include "os/self.h"
+
+#include <fcntl.h>
+#include <spawn.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <boost/asio/posix/stream_descriptor.hpp>
+
+#include "os/fd.h"
+
+namespace vproc::os {
+namespace {
+
+constexpr int first_descriptor = 3;
+
+// Users' agents inherit it.
+std::vector<char*> bare_environment() {
+  std::vector<char*> kept;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    const std::string_view name = text.substr(0, text.find('='));
+    if (name == "LD_LIBRARY_PATH" || name.ends_with("SAN_OPTIONS")) kept.push_back(*entry);
+  }
+  kept.push_back(nullptr);
+  return kept;
+}
+
+OrErrno<pid_t> spawn(std::string name, const std::vector<int>& descriptors) {
+  // Copies above all the targets, so that no dup2 can overwrite a later one's source.
+  std::vector<Fd> copies;
+  for (const int fd : descriptors) {
+    copies.emplace_back(fd < 0 ? -1 : fcntl(fd, F_DUPFD_CLOEXEC, first_descriptor + descriptors.size()));
+    if (fd >= 0 && !copies.back()) return tl::unexpected(errno);
+  }
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  int target = first_descriptor;
+  for (const Fd& copy : copies) {
+    if (copy) {
+      posix_spawn_file_actions_adddup2(&actions, copy.get(), target);
+    } else {
+      posix_spawn_file_actions_addopen(&actions, target, "/dev/null", O_RDWR, 0);
+    }
+    ++target;
+  }
+  const std::array<char*, 2> arguments{name.data(), nullptr};
+  pid_t pid = 0;
+  const int error =
+      posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, arguments.data(), bare_environment().data());
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return tl::unexpected(error);
+  return pid;
+}
+
+void reap_later(boost::asio::io_context& loop, pid_t child) {
+  const auto pidfd = static_cast<int>(syscall(SYS_pidfd_open, child, 0));
+  if (pidfd < 0) return;
+  const auto ended = std::make_shared<boost::asio::posix::stream_descriptor>(loop, pidfd);
+  ended->async_wait(ended->wait_read,
+                    [ended, child](const boost::system::error_code&) { waitpid(child, nullptr, WNOHANG); });
+}
+
+}  // namespace
+
+OrErrno<void> execute_self(boost::asio::io_context& loop, std::string_view name,
+                           const std::vector<int>& descriptors) {
+  return spawn(std::string(name), descriptors).map([&](pid_t child) { reap_later(loop, child); });
+}
+
+}  // namespace vproc::os

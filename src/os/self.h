@@ -1,0 +1,17 @@
+// Starting this same binary again, to play another part.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <string_view>
+#include <vector>
+
+#include "base/errnos.h"
+
+namespace vproc::os {
+
+// The child has `name` as its only argument, and `descriptors` from 3 on, with /dev/null for any that is
+// negative. Its environment has only what the binary needs in order to run. `loop` reaps it when it ends.
+OrErrno<void> execute_self(boost::asio::io_context& loop, std::string_view name,
+                           const std::vector<int>& descriptors);
+
+}  // namespace vproc::os
