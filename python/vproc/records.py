@@ -20,7 +20,7 @@ class Process(Record):
     node: int
     origin: int
     user: str
-    state: str  # running, sleeping, stopped or zombie
+    state: str  # running, sleeping, queued, stopped or zombie
     cpu_seconds: float
     memory: int  # Resident bytes.
     why: Optional[str]  # It stays on its machine.

@@ -33,7 +33,8 @@ struct ClusterOptions {
   int drift_ppm = 0;         // Each node's clock runs up to this much fast or slow.
   bool balancing = true;     // Without it nodes hear of no loads, so the balancer moves nothing.
   NodeId no_work = no_node;  // This one only serves clients.
-  bool trace = false;        // Prints every message and fault.
+  std::function<Capacity(NodeId)> capacity = [](NodeId) { return Capacity{}; };
+  bool trace = false;  // Prints every message and fault.
 };
 
 struct Sent {

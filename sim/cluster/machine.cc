@@ -33,7 +33,8 @@ void Machine::boot() {
                                   .machine = fmt::format("host{}", host),
                                   .address = fmt::format("node{}", number_of(id_)),
                                   .seed = cluster_.random().next(),
-                                  .takes_work = id_ != cluster_.options().no_work};
+                                  .takes_work = id_ != cluster_.options().no_work,
+                                  .capacity = cluster_.options().capacity(id_)};
   membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
   wake_soon();
 }
@@ -78,6 +79,7 @@ void Machine::admit(Incarnation self) {
   const int spell_percent = std::array{0, 5, 40}.at(cluster_.options().seed % 3);
   driver.spell_ends = [=, this] { return spell_percent != 0 && cluster_.random().percent(spell_percent); };
   driver.set_draining = [this](bool draining) { membership_->set_draining(draining); };
+  driver.on_record = [this](NodeId node) { return membership_->on_record(node); };
   driver.transmit = [this](NodeId to, std::string_view packet) {
     outbox_.push_back({to, false, std::string(packet)});
     connected_until_[to] = cluster_.now() + connection_life;

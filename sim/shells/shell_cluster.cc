@@ -25,7 +25,7 @@ struct ShellCluster::Layers {
                      : std::make_unique<ties::Locality>(
                            node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), files,
                            ties::Places{.local = {std::string(MemoryFiles::local_place)}})),
-        shell(node.timers(), streams, nullptr, with_locality(farm.shell_options_)) {}
+        shell(node.timers(), streams, node.room(), nullptr, with_locality(farm.shell_options_)) {}
 
   ShellOptions with_locality(ShellOptions options) const {
     options.locality = locality.get();

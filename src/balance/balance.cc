@@ -21,11 +21,12 @@ struct Balance::DrainReport {
 };
 
 Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
-                 std::function<void(bool)> set_draining, std::uint64_t seed)
+                 room::Room& room, std::function<void(bool)> set_draining, std::uint64_t seed)
     : roster_(roster),
       timers_(timers),
       post_(post),
       kernel_(kernel),
+      room_(room),
       set_draining_(std::move(set_draining)),
       placer_(roster, timers, seed),
       balancer_(roster, timers, post, *this),
@@ -33,7 +34,11 @@ Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
   kernel.hooks().place = [this](const Vproc& child, const Birth& birth) {
     return placer_.place(child.job().place, birth);
   };
-  roster.on_change([this](const ViewChange&) { balancer_.configure(Settings::in(roster_.view())); });
+  roster.on_change([this](const ViewChange&) {
+    const Settings settings = Settings::in(roster_.view());
+    balancer_.configure(settings);
+    room_.matcher().allow_moves(settings.enabled);
+  });
   drain_.add_duty([this] {
     // A process that is still here at this stage has been named as stuck.
     const bool done = kernel_.is_dispensable() || kernel_.resident_count() > 0;
@@ -62,14 +67,25 @@ std::vector<Resident> Balance::describe(const std::vector<Vproc*>& processes) co
   residents.reserve(processes.size());
   for (Vproc* process : processes) {
     const bool leads = process->pgid() == group_led_by(process->pid());
+    // Processes that wait for room would have to follow their parent.
+    const bool has_or_awaits_room =
+        Kernel::tenancy_of(*process) != nullptr || room_.queue().has_any_of(process->job().id);
     residents.push_back({.pid = process->pid(),
-                         .pinned = process->job().place == PlacePolicy::here,
+                         .pinned = process->job().place == PlacePolicy::here || has_or_awaits_room,
                          .costly = leads || kernel_.pproc_of(*process).kind() == HostKind::native});
   }
   return residents;
 }
 
 void Balance::move(Pid pid, NodeId to, std::function<void(MoveResult)> done) {
+  Vproc* process = kernel_.find(pid);
+  if (process != nullptr && Kernel::tenancy_of(*process) != nullptr)
+    return room_.move_away(*process, std::move(done));
+  if (process != nullptr && kernel_.pproc_of(*process).waits_for()) {
+    const NodeId home = kernel_.node_of_parent(*process);
+    return kernel_.migrate(pid, roster_.accepts_work(home) ? home : to, MovePurpose::to_parent, false,
+                           std::move(done));
+  }
   kernel_.migrate(root_uid, pid, to, std::move(done));
 }
 

@@ -5,6 +5,7 @@
 #include "balance/balancer.h"
 #include "balance/drain.h"
 #include "balance/placer.h"
+#include "room/room.h"
 #include "vproc/kernel.h"
 
 namespace vproc::balance {
@@ -12,7 +13,7 @@ namespace vproc::balance {
 class Balance final : private Residents {
  public:
   // `set_draining` is Membership's. Takes KernelHooks::place for itself.
-  Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
+  Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, room::Room& room,
           std::function<void(bool)> set_draining, std::uint64_t seed);
 
   // The load to send with a heartbeat. It needs no turn.
@@ -34,7 +35,7 @@ class Balance final : private Residents {
     std::unique_ptr<Timer> patience;
   };
 
-  std::size_t count() const override { return kernel_.resident_count(); }
+  std::size_t count() const override { return kernel_.resident_count() - room_.queue().size(); }
   std::vector<Resident> all() const override { return describe(kernel_.residents()); }
   std::vector<Resident> running() const override;
   void move(Pid pid, NodeId to, std::function<void(MoveResult)> done) override;
@@ -47,6 +48,7 @@ class Balance final : private Residents {
   Timers& timers_;
   Post& post_;
   Kernel& kernel_;
+  room::Room& room_;
   std::function<void(bool)> set_draining_;
   Placer placer_;
   Balancer balancer_;

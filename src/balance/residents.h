@@ -10,7 +10,8 @@ namespace vproc::balance {
 
 struct Resident {
   Pid pid;
-  bool pinned = false;  // Its job asked to stay where it started. Only a drain moves it.
+  bool pinned =
+      false;  // Its job asked to stay where it started, or it has to do with a `need`. Only a drain moves it.
   bool costly = false;  // A real program, or a group's leader, whose children's reports must follow it.
 };
 

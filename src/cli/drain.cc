@@ -2,10 +2,9 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <thread>
-
 #include "cli/arguments.h"
 #include "cli/command.h"
+#include "cli/follow.h"
 #include "cli/table.h"
 #include "client/client.h"
 #include "client/farm_requests.h"
@@ -16,18 +15,6 @@ namespace {
 using client::AdjustBalance;
 using client::DrainNode;
 using Clock = std::chrono::steady_clock;
-
-// Repeats a request until `is_final` likes its reply, or the time is up, and gives the last answer.
-template <class Request, class IsFinal>
-client::Answer<typename Request::Reply> follow(const Request& request, double seconds, IsFinal is_final) {
-  const auto began = Clock::now();
-  return client::Client::connect().and_then([&](const auto& client) {
-    for (;; std::this_thread::sleep_for(40ms)) {
-      auto answer = client->call(request);
-      if (!answer || is_final(*answer) || Clock::now() - began > seconds * 1s) return answer;
-    }
-  });
-}
 
 int drain(const DrainNode& request, double timeout) {
   const std::string node = fmt::format("node {}", number_of(request.node));

@@ -1,4 +1,6 @@
 // vp nodes
+#include <fmt/format.h>
+
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/table.h"
@@ -16,10 +18,23 @@ std::string_view role_of(const NodeRow& row) {
 int list_nodes(bool json) {
   const auto nodes = client::ask(client::ListNodes{});
   if (!nodes) return report(nodes.error());
-  Table table({"node", "state", "machine", "processes", "load", "role", "why"}, json);
+  const auto occupancy = client::ask(client::ListRoom{});
+  Table table({"node", "state", "machine", "processes", "load", "cores", "memory", "cores_held",
+               "memory_held", "tags", "role", "why"},
+              json);
   for (const NodeRow& row : *nodes) {
+    room::Amount held;
+    if (occupancy && occupancy->nodes.contains(row.node)) held = occupancy->nodes.at(row.node);
+    const std::string tags = fmt::to_string(fmt::join(row.capacity.tags, ","));
+    const std::string memory = room::describe_size(row.capacity.memory),
+                      memory_held = room::describe_size(held.memory);
+    const auto size_cell = [json](std::uint64_t bytes, const std::string& text) {
+      return json ? Cell(static_cast<std::int64_t>(bytes)) : Cell(text);
+    };
     table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes, row.load.cores(),
-               role_of(row), row.why});
+               std::int64_t{row.capacity.cores}, size_cell(row.capacity.memory, memory),
+               occupancy ? Cell(static_cast<std::int64_t>(held.cores)) : Cell(),
+               occupancy ? size_cell(held.memory, memory_held) : Cell(), tags, role_of(row), row.why});
   }
   table.print();
   return success;
@@ -31,6 +46,8 @@ const Command nodes("nodes", "List the nodes", [](CLI::App& app) -> Action {
   app.footer(
       "A node is up, suspect (silent or with no data path, and awaiting its verdict), draining or down.\n"
       "Its load is the number of its processes that keep wanting a core.\n"
+      "Its cores and memory are what it has for 'need'. What is held of them is blank while that is not "
+      "known.\n"
       "Its role is worker, coordinator (which works too), or no-work if it only serves clients.");
   return [json] { return list_nodes(*json); };
 });

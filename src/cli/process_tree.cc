@@ -83,6 +83,7 @@ std::string_view name_of(RunState state) {
     case RunState::running: return "running";
     case RunState::sleeping: return "sleeping";
     case RunState::stopped: return "stopped";
+    case RunState::queued: return "queued";
     case RunState::zombie: break;
   }
   return "zombie";

@@ -14,6 +14,7 @@
 #include "cli/foreground.h"
 #include "cli/table.h"
 #include "client/limits.h"
+#include "room/need.h"
 
 namespace vproc::cli {
 namespace {
@@ -149,6 +150,13 @@ void add_job_options(CLI::App& app, client::StartJob& request) {
   };
   app.add_option_function<std::string>("--place", choose, "Where & commands start (default auto: by load)")
       ->check(CLI::IsMember({"auto", "random", "here"}));
+  app.add_option("--need", request.needs,
+                 "'PROGRAM: OPTIONS': run that program as if under 'need OPTIONS'. May be repeated")
+      ->allow_extra_args(false)
+      ->check([](const std::string& text) {
+        const auto parsed = room::parse_program_needs({text});
+        return parsed ? "" : parsed.error();
+      });
 }
 
 const Command run_command("run", "Run a script or program as a job", [](CLI::App& app) -> Action {

@@ -7,6 +7,7 @@
 #include "balance/settings.h"
 #include "client/protocol.h"
 #include "observe/types.h"
+#include "room/need.h"
 
 namespace vproc::client {
 
@@ -27,6 +28,17 @@ struct AdjustBalance {
   };
   std::optional<bool> enabled;
   std::optional<std::uint32_t> moves_per_minute;
+};
+
+// Repeat it until the answer is `in_force`.
+struct AdjustCount {
+  static constexpr std::string_view name = "count";
+  struct Reply {
+    Counts totals, held;
+    bool in_force = false;  // On every node.
+  };
+  std::string label;
+  std::optional<std::uint32_t> total;
 };
 
 struct WatchEvents {  // Never answered.

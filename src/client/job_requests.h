@@ -63,6 +63,7 @@ struct StartJob {
   Duration grace = 2s;
   bool detached = false;
   std::string output;  // For a detached job: a file to append to. If empty, vp-J.out in its directory.
+  std::vector<std::string> needs;  // Each is "PROGRAM: OPTIONS".
 };
 
 // Takes the job over from its last client, and is answered as StartJob is. Repeat it after `unavailable`.

@@ -5,12 +5,18 @@
 
 #include "client/protocol.h"
 #include "membership/types.h"
+#include "room/protocol.h"
 
 namespace vproc::client {
 
 struct ListNodes {
   static constexpr std::string_view name = "nodes";
   using Reply = std::vector<NodeRow>;
+};
+
+struct ListRoom {
+  static constexpr std::string_view name = "room";
+  using Reply = room::Occupancy;
 };
 
 }  // namespace vproc::client

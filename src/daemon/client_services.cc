@@ -14,6 +14,13 @@ ClientServices::ClientServices(Node& node, Ledger& ledger, Streams& streams, Nod
       [&directory](Session&, client::ListNodes, const ClientCall<client::ListNodes>& call) {
         directory.list([call](const std::vector<NodeRow>& rows) { call.reply(rows); });
       });
+  sessions_.on<client::ListRoom>(
+      [&node](Session&, client::ListRoom, const ClientCall<client::ListRoom>& call) {
+        node.room().survey([call](const Result<room::Occupancy>& held) {
+          if (!held) return call.fail(held.error());
+          call.reply(*held);
+        });
+      });
 }
 
 }  // namespace vproc

@@ -7,6 +7,8 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <set>
 
+#include "os/machine.h"
+
 namespace vproc {
 namespace {
 
@@ -133,11 +135,38 @@ ties::Places read_places(Section& top) {
   return places;
 }
 
+Capacity read_capacity(Section& top) {
+  const auto nodes = static_cast<std::uint32_t>(top.integer("nodes_on_machine", 1, max_node).value_or(1));
+  Capacity capacity{std::max(os::usable_cores() / nodes, 1U), os::usable_memory() / nodes};
+  capacity.cores = static_cast<std::uint32_t>(top.integer("cores", 1, 1'000'000).value_or(capacity.cores));
+  if (const auto text = top.text("memory")) {
+    const auto bytes = room::parse_size(*text);
+    if (!bytes) top.complain("memory", "is wrong: " + bytes.error());
+    capacity.memory = bytes.value_or(0);
+  }
+  for (const std::string& tag : top.has("tags") ? top.texts("tags", true) : std::vector<std::string>{}) {
+    if (const auto label = room::parse_label(tag); !label) top.complain("tags", "is wrong: " + label.error());
+    capacity.tags.insert(tag);
+  }
+  if (capacity.tags.size() > Capacity::most_tags)
+    top.complain("tags", fmt::format("may name {} at most", Capacity::most_tags));
+  return capacity;
+}
+
+ProgramNeeds read_needs(Section& top) {
+  const auto needs =
+      room::parse_program_needs(top.has("needs") ? top.texts("needs", true) : std::vector<std::string>{});
+  if (!needs) top.complain("needs", "is wrong: " + needs.error());
+  return needs.value_or(ProgramNeeds{});
+}
+
 Config read_config(Section top) {
   top.expect({"node", "address", "credentials", "etcd"},
-             {"machine", "transport", "folder", "faults", "log_level", "log_format", "stop_timeout",
-              "takes_work", "lease_ms", "client_timeout", "user_agents", "user_files", "user_processes",
-              "user_memory_mib", "user_connections", "scratch", "local_places", "untied_names"});
+             {"machine",     "transport",        "folder",         "faults",          "log_level",
+              "log_format",  "stop_timeout",     "takes_work",     "lease_ms",        "client_timeout",
+              "user_agents", "user_files",       "user_processes", "user_memory_mib", "user_connections",
+              "scratch",     "local_places",     "untied_names",   "cores",           "memory",
+              "tags",        "nodes_on_machine", "needs"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -155,6 +184,8 @@ Config read_config(Section top) {
       top.integer("lease_ms", MembershipTiming::shortest_lease / 1ms, MembershipTiming::longest_lease / 1ms);
   config.lease = 1ms * lease_ms.value_or(config.lease / 1ms);
   config.takes_work = top.flag("takes_work").value_or(true);
+  config.capacity = read_capacity(top);
+  config.needs = read_needs(top);
   UserLimits& limits = config.user_limits;
   limits = UserLimits::of_this_machine();
   limits.memory = top.integer("user_memory_mib", 16, 1 << 24).value_or(limits.memory >> 20) << 20;

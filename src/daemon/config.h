@@ -11,6 +11,7 @@
 #include "membership/types.h"
 #include "net/directory.h"
 #include "net/socket.h"
+#include "room/need.h"
 #include "ties/places.h"
 
 namespace vproc {
@@ -29,6 +30,9 @@ struct Config {
   Duration client_timeout = 110s;  // Of silence from a client's machine, before its job is hung up.
   Duration lease = MembershipTiming().lease;
   bool takes_work = true;
+  Capacity capacity;
+  ProgramNeeds needs;          // For the jobs that are started through this node.
+  std::string folder_of_need;  // No setting: the daemon finds it.
   UserLimits user_limits;
   ties::Places places;
   bool heeds_ties = false;  // Whether other nodes may have other local places.

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "daemon/life.h"
+#include "daemon/need_program.h"
 #include "daemon/socket_line.h"
 #include "daemon/spare_buffers.h"
 #include "daemon/turn_record.h"
@@ -47,6 +48,7 @@ net::Outcome<std::unique_ptr<Daemon>> Daemon::open(Config config, bool replace_c
   auto lifeline = os::Lifeline::make();
   if (!lifeline) return net::system_failure("cannot make a pipe");
 
+  config.folder_of_need = provide_need(config.folder);
   std::unique_ptr<Daemon> daemon(new Daemon(
       std::move(config),
       {*credentials, std::move(*listeners), std::move(udp), std::move(*faults), std::move(*lifeline)}));
@@ -92,7 +94,8 @@ net::Outcome<> Daemon::join(bool replace_coordinators) {
                                   .seed = random_seed(),
                                   .replace_coordinators = replace_coordinators,
                                   .lease = config_.lease,
-                                  .takes_work = config_.takes_work};
+                                  .takes_work = config_.takes_work,
+                                  .capacity = config_.capacity};
   membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
   return net::Directory(config_.folder)
       .announce(config_.node, options.address)
@@ -273,6 +276,7 @@ void Daemon::begin_life(Incarnation self) {
     membership_->set_draining(draining || phase_ != Phase::serving);
   };
   driver.share_memory = !config_.always_tls;
+  driver.on_record = [this](NodeId node) { return membership_->on_record(node); };
   driver.links.reaches = [this](NodeId node) {
     return !weather_.is_broken(node) && (with_mailbox(node) || peers_.reaches(node));
   };

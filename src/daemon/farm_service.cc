@@ -6,12 +6,14 @@ namespace vproc {
 namespace {
 
 using client::AdjustBalance;
+using client::AdjustCount;
 using client::DrainNode;
 using client::ReadRecorders;
 using client::TakeCensus;
 using client::WatchEvents;
 
 constexpr std::size_t most_unread_events = 1 << 20;  // Bytes.
+constexpr std::size_t room_for_counts = 440;         // Bytes of the 500 that the settings may have.
 constexpr const char* administrators_only = "only root, or the user who runs the cluster, may do that";
 
 }  // namespace
@@ -28,6 +30,8 @@ FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
       [this](Session& session, auto request, auto call) { drain(session.caller(), request, call); });
   sessions.on<AdjustBalance>(
       [this](Session& session, auto request, auto call) { adjust(session.caller(), request, call); });
+  sessions.on<AdjustCount>(
+      [this](Session& session, auto request, auto call) { count(session.caller(), request, call); });
   sessions.on<WatchEvents>([this](Session&, auto, auto call) { watch(call); }, 1);
   sessions.on<ReadRecorders>(
       [this](Session&, auto request, auto call) {
@@ -59,6 +63,30 @@ void FarmService::adjust(const Caller& caller, AdjustBalance request, const Clie
   if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
   set_setting_(balance::Settings::key, encode(wanted));
   call.reply({present, false});
+}
+
+void FarmService::count(const Caller& caller, const AdjustCount& request,
+                        const ClientCall<AdjustCount>& call) {
+  Counts totals = room::counts_in(node_.roster().view());
+  const auto present = totals.find(request.label);
+  if (!request.total || (present != totals.end() && present->second == *request.total)) {
+    // The matcher answers only in a view that every node has.
+    return node_.room().survey([call, totals](const Result<room::Occupancy>& held) {
+      call.reply({totals, held ? held->counts : Counts{}, held.has_value()});
+    });
+  }
+  if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
+  if (const auto label = room::parse_label(request.label); !label)
+    return call.fail(Error::invalid, label.error());
+  std::size_t size = 0;
+  totals[request.label] = *request.total;
+  for (const auto& [name, total] : totals)
+    size += fmt::format("{}{}={} ", room::count_prefix, name, total).size();
+  if (size > room_for_counts)
+    return call.fail(Error::refused,
+                     fmt::format("the names and numbers of all counts may have {} bytes", room_for_counts));
+  set_setting_(std::string(room::count_prefix) + request.label, std::to_string(*request.total));
+  call.reply({});
 }
 
 void FarmService::watch(const ClientCall<WatchEvents>& call) {

@@ -1,4 +1,5 @@
-// Serves drain, balance, events and the census behind top, web and metrics. It lasts for one incarnation.
+// Serves drain, balance, count, events and the census behind top, web and metrics. It lasts for one
+// incarnation.
 #pragma once
 
 #include "client/farm_requests.h"
@@ -20,6 +21,8 @@ class FarmService {
   void drain(const Caller& caller, client::DrainNode request, const ClientCall<client::DrainNode>& call);
   void adjust(const Caller& caller, client::AdjustBalance request,
               const ClientCall<client::AdjustBalance>& call);
+  void count(const Caller& caller, const client::AdjustCount& request,
+             const ClientCall<client::AdjustCount>& call);
   void watch(const ClientCall<client::WatchEvents>& call);
   observe::Measures measure() const;
 

@@ -7,6 +7,7 @@
 
 #include "base/callbacks.h"
 #include "client/limits.h"
+#include "daemon/need_program.h"
 #include "jobs/diagnosis.h"
 #include "jobs/request_ids.h"
 
@@ -72,6 +73,11 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
                [this](const LeaderExit& exit) { streams_.leader_exited(exit); });
 }
 
+void JobService::provide(ProgramNeeds needs, std::string folder_of_need) {
+  usual_needs_ = std::move(needs);
+  folder_of_need_ = std::move(folder_of_need);
+}
+
 void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {
   if (request.place > PlacePolicy::here || request.launch.arguments.empty() ||
       !request.launch.directory.starts_with('/') || !is_sane(request.grace) ||
@@ -90,9 +96,17 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (const auto objection = is_from_afar ? object_to_paths(request.launch, host_) : std::nullopt)
     return call.fail(Error::refused, *objection);
 
+  room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
+  if (!needs) return call.fail(Error::invalid, needs.error());
+  needs->insert(usual_needs_.begin(), usual_needs_.end());
+  add_to_path(request.launch.environment, folder_of_need_);
   if (request.detached || is_from_afar || !takes_work()) add_prologue(request);
   const Caller& caller = session.caller();
-  const Job owner{.uid = caller.uid, .gid = caller.gid, .groups = caller.groups, .place = request.place};
+  const Job owner{.uid = caller.uid,
+                  .gid = caller.gid,
+                  .groups = caller.groups,
+                  .place = request.place,
+                  .needs = std::move(*needs)};
   const std::optional<JobScratch> scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),

@@ -18,6 +18,9 @@ class JobService {
   bool is_idle() const { return !seats_.is_needed() && interrupts_.graces_running() == 0; }
   Stalls& stalls() { return stalls_; }
 
+  // The operator's needs for programs, and the folder that has the program `need`.
+  void provide(ProgramNeeds needs, std::string folder_of_need);
+
  private:
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
   void begin(JobId job);
@@ -38,6 +41,8 @@ class JobService {
   void serve(Sessions& sessions, void (JobService::*handler)(Session&, Request, const ClientCall<Request>&));
 
   Node& node_;
+  ProgramNeeds usual_needs_;
+  std::string folder_of_need_;
   Ledger& ledger_;
   Streams& streams_;
   ShellHost& shell_;

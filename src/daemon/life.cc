@@ -32,12 +32,13 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_),
                 config.heeds_ties ? std::optional(config.places) : std::nullopt),
-      shell_(node_.timers(), streams_, &programs_, {.locality = locality_.get()}),
+      shell_(node_.timers(), streams_, node_.room(), &programs_, {.locality = locality_.get()}),
       clients_(node_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places}),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
       agent_reports_(node_, agents_, files_, clients_.jobs().stalls()) {
   sessions().limit_users(config.user_limits);
+  clients_.jobs().provide(config.needs, config.folder_of_need);
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.balance().drain().add_duty([this] {
     return balance::DrainProgress{

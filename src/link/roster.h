@@ -4,6 +4,7 @@
 #include <bitset>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,15 @@
 
 namespace vproc {
 
+// What a node has to give to processes that ask for room.
+struct Capacity {
+  static constexpr std::size_t most_tags = 12;  // So that a request to join fits a datagram.
+  std::uint32_t cores = 1;
+  std::uint64_t memory = std::uint64_t{1} << 30;
+  std::set<std::string> tags;
+  bool operator==(const Capacity&) const = default;
+};
+
 struct Member {
   NodeId node{};
   ViewNumber since = 0;
@@ -19,6 +29,7 @@ struct Member {
   std::string machine;
   std::string address;
   bool takes_work = true;  // Otherwise it only serves clients, for as long as this incarnation lasts.
+  Capacity capacity;
 
   // Whether processes, streams and duties may be sent to it.
   bool is_open() const { return takes_work && !draining; }

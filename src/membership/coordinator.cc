@@ -201,8 +201,8 @@ bool Coordinator::apply_joins(Charter& next) const {
   for (const auto& [node, applicant] : applicants_) {
     if (!is_admissible(node, applicant)) continue;
     const Join& join = applicant.join;
-    next.admit({node, 0, join.draining, join.machine, applicant.address, join.takes_work}, join.nonce,
-               join.lease);
+    next.admit({node, 0, join.draining, join.machine, applicant.address, join.takes_work, join.capacity},
+               join.nonce, join.lease);
     changed = true;
   }
   return changed;

@@ -18,6 +18,7 @@ struct Join {
   bool draining = false;
   bool invited = false;
   bool takes_work = true;
+  Capacity capacity;
 };
 struct Invitation {
   std::uint64_t nonce = 0;

@@ -208,8 +208,9 @@ void Membership::Agent::join() {
 
 Join Membership::Agent::application(bool invited) const {
   const Enrolment* old = context.charter.find_alive(context.here());
-  return {context.options.machine, nonce_,  context.options.lease,     old != nullptr ? old->member.since : 0,
-          wishes.draining,         invited, context.options.takes_work};
+  return {
+      context.options.machine, nonce_,  context.options.lease,      old != nullptr ? old->member.since : 0,
+      wishes.draining,         invited, context.options.takes_work, context.options.capacity};
 }
 
 // Founds the cluster, or takes back the seat of the coordinator that last ran at this address.
@@ -218,8 +219,9 @@ void Membership::Agent::admit_self() {
   const MembershipOptions& options = context.options;
   Charter next = context.charter.successor();
   if (next.number == 1) next.cluster = context.random();
-  next.admit({options.node, 0, wishes.draining, options.machine, options.address, options.takes_work}, nonce_,
-             options.lease);
+  next.admit({options.node, 0, wishes.draining, options.machine, options.address, options.takes_work,
+              options.capacity},
+             nonce_, options.lease);
   if (!next.is_coordinator(options.node)) next.appoint({options.node});
   next.choose_lease();
   chronicle_.commit(std::move(next));
@@ -303,6 +305,7 @@ std::vector<NodeRow> Membership::table() const {
     NodeRow& row = rows.emplace_back(NodeRow{node, NodeState::down, charter.is_coordinator(node),
                                              member.machine, member.address, member.since});
     row.takes_work = member.takes_work;
+    row.capacity = member.capacity;
     row.why = why_absent(enrolment);
     if (!enrolment.alive) continue;
     row.state = member.draining ? NodeState::draining : NodeState::up;

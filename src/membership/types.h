@@ -65,6 +65,7 @@ struct NodeRow {
   Load load;
   bool takes_work = true;
   std::string why;  // It is suspect or down.
+  Capacity capacity;
 };
 
 // The same on every node, since the charter gives the lease. Clocks may run at rates that differ by up to a
@@ -98,6 +99,7 @@ struct MembershipOptions {
   bool replace_coordinators = false;
   Duration lease = MembershipTiming().lease;  // The cluster uses the longest that any member asks for.
   bool takes_work = true;
+  Capacity capacity;
 };
 
 // The way that packets go between nodes, which may fail while datagrams pass.

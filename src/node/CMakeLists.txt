@@ -1,1 +1,1 @@
-vproc_library(node USES vproc_link vproc_core vproc_balance)
+vproc_library(node USES vproc_link vproc_core vproc_room vproc_balance)

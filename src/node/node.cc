@@ -21,7 +21,9 @@ Node::Node(Incarnation self, const NodeOptions& options, NodeDriver driver)
       links_(roster_, timers_, post_, options.links, driver_.links),
       barrier_(roster_, post_),
       kernel_(roster_, timers_, post_, barrier_, options.kernel),
-      balance_(roster_, timers_, post_, barrier_, kernel_, driver_.set_draining, options.kernel.seed) {}
+      room_(roster_, timers_, post_, barrier_, kernel_, driver_.on_record),
+      balance_(roster_, timers_, post_, barrier_, kernel_, room_, driver_.set_draining, options.kernel.seed) {
+}
 
 void Node::install(View view) {
   if (view.number > (next_view_ ? *next_view_ : roster_.view()).number) next_view_ = std::move(view);

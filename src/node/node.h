@@ -11,6 +11,7 @@
 
 #include "balance/balance.h"
 #include "link/links.h"
+#include "room/room.h"
 #include "vproc/kernel.h"
 
 namespace vproc {
@@ -33,11 +34,13 @@ struct NodeDriver {
   LinkHooks links;
   bool share_memory = true;  // Whether packets for the other nodes of this machine go that way.
   std::function<void(bool)> set_draining = [](bool) {};
+  room::Room::OnRecord on_record = [](NodeId) { return nullptr; };
 };
 
 class Node {
  public:
   Node(Incarnation self, const NodeOptions& options, NodeDriver driver);
+  ~Node() { kernel_.destroy_pprocs(); }  // Some have places in the room's queue.
 
   // Inputs. A view must include this incarnation; one that is not the latest so far is ignored.
   void install(View view);
@@ -71,6 +74,7 @@ class Node {
   const Links& links() const { return links_; }
   Barrier& barrier() { return barrier_; }
   Kernel& kernel() { return kernel_; }
+  room::Room& room() { return room_; }
   balance::Balance& balance() { return balance_; }
 
  private:
@@ -97,6 +101,7 @@ class Node {
   Links links_;
   Barrier barrier_;
   Kernel kernel_;
+  room::Room room_;
   balance::Balance balance_;
 };
 

@@ -3,11 +3,13 @@
 #include "shell/run/start.h"
 #include "shell/shell.h"
 #include "shell/sleeper.h"
+#include "shell/waiter.h"
 
 namespace vproc {
 
-ShellHost::ShellHost(Timers& timers, Streams& streams, Launcher* launcher, const ShellOptions& options)
-    : services_(new shell::Services{timers, streams, launcher, options}) {}
+ShellHost::ShellHost(Timers& timers, Streams& streams, room::Room& room, Launcher* launcher,
+                     const ShellOptions& options)
+    : services_(new shell::Services{timers, streams, room, launcher, options}) {}
 
 ShellHost::~ShellHost() = default;
 
@@ -21,6 +23,8 @@ std::unique_ptr<Pproc> ShellHost::restore(Reader& image, NodeId /*from*/) {
   if (auto* sleep = std::get_if<shell::SleepState>(&*state)) {
     return std::make_unique<shell::Sleeper>(*services_, std::move(*sleep));
   }
+  if (auto* need = std::get_if<shell::NeedState>(&*state))
+    return shell::make_waiter(*services_, std::move(*need));
   return std::make_unique<shell::Shell>(*services_, std::get<shell::State>(std::move(*state)));
 }
 

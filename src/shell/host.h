@@ -1,10 +1,11 @@
-// The host of managed processes: POSIX shells, and the `sleep` that they start. It does no I/O of its own.
-// docs/shell.md describes the language and the design.
+// The host of managed processes: POSIX shells, and the `sleep` and `need` that they start. It does no I/O of
+// its own. docs/shell.md describes the language and the design.
 #pragma once
 
 #include <memory>
 
 #include "base/timers.h"
+#include "room/room.h"
 #include "streams/launcher.h"
 #include "streams/streams.h"
 #include "vproc/pproc.h"
@@ -34,7 +35,8 @@ struct ShellOptions {
 class ShellHost final : public Host {
  public:
   // Without a `launcher`, real programs cannot be started.
-  ShellHost(Timers& timers, Streams& streams, Launcher* launcher, const ShellOptions& options = {});
+  ShellHost(Timers& timers, Streams& streams, room::Room& room, Launcher* launcher,
+            const ShellOptions& options = {});
   ~ShellHost() override;
 
   // A shell as execve would start `sh`, for Kernel::start_job. `program.path` is not used, and

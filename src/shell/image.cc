@@ -10,7 +10,7 @@ namespace {
 // Raise it whenever State changes, or the compiler gives different code for the same text.
 constexpr std::uint32_t image_version = 3;
 
-enum class ImageKind : std::uint8_t { shell, sleep };
+enum class ImageKind : std::uint8_t { shell, sleep, need };
 
 std::uint32_t checksum(std::string_view bytes) {
   return static_cast<std::uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
@@ -124,6 +124,7 @@ struct Loader {
            (open.marks.empty() || open.marks.back().start <= open.text.size()) &&
            std::ranges::none_of(open.marks, [](auto mark) { return mark.mode > WordMode::fields; });
   }
+  static bool is_sound(const NeedState& need) { return !need.shell.arguments.list().empty(); }
   static bool is_sound(const State& state) {
     return state.functions != nullptr && state.settings != nullptr && state.due_signal <= max_signal;
   }
@@ -132,27 +133,31 @@ struct Loader {
   Services& services;
 };
 
-template <class T>
-void save(Writer& image, ImageKind kind, const T& state, Services& services) {
+template <class... T>
+void save(Writer& image, ImageKind kind, Services& services, const T&... parts) {
   const std::size_t start = image.written().size();
   image(image_version, kind);
-  Saver{image, services}(state);
+  (Saver{image, services}(parts), ...);
   image(checksum(image.written().substr(start)));
 }
 
 }  // namespace
 
 void save_image(Writer& image, const State& state, Services& services) {
-  save(image, ImageKind::shell, state, services);
+  save(image, ImageKind::shell, services, state);
+}
+
+void save_image(Writer& image, const State& state, const Wish& wish, Services& services) {
+  save(image, ImageKind::need, services, state, wish);
 }
 
 void save_image(Writer& image, const SleepState& state, Services& services) {
-  save(image, ImageKind::sleep, state, services);
+  save(image, ImageKind::sleep, services, state);
 }
 
-std::optional<std::variant<State, SleepState>> load_image(Reader& image, Services& services) {
+std::optional<Image> load_image(Reader& image, Services& services) {
   const std::string_view start = image.rest();
-  std::optional<std::variant<State, SleepState>> state(std::in_place);
+  std::optional<Image> state(std::in_place);
   if (image.take<std::uint32_t>() != image_version) image.reject();
   Loader{image, services}(*state);
   const std::uint32_t expected = checksum(start.substr(0, start.size() - image.rest().size()));

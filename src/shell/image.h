@@ -14,9 +14,33 @@ struct SleepState {
   Descriptors descriptors;  // Held only so that their other ends see no end of file.
 };
 
+// What a `need` has asked for, and how far it has got.
+struct Wish {
+  room::Need need;
+  Pid asker;                  // The process that ran `need`, whose age is its place in the queue.
+  NodeId followed = no_node;  // Where its parent was when it last looked.
+  bool has_asked = false;
+
+  // The rest is for `--retry`.
+  std::optional<std::uint32_t> retries;
+  std::uint32_t attempts = 0;
+  std::uint32_t attempt = 0;  // The PID of the one under way.
+  Status last_status;
+  bool is_told_to_end = false;
+  bool is_signalling = false;  // A kill awaits its result.
+};
+
+struct NeedState {
+  State shell;
+  Wish wish;
+};
+
+using Image = std::variant<State, SleepState, NeedState>;
+
+void save_image(Writer& image, const State& state, const Wish& wish, Services& services);
 void save_image(Writer& image, const State& state, Services& services);
 void save_image(Writer& image, const SleepState& state, Services& services);
 // Empty, and `image` rejected, if it is damaged or of another version.
-std::optional<std::variant<State, SleepState>> load_image(Reader& image, Services& services);
+std::optional<Image> load_image(Reader& image, Services& services);
 
 }  // namespace vproc::shell

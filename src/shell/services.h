@@ -13,11 +13,13 @@ namespace vproc::shell {
 struct Services {
   Timers& timers;
   Streams& streams;
+  room::Room& room;
   Launcher* launcher;
   ShellOptions options;
 
   Library library;
   Interner<Environment> environments;
+  RecentEnvironments recent_environments;
   std::unique_ptr<Scratch> spare_scratch;
   std::uint32_t weighings = 0;  // See Scales.
   // Values of $WAIT_REASON, by kind of status and signal.

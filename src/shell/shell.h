@@ -8,7 +8,7 @@ namespace vproc::shell {
 
 class Process;
 
-class Shell final : public Pproc {
+class Shell : public Pproc {
  public:
   Shell(Services& services, State state) : services_(services), state_(std::move(state)) {}
 
@@ -24,16 +24,20 @@ class Shell final : public Pproc {
   bool takes_long_steps() const override;
   void save(Writer& image, NodeId to) override;
 
- private:
-  bool is_due_for_weighing() const;
+ protected:
   void weigh();
-  void fail_for_memory(Process& process);
-  bool is_held_up() const;
-  void restore_in_place();
+  bool is_too_large() const { return excess_ != Excess::none; }
 
   Services& services_;
   Vproc* self_ = nullptr;
   State state_;
+
+ private:
+  bool is_due_for_weighing() const;
+  void fail_for_memory(Process& process);
+  bool is_held_up() const;
+  void restore_in_place();
+
   Charge charge_;  // For what it holds alone.
   // A new shell is weighed after its first slice, since it may hold what its parent has let go of.
   std::uint32_t unweighed_fuel_ = 1U << 30;

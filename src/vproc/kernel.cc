@@ -101,6 +101,11 @@ void Kernel::migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResu
   core_->calls.migrate(pid, {caller, to, force}, std::move(done));
 }
 
+void Kernel::migrate(Pid pid, NodeId to, MovePurpose purpose, bool force,
+                     std::function<void(MoveResult)> done) {
+  core_->calls.migrate(pid, {root_uid, to, force, purpose}, std::move(done));
+}
+
 void Kernel::bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done) {
   const auto answered = [done = std::move(done)](const request::Answer& answer, NodeId from) {
     done(answer.error ? fail(*answer.error) : Result<NodeId>(from));
@@ -159,6 +164,23 @@ const Ties* Kernel::ties_of(const Vproc& resident) {
 }
 
 Ties& Kernel::change_ties(Vproc& resident) { return static_cast<Resident&>(resident).extras().ties; }
+
+const Tenancy* Kernel::tenancy_of(const Vproc& resident) {
+  const auto& process = static_cast<const Resident&>(resident);
+  return process.is_tenant() ? &*process.more->tenancy : nullptr;
+}
+
+void Kernel::set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy) {
+  static_cast<Resident&>(resident).extras().tenancy = std::move(tenancy);
+}
+
+bool Kernel::is_interrupted(const Vproc& resident) {
+  return static_cast<const Resident&>(resident).presence[Resident::in_job]->is_interrupted;
+}
+
+NodeId Kernel::node_of_parent(const Vproc& resident) const {
+  return core_->parents.last_seen(resident.ppid()).node;
+}
 
 bool Kernel::may_have_descendants(const Vproc& resident) {
   const auto& process = static_cast<const Resident&>(resident);

@@ -11,6 +11,7 @@
 #include "link/barrier.h"
 #include "link/post.h"
 #include "vproc/notice.h"
+#include "vproc/tenancy.h"
 #include "vproc/vproc.h"
 
 namespace vproc {
@@ -81,6 +82,7 @@ struct KernelHooks {
   // A real program here has used more of the processor, or its memory has changed by that many bytes.
   std::function<void(const Vproc& process, std::uint64_t more_cpu_us, std::int64_t more_memory)> metered;
   TieKeeper* ties = nullptr;  // Without one, all machines are taken to be alike.
+  RoomKeeper* room = nullptr;
 };
 
 class Kernel {
@@ -132,6 +134,8 @@ class Kernel {
   void kill(RequestId id, const Kill& request, std::function<void(Result<>)> done);
   // With `force`, it leaves its machine whatever ties it there.
   void migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done, bool force = false);
+  // As the keeper of room does.
+  void migrate(Pid pid, NodeId to, MovePurpose purpose, bool force, std::function<void(MoveResult)> done);
   // Gives `no_such_process` if the parent has ended, and otherwise its node.
   void bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done);
   // After `patience` it gives `unavailable`, or with `partial` a list with named gaps.
@@ -151,6 +155,11 @@ class Kernel {
   // The first is null for most processes. The second makes the record.
   static const Ties* ties_of(const Vproc& resident);
   static Ties& change_ties(Vproc& resident);
+  static const Tenancy* tenancy_of(const Vproc& resident);  // Null for most processes.
+  static void set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy);
+  // Whether its job has had Ctrl-C, or the like.
+  static bool is_interrupted(const Vproc& resident);
+  NodeId node_of_parent(const Vproc& resident) const;  // A hint. no_node for an orphan.
   // Whether some descendant may be alive.
   static bool may_have_descendants(const Vproc& resident);
   std::size_t resident_count() const;

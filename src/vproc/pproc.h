@@ -39,6 +39,10 @@ class Pproc {
   virtual bool is_busy() const { return false; }
   // Whether its last slice may have been long by its own doing, and not for want of a processor.
   virtual bool takes_long_steps() const { return false; }
+  // The room that it is queued for, if it is.
+  virtual std::optional<std::string> waits_for() const { return std::nullopt; }
+  // Its parent has been seen on another node. It must change nothing in the core, but may wake.
+  virtual void on_parent_moved() {}
   // True while a signal handler is running, or could start now. A fatal signal queues behind it.
   virtual bool is_handling_signals() const { return false; }
 

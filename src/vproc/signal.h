@@ -73,6 +73,7 @@ struct SignalInfo {
 
   // For SIGSTOP: a child of the sender's that anchors the target's group, if it is still alive.
   Pid anchor;
+  bool is_for_group = false;  // Or for a session or a job.
 };
 
 // Resources used by a process and the children it has waited for.

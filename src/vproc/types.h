@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,9 @@ namespace vproc {
 
 enum class PlacePolicy : std::uint8_t { automatic, random, here };
 
+// By a program's name: the options of the `need` that it runs under, if it is under none.
+using ProgramNeeds = std::map<std::string, std::vector<std::string>>;
+
 // What every process of a job shares, fixed when the job starts.
 struct Job {
   JobId id;
@@ -22,6 +26,7 @@ struct Job {
   std::vector<std::uint32_t> groups;
   PlacePolicy place = PlacePolicy::automatic;
   std::uint32_t max_processes = 200'000;
+  ProgramNeeds needs;
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
@@ -110,7 +115,7 @@ struct Waited {
   Usage usage;
 };
 
-enum class RunState : std::uint8_t { running, sleeping, stopped, zombie };
+enum class RunState : std::uint8_t { running, sleeping, stopped, zombie, queued };
 
 struct ProcessRow {
   Pid pid;
@@ -119,7 +124,7 @@ struct ProcessRow {
   Uid uid{};
   RunState state = RunState::running;
   std::string command;
-  std::string why;  // It stays on its machine. Empty if nothing is known to keep it there.
+  std::string why;  // What it is queued for, and what keeps it on its machine. Empty if neither is known.
   Footprint footprint;
 };
 
@@ -134,6 +139,14 @@ struct Roll {
   ProcessRow example;  // Its PID, node and command, if there are any processes.
   bool example_has_children = false;
   std::vector<NodeId> silent;
+};
+
+// On whose behalf a process is moved. Only the keeper of room may move a tenant alone.
+enum class MovePurpose : std::uint8_t {
+  asked,      // By a user, the balancer or a drain. A tenant takes its whole need along.
+  to_parent,  // While it waits for room. Refused once it has some.
+  to_room,
+  trial,  // It is frozen and thawed, to learn whether it could go to its room.
 };
 
 // `no_such_process` means that it has ended. After any error the process is where it was.

@@ -5,6 +5,7 @@
 #include "base/invariant.h"
 #include "files/descriptor.h"
 #include "native/native_agent.h"
+#include "os/machine.h"
 
 namespace vproc::vsh {
 namespace {
@@ -33,14 +34,17 @@ LoneNode::LoneNode(Front front, const ShellOptions& options)
       files_(loop_, [this](std::function<void()> task) { node_.submit(std::move(task)); }),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_)),
-      shell_(node_.timers(), streams_, &programs_, options),
+      shell_(node_.timers(), streams_, node_.room(), &programs_, options),
       devices_(loop_, [this] { terminal_.on_ready(); }),
       terminal_(devices_, [this](std::string frame) {
         node_.submit([this, frame = std::move(frame)] { attachment_->receive(frame); });
       }) {
   node_.kernel().add_host(HostKind::shell, shell_);
   node_.kernel().hooks().leader_exited = [this](const LeaderExit& exit) { on_leader_exit(exit); };
-  node_.install({only_node.since, {{only_node.node, only_node.since}}, {only_node.node}});
+  const Member self{.node = only_node.node,
+                    .since = only_node.since,
+                    .capacity = {os::usable_cores(), os::usable_memory()}};
+  node_.install({only_node.since, {self}, {only_node.node}});
 }
 
 void LoneNode::run(Inheritance inheritance) {

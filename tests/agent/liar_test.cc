@@ -107,7 +107,7 @@ class Liar : public testing::Test {
   Streams streams{node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), files};
   NativeHost host{node, streams, agents, files,
                   [this](Program program) { return shell.start(std::move(program)); }};
-  ShellHost shell{node.timers(), streams, &host};
+  ShellHost shell{node.timers(), streams, node.room(), &host};
 };
 
 TEST_F(Liar, CannotEndAnotherJobsProcess) {

@@ -40,5 +40,5 @@ class Package(unittest.TestCase):
                 _vp vp "${{COMP_WORDS[-1]}}" "${{COMP_WORDS[-2]}}"; echo "${{COMPREPLY[@]}}" """).split()
         self.assertEqual(complete("mi"), ["migrate"])
         self.assertEqual(complete("cluster", "res"), ["resume", "restart"])
-        self.assertEqual(complete("cluster", "up", "--n"), ["--nodes"])
+        self.assertEqual(complete("cluster", "up", "--n"), ["--nodes", "--no-work", "--need"])
         self.assertEqual(complete("kill", "-s", "US"), ["USR1", "USR2"])

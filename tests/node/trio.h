@@ -15,7 +15,7 @@ class Trio {
     Station(NodeId id, NodeDriver driver)
         : node({id, 1}, {}, std::move(driver)),
           streams(node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), no_files()),
-          shell(node.timers(), streams, nullptr, {.max_process_bytes = 1 << 20}) {
+          shell(node.timers(), streams, node.room(), nullptr, {.max_process_bytes = 1 << 20}) {
       node.kernel().add_host(HostKind::shell, shell);
     }
     ~Station() { node.kernel().destroy_pprocs(); }

@@ -14,7 +14,7 @@ Workbench::Workbench(const ShellOptions& options, std::uint32_t max_processes,
     : node_(only_node, {.kernel = kernel_options, .slices_per_turn = 1}, {}),
       files_(disk_, disk_, [](const std::function<void()>& callback) { callback(); }),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
-      host_(node_.timers(), streams_, nullptr, options),
+      host_(node_.timers(), streams_, node_.room(), nullptr, options),
       job_{.uid = Uid{1000}, .max_processes = max_processes} {
   kernel().add_host(HostKind::shell, host_);
   node_.install({only_node.since, {{only_node.node, only_node.since}}, {only_node.node}});

@@ -13,6 +13,7 @@
 #include "cli/guard/guard.h"
 #include "cli/guard/testimony.h"
 #include "net/dialer.h"
+#include "room/need.h"
 #include "ties/places.h"
 
 namespace vproc::cli {
@@ -72,6 +73,42 @@ void add_lease(CLI::App& app, unsigned& lease_ms) {
       ->check(CLI::Range(MembershipTiming::shortest_lease / 1ms, MembershipTiming::longest_lease / 1ms));
 }
 
+template <class T>
+std::string objection_of(const room::Parsed<T>& parsed) {
+  return parsed ? "" : parsed.error();
+}
+
+void add_room_options(CLI::App& app, RoomOptions& options) {
+  app.add_option(
+         "--cores", options.cores,
+         "Each node's, for 'need'. A list such as 16,32 is repeated (default: its share of the machine)")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::Range(1, 1'000'000));
+  app.add_option("--memory", options.memory, "Likewise, such as 64G")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check([](const std::string& text) { return objection_of(room::parse_size(text)); });
+  const auto take_tags = [&options](const std::vector<std::string>& texts) {
+    for (const std::string& text : texts) {
+      const std::size_t equals = text.find('=');
+      if (equals == std::string::npos)
+        throw CLI::ValidationError("--tag", "write NODES=TAG, such as 3,7-9=gpu");
+      const auto nodes = parse_servers({text.substr(0, equals)});
+      const auto tag = room::parse_label(text.substr(equals + 1));
+      if (!nodes || !tag) throw CLI::ValidationError("--tag", nodes ? tag.error() : nodes.error());
+      for (const Server node : *nodes) options.tags[node].insert(*tag);
+    }
+  };
+  app.add_option_function<std::vector<std::string>>("--tag", take_tags,
+                                                    "NODES=TAG, such as 3,7-9=gpu. May be repeated")
+      ->allow_extra_args(false);
+  app.add_option("--need", options.needs,
+                 "As for 'vp run', for every job that says nothing else. May be repeated")
+      ->allow_extra_args(false)
+      ->check([](const std::string& text) { return objection_of(room::parse_program_needs({text})); });
+}
+
 Action up(CLI::App& app) {
   auto options = std::make_shared<UpOptions>();
   app.add_option("-n,--nodes", options->nodes, "How many (default: as before, or 4)")
@@ -82,6 +119,7 @@ Action up(CLI::App& app) {
   add_lease(app, options->lease_ms);
   app.add_option("--timeout", options->timeout, "Seconds to wait for the nodes")->check(CLI::Range(0.0, 1e6));
   add_place_options(app, options->places);
+  add_room_options(app, options->room);
   return [options] { return cluster_up(*options); };
 }
 
@@ -152,6 +190,7 @@ Action plan(CLI::App& app) {
   add_no_work(app, options->no_work);
   add_place_options(app, options->places);
   add_lease(app, options->lease_ms);
+  add_room_options(app, options->room);
   return [=] {
     return status_of(write_plan(parent->as<std::string>(), *options).map([&] {
       fmt::print(

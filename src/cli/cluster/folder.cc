@@ -225,6 +225,8 @@ void Folder::remove() const {
   std::error_code ignored;
   fs::remove_all(path_ / "private", ignored);
   fs::remove_all(path_ / "nodes", ignored);
+  if (fs::is_symlink(path_ / "bin/need", ignored) && fs::remove(path_ / "bin/need", ignored))
+    fs::remove(path_ / "bin", ignored);
   ::rmdir(path_.c_str());
 }
 

@@ -170,13 +170,16 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
   const auto earlier = nodes_among(folder.planned());
   const bool is_local = earlier.empty() || exists(folder.secret("host"), ignored);
   if (earlier.empty() || options.nodes != 0 || !options.transport.empty() || !options.no_work.empty() ||
-      !options.places.empty() || options.lease_ms != 0) {
+      !options.places.empty() || options.lease_ms != 0 || !options.room.empty()) {
     if (!is_local)
       return failure("this folder is part of a farm's plan, which fixes its nodes and their settings");
     const auto usual = static_cast<std::uint16_t>(earlier.empty() ? default_nodes : earlier.size());
     const LocalPlan plan{options.nodes != 0 ? options.nodes : usual,
-                         options.transport.empty() ? "auto" : options.transport, options.no_work,
-                         options.places, options.lease_ms};
+                         options.transport.empty() ? "auto" : options.transport,
+                         options.no_work,
+                         options.places,
+                         options.lease_ms,
+                         options.room};
     if (auto written = write_plan(folder, plan); !written) return written;
   }
   std::filesystem::remove(folder.secret("faults"), ignored);

@@ -12,6 +12,7 @@ struct UpOptions {
   std::vector<Server> no_work;
   PlaceOptions places;
   unsigned lease_ms = 0;
+  RoomOptions room;
   double timeout = 120;  // Seconds.
 
   Duration patience() const { return std::chrono::duration_cast<Duration>(timeout * 1s); }

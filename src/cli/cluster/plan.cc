@@ -6,6 +6,7 @@
 #include <random>
 
 #include "cli/cluster/certificate.h"
+#include "link/roster.h"
 #include "net/credentials.h"
 
 namespace vproc::cli {
@@ -57,6 +58,27 @@ std::string settings_for(const PlaceOptions& places) {
   if (!places.local.empty()) lines += fmt::format("local_places = {}\n", Json(places.local).dump());
   if (!places.untied.empty()) lines += fmt::format("untied_names = {}\n", Json(places.untied).dump());
   return lines;
+}
+
+std::string settings_for(const RoomOptions& room, Server node, std::size_t nodes_on_machine) {
+  const std::size_t index = node.number - 1;
+  std::string lines = fmt::format("nodes_on_machine = {}\n", nodes_on_machine);
+  if (!room.cores.empty()) lines += fmt::format("cores = {}\n", room.cores[index % room.cores.size()]);
+  if (!room.memory.empty())
+    lines += fmt::format("memory = {}\n", Json(room.memory[index % room.memory.size()]).dump());
+  if (room.tags.contains(node)) lines += fmt::format("tags = {}\n", Json(room.tags.at(node)).dump());
+  if (!room.needs.empty()) lines += fmt::format("needs = {}\n", Json(room.needs).dump());
+  return lines;
+}
+
+Outcome<> check_tags(const RoomOptions& room, std::size_t nodes) {
+  for (const auto& [server, tags] : room.tags) {
+    if (!server.is_node() || server.number > nodes)
+      return failure(fmt::format("--tag names {}, which is not among the {} nodes", server.name(), nodes));
+    if (tags.size() > Capacity::most_tags)
+      return failure(fmt::format("a node may have {} tags", Capacity::most_tags));
+  }
+  return {};
 }
 
 Json etcd_config(std::size_t index, const std::string& client_url,
@@ -139,7 +161,7 @@ Files machine_files(const FarmPlan& plan, const std::vector<std::string>& hosts,
     files[node.config_name()] =
         node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
                     std::string(work_setting(node, plan.no_work)) + settings_for(plan.places) +
-                        lease_setting(plan.lease_ms) + rest);
+                        lease_setting(plan.lease_ms) + settings_for(plan.room, node, plan.nodes_each) + rest);
   }
   return files;
 }
@@ -153,6 +175,7 @@ bool takes_work(const Folder& folder, Server node) {
 
 Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
   if (auto checked = check_no_work(plan.no_work, plan.nodes); !checked) return checked;
+  if (auto checked = check_tags(plan.room, plan.nodes); !checked) return checked;
   const auto host = choose_host(folder);
   if (!host) return failure(host.error());
   std::error_code ignored;
@@ -178,7 +201,7 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
     files[node.config_name()] =
         node_config(node, fmt::format("{}:{}", *host, local_ports + node.number),
                     std::string(work_setting(node, plan.no_work)) + settings_for(plan.places) +
-                        lease_setting(plan.lease_ms) + rest);
+                        lease_setting(plan.lease_ms) + settings_for(plan.room, node, plan.nodes) + rest);
   return write_all(folder, files);
 }
 
@@ -187,6 +210,7 @@ Outcome<> write_plan(const fs::path& parent, const FarmPlan& plan) {
     return failure(fmt::format("a cluster can have {} nodes at most", max_node));
   if (auto checked = check_no_work(plan.no_work, plan.machines.size() * plan.nodes_each); !checked)
     return checked;
+  if (auto checked = check_tags(plan.room, plan.machines.size() * plan.nodes_each); !checked) return checked;
   if (std::error_code ignored; exists(parent, ignored) && !is_empty(parent, ignored))
     return failure(fmt::format("{} is not empty", parent.native()));
   const auto hosts = hosts_of(plan.machines);

@@ -2,6 +2,9 @@
 // folder holds, so one machine of many is started just as a local cluster is.
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "cli/cluster/folder.h"
 
 namespace vproc::cli {
@@ -14,12 +17,23 @@ struct PlaceOptions {
   bool empty() const { return scratch.empty() && local.empty() && untied.empty(); }
 };
 
+// The settings of docs/room.md. The lists of sizes are repeated over the nodes.
+struct RoomOptions {
+  std::vector<std::uint32_t> cores;
+  std::vector<std::string> memory;
+  std::map<Server, std::set<std::string>> tags;
+  std::vector<std::string> needs;
+
+  bool empty() const { return cores.empty() && memory.empty() && tags.empty() && needs.empty(); }
+};
+
 struct LocalPlan {
   std::uint16_t nodes = 0;
   std::string transport;
   std::vector<Server> no_work;
   PlaceOptions places;
   unsigned lease_ms = 0;  // 0: the default.
+  RoomOptions room;
 };
 
 // Whether the plan in the folder lets that node take work.
@@ -35,6 +49,7 @@ struct FarmPlan {
   std::vector<Server> no_work;
   PlaceOptions places;
   unsigned lease_ms = 0;
+  RoomOptions room;
 };
 
 // A folder for each machine, below `parent`.

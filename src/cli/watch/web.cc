@@ -41,7 +41,7 @@ std::uint32_t number_in(const http::Request& request, const std::string& key) {
 }
 
 struct Group {
-  std::array<std::uint32_t, 4> by_state{};
+  std::array<std::uint32_t, 5> by_state{};
   std::set<NodeId> nodes;
   std::string command;  // Its leader's, or failing that any member's.
 };

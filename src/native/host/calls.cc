@@ -83,7 +83,8 @@ bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
   bridge::Fork::Answer answer{std::nullopt, (*forked)->pid()};
   const auto& place = services_->node.kernel().hooks().place;
   const std::uint32_t family = std::clamp<std::uint32_t>(fork.family, 1, self_->job().max_processes);
-  if (place && (family > 1 || self_->job().place == PlacePolicy::random))
+  if (place && Kernel::tenancy_of(*self_) == nullptr &&
+      (family > 1 || self_->job().place == PlacePolicy::random))
     answer.place = place(*self_, {.parent = self_->pid(), .family = family});
   return answer;
 }

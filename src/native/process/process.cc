@@ -32,6 +32,8 @@ bool is_in_pipeline(const Process& process) {
   return poll(&state, 1, 0) == 0 || state.revents != POLLHUP;
 }
 
+bool is_named_need(pid_t pid) { return procfs::read(pid, "comm") == "need\n"; }
+
 }  // namespace
 
 Process::Process(Services& services, std::unique_ptr<Blueprint> blueprint)
@@ -334,6 +336,7 @@ void Process::on_executed() {
   if (is_tied || before.place == no_node || before.place == self_->node() || stopped_ || freezing_ ||
       !can_ask())
     return;
+  if (traits.is_vsh && is_named_need(real_pid())) return;  // It waits beside its parent.
   if (self_->job().place == PlacePolicy::automatic && is_in_pipeline(*this)) return;
   placing_ = true;
   ask([&] { self_->migrate(0, before.place); });

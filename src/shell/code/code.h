@@ -92,6 +92,7 @@ struct ForkSite {
   enum class Lists : std::uint8_t { nothing, jobs, traps };
   Kind kind = Kind::foreground;
   Lists first_stage_lists = Lists::nothing;
+  bool waits_for_room = false;  // Some stage is a `need`, which sleeps beside its parent.
   std::vector<std::uint32_t> stages;
   Text command;
   Mentions mentions;

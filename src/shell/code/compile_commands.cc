@@ -27,6 +27,11 @@ ForkSite::Lists what_is_listed(const ast::Command& stage) {
   return name == "jobs" ? ForkSite::Lists::jobs : ForkSite::Lists::nothing;
 }
 
+bool is_need(const ast::Command* stage) {
+  const auto* simple = std::get_if<ast::Simple>(&innermost(*stage).is);
+  return simple != nullptr && !simple->words.empty() && constant_value(simple->words.front()) == "need";
+}
+
 std::optional<Parameter> naming_parameter(const ast::Command& command) {
   const auto* simple = std::get_if<ast::Simple>(&command.is);
   if (simple == nullptr || simple->words.empty() || simple->words.front().size() != 1) return std::nullopt;
@@ -200,6 +205,7 @@ void Compiler::fork(ForkSite::Kind kind, const ast::Command& body, Flags flags) 
     for (const ast::CommandPtr& stage : pipeline->stages) stages.push_back(stage.get());
   }
   site.first_stage_lists = what_is_listed(*stages.front());
+  site.waits_for_room = std::ranges::any_of(stages, is_need);
   site.command_name = naming_parameter(body);
   if (site.command_name) {
     named_at_fork_ = &std::get<ast::Simple>(body.is);

@@ -18,9 +18,21 @@ void make_set(std::vector<T>& items) {
   items.erase(std::unique(items.begin(), items.end()), items.end());
 }
 
+// What follows the options of `need`. It begins with a word that is not constant if that could be either.
+std::span<const ast::Word> skip_need_options(std::span<const ast::Word> words) {
+  while (!words.empty()) {
+    const std::string word = constant_value(words.front()).value_or("");
+    if (!word.starts_with('-')) break;
+    if (word == "--") return words.subspan(1);
+    const bool has_value_apart = word.size() == 2 || word == "--retry";
+    words = words.subspan(std::min<std::size_t>(has_value_apart ? 2 : 1, words.size()));
+  }
+  return words;
+}
+
 }  // namespace
 
-void Mentions::note_command(const std::vector<ast::Word>& words) {
+void Mentions::note_command(std::span<const ast::Word> words) {
   const std::size_t first = skip_command_builtin(words);
   if (first > 0) commands.emplace_back("command");
   if (first >= words.size()) return;
@@ -30,6 +42,12 @@ void Mentions::note_command(const std::vector<ast::Word>& words) {
     return;
   }
   commands.push_back(*name);
+  if (name == "need") {
+    const std::span<const ast::Word> command = skip_need_options(words.subspan(first + 1));
+    anything = anything || (!command.empty() && constant_value(command.front()) == "need");
+    if (!anything) note_command(command);
+    return;
+  }
   if (name == "shift" || name == "getopts") arguments = true;
   if (name == "set" && (first + 1 == words.size() || !constant_value(words[first + 1]))) anything = true;
   if (name != "trap" && !is_declaration(*name)) return;
@@ -82,7 +100,7 @@ std::optional<std::string> constant_value(const ast::Word& word) {
   return value;
 }
 
-std::size_t skip_command_builtin(const std::vector<ast::Word>& words) {
+std::size_t skip_command_builtin(std::span<const ast::Word> words) {
   std::size_t index = 0;
   for (; index < words.size(); ++index) {
     const std::string word = constant_value(words[index]).value_or("");

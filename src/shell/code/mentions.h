@@ -1,6 +1,7 @@
 // What a stretch of code could read of what it inherits. It errs towards too much.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "shell/syntax/ast.h"
@@ -10,7 +11,7 @@ namespace vproc::shell {
 
 struct Mentions {
   void note_variable(std::string_view name) { variables.push_back(hash_of(name)); }
-  void note_command(const std::vector<ast::Word>& words);
+  void note_command(std::span<const ast::Word> words);
   void add(const Mentions& other);
   void remove_duplicates();
   std::size_t footprint() const;
@@ -26,7 +27,7 @@ struct Mentions {
 // The word's value, if no expansion can change it.
 std::optional<std::string> constant_value(const ast::Word& word);
 // The index of the command's name, after any `command` and its options.
-std::size_t skip_command_builtin(const std::vector<ast::Word>& words);
+std::size_t skip_command_builtin(std::span<const ast::Word> words);
 // Its arguments may be assignments.
 bool is_declaration(std::string_view command);
 

@@ -76,7 +76,7 @@ const Needs& needs_of(Process& process, const ForkSite& site) {
     const Text value = look_up(process, *site.command_name).value_or(Text());
     process.effort.add_scan(value.size());
     const std::string_view name = value.view().substr(0, value.view().find_first_of(default_ifs));
-    if (name.empty() || has_wildcard(name) || find_builtin(name) != nullptr ||
+    if (name.empty() || name == "need" || has_wildcard(name) || find_builtin(name) != nullptr ||
         process.value_of(names::ifs, default_ifs) != default_ifs)
       return everything;
     also_called = state.functions->find(name);
@@ -118,7 +118,7 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
       child.descriptors.set(1, std::move(pipe.write_end));
       input = std::move(pipe.read_end);
     }
-    const bool place = background && may_start_elsewhere(process, child);
+    const bool place = background && !site.waits_for_room && may_start_elsewhere(process, child);
     Vproc& member = fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job,
                                 grouped, place);
     if (!background || grouped) continue;

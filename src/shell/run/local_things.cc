@@ -95,11 +95,16 @@ void note_program(Process& process, Vproc& self, std::span<const Text> operands,
   self.note(std::move(program));
 }
 
-void note_surroundings(const State& state, Vproc& self, Services& services) {
+void note_surroundings(const State& state, Vproc& self, Services& services, bool awaits_room) {
   if (services.options.locality == nullptr) return;
   const Ties* known = Kernel::ties_of(self);
   Surroundings seen{.directory = known != nullptr ? known->surroundings.directory : ""};
   if (!state.started) add_command_line(seen, services.options.locality->places(), state);
+  if (awaits_room) {
+    const std::span<const Text> operands = state.arguments.list().subspan(1);
+    seen.given = services.options.locality->places().named_in(
+        std::vector<std::string>(operands.begin(), operands.end()));
+  }
   for (const Descriptors::Entry& entry : state.descriptors.entries()) add(seen, services, entry.stream);
   for (const auto& frame : state.frames) {
     if (const auto* scope = std::get_if<Scope>(&frame)) {

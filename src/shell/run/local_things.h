@@ -16,7 +16,8 @@ void note_directory(Process& process, const std::string& physical_path);
 void note_opened(Process& process, std::string_view path, int flags, const Answer& opened);
 // `self` is the shell's own vproc or its new child's. `operands` leave out the program's name.
 void note_program(Process& process, Vproc& self, std::span<const Text> operands, bool is_shell);
-void note_surroundings(const State& state, Vproc& self, Services& services);
+// A shell that `awaits_room` has the command that it is to run as its arguments.
+void note_surroundings(const State& state, Vproc& self, Services& services, bool awaits_room = false);
 
 // Before a fork or an exec. A shell with no record of ties has opened nothing that could have been closed.
 inline void refresh_ties(Process& process) {

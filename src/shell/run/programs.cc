@@ -11,6 +11,7 @@
 #include "shell/shell.h"
 #include "shell/signature.h"
 #include "shell/sleeper.h"
+#include "shell/waiter.h"
 
 namespace vproc::shell {
 namespace {
@@ -91,8 +92,26 @@ std::optional<std::vector<std::string>> options_for_vsh(Process& process, std::s
   return words;
 }
 
+// The operands of the `need` that the job wants this program run under. Empty if there is none.
+std::vector<Text> under_job_need(const Vproc& self, Words words) {
+  const ProgramNeeds& needs = self.job().needs;
+  if (needs.empty() || Kernel::tenancy_of(self) != nullptr) return {};
+  const auto options = needs.find(std::string(last_component(words.front())));
+  if (options == needs.end()) return {};
+  std::vector<Text> operands(options->second.begin(), options->second.end());
+  operands.emplace_back("--");
+  operands.insert(operands.end(), words.begin(), words.end());
+  return operands;
+}
+
 std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_view search_path) {
   const std::string_view name = words.front();
+  if (const std::vector<Text> operands = under_job_need(process.self, words);
+      name == "need" || !operands.empty()) {
+    go_to_arguments(process, words);
+    return name == "need" ? start_need(process, words.subspan(1))
+                          : start_need(process, operands, /*only_programs=*/true);
+  }
   if (name == "sleep") {
     process.effort.add(2 * words.size());
     SleepState state{parse_sleep(words.subspan(1)), Text(join(words, max_listed_command)),
@@ -171,8 +190,10 @@ Flow run_setsid(Process& process, std::size_t first) {
 }  // namespace
 
 bool is_managed_program(std::string_view name) {
-  return name == "sleep" || name == "setsid" || name == "vsh";
+  return name == "sleep" || name == "setsid" || name == "vsh" || name == "need";
 }
+
+std::string_view last_component(std::string_view path) { return path.substr(path.rfind('/') + 1); }
 
 OrErrno<std::string> search(Process& process, std::string_view name, std::string_view path, int mode) {
   int error = ENOENT;

@@ -1,5 +1,5 @@
-// Commands that are neither functions nor builtins: real programs, and the managed `sleep`, `setsid` and
-// `vsh`.
+// Commands that are neither functions nor builtins: real programs, and the managed `sleep`, `need`, `setsid`
+// and `vsh`.
 #pragma once
 
 #include "shell/run/process.h"
@@ -7,6 +7,7 @@
 namespace vproc::shell {
 
 bool is_managed_program(std::string_view name);
+std::string_view last_component(std::string_view path);
 
 // The first regular file of that name on `path` that allows `mode`. ENOENT, or EACCES if there was another.
 OrErrno<std::string> search(Process& process, std::string_view name, std::string_view path, int mode);

@@ -5,6 +5,7 @@
 #include "shell/run/control.h"
 #include "shell/run/interpreter.h"
 #include "shell/run/local_things.h"
+#include "shell/run/programs.h"
 #include "shell/run/traps.h"
 
 namespace vproc::shell {
@@ -56,6 +57,11 @@ CommandLine read_command_line(Process& process) {
   const State& state = process.state;
   CommandLine result{.name = state.settings->name};
   std::span<const Text> words = state.arguments.list();
+  if (last_component(result.name) == "need") {
+    result.input = {.file = result.name, .text = Text(R"(exec need "$@")")};
+    result.arguments = state.arguments;
+    return result;
+  }
   bool has_text = false, chose_monitor = false;
   words = words.subspan(parse_options(words, result.options, [&](char letter, bool) {
     has_text = has_text || letter == 'c';
@@ -116,11 +122,12 @@ State initial_state(Program program, Services& services) {
                                                       .umask = program.umask,
                                                       .limits = program.limits,
                                                       .niceness = program.niceness});
-  State state{.variables = Variables(initial_variables(program), services.environments),
-              .arguments = make_arguments(std::span(words).subspan(1)),
-              .functions = std::make_shared<Functions>(),
-              .settings = std::move(settings),
-              .descriptors = std::move(program.descriptors)};
+  State state{
+      .variables = Variables(initial_variables(program), services.environments, services.recent_environments),
+      .arguments = make_arguments(std::span(words).subspan(1)),
+      .functions = std::make_shared<Functions>(),
+      .settings = std::move(settings),
+      .descriptors = std::move(program.descriptors)};
   if (words.size() > 1 && words[1] == "--") words.erase(words.begin() + 1);
   state.settings->command = Text(join(words, max_listed_command));
   return state;

@@ -21,6 +21,7 @@ class Environment {
   // Pointers last as long as the Environment.
   const Variable* find(std::string_view name, std::uint32_t hash) const;
   std::vector<const Variable*> all() const;
+  std::size_t size() const { return slots_.size() / 2; }
 
   std::size_t footprint() const {
     return 2 * identity.size() + 48 * slots_.size();

@@ -20,6 +20,23 @@ std::shared_ptr<const Environment> intern(std::string_view identity, Interner<En
   return environments.intern(identity, [&] { return Environment::from(identity); });
 }
 
+// Empty unless they have the same names, so that nothing of `base` shows that `wanted` lacks, and few other
+// values.
+std::optional<VariableTable> differences(const VariableTable& wanted, const Environment& base) {
+  constexpr std::size_t most = 8;
+  if (wanted.entries().size() != base.size()) return std::nullopt;
+  VariableTable changed;
+  for (const Variable& variable : wanted.entries()) {
+    const Variable* known = base.find(variable.name, variable.hash);
+    if (known == nullptr || known->exported != variable.exported) return std::nullopt;
+    if (known->value == variable.value.view()) continue;
+    // A subshell may leave behind a variable that is not exported, but never one of the environment.
+    if (changed.entries().size() == most || !variable.exported) return std::nullopt;
+    changed.add(variable);
+  }
+  return changed;
+}
+
 }  // namespace
 
 const Variable* VariableTable::find(std::string_view name, std::uint32_t hash) const {
@@ -85,8 +102,20 @@ void VariableTable::read(Reader& in) {
   }
 }
 
-Variables::Variables(const VariableTable& initial, Interner<Environment>& environments)
-    : environment_(intern(Environment::identity_of(initial.entries()), environments)) {}
+Variables::Variables(const VariableTable& initial, Interner<Environment>& environments,
+                     RecentEnvironments& recent) {
+  for (auto candidate = recent.begin(); candidate != recent.end(); ++candidate) {
+    environment_ = candidate->lock();
+    std::optional<VariableTable> changed = environment_ ? differences(initial, *environment_) : std::nullopt;
+    if (!changed) continue;
+    own_ = std::move(*changed);
+    std::rotate(recent.begin(), candidate, candidate + 1);
+    return;
+  }
+  environment_ = intern(Environment::identity_of(initial.entries()), environments);
+  std::shift_right(recent.begin(), recent.end(), 1);
+  recent.front() = environment_;
+}
 
 const Variable* Variables::find(std::string_view name, std::uint32_t hash) const {
   const Variable* variable = own_.find(name, hash);

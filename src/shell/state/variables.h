@@ -1,6 +1,7 @@
 // A shell's variables, in three layers, so that a fork copies only the few that have changed lately.
 #pragma once
 
+#include <array>
 #include <memory>
 #include <span>
 #include <vector>
@@ -50,10 +51,14 @@ struct Needs {
   std::vector<std::uint32_t> hashes;  // Sorted.
 };
 
+// Those that shells were last started with, the latest first. A new shell whose variables differ from one of
+// them in only a few values shares it, so that a variable for each frame does not copy all the others.
+using RecentEnvironments = std::array<std::weak_ptr<const Environment>, 16>;
+
 class Variables {
  public:
   Variables() = default;
-  Variables(const VariableTable& initial, Interner<Environment>& environments);
+  Variables(const VariableTable& initial, Interner<Environment>& environments, RecentEnvironments& recent);
 
   // Null, or an entry that may be unset. Pointers last until the next call that is not const.
   const Variable* find(const Name& name) const { return find(name.text, name.hash); }

@@ -177,6 +177,7 @@ NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) con
 void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit) {
   if (parcel.more) {
     process.extras() = std::move(*parcel.more);
+    if (process.is_tenant() && core_.hooks.room != nullptr) core_.hooks.room->on_entered(process);
     core_.waves.age_marks_later();
     if (process.has_ties() && core_.hooks.ties != nullptr) core_.hooks.ties->watch();
   }

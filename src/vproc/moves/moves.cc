@@ -12,6 +12,10 @@ request::Answer about_node(Error error, NodeId node, std::string_view what) {
   return {error, fmt::format("node {} {}", number_of(node), what)};
 }
 
+bool would_leave_its_room(const Resident& process, MovePurpose purpose) {
+  return process.is_tenant() && purpose < MovePurpose::to_room;
+}
+
 }  // namespace
 
 Moves::Moves(Core& core) : core_(core), watch_(core.timers, [this] { give_up_on_silent_nodes(); }) {
@@ -40,6 +44,7 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
   }
   if (const auto answer = objection(process, request)) return core_.courier.answer(back, *answer);
   if (core_.roster.is_suspect(request.to)) return core_.courier.bounce(back);
+  if (would_leave_its_room(process, request.purpose)) return move_with_need(process, request, back);
 
   const move::Attempt attempt = ++last_attempt_;
   moves_[pv.pid] = {back, core_.roster.incarnation_of(request.to), attempt};
@@ -49,12 +54,24 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
       core_.hooks.ties != nullptr && !request.force && !core_.roster.is_on_this_machine(request.to);
   const bool checks_ties = heeds_ties && process.has_ties();
   moves_[pv.pid].heeds_ties = heeds_ties;
+  moves_[pv.pid].purpose = request.purpose;
   if (checks_ties) ++moves_[pv.pid].consents_left;
   core_.post.send(request.to, move::Propose{pv.pid, attempt});
   core_.parents.report(process, consented);
   core_.claims.confirm(unconfirmed_origins(process), consented);
   if (checks_ties)
     core_.hooks.ties->check(process, unless_tied(pv.pid, [consented](Resident&) { consented(); }));
+}
+
+void Moves::move_with_need(Resident& tenant, const request::Move& request, ReturnAddress back) {
+  if (request.purpose != MovePurpose::asked || core_.hooks.room == nullptr)
+    return core_.courier.answer(back, {Error::refused, "it has been granted room"});
+  core_.hooks.room->move(tenant, request.to, request.force,
+                         [this, back](const std::optional<MoveResult>& result) {
+                           if (!result) return core_.courier.bounce(back);
+                           if (*result) return core_.courier.answer(back, {});
+                           core_.courier.answer(back, {result->error().error, result->error().reason});
+                         });
 }
 
 TieKeeper::Verdict Moves::unless_tied(Pid pid, std::function<void(Resident&)> go_on) {
@@ -86,6 +103,8 @@ void Moves::consent(Pid pid, move::Attempt attempt) {
   Resident* process = moving(pid, attempt);
   if (process == nullptr || --moves_.at(pid).consents_left != 0) return;
   if (process->is_pinned() || process->must_wait_to_be_saved()) return postpone(*process);
+  // It may have been granted room since the move began.
+  if (would_leave_its_room(*process, moves_.at(pid).purpose)) return postpone(*process);
   moves_.at(pid).stage = Move::Stage::freezing;
   process->residency = Residency::frozen;
   advance(*process);
@@ -104,6 +123,7 @@ void Moves::advance(Resident& process) {
 
 void Moves::send_image(Resident& process) {
   Move& move = moves_.at(process.pv.pid);
+  if (move.purpose == MovePurpose::trial) return abandon(process, {});
   const NodeId to = move.to.node;
   move.stage = Move::Stage::preparing;
   const Scheduler::Stopwatch stopwatch(core_.scheduler, process.job());

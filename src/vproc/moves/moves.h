@@ -37,9 +37,11 @@ class Moves {
     Charge image;
     LargeImages::Number sent_ahead = 0;
     bool heeds_ties = false;  // It is to leave its machine, and not by force.
+    MovePurpose purpose = MovePurpose::asked;
   };
 
   std::optional<request::Answer> objection(const Resident& process, const request::Move& request) const;
+  void move_with_need(Resident& tenant, const request::Move& request, ReturnAddress back);
   NodeSet unconfirmed_origins(const Resident& process) const;
   Resident* moving(Pid pid, move::Attempt attempt) const;
   void consent(Pid pid, move::Attempt attempt);

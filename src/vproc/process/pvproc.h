@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "vproc/tenancy.h"
 #include "vproc/vproc.h"
 #include "vproc/waves/marks.h"
 
@@ -92,6 +93,7 @@ struct PvprocExtras {
   std::optional<Call> call;
   std::optional<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;
+  std::optional<Tenancy> tenancy;
   std::optional<UserIds> user;  // If they are not the job's.
   Ties ties;
 };

@@ -71,6 +71,7 @@ class Resident final : public Vproc, public Runnable {
   bool must_wait_to_be_saved() const;  // See User::has_many_images_under_way.
   Charge charge_for_image(std::size_t size);
   PvprocExtras& extras();
+  bool is_tenant() const { return more && more->tenancy; }
   ChildTable& child_table();
   bool has_children() const { return children && !children->entries().empty(); }
   bool is_orphan() const { return pv.parent.pid == init_pid && pv.pid != leader_of(pv.job); }

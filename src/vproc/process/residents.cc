@@ -45,6 +45,8 @@ Resident& Residents::admit(std::unique_ptr<Resident> resident, Sighting parent) 
 }
 
 std::unique_ptr<Resident> Residents::withdraw(Resident& resident) {
+  if (resident.is_tenant() && core_.hooks.room != nullptr)
+    core_.hooks.room->on_left(resident, resident.dying);
   core_.scheduler.remove(resident);
   for (const auto circle : circles) delist(resident, circle);
   core_.parents.unlink(resident);

@@ -105,7 +105,12 @@ Result<Vproc*> Children::fork(Resident& caller, std::unique_ptr<Pproc> pproc, co
     child.extras().ties = caller.more->ties.for_child(child.memory());
   if (options.group == ForkOptions::Group::join || options.as_sibling)
     core_.groups.on_forked_into_group(child);
-  if (options.place) core_.newborns.add(child, caller, options);
+  if (caller.is_tenant() && core_.hooks.room != nullptr) {
+    child.extras().tenancy = {caller.more->tenancy->hold, caller.more->tenancy->loans};
+    core_.hooks.room->on_entered(child);
+  } else if (options.place) {
+    core_.newborns.add(child, caller, options);
+  }
   return &child;
 }
 

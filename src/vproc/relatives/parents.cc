@@ -67,7 +67,12 @@ bool Parents::is_in_doubt(Pid parent) const {
 }
 
 void Parents::saw(Pid parent, Sighting seen) {
-  if (const auto link = parents_.find(parent); link != parents_.end()) link->second.seen.update(seen);
+  const auto link = parents_.find(parent);
+  if (link == parents_.end()) return;
+  const NodeId before = link->second.seen.node;
+  link->second.seen.update(seen);
+  if (link->second.seen.node == before) return;
+  for (Resident* child : link->second.children) child->pproc->on_parent_moved();
 }
 
 request::Report Parents::describe(Resident& child) const {

@@ -43,6 +43,7 @@ struct Move {
   Uid caller{};
   NodeId to{};
   bool force = false;  // Whatever ties it to its machine.
+  MovePurpose purpose = MovePurpose::asked;
 };
 
 struct SetGroup {

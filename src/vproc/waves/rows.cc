@@ -22,17 +22,22 @@ std::string why_it_stays(const Core& core, const Resident& process) {
 
 ProcessRow row_of(const Core& core, const Resident& process) {
   const Pvproc& pv = process.pv;
-  return {pv.pid,
-          pv.parent.pid.number,
-          pv.pgid.number,
-          pv.sid.number,
-          pv.job.number,
-          core.roster.here(),
-          process.real_user(),
-          state_of(process),
-          process.pproc->command(),
-          why_it_stays(core, process),
-          process.pproc->footprint()};
+  ProcessRow row{pv.pid,
+                 pv.parent.pid.number,
+                 pv.pgid.number,
+                 pv.sid.number,
+                 pv.job.number,
+                 core.roster.here(),
+                 process.real_user(),
+                 state_of(process),
+                 process.pproc->command(),
+                 why_it_stays(core, process),
+                 process.pproc->footprint()};
+  if (const std::optional<std::string> room = process.dying ? std::nullopt : process.pproc->waits_for()) {
+    if (row.state != RunState::stopped) row.state = RunState::queued;
+    row.why = row.why.empty() ? *room : *room + "; " + row.why;
+  }
+  return row;
 }
 
 // A zombie is shown where it ended, for as long as that node is in service.

@@ -168,15 +168,17 @@ void Waves::reach(Active& active, Resident& member, bool had, bool may_refuse) {
   note_standing(active, member);
   const bool permitted = note_member(active, member.takes_signals_from(wave.info.uid));
   if (!permitted || had || wave.purpose != Wave::Purpose::signal) return;
+  SignalInfo info = wave.info;
+  info.is_for_group = true;
   if (wave.then_continue) {  // No sender would hear of a refusal.
-    core_.signals.deliver(member, wave.info);
-    core_.signals.deliver(member, {SIGCONT});
+    core_.signals.deliver(member, info);
+    core_.signals.deliver(member, {.signal = SIGCONT, .is_for_group = true});
   } else if (may_refuse && !core_.signals.has_room(member, wave.info.signal, wave.interrupt)) {
     active.findings.outcome.full = true;
   } else {
     if (wave.interrupt && wave.scope.kind == Scope::Kind::job)
       member.presence[Resident::in_job]->is_interrupted = true;
-    core_.signals.deliver(member, wave.info, wave.interrupt);
+    core_.signals.deliver(member, info, wave.interrupt);
   }
 }
 

@@ -1,0 +1,1 @@
+vproc_library(room USES vproc_core)

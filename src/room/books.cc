@@ -1,0 +1,107 @@
+#include "room/books.h"
+
+namespace vproc::room {
+namespace {
+
+std::uint64_t count_of(const Counts& counts, const std::string& name) {
+  const auto found = counts.find(name);
+  return found == counts.end() ? 0 : found->second;
+}
+
+}  // namespace
+
+void Books::start_view(bool is_matcher) {
+  nodes_.clear();
+  bookings_.clear();
+  kept_.clear();
+  booked_.clear();
+  if (!is_matcher) return;
+  totals_ = counts_in(roster_.view());
+  for (const Member& member : roster_.view().members)
+    nodes_[member.node] = {&member, Amount::of(member.capacity)};
+}
+
+NodeBook* Books::node(NodeId id) {
+  const auto found = nodes_.find(id);
+  return found == nodes_.end() ? nullptr : &found->second;
+}
+
+Booking* Books::find(HoldId id) {
+  const auto found = bookings_.find(id);
+  return found == bookings_.end() ? nullptr : &found->second;
+}
+
+Booking& Books::add(HoldId id, const Demand& demand, NodeBook& node, Amount amount, Duration age) {
+  const auto [entry, is_new] = bookings_.try_emplace(id, Booking{demand, timers_.now() - age});
+  Booking& booking = entry->second;
+  if (is_new) book_counts(demand.need.counts);
+  if (!booking.nodes.try_emplace(node.member->node, amount).second) return booking;
+  node.free = node.free - amount;
+  node.holds.insert(id);
+  turns_.add_held(booking.demand, amount);
+  return booking;
+}
+
+bool Books::remove(HoldId id, NodeBook& node) {
+  Booking& booking = bookings_.at(id);
+  const Amount amount = booking.nodes.extract(node.member->node).mapped();
+  node.free = node.free + amount;
+  node.holds.erase(id);
+  node.last_change = timers_.now();
+  node.is_stuck = false;
+  turns_.remove_held(booking.demand, amount);
+  if (!booking.nodes.empty()) return false;
+  const Counts counts = std::move(bookings_.extract(id).mapped().demand.need.counts);
+  return_counts(counts);
+  return !counts.empty();
+}
+
+void Books::keep(NodeBook& node, Backlog& backlog) {
+  node.kept_for = &backlog;
+  node.last_change = timers_.now();
+  backlog.kept.push_back(node.member->node);
+  backlog.cores_passed = 0;
+  kept_.insert(node.member->node);
+  turns_.add_held(*backlog.demand, backlog.demand->need.on(node.member->capacity));
+  book_counts(backlog.demand->need.counts);
+}
+
+void Books::stop_keeping(NodeBook& node) {
+  Backlog& backlog = *std::exchange(node.kept_for, nullptr);
+  std::erase(backlog.kept, node.member->node);
+  kept_.erase(node.member->node);
+  turns_.remove_held(*backlog.demand, backlog.demand->need.on(node.member->capacity));
+  return_counts(backlog.demand->need.counts);
+}
+
+void Books::book_counts(const Counts& counts) {
+  for (const auto& [name, count] : counts) booked_[name] += count;
+}
+
+void Books::return_counts(const Counts& counts) {
+  for (const auto& [name, count] : counts) booked_.at(name) -= count;
+}
+
+std::uint64_t Books::total_of(const std::string& name) const { return count_of(totals_, name); }
+
+std::uint64_t Books::free_of(const std::string& name) const {
+  return total_of(name) - std::min(total_of(name), count_of(booked_, name));
+}
+
+Duration Books::mean_age() const {
+  Duration sum{};
+  const auto count = static_cast<Duration::rep>(bookings_.size());
+  for (const auto& [id, booking] : bookings_) sum += (timers_.now() - booking.since) / count;
+  return sum;
+}
+
+Occupancy Books::occupancy() const {
+  Occupancy occupancy;
+  for (const auto& [id, booking] : bookings_) {
+    for (const auto& [node, amount] : booking.nodes) occupancy.nodes[node] = occupancy.nodes[node] + amount;
+    for (const auto& [name, count] : booking.demand.need.counts) occupancy.counts[name] += count;
+  }
+  return occupancy;
+}
+
+}  // namespace vproc::room

@@ -1,0 +1,67 @@
+// The matcher's copy of what every node holds, and of the nodes that it is emptying for wide needs.
+//
+// Invariant: once the view is settled, every hold on a live node is in these books. They may also list holds
+// whose release is on its way. So whatever they show as free is free.
+#pragma once
+
+#include "room/turns.h"
+
+namespace vproc::room {
+
+struct Booking {
+  Demand demand;
+  Instant since;
+  std::map<NodeId, Amount> nodes;  // Several while it moves. Its counted things are booked only once.
+  NodeId offered_to = no_node;     // The waiting node that has yet to answer.
+  bool was_asked_to_move = false;  // To empty its node. That is tried once.
+};
+
+struct NodeBook {
+  const Member* member = nullptr;
+  Amount free;
+  std::set<HoldId> holds;
+  Backlog* kept_for = nullptr;
+  Instant last_change;
+  bool is_stuck =
+      false;  // It was kept for long and nothing ended, so it is not kept again until something does.
+
+  Amount size() const { return Amount::of(member->capacity); }
+};
+
+class Books {
+ public:
+  Books(const Roster& roster, const Timers& timers, Turns& turns)
+      : roster_(roster), timers_(timers), turns_(turns) {}
+
+  void start_view(bool is_matcher);
+  Booking& add(HoldId id, const Demand& demand, NodeBook& node, Amount amount, Duration age);
+  // Whether counted things have come free.
+  bool remove(HoldId id, NodeBook& node);
+  // A kept node counts as its user's, and so do the counted things that the need will want.
+  void keep(NodeBook& node, Backlog& backlog);
+  void stop_keeping(NodeBook& node);
+
+  NodeBook* node(NodeId id);
+  std::map<NodeId, NodeBook>& nodes() { return nodes_; }
+  const std::set<NodeId>& kept() const { return kept_; }
+  Booking* find(HoldId id);
+  std::uint64_t total_of(const std::string& name) const;
+  std::uint64_t free_of(const std::string& name) const;
+  Duration mean_age() const;
+  Occupancy occupancy() const;
+  std::size_t size() const { return bookings_.size() + kept_.size(); }
+
+ private:
+  void book_counts(const Counts& counts);
+  void return_counts(const Counts& counts);
+
+  const Roster& roster_;
+  const Timers& timers_;
+  Turns& turns_;
+  std::map<NodeId, NodeBook> nodes_;
+  std::map<HoldId, Booking> bookings_;
+  std::set<NodeId> kept_;
+  Counts totals_, booked_;
+};
+
+}  // namespace vproc::room

@@ -1,0 +1,168 @@
+// The rules by which the matcher fills a node: which waiting work it takes, when it is kept for a wide need
+// instead, and which running needs move to it.
+#include <algorithm>
+#include <cmath>
+
+#include "base/invariant.h"
+#include "room/matcher.h"
+
+namespace vproc::room {
+namespace {
+
+// A node is kept for a user who is behind by this much of a fair share for each need that is in the way.
+constexpr double lag_per_obstacle = 0.3;
+// Bytes a second. A need is moved only once it has run for longer than its memory would take to copy.
+constexpr double copying_speed = 256 << 20;
+
+// About how many of the node's needs must end before `wanted` fits.
+double obstacles(const NodeBook& node, Amount wanted) {
+  const Amount lacking = wanted - node.free, held = node.size() - node.free;
+  const auto part = [](std::uint64_t some, std::uint64_t all) {
+    return static_cast<double>(some) / static_cast<double>(std::max<std::uint64_t>(all, 1));
+  };
+  const double fraction = std::max(part(lacking.cores, held.cores), part(lacking.memory, held.memory));
+  return std::ceil(static_cast<double>(node.holds.size()) * fraction);
+}
+
+}  // namespace
+
+bool Matcher::has_counts_for(const Backlog& backlog) const {
+  return std::ranges::all_of(backlog.demand->need.counts, [&](const auto& wanted) {
+    std::uint64_t saved = 0;
+    if (saving_for_ != nullptr && saving_for_ != &backlog) {
+      const Counts& counts = saving_for_->demand->need.counts;
+      if (const auto found = counts.find(wanted.first); found != counts.end()) saved = found->second;
+    }
+    return wanted.second + saved <= books_.free_of(wanted.first);
+  });
+}
+
+bool Matcher::could_run(const Backlog& backlog, const NodeBook& node) const {
+  const Demand& demand = *backlog.demand;
+  return demand.need.suits(node.member->capacity) && demand.reach.includes(*node.member) &&
+         has_counts_for(backlog);
+}
+
+// The first user in turn who has work that fits takes the room, unless that would pass over a wide need once
+// too often: that of a user who is well behind, or an earlier one of the same user's.
+Matcher::Choice Matcher::choose(const NodeBook& node) {
+  struct Passed {
+    Backlog* backlog;
+    double standing, obstacles;
+  };
+  std::vector<Passed> passed;
+  for (const auto& [account, standing] : turns_.contenders()) {
+    std::optional<Passed> own;
+    for (Backlog* backlog : account->lineup) {
+      if (!could_run(*backlog, node)) continue;
+      const Amount wanted = backlog->demand->need.on(node.member->capacity);
+      if (!node.free.covers(wanted)) {
+        if (!own && !node.is_stuck && backlog->available > backlog->kept.size())
+          own = Passed{backlog, standing, obstacles(node, wanted)};
+        continue;
+      }
+      if (account->is_newcomer) return {backlog};
+      const auto claim = [&, its_standing = standing](const Passed& one) {
+        return its_standing - one.standing - lag_per_obstacle * one.obstacles * turns_.fair_share();
+      };
+      const auto strongest = std::ranges::max_element(passed, {}, claim);
+      if (strongest != passed.end() && claim(*strongest) > 0) return {strongest->backlog, true};
+      if (own && static_cast<double>(own->backlog->cores_passed) >=
+                     own->backlog->demand->need.cores * own->obstacles)
+        return {own->backlog, true};
+      return {backlog};
+    }
+    if (own) passed.push_back(*own);
+  }
+  return {};
+}
+
+// A need for several of some counted thing would starve too, were each one taken as it came free.
+void Matcher::note_passing(const Backlog& served, const NodeBook& node) {
+  const Demand& demand = *served.demand;
+  const auto note_counts = [&](Backlog& passed) {
+    for (const auto& [name, wanted] : passed.demand->need.counts) {
+      const auto taken = demand.need.counts.find(name);
+      if (taken == demand.need.counts.end() || wanted <= books_.free_of(name) ||
+          wanted > books_.total_of(name))
+        continue;
+      passed.counts_passed += taken->second;
+      if (saving_for_ == nullptr && passed.counts_passed >= wanted) saving_for_ = &passed;
+    }
+  };
+  for (const auto& [account, standing] : turns_.contenders()) {
+    for (Backlog* passed : account->lineup) {
+      if (passed == &served) return;
+      if (passed->demand->user == demand.user && could_run(*passed, node))
+        passed->cores_passed += demand.need.cores;
+      note_counts(*passed);
+    }
+  }
+}
+
+bool Matcher::could_take(const NodeBook& node, HoldId id, const Booking& booking) const {
+  const Need& need = booking.demand.need;
+  const Capacity& capacity = node.member->capacity;
+  return roster_.accepts_work(node.member->node) &&
+         (node.holds.contains(id) || (need.suits(capacity) && node.free.covers(need.on(capacity))));
+}
+
+void Matcher::book_move(HoldId id, NodeId source, NodeBook& to) {
+  const Booking& booking = *books_.find(id);
+  const Duration age = timers_.now() - booking.since;
+  const bool is_booked = to.holds.contains(id);
+  books_.add(id, booking.demand, to, booking.demand.need.on(to.member->capacity), age);
+  post_.send(
+      to.member->node,
+      Reserve{
+          roster_.view().number, roster_.incarnation_of(source), {id, booking.demand, true}, age, is_booked});
+}
+
+// A need that is to leave its node goes before any waiting work.
+void Matcher::grant_wishes() {
+  std::erase_if(wishes_, [this](const auto& entry) {
+    const auto& [id, wish] = entry;
+    const Booking* booking = books_.find(id);
+    NodeBook* best = nullptr;
+    for (auto& [number, node] : books_.nodes()) {
+      if (booking == nullptr || number == wish.source || !wish.reach.includes(*node.member)) continue;
+      if (wish.reach.node == no_node && node.kept_for != nullptr) continue;
+      if (could_take(node, id, *booking) && (best == nullptr || node.free.cores < best->free.cores))
+        best = &node;
+    }
+    if (best != nullptr) {
+      book_move(id, wish.source, *best);
+      return true;
+    }
+    const bool is_silent = roster_.is_suspect(wish.reach.node);
+    if (booking != nullptr && (is_silent || timers_.now() < wish.until)) return false;
+    post_.send(wish.source, NoRoom{id});
+    return true;
+  });
+}
+
+// One need at a time leaves each kept node, since they share its network.
+void Matcher::take_from_kept_nodes(NodeBook& node) {
+  if (!may_move_) return;
+  for (const NodeId source : books_.kept()) {
+    const NodeBook& kept = *books_.node(source);
+    const auto is_leaving = [&](HoldId id) { return books_.find(id)->nodes.size() > 1; };
+    if (std::ranges::any_of(kept.holds, is_leaving)) continue;
+    for (const HoldId id : kept.holds) {
+      Booking& booking = *books_.find(id);
+      const Amount amount = booking.nodes.at(source);
+      const std::chrono::duration<double> copying(static_cast<double>(amount.memory) / copying_speed);
+      if (booking.was_asked_to_move || booking.offered_to != no_node ||
+          timers_.now() - booking.since < copying || amount.cores >= kept.kept_for->demand->need.cores ||
+          !booking.demand.reach.includes(*node.member) || !could_take(node, id, booking)) {
+        continue;
+      }
+      RARE("need is moved to empty a node");
+      booking.was_asked_to_move = true;
+      book_move(id, source, node);
+      break;
+    }
+  }
+}
+
+}  // namespace vproc::room

@@ -1,0 +1,99 @@
+#include "room/holds.h"
+
+#include "base/invariant.h"
+
+namespace vproc::room {
+
+Holds::Holds(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
+    : roster_(roster), timers_(timers), post_(post) {
+  post.on<Reserve>([this](Incarnation, const Reserve& order) { on(order); });
+  post.on<HoldingsNoted>([this](Incarnation, HoldingsNoted noted) {
+    if (noted.view == roster_.view().number && reported_) std::exchange(reported_, nullptr)();
+  });
+  roster.on_change([this](const ViewChange& change) { on(change); });
+  // The matcher grants nothing until the view is settled, and so until it has heard of every hold.
+  barrier.add_participant([this](Barrier::Done done) {
+    if (holds_.empty()) return done();
+    Holdings holdings{roster_.view().number};
+    for (const auto& [id, hold] : holds_)
+      holdings.rows.push_back({id, hold.demand, hold.amount, timers_.now() - hold.since});
+    post_.send(matcher_of(roster_), holdings);
+    reported_ = std::move(done);
+  });
+}
+
+const Hold* Holds::find(HoldId id) const {
+  const auto found = holds_.find(id);
+  return found == holds_.end() ? nullptr : &found->second;
+}
+
+void Holds::on(const Reserve& order) {
+  if (order.view != roster_.view().number) return;
+  const Grant& grant = order.grant;
+  const Member& self = *roster_.find(roster_.here());
+  if (!holds_.contains(grant.hold)) {
+    const Amount amount = grant.demand.need.on(self.capacity);
+    const bool fits =
+        grant.demand.need.suits(self.capacity) && Amount::of(self.capacity).covers(held_ + amount);
+    if (!fits || !self.is_open() || order.is_booked) {
+      RARE("node refuses what the matcher has chosen it for");
+      if (!order.is_booked) post_.send(matcher_of(roster_), Released{order.view, grant.hold});
+      if (grant.is_move) post_.send(order.source, NoRoom{grant.hold, false});
+      return;
+    }
+    held_ = held_ + amount;
+    holds_[grant.hold] = {grant.demand, amount, timers_.now() - order.age};
+  }
+  holds_.at(grant.hold).awaited.insert(order.source);
+  post_.send(order.source, grant);
+}
+
+// Nothing more arrives from a node once a view has declared it dead.
+void Holds::on(const ViewChange& change) {
+  reported_ = nullptr;
+  if (change.died.none()) return;
+  std::vector<HoldId> abandoned;
+  for (auto& [id, hold] : holds_) {
+    if (std::erase_if(hold.awaited, [&](Incarnation node) { return !roster_.is_alive(node); }) != 0)
+      abandoned.push_back(id);
+  }
+  for (const HoldId id : abandoned) {
+    RARE("room was granted to a node that died");
+    release_if_unused(id);
+  }
+}
+
+bool Holds::enter(HoldId id, Pid tenant) {
+  const auto found = holds_.find(id);
+  if (found == holds_.end()) return false;
+  found->second.tenants.insert(tenant);
+  return true;
+}
+
+void Holds::leave(HoldId id, Pid tenant) {
+  const auto found = holds_.find(id);
+  if (found == holds_.end()) return;
+  found->second.tenants.erase(tenant);
+  release_if_unused(id);
+}
+
+void Holds::pin(HoldId id) { holds_.at(id).awaited.insert(roster_.self()); }
+
+void Holds::settle(HoldId id, Incarnation source) {
+  const auto found = holds_.find(id);
+  if (found == holds_.end()) return;
+  std::multiset<Incarnation>& awaited = found->second.awaited;
+  if (const auto entry = awaited.find(source); entry != awaited.end()) awaited.erase(entry);
+  release_if_unused(id);
+}
+
+void Holds::release_if_unused(HoldId id) {
+  const Hold& hold = holds_.at(id);
+  if (!hold.tenants.empty() || !hold.awaited.empty()) return;
+  held_ = held_ - hold.amount;
+  holds_.erase(id);
+  post_.send(matcher_of(roster_), Released{roster_.view().number, id});
+  on_released(id);
+}
+
+}  // namespace vproc::room

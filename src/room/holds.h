@@ -1,0 +1,52 @@
+// This node's own room, and who is in it.
+//
+// Invariant: the holds here never add up to more than the node has, whatever the matcher believes. A hold
+// lasts while a tenant is here or some node may still send one.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "link/barrier.h"
+#include "room/protocol.h"
+
+namespace vproc::room {
+
+struct Hold {
+  Demand demand;
+  Amount amount;
+  Instant since;
+  absl::btree_set<Pid> tenants;
+  std::multiset<Incarnation> awaited;  // Nodes that have yet to say Settle. This one is among them in a move.
+};
+
+class Holds {
+ public:
+  Holds(Roster& roster, Timers& timers, Post& post, Barrier& barrier);
+
+  const Hold* find(HoldId id) const;
+  const std::map<HoldId, Hold>& all() const { return holds_; }
+  Amount held() const { return held_; }
+
+  // False if this node has no such hold.
+  bool enter(HoldId id, Pid tenant);
+  void leave(HoldId id, Pid tenant);
+  // Keeps a hold, with or without tenants, until `settle` is called for this node.
+  void pin(HoldId id);
+  void settle(HoldId id, Incarnation source);
+
+  std::function<void(HoldId)> on_released;
+
+ private:
+  void on(const Reserve& order);
+  void on(const ViewChange& change);
+  void release_if_unused(HoldId id);
+
+  Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  std::map<HoldId, Hold> holds_;
+  Amount held_;
+  Barrier::Done reported_;
+};
+
+}  // namespace vproc::room

@@ -1,0 +1,129 @@
+#include "room/mover.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace vproc::room {
+namespace {
+
+constexpr std::size_t most_newcomers = 256;  // Tenants that are forked here while the others leave.
+
+MoveResult refusal(std::string reason, Error error = Error::refused) {
+  return tl::unexpected(MoveError{error, std::move(reason)});
+}
+
+}  // namespace
+
+Mover::Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& holds)
+    : roster_(roster), post_(post), kernel_(kernel), holds_(holds), step_timer_(timers, [this] {
+        for (const HoldId id : std::exchange(due_, {})) step(id);
+      }) {
+  post.on<NoRoom>([this](Incarnation, NoRoom answer) {
+    const auto move = moves_.find(answer.hold);
+    if (move == moves_.end() || move->second.to != Incarnation{}) return;
+    if (!answer.is_final) return ask(answer.hold);
+    const NodeId to = move->second.reach.node;
+    const std::string need = holds_.find(answer.hold)->demand.need.describe();
+    finish(answer.hold, refusal(to == no_node ? "no node has room for its need of " + need
+                                              : fmt::format("node {} has no room for its need of {}",
+                                                            number_of(to), need)));
+  });
+  // The matcher has forgotten what it was asked, and may not have the holds again before the view is settled.
+  roster.on_change([this](const ViewChange&) {
+    for (const auto& [id, move] : moves_) {
+      if (move.to == Incarnation{}) ask(id);
+    }
+  });
+}
+
+bool Mover::is_tied(const Hold& hold) const {
+  return std::ranges::any_of(hold.tenants, [&](Pid tenant) {
+    const Ties* ties = Kernel::ties_of(*kernel_.find(tenant));
+    return ties != nullptr && !ties->certain_reason().empty();
+  });
+}
+
+void Mover::move(HoldId id, NodeId to, bool force, Done done) {
+  const Hold* hold = holds_.find(id);
+  if (hold == nullptr || !hold->awaited.empty()) return done(std::nullopt);
+  Move move{.reach = {.node = to}, .force = force, .done = std::move(done)};
+  if (to == no_node && (hold->demand.reach.machine || is_tied(*hold))) move.reach.machine = roster_.machine();
+  begin(id, std::move(move));
+  ask(id);
+}
+
+void Mover::send_back(HoldId id, NodeId to) {
+  if (holds_.find(id) == nullptr || is_moving(id)) return;
+  RARE("part of a need is sent back");
+  begin(id, {.reach = {.node = to}, .force = true, .is_return = true});
+  ask(id);
+}
+
+void Mover::begin(HoldId id, Move move) {
+  holds_.pin(id);
+  moves_.emplace(id, std::move(move));
+}
+
+void Mover::ask(HoldId id) {
+  post_.send(matcher_of(roster_), MoveWanted{roster_.view().number, id, moves_.at(id).reach});
+}
+
+void Mover::on(Incarnation from, const Grant& grant) {
+  const Hold* hold = holds_.find(grant.hold);
+  if (hold != nullptr && hold->awaited.empty() &&
+      kernel_.find(*hold->tenants.begin())->job().place != PlacePolicy::here)
+    begin(grant.hold, {});
+  const auto found = moves_.find(grant.hold);
+  if (found == moves_.end() || found->second.to != Incarnation{} || from == roster_.self() ||
+      !found->second.reach.includes(*roster_.find(from.node))) {
+    return post_.send(from, Settle{grant.hold});
+  }
+  Move& move = found->second;
+  move.to = from;
+  move.tenants_at_start = hold->tenants.size();
+  if (hold->tenants.size() > 1 && !move.is_return)
+    move.untried.assign(hold->tenants.begin(), hold->tenants.end());
+  step(grant.hold);
+}
+
+void Mover::step(HoldId id) {
+  Move& move = moves_.at(id);
+  const auto& tenants = holds_.find(id)->tenants;
+  if (tenants.empty()) return finish(id, {});
+  if (!roster_.is_alive(move.to))
+    return finish(
+        id, refusal(fmt::format("node {} is not answering", number_of(move.to.node)), Error::unavailable));
+  if (move.moved > move.tenants_at_start + most_newcomers)
+    return finish(id, refusal("its need starts processes faster than they can be moved"));
+
+  // The oldest goes first, as it is the likeliest to fork more.
+  const bool is_trial = !move.untried.empty();
+  const Pid pid = is_trial ? move.untried.back() : std::ranges::min(tenants, {}, seniority_of);
+  if (is_trial) move.untried.pop_back();
+  const auto answered = [this, id, pid, is_trial](const MoveResult& result) {
+    Move& going = moves_.at(id);
+    if (!result && result.error().error != Error::no_such_process) {
+      const MoveError& why = result.error();
+      if (going.tenants_at_start == 1) return finish(id, result);
+      return finish(id,
+                    refusal(fmt::format("process {} of its need: {}", pid.number, why.reason), why.error));
+    }
+    if (result && !is_trial) ++going.moved;
+    due_.push_back(id);
+    step_timer_.set_within(result ? 0ms : 1ms);  // A tenant that is ending may take a moment to go.
+  };
+  kernel_.migrate(pid, move.to.node, is_trial ? MovePurpose::trial : MovePurpose::to_room, move.force,
+                  answered);
+}
+
+void Mover::finish(HoldId id, const MoveResult& result) {
+  const Move move = std::move(moves_.extract(id).mapped());
+  if (move.to != Incarnation{}) post_.send(move.to, Settle{id, !result && move.moved > 0 && !move.is_return});
+  holds_.settle(id, roster_.self());
+  move.done(result);
+}
+
+}  // namespace vproc::room

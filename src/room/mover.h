@@ -1,0 +1,54 @@
+// Moves a need that is running here, with all its tenants.
+//
+// Room is booked at the destination first, and kept here until the end. If there are several tenants, each
+// is frozen and thawed once, to see that it could go. Then they go one at a time. Should one be refused even
+// so, the destination sends the others back.
+#pragma once
+
+#include "room/holds.h"
+#include "vproc/kernel.h"
+
+namespace vproc::room {
+
+class Mover {
+ public:
+  using Done = std::function<void(std::optional<MoveResult>)>;  // As for RoomKeeper::move.
+
+  Mover(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& holds);
+
+  // To that node, or with no_node to any that has room soon.
+  void move(HoldId id, NodeId to, bool force, Done done);
+  // Room has been booked, because this node asked or because the matcher wants this node emptied.
+  void on(Incarnation from, const Grant& grant);
+  void send_back(HoldId id, NodeId to);
+
+  bool is_moving(HoldId id) const { return moves_.contains(id); }
+  std::size_t size() const { return moves_.size(); }
+
+ private:
+  struct Move {
+    Reach reach;
+    bool force = false;
+    bool is_return = false;
+    Done done = [](const std::optional<MoveResult>&) {};
+    Incarnation to;  // Once room has been booked there.
+    std::vector<Pid> untried;
+    std::size_t tenants_at_start = 0, moved = 0;
+  };
+
+  void begin(HoldId id, Move move);
+  void ask(HoldId id);
+  void step(HoldId id);
+  void finish(HoldId id, const MoveResult& result);
+  bool is_tied(const Hold& hold) const;
+
+  Roster& roster_;
+  Post& post_;
+  Kernel& kernel_;
+  Holds& holds_;
+  std::map<HoldId, Move> moves_;
+  std::vector<HoldId> due_;  // Steps are taken from a timer, since a move may be answered inside its call.
+  Timer step_timer_;
+};
+
+}  // namespace vproc::room

@@ -1,0 +1,160 @@
+#include "room/need.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cmath>
+
+namespace vproc::room {
+namespace {
+
+constexpr std::size_t longest_label = 32, most_labels = 16, most_programs = 64;
+constexpr std::uint32_t largest_number = 1'000'000;
+constexpr double largest_size = 0x1p50;
+constexpr std::string_view units = "KMGT";
+
+template <class... Arguments>
+tl::unexpected<std::string> complain(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return tl::unexpected(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+Parsed<std::uint32_t> parse_whole(std::string_view text, std::uint32_t least) {
+  std::uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+  if (error == std::errc() && end == text.end() && number >= least && number <= largest_number) return number;
+  return complain("'{:.40}' is not a whole number from {} to {}", text, least, largest_number);
+}
+
+Parsed<void> add_count(Counts& counts, std::string_view text) {
+  const std::size_t equals = text.find('=');
+  const Parsed<std::string> name = parse_label(text.substr(0, equals));
+  if (!name) return tl::unexpected(name.error());
+  const std::string_view number = equals == std::string_view::npos ? "1" : text.substr(equals + 1);
+  return parse_whole(number, 1).map([&](std::uint32_t count) { counts[*name] = count; });
+}
+
+Parsed<void> apply(NeedOptions& options, std::string_view option, std::string_view value) {
+  Need& need = options.need;
+  if (option == "-c") return parse_whole(value, 1).map([&](std::uint32_t cores) { need.cores = cores; });
+  if (option == "-m") return parse_size(value).map([&](std::uint64_t bytes) { need.memory = bytes; });
+  if (option == "-r") return add_count(need.counts, value);
+  if (option == "-t") return parse_label(value).map([&](const std::string& tag) { need.tags.insert(tag); });
+  return parse_whole(value, 0).map([&](std::uint32_t retries) { options.retries = retries; });
+}
+
+Parsed<ProgramNeeds::value_type> parse_program_need(std::string_view text) {
+  constexpr std::size_t longest = 1024;
+  const std::size_t colon = text.find(':');
+  const absl::string_view name =
+      absl::StripAsciiWhitespace(absl::string_view(text.data(), std::min(colon, text.size())));
+  const std::string program(name);
+  if (colon == std::string_view::npos || program.empty() || program.find('/') != std::string::npos ||
+      program == "need" || text.size() > longest) {
+    return complain("'{:.80}' is not 'PROGRAM: OPTIONS', such as 'blender: -c 8 -m 16G'", text);
+  }
+  std::vector<std::string> words =
+      absl::StrSplit(std::string(text.substr(colon + 1)), absl::ByAnyChar(" \t"), absl::SkipEmpty());
+  const Parsed<NeedOptions> options = parse_need(std::vector<std::string_view>(words.begin(), words.end()));
+  if (!options) return complain("the need of {}: {}", program, options.error());
+  if (options->length != words.size())
+    return complain("the need of {}: '{}' is not an option", program, words[options->length]);
+  std::erase(words, "--");
+  return ProgramNeeds::value_type{program, std::move(words)};
+}
+
+}  // namespace
+
+Amount Amount::operator-(Amount other) const {
+  return {cores - std::min(cores, other.cores), memory - std::min(memory, other.memory)};
+}
+
+Amount Need::on(const Capacity& node) const {
+  return {cores, memory != 0 ? memory : node.memory / std::max(node.cores, 1U) * cores};
+}
+
+bool Need::suits(const Capacity& node) const {
+  return cores <= node.cores && memory <= node.memory && std::ranges::includes(node.tags, tags);
+}
+
+std::string Need::describe() const {
+  std::string text = fmt::format("{} core{}", cores, cores == 1 ? "" : "s");
+  if (memory != 0) text += ", " + describe_size(memory);
+  for (const auto& [name, count] : counts) text += fmt::format(", {}={}", name, count);
+  for (const std::string& tag : tags) text += ", tag " + tag;
+  return text;
+}
+
+Parsed<NeedOptions> parse_need(std::span<const std::string_view> words) {
+  NeedOptions options;
+  while (options.length < words.size() && words[options.length].starts_with('-')) {
+    const std::string_view word = words[options.length++];
+    if (word == "--") break;
+    const bool is_long = word.starts_with("--");
+    const std::string_view option = word.substr(0, is_long ? word.find('=') : 2);
+    if (option != "-c" && option != "-m" && option != "-r" && option != "-t" && option != "--retry")
+      return complain("'{:.40}' is not an option", word);
+    if (option == word && options.length == words.size()) return complain("{} needs a value", option);
+    const std::string_view value =
+        option == word ? words[options.length++] : word.substr(option.size() + (is_long ? 1 : 0));
+    if (const Parsed<void> applied = apply(options, option, value); !applied)
+      return complain("{}: {}", option, applied.error());
+    if (options.need.counts.size() + options.need.tags.size() > most_labels)
+      return complain("a need may name {} tags and counted things", most_labels);
+  }
+  return options;
+}
+
+Parsed<ProgramNeeds> parse_program_needs(const std::vector<std::string>& texts) {
+  if (texts.size() > most_programs) return complain("at most {} programs may be given needs", most_programs);
+  ProgramNeeds needs;
+  for (const std::string& text : texts) {
+    auto need = parse_program_need(text);
+    if (!need) return tl::unexpected(need.error());
+    needs[need->first] = std::move(need->second);
+  }
+  return needs;
+}
+
+Parsed<std::uint64_t> parse_size(std::string_view text) {
+  double number = 0;
+  const char* end = std::from_chars(text.begin(), text.end(), number, std::chars_format::fixed).ptr;
+  const std::string unit = absl::AsciiStrToUpper(std::string(end, text.end()));
+  const std::size_t power = unit.empty() ? std::string_view::npos : units.find(unit.front());
+  const std::string_view rest = std::string_view(unit).substr(power < units.size() ? 1 : 0);
+  const double bytes = std::ldexp(number, power < units.size() ? 10 * static_cast<int>(power + 1) : 0);
+  if ((rest.empty() || rest == "B" || rest == "IB") && bytes >= 1 && bytes <= largest_size)
+    return static_cast<std::uint64_t>(bytes);
+  return complain("'{:.40}' is not a size, such as 512M or 16G", text);
+}
+
+std::string describe_size(std::uint64_t bytes) {
+  if (bytes < 1024) return fmt::format("{}B", bytes);
+  auto number = static_cast<double>(bytes) / 1024;
+  std::size_t power = 0;
+  for (; number >= 1024 && power + 1 < units.size(); ++power) number /= 1024;
+  return fmt::format("{:.4g}{}iB", number, units[power]);
+}
+
+Parsed<std::string> parse_label(std::string_view text) {
+  const auto is_plain = [](char c) { return absl::ascii_isalnum(c) || c == '_' || c == '-' || c == '.'; };
+  if (!text.empty() && text.size() <= longest_label && text.front() != '-' &&
+      std::ranges::all_of(text, is_plain))
+    return std::string(text);
+  return complain("'{:.40}' is not a name of up to {} letters, digits, '_', '-' and '.'", text,
+                  longest_label);
+}
+
+Counts counts_in(const View& view) {
+  Counts counts;
+  for (const auto& [key, value] : view.settings) {
+    if (!key.starts_with(count_prefix)) continue;
+    std::uint32_t& count = counts[key.substr(count_prefix.size())];
+    std::from_chars(value.data(), value.data() + value.size(), count);
+  }
+  return counts;
+}
+
+}  // namespace vproc::room

@@ -1,0 +1,61 @@
+// What a command asks for, and how the options of `need` say it.
+#pragma once
+
+#include <set>
+#include <span>
+#include <string>
+#include <tl/expected.hpp>
+
+#include "link/roster.h"
+#include "vproc/tenancy.h"
+
+namespace vproc::room {
+
+struct Amount {
+  std::uint64_t cores = 0;
+  std::uint64_t memory = 0;  // Bytes.
+
+  static Amount of(const Capacity& capacity) { return {capacity.cores, capacity.memory}; }
+  bool covers(Amount other) const { return other.cores <= cores && other.memory <= memory; }
+  Amount operator+(Amount other) const { return {cores + other.cores, memory + other.memory}; }
+  Amount operator-(Amount other) const;  // Neither part goes below 0.
+  auto operator<=>(const Amount&) const = default;
+};
+
+struct Need {
+  std::uint32_t cores = 1;
+  std::uint64_t memory = 0;  // 0 for the node's memory in proportion to the cores.
+  Counts counts;
+  std::set<std::string> tags;
+
+  Amount on(const Capacity& node) const;
+  // Whether the node could meet it when empty. Counts are no matter for one node.
+  bool suits(const Capacity& node) const;
+  std::string describe() const;  // "8 cores, 16GiB, nuke=1, tag gpu"
+  auto operator<=>(const Need&) const = default;
+};
+
+struct NeedOptions {
+  Need need;
+  std::optional<std::uint32_t> retries;
+  std::size_t length = 0;  // How many words were options.
+};
+
+template <class T>
+using Parsed = tl::expected<T, std::string>;
+
+// Reads options up to the first word that is none, or up to and including "--".
+Parsed<NeedOptions> parse_need(std::span<const std::string_view> words);
+// Each is "PROGRAM: OPTIONS", as for `vp run --need`. The last for a program counts.
+Parsed<ProgramNeeds> parse_program_needs(const std::vector<std::string>& texts);
+// Bytes, or a number with K, M, G or T, which are powers of 1024.
+Parsed<std::uint64_t> parse_size(std::string_view text);
+std::string describe_size(std::uint64_t bytes);
+// Of a tag or of something counted.
+Parsed<std::string> parse_label(std::string_view text);
+
+// How many the farm has of each counted thing. These are among the settings of every view.
+inline constexpr std::string_view count_prefix = "#";
+Counts counts_in(const View& view);
+
+}  // namespace vproc::room

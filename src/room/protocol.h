@@ -1,0 +1,144 @@
+// How room is given out. One coordinator is the *matcher*, which knows how much work waits and what each node
+// holds, and which forgets both at each new view. A grant takes these steps:
+//
+//   Waiting   the waiting processes' node -> matcher   how many processes want what
+//   Reserve   matcher -> the chosen node               that node books its own room, or says Released
+//   Grant     the chosen node -> the waiting node      which moves its first such process there
+//   Settle    the waiting node -> the chosen node      whoever was coming has come
+//   Released  the chosen node -> matcher               the last tenant has gone
+//
+// A running need moves in the same way, with MoveWanted in place of Waiting.
+#pragma once
+
+#include <string_view>
+
+#include "base/timers.h"
+#include "room/need.h"
+
+namespace vproc::room {
+
+// Where a process can go.
+struct Reach {
+  std::optional<std::string> machine;
+  NodeId node = no_node;
+
+  bool includes(const Member& member) const {
+    return (!machine || *machine == member.machine) && (node == no_node || node == member.node);
+  }
+  auto operator<=>(const Reach&) const = default;
+};
+
+// Waiting processes with the same demand differ only in their order.
+struct Demand {
+  JobId job;
+  Uid user{};
+  std::int8_t niceness = 0;
+  Need need;
+  Reach reach;
+  auto operator<=>(const Demand&) const = default;
+};
+
+// Orders processes by when they were forked, if one node forked them.
+using Seniority = std::uint64_t;
+constexpr Seniority seniority_of(Pid pid) { return std::uint64_t{pid.birth} << 32 | pid.number; }
+
+// Invariant: a message to or from the matcher counts only in the view that it names. So whatever a node has
+// booked is in its Holdings for the next view, or was booked by the matcher of that view.
+
+struct Waiting {
+  static constexpr std::string_view name = "RoomWanted";
+  struct Row {
+    Demand demand;
+    std::uint32_t count = 0;
+    Seniority first = 0;
+  };
+  ViewNumber view;
+  JobId job;
+  Uid user;
+  std::vector<Row> rows;         // They replace the sender's earlier rows for that job.
+  std::vector<HoldId> answered;  // Grants that the counts already allow for.
+};
+
+struct Holdings {
+  static constexpr std::string_view name = "RoomHoldings";
+  struct Row {
+    HoldId hold;
+    Demand demand;
+    Amount amount;
+    Duration age;
+  };
+  ViewNumber view;
+  std::vector<Row> rows;
+};
+
+struct HoldingsNoted {
+  static constexpr std::string_view name = "RoomHoldingsNoted";
+  ViewNumber view;
+};
+
+struct Grant {
+  static constexpr std::string_view name = "RoomGranted";
+  HoldId hold;
+  Demand demand;
+  bool is_move = false;  // The hold exists already, on the receiver.
+};
+
+struct Reserve {
+  static constexpr std::string_view name = "ReserveRoom";
+  ViewNumber view;
+  Incarnation source;  // Where the processes will come from.
+  Grant grant;
+  Duration age{};
+  // The matcher has the hold on that node already. If its release is on the way, it must not be made anew.
+  bool is_booked = false;
+};
+
+struct Settle {
+  static constexpr std::string_view name = "SettleRoom";
+  HoldId hold;
+  bool send_back = false;  // Only some of a need's processes could come.
+};
+
+struct Released {
+  static constexpr std::string_view name = "RoomReleased";
+  ViewNumber view;
+  HoldId hold;
+};
+
+struct MoveWanted {
+  static constexpr std::string_view name = "RoomForMoveWanted";
+  ViewNumber view;
+  HoldId hold;
+  Reach reach;
+};
+
+struct NoRoom {
+  static constexpr std::string_view name = "NoRoomForMove";
+  HoldId hold;
+  bool is_final = true;  // Otherwise the chosen node has refused, and the matcher should be asked again.
+};
+
+// What is held across the farm.
+struct Occupancy {
+  std::map<NodeId, Amount> nodes;  // Only those that hold something.
+  Counts counts;
+};
+
+struct AskOccupancy {
+  static constexpr std::string_view name = "AskOccupancy";
+  std::uint64_t round;
+};
+
+struct TellOccupancy {
+  static constexpr std::string_view name = "Occupancy";
+  std::uint64_t round;
+  Occupancy occupancy;
+};
+
+// The last, since the first coordinator has the most other duties.
+inline NodeId matcher_of(const Roster& roster) {
+  const View& view = roster.view();
+  return view.coordinators.empty() ? view.members.front().node : view.coordinators.back();
+}
+
+}  // namespace vproc::room

@@ -1,0 +1,146 @@
+#include "room/queue.h"
+
+#include <algorithm>
+
+#include "base/invariant.h"
+
+namespace vproc::room {
+namespace {
+
+// Of one job on this node. The matcher hears of its other demands as these are met.
+constexpr std::size_t most_rows = 32;
+constexpr Duration rest = 250ms;
+
+Demand before_all_of(JobId job) { return {.job = job, .niceness = INT8_MIN}; }
+
+}  // namespace
+
+void Place::leave() {
+  if (queue_ != nullptr) std::exchange(queue_, nullptr)->remove(*this);
+}
+
+void Place::narrow(Range range) {
+  leave();
+  if (range_ == nullptr) range_ = std::make_shared<Range>();
+  *range_ = std::max(*range_, range);
+}
+
+Queue::Queue(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& holds)
+    : roster_(roster),
+      post_(post),
+      kernel_(kernel),
+      holds_(holds),
+      report_timer_(timers, [this] { report(); }),
+      rest_timer_(timers, [this] { end_rests(); }) {
+  roster.on_change([this](const ViewChange&) {
+    for (const auto& [demand, line] : lines_) note_change(demand);
+  });
+}
+
+bool Queue::has_any_of(JobId job) const {
+  const auto first = lines_.lower_bound(before_all_of(job));
+  return first != lines_.end() && first->first.job == job;
+}
+
+void Queue::join(Place& place, Vproc& process, const Demand& demand, Seniority seniority) {
+  INVARIANT(!place.is_in_line(), "process {} is in the queue twice", process.pid().number);
+  place.line_ = lines_.try_emplace(demand).first;
+  while (!place.line_->second.places.try_emplace(seniority, &place).second) ++seniority;
+  place.queue_ = this;
+  place.process_ = &process;
+  place.seniority_ = seniority;
+  ++size_;
+  note_change(demand);
+}
+
+void Queue::remove(Place& place) {
+  note_change(place.line_->first);
+  auto& places = place.line_->second.places;
+  places.erase(place.seniority_);
+  if (places.empty()) lines_.erase(place.line_);
+  --size_;
+}
+
+// One that has been stopped or killed is in line until its next slice.
+Place* Queue::first_in_line(const Demand& demand) const {
+  const auto line = lines_.find(demand);
+  if (line == lines_.end() || line->second.is_resting) return nullptr;
+  for (const auto& [seniority, place] : line->second.places) {
+    if (!place->process_->must_yield()) return place;
+  }
+  return nullptr;
+}
+
+void Queue::on(Incarnation from, const Grant& grant) {
+  note_change(grant.demand).answered.push_back(grant.hold);
+  Place* place = first_in_line(grant.demand);
+  if (place == nullptr) return post_.send(from, Settle{grant.hold});
+
+  Vproc& process = *place->process_;
+  place->narrow(Place::Range::farm);
+  Kernel::set_tenancy(process, Tenancy{.hold = grant.hold, .is_on_its_way = true});
+  if (from == roster_.self()) {
+    holds_.enter(grant.hold, process.pid());
+    holds_.settle(grant.hold, from);
+    return process.wake();
+  }
+  const auto moved = [this, from, grant, pid = process.pid(),
+                      range = place->range_](const MoveResult& result) {
+    post_.send(from, Settle{grant.hold});
+    if (!result) take_back(pid, grant.demand, from.node, result.error(), *range);
+  };
+  kernel_.migrate(process.pid(), from.node, MovePurpose::to_room, false, moved);
+}
+
+// The process joins the line again when it runs, in its old place.
+void Queue::take_back(Pid pid, const Demand& demand, NodeId to, const MoveError& why, Place::Range& range) {
+  Vproc* process = kernel_.find(pid);
+  if (process == nullptr) return;
+  RARE("granted process cannot move, and waits again");
+  Kernel::set_tenancy(*process, std::nullopt);
+  process->wake();
+  if (why.error != Error::refused) return;
+  const Ties* ties = Kernel::ties_of(*process);
+  if (ties != nullptr && ties->may_be_tied() && roster_.is_up(to) && !roster_.is_on_this_machine(to)) {
+    range = std::max(range, Place::Range::machine);
+  } else if (const auto line = lines_.find(demand); line != lines_.end()) {
+    line->second.is_resting = true;
+    note_change(demand);
+    rest_timer_.set_within(rest);
+  }
+}
+
+void Queue::end_rests() {
+  for (auto& [demand, line] : lines_) {
+    if (std::exchange(line.is_resting, false)) note_change(demand);
+  }
+}
+
+Queue::News& Queue::note_change(const Demand& demand) {
+  report_timer_.set_within(0s);
+  return news_.try_emplace(demand.job, News{demand.user}).first->second;
+}
+
+void Queue::report() {
+  for (auto& [job, news] : std::exchange(news_, {})) {
+    std::vector<const Lines::value_type*> lines;
+    for (auto line = lines_.lower_bound(before_all_of(job)); line != lines_.end() && line->first.job == job;
+         ++line) {
+      if (!line->second.is_resting) lines.push_back(&*line);
+    }
+    const auto first_of = [](const Lines::value_type* line) { return line->second.places.begin()->first; };
+    if (lines.size() > most_rows) {
+      std::ranges::nth_element(lines, lines.begin() + most_rows, {}, [&](const auto* line) {
+        return std::pair(line->first.niceness, first_of(line));
+      });
+      lines.resize(most_rows);
+    }
+    Waiting waiting{roster_.view().number, job, news.user, {}, std::move(news.answered)};
+    for (const auto* line : lines)
+      waiting.rows.push_back(
+          {line->first, static_cast<std::uint32_t>(line->second.places.size()), first_of(line)});
+    post_.send(matcher_of(roster_), waiting);
+  }
+}
+
+}  // namespace vproc::room

@@ -1,0 +1,81 @@
+// The processes that wait on this node. The matcher is told only how many want what.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "room/holds.h"
+#include "vproc/kernel.h"
+
+namespace vproc::room {
+
+class Queue;
+class Place;
+struct Line {
+  absl::btree_map<Seniority, Place*> places;
+  bool is_resting = false;  // A node has just turned one of them away.
+};
+using Lines = std::map<Demand, Line>;
+
+// A process's place in the queue, which its pproc owns. It does not travel: the process asks anew where it
+// lands.
+class Place {
+ public:
+  // How far the process has turned out to be able to go.
+  enum class Range : std::uint8_t { farm, machine, node };
+
+  Place() = default;
+  Place(const Place&) = delete;
+  ~Place() { leave(); }
+
+  bool is_in_line() const { return queue_ != nullptr; }
+  void leave();
+  Range range() const { return range_ ? *range_ : Range::farm; }
+  void narrow(Range range);
+
+ private:
+  friend class Queue;
+  Queue* queue_ = nullptr;
+  Lines::iterator line_;
+  Vproc* process_ = nullptr;
+  Seniority seniority_ = 0;
+  std::shared_ptr<Range> range_;  // Shared with the move that follows a grant, which may outlast the process.
+};
+
+class Queue {
+ public:
+  Queue(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& holds);
+
+  void join(Place& place, Vproc& process, const Demand& demand, Seniority seniority);
+  // Gives the room to the first process in line that can take it, and moves that process there.
+  void on(Incarnation from, const Grant& grant);
+
+  std::size_t size() const { return size_; }
+  bool has_any_of(JobId job) const;
+
+ private:
+  friend class Place;
+  struct News {
+    Uid user{};
+    std::vector<HoldId> answered;
+  };
+
+  void remove(Place& place);
+  Place* first_in_line(const Demand& demand) const;
+  void take_back(Pid process, const Demand& demand, NodeId to, const MoveError& why, Place::Range& range);
+  News& note_change(const Demand& demand);
+  void end_rests();
+  void report();
+
+  Roster& roster_;
+  Post& post_;
+  Kernel& kernel_;
+  Holds& holds_;
+  Lines lines_;  // Those of one job are neighbours.
+  std::size_t size_ = 0;
+  std::map<JobId, News> news_;
+  Timer report_timer_, rest_timer_;
+};
+
+}  // namespace vproc::room

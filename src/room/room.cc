@@ -1,0 +1,197 @@
+#include "room/room.h"
+
+#include <fmt/format.h>
+
+#include "base/invariant.h"
+
+namespace vproc::room {
+namespace {
+
+using State = Room::Answer::State;
+
+constexpr Duration borrow_pause = 20ms;
+constexpr Duration survey_patience = 1s;
+
+}  // namespace
+
+Room::Room(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, OnRecord on_record)
+    : roster_(roster),
+      post_(post),
+      kernel_(kernel),
+      on_record_(std::move(on_record)),
+      holds_(roster, timers, post, barrier),
+      queue_(roster, timers, post, kernel, holds_),
+      mover_(roster, timers, post, kernel, holds_),
+      matcher_(roster, timers, post, barrier),
+      borrow_timer_(timers,
+                    [this] {
+                      for (const Pid pid : std::exchange(borrowers_, {})) {
+                        if (Vproc* process = kernel_.find(pid)) process->wake();
+                      }
+                    }),
+      survey_timer_(timers, [this] { answer_surveys(fail(Error::unavailable)); }) {
+  kernel.hooks().room = this;
+  holds_.on_released = [this](HoldId id) {
+    if (hooks_.released) hooks_.released(id);
+  };
+  post.on<Grant>([this](Incarnation from, const Grant& grant) {
+    if (grant.is_move) return mover_.on(from, grant);
+    queue_.on(from, grant);
+  });
+  post.on<Settle>([this](Incarnation from, const Settle& settle) {
+    holds_.settle(settle.hold, from);
+    if (settle.send_back) mover_.send_back(settle.hold, from.node);
+  });
+  post.on<TellOccupancy>([this](Incarnation, const TellOccupancy& told) {
+    if (told.round == survey_round_) answer_surveys(told.occupancy);
+  });
+  roster.on_change([this](const ViewChange&) {
+    if (!surveys_.empty()) ask_matcher();
+  });
+}
+
+Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
+  if (const Tenancy* tenancy = Kernel::tenancy_of(process)) {
+    return tenancy->is_on_its_way ? begin(process, *tenancy, request)
+                                  : share(process, *tenancy, request.need);
+  }
+  if (place.is_in_line()) return {};
+  Demand demand{process.job().id, process.job().uid, static_cast<std::int8_t>(request.niceness),
+                request.need};
+  if (place.range() != Place::Range::farm) demand.reach.machine = roster_.machine();
+  if (place.range() == Place::Range::node) demand.reach.node = roster_.here();
+  if (std::string reason = obstacle(demand, request.is_first); !reason.empty())
+    return {State::failed, std::move(reason)};
+  queue_.join(place, process, demand, seniority_of(request.asker));
+  return {};
+}
+
+// Counts are checked only at first, so that an operator may lower one for a while without failing what waits.
+std::string Room::obstacle(const Demand& demand, bool with_counts) {
+  const Need& need = demand.need;
+  if (with_counts && !need.counts.empty()) {
+    const Counts totals = counts_in(roster_.view());
+    for (const auto& [name, count] : need.counts) {
+      const auto total = totals.find(name);
+      if (total == totals.end())
+        return fmt::format("the farm has no {0}; 'vp count {0} N' says how many it has", name);
+      if (total->second < count)
+        return fmt::format("it asks for {}={}, and the farm has {}", name, count, total->second);
+    }
+  }
+  for (std::uint16_t tried = 0; tried < max_node; ++tried) {
+    const NodeId node{last_suitable_};
+    const Member* member = roster_.is_up(node) ? roster_.find(node) : on_record_(node);
+    if (member != nullptr && member->takes_work && demand.reach.includes(*member) &&
+        need.suits(member->capacity))
+      return {};
+    last_suitable_ = last_suitable_ % max_node + 1;
+  }
+  const std::string wanted = Need{need.cores, need.memory, {}, need.tags}.describe();
+  if (!demand.reach.machine) return fmt::format("no node has {}; see 'vp nodes'", wanted);
+  if (demand.reach.node != no_node)
+    return fmt::format("it cannot leave its node, which does not have {}", wanted);
+  return fmt::format("it is tied to machine {}, where no node has {}", *demand.reach.machine, wanted);
+}
+
+Room::Answer Room::begin(Vproc& process, Tenancy tenancy, const Request& request) {
+  const Hold* hold = holds_.find(tenancy.hold);
+  if (hold == nullptr) return {};
+  tenancy.is_on_its_way = false;
+  tenancy.command = request.command();
+  Kernel::set_tenancy(process, tenancy);
+  if (hooks_.entered) hooks_.entered(process, tenancy.hold, *hold);
+  if (hooks_.began) hooks_.began(process, *tenancy.command);
+  return {State::granted};
+}
+
+Room::Answer Room::share(Vproc& process, Tenancy tenancy, const Need& need) {
+  const Hold* hold = holds_.find(tenancy.hold);
+  if (hold == nullptr) return {State::failed, "the need around it has lost its room"};
+  const Capacity around{static_cast<std::uint32_t>(hold->amount.cores), hold->amount.memory,
+                        roster_.find(roster_.here())->capacity.tags};
+  if (!need.suits(around)) {
+    Need outer = hold->demand.need;
+    outer.memory = around.memory;
+    return {State::failed,
+            fmt::format("it asks for {} inside a need of {}", need.describe(), outer.describe())};
+  }
+  if (need.counts.empty()) return {State::granted};
+  // While the need is on two nodes, neither sees all its loans.
+  if (!hold->awaited.empty()) {
+    borrowers_.push_back(process.pid());
+    borrow_timer_.set_within(borrow_pause);
+    return {};
+  }
+  Counts left = counts_left_for(tenancy, *hold);
+  for (const auto& [name, count] : need.counts) {
+    if (left[name] < count)
+      return {State::failed,
+              fmt::format("it asks for {}={}, and the need around it has {} left", name, count, left[name])};
+  }
+  tenancy.loans.push_back({process.pid(), need.counts});
+  Kernel::set_tenancy(process, tenancy);
+  return {State::granted};
+}
+
+// A loan lasts while any tenant descends from its borrower.
+Counts Room::counts_left_for(const Tenancy& tenancy, const Hold& hold) const {
+  const std::size_t depth = tenancy.loans.size();
+  Counts left = depth == 0 ? hold.demand.need.counts : tenancy.loans.back().counts;
+  std::set<Pid> borrowers;
+  for (const Pid tenant : hold.tenants) {
+    const std::vector<Loan>& loans = Kernel::tenancy_of(*kernel_.find(tenant))->loans;
+    if (loans.size() <= depth || (depth != 0 && loans[depth - 1].borrower != tenancy.loans.back().borrower))
+      continue;
+    if (!borrowers.insert(loans[depth].borrower).second) continue;
+    for (const auto& [name, count] : loans[depth].counts) left[name] -= std::min(left[name], count);
+  }
+  return left;
+}
+
+NodeId Room::follow_parent(Vproc& process, NodeId followed) {
+  const NodeId home = kernel_.node_of_parent(process);
+  if (home == followed || Kernel::tenancy_of(process) != nullptr) return followed;
+  if (home != roster_.here() && roster_.accepts_work(home))
+    kernel_.migrate(process.pid(), home, MovePurpose::to_parent, false, [](const MoveResult&) {});
+  return home;
+}
+
+void Room::on_entered(Vproc& tenant) {
+  const Tenancy& tenancy = *Kernel::tenancy_of(tenant);
+  if (!holds_.enter(tenancy.hold, tenant.pid())) return;
+  if (hooks_.entered && !tenancy.is_on_its_way)
+    hooks_.entered(tenant, tenancy.hold, *holds_.find(tenancy.hold));
+}
+
+void Room::on_left(Vproc& tenant, std::optional<Status> status) {
+  const Tenancy& tenancy = *Kernel::tenancy_of(tenant);
+  if (status && tenancy.command && hooks_.ended) hooks_.ended(tenant, *tenancy.command, *status);
+  holds_.leave(tenancy.hold, tenant.pid());
+}
+
+void Room::move(Vproc& tenant, NodeId to, bool force, Mover::Done done) {
+  mover_.move(Kernel::tenancy_of(tenant)->hold, to, force, std::move(done));
+}
+
+void Room::move_away(Vproc& tenant, std::function<void(MoveResult)> done) {
+  move(tenant, no_node, false, [done = std::move(done)](const std::optional<MoveResult>& result) {
+    done(result.value_or(tl::unexpected(MoveError{Error::unavailable, "its need is moving already"})));
+  });
+}
+
+void Room::survey(std::function<void(Result<Occupancy>)> done) {
+  surveys_.push_back(std::move(done));
+  ask_matcher();
+  survey_timer_.set_within(survey_patience);
+}
+
+void Room::ask_matcher() { post_.send(matcher_of(roster_), AskOccupancy{survey_round_}); }
+
+void Room::answer_surveys(const Result<Occupancy>& occupancy) {
+  ++survey_round_;
+  survey_timer_.cancel();
+  for (const auto& done : std::exchange(surveys_, {})) done(occupancy);
+}
+
+}  // namespace vproc::room

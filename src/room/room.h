@@ -1,0 +1,85 @@
+// One node's part in sharing out the farm's cores, memory and counted things. It touches no socket, clock or
+// thread. docs/room.md describes it for users, and protocol.h has its messages.
+#pragma once
+
+#include "room/matcher.h"
+#include "room/mover.h"
+#include "room/queue.h"
+
+namespace vproc::room {
+
+// For the layers that watch and limit needs. All are optional, and must change nothing in the core.
+struct RoomHooks {
+  // A need's command is about to run here, or has ended here. One that is lost with its node causes no call.
+  std::function<void(Vproc& process, const std::string& command)> began;
+  std::function<void(Vproc& process, const std::string& command, Status status)> ended;
+  // A process has come under a need on this node, by beginning it, by a fork or by a move.
+  std::function<void(Vproc& tenant, HoldId id, const Hold& hold)> entered;
+  std::function<void(HoldId id)> released;  // The need holds nothing on this node any more.
+};
+
+class Room final : private RoomKeeper {
+ public:
+  // Gives a node's latest incarnation, alive or not, or null if it never joined.
+  using OnRecord = std::function<const Member*(NodeId)>;
+
+  // Takes KernelHooks::room for itself.
+  Room(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, OnRecord on_record);
+
+  struct Request {
+    const Need& need;
+    int niceness = 0;
+    Pid asker;  // Its age decides the order. It is the process itself, or the parent that retries it.
+    bool is_first = false;  // The process has not waited before, on any node.
+    std::function<std::string()> command;
+  };
+  struct Answer {
+    enum class State : std::uint8_t { waiting, granted, failed } state = State::waiting;
+    std::string reason;  // Why it failed.
+  };
+  // To be asked on each run of the process, until it is granted. The process is woken when that may be so.
+  Answer ask(Place& place, Vproc& process, const Request& request);
+  // Moves the process to its parent's node, unless the parent is still on `followed`. Gives that node.
+  NodeId follow_parent(Vproc& process, NodeId followed);
+
+  // Moves a tenant's need to any node that has room for it.
+  void move_away(Vproc& tenant, std::function<void(MoveResult)> done);
+  // `unavailable` if the matcher does not answer soon.
+  void survey(std::function<void(Result<Occupancy>)> done);
+
+  RoomHooks& hooks() { return hooks_; }
+  const Holds& holds() const { return holds_; }
+  const Queue& queue() const { return queue_; }
+  Matcher& matcher() { return matcher_; }
+  // Of all its tables. It reaches 0 soon after the last need has ended.
+  std::size_t size() const { return holds_.all().size() + queue_.size() + mover_.size() + matcher_.size(); }
+
+ private:
+  void on_entered(Vproc& tenant) override;
+  void on_left(Vproc& tenant, std::optional<Status> status) override;
+  void move(Vproc& tenant, NodeId to, bool force, Mover::Done done) override;
+
+  Answer begin(Vproc& process, Tenancy tenancy, const Request& request);
+  Answer share(Vproc& process, Tenancy tenancy, const Need& need);
+  Counts counts_left_for(const Tenancy& tenancy, const Hold& hold) const;
+  std::string obstacle(const Demand& demand, bool with_counts);
+  void ask_matcher();
+  void answer_surveys(const Result<Occupancy>& occupancy);
+
+  Roster& roster_;
+  Post& post_;
+  Kernel& kernel_;
+  OnRecord on_record_;
+  RoomHooks hooks_;
+  Holds holds_;
+  Queue queue_;
+  Mover mover_;
+  Matcher matcher_;
+  std::uint16_t last_suitable_ = 1;  // The search for a node that could meet a need begins here.
+  std::vector<Pid> borrowers_;       // Inner needs that wait for their need's move to end.
+  std::vector<std::function<void(Result<Occupancy>)>> surveys_;
+  std::uint64_t survey_round_ = 0;
+  Timer borrow_timer_, survey_timer_;
+};
+
+}  // namespace vproc::room

@@ -1,0 +1,160 @@
+#include "room/turns.h"
+
+#include <algorithm>
+
+namespace vproc::room {
+namespace {
+
+constexpr double frames_of_history = 3;
+// In fair shares. A user whose work could not run, for want of a licence perhaps, is owed only so much.
+constexpr double greatest_lag = 4, greatest_lead = 32;
+
+Demand before_all_of(JobId job) { return {.job = job, .niceness = INT8_MIN}; }
+
+double seconds_in(Duration span) { return std::chrono::duration<double>(span).count(); }
+
+}  // namespace
+
+void Turns::start_view() {
+  farm_ = {};
+  for (const Member& member : roster_.view().members) {
+    if (member.is_open()) farm_ = farm_ + Amount::of(member.capacity);
+  }
+  for (auto& [user, account] : accounts_)
+    account = {.lead = account.lead, .is_newcomer = account.is_newcomer};
+  contenders_.clear();
+}
+
+double Turns::share_of(Amount amount) const {
+  const auto fraction = [](std::uint64_t part, std::uint64_t whole) {
+    return static_cast<double>(part) / static_cast<double>(std::max<std::uint64_t>(whole, 1));
+  };
+  return std::max(fraction(amount.cores, farm_.cores), fraction(amount.memory, farm_.memory));
+}
+
+Account& Turns::change(Uid user) {
+  Account& account = accounts_.try_emplace(user, Account{.is_newcomer = true}).first->second;
+  account.is_lineup_stale = are_contenders_stale_ = true;
+  return account;
+}
+
+bool Turns::on(NodeId from, const Waiting& waiting) {
+  auto& backlogs = change(waiting.user).backlogs;
+  bool has_more = false;
+  std::set<const Backlog*> named;
+  for (const Waiting::Row& row : waiting.rows) {
+    if (row.demand.job != waiting.job || row.demand.user != waiting.user) continue;
+    auto& [demand, backlog] = *backlogs.try_emplace(row.demand).first;
+    backlog.demand = &demand;
+    Backlog::Source& source = backlog.sources[from];
+    has_more |= backlog.available <= backlog.kept.size() && row.count > source.offered;
+    source.count = row.count;
+    source.first = row.first;
+    named.insert(&backlog);
+  }
+  for (auto entry = backlogs.lower_bound(before_all_of(waiting.job));
+       entry != backlogs.end() && entry->first.job == waiting.job; ++entry) {
+    const auto source = entry->second.sources.find(from);
+    if (source != entry->second.sources.end() && !named.contains(&entry->second)) source->second.count = 0;
+  }
+  return has_more;
+}
+
+void Turns::sweep(Uid user, JobId job, const std::function<void(Backlog&)>& dropping) {
+  auto& backlogs = change(user).backlogs;
+  auto entry = backlogs.lower_bound(before_all_of(job));
+  while (entry != backlogs.end() && entry->first.job == job) {
+    Backlog& backlog = entry->second;
+    std::erase_if(backlog.sources,
+                  [](const auto& one) { return one.second.count + one.second.offered == 0; });
+    if (backlog.sources.empty()) dropping(backlog);
+    entry = backlog.sources.empty() ? backlogs.erase(entry) : std::next(entry);
+  }
+}
+
+void Turns::offer(Backlog& backlog) {
+  change(backlog.demand->user).is_newcomer = false;
+  ++backlog.sources.at(backlog.next_source).offered;
+  --backlog.available;
+  backlog.cores_passed = backlog.counts_passed = 0;
+}
+
+void Turns::end_offer(const Demand& demand, NodeId source) {
+  --change(demand.user).backlogs.at(demand).sources.at(source).offered;
+}
+
+void Turns::add_held(const Demand& demand, Amount amount) {
+  Account& account = change(demand.user);
+  account.is_newcomer = false;
+  account.held = account.held + amount;
+  account.jobs[demand.job] = account.jobs[demand.job] + amount;
+}
+
+void Turns::remove_held(const Demand& demand, Amount amount) {
+  Account& account = change(demand.user);
+  account.held = account.held - amount;
+  Amount& of_job = account.jobs[demand.job];
+  of_job = of_job - amount;
+  if (of_job == Amount{}) account.jobs.erase(demand.job);
+}
+
+// Use counts only against that of users who are waiting, so nobody pays for having had an idle farm, and
+// nobody saves up by staying away.
+void Turns::pass_time(Duration span, Duration frame) {
+  history_ = frames_of_history * seconds_in(frame);
+  std::vector<double> leads;
+  for (auto& [user, account] : accounts_) {
+    account.lead += share_of(account.held) * seconds_in(span);
+    account.is_lineup_stale = true;  // Some source may have become a suspect, or ceased to be one.
+    if (!account.backlogs.empty()) leads.push_back(account.lead);
+  }
+  are_contenders_stale_ = true;
+  std::ranges::sort(leads);
+  const double unit = history_ / static_cast<double>(std::max<std::size_t>(leads.size(), 1));
+  for (auto& [user, account] : accounts_) {
+    const double least = account.backlogs.empty() ? 0 : -greatest_lag * unit;
+    account.lead =
+        leads.empty() ? 0
+                      : std::clamp(account.lead - leads[(leads.size() - 1) / 2], least, greatest_lead * unit);
+  }
+  std::erase_if(accounts_, [](const auto& entry) {
+    return entry.second.backlogs.empty() && entry.second.jobs.empty() && entry.second.lead == 0;
+  });
+}
+
+void Turns::line_up(Account& account) const {
+  account.lineup.clear();
+  for (auto& [demand, backlog] : account.backlogs) {
+    backlog.available = 0;
+    for (const auto& [node, source] : backlog.sources) {
+      if (source.count <= source.offered || roster_.is_suspect(node)) continue;
+      if (backlog.available == 0 || source.first < backlog.first) {
+        backlog.first = source.first;
+        backlog.next_source = node;
+      }
+      backlog.available += source.count - source.offered;
+    }
+    if (backlog.available != 0) account.lineup.push_back(&backlog);
+  }
+  std::ranges::stable_sort(account.lineup, {}, [&](const Backlog* backlog) {
+    const auto job = account.jobs.find(backlog->demand->job);
+    return std::tuple(backlog->demand->niceness, job == account.jobs.end() ? 0 : share_of(job->second),
+                      backlog->first);
+  });
+}
+
+const std::vector<Turns::Contender>& Turns::contenders() {
+  if (!std::exchange(are_contenders_stale_, false)) return contenders_;
+  contenders_.clear();
+  for (auto& [user, account] : accounts_) {
+    if (std::exchange(account.is_lineup_stale, false)) line_up(account);
+    if (!account.lineup.empty())
+      contenders_.push_back({&account, share_of(account.held) + account.lead / history_});
+  }
+  std::ranges::stable_sort(contenders_, {}, [](const Contender& one) {
+    return std::pair(!one.account->is_newcomer, one.standing);
+  });
+  return contenders_;
+}
+
+}  // namespace vproc::room

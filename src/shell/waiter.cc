@@ -1,0 +1,189 @@
+#include "shell/waiter.h"
+
+#include "shell/builtins/builtin.h"
+#include "shell/run/control.h"
+#include "shell/run/jobs.h"
+#include "shell/run/local_things.h"
+#include "shell/run/start.h"
+
+namespace vproc::shell {
+namespace {
+
+constexpr std::string_view usage =
+    "usage: need [-c CORES] [-m SIZE] [-r NAME=COUNT] [-t TAG] [--retry N] COMMAND [ARG...]";
+constexpr int usage_error = 2;
+constexpr std::size_t most_options = 128;  // In words.
+const Name attempt_name("VP_ATTEMPT");
+
+void set_code(State& state, Services& services, std::string_view text) {
+  state.at = {services.library.compile({"need", 1, text}, {}).code};
+}
+
+// A shell that only says something and exits.
+std::unique_ptr<Pproc> speaker(Services& services, State state, std::string_view message, int status) {
+  state.functions = std::make_shared<Functions>();
+  state.arguments =
+      make_arguments(std::array{Text(message), Text::of(status), Text::of(status == 0 ? 1 : 2)});
+  set_code(state, services, R"({ printf '%s\n' "$1" >&"$3"; exit "$2"; })");
+  return std::make_unique<Shell>(services, std::move(state));
+}
+
+// Signals that stop a process are left to do so, or Ctrl-Z would leave the retrier running.
+bool is_passed_on(int signal) {
+  return signal != SIGKILL && signal != SIGCHLD && default_action(signal) != DefaultAction::stop;
+}
+
+bool asks_to_end(int signal) {
+  return signal == SIGINT || signal == SIGTERM || signal == SIGHUP || signal == SIGQUIT;
+}
+
+}  // namespace
+
+std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operands, bool only_programs) {
+  State state = subshell_state(process, Needs{.arguments = false});
+  state.options.set(Option::xtrace, false);
+  state.forked_in_function = state.forked_in_loop = false;
+  if (operands.size() == 1 && operands.front() == "--help")
+    return speaker(process.services, std::move(state), usage, 0);
+
+  const auto leading = operands.first(std::min(operands.size(), most_options));
+  room::Parsed<room::NeedOptions> options =
+      room::parse_need(std::vector<std::string_view>(leading.begin(), leading.end()));
+  if (!options || options->length == operands.size() || options->length == most_options) {
+    const std::string message =
+        fmt::format("need: {}\n{}", options ? "no command is given" : options.error(), usage);
+    return speaker(process.services, std::move(state), message, usage_error);
+  }
+  const std::span<const Text> command = operands.subspan(options->length);
+  process.effort.add(command.size());
+  const bool is_own = !only_programs && (find_builtin(command.front()) != nullptr ||
+                                         state.functions->find(command.front()) != nullptr);
+  state.arguments = make_arguments(command);
+  set_code(state, process.services, is_own ? R"("$@")" : R"(exec -- "$@")");
+  return make_waiter(process.services,
+                     {std::move(state), {.need = std::move(options->need), .retries = options->retries}});
+}
+
+std::unique_ptr<Pproc> make_waiter(Services& services, NeedState state) {
+  if (state.wish.retries) return std::make_unique<Retrier>(services, std::move(state));
+  return std::make_unique<Waiter>(services, std::move(state));
+}
+
+Waiter::Waiter(Services& services, NeedState state)
+    : Shell(services, std::move(state.shell)), wish_(std::move(state.wish)) {}
+
+std::string Waiter::command_words() const { return join(state_.arguments.list(), max_listed_command); }
+
+std::optional<std::string> Waiter::waits_for() const {
+  const room::Place::Range range = place_.range();
+  const std::string_view where = range == room::Place::Range::farm      ? ""
+                                 : range == room::Place::Range::machine ? " on its own machine"
+                                                                        : " on its own node";
+  return fmt::format("waiting for {}{}", wish_.need.describe(), where);
+}
+
+bool Waiter::settle_in() {
+  if (!std::exchange(is_weighed_, true)) weigh();
+  if (is_too_large()) {
+    fail(describe(Error::out_of_memory), 1);
+    return false;
+  }
+  if (wish_.asker == Pid{}) wish_.asker = self_->pid();
+  wish_.followed = services_.room.follow_parent(*self_, wish_.followed);
+  return true;
+}
+
+void Waiter::run() {
+  if (!settle_in()) return;
+  const bool is_first = !std::exchange(wish_.has_asked, true);
+  const room::Room::Answer answer =
+      services_.room.ask(place_, *self_,
+                         {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.asker, is_first,
+                          [this] { return command_words(); }});
+  if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
+  if (answer.state == room::Room::Answer::State::granted)
+    self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
+}
+
+void Waiter::fail(std::string_view reason, int status) {
+  place_.leave();
+  const std::string message = fmt::format("need: {}: {}", join(state_.arguments.list().first(1), 80), reason);
+  self_->exec(speaker(services_, std::move(state_), message, status));
+}
+
+void Waiter::look_around() { note_surroundings(state_, *self_, services_, /*awaits_room=*/true); }
+
+bool Waiter::finish() {
+  place_.leave();
+  return Shell::finish();
+}
+
+Pproc::Freeze Waiter::freeze(NodeId to) {
+  place_.leave();
+  Freeze verdict = Shell::freeze(to);
+  if (verdict.state == Freeze::State::refused) place_.narrow(room::Place::Range::node);
+  return verdict;
+}
+
+void Waiter::save(Writer& image, NodeId /*to*/) { save_image(image, state_, wish_, services_); }
+
+void Retrier::run() {
+  if (wish_.attempts == 0 && !settle_in()) return;
+  wish_.followed = services_.room.follow_parent(*self_, wish_.followed);
+  pass_on_signals();
+  if (wish_.attempt != 0) {
+    const Result<std::optional<Waited>> news =
+        self_->wait({.kind = WaitFor::Kind::child, .number = wish_.attempt});
+    if (news && !*news) return;
+    wish_.last_status = news ? (*news)->status : Status::exited(1);
+    if (news) self_->add_usage((*news)->usage);
+    wish_.attempt = 0;
+  }
+  const bool is_over = wish_.last_status != Status::node_failure() || wish_.attempts > *wish_.retries ||
+                       wish_.is_told_to_end || Kernel::is_interrupted(*self_);
+  if (wish_.attempts != 0 && is_over) return self_->exit(wish_.last_status);
+  start_attempt();
+}
+
+// The attempt gets the signals that are sent to a group by itself, being in the same groups.
+void Retrier::pass_on_signals() {
+  while (true) {
+    if (wish_.is_signalling && !self_->take_result()) return;
+    wish_.is_signalling = false;
+    const std::optional<SignalInfo> signal = self_->take_signal();
+    if (!signal) return;
+    wish_.is_told_to_end |= asks_to_end(signal->signal);
+    if (signal->is_for_group || wish_.attempt == 0) continue;
+    wish_.is_signalling = true;
+    self_->kill(vproc::Scope::of(Pid{wish_.attempt}), signal->signal, signal->value);
+  }
+}
+
+void Retrier::start_attempt() {
+  State child;
+  {
+    Process process(state_, *self_, services_);
+    child = subshell_state(process, Needs{});
+  }
+  child.at = state_.at;
+  child.variables.put({attempt_name.text, Text::of(wish_.attempts + 1), attempt_name.hash, true, true});
+  // A licence that has been counted down since the first attempt is waited for.
+  Wish wish{.need = wish_.need, .asker = wish_.asker, .has_asked = wish_.attempts != 0};
+  const Result<Vproc*> forked = self_->fork(make_waiter(services_, {std::move(child), std::move(wish)}), {});
+  if (!forked && forked.error() == Error::interrupted && !wish_.is_signalling) self_->wake();
+  if (!forked && (forked.error() == Error::interrupted || forked.error() == Error::unavailable)) return;
+  if (!forked) return fail(fmt::format("cannot fork: {}", describe(forked.error())), 1);
+  Vproc& attempt = **forked;
+  attempt.set_parent_death_signal(SIGKILL);
+  wish_.attempt = attempt.pid().number;
+  ++wish_.attempts;
+  // So that the attempt's status is kept, even if our parent ignored SIGCHLD.
+  self_->set_disposition(SIGCHLD, Disposition::default_action);
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if (!is_passed_on(signal) || is_ignoring(self_->disposition(signal))) continue;
+    attempt.set_disposition(signal, Disposition::default_action);
+    self_->set_disposition(signal, Disposition::caught);
+  }
+}
+
+}  // namespace vproc::shell

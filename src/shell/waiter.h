@@ -1,0 +1,59 @@
+// `need` as a managed process. It is a subshell that is ready to run the command, and does so once it has
+// room.
+#pragma once
+
+#include "room/room.h"
+#include "shell/image.h"
+#include "shell/shell.h"
+
+namespace vproc::shell {
+
+class Waiter : public Shell {
+ public:
+  Waiter(Services& services, NeedState state);
+
+  std::string command() const override { return "need " + command_words(); }
+  std::optional<std::string> waits_for() const override;
+  void run() override;
+  bool is_handling_signals() const override { return false; }
+  void stop() override { place_.leave(); }
+  void on_parent_moved() override { self_->wake(); }
+  void look_around() override;
+  bool finish() override;
+  Freeze freeze(NodeId to) override;
+  void save(Writer& image, NodeId to) override;
+
+ protected:
+  std::string command_words() const;
+  // False if it has failed instead, for want of memory.
+  bool settle_in();
+  void fail(std::string_view reason, int status);
+
+  Wish wish_;
+
+ private:
+  room::Place place_;
+  bool is_weighed_ = false;
+};
+
+// `need --retry`, which stays beside its parent and runs each attempt as a child that is a Waiter.
+class Retrier final : public Waiter {
+ public:
+  using Waiter::Waiter;
+
+  std::string command() const override { return "need --retry " + command_words(); }
+  std::optional<std::string> waits_for() const override { return std::nullopt; }
+  void run() override;
+
+ private:
+  void start_attempt();
+  void pass_on_signals();
+};
+
+// A process for `need` with these operands. With `only_programs`, the command is never a function or a
+// builtin.
+std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operands,
+                                  bool only_programs = false);
+std::unique_ptr<Pproc> make_waiter(Services& services, NeedState state);
+
+}  // namespace vproc::shell

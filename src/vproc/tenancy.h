@@ -1,0 +1,55 @@
+// A tenant is a process that runs in room which was granted to it or to an ancestor. The core passes
+// tenancies on to children, and leaves every decision about them to a RoomKeeper. docs/room.md explains the
+// whole.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "vproc/types.h"
+
+namespace vproc {
+
+// Names one grant of room, for as long as it is held and on whichever nodes.
+struct HoldId {
+  ViewNumber view = 0;
+  std::uint64_t serial = 0;
+  auto operator<=>(const HoldId&) const = default;
+};
+
+using Counts = std::map<std::string, std::uint32_t>;  // Of things that the farm counts, by name.
+
+// The counts that an inner `need` has taken from those of the need around it.
+struct Loan {
+  Pid borrower;
+  Counts counts;
+};
+
+struct Tenancy {
+  HoldId hold;
+  std::vector<Loan> loans;  // The outermost first.
+  // These two are set only in the process that asked, and are not inherited.
+  bool is_on_its_way = false;  // It has been granted the room, and its command has not begun.
+  std::optional<std::string> command;
+};
+
+class Vproc;
+
+class RoomKeeper {
+ public:
+  // A tenant has been forked here, or has arrived.
+  virtual void on_entered(Vproc& tenant) = 0;
+  // A tenant has ended with that status, or has moved away.
+  virtual void on_left(Vproc& tenant, std::optional<Status> status) = 0;
+  // Somebody asks for a tenant to be moved. With no result, the request is to be made again.
+  virtual void move(Vproc& tenant, NodeId to, bool force,
+                    std::function<void(std::optional<MoveResult>)> done) = 0;
+
+ protected:
+  ~RoomKeeper() = default;
+};
+
+}  // namespace vproc
