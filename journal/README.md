@@ -39,6 +39,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Reads and writes that never wait at the home](stream-calls.md)
 - [Knowing when a pipe has no writer left](stream-holders.md)
 - [Files and pipes that outlive their homes](lost-homes.md)
+- [Output that does not wait, and input that is lent](write-behind.md)
 
 ## Real programs
 

@@ -14,7 +14,7 @@ any moment, with no byte lost or doubled. And what it wrote must appear before a
 With the third, a blocked call is nothing but its own arguments, so its image is those. Only a call in flight delays a move or an
 exit. Reading the terminal from the background needs no special case either: the test is made again at each try.
 
-**Writes are acknowledged, not buffered.** Writing behind would need a flush before every fork, signal, exit, move and write to any
+**Writes are acknowledged, not buffered** ([no longer so](write-behind.md) for a shell's to its client). Writing behind would need a flush before every fork, signal, exit, move and write to any
 other stream, and each place forgotten would be a reordering. Waiting for the acknowledgement gives causal order with no such list. The
 price is a round trip for each `echo`; those of different processes on one node share a packet.
 

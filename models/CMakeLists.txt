@@ -14,3 +14,5 @@ foreach(model IN LISTS models)
     add_test(NAME model.${stem}.${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${expected} ${model} ${flags})
   endforeach()
 endforeach()
+
+add_test(NAME model.write_behind COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/write_behind.py)

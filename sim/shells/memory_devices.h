@@ -17,6 +17,8 @@ struct MemoryDevices final : ClientDevices {
     return data;
   }
 
+  std::string peek(std::size_t limit) override { return input.substr(0, limit); }
+
   OrErrno<bool> probe(Channel) override {
     if (input.empty() && !is_input_closed) return tl::unexpected(EAGAIN);
     return input.empty();

@@ -48,7 +48,10 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
       explainer_(cluster,
                  {.job = [this] { return job_; }, .own_reason = [this] { return reason_for_waiting(); }}) {
   cluster_.on_out_of_touch([this] { relay_.on_out_of_touch(); });
-  cluster_.on_reconnect([this] { relay_.on_reconnect(); });
+  cluster_.on_reconnect([this] {
+    has_reconnected_ = true;
+    relay_.on_reconnect();
+  });
 }
 
 template <class Begin>
@@ -241,12 +244,23 @@ void Foreground::after(Duration delay, std::function<void()> action) {
 
 bool Foreground::is_done() const { return status_ && (drop_output_ || streams_.is_flushed()); }
 
+// Output that the node had passed on before a process was reported dead can be lost only with the connection.
+void Foreground::settle_doubts() {
+  const Notices given = std::exchange(notices_, {});
+  for (Notice notice : given.all()) {
+    const bool is_doubt = notice.text == output_in_doubt;
+    notice.forbids_success |= is_doubt;
+    if (!is_doubt || has_reconnected_) notices_.add(std::move(notice));
+  }
+}
+
 int Foreground::finish() {
   if (!drop_output_) copy_output(OutputFile::Pace::whole);
   if (const int lost = streams_.lost_output(); lost != 0) {
     notices_.add({.text = fmt::format("some of the job's output was lost: {}", std::strerror(lost)),
                   .forbids_success = true});
   }
+  settle_doubts();
   report(notices_);
   return notices_.exit_code(*status_);
 }

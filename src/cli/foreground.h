@@ -51,6 +51,7 @@ class Foreground {
   void leave_if_shell_has_ended();
   void after(Duration delay, std::function<void()> action);
   bool is_done() const;
+  void settle_doubts();
   int finish();
 
   client::Client& cluster_;
@@ -65,6 +66,7 @@ class Foreground {
 
   std::optional<client::StartJob> start_;  // Until the job is rejoined.
   std::optional<JobId> job_;
+  bool has_reconnected_ = false;
   bool attached_once_ = false, shell_has_terminal_ = false;
   int refusals_ = 0;
   std::optional<int> status_;

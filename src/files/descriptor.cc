@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <climits>
@@ -94,6 +95,21 @@ OrErrno<std::string> Descriptor::read(std::size_t limit, Until until) {
     if (lseek(fd_, static_cast<off_t>(end + 1) - count, SEEK_CUR) < 0) return last_error();
     data.resize(end + 1);
   }
+  return data;
+}
+
+std::string Descriptor::peek(std::size_t limit) const {
+  std::string data(limit, '\0');
+  ssize_t count = 0;
+  std::array<int, 2> copy{};
+  if (S_ISREG(type_)) {
+    count = pread(fd_, data.data(), limit, lseek(fd_, 0, SEEK_CUR));
+  } else if (S_ISFIFO(type_) && pipe2(copy.data(), O_CLOEXEC | O_NONBLOCK) == 0) {
+    const Descriptor read_end(copy[0]), write_end(copy[1]);
+    if (tee(fd_, write_end.fd(), limit, SPLICE_F_NONBLOCK) > 0)
+      count = ::read(read_end.fd(), data.data(), limit);
+  }
+  data.resize(std::max<ssize_t>(count, 0));
   return data;
 }
 

@@ -34,6 +34,9 @@ class Descriptor {
 
   // EAGAIN where they would wait for another process. They do wait for a disk.
   OrErrno<std::string> read(std::size_t limit, Until until = Until::any);
+  // What a read would give, taking nothing. Empty if it would wait, or if this is not a regular file or a
+  // pipe.
+  std::string peek(std::size_t limit) const;
   OrErrno<std::size_t> write(std::string_view data);
   OrErrno<bool> probe(Direction direction) const;  // As File::check.
 

@@ -75,6 +75,10 @@ OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, U
   return state_->watch_if_blocked(device, Direction::in, device.descriptor.read(limit, until));
 }
 
+std::string StandardDevices::peek(std::size_t limit) {
+  return state_->device(Channel::input).descriptor.peek(limit);
+}
+
 OrErrno<bool> StandardDevices::probe(Channel channel) {
   auto& device = state_->device(channel);
   return state_->watch_if_blocked(device, Direction::in, device.descriptor.probe(Direction::in));

@@ -23,6 +23,7 @@ class StandardDevices : public ClientDevices {
   void resume_terminal();
 
   OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) override;
+  std::string peek(std::size_t limit) override;
   OrErrno<bool> probe(Channel channel) override;
   OrErrno<std::size_t> write(Channel channel, std::string_view data) override;
   bool is_terminal(Channel channel) const override;

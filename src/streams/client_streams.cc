@@ -4,6 +4,7 @@
 #include <absl/container/btree_set.h>
 #include <termios.h>
 
+#include <algorithm>
 #include <deque>
 
 #include "base/callbacks.h"
@@ -46,6 +47,7 @@ class ClientStreams::Home {
  private:
   friend class ClientStreams;
   static constexpr std::size_t capacity = 128 << 10;
+  static constexpr std::size_t all_credit = 4 << 20;
 
   struct Input {
     ByteQueue bytes;
@@ -60,6 +62,8 @@ class ClientStreams::Home {
   struct Asker {
     Ticket oldest = 0;
     absl::btree_map<Ticket, Answer> answers;
+    std::uint64_t delivered = 0;  // How far it has sent us its backlog, with no gap.
+    Ticket last_deferred = 0;     // Of the calls made there, by whichever node they came.
   };
 
   void serve(Incarnation from, ClientRequest& request) {
@@ -68,17 +72,25 @@ class ClientStreams::Home {
     asker.answers.erase(asker.answers.begin(), asker.answers.lower_bound(asker.oldest));
     if (request.ticket < asker.oldest) return tell(from, Reply{request.ticket, {.error = EIO}});
 
+    if (request.dead_borrower && request.dead_borrower == borrower_) end_loan();
+    if (const auto* delivery = std::get_if<Deliver>(&request.operation))
+      return tell(from, Reply{request.ticket, deliver(from, *delivery)});
     if (const auto* keep = std::get_if<Keep>(&request.operation)) {
       if (const Answer* answer = recall({from, keep->ticket}))
         kept_.try_emplace({from, keep->ticket}, Answer(*answer));
-      return tell(from, Reply{request.ticket});
+      const Answer* given_up = recall({from, request.ticket});
+      return tell(from, Reply{request.ticket, {.loan = given_up != nullptr ? given_up->loan : ""}});
     }
 
     const Answer* earlier = recall(request.repeats.value_or(RequestName{from, request.ticket}));
     const bool fresh = earlier == nullptr;
     Answer given = fresh ? perform(request) : *earlier;
-    const Answer& answer = (request.repeats ? kept_[*request.repeats] : asker.answers[request.ticket]) =
-        std::move(given);
+    if (request.repeats) given.loan.clear();  // A loan is the node's that asked first.
+    if (fresh && !request.repeats) lend(from, request, given);
+    if (std::holds_alternative<Write>(request.operation)) given.credit = credit();
+    if (request.repeats) kept_.try_emplace(*request.repeats, fresh ? given : *earlier);
+    if (!request.repeats) asker.answers[request.ticket] = given;
+    const Answer& answer = given;
     tell(from, Reply{request.ticket, answer});
     if (!fresh) RARE("streams: the client answers a repeated request");
     if (!answer.is_wait()) return;
@@ -87,6 +99,60 @@ class ClientStreams::Home {
     } else {
       tell(from, std::nullopt);  // The word to try again may have been lost too.
     }
+  }
+
+  // Output is taken whether or not there is room, so a slow reader holds up no exit. It only ends the credit.
+  Answer deliver(Incarnation from, const Deliver& delivery) {
+    if (delivery.follows > askers_[from].delivered) return {.error = ESTALE};
+    askers_[from].delivered = std::max(askers_[from].delivered, delivery.last);
+    for (const Deferred& call : delivery.calls) {
+      Ticket& last = askers_[call.name.node].last_deferred;
+      if (call.name.ticket <= last || call.channel > Channel::terminal) continue;
+      last = call.name.ticket;
+      if (!call.output.empty()) enqueue(call.channel, call.output);
+      if (borrower_ != call.name.node) continue;
+      consume(call.bytes_read);
+      if (call.ends_loan) end_loan();
+    }
+    return {.credit = credit()};
+  }
+
+  Credit credit() {
+    if (queued_ >= capacity && !was_full_) flush();
+    const bool has_failed = std::ranges::any_of(errors_, [](int error) { return error != 0; });
+    if (has_failed || queued_ >= capacity) return {};
+    const std::size_t share =
+        std::clamp<std::size_t>(all_credit / askers_.size(), standing_credit, chunk_size);
+    return {static_cast<std::uint32_t>(share), foreground_ && (devices_.modes().local & TOSTOP) == 0};
+  }
+
+  // Whole lines only, and not while others are waiting for their turn.
+  void lend(Incarnation to, const ClientRequest& request, Answer& answer) {
+    const auto* read = std::get_if<Read>(&request.operation);
+    if (read == nullptr || read->loan == 0 || !answer.data.ends_with('\n') ||
+        request.channel != Channel::input || devices_.is_terminal(Channel::input))
+      return;
+    if (std::exchange(is_input_contended_, false)) return;
+    answer.loan = devices_.peek(std::min<std::size_t>(read->loan, chunk_size));
+    answer.loan.resize(answer.loan.rfind('\n') + 1);
+    if (answer.loan.empty()) return;
+    borrower_ = to;
+    lent_ = answer.loan.size();
+  }
+
+  void consume(std::size_t count) {
+    count = std::min(count, lent_);
+    lent_ -= count;
+    while (count > 0) {
+      const auto gone = devices_.read(Channel::input, count, Until::any);
+      if (!gone || gone->empty()) return;  // Another program has read it.
+      count -= gone->size();
+    }
+  }
+
+  void end_loan() {
+    borrower_.reset();
+    wake_all();
   }
 
   const Answer* recall(const RequestName& name) const {
@@ -100,6 +166,10 @@ class ClientStreams::Home {
   Answer perform(ClientRequest& request) {
     const Channel channel = request.channel;
     if (is_barred(request)) return {.background = true};
+    if (borrower_ && channel == Channel::input && !std::holds_alternative<Seek>(request.operation)) {
+      is_input_contended_ = true;
+      return {.error = EAGAIN, .borrower = borrower_};
+    }
     return std::visit(
         Overloaded{[&](const Read& op) { return read(channel, op); },
                    [&](const Write& op) { return write(channel, op.data); },
@@ -124,8 +194,8 @@ class ClientStreams::Home {
     return std::holds_alternative<SetForeground>(op) || std::holds_alternative<SetModes>(op);
   }
 
-  // Invariant: only a terminal is read ahead, and by one line. What the job leaves of any other input is
-  // there for the command that comes after the client.
+  // Invariant: only a terminal is read ahead, and by one line. What is lent is only looked at. What the job
+  // leaves of any other input is there for the command that comes after the client.
   Answer await_input(Channel channel) {
     if (devices_.is_terminal(channel)) return await_typing(channel, chunk_size);
     const auto is_over = devices_.probe(channel);
@@ -170,10 +240,14 @@ class ClientStreams::Home {
   Answer write(Channel channel, std::string_view data) {
     if (Answer ready = await_room(channel); ready.error != 0) return ready;
     if (error_of(channel) != 0) return {.error = error_of(channel)};
+    enqueue(channel, data);
+    return {.count = data.size()};
+  }
+
+  void enqueue(Channel channel, std::string_view data) {
     if (output_.empty() || output_.back().channel != channel) output_.push_back({channel});
     output_.back().bytes.push(data);
     queued_ += data.size();
-    return {.count = data.size()};
   }
 
   int& error_of(Channel channel) { return errors_[static_cast<int>(channel)]; }
@@ -223,6 +297,7 @@ class ClientStreams::Home {
   }
   static Answer control(const AwaitWriter&) { return {}; }
   static Answer control(const Keep&) { return {}; }
+  static Answer control(const Deliver&) { return {}; }
 
   void wake_all() {
     was_empty_ = was_full_ = false;
@@ -247,6 +322,10 @@ class ClientStreams::Home {
       kept_;  // For good: one for each process that moved while we were silent.
   absl::btree_set<Incarnation> waiting_;
   bool was_empty_ = false, was_full_ = false;  // Why they wait.
+
+  std::optional<Incarnation> borrower_;
+  std::size_t lent_ = 0;  // What it has not said that it read.
+  bool is_input_contended_ = false;
 
   Input typed_;
   std::deque<Output> output_;

@@ -25,6 +25,7 @@ inline constexpr int lost_answer = -3;   // The pipe had left it, but it may hav
 struct Read {
   std::uint32_t limit = 0;
   Until until = Until::any;
+  std::uint32_t loan = 0;  // For a client: it may lend up to this much of what follows.
 };
 struct Write {
   std::string data;
@@ -56,8 +57,36 @@ struct HangUp {};
 struct Keep {  // For a client: another node may repeat this request of ours, at any time.
   Ticket ticket = 0;
 };
+
+struct RequestName {
+  Incarnation node;
+  Ticket ticket = 0;
+  auto operator<=>(const RequestName&) const = default;
+};
+
+// What a node may write behind before its client has said anything.
+inline constexpr std::uint32_t standing_credit = 4 << 10;
+
+// Calls on a client's streams that have already returned.
+struct Deferred {
+  RequestName name;  // Numbered upward by the node where they were made. Other nodes may pass them on.
+  Channel channel = Channel::output;
+  std::string output;
+  std::uint64_t bytes_read = 0;  // Of that node's loan.
+  bool ends_loan = false;
+};
+struct Deliver {              // For a client: a stretch of the sender's backlog.
+  std::uint64_t follows = 0;  // Unless 0, the `last` of the stretch before it, which is not yet acknowledged.
+  std::uint64_t last = 0;
+  std::vector<Deferred> calls;
+};
+struct Credit {
+  std::uint32_t bytes = 0;      // How much may be written behind and not yet be acknowledged.
+  bool frees_terminal = false;  // Job control is on, and would let any process write.
+};
+
 using Operation = std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
-                               SetWindow, HangUp, Keep, Lock>;
+                               SetWindow, HangUp, Keep, Lock, Deliver>;
 
 // A home answers every request at once. With EAGAIN or `background` it has done nothing, and will tell the
 // asking node when to try again.
@@ -67,6 +96,10 @@ struct Answer {
   std::string data;
   std::optional<TerminalState> terminal;
   bool background = false;  // The caller may not use the terminal now.
+  // From a client only.
+  std::optional<Credit> credit;
+  std::string loan;
+  std::optional<Incarnation> borrower;  // Why a read must wait.
 
   bool is_wait() const { return error == EAGAIN || background; }
 };
@@ -178,12 +211,6 @@ struct TerminalUser {
   bool ignores_ttou = false;
 };
 
-struct RequestName {
-  Incarnation node;
-  Ticket ticket = 0;
-  auto operator<=>(const RequestName&) const = default;
-};
-
 struct ClientRequest {
   Ticket ticket = 0;  // First, for the gateway to see.
   Ticket age = 0;     // No request before `ticket - age` will be repeated, so their answers can be forgotten.
@@ -191,6 +218,7 @@ struct ClientRequest {
   std::optional<TerminalUser> user;
   Operation operation;
   std::optional<RequestName> repeats;  // Its process asked this from another node, and moved unanswered.
+  std::optional<Incarnation> dead_borrower;
 };
 
 struct ToClient {

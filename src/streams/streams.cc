@@ -23,9 +23,21 @@ struct Streams::Parts {
         gateway(roster, timers, post),
         holdings(roster, post, barrier, homes),
         clients(roster, timers, post, hooks),
+        queues(roster, timers, post, clients,
+               {.has_processes = [&core](JobId job) { return core.has_processes(job); },
+                .output_lost =
+                    [&core](JobId job) {
+                      core.add_notice(job, {"some of the job's output was lost, as its client had gone"});
+                    },
+                .awaited = [this](JobId job) { loans.end(job); }}),
+        loans(timers, queues),
+        deferral(core, homes, queues, loans),
         descriptions(homes, holdings),
-        calls(timers, files, descriptions, holdings, clients,
+        calls(timers, files, descriptions, holdings, clients, deferral,
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }) {
+    homes.backlogs = &queues;
+    holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
+    clients.on_loan(std::bind_front(&Loans::accept, &loans));
     homes.jobs_with_programs = [&core] {
       absl::btree_set<JobId> jobs;
       for (Vproc* resident : core.residents()) {
@@ -45,6 +57,9 @@ struct Streams::Parts {
   Gateway gateway;
   Holdings holdings;
   ClientRoutes clients;
+  Queues queues;
+  Loans loans;
+  Deferral deferral;
   Descriptions descriptions;
   Calls calls;
   absl::btree_map<JobId, std::shared_ptr<Call>> hang_ups;
@@ -54,9 +69,13 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
                  FileSystem& files)
     : parts_(std::make_unique<Parts>(roster, timers, post, barrier, kernel, files)) {
   kernel.hooks().watch_holdings = std::bind_front(&Holdings::watch, &parts_->holdings);
+  kernel.hooks().backlogs = &parts_->queues;
 }
 
-Streams::~Streams() = default;
+// Closes that are waiting for a backlog go with it, and must not start to wait again.
+Streams::~Streams() {
+  parts_->holdings.end_of_backlog = [](JobId) { return Debt{}; };
+}
 
 StreamHooks& Streams::hooks() { return parts_->hooks; }
 
@@ -66,12 +85,14 @@ std::optional<IoResult> Streams::poll(Io& io, Vproc& self) {
   return std::move(std::exchange(io.call_, nullptr)->result);
 }
 
+bool Streams::holds_up_exit(Vproc& self) { return parts_->kernel.debt_holds_up_exit(self); }
+
 void Streams::lose_patience(const Io& io) {
   if (io.holds_up()) parts_->calls.lose_patience(io.call_);
 }
 
-Streams::Pipe Streams::make_pipe(MemoryAccount::Ptr payer) {
-  auto [read_end, write_end] = parts_->descriptions.make_pipe(std::move(payer));
+Streams::Pipe Streams::make_pipe(JobId job, MemoryAccount::Ptr payer) {
+  auto [read_end, write_end] = parts_->descriptions.make_pipe(job, std::move(payer));
   return {std::move(read_end), std::move(write_end)};
 }
 
@@ -112,6 +133,13 @@ Stream Streams::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side,
 
 std::vector<int> Streams::kernel_descriptors(JobId job) const {
   return parts_->descriptions.kernel_descriptors(job);
+}
+
+bool Streams::prepare_for_program(JobId job, std::span<const Stream> streams) {
+  parts_->homes.read_ahead().put_back_all(job);
+  return std::ranges::all_of(streams, [this](const Stream& stream) {
+    return stream == nullptr || parts_->descriptions.has_exact_offset(*stream);
+  });
 }
 
 std::uint32_t Streams::type_of(const Stream& stream) const {
@@ -215,6 +243,8 @@ std::map<std::string, std::size_t> Streams::census() const {
           {"stream cases", parts_->arbiter.size()},
           {"stream holdings", parts_->holdings.size()},
           {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size()},
+          {"backlogs", parts_->queues.size() + parts_->loans.size()},
+          {"files read ahead", parts_->homes.read_ahead().size()},
           {"client routes", parts_->clients.size()},
           {"attached clients", parts_->gateway.size()}};
 }

@@ -26,6 +26,9 @@ class Streams {
 
   // Takes `io` as far as it can go. With a result, `io` is empty again; without, `self` will be woken.
   std::optional<IoResult> poll(Io& io, Vproc& self);
+  // Whether an exit now would have to wait for output that was written behind. If so `self` will be woken,
+  // and had better wait alive: it can then be moved or killed, as if it were still writing.
+  bool holds_up_exit(Vproc& self);
   // For Pproc::finish. A call that a file system keeps in flight for half a second more stops holding its
   // process up, which is then woken. A write that it had begun may still land.
   void lose_patience(const Io& io);
@@ -35,7 +38,7 @@ class Streams {
   };
   // What a pipe holds is charged to `payer`. While that account is full, the pipe has room for PIPE_BUF
   // bytes.
-  Pipe make_pipe(MemoryAccount::Ptr payer = nullptr);
+  Pipe make_pipe(JobId job, MemoryAccount::Ptr payer = nullptr);
   // Reads as `text`: a here-document. Null if `payer` is full. With no payer, null if the text is long and
   // this node's pipes hold too much already.
   Stream make_text(std::string_view text, MemoryAccount::Ptr payer = nullptr);
@@ -56,6 +59,8 @@ class Streams {
   // An end of a kernel pipe, which must not block. Both ends have one home: `same_pipe` is a kernel
   // descriptor that it has, or -1 if there is none yet.
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
+  // Call before a real program starts with `streams`. If false, call again in a moment: they were read ahead.
+  bool prepare_for_program(JobId job, std::span<const Stream> streams);
   // The S_IFMT bits: a pipe or a client's stream is S_IFIFO, a terminal S_IFCHR.
   std::uint32_t type_of(const Stream& stream) const;
   // The path by which a file or FIFO was opened, if that is known.

@@ -10,6 +10,7 @@
 #include "vproc/moves/moves.h"
 #include "vproc/moves/newborns.h"
 #include "vproc/process/calls.h"
+#include "vproc/process/debts.h"
 #include "vproc/process/residents.h"
 #include "vproc/process/scheduler.h"
 #include "vproc/process/users.h"
@@ -48,6 +49,7 @@ struct Core {
   Users users{options.user_memory, options.max_residents};
   Presences presences{*this};
   Scheduler scheduler{*this};
+  Debts debts{roster, hooks, [this](Pid pid) { scheduler.wake(pid); }};
   Residents residents{*this};
   Courier courier{*this};
   Seeker seeker{*this};

@@ -189,6 +189,30 @@ bool Kernel::may_have_descendants(const Vproc& resident) {
          (process.children && std::ranges::any_of(process.children->entries(), is_alive));
 }
 
+bool Kernel::has_processes(JobId job) const {
+  const Presence* presence = core_->presences.find(Scope::of(job));
+  return presence != nullptr && !presence->residents.empty();
+}
+
+Debt Kernel::debt_of(Vproc& resident) const {
+  auto& process = static_cast<Resident&>(resident);
+  return core_->debts.is_safe(process) ? 0 : process.debt;
+}
+
+bool Kernel::debt_holds_up_exit(Vproc& resident) {
+  return core_->exits.awaits_debt(static_cast<Resident&>(resident));
+}
+
+void Kernel::add_debt(Vproc& resident, Debt debt) { static_cast<Resident&>(resident).add_debt(debt); }
+
+bool Kernel::uses_job_control(const Vproc& resident) {
+  return static_cast<const Resident&>(resident).pv.uses_job_control;
+}
+
+void Kernel::note_job_control(Vproc& resident) {
+  static_cast<Resident&>(resident).pv.uses_job_control = true;
+}
+
 std::size_t Kernel::resident_count() const { return core_->residents.size(); }
 
 void Kernel::shrink_to_fit() {
@@ -212,6 +236,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"large images", core.large_images.size()},
           {"children", core.children.size()},
           {"claims", core.claims.size()},
+          {"debts", core.debts.size()},
           {"departures", core.departures.size()},
           {"echoes", core.echoes.size()},
           {"errands", core.courier.errands()},

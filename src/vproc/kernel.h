@@ -10,6 +10,7 @@
 #include "base/memory_account.h"
 #include "link/barrier.h"
 #include "link/post.h"
+#include "vproc/backlogs.h"
 #include "vproc/notice.h"
 #include "vproc/tenancy.h"
 #include "vproc/vproc.h"
@@ -72,6 +73,7 @@ struct KernelHooks {
     action();
     return Confirm();
   };
+  Backlogs* backlogs = nullptr;  // That layer's too.
   // A signal has reached a process here, whatever then becomes of it. It may only wake that process.
   std::function<void(const Vproc& process, const SignalInfo&)> signalled;
   // Reads a clock that runs during a turn, by which jobs share the node. Without one, all slices count alike.
@@ -163,6 +165,14 @@ class Kernel {
   // Whether some descendant may be alive.
   static bool may_have_descendants(const Vproc& resident);
   std::size_t resident_count() const;
+  bool has_processes(JobId job) const;  // On this node.
+  // For the layer that owns descriptors. `debt_of` gives 0 for a debt that is safe.
+  Debt debt_of(Vproc& resident) const;
+  bool debt_holds_up_exit(Vproc& resident);  // If so, it will be woken.
+  static void add_debt(Vproc& resident, Debt debt);
+  // Whether it, or an ancestor before forking it, has chosen a terminal's foreground group.
+  static bool uses_job_control(const Vproc& resident);
+  static void note_job_control(Vproc& resident);
   void shrink_to_fit();  // Of the tables that grow while children wait here to be placed.
   // True if stopping this node would lose no process, status or call.
   bool is_dispensable() const;

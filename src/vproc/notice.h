@@ -21,6 +21,11 @@ struct Notice {
   auto operator<=>(const Notice&) const = default;
 };
 
+// An exit was reported though the client was silent. The output is lost only if the client's connection then
+// broke, which the client alone knows.
+inline constexpr std::string_view output_in_doubt =
+    "a process ended while the job's client was not answering, so its last output may be missing";
+
 // A bounded set, which is the same in whatever order it is filled. Notices that differ only in their nodes
 // become one. When it is full, those that forbid success displace the others.
 class Notices {

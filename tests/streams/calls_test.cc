@@ -50,7 +50,7 @@ class Calls : public testing::Test {
 };
 
 TEST_F(Calls, AwaitTakesNothingAndTellsDataFromTheEnd) {
-  auto [in, out] = streams().make_pipe();
+  auto [in, out] = streams().make_pipe(farm.job());
   Io waiting = Io::await(in, Direction::in);
   EXPECT_FALSE(attempt(waiting));
   make(Io::write(out, "x"));
@@ -62,7 +62,7 @@ TEST_F(Calls, AwaitTakesNothingAndTellsDataFromTheEnd) {
 }
 
 TEST_F(Calls, AWriteThatMayNotWaitIsShortOrRefused) {
-  const auto pipe = streams().make_pipe();
+  const auto pipe = streams().make_pipe(farm.job());
   const IoResult first = make(Io::write(pipe.write_end, std::string(1 << 20, 'x')).without_waiting());
   EXPECT_EQ(std::pair(first.error, first.count), std::pair(0, std::uint64_t{64 << 10}));
   EXPECT_EQ(make(Io::write(pipe.write_end, "y").without_waiting()).error, EAGAIN);
@@ -73,7 +73,7 @@ TEST_F(Calls, AWriteThatMayNotWaitIsShortOrRefused) {
 }
 
 TEST_F(Calls, AnInterruptedWriteSaysHowMuchItWrote) {
-  const auto pipe = streams().make_pipe();
+  const auto pipe = streams().make_pipe(farm.job());
   Io io = Io::write(pipe.write_end, std::string(100'000, 'x'));
   EXPECT_FALSE(attempt(io));
   io.interrupt();
@@ -84,7 +84,7 @@ TEST_F(Calls, AnInterruptedWriteSaysHowMuchItWrote) {
 }
 
 TEST_F(Calls, TheWrongStreamGivesItsErrno) {
-  const auto pipe = streams().make_pipe();
+  const auto pipe = streams().make_pipe(farm.job());
   EXPECT_EQ(make(Io::read(nullptr, 1)).error, EBADF);
   EXPECT_EQ(make(Io::read(pipe.write_end, 1)).error, EBADF);
   EXPECT_EQ(make(Io::write(streams().null(O_RDONLY), "x")).error, EBADF);
@@ -142,7 +142,7 @@ TEST_F(Calls, CopiesOfATableChangeAloneAndShareOneImage) {
 }
 
 TEST_F(Calls, ADamagedImageIsRefusedOrHarmless) {
-  const auto pipe = streams().make_pipe();
+  const auto pipe = streams().make_pipe(farm.job());
   self->set_disposition(SIGPIPE, Disposition::ignored);
   std::string bytes;
   Writer image(bytes);

@@ -72,7 +72,8 @@ TEST(Moves, ALongWriteGoesOnFromWhereItWasBlocked) {
 }
 
 TEST(Moves, ALongPipelinePassesEveryByte) {
-  expect_output("numbered n 40 | copy | copy | copy", numbered("n", 40));
+  expect_output("numbered n 40 | copy | copy | while read -r x; do echo $x; sleep 0.0002; done",
+                numbered("n", 40));
 }
 
 TEST(Moves, AReadOfOneLineLeavesTheRest) {

@@ -108,8 +108,12 @@ TEST(Recovery, AReaderIsKilledAndAWriterFailsIfThePathNowMeansAnotherFile) {
 TEST(Recovery, APipeOutlivesTheNodeThatMadeItOnceItsReaderHasLeft) {
   for_seeds(10, [](const ClusterOptions& options) {
     ShellCluster farm(options);
-    farm.start(tools + "migrate 5; numbered a 8 | { migrate $$ 1; migrate 3; echo set; sleep 1; copy; }");
-    crash_when_set(farm, {home}, 0s);
+    farm.start(tools + "migrate 5; numbered a 8 | { migrate $$ 1; migrate 3; echo set; sleep 3; copy; }");
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    ASSERT_TRUE(
+        farm.cluster().run_until([&] { return farm.streams(home).census()["stream homes"] == 0; }, 2s));
+    farm.cluster().crash(home);
+    expect_clean_end(farm);
     EXPECT_EQ(farm.devices.output, "set\n" + numbered("a", 8));
   });
 }

@@ -14,6 +14,7 @@ constexpr Duration finish_patience = 1s;
 // Programs start no faster than their agent reads, so that the daemon need not hold many copies of each.
 constexpr std::size_t longest_backlog = 4 << 20;
 constexpr Duration start_delay = 50ms;
+constexpr Duration seek_delay = std::chrono::microseconds(200);
 
 constexpr Duration look_interval = 500ms;  // However often the process is listed.
 
@@ -65,6 +66,8 @@ void StandIn::join(std::shared_ptr<JobAgent> agent, bridge::Key key) {
 void StandIn::start() {
   auto agent = JobAgent::of(services_, self_->job());
   if (agent && (*agent)->link().backlog() > longest_backlog) return timer_.set(start_delay);
+  if (!services_->streams.prepare_for_program(self_->job().id, image_->streams))
+    return timer_.set(seek_delay);
   Image image = *std::exchange(image_, std::nullopt);
   if (!agent) return fail_to_start(agent.error());
   join(std::move(*agent), services_->new_key());

@@ -172,6 +172,7 @@ Flow resume_frame(Process& process) {
   State& state = process.state;
   if (state.frames.empty()) {
     if (start_exit_trap(process)) return Flow::again;
+    if (process.services.streams.holds_up_exit(process.self)) return Flow::blocked;
     process.self.exit(Status::exited(state.status));
     process.has_ended = true;
     return Flow::blocked;

@@ -114,7 +114,7 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
     }
     if (input != nullptr) child.descriptors.set_like_siblings(0, std::exchange(input, nullptr));
     if (entry != site.stages.back() || site.kind == Kind::substitution) {
-      Streams::Pipe pipe = streams.make_pipe(&process.self.memory());
+      Streams::Pipe pipe = streams.make_pipe(process.self.job().id, &process.self.memory());
       child.descriptors.set(1, std::move(pipe.write_end));
       input = std::move(pipe.read_end);
     }

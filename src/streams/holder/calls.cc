@@ -65,11 +65,12 @@ void check_opened(Call& call, Stream stream, Operation check) {
 }  // namespace
 
 Calls::Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Holdings& holdings,
-             ClientRoutes& clients, Notify notify)
+             ClientRoutes& clients, Deferral& deferral, Notify notify)
     : files_(files),
       descriptions_(descriptions),
       holdings_(holdings),
       clients_(clients),
+      deferral_(deferral),
       notify_(std::move(notify)),
       fifo_timer_(timers, [this] { fifo_openers_.wake_all(); }),
       patience_timer_(timers, [this] { give_up_calls(); }) {}
@@ -126,6 +127,7 @@ bool Calls::step(const std::shared_ptr<Call>& call, Vproc& self) {
 
 void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
   if (const auto verdict = local_verdict(*call)) return call->end(*verdict);
+  if (deferral_.intercept(*call, self)) return;
   const Plain* plain = as_plain(*call->stream);
   if (plain == nullptr) {
     return holdings_.ask(
@@ -140,6 +142,7 @@ void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
   } else if (call->operation<SetForeground>() != nullptr) {
     return call->end(ENOTTY);
   }
+  deferral_.prepare_for_client(*call, self);
   clients_.ask(call, self.job().id, *plain->fields.channel, user);
 }
 
@@ -171,7 +174,8 @@ bool Calls::step_in_background(Call& call, Vproc& self) {
   return true;
 }
 
-void Calls::ask_files(const std::shared_ptr<Call>& call, const Vproc& self) {
+void Calls::ask_files(const std::shared_ptr<Call>& call, Vproc& self) {
+  if (deferral_.intercept(*call, self)) return;
   const PathOperation op = std::get<PathOperation>(call->task.what);
   if (op.kind == Kind::open && open_without_files(*call, op, self)) return;
   if (call->stream != nullptr) {

@@ -3,7 +3,7 @@
 
 #include "base/lifetime.h"
 #include "streams/holder/client_routes.h"
-#include "streams/holder/descriptions.h"
+#include "streams/holder/deferral.h"
 #include "vproc/notice.h"
 #include "vproc/vproc.h"
 
@@ -14,7 +14,7 @@ class Calls {
   // `notify` is told of each loss that a process meets.
   using Notify = std::function<void(JobId, const Notice&)>;
   Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Holdings& holdings,
-        ClientRoutes& clients, Notify notify);
+        ClientRoutes& clients, Deferral& deferral, Notify notify);
 
   // True once the call has its result.
   bool advance(const std::shared_ptr<Call>& call, Vproc& self);
@@ -23,7 +23,7 @@ class Calls {
  private:
   bool step(const std::shared_ptr<Call>& call, Vproc& self);
   void ask_home(const std::shared_ptr<Call>& call, Vproc& self);
-  void ask_files(const std::shared_ptr<Call>& call, const Vproc& self);
+  void ask_files(const std::shared_ptr<Call>& call, Vproc& self);
   void call_files(const std::shared_ptr<Call>& call, const PathOperation& op, const Job& job);
   bool open_without_files(Call& call, const PathOperation& open, const Vproc& self);
   void on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>> file);
@@ -37,6 +37,7 @@ class Calls {
   Descriptions& descriptions_;
   Holdings& holdings_;
   ClientRoutes& clients_;
+  Deferral& deferral_;
   Notify notify_;
   Waiters fifo_openers_;  // The kernel gives no notice that a FIFO's other end has been opened.
   Timer fifo_timer_;

@@ -14,10 +14,13 @@ constexpr Duration absence_life = 250ms;  // A client may attach, so word that t
 constexpr Duration route_life = 10s;
 
 Answer answer_without_client(State state, const Operation& operation) {
-  if (std::holds_alternative<Read>(operation) || std::holds_alternative<Await>(operation)) return {};
+  const auto credit = state == State::gone ? std::optional(Credit{}) : std::nullopt;
+  if (std::holds_alternative<Read>(operation) || std::holds_alternative<Await>(operation))
+    return {.credit = credit};
   const auto* write = std::get_if<Write>(&operation);
-  return write != nullptr && state == State::detached ? Answer{.count = write->data.size()}
-                                                      : Answer{.error = EIO};
+  const bool is_output = write != nullptr || std::holds_alternative<Deliver>(operation);
+  if (!is_output || state != State::detached) return {.error = EIO, .credit = credit};
+  return {.count = write != nullptr ? write->data.size() : 0};
 }
 
 }  // namespace
@@ -43,11 +46,14 @@ ClientRoutes::ClientRoutes(Roster& roster, Timers& timers, Post& post, const Str
   });
   post.on<ClientSilent>([this](Incarnation from, ClientSilent message) {
     const auto route = find(message.job);
-    if (route != nullptr && route->place && route->place->node == from.node) stall(*route, message.up_to);
+    if (route == nullptr || !route->place || route->place->node != from.node) return;
+    stall(*route, message.up_to);
+    stall_backlog(*route, message.up_to, false);
   });
   roster.on_change([this](const ViewChange& change) {
     if (change.died.none()) return;
     for (const auto& [job, route] : decltype(routes_)(routes_)) {
+      if (route->borrower) route->waiters.wake_all();
       if (route->place && change.has_died(route->place->node)) lose(*route);
     }
   });
@@ -60,9 +66,17 @@ std::shared_ptr<ClientRoutes::Route> ClientRoutes::find(JobId job) const {
 
 void ClientRoutes::ask(const std::shared_ptr<Call>& call, JobId job, Channel channel,
                        std::optional<TerminalUser> user) {
-  auto route = find(job);
-  if (route == nullptr) route = routes_[job] = std::make_shared<Route>(*this, job);
-  open(*route, {call, channel, user});
+  open(*route_for(job), {call, channel, user});
+}
+
+void ClientRoutes::deliver(JobId job, Debt after, Debt last) {
+  open(*route_for(job), {.channel = Channel::output, .after = after, .last = last});
+}
+
+std::shared_ptr<ClientRoutes::Route> ClientRoutes::route_for(JobId job) {
+  std::shared_ptr<Route>& route = routes_[job];
+  if (route == nullptr) route = std::make_shared<Route>(*this, job);
+  return route;
 }
 
 Task ClientRoutes::bequeath(const Call& call) {
@@ -88,25 +102,43 @@ void ClientRoutes::open(Route& route, OpenRequest request) {
 void ClientRoutes::send(Route& route, Ticket ticket) {
   const OpenRequest& open = route.requests.at(ticket);
   const auto call = open.call.lock();
-  if (call == nullptr && open.keeps == 0) return answer(route, ticket, {});
-  Operation operation = call != nullptr ? call->next_request() : Keep{open.keeps};
+  // A call that was given up is asked about only for its answer, which may have a loan for this node to end.
+  Operation operation = call != nullptr  ? call->next_request()
+                        : open.last != 0 ? Operation(listener_->delivery(route.job, open.after, open.last))
+                                         : Keep{open.keeps};
   if (route.place->state != State::attached)
     return answer(route, ticket, answer_without_client(route.place->state, operation));
 
   Ticket oldest = route.requests.begin()->first;
   if (!route.to_keep.empty()) oldest = std::min(oldest, *route.to_keep.begin());
   if (call != nullptr) call->stalled.reset();
+  const bool has_borrower_died = route.borrower && !roster_.is_alive(*route.borrower);
   const std::string request =
       encode(ClientRequest{ticket, ticket - oldest, open.channel, open.user, std::move(operation),
-                           call != nullptr ? call->task.repeats : std::nullopt});
+                           call != nullptr ? call->task.repeats : std::nullopt,
+                           has_borrower_died ? route.borrower : std::nullopt});
   post_.send(route.place->node, ToClient{route.job, request}, Urgency::prompt, Bearing::of(route.job));
 }
 
 void ClientRoutes::answer(Route& route, Ticket ticket, Answer answer) {
-  const auto request = route.requests.extract(ticket);
-  if (!request) return;  // The answer to a repetition.
-  route.to_keep.erase(request.mapped().keeps);
-  if (const auto call = request.mapped().call.lock()) call->accept(std::move(answer), route.waiters);
+  const auto found = route.requests.find(ticket);
+  if (found == route.requests.end()) return;  // The answer to a repetition.
+  if (found->second.last != 0 && answer.error == ESTALE) {
+    RARE("streams: a stretch of a backlog overtakes a lost one");
+    if (route.place) lose(route);
+    return;
+  }
+  const OpenRequest request = std::move(route.requests.extract(found).mapped());
+  route.to_keep.erase(request.keeps);
+  if (answer.credit) listener_->on_credit(route.job, *answer.credit);
+  if (!answer.loan.empty()) loan_(route.job, answer.loan);
+  if (request.last != 0) listener_->on_delivered(route.job, request.last, answer.error);
+  const bool has_borrower_died = answer.borrower && !roster_.is_alive(*answer.borrower);
+  if (answer.borrower) route.borrower = answer.borrower;
+  const auto call = request.call.lock();
+  if (call == nullptr) return;
+  call->accept(std::move(answer), route.waiters);
+  if (has_borrower_died) route.waiters.wake_all();
 }
 
 void ClientRoutes::stall(Route& route, Ticket up_to) {
@@ -118,6 +150,14 @@ void ClientRoutes::stall(Route& route, Ticket up_to) {
   }
 }
 
+void ClientRoutes::stall_backlog(const Route& route, Ticket up_to, bool is_stranded) {
+  Debt last = 0;
+  for (const auto& [ticket, request] : route.requests) {
+    if (ticket <= up_to) last = std::max(last, request.last);
+  }
+  if (last != 0) listener_->on_stalled(route.job, last, is_stranded);
+}
+
 // Those that wait ask again, which finds the client; if none does, nobody need look for it.
 void ClientRoutes::lose(Route& route) {
   route.waiters.wake_all();
@@ -125,6 +165,7 @@ void ClientRoutes::lose(Route& route) {
   route.place.reset();
   route.timer.set(route.pause);
   route.pause = std::clamp(route.pause * 2, first_pause, longest_pause);
+  if (route.pause == longest_pause) stall_backlog(route, next_ticket_, true);
 }
 
 void ClientRoutes::on_timer(JobId job) {
@@ -148,10 +189,12 @@ void ClientRoutes::settle_at(Route& route, ClientPlace place) {
   route.timer.set(route_life);
   if (place.state == State::attached && !roster_.is_up(place.node)) {
     stall(route, next_ticket_);
+    stall_backlog(route, next_ticket_, true);
     return lose(route);
   }
   route.waiters.wake_all();
   for (const auto& [ticket, request] : decltype(route.requests)(route.requests)) {
+    if (!route.place || !route.requests.contains(ticket)) continue;
     RARE("streams: a request is sent after looking for the client");
     send(route, ticket);
   }
@@ -160,7 +203,8 @@ void ClientRoutes::settle_at(Route& route, ClientPlace place) {
 // A route that leads to the job's origin holds nothing worth a timer.
 void ClientRoutes::tidy(Route& route) {
   if (!route.place || !route.requests.empty()) return;
-  if (route.waiters.empty() && route.place->node == route.job.origin()) return void(routes_.erase(route.job));
+  if (route.waiters.empty() && !route.borrower && route.place->node == route.job.origin())
+    return void(routes_.erase(route.job));
   route.timer.set(route_life);
 }
 

@@ -10,13 +10,30 @@
 #include "link/post.h"
 #include "streams/attachment.h"
 #include "streams/holder/call.h"
+#include "vproc/backlogs.h"
 
 namespace vproc::streams {
 
 class ClientRoutes {
  public:
-  ClientRoutes(Roster& roster, Timers& timers, Post& post, const StreamHooks& hooks);
+  // The keeper of the backlogs.
+  class Listener {
+   public:
+    virtual Deliver delivery(JobId job, Debt after, Debt last) = 0;
+    virtual void on_delivered(JobId job, Debt last, int error) = 0;
+    virtual void on_stalled(JobId job, Debt last, bool is_stranded) = 0;
+    virtual void on_credit(JobId job, const Credit& credit) = 0;
 
+   protected:
+    ~Listener() = default;
+  };
+
+  ClientRoutes(Roster& roster, Timers& timers, Post& post, const StreamHooks& hooks);
+  void set_listener(Listener& listener) { listener_ = &listener; }
+  void on_loan(std::function<void(JobId, std::string_view bytes)> handler) { loan_ = std::move(handler); }
+
+  // Sends a stretch of the job's backlog, and again if need be.
+  void deliver(JobId job, Debt after, Debt last);
   void ask(const std::shared_ptr<Call>& call, JobId job, Channel channel, std::optional<TerminalUser> user);
   // What a stalled call becomes on another node: a repetition, which the client answers without doing it
   // again.
@@ -28,7 +45,8 @@ class ClientRoutes {
     std::weak_ptr<Call> call;
     Channel channel;
     std::optional<TerminalUser> user;
-    Ticket keeps = 0;  // Unless 0, it has no call, and is a Keep.
+    Ticket keeps = 0;          // Unless 0, it has no call, and is a Keep.
+    Debt after = 0, last = 0;  // Unless `last` is 0, it has no call, and is a Deliver.
   };
   struct Route {
     Route(ClientRoutes& routes, JobId id);
@@ -41,13 +59,16 @@ class ClientRoutes {
     absl::btree_map<Ticket, OpenRequest> requests;
     absl::btree_set<Ticket> to_keep;  // The client must not forget their answers before it has the Keep.
     Waiters waiters;
+    std::optional<Incarnation> borrower;  // As the client last said.
   };
 
   std::shared_ptr<Route> find(JobId job) const;
+  std::shared_ptr<Route> route_for(JobId job);
   void open(Route& route, OpenRequest request);
   void send(Route& route, Ticket ticket);
   void answer(Route& route, Ticket ticket, Answer answer);
   static void stall(Route& route, Ticket up_to);
+  void stall_backlog(const Route& route, Ticket up_to, bool is_stranded);
   void lose(Route& route);
   void locate(Route& route);
   void settle_at(Route& route, ClientPlace place);
@@ -58,6 +79,8 @@ class ClientRoutes {
   Timers& timers_;
   Post& post_;
   const StreamHooks& hooks_;
+  Listener* listener_ = nullptr;
+  std::function<void(JobId, std::string_view)> loan_;
   absl::btree_map<JobId, std::shared_ptr<Route>> routes_;
   Ticket next_ticket_ = 1;
 };

@@ -13,19 +13,21 @@ using Saved = std::variant<std::monostate, Plain::Fields, Reference>;
 bool allows_reading(int flags) { return (flags & O_ACCMODE) != O_WRONLY; }
 bool allows_writing(int flags) { return (flags & O_ACCMODE) != O_RDONLY; }
 
-Reference file_reference(const StreamId& id, std::uint32_t type, int flags) {
+Reference file_reference(JobId job, const StreamId& id, std::uint32_t type, int flags) {
   return {.end = {id},
           .type = type,
           .is_file = true,
           .readable = allows_reading(flags),
-          .writable = allows_writing(flags)};
+          .writable = allows_writing(flags),
+          .job = job};
 }
 
-Reference pipe_reference(const StreamId& id, Direction side) {
+Reference pipe_reference(JobId job, const StreamId& id, Direction side) {
   return {.end = {id, side},
           .type = S_IFIFO,
           .readable = side == Direction::in,
-          .writable = side == Direction::out};
+          .writable = side == Direction::out,
+          .job = job};
 }
 
 const Reference& reference_of(const Description& stream) {
@@ -34,40 +36,41 @@ const Reference& reference_of(const Description& stream) {
 
 }  // namespace
 
-Stream Descriptions::pipe_end(const StreamId& id, Direction side) {
-  return holdings_.add(pipe_reference(id, side));
+Stream Descriptions::pipe_end(JobId job, const StreamId& id, Direction side) {
+  return holdings_.add(pipe_reference(job, id, side));
 }
 
-std::pair<Stream, Stream> Descriptions::make_pipe(MemoryAccount::Ptr payer) {
+std::pair<Stream, Stream> Descriptions::make_pipe(JobId job, MemoryAccount::Ptr payer) {
   const StreamId id = homes_.add_pipe({}, true, std::move(payer));
-  return {pipe_end(id, Direction::in), pipe_end(id, Direction::out)};
+  return {pipe_end(job, id, Direction::in), pipe_end(job, id, Direction::out)};
 }
 
 Stream Descriptions::make_text(std::string_view text, MemoryAccount::Ptr payer) {
   const bool is_refused =
       payer != nullptr ? payer->is_full() : text.size() > PIPE_BUF && homes_.is_short_of_memory();
   if (is_refused) return nullptr;
-  return pipe_end(homes_.add_pipe(text, false, std::move(payer)), Direction::in);
+  return pipe_end({}, homes_.add_pipe(text, false, std::move(payer)), Direction::in);
 }
 
 Stream Descriptions::adopt(OpenFile file, int flags) {
   const std::uint32_t type = file.file->type();
   std::string path = file.path;
-  Reference reference = file_reference(homes_.add_file(std::move(file)), type, flags);
+  const JobId job = file.job.id;
+  Reference reference = file_reference(job, homes_.add_file(std::move(file)), type, flags);
   reference.path = std::move(path);
   return holdings_.add(reference);
 }
 
 Stream Descriptions::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe) {
   const Home& pipe = homes_.hold_in_kernel(homes_.find_in_kernel(job, same_pipe), job, side, std::move(end));
-  return holdings_.share_here(pipe_reference(pipe.id, side), pipe.moves);
+  return holdings_.share_here(pipe_reference(job, pipe.id, side), pipe.moves);
 }
 
 Stream Descriptions::find_file(JobId job, int descriptor, int flags) {
   for (const auto& [id, home] : homes_.all()) {
     if (!home->open || !home->open->file || home->open->job.id != job) continue;
     if (descriptor < 0 || home->open->file->kernel_descriptor() != descriptor) continue;
-    return holdings_.share_here(file_reference(id, home->open->file->type(), flags), home->moves);
+    return holdings_.share_here(file_reference(job, id, home->open->file->type(), flags), home->moves);
   }
   return nullptr;
 }
@@ -112,7 +115,7 @@ int Descriptions::kernel_descriptor(JobId job, const Description& stream) const 
   if (as_plain(stream) != nullptr) return -1;
   const End& end = reference_of(stream).end;
   const auto home = homes_.find(end.stream);
-  if (home == nullptr || !home->is_serving() || home->moved_from) return -1;
+  if (home == nullptr || !home->is_serving() || home->moved_from || !has_exact_offset(stream)) return -1;
   if (const KernelPipe* pipe = home->in_kernel.get()) {
     if (pipe->job != job || pipe->fetching == KernelPipe::Fetching::everything) return -1;
     return end.side == Direction::out || pipe->has_real_reader ? pipe->descriptor(end.side) : -1;
@@ -120,6 +123,11 @@ int Descriptions::kernel_descriptor(JobId job, const Description& stream) const 
   const int fd = home->open && home->open->job.id == job ? home->open->file->kernel_descriptor() : -1;
   if (fd >= 0) homes_.deputies().note_lent(home);
   return fd;
+}
+
+bool Descriptions::has_exact_offset(const Description& stream) const {
+  const auto home = as_plain(stream) == nullptr ? homes_.find(reference_of(stream).end.stream) : nullptr;
+  return home == nullptr || !home->open || ReadAhead::is_exact(*home);
 }
 
 void Descriptions::save(Writer& image, const Stream& stream) {

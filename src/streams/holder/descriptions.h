@@ -27,7 +27,7 @@ class Descriptions {
  public:
   Descriptions(Homes& homes, Holdings& holdings) : homes_(homes), holdings_(holdings) {}
 
-  std::pair<Stream, Stream> make_pipe(MemoryAccount::Ptr payer = nullptr);
+  std::pair<Stream, Stream> make_pipe(JobId job = {}, MemoryAccount::Ptr payer = nullptr);
   Stream make_text(std::string_view text, MemoryAccount::Ptr payer = nullptr);
   Stream adopt(OpenFile file, int flags);
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
@@ -40,11 +40,13 @@ class Descriptions {
   std::vector<int> kernel_descriptors(JobId job) const;
   int kernel_descriptor(JobId job, const Description& stream) const;
 
+  bool has_exact_offset(const Description& stream) const;
+
   static void save(Writer& image, const Stream& stream);
   Stream restore(Reader& image);
 
  private:
-  Stream pipe_end(const StreamId& id, Direction side);
+  Stream pipe_end(JobId job, const StreamId& id, Direction side);
   Stream plain(const Plain::Fields& fields);
 
   Homes& homes_;

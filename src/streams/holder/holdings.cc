@@ -19,7 +19,7 @@ Holding::Holding(Holdings& holdings, const Reference& to)
 Holding::~Holding() {
   if (owner == nullptr) return;
   owner->holdings_.erase(reference.end);
-  owner->close(reference);
+  if (may_close || !owner->put_off_close(*this)) owner->close(reference);
 }
 
 Holdings::Holdings(Roster& roster, Post& post, Barrier& barrier, Homes& homes)
@@ -66,6 +66,7 @@ Stream Holdings::add(Reference reference) {
 Stream Holdings::share(const Reference& reference) {
   Holding* known = find(reference.end);
   auto holding = known != nullptr ? known->shared_from_this() : std::make_shared<Holding>(*this, reference);
+  holding->may_close = false;
   if (known == nullptr) send_hold(holding->hold = next_ticket_++, *holding);
   if (watched_ && holds_.contains(holding->hold)) watched_->push_back(holding->hold);
   return holding;
@@ -74,6 +75,51 @@ Stream Holdings::share(const Reference& reference) {
 Stream Holdings::share_here(Reference reference, std::uint32_t moves) {
   reference.address = {roster_.self(), moves};
   return share(reference);
+}
+
+// The end of a file, SIGPIPE and the release of a lock may be the doing of any of the job's processes that
+// had the end here.
+bool Holdings::put_off_close(const Holding& closed) {
+  const Reference& reference = closed.reference;
+  const Debt debt = end_of_backlog(reference.job);
+  if (!must_wait(reference.job, debt, watched_.has_value())) return false;
+  const auto home = homes_.find(reference.end.stream);
+  if (home != nullptr && homes_.is_used_only_here(*home)) {
+    home->add_debt(reference.job, debt);
+    return false;
+  }
+  auto kept = std::make_shared<Holding>(*this, reference);
+  kept->hold = closed.hold;
+  kept->may_close = true;
+  close_after(debt, std::move(kept),
+              watched_ ? watched_closes_.emplace_back(std::make_shared<LateClose>()) : nullptr);
+  return true;
+}
+
+// Neither a drain nor an exit waits for a silent client here. The exit may be SIGKILL's, and has dealt with
+// its own debt.
+bool Holdings::must_wait(JobId job, Debt debt, bool is_for_exit) const {
+  if (debt == 0) return false;
+  const Backlogs::Standing standing = homes_.backlogs->standing(job, debt);
+  if (standing == Backlogs::Standing::stalled) return !is_for_exit && !roster_.is_draining(roster_.here());
+  return standing == Backlogs::Standing::pending;
+}
+
+void Holdings::close_after(Debt debt, std::shared_ptr<Holding> holding, std::shared_ptr<LateClose> watched) {
+  const JobId job = holding->reference.job;
+  if (must_wait(job, debt, watched != nullptr)) {
+    return homes_.backlogs->await(job, debt, [=, this, holding = std::move(holding)]() mutable {
+      close_after(debt, std::move(holding), watched);
+    });
+  }
+  if (watched == nullptr) return;
+  const auto end = [watched] {
+    watched->is_done = true;
+    if (watched->done) watched->done();
+  };
+  const KernelHooks::Confirm closed = watch([&] { holding.reset(); });
+  if (closed == nullptr) return end();
+  closed(end);
 }
 
 // Whoever has waited for a pipe's last reader, and then writes, must get SIGPIPE.
@@ -126,8 +172,16 @@ KernelHooks::Confirm Holdings::watch(const std::function<void()>& action) {
   watched_.emplace();
   action();
   std::vector<Ticket> tickets = *std::exchange(watched_, std::nullopt);
-  if (tickets.empty()) return nullptr;
-  return std::bind_front(&Holdings::confirm, this, std::move(tickets));
+  if (tickets.empty() && watched_closes_.empty()) return nullptr;
+  return [this, tickets = std::move(tickets),
+          closes = std::exchange(watched_closes_, {})](std::function<void()> done) {
+    const auto one_less = after_all(closes.size() + 1, std::move(done));
+    for (const std::shared_ptr<LateClose>& close : closes) {
+      close->done = one_less;
+      if (close->is_done) one_less();
+    }
+    confirm(tickets, one_less);
+  };
 }
 
 void Holdings::confirm(const std::vector<Ticket>& tickets, std::function<void()> done) {

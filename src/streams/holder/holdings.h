@@ -19,6 +19,7 @@ struct Reference {
   std::uint32_t type = 0;  // S_IFIFO and the like.
   bool is_file = false;
   bool readable = false, writable = false;
+  JobId job;
   int failure = 0;   // Unless 0, lost_stream or damaged_file: every call fails.
   std::string path;  // By which a file was opened.
 };
@@ -32,6 +33,7 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
   Reference reference;
   Waiters waiters;
   Ticket hold = 0;
+  bool may_close = false;  // Its close has waited for the backlog, and no process has had it since.
   absl::btree_set<Ticket> unanswered;
 };
 
@@ -39,6 +41,9 @@ class Holdings {
  public:
   Holdings(Roster& roster, Post& post, Barrier& barrier, Homes& homes);
   ~Holdings();
+
+  // Gives the end of a job's backlog, which a close must not overtake.
+  std::function<Debt(JobId)> end_of_backlog = [](JobId) { return Debt{}; };
 
   // For an end that has just been made here, and so already counts this node.
   Stream add(Reference reference);
@@ -69,8 +74,16 @@ class Holdings {
     std::vector<std::function<void()>> on_answer;
   };
 
+  struct LateClose {  // One that an exit waits for.
+    bool is_done = false;
+    std::function<void()> done;
+  };
+
   Holding* find(const End& end) const;
   void confirm(const std::vector<Ticket>& tickets, std::function<void()> done);
+  bool must_wait(JobId job, Debt debt, bool is_for_exit) const;
+  bool put_off_close(const Holding& closed);
+  void close_after(Debt debt, std::shared_ptr<Holding> holding, std::shared_ptr<LateClose> watched);
   void close(const Reference& reference);
   void send_hold(Ticket ticket, const Holding& holding);
   void send_release(const End& end, Incarnation home);
@@ -95,6 +108,7 @@ class Holdings {
   absl::btree_map<Ticket, OpenRequest> requests_;
   absl::btree_map<Ticket, OpenHold> holds_;
   std::optional<std::vector<Ticket>> watched_;  // The holds that the action under way relies on.
+  std::vector<std::shared_ptr<LateClose>> watched_closes_;
 };
 
 }  // namespace vproc::streams

@@ -55,7 +55,7 @@ bool Deputies::is_on_this_machine(Incarnation node) const {
 }
 
 void Deputies::appoint(const std::shared_ptr<Home>& home) {
-  if (!home->has_regular_file() || home->moved_from) return;
+  if (!home->has_regular_file() || home->moved_from || home->open->is_fetching) return;
   auto& deputies = home->open->copies.deputies;
   const std::size_t before = deputies.size();
   for (const Incarnation holder : home->holders.in) {

@@ -65,7 +65,8 @@ Handover::Handover(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
 }
 
 bool Handover::can_move(const Home& home) const {
-  return barrier_.is_settled() && home.is_serving() && !home.awaits_ruling && !home.moved_from;
+  return barrier_.is_settled() && home.is_serving() && !home.awaits_ruling && !home.moved_from &&
+         homes_.debt_standing(home) != Backlogs::Standing::pending;
 }
 
 // Real programs use a kernel pipe, or the kernel's own offset in a file, and are not counted as holders once

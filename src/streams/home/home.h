@@ -11,6 +11,7 @@
 #include "base/memory_account.h"
 #include "streams/home/file_record.h"
 #include "streams/home/kernel_pipe.h"
+#include "vproc/backlogs.h"
 
 namespace vproc::streams {
 
@@ -36,6 +37,8 @@ struct OpenFile {
   std::string path;        // For people.
   int immovable = 0;       // The errno with which the last attempt to move it failed.
   bool is_locked = false;  // By a call of ours. The kernel does not list the locks of every file system.
+  std::uint32_t reads_ahead = 0;  // Blocks that are not yet used up or put back: see ReadAhead.
+  bool is_fetching = false;
   FileRecord record;
   RecordCopies copies;
 
@@ -65,10 +68,19 @@ struct Home {
   std::vector<std::function<void()>> deferred;
   std::optional<Incarnation> moved_from;  // It may still carry on, should this node die.
 
+  // Calls here that others must not yet see the effects of were made with this debt: see Deferral.
+  JobId debtor;
+  Debt debt = 0;
+  bool awaits_debt = false;
+
   bool awaits_ruling = false;
   bool is_heir = false;  // A dead home's deputy, which is the home only if the ruling says so.
 
-  bool is_serving() const { return !moving_to && (!open || open->file != nullptr); }
+  void add_debt(JobId job, Debt more) {
+    debtor = job;
+    debt = std::max(debt, more);
+  }
+  bool is_serving() const { return !moving_to && (!open || (open->file != nullptr && !open->is_fetching)); }
   bool has_regular_file() const { return open && open->file != nullptr && S_ISREG(open->file->type()); }
   bool is_stray_at(Incarnation node) const {
     return !open && !holders.in.empty() && !holders.in.contains(node);

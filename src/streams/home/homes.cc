@@ -33,6 +33,7 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
       post_(post),
       barrier_(barrier),
       deputies_(roster, timers, post, jobs_with_programs),
+      read_ahead_(timers),
       memory_budget_(memory_budget),
       turn_timer_(timers,
                   [this] {
@@ -96,6 +97,7 @@ void Homes::serve(Incarnation from, Request request) {
   if (home->in_kernel && home->in_kernel->fetching != KernelPipe::Fetching::nothing)
     return home->in_kernel->deferred.push_back([=, this] { serve(from, request); });
   if (!roster_.is_alive(from)) return;  // It died while this was deferred, and may have been reported dead.
+  if (from != roster_.self() && is_in_debt(*home)) return await_debt(home, from, request);
   if (home->open) return perform_on_file(home, from, std::move(request));
 
   const auto earlier = home->served_elsewhere.find(from);
@@ -118,6 +120,38 @@ void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, 
     pipe.served[to] = std::max(pipe.served[to], request.ticket);
   reply(to, request.ticket, std::move(answer));
   wake_for_pipe(pipe);
+}
+
+bool Homes::is_read_only_here(const Home& home) const {
+  const auto is_here = [this](Incarnation node) { return node == roster_.self(); };
+  if (!home.is_serving() || home.moved_from || !std::ranges::all_of(home.holders.in, is_here)) return false;
+  if (home.open)
+    return home.has_regular_file() && !home.open->record.is_lent && home.open->copies.deputies.empty();
+  return !home.in_kernel || !home.in_kernel->has_real_reader;
+}
+
+bool Homes::is_used_only_here(const Home& home) const {
+  const auto is_here = [this](Incarnation node) { return node == roster_.self(); };
+  return !home.open && !home.in_kernel && is_read_only_here(home) &&
+         std::ranges::all_of(home.holders.out, is_here);
+}
+
+Backlogs::Standing Homes::debt_standing(const Home& home) const {
+  return home.debt == 0 ? Backlogs::Standing::safe : backlogs->standing(home.debtor, home.debt);
+}
+
+void Homes::await_debt(const std::shared_ptr<Home>& home, Incarnation from, const Request& request) {
+  RARE("streams: a request waits for the debts of a home's own readers");
+  add_watcher(*home, side_of(request.operation), from);
+  reply(from, request.ticket, {.error = EAGAIN});
+  if (home->awaits_debt) return;
+  home->awaits_debt = true;
+  backlogs->await(home->debtor, home->debt, [this, weak = std::weak_ptr(home)] {
+    const auto still_open = weak.lock();
+    if (still_open == nullptr) return;
+    still_open->awaits_debt = false;
+    for (const Direction side : both_sides) wake_all(*still_open, side);
+  });
 }
 
 // A write that finds room may add this much again, so that none is split before PIPE_BUF.
@@ -167,6 +201,12 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
     if (const auto still_open = weak.lock())
       deputies_.await_record(still_open, {name, oldest, answer_for(std::move(result)), give});
   };
+  const auto* read = std::get_if<Read>(&request.operation);
+  if (read == nullptr || read->until != Until::newline || !is_read_only_here(*home)) {
+    read_ahead_.put_back(*home);
+  } else if (read_ahead_.read(home, *read, done, std::bind_front(&Homes::resume, this))) {
+    return;
+  }
   File& file = *home->open->file;
   std::visit(
       Overloaded{[&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
@@ -250,6 +290,7 @@ void Homes::hold(Incarnation from, const Hold& message) {
   if (home != nullptr && (home->in_kernel || !home->is_closed(message.end.side)))
     home->holders[message.end.side].insert(from);
   if (home != nullptr && home->open) {
+    read_ahead_.put_back(*home);
     deputies_.appoint(home);
     if (home->open->record.is_lent) deputies_.refresh(home);
   }
@@ -322,7 +363,7 @@ void Homes::depart(Home& home, const Address& address) {
 
 void Homes::resume(Home& home) {
   home.moving_to.reset();
-  deputies_.appoint(find(home.id));
+  if (const auto still_here = find(home.id)) deputies_.appoint(still_here);
   for (const auto& handle : std::exchange(home.deferred, {})) handle();
   drop_dead_holders(home);
   if (!home.open) wake_for_pipe(home, true);

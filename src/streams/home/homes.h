@@ -5,6 +5,7 @@
 
 #include "link/barrier.h"
 #include "streams/home/deputies.h"
+#include "streams/home/read_ahead.h"
 
 namespace vproc::streams {
 
@@ -21,6 +22,13 @@ class Homes {
   // Told of a pipe that has readers, none of them on this node.
   void on_stray_pipe(std::function<void(const StreamId&)> handler) { stray_pipe_ = std::move(handler); }
   JobsWithPrograms jobs_with_programs = [] { return absl::btree_set<JobId>(); };
+  Backlogs* backlogs = nullptr;
+  // Whether only shells on this node can notice a read, or any call.
+  bool is_read_only_here(const Home& home) const;
+  bool is_used_only_here(const Home& home) const;
+  Backlogs::Standing debt_standing(const Home& home) const;
+  bool is_in_debt(const Home& home) const { return debt_standing(home) != Backlogs::Standing::safe; }
+  ReadAhead& read_ahead() { return read_ahead_; }
   Deputies& deputies() { return deputies_; }
 
   // Whether our pipes hold so much that each may now have only PIPE_BUF bytes, as in Linux. No script can
@@ -80,6 +88,7 @@ class Homes {
   void wake_for_pipe(Home& pipe, bool everyone = false);
   void after_release(Home& home);
   void age_forwards();
+  void await_debt(const std::shared_ptr<Home>& home, Incarnation from, const Request& request);
 
   Roster& roster_;
   Post& post_;
@@ -87,6 +96,7 @@ class Homes {
   std::function<void(Reply)> local_reply_;
   std::function<void(const StreamId&)> stray_pipe_ = [](const StreamId&) {};
   Deputies deputies_;
+  ReadAhead read_ahead_;
   Table homes_;
   std::uint64_t next_serial_ = 1;
   std::size_t buffered_ = 0;  // In all our pipes.

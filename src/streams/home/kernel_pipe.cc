@@ -55,7 +55,7 @@ Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_
 
 void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
   const auto pipe = find(end.stream);
-  if (pipe == nullptr || pipe->moving_to || pipe->moved_from) return;
+  if (pipe == nullptr || pipe->moving_to || pipe->moved_from || is_in_debt(*pipe)) return;
   if (!pipe->in_kernel) {
     if (pipe->bytes.size() > PIPE_BUF) return;  // All that any kernel pipe is sure to take.
     auto [in, out] = make();

@@ -175,6 +175,7 @@ NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) con
 }
 
 void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit) {
+  core_.debts.adopt(process, parcel.backlog);
   if (parcel.more) {
     process.extras() = std::move(*parcel.more);
     if (process.is_tenant() && core_.hooks.room != nullptr) core_.hooks.room->on_entered(process);

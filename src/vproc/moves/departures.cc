@@ -49,6 +49,7 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
   for (Resident* process : processes) {
     if (process->has_ties() && !core_.roster.is_on_this_machine(to.node)) process->more->ties.leave_machine();
     commit.parcels.push_back(pack(*process, commit));
+    commit.parcels.back().backlog = core_.debts.copy(*process);
     core_.children.withdraw(*process);
     departure.copies.push_back(core_.residents.withdraw(*process));
   }

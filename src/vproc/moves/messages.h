@@ -49,6 +49,7 @@ struct Parcel {
   std::vector<SignalInfo> signals;
   std::vector<Child> children;
   absl::btree_map<std::uint32_t, Usage> children_usage;
+  std::string backlog;  // From Backlogs::copy. Empty unless its client is silent.
 };
 
 struct Commit {

@@ -113,6 +113,9 @@ void Moves::consent(Pid pid, move::Attempt attempt) {
 void Moves::advance(Resident& process) {
   Move& move = moves_.at(process.pv.pid);
   if (move.stage != Move::Stage::freezing) return;
+  if (core_.debts.holds_up(process, Debts::IfStalled::pass)) return;
+  if (core_.debts.forbids_move(process, core_.roster.is_draining(core_.roster.here())))
+    return postpone(process);
   const Pproc::Freeze freeze = process.pproc->freeze(move.to.node);
   if (freeze.state == Pproc::Freeze::State::not_yet || process.residency != Residency::frozen) return;
   if (freeze.state == Pproc::Freeze::State::refused) return abandon(process, {Error::refused, freeze.reason});

@@ -43,7 +43,7 @@ void Newborns::send() {
     } else if (child->must_wait_to_be_saved()) {
       retry_.set_within(landing_poll);
       unsent.push_back(newborn);
-    } else if (child->has_ties() && awaits_release(*child, newborn)) {
+    } else if (awaits_debt(*child) || (child->has_ties() && awaits_release(*child, newborn))) {
       unsent.push_back(newborn);
     } else if (const NodeId to = choose_node(*child, newborn); unconfirmed.none() && can_leave(*child, to)) {
       batches[to].emplace_back(child, newborn.birth);
@@ -71,6 +71,23 @@ bool Newborns::awaits_release(Resident& child, Newborn& newborn) {
     });
   }
   return !newborn.is_tied->has_value();
+}
+
+// Siblings mostly have one debt between them.
+bool Newborns::awaits_debt(Resident& child) {
+  if (core_.debts.is_safe(child)) return false;
+  const Debt debt = child.debt;
+  if (core_.debts.backlogs().standing(child.pv.job, debt) == Backlogs::Standing::stalled) {
+    retry_.set_within(100ms);
+    return core_.debts.forbids_move(child, core_.roster.is_draining(core_.roster.here()));
+  }
+  if (awaited_debts_.contains(debt)) return true;
+  awaited_debts_.insert(debt);
+  core_.debts.after(child.pv.job, debt, Debts::IfStalled::pass, [this, debt] {
+    awaited_debts_.erase(debt);
+    has_news_ = true;
+  });
+  return true;
 }
 
 NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {

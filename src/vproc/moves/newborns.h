@@ -4,6 +4,8 @@
 // placement knows how large the family is, and the images of a batch share what the children share.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include "vproc/moves/messages.h"
 #include "vproc/process/resident.h"
 
@@ -44,6 +46,7 @@ class Newborns {
   };
 
   bool awaits_release(Resident& child, Newborn& newborn);
+  bool awaits_debt(Resident& child);
   NodeId choose_node(Resident& child, Newborn& newborn);
   bool can_leave(const Resident& child, NodeId to) const;
   bool is_hopeless(const NodeSet& origins) const;
@@ -61,6 +64,7 @@ class Newborns {
   std::map<LargeImages::Number, Shipment> shipments_;
   bool has_news_ = false;  // Since `send` last looked at them.
   NodeSet confirming_;
+  absl::btree_set<Debt> awaited_debts_;
   std::size_t added_ = 0;  // In this turn.
   Timer retry_, watch_;
 };

@@ -25,6 +25,14 @@ const Call::SetGroup* setpgid_of(const Resident& caller) {
   return caller.more && caller.more->call ? std::get_if<Call::SetGroup>(&caller.more->call->what) : nullptr;
 }
 
+// A process that asks for its own move is held up by that move.
+bool acts_on_others(const Call& call, Pid caller) {
+  const auto* move = std::get_if<Call::Migrate>(&call.what);
+  return move != nullptr ? move->process != caller
+                         : std::holds_alternative<Call::Signal>(call.what) ||
+                               std::holds_alternative<Call::SignalEach>(call.what);
+}
+
 bool is_anchor_in(const Resident& parent, const Child& child, Scope target) {
   return target.id.matches(target.kind == Scope::Kind::group ? leader_of(child.pgid) : child.pid) &&
          !child.is_zombie() && child.sid == parent.pv.sid && child.pgid != parent.pv.pgid;
@@ -102,6 +110,18 @@ void Calls::restart_if_lost(Resident& caller) {
 // Invariant: a kill begins only once the caller's own record names whole IDs, so that a repeat means the same
 // targets. Until then the call runs nowhere, and a caller that moves asks afresh at its destination.
 void Calls::resolve_and_run(Resident& caller) {
+  if (!acts_on_others(*caller.more->call, caller.pv.pid) || core_.debts.is_safe(caller))
+    return resolve_now(caller);
+  caller.more->call->runs_at = {};
+  core_.debts.after(caller.pv.job, caller.debt, Debts::IfStalled::wait,
+                    [this, pid = caller.pv.pid, number = caller.pv.calls] {
+                      Resident* waiting = core_.residents.find(pid);
+                      if (waiting == nullptr || waiting->pv.calls != number || waiting->finished) return;
+                      if (!core_.roster.is_alive(waiting->more->call->runs_at)) resolve_now(*waiting);
+                    });
+}
+
+void Calls::resolve_now(Resident& caller) {
   if (bare_targets(*caller.more->call).empty()) return run(caller);
 
   const auto call = std::make_shared<Call>(*caller.more->call);
@@ -178,6 +198,7 @@ SignalInfo Calls::as_sent(const Resident& sender, Scope target, SignalInfo info)
 
 bool Calls::is_sending_stop(const Resident& caller) {
   if (!caller.more || !caller.more->call) return false;
+  if (caller.has_had_sigkill && caller.more->call->runs_at == Incarnation{}) return false;  // It never began.
   const auto* one = std::get_if<Call::Signal>(&caller.more->call->what);
   const auto* each = std::get_if<Call::SignalEach>(&caller.more->call->what);
   return (one != nullptr && one->request.info.signal == SIGSTOP) ||

@@ -30,6 +30,7 @@ class Calls {
  private:
   Finisher finisher_for(Pid caller, std::uint64_t call);
   void resolve_and_run(Resident& caller);
+  void resolve_now(Resident& caller);
   void run(Resident& caller);
   void set_group_if_ended(Resident& parent);
   SignalInfo as_sent(const Resident& sender, Scope target, SignalInfo info) const;

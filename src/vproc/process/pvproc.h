@@ -75,6 +75,7 @@ struct Pvproc {
 
   std::uint16_t share = whole_farm;  // See Birth.
   bool has_execed = false;           // So its parent may no longer change its group.
+  bool uses_job_control = false;     // See Kernel::uses_job_control.
   bool left_own_group = false;       // A group with its PID may exist without it.
 
   std::uint8_t stopped_by = 0;     // The signal, or 0 while it runs.
@@ -90,6 +91,8 @@ struct Pvproc {
 struct PvprocExtras {
   Marks marks;  // Of signals addressed to this process alone.
   Usage usage;
+  std::vector<SignalInfo>
+      withheld_signals;  // SIGCHLDs, until the output that came with the statuses is safe.
   std::optional<Call> call;
   std::optional<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;

@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 
+#include "vproc/backlogs.h"
 #include "vproc/process/child_table.h"
 #include "vproc/process/pending_signals.h"
 #include "vproc/process/presences.h"
@@ -89,6 +90,9 @@ class Resident final : public Vproc, public Runnable {
   }
   bool claims_as(Role role) const { return (group_roles & flag_for(role)) != 0; }
   SignalMask unblocked_pending() const { return pending() & ~pv.blocked; }
+  // Only a shell does nothing that the core and the streams do not see.
+  bool can_bear_debt() const { return (next_pproc ? next_pproc : pproc)->kind() == HostKind::shell; }
+  void add_debt(Debt more) { debt = std::max(debt, more); }
 
   Core& core;
   Pvproc pv;
@@ -103,10 +107,12 @@ class Resident final : public Vproc, public Runnable {
   std::array<std::uint32_t, 3> slot{};
   std::uint32_t sibling_slot = 0;  // Its place among its parent's children here.
 
+  Debt debt = 0;
   Residency residency = Residency::settled;
-  std::optional<Status> dying;  // Set by the first cause of death.
-  bool pproc_stopped = false;   // What the pproc was last told.
-  bool finished = false;        // Its pproc has. It stays until its kin know.
+  std::optional<Status> dying;   // Set by the first cause of death.
+  bool has_had_sigkill = false;  // Whatever came first.
+  bool pproc_stopped = false;    // What the pproc was last told.
+  bool finished = false;         // Its pproc has. It stays until its kin know.
   std::uint8_t group_roles = 0;
   bool changing_group = false;  // It does not move meanwhile.
   bool asking_to_stop = false;  // It does not run until we know whether its group is orphaned.

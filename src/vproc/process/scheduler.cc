@@ -53,6 +53,10 @@ void Scheduler::enqueue(Presence& job) {
   if (!job.user->is_linked()) users_.push_back(*job.user);
 }
 
+void Scheduler::wake(Pid pid) {
+  if (Resident* resident = core_.residents.find(pid)) wake(*resident);
+}
+
 void Scheduler::forget(Resident& resident) {
   if (!resident.is_linked()) return;
   resident.unlink();
@@ -159,6 +163,11 @@ void Scheduler::step(Resident& resident) {
     held ? resident.pproc->stop() : resident.pproc->resume();
   }
   if (held) return;
+  // A real program can act where we cannot hold it back, so it does not start while it has a debt.
+  if (resident.debt != 0 && !resident.can_bear_debt() &&
+      core_.debts.holds_up(resident, Debts::IfStalled::wait))
+    return;
+  core_.children.tell_withheld(resident);
 
   resident.pproc->run();
   swap_pproc(resident);

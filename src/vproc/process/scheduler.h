@@ -18,6 +18,7 @@ class Scheduler {
   explicit Scheduler(Core& core);
 
   void wake(Resident& resident);
+  void wake(Pid pid);  // If it is here.
   void forget(Resident& resident);
   void remove(Resident& resident);  // It is leaving this node.
   bool run(std::size_t slices);     // False if it stopped because they took too long.

@@ -93,7 +93,8 @@ Result<Vproc*> Children::fork(Resident& caller, std::unique_ptr<Pproc> pproc, co
                   .blocked = from.blocked,
                   .no_stop_signals = from.no_stop_signals,
                   .no_zombies = from.no_zombies,
-                  .share = from.share};
+                  .share = from.share,
+                  .uses_job_control = from.uses_job_control};
   if (parent != nullptr) {
     enter(*parent, {pv.pid, pv.pgid, pv.sid, {core_.roster.self()}});
   } else {
@@ -103,6 +104,7 @@ Result<Vproc*> Children::fork(Resident& caller, std::unique_ptr<Pproc> pproc, co
   if (caller.more && caller.more->user) child.extras().user = caller.more->user;
   if (caller.more && (caller.has_ties() || caller.more->ties.home != no_node))
     child.extras().ties = caller.more->ties.for_child(child.memory());
+  child.debt = caller.debt;
   if (options.group == ForkOptions::Group::join || options.as_sibling)
     core_.groups.on_forked_into_group(child);
   if (caller.is_tenant() && core_.hooks.room != nullptr) {
@@ -143,6 +145,10 @@ void Children::on_report(Resident& parent, const request::Report& report, Return
 }
 
 void Children::on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back) {
+  // A parent that is frozen for a move must be free of debt, and one that has finished can wait for none.
+  if (!exited.output.empty() && parent.residency != Residency::settled) return core_.courier.bounce(back);
+  core_.debts.adopt(parent, exited.output);
+  if (parent.finished) core_.exits.keep_job_until_safe(parent);
   NodeSet unconfirmed;
   for (const request::Report& report : exited.reports) take(parent, report, unconfirmed);
   answer(parent, back, {}, parent.presence[Resident::in_job]->closing ? Urgency::prompt : Urgency::lazy,
@@ -218,8 +224,26 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
     if (ignores || parent.pv.no_zombies) reap(parent, entry);
     core_.calls.on_child_ended(parent, child);
   }
-  if (!ignores && (news.is_final() || !parent.pv.no_stop_signals)) core_.signals.deliver(parent, signal);
+  if (!ignores && (news.is_final() || !parent.pv.no_stop_signals)) tell_of_child(parent, signal);
   parent.wake();
+}
+
+// A real program could act on a status in ways that we cannot hold back until the output that came with it is
+// safe.
+bool Children::withholds_news(Resident& parent) const {
+  return parent.debt != 0 && !parent.can_bear_debt() && !core_.debts.is_safe(parent);
+}
+
+void Children::tell_of_child(Resident& parent, const SignalInfo& signal) {
+  if (withholds_news(parent)) return parent.extras().withheld_signals.push_back(signal);
+  tell_withheld(parent);
+  core_.signals.deliver(parent, signal);
+}
+
+void Children::tell_withheld(Resident& parent) {
+  if (!parent.more) return;
+  for (const SignalInfo& signal : std::exchange(parent.more->withheld_signals, {}))
+    core_.signals.deliver(parent, signal);
 }
 
 void Children::count_zombie(Resident& parent, const Entry& entry, int change) {
@@ -233,7 +257,7 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
   const Result<Entry*> selected = parent.children->select(
       what, what.kind == WaitFor::Kind::child ? entry_of(parent, what.number) : nullptr);
   if (!selected) return fail(selected.error());
-  if (*selected == nullptr) return std::nullopt;
+  if (*selected == nullptr || withholds_news(parent)) return std::nullopt;
 
   Entry& entry = **selected;
   Waited waited{entry.child.pid, *entry.child.news};

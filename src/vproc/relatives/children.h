@@ -18,6 +18,7 @@ class Children {
   Result<Vproc*> fork(Resident& caller, std::unique_ptr<Pproc> pproc, const ForkOptions& options);
   Result<std::optional<Waited>> wait(Resident& parent, const WaitFor& what);
   void on_report(Resident& parent, const request::Report& report, ReturnAddress back);
+  void tell_withheld(Resident& parent);  // Once its debt is safe.
   void on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back);
 
   std::optional<Error> regroup_zombie(Pid zombie, Presence& group);
@@ -53,6 +54,8 @@ class Children {
   Entry& enter(Resident& parent, const Child& child);
   void note_if_lost(Pid parent, Pid child, JobId job, const Whereabouts& where);
   void on_orphaned(Pid parent, Pid child);
+  bool withholds_news(Resident& parent) const;
+  void tell_of_child(Resident& parent, const SignalInfo& signal);
   void take(Resident& parent, const request::Report& report, NodeSet& unconfirmed);
   void answer(Resident& parent, ReturnAddress back, const request::Answer& answer, Urgency urgency,
               const NodeSet& unconfirmed);

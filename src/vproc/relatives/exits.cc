@@ -5,6 +5,13 @@
 #include "vproc/core.h"
 
 namespace vproc {
+namespace {
+
+bool may_leave_things(const Resident& process) {
+  return process.more && process.more->ties.things() != nullptr;
+}
+
+}  // namespace
 
 void Exits::begin(Resident& process, Status status) {
   if (process.dying || process.residency >= Residency::arriving) return;
@@ -34,10 +41,11 @@ void Exits::finish(Resident& process) {
     RARE("exit waits for its stop to be decided");
     return;
   }
+  if (awaits_debt(process)) return;
   const auto closes = core_.hooks.watch_holdings([&] { process.finished = process.pproc->finish(); });
   if (!process.finished) return;
-  if (!process.more || process.more->ties.things() == nullptr || core_.hooks.ties == nullptr)
-    return conclude(process, closes);
+  if (process.debt != 0) leave_debt(process);
+  if (!may_leave_things(process) || core_.hooks.ties == nullptr) return conclude(process, closes);
   const Pid pid = process.pv.pid;
   bequeathing_[pid] = {closes, process.dying == Status::killed(SIGKILL)};
   core_.hooks.ties->bequeath(process, [this, pid] {
@@ -72,6 +80,63 @@ void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
   told();
 }
 
+// A drain cannot move a process that is dying, and does not wait for a silent client.
+bool Exits::awaits_debt(Resident& process) {
+  if (process.debt == 0 || can_leave_debt(process)) return false;
+  const bool passes =
+      process.has_had_sigkill || (process.dying && core_.roster.is_draining(core_.roster.here()));
+  return core_.debts.holds_up(process, passes ? Debts::IfStalled::pass : Debts::IfStalled::wait);
+}
+
+// Only if its parent is all that will hear of its end. So the last line of a job is safe before its status is
+// told.
+bool Exits::can_leave_debt(Resident& process) const {
+  const Pvproc& pv = process.pv;
+  if (core_.debts.is_safe(process) || pv.parent.pid == init_pid || pv.is_witness ||
+      pv.pid == leader_of(pv.sid) || may_leave_things(process))
+    return false;
+  const auto is_alive = [](const ChildTable::Entry& entry) { return !entry.child.is_zombie(); };
+  if (process.children && std::ranges::any_of(process.children->entries(), is_alive)) return false;
+  Backlogs& backlogs = core_.debts.backlogs();
+  if (process.has_had_sigkill && backlogs.standing(pv.job, process.debt) == Backlogs::Standing::stalled)
+    return false;
+  const Resident* parent = core_.residents.find(pv.parent.pid);
+  if (parent != nullptr)
+    return parent->residency == Residency::settled && !parent->finished && parent->can_bear_debt();
+  return backlogs.can_carry(pv.job, process.debt, pv.pid, pv.parent.pid);
+}
+
+// What is left of the debt afterwards goes with the report.
+void Exits::leave_debt(Resident& process) {
+  const Pvproc& pv = process.pv;
+  if (!can_leave_debt(process)) {
+    if (!core_.debts.is_safe(process)) note_doubt(pv.job);
+    process.debt = 0;
+    return;
+  }
+  core_.debts.backlogs().bequeath(pv.job, pv.pid, pv.parent.pid);
+  if (Resident* parent = core_.residents.find(pv.parent.pid))
+    parent->add_debt(std::exchange(process.debt, 0));
+}
+
+void Exits::note_doubt(JobId job) {
+  add_notice(job, {.text = std::string(output_in_doubt), .nodes = {core_.roster.here()}}, [] {});
+}
+
+// For output that no living process answers for. A job with an orphan ends only when no node has a part in
+// it.
+void Exits::keep_job_until_safe(Resident& process) {
+  if (core_.debts.is_safe(process)) return;
+  process.pv.left_orphans = true;
+  Presence& presence = Presences::retain(*process.presence[Resident::in_job]);
+  const JobId job = process.pv.job;
+  const Debt debt = std::exchange(process.debt, 0);
+  core_.debts.after(job, debt, Debts::IfStalled::pass, [this, &presence, job, debt] {
+    if (!core_.debts.is_safe(job, debt)) note_doubt(job);
+    core_.presences.release(presence);
+  });
+}
+
 // A job's status does not wait for the leader's children to hear: it could be lost with this node meanwhile.
 void Exits::announce(const Resident& process) {
   const Pvproc& pv = process.pv;
@@ -98,7 +163,7 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   report.regrouped_by = pv.regrouped_by;
   if (process.more) report.usage = process.more->usage;
   const std::uint64_t ticket = ++last_ticket_;
-  Unsent unsent{pv.parent.pid, parent_node, ticket, std::move(report)};
+  Unsent unsent{pv.parent.pid, parent_node, ticket, std::move(report), &process};
   reporting_.emplace_hint(reporting_.end(), ticket, std::move(ended));
   if (!closes) return unsent_.push_back(std::move(unsent));
   // If it has only just arrived, its source holds its descriptors too, until the landing that these bring.
@@ -121,14 +186,21 @@ void Exits::send(std::span<Unsent> siblings) {
   request::Exited exited;
   exited.reports.reserve(siblings.size());
   absl::InlinedVector<std::uint64_t, 8> tickets;
+  Resident* deepest_in_debt = siblings.front().process;
   for (Unsent& each : siblings) {
+    if (each.process->debt > deepest_in_debt->debt) deepest_in_debt = each.process;
     exited.reports.push_back(std::move(each.report));
     tickets.push_back(each.ticket);
   }
+  exited.output = core_.debts.copy(*deepest_in_debt);
   const Unsent& last = siblings.back();
   const auto acknowledged = [this, tickets](const request::Answer& answer, NodeId) {
     if (answer.error) RARE("exit finds no parent");
-    for (const std::uint64_t ticket : tickets) core_.residents.let_go(*reporting_.extract(ticket).mapped());
+    for (const std::uint64_t ticket : tickets) {
+      const std::unique_ptr<Resident> ended = std::move(reporting_.extract(ticket).mapped());
+      if (answer.error) keep_job_until_safe(*ended);
+      core_.residents.let_go(*ended);
+    }
     core_.echoes.on_landing();
   };
   core_.courier.send(last.parent, std::move(exited), acknowledged, last.parent_node,

@@ -27,6 +27,9 @@ class Exits {
   // Its report waits no longer for what it left to reach its parent.
   void hurry(Resident& process);
 
+  bool awaits_debt(Resident& process);  // Whether its exit must. If so, it will be woken.
+  void keep_job_until_safe(Resident& process);
+
   // Sends the reports that are ready, siblings together.
   void send_reports();
 
@@ -43,6 +46,9 @@ class Exits {
 
   void resume(Resident& process);
   void conclude(Resident& process, const KernelHooks::Confirm& closes);
+  bool can_leave_debt(Resident& process) const;
+  void note_doubt(JobId job);
+  void leave_debt(Resident& process);
   void announce(const Resident& process);
   void leave(Resident& process, const KernelHooks::Confirm& closes);
   struct Unsent {
@@ -50,6 +56,7 @@ class Exits {
     NodeId parent_node;
     std::uint64_t ticket;
     request::Report report;
+    Resident* process;  // In `reporting_`.
   };
 
   void send(std::span<Unsent> siblings);

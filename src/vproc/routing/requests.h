@@ -26,6 +26,7 @@ struct Report {
 // Siblings that ended on one node in one round. A group signal makes most of them end so.
 struct Exited {
   std::vector<Report> reports;
+  std::string output;  // From Backlogs::copy: what they wrote last, if it is not yet safe.
 };
 
 struct Signal {

@@ -93,6 +93,10 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (info.sender != 0 && !info.child) core_.waves.on_signal_from_process();
   if (core_.hooks.signalled) core_.hooks.signalled(target, info);
   if (target.dying && info.signal == SIGKILL) core_.exits.hurry(target);
+  if (info.signal == SIGKILL) {
+    target.has_had_sigkill = true;
+    target.wake();  // It may be dying already, and waiting for a silent client.
+  }
   if (target.dying) return;
 
   if (target.signals && default_action(info.signal) == DefaultAction::stop)

@@ -59,7 +59,10 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
   }
   if (pv.stopped_by != 0) {
     ++pv.changes;
-    core_.parents.report(*process);
+    core_.debts.after(pv.job, process->debt, Debts::IfStalled::pass, [this, pid] {
+      Resident* stopped = core_.residents.find(pid);
+      if (stopped != nullptr && !stopped->dying) core_.parents.report(*stopped);
+    });
   }
   drop_question(pid);
 }

@@ -1,0 +1,58 @@
+# Output that does not wait, and input that is lent
+
+**The problem.** Every line that a shell printed or read was a round trip to its client. A loop of 20,000 lines on another node took 21 to 52 times as long as in
+dash. In the main job, each group leader's last line and its acknowledgement stood between the leader's end and its parent's hearing of it.
+[We had chosen that](stream-calls.md) because writing behind needs a flush before everything that a process can cause, and each one forgotten is a reordering.
+
+## The options
+
+| Option | Trouble | |
+|---|---|---|
+| Everything waits for the node's whole queue | A worker's exit waits for the line of a leader that it has never heard of, which puts the round trip back into Ctrl-C | Reasoned |
+| Track causes through every local signal, fork, status and read | Right, in an earlier model, but each new way of influencing a process must remember to pass the debt on | Modelled only |
+| **A debt passes by fork and status, and everything else waits for it** | A `kill` just after an `echo` costs a round trip, as the `echo` used to. Built | |
+| An exit only names its lines, or the job's status passes its last line | One crash gives status 0 with a line missing | Modelled |
+| A signal or a move carries lines too | A process speaks after it was reported dead | Modelled |
+
+That rule alone would have left `producer | while read x; do echo $x; done` at a round trip a line, since each read is a call on another stream. So a pipe or file that only shells on this node
+can see takes on the debt, and other nodes' calls on it wait in its place.
+
+**Loans end by themselves.** Calling a loan in needs the client to address a node, and to know when one is dead. A loan that lasts 10 ms needs neither: other readers wait it out, and the next to ask
+tells the client if the borrower has died.
+
+**Not built:** writing behind to a pipe on another node. It needs credit to be called in before a last reader's exit is reported, and the backlog to have more than one destination. Real programs still wait for
+each write. Sweeping their pipes would add entries to the same backlog at the places that now ask for a process's debt.
+
+## What it gave
+
+`bench/lines.py`, on four nodes of a shared 32-core machine at a load of about 30. The times include the start of `vp run` and a move. "Before" is one run, and the others are medians of seven.
+
+| 20,000 lines, in ms | dash | Before | After |
+|---|---|---|---|
+| Printed | 59 | 3,051 | 26 |
+| Read from the client's stdin, a file | 122 | 3,025 | 30 |
+| The same, a pipe | 71 | 2,960 | 25 |
+| Read and printed | 137 | 6,021 | 30 |
+| Read from a file that the script opens | 110 | 3,246 | 33 |
+| Read from a program, and printed | 164 | 3,972 | 59 |
+
+We had thought of a script's own file as local, and so as fast. Each line was a round trip to the job's agent, which left that row at 7.5 times dash's time, until the home read ahead.
+
+The main job on 50 nodes of that machine showed no difference beyond the noise: Ctrl-C took 18.1 and 18.6 ms at the median against 19.0 and 36.8, in alternate runs of 25 trials. A round trip costs little there.
+It was not timed on separate machines. That no leader's exit waits for the client is held by a simulated test, in which the client acknowledges nothing.
+
+## What we got wrong
+
+- **A move under a silent client took the whole backlog along, and we appended it without looking.** Processes that moved back and forth doubled it each time, and a fault test never ended. Entries are now known by their origin.
+- **A shell that had exited waited for its output as a dying process.** It could then not be moved, so a drain would have waited for a silent client, and SIGKILL gave the status 0 that it had meant to. Three older tests of stopped
+  clients failed. It now waits alive, just before its exit, which is where it would have been had the write waited.
+- **A real program's node refused a report that carried output, until that was safe.** An exit in transit holds up listings, so with a stopped client `vp ps` failed. The status is now recorded at once, and only kept from the program.
+- **We meant to forbid success whenever SIGKILL passed output.** But the lines are usually still delivered. Only the client knows whether its connection broke, so it decides.
+
+## Do the checks notice?
+
+The model, `models/write_behind.py`, found nothing wrong in 16.6 million states of 167 jobs, and each of its 13 rules is caught when taken out. It leaves out pipes, stops, credit and silent clients. The three random simulated tests
+passed 2,500 seeds each. We then took 19 checks out of the code, one at a time. Those tests and the first directed ones caught only 10: a move that does not wait still carries its debt, so it goes wrong only with a second fault.
+A table of scripts with one slow route, and two more tests, catch the other nine.
+
+One gap is known, from reasoning. If a parent dies with its node while it holds a child's carried line, and the client is away until the job has ended, the child's node may resend that line too late. `vp run` then reports the node failure, but not the line.

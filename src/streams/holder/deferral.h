@@ -1,0 +1,33 @@
+// Decides whether a call may return before it has taken effect, and whether it must first wait for those that
+// have.
+#pragma once
+
+#include "streams/holder/descriptions.h"
+#include "streams/holder/loans.h"
+
+namespace vproc::streams {
+
+class Deferral {
+ public:
+  Deferral(Kernel& kernel, Homes& homes, Queues& queues, Loans& loans)
+      : kernel_(kernel), homes_(homes), queues_(queues), loans_(loans) {}
+
+  // For a call that is ready, and is not known to fail. True if it has been ended, or made to wait.
+  bool intercept(Call& call, Vproc& self);
+  // For one that is now going to the job's client.
+  void prepare_for_client(Call& call, Vproc& self);
+
+ private:
+  bool is_shell(Vproc& self) const { return kernel_.pproc_of(self).kind() == HostKind::shell; }
+  bool defer(Call& call, Vproc& self, const Plain& stream);
+  bool pass_debt_through(const Call& call, Vproc& self, const Holding& holding);
+  bool wait_for_debt(Call& call, Vproc& self);
+
+  Kernel& kernel_;
+  Homes& homes_;
+  Queues& queues_;
+  Loans& loans_;
+  absl::btree_map<std::pair<JobId, Debt>, std::unique_ptr<Waiters>> waiters_;
+};
+
+}  // namespace vproc::streams

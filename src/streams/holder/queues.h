@@ -1,0 +1,87 @@
+// Each job's backlog on this node: output that its client has yet to acknowledge, and counts of lent input
+// that was read.
+//
+// Invariant: entries reach the client in order, and stay here until it has acknowledged them.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <deque>
+
+#include "streams/holder/client_routes.h"
+#include "vproc/backlogs.h"
+
+namespace vproc::streams {
+
+class Queues final : public Backlogs, private ClientRoutes::Listener {
+ public:
+  struct Hooks {
+    std::function<bool(JobId)> has_processes;  // On this node.
+    std::function<void(JobId)> output_lost;    // Its client has gone.
+    std::function<void(JobId)> awaited;        // Something is about to wait for the job's backlog.
+  };
+  Queues(Roster& roster, Timers& timers, Post& post, ClientRoutes& routes, Hooks hooks);
+
+  // Whether `size` more bytes may be written behind. `is_terminal_shared` if job control could forbid the
+  // write.
+  bool has_credit(JobId job, std::size_t size, bool is_terminal_shared) const;
+  // Each gives the debt of the process that made the call.
+  Debt add_output(JobId job, Pid writer, Channel channel, std::string_view bytes);
+  Debt add_reading(JobId job, Pid reader, std::uint64_t count);
+  void end_loan(JobId job);
+  Debt end_of(JobId job) const;
+  // Sends what is new, so that a request made next comes after it.
+  void flush(JobId job);
+
+  Standing standing(JobId job, Debt debt) const override;
+  bool is_stranded(JobId job) const override;
+  void await(JobId job, Debt debt, std::function<void()> changed) override;
+  bool can_carry(JobId job, Debt debt, Pid child, Pid parent) const override;
+  void bequeath(JobId job, Pid child, Pid parent) override;
+  std::string copy(JobId job, Debt debt) override;
+  Debt adopt(JobId job, std::string_view copy, Pid owner) override;
+
+  std::size_t size() const { return queues_.size(); }
+
+ private:
+  struct Flush;
+  struct Entry {
+    Debt place = 0;
+    Pid owner;  // Its writer, or once that has ended, the nearest ancestor that has not.
+    Deferred call;
+  };
+  struct Queue {
+    std::deque<Entry> entries;
+    std::size_t bytes = 0;
+    Debt sent = 0, sealed = 0, stalled = 0;  // An entry that has been sent or copied must not grow.
+    bool is_flush_due = false;
+    bool is_stranded = false;
+    absl::btree_map<Incarnation, Ticket> adopted;  // The last of each other node's calls that came here.
+    std::uint32_t credit = standing_credit;
+    Instant terminal_free_until{}, busy_until{};
+    absl::btree_multimap<Debt, std::function<void()>> waiters;
+  };
+
+  const Queue* find(JobId job) const;
+  Entry& open_entry(JobId job, Pid owner, std::optional<Channel> channel);
+  Entry& append(JobId job, Queue& queue, Pid owner, Deferred call);
+  static std::vector<std::function<void()>> take_waiters(Queue& queue, Debt after, Debt up_to);
+  void tidy(JobId job);
+  void forget_idle();
+
+  Deliver delivery(JobId job, Debt after, Debt last) override;
+  void on_delivered(JobId job, Debt last, int error) override;
+  void on_stalled(JobId job, Debt last, bool is_stranded) override;
+  void on_credit(JobId job, const Credit& credit) override;
+
+  Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  ClientRoutes& routes_;
+  Hooks hooks_;
+  absl::btree_map<JobId, std::unique_ptr<Queue>> queues_;
+  Debt last_place_ = 0;
+  Timer idle_timer_;
+};
+
+}  // namespace vproc::streams

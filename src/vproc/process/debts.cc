@@ -1,0 +1,50 @@
+#include "vproc/process/debts.h"
+
+namespace vproc {
+
+using Standing = Backlogs::Standing;
+
+Debts::Debts(Roster& roster, const KernelHooks& hooks, std::function<void(Pid)> wake)
+    : hooks_(hooks), wake_(std::move(wake)) {
+  roster.on_change([this](const ViewChange&) {  // A drain may have begun.
+    for (const auto& [pid, debt] : awaited_) wake_(pid);
+  });
+}
+
+bool Debts::settle(Resident& process) const {
+  if (backlogs().standing(process.pv.job, process.debt) == Standing::safe) process.debt = 0;
+  return process.debt == 0;
+}
+
+bool Debts::may_go_on(JobId job, Debt debt, IfStalled if_stalled) const {
+  const Standing standing = debt == 0 ? Standing::safe : backlogs().standing(job, debt);
+  return standing == Standing::safe || (standing == Standing::stalled && if_stalled == IfStalled::pass);
+}
+
+bool Debts::await(Resident& process, IfStalled if_stalled) {
+  if (settle(process) || may_go_on(process.pv.job, process.debt, if_stalled)) return false;
+  const std::pair key(process.pv.pid, process.debt);
+  if (awaited_.contains(key)) return true;
+  awaited_.insert(key);
+  backlogs().await(process.pv.job, process.debt, [this, key] {
+    awaited_.erase(key);
+    wake_(key.first);
+  });
+  return true;
+}
+
+void Debts::after(JobId job, Debt debt, IfStalled if_stalled, std::function<void()> then) {
+  if (may_go_on(job, debt, if_stalled)) return then();
+  backlogs().await(job, debt, [=, this, then = std::move(then)] { after(job, debt, if_stalled, then); });
+}
+
+std::string Debts::copy(Resident& process) const {
+  return is_safe(process) ? std::string() : backlogs().copy(process.pv.job, process.debt);
+}
+
+void Debts::adopt(Resident& process, std::string_view copy) const {
+  if (copy.empty() || hooks_.backlogs == nullptr) return;
+  process.add_debt(backlogs().adopt(process.pv.job, copy, process.pv.pid));
+}
+
+}  // namespace vproc

@@ -1,0 +1,52 @@
+// Holds back what a process causes until its debt is safe. vproc/backlogs.h defines the words.
+//
+// Invariant: a debt passes to a child at a fork, and to a parent with a status. Every other way in which the
+// core lets one process influence another waits for it.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "vproc/kernel.h"
+#include "vproc/process/resident.h"
+
+namespace vproc {
+
+class Debts {
+ public:
+  // What to do when the client is silent.
+  enum class IfStalled : std::uint8_t { wait, pass };
+  // `wake` is given a process that `holds_up` has held up, when it is worth asking again.
+  Debts(Roster& roster, const KernelHooks& hooks, std::function<void(Pid)> wake);
+
+  bool is_safe(Resident& process) const { return process.debt == 0 || settle(process); }
+  bool is_safe(JobId job, Debt debt) const { return may_go_on(job, debt, IfStalled::wait); }
+  bool holds_up(Resident& process, IfStalled if_stalled) {
+    return process.debt != 0 && await(process, if_stalled);
+  }
+  // Calls `then`, perhaps at once, when `debt` no longer holds things up.
+  void after(JobId job, Debt debt, IfStalled if_stalled, std::function<void()> then);
+
+  // For a process that nothing else holds up. A debt that no gateway has could arrive after word of its
+  // writer's death, if a move took it along. Only a drain is worth that risk.
+  bool forbids_move(Resident& process, bool is_draining) const {
+    return !is_safe(process) && !is_draining && backlogs().is_stranded(process.pv.job);
+  }
+
+  Backlogs& backlogs() const { return *hooks_.backlogs; }  // There are some if anyone has a debt.
+  // What a process must take along to another node. Empty if its debt is safe.
+  std::string copy(Resident& process) const;
+  void adopt(Resident& process, std::string_view copy) const;
+
+  std::size_t size() const { return awaited_.size(); }
+
+ private:
+  bool settle(Resident& process) const;
+  bool await(Resident& process, IfStalled if_stalled);
+  bool may_go_on(JobId job, Debt debt, IfStalled if_stalled) const;
+
+  const KernelHooks& hooks_;
+  std::function<void(Pid)> wake_;
+  absl::btree_set<std::pair<Pid, Debt>> awaited_;
+};
+
+}  // namespace vproc
