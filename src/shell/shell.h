@@ -25,7 +25,7 @@ class Shell : public Pproc {
   void save(Writer& image, NodeId to) override;
 
  protected:
-  void weigh();
+  void weigh() override;
   bool is_too_large() const { return excess_ != Excess::none; }
 
   Services& services_;

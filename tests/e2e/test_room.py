@@ -154,7 +154,8 @@ import socket, time; s = socket.create_server((\\"127.0.0.1\\", 0)); print(1, fl
         client = self.job("""need --retry 2 vsh -c 'trap "echo usr1" USR1; echo $VP_ATTEMPT; while :; do sleep 0.1; done' &
                              echo $! >pid; wait $!; echo $?""")
         self.assertEqual(client.line(), "1")
-        retrier = int(eventually((self.cluster.files / "pid").read_text, "its PID"))
+        pid = self.cluster.files / "pid"
+        retrier = int(eventually(lambda: pid.exists() and pid.read_text(), "its PID"))
         self.cluster.must("kill", "-s", "USR1", retrier)
         self.assertEqual(client.line(), "usr1")
         self.cluster.must("kill", "-s", "KILL", retrier)
