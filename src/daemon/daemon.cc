@@ -79,6 +79,10 @@ Daemon::~Daemon() = default;
 
 net::Outcome<> Daemon::join(bool replace_coordinators) {
   EtcdOptions etcd = config_.etcd;
+  const std::string address = config_.address.text();
+  etcd.own_member =
+      find_etcd_member(etcd.endpoints, {config_.machine, address.substr(0, address.rfind(':'))});
+  const bool is_beside_store = etcd.own_member.has_value();
   etcd.is_cut = [this] { return weather_.is_cut_from(net::Faults::store); };
   etcd.log = [](std::string_view line) { spdlog::warn("{}", line); };
   etcd.deliver = [this](const std::function<void()>& answer) {
@@ -90,12 +94,13 @@ net::Outcome<> Daemon::join(bool replace_coordinators) {
   store_ = std::move(*store);
   const MembershipOptions options{.node = config_.node,
                                   .machine = config_.machine,
-                                  .address = config_.address.text(),
+                                  .address = address,
                                   .seed = random_seed(),
                                   .replace_coordinators = replace_coordinators,
                                   .lease = config_.lease,
                                   .takes_work = config_.takes_work,
-                                  .capacity = config_.capacity};
+                                  .capacity = config_.capacity,
+                                  .is_beside_store = is_beside_store};
   membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
   return net::Directory(config_.folder)
       .announce(config_.node, options.address)

@@ -57,6 +57,17 @@ class EtcdStore final : public Store {
           });
   }
 
+  void ask_if_led_from_here(std::function<void(bool)> done) override {
+    const std::optional<std::size_t> member = options_.own_member;
+    if (!member || is_cut()) return;
+    own_inquiry_ = connect(*member);
+    own_inquiry_->call(status_request(), [this, member, done = std::move(done)](const Outcome& status) {
+      std::unique_ptr<Connection> used = std::move(own_inquiry_);
+      if (status) keep(*member, std::move(used));
+      done(status && parse_leadership(*status));
+    });
+  }
+
  private:
   struct EtcdMember {
     Endpoint endpoint;
@@ -202,6 +213,7 @@ class EtcdStore final : public Store {
   std::size_t preferred_ = 0;
   std::optional<std::uint64_t> written_in_;  // The term of our last write.
   std::optional<Leader> leader_;
+  std::unique_ptr<Connection> own_inquiry_;
   std::chrono::steady_clock::time_point next_search_;
   std::list<Call> calls_;
   asio::steady_timer idle_timer_;
@@ -209,6 +221,17 @@ class EtcdStore final : public Store {
 };
 
 }  // namespace
+
+std::optional<std::size_t> find_etcd_member(const std::vector<std::string>& endpoints,
+                                            const std::vector<std::string>& hosts) {
+  for (std::size_t member = 0; member < endpoints.size(); ++member) {
+    const std::optional<Endpoint> endpoint = Endpoint::parse(endpoints[member]);
+    if (endpoint && endpoint->kind != Endpoint::Kind::unix_socket &&
+        std::ranges::count(hosts, endpoint->host) != 0)
+      return member;
+  }
+  return std::nullopt;
+}
 
 tl::expected<std::unique_ptr<Store>, std::string> open_etcd_store(asio::io_context& io, EtcdOptions options) {
   if (options.endpoints.empty()) return tl::unexpected<std::string>("name at least one etcd endpoint");

@@ -16,11 +16,16 @@ struct EtcdOptions {
   std::string ca_file, certificate_file, key_file;
   std::string prefix = "/vproc/";  // Of all our keys, so that clusters can share an etcd.
   Duration timeout = 600ms;        // For one member to answer, before the next is tried as well.
+  std::optional<std::size_t> own_member;  // Which of the endpoints is on this machine.
   // Wraps each answer, so that the daemon can set the time before it and finish its turn after it.
   std::function<void(const std::function<void()>& answer)> deliver;
   std::function<bool()> is_cut;  // While true, every call fails: for partitions made on purpose.
   std::function<void(std::string_view line)> log;  // Told when a member starts to fail, and why.
 };
+
+// Which of the endpoints is on a machine that goes by one of these names or addresses.
+std::optional<std::size_t> find_etcd_member(const std::vector<std::string>& endpoints,
+                                            const std::vector<std::string>& hosts);
 
 // Connects on demand. Idle connections are closed, except a writer's to etcd's leader.
 // The error is a sentence about a bad option.

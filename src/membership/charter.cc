@@ -27,6 +27,7 @@ bool Charter::may_cut_off_another() const {
 
 View Charter::view() const {
   View view{.number = number, .coordinators = coordinators, .settings = settings};
+  std::ranges::stable_partition(view.coordinators, [this](NodeId node) { return node == nearest_to_store; });
   for (const auto& [node, enrolment] : nodes) {
     if (enrolment.alive) view.members.push_back(enrolment.member);
   }
@@ -55,7 +56,8 @@ std::string Charter::describe() const {
 }
 
 Charter Charter::changes_since(ViewNumber base) const {
-  Charter changes{cluster, number, term, coordinators, former, lease, former_lease, settings, {}};
+  Charter changes{cluster,          number,   term, coordinators, former, lease, former_lease,
+                  nearest_to_store, settings, {}};
   for (const auto& entry : nodes) {
     if (entry.second.changed > base) changes.nodes.insert(changes.nodes.end(), entry);
   }
@@ -73,11 +75,12 @@ Charter Charter::successor() const {
   return next;
 }
 
-void Charter::admit(Member member, std::uint64_t nonce, Duration wanted_lease) {
+Enrolment& Charter::admit(Member member, std::uint64_t nonce, Duration wanted_lease) {
   member.since = number;
   const NodeId node = member.node;
   nodes[node] = {
       .member = std::move(member), .nonce = nonce, .lease = wanted_lease, .alive = true, .changed = number};
+  return nodes[node];
 }
 
 void Charter::choose_lease() {
@@ -134,6 +137,8 @@ std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& u
   if (std::ranges::any_of(in_line, &Member::is_open)) {
     std::erase_if(in_line, [](const Member* member) { return !member->is_open(); });
   }
+  std::ranges::stable_partition(
+      in_line, [&](const Member* member) { return charter.nodes.at(member->node).is_beside_store; });
 
   std::map<NodeId, const Member*> chosen;
   for (const bool may_share_machine : {false, true}) {

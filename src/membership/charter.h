@@ -11,8 +11,9 @@ namespace vproc::membership {
 // A node's latest incarnation. It stays on record after its death.
 struct Enrolment {
   Member member;
-  std::uint64_t nonce = 0;  // Chosen by the joiner, which knows by it that the incarnation is its own.
-  Duration lease{};         // What it asks for.
+  std::uint64_t nonce = 0;       // Chosen by the joiner, which knows by it that the incarnation is its own.
+  Duration lease{};              // What it asks for.
+  bool is_beside_store = false;  // A member of the store runs on its machine.
   bool alive = false;
   enum class Fate : std::uint8_t { silent, left, daemon_died } fate = Fate::silent;  // If it is not alive.
   // It has no data path. While alive it gets no lease; once dead, it must prove its path to come back.
@@ -29,6 +30,9 @@ struct Charter {
   std::vector<std::vector<NodeId>> former;
   Duration lease{};
   Duration former_lease{};  // The longest of those terms, if it was longer.
+  // The coordinator that last found the store's leader on its own machine. Views name it first, so it writes
+  // the jobs' records, and a commit crosses the network twice less.
+  NodeId nearest_to_store = no_node;
   std::map<std::string, std::string> settings;
   std::map<NodeId, Enrolment> nodes;
 
@@ -47,7 +51,7 @@ struct Charter {
 
   // For building the next charter.
   Charter successor() const;
-  void admit(Member member, std::uint64_t nonce, Duration wanted_lease);
+  Enrolment& admit(Member member, std::uint64_t nonce, Duration wanted_lease);
   // Takes the longest lease that a member asks for. A shorter one begins a new term.
   void choose_lease();
   void forget_former_terms();
@@ -58,8 +62,8 @@ struct Charter {
 
 constexpr std::size_t majority_of(std::size_t count) { return count / 2 + 1; }
 
-// Up to three coordinators, on different machines if there are that many, with as few changes as that
-// allows. Those in `unfit` are replaced, and only `candidates` are brought in.
+// Up to three coordinators, on different machines if there are that many, and on the store's if it can be,
+// with as few changes as that allows. Those in `unfit` are replaced, and only `candidates` are brought in.
 std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& unfit,
                                         const NodeSet& candidates);
 

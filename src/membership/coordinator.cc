@@ -24,6 +24,7 @@ void Coordinator::on_new_charter() {
   view_seen_ = context_.now();
   if (std::exchange(term_, context_.charter.term) != context_.charter.term) term_seen_ = context_.now();
   wanted_since_.reset();
+  is_beside_stores_leader_ = false;
   ballots_.clear();
   watch_.on_new_charter();
   mandate_.renew();
@@ -91,9 +92,16 @@ void Coordinator::tick() {
   if (context_.now() - std::max(view_seen_, store_checked_) >= store_check_interval) {
     store_checked_ = context_.now();
     chronicle_.read_store();
+    look_for_stores_leader();
   }
   std::erase_if(applicants_, [&](const auto& entry) { return !is_admissible(entry.first, entry.second); });
   propose();
+}
+
+void Coordinator::look_for_stores_leader() {
+  if (!context_.options.is_beside_store || context_.charter.nearest_to_store == context_.here()) return;
+  context_.store.ask_if_led_from_here(
+      lifetime_.guard([this](bool is_led) { is_beside_stores_leader_ = is_led; }));
 }
 
 void Coordinator::propose() {
@@ -119,6 +127,8 @@ std::optional<Charter> Coordinator::next_charter() {
   bool wanted = watch_.regrets().any() || !mandate_.is_steady();
   wanted |= apply_verdicts(next);
   wanted |= apply_wishes(next);
+  if (is_beside_stores_leader_) next.nearest_to_store = context_.here();
+  wanted |= next.nearest_to_store != context_.charter.nearest_to_store;
   // Every view makes every node pass a barrier, so joiners gather for longer the larger the cluster is.
   const auto size = static_cast<int>(watch_.members().size() + applicants_.size());
   if (wanted || context_.now() - view_seen_ >= context_.timing().heartbeat * size / max_node) {
@@ -201,8 +211,9 @@ bool Coordinator::apply_joins(Charter& next) const {
   for (const auto& [node, applicant] : applicants_) {
     if (!is_admissible(node, applicant)) continue;
     const Join& join = applicant.join;
-    next.admit({node, 0, join.draining, join.machine, applicant.address, join.takes_work, join.capacity},
-               join.nonce, join.lease);
+    const Member member{node,         0, join.draining, join.machine, applicant.address, join.takes_work,
+                        join.capacity};
+    next.admit(member, join.nonce, join.lease).is_beside_store = join.is_beside_store;
     changed = true;
   }
   return changed;

@@ -1,6 +1,7 @@
 // A coordinator's duties: it answers heartbeats, exchanges votes, and commits the next view.
 #pragma once
 
+#include "base/lifetime.h"
 #include "membership/mandate.h"
 #include "membership/watch.h"
 
@@ -31,6 +32,7 @@ class Coordinator {
 
   bool is_behind() const;
   void tick();
+  void look_for_stores_leader();
   void propose();
   std::optional<Charter> next_charter();
   bool apply_verdicts(Charter& next) const;
@@ -52,9 +54,11 @@ class Coordinator {
   ViewNumber term_ = 0;
   Instant term_seen_, view_seen_, store_checked_, last_tick_;
   Instant late_tick_ = Instant::min();
-  std::optional<Instant> wanted_since_;  // A new view, without a break.
-  Duration alone_{};                     // Without a majority of the coordinators, but with the store.
+  std::optional<Instant> wanted_since_;   // A new view, without a break.
+  Duration alone_{};                      // Without a majority of the coordinators, but with the store.
+  bool is_beside_stores_leader_ = false;  // As found in this view.
   Timer ticker_;
+  Lifetime lifetime_;
 };
 
 }  // namespace vproc::membership

@@ -19,6 +19,7 @@ struct Join {
   bool invited = false;
   bool takes_work = true;
   Capacity capacity;
+  bool is_beside_store = false;
 };
 struct Invitation {
   std::uint64_t nonce = 0;

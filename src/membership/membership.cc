@@ -208,9 +208,15 @@ void Membership::Agent::join() {
 
 Join Membership::Agent::application(bool invited) const {
   const Enrolment* old = context.charter.find_alive(context.here());
-  return {
-      context.options.machine, nonce_,  context.options.lease,      old != nullptr ? old->member.since : 0,
-      wishes.draining,         invited, context.options.takes_work, context.options.capacity};
+  return {context.options.machine,
+          nonce_,
+          context.options.lease,
+          old != nullptr ? old->member.since : 0,
+          wishes.draining,
+          invited,
+          context.options.takes_work,
+          context.options.capacity,
+          context.options.is_beside_store};
 }
 
 // Founds the cluster, or takes back the seat of the coordinator that last ran at this address.
@@ -219,9 +225,10 @@ void Membership::Agent::admit_self() {
   const MembershipOptions& options = context.options;
   Charter next = context.charter.successor();
   if (next.number == 1) next.cluster = context.random();
-  next.admit({options.node, 0, wishes.draining, options.machine, options.address, options.takes_work,
-              options.capacity},
-             nonce_, options.lease);
+  const Member member{
+      options.node,    0, wishes.draining, options.machine, options.address, options.takes_work,
+      options.capacity};
+  next.admit(member, nonce_, options.lease).is_beside_store = options.is_beside_store;
   if (!next.is_coordinator(options.node)) next.appoint({options.node});
   next.choose_lease();
   chronicle_.commit(std::move(next));

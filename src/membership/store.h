@@ -52,6 +52,8 @@ class Store {
   // Makes all the writes if all that is expected holds, and says whether it did. After an error they may
   // have been made, or may still be made at any later time when the expectations hold.
   virtual void commit(Transaction transaction, std::function<void(Result<bool>)> done) = 0;
+  // Whether the member on this machine, if there is one, leads. It is only a hint, and may go unanswered.
+  virtual void ask_if_led_from_here(std::function<void(bool)> /*done*/) {}
 };
 
 }  // namespace vproc

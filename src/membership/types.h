@@ -100,6 +100,7 @@ struct MembershipOptions {
   Duration lease = MembershipTiming().lease;  // The cluster uses the longest that any member asks for.
   bool takes_work = true;
   Capacity capacity;
+  bool is_beside_store = false;  // A member of the store runs on its machine.
 };
 
 // The way that packets go between nodes, which may fail while datagrams pass.

@@ -199,7 +199,7 @@ class Rig(Cluster):
         return (self.on(self.machine_of(node)) if node else self).must("cluster", verb, *words)
 
     def plain_worker(self):
-        """A node whose machine has no member of etcd, nor a coordinator if that can be had, as it can of seven."""
+        """A node whose machine has no member of etcd, nor a coordinator if that can be had."""
         rows = self.ask("nodes")
         busy = {self.machine_of(row["node"]) for row in rows if row["role"] == "coordinator"}
         nodes = [row["node"] for row in rows if self.machine_of(row["node"]) > 3]
