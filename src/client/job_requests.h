@@ -93,6 +93,7 @@ struct ClientStops {
 // on to kill what outlasts the grace. Signal 0 only starts the grace again, after the loss of that node.
 struct InterruptJob {
   static constexpr std::string_view name = "interrupt";
+  static constexpr std::uint32_t unchanged_since = 3;
   using Reply = Done;
   RequestId id;
   JobId job;

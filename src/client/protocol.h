@@ -14,7 +14,15 @@
 namespace vproc::client {
 
 // Rises when an existing message changes. A new request needs no new version.
-inline constexpr std::uint32_t protocol_version = 3;
+inline constexpr std::uint32_t protocol_version = 4;
+
+// A request may say that it and its answers are `unchanged_since` a version. Clients that old are then served
+// it.
+template <class Request>
+constexpr std::uint32_t oldest_version_of() {
+  if constexpr (requires { Request::unchanged_since; }) return Request::unchanged_since;
+  return protocol_version;
+}
 
 inline constexpr std::size_t longest_request = 8 << 20;  // Bytes. Answers may be longer.
 
@@ -71,6 +79,7 @@ std::string answer_frame(CallId call, AnswerFrame::Kind kind, const Body& value)
 // Shows that the node is running and holds its lease.
 struct Ping {
   static constexpr std::string_view name = "ping";
+  static constexpr std::uint32_t unchanged_since = 3;
   using Reply = Done;
 };
 

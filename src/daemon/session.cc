@@ -108,17 +108,19 @@ void Session::work(const std::function<bool()>& is_over) {
 
 void Session::handle(std::string_view frame) {
   const auto version = Reader(frame).varint();
-  if (version != client::protocol_version) {
+  const auto request = decode<client::RequestFrame>(frame);
+  const auto route = request ? sessions_.routes_.find(request->name) : sessions_.routes_.end();
+  const auto oldest =
+      route == sessions_.routes_.end() ? client::protocol_version : route->second.oldest_version;
+  if (version < oldest || version > client::protocol_version) {
     return dismiss(
         {Error::invalid, fmt::format("the client speaks protocol {} and this node speaks {}: use the "
                                      "vp that came with the cluster",
                                      version, client::protocol_version)});
   }
-  const auto request = decode<client::RequestFrame>(frame);
   if (!request || is_open(request->call)) return dismiss({Error::invalid, "the node got a damaged request"});
 
   const auto refuse = [&](std::string why) { queue(failure_frame(request->call, {Error::invalid, why})); };
-  const auto route = sessions_.routes_.find(request->name);
   if (route == sessions_.routes_.end()) return refuse("this node does not know that request: upgrade it");
   const auto& [name, handler] = *route;
   // Notices are not counted, so only a request that starts nothing lasting may come as one.

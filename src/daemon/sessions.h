@@ -48,7 +48,8 @@ class Sessions {
   // only for the call. One session may have `at_once` such calls unanswered.
   template <class Request, class Handler>
   void on(Handler handler, std::size_t at_once = 16) {
-    routes_[Request::name] = {at_once, [handler](Session& session, client::CallId id, std::string_view body) {
+    routes_[Request::name] = {at_once, client::oldest_version_of<Request>(),
+                              [handler](Session& session, client::CallId id, std::string_view body) {
                                 auto request = decode<Request>(body);
                                 if (!request) return false;
                                 handler(session, std::move(*request),
@@ -61,6 +62,7 @@ class Sessions {
   friend class Session;
   struct Route {
     std::size_t at_once = 0;
+    std::uint32_t oldest_version = 0;
     std::function<bool(Session&, client::CallId, std::string_view body)> serve;  // False if damaged.
   };
 

@@ -14,8 +14,8 @@ struct EtcdOptions {
   std::vector<std::string> endpoints;
   // PEM files, for https: whom to trust, and our client certificate if etcd asks for one.
   std::string ca_file, certificate_file, key_file;
-  std::string prefix = "/vproc/";  // Of all our keys, so that clusters can share an etcd.
-  Duration timeout = 600ms;        // For one member to answer, before the next is tried as well.
+  std::string prefix = "/vproc/";         // Of all our keys, so that clusters can share an etcd.
+  Duration timeout = 600ms;               // For one member to answer, before the next is tried as well.
   std::optional<std::size_t> own_member;  // Which of the endpoints is on this machine.
   // Wraps each answer, so that the daemon can set the time before it and finish its turn after it.
   std::function<void(const std::function<void()>& answer)> deliver;

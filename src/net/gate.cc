@@ -156,12 +156,14 @@ void Gate::on_frame(Connection& connection, std::string_view frame) {
 }
 
 Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, std::string_view hello) {
-  if (const auto version = Reader(hello).take<std::uint32_t>(); version != wire_version) {
+  const auto version = Reader(hello).take<std::uint32_t>();
+  const auto decoded = decode<Hello>(hello);
+  const bool is_client = decoded && std::holds_alternative<ClientHello>(decoded->caller);
+  if (version > wire_version || version < (is_client ? oldest_client_greeting : wire_version)) {
     return failure(fmt::format(
         "node {} speaks protocol version {} and its caller version {}; install the same vproc everywhere",
         number_of(self_), wire_version, version));
   }
-  const auto decoded = decode<Hello>(hello);
   if (!decoded) return failure("the greeting was damaged");
   return std::visit([&](const auto& caller) { return admit(connection, caller); }, decoded->caller);
 }

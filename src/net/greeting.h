@@ -13,7 +13,9 @@
 namespace vproc::net {
 
 // Rises whenever a message between nodes, or one of those below, changes.
-inline constexpr std::uint32_t wire_version = 3;
+inline constexpr std::uint32_t wire_version = 4;
+// A client's greeting and its answer have not changed since this version.
+inline constexpr std::uint32_t oldest_client_greeting = 3;
 
 struct ClientHello {
   std::optional<Claims> claims;  // Over TLS: those of the ticket whose key opened the connection.

@@ -26,6 +26,13 @@ class SessionTest : public testing::Test {
   FrameClient client{cluster, NodeId{1}}, bystander{cluster, NodeId{1}};
 };
 
+TEST_F(SessionTest, AnOlderClientIsServedOnlyWhatHasNotChanged) {
+  client.send(encode(RequestFrame{3, 1, Ping::name, ""}));
+  EXPECT_TRUE(client.await<Done>(1, AnswerFrame::Kind::reply));
+  client.send(encode(RequestFrame{3, 2, ListJobs::name, encode(ListJobs{})}));
+  EXPECT_NE(dismissal().find("protocol 3"), std::string::npos);
+}
+
 TEST_F(SessionTest, AnotherVersionIsToldSo) {
   client.send(encode(protocol_version + 1) + "whatever that version says");
   EXPECT_NE(dismissal().find(fmt::format("protocol {}", protocol_version + 1)), std::string::npos);

@@ -87,10 +87,11 @@ class Rig(Cluster):
     """Machine M runs `nodes_each` nodes, numbered on from those of M - 1. The first three also run etcd.
 
     The `workstations` are numbered after the machines. They have no node, and use the farm with root's ticket.
+    `settings` is added to every node's configuration.
     Wherever a Cluster takes `node`, the command runs on that node's machine. `on(M)` gives the rig as seen from M.
     """
 
-    def __init__(self, machines, *plan_options, nodes_each=1, workstations=0, nfs=False, own_clocks=False):
+    def __init__(self, machines, *plan_options, nodes_each=1, workstations=0, nfs=False, own_clocks=False, settings=""):
         if reason := obstacle(nfs):
             raise unittest.SkipTest(reason)
         HOME.mkdir(exist_ok=True)
@@ -106,6 +107,8 @@ class Rig(Cluster):
             options = [str(word).format(files=self.files, plain=self.plain) for word in plan_options]
             subprocess.run([VP, "cluster", "plan", self.root / "farm", *map(address, self.machines), "--nodes-each",
                             str(nodes_each), *options], check=True, stdout=subprocess.DEVNULL, umask=0o022)
+            for config in self.root.glob("farm/*/private/node-*.toml"):
+                config.write_text(f"{settings}\n{config.read_text()}")
             self.power_on(*self.machines)
             self.await_all_up()
             for workstation in range(machines + 1, machines + workstations + 1):

@@ -18,15 +18,7 @@ FLOOD = "for i in $(seq 100); do { until [ -e go ]; do sleep 0.1; done; printf '
 
 
 class DistantClient(RigTest):
-    rig_options = {"workstations": len(DESKS)}
-
-    @classmethod
-    def setUpClass(cls):
-        super().setUpClass()
-        for node in () if DEFAULTS else cls.rig.machines:
-            config = cls.rig.folder_of(node) / f"private/node-{node}.toml"
-            config.write_text(f"client_timeout = {TIMEOUT}\n{config.read_text()}")
-            cls.rig.admin("restart", node)
+    rig_options = {"workstations": len(DESKS), "settings": "" if DEFAULTS else f"client_timeout = {TIMEOUT}"}
 
     def run_at(self, desk, script, node=None):
         client = self.rig.on(desk).start("run", "--place", "here", "-c", f"echo $$\n{script}", node=node)

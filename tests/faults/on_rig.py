@@ -23,7 +23,7 @@ from pathlib import Path
 import report
 from client import WITNESS
 from history import History, now
-from neighbours import Neighbours
+from rig_neighbours import Neighbours
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "e2e"))
 from harness import ROOT  # noqa: E402
@@ -161,7 +161,8 @@ def take_censuses(rig, history):
 
 def run(options, size):
     history, rng = History(options.folder / "faults.jsonl"), random.Random(options.seed)
-    rig = Rig(size.machines, "--scratch", "{plain}/scratch", nodes_each=size.nodes_each, nfs=True)
+    rig = Rig(size.machines, "--scratch", "{plain}/scratch", nodes_each=size.nodes_each, nfs=True,
+              settings="client_timeout = 30")  # So that a killed client's job ends within the clients' patience.
     try:
         clients = start_clients(rig, size, options.seed)
         time.sleep(CALM)

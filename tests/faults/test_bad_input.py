@@ -62,7 +62,7 @@ class BadInput(ClusterTest):
     def setUp(self):
         self.cluster.await_all_up()
         self.daemons = self.pids()
-        self.version = next(version for version in range(1, 10) if self.answers_ping(version))
+        self.version = next(version for version in range(9, 0, -1) if self.answers_ping(version))
         self.bystander = self.job(RELAY_RACE, "--place", "here", node=1, user=BYSTANDER)
         self.assert_others_carry_on()
 
