@@ -8,6 +8,9 @@
 #include "cli/table.h"
 #include "client/client.h"
 #include "client/farm_requests.h"
+#include "client/node_names.h"
+#include "client/node_requests.h"
+#include "net/directory.h"
 
 namespace vproc::cli {
 namespace {
@@ -36,13 +39,41 @@ int drain(const DrainNode& request, double timeout) {
                                         node, number_of(request.node)));
 }
 
+// All the nodes begin before any is waited for, so that none is sent another's processes.
+int drain_machine(const std::string& name, bool draining, double timeout) {
+  const auto nodes = client::ask(client::ListNodes{}).and_then(std::bind_front(client::nodes_on, name));
+  if (!nodes && nodes.error().error == Error::no_such_node) return complain(usage_error, nodes.error().message);
+  if (!nodes) return report(nodes.error());
+  std::vector<DrainNode> requests;
+  for (const NodeRow& row : *nodes) {
+    if (row.state != NodeState::down || requests.empty()) requests.push_back({row.node, draining});
+  }
+  for (const DrainNode& request : requests) {
+    if (const auto begun = client::ask(request); !begun) return report(begun.error(), name);
+  }
+  const auto began = Clock::now();
+  int worst = success;
+  for (const DrainNode& request : requests) {
+    const int status = drain(request, timeout - (Clock::now() - began) / 1.0s);
+    if (status != success && worst != final_no) worst = status;
+  }
+  return worst;
+}
+
 Action set_up_drain(CLI::App& app, bool draining) {
-  auto node = std::make_shared<std::uint16_t>();
+  auto node = std::make_shared<std::string>();
   auto timeout = std::make_shared<double>(600);
-  app.add_option("NODE", *node, "The node's number")->required()->check(CLI::Range(1, int{max_node}));
+  app.add_option("NODE", *node, "The node's number, or a machine's name for all its nodes")
+      ->required()
+      ->check([](const std::string& word) {
+        return client::is_machine_name(word) || net::parse_node(word) ? "" : fmt::format("a node's number is from 1 to {}", max_node);
+      });
   app.add_option("--timeout", *timeout, "Seconds to wait (600). The node carries on without us")
       ->check(CLI::NonNegativeNumber);
-  return [=] { return drain({NodeId{*node}, draining}, *timeout); };
+  return [=] {
+    if (client::is_machine_name(*node)) return drain_machine(*node, draining, *timeout);
+    return drain({*net::parse_node(*node), draining}, *timeout);
+  };
 }
 
 const Command drain_command("drain", "Empty a node, so that stopping it harms no job", [](CLI::App& app) {

@@ -9,6 +9,7 @@
 #include "base/invariant.h"
 #include "cli/report.h"
 #include "cli/table.h"
+#include "client/signals.h"
 
 namespace vproc::cli {
 namespace {
@@ -54,30 +55,45 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
   });
 }
 
-template <class Begin>
-int Foreground::run(Keys keys, Begin begin) {
-  const auto cluster = client::Client::connect(steadfast);
-  if (!cluster) return report(cluster.error());
-  Foreground self(**cluster, keys);
-  begin(self);
-  while (!self.is_done()) self.devices_.wants_line() ? self.devices_.edit_line() : self.cluster_.wait();
-  return self.finish();
+int Foreground::run_to_end() {
+  while (!is_done()) {
+    if (devices_.wants_line()) {
+      devices_.edit_line();
+    } else {
+      cluster_.wait();
+    }
+  }
+  return finish();
 }
 
+bool Foreground::should_run_again() const { return may_run_again_ && has_lost_first_process_ && !was_interrupted_; }
+
+// Each attempt has a connection of its own, so that nothing of the last one's can call into it.
 int Foreground::start(client::StartJob request, Keys keys) {
-  return run(keys, [&](Foreground& self) {
+  for (client::ClientOptions options = steadfast;; options.heeds_vp_node = false) {
+    const auto cluster = client::Client::connect(options);
+    if (!cluster) return report(cluster.error());
+    Foreground self(**cluster, keys);
     request.client = self.token_;
     request.layout = self.streams_.layout();
-    self.start_ = std::move(request);
+    self.start_ = request;
+    self.may_run_again_ = request.retries > 0;
     self.send_start();
-  });
+    const int status = self.run_to_end();
+    if (!self.should_run_again() || status != Status::node_failure().shell_code()) return status;
+    --request.retries;
+    ++request.attempt;
+    warn(fmt::format("running the job again (attempt {})", request.attempt));
+  }
 }
 
 int Foreground::attach(JobId job) {
-  return run(Keys::foreground_group, [&](Foreground& self) {
-    self.job_ = job;
-    self.send_attach();
-  });
+  const auto cluster = client::Client::connect(steadfast);
+  if (!cluster) return report(cluster.error());
+  Foreground self(**cluster, Keys::foreground_group);
+  self.job_ = job;
+  self.send_attach();
+  return self.run_to_end();
 }
 
 void Foreground::send_start() {
@@ -132,7 +148,8 @@ void Foreground::copy_output(OutputFile::Pace pace) {
 void Foreground::on_answer(const Answer<Status>& answer) {
   if (status_) return;
   if (!answer) return on_failure(answer.error());
-  if (answer->kind == Status::Kind::node_failure) notices_.add({std::string(first_process_lost)});
+  has_lost_first_process_ = answer->kind == Status::Kind::node_failure;
+  if (has_lost_first_process_) notices_.add({std::string(first_process_lost)});
   status_ = answer->shell_code();
   relay_.on_job_ended();
 }
@@ -212,6 +229,10 @@ std::string Foreground::reason_for_waiting() const {
 
 void Foreground::on_first_process_lost() {
   if (std::exchange(has_lost_first_process_, true)) return;
+  if (should_run_again()) {
+    const client::SendSignal end_the_rest{{client::random_name(), 1}, Scope::of(*job_), SIGKILL};
+    return client::send_signal(cluster_, end_the_rest, [](const auto&) {});
+  }
   warn(fmt::format("{}; waiting for its others, which Ctrl-C ends", first_process_lost));
 }
 

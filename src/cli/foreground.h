@@ -28,8 +28,8 @@ class Foreground {
  private:
   Foreground(client::Client& cluster, Keys keys);
 
-  template <class Begin>
-  static int run(Keys keys, Begin begin);
+  int run_to_end();
+  bool should_run_again() const;
   void send_start();
   void send_attach();
   void on_event(const client::JobEvent& event);
@@ -74,6 +74,7 @@ class Foreground {
   Notices notices_;
   std::optional<OutputFile> output_file_;  // Of a job that was started detached.
   bool was_interrupted_ = false, has_lost_first_process_ = false;
+  bool may_run_again_ = false;
   bool drop_output_ = false;
 };
 

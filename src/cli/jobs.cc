@@ -23,13 +23,13 @@ std::string time_of(WallTime time, bool json) {
 }
 
 void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
-  Table table({"job", "user", "state", "status", "reason", "client", "started", "ended", "command",
+  Table table({"job", "name", "user", "state", "status", "reason", "client", "started", "ended", "command",
                "waiting_for", "notices", "output"},
               json);
   for (const auto& [job, waiting_for] : rows) {
     const bool attached = !job.ended && !job.client.is_detached();
     table.add(
-        {job.id.number, user_name(job.uid), job.ended ? "finished" : "running",
+        {job.id.number, unless_empty(job.name), user_name(job.uid), job.ended ? "finished" : "running",
          job.ended ? Cell(job.exit_code()) : Cell(), unless_empty(job.ended ? job.status->reason() : ""),
          attached ? Cell(number_of(job.client.node.node)) : Cell(), time_of(job.started, json),
          unless_empty(job.ended ? time_of(*job.ended, json) : ""),

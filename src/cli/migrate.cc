@@ -9,6 +9,8 @@
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "client/client.h"
+#include "client/node_names.h"
+#include "client/node_requests.h"
 #include "client/process_requests.h"
 #include "files/standard_devices.h"
 
@@ -74,13 +76,38 @@ class Mover {
   std::size_t unfinished_ = 0, reconnections_ = 0;
 };
 
+// The nodes of each machine that has been named, which take turns.
+class Machines {
+ public:
+  client::Answer<NodeId> node_on(const std::string& name) {
+    if (!nodes_) nodes_ = client::ask(client::ListNodes{});
+    if (!*nodes_) return tl::unexpected(std::exchange(nodes_, std::nullopt)->error());
+    const auto there = client::nodes_on(name, **nodes_);
+    if (!there) return tl::unexpected(there.error());
+    const auto is_open = [](const NodeRow& row) { return row.state == NodeState::up && row.takes_work; };
+    const auto open = static_cast<std::size_t>(std::ranges::count_if(*there, is_open));
+    const std::size_t turn = turns_[name]++;
+    return there->at(turn % std::max<std::size_t>(open, 1)).node;
+  }
+
+ private:
+  std::optional<client::Answer<client::ListNodes::Reply>> nodes_;
+  std::map<std::string, std::size_t> turns_;
+};
+
 // A number that no node can have is still a well-formed request, which the cluster refuses.
-std::optional<Migrate> parse_move(const std::string& line, bool force) {
+client::Answer<Migrate> parse_move(const std::string& line, bool force, Machines& machines) {
   std::string pid, node, extra;
   std::istringstream(line) >> pid >> node >> extra;
   const auto process = parse_id(pid), destination = parse_id(node);
-  if (!process || !destination || destination->number > UINT16_MAX || !extra.empty()) return std::nullopt;
+  if (process && extra.empty() && client::is_machine_name(node))
+    return machines.node_on(node).map([&](NodeId to) { return Migrate{*process, to, force}; });
+  if (!process || !destination || destination->number > UINT16_MAX || !extra.empty()) return client::failure(Error::invalid);
   return Migrate{*process, static_cast<NodeId>(destination->number), force};
+}
+
+int report_name(const client::Failure& failure) {
+  return failure.error == Error::no_such_node ? complain(usage_error, failure.message) : report(failure);
 }
 
 bool is_unknown(const Outcome& outcome) {
@@ -133,6 +160,7 @@ int move_many(client::Client& cluster, bool force) {
   bool readable = true, ended = false;
   StandardDevices input(cluster.loop(), [&] { readable = true; });
   std::string text;
+  Machines machines;
   for (std::size_t line_number = 0;; cluster.wait()) {
     while (readable && !ended && mover.has_room()) {
       const auto line = next_line(input, text);
@@ -141,8 +169,10 @@ int move_many(client::Client& cluster, bool force) {
       } else if (!line || line->empty()) {
         ended = true;
         if (!line) status = complain(final_no, fmt::format("cannot read: {}", std::strerror(line.error())));
-      } else if (++line_number; const auto move = parse_move(*line, force)) {
+      } else if (++line_number; const auto move = parse_move(*line, force, machines)) {
         mover.add(*move);
+      } else if (move.error().error != Error::invalid) {
+        status = report_name(move.error());
       } else if (line->find_first_not_of(" \t\r\n") != std::string::npos) {
         status = complain(usage_error, fmt::format("line {} is not 'PID NODE'", line_number));
       }
@@ -154,7 +184,9 @@ int move_many(client::Client& cluster, bool force) {
 
 int migrate(const std::vector<std::string>& words, bool force) {
   const bool from_input = words == std::vector<std::string>{"-"};
-  const auto move = words.size() == 2 ? parse_move(words[0] + ' ' + words[1], force) : std::nullopt;
+  Machines machines;
+  const auto move = parse_move(words.size() == 2 ? words[0] + ' ' + words[1] : "", force, machines);
+  if (!move && move.error().error != Error::invalid) return report_name(move.error());
   if (!from_input && !move) return complain(usage_error, "give 'PID NODE', or '-'. See 'vp migrate --help'.");
   const auto cluster = client::Client::connect(patient);
   if (!cluster) return report(cluster.error());
@@ -163,7 +195,7 @@ int migrate(const std::vector<std::string>& words, bool force) {
 
 const Command command("migrate", "Move a running process to another node", [](CLI::App& app) -> Action {
   const auto words = std::make_shared<std::vector<std::string>>();
-  app.add_option("MOVE", *words, "PID NODE, or - to read such lines from stdin")->required();
+  app.add_option("MOVE", *words, "PID NODE, or - to read such lines from stdin. A machine's name will do for NODE")->required();
   const auto* force = app.add_flag("--force")->description(
       "Even off a machine that it is tied to. What ties it stays behind");
   app.footer(

@@ -26,6 +26,7 @@ struct ClientOptions {
   // Stay for as long as it takes with a node that is silent but still connected, if no other answers.
   // Its own link may then be down for minutes, too.
   bool outwait_stalls = false;
+  bool heeds_vp_node = true;  // Otherwise any node will do, as after the loss of the first.
 };
 
 class Uplink;

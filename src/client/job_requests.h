@@ -64,6 +64,11 @@ struct StartJob {
   bool detached = false;
   std::string output;  // For a detached job: a file to append to. If empty, vp-J.out in its directory.
   std::vector<std::string> needs;  // Each is "PROGRAM: OPTIONS".
+  std::string label;  // The job's name.
+  // How often it may yet be run again after node failure has killed its first process. The cluster does that
+  // for a detached job, and the client for any other.
+  std::uint32_t retries = 0;
+  std::uint32_t attempt = 1;
 };
 
 // Takes the job over from its last client, and is answered as StartJob is. Repeat it after `unavailable`.
@@ -109,6 +114,7 @@ struct ExplainJob {
   JobId job;
 };
 
+// If the cluster runs the job again, the reply is the record of the last attempt.
 struct WaitJob {
   static constexpr std::string_view name = "wait";
   using Reply = JobRecord;

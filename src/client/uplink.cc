@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <cstdlib>
 
+#include "client/node_names.h"
 #include "client/node_requests.h"
 
 namespace vproc::client {
@@ -21,6 +22,18 @@ constexpr Duration longest_silence = 30s;
 constexpr Duration link_persistence = 5min;  // Longer than the cluster keeps a job for a client.
 constexpr std::size_t max_former = 16;
 constexpr CallId ping_call = ~CallId{0};
+
+std::optional<ListNodes::Reply> list_nodes(net::Channel& channel, Duration patience) {
+  channel.send(request_frame(ping_call, ListNodes{}));
+  std::optional<ListNodes::Reply> nodes;
+  const auto take = [&](std::string_view frame) {
+    nodes = decode<ListNodes::Reply>(decode<AnswerFrame>(frame).value_or(AnswerFrame{}).body);
+  };
+  for (pollfd input{channel.fd(), POLLIN}; !nodes;) {
+    if (poll(&input, 1, patience / 1ms) <= 0 || !channel.receive(take)) return std::nullopt;
+  }
+  return nodes;
+}
 
 }  // namespace
 
@@ -41,7 +54,12 @@ Uplink::~Uplink() = default;
 
 Answer<void> Uplink::connect() {
   net::DialOptions wanted;
-  if (const char* named = std::getenv("VP_NODE"); named != nullptr && *named != '\0') {
+  const char* named = options_.heeds_vp_node ? std::getenv("VP_NODE") : nullptr;
+  if (named != nullptr && is_machine_name(named)) {
+    const Answer<NodeId> node = find_node_on(named);
+    if (!node) return tl::unexpected(node.error());
+    wanted.node = *node;
+  } else if (named != nullptr && *named != '\0') {
     wanted.node = net::parse_node(named);
     if (!wanted.node) {
       return failure(Error::invalid,
@@ -55,6 +73,16 @@ Answer<void> Uplink::connect() {
   adopt(std::move(*dialed));
   await_tick(tick_period);
   return {};
+}
+
+Answer<NodeId> Uplink::find_node_on(std::string_view machine) {
+  const auto witness = dialer_.connect({});
+  if (!witness) return failure(witness.error().retryable ? Error::unavailable : Error::refused, witness.error().reason);
+  const auto all = list_nodes(*witness->channel, longest_silence);
+  if (!all) return failure(Error::unavailable, "the list of nodes is not to be had");
+  const auto there = nodes_on(machine, *all);
+  if (!there) return failure(Error::invalid, "VP_NODE: " + there.error().message);
+  return there->front().node;
 }
 
 void Uplink::adopt(net::Dialed dialed) {
@@ -126,15 +154,8 @@ void Uplink::tick() {
 bool Uplink::is_said_to_be_down() {
   const auto witness = dialer_.connect({.avoid = {node_}, .timeout = dial_timeout});
   if (!witness || witness->node == node_) return false;
-  net::Channel& channel = *witness->channel;
-  channel.send(request_frame(ping_call, ListNodes{}));
-  std::optional<ListNodes::Reply> nodes;
-  const auto take = [&](std::string_view frame) {
-    nodes = decode<ListNodes::Reply>(decode<AnswerFrame>(frame).value_or(AnswerFrame{}).body);
-  };
-  for (pollfd input{channel.fd(), POLLIN}; !nodes;) {
-    if (poll(&input, 1, dial_timeout / 1ms) <= 0 || !channel.receive(take)) return false;
-  }
+  const auto nodes = list_nodes(*witness->channel, dial_timeout);
+  if (!nodes) return false;
   const auto row = std::ranges::find(*nodes, node_, &NodeRow::node);
   return row == nodes->end() || row->state == NodeState::down;
 }

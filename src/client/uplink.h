@@ -34,6 +34,7 @@ class Uplink {
  private:
   struct Line;
 
+  Answer<NodeId> find_node_on(std::string_view machine);
   void adopt(net::Dialed dialed);
   void await_input();
   void flush();

@@ -27,6 +27,17 @@ bool is_sane_output(const std::string& path) {
   return path.empty() || (path.starts_with('/') && path.size() < PATH_MAX);
 }
 
+// All that is needed to run a detached job again.
+struct Plan {
+  Caller caller;
+  StartJob request;
+};
+
+void set_variable(std::vector<std::string>& environment, const std::string& name, std::uint32_t value) {
+  std::erase_if(environment, [&](const std::string& variable) { return variable.starts_with(name + '='); });
+  environment.push_back(fmt::format("{}={}", name, value));
+}
+
 std::string output_of(JobId job, const StartJob& request) {
   if (!request.output.empty()) return request.output;
   return std::filesystem::path(request.launch.directory) / fmt::format("vp-{}.out", job.number);
@@ -62,7 +73,8 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
       interrupts_(node_.roster(), node_.timers(), node_.kernel(), ledger),
       stalls_(node_.roster(), node_.timers(), node_.post()),
       seats_(sessions, ledger, streams, interrupts_, scratch),
-      send_off_(node_.roster(), node_.kernel(), [this] { return node_.balance().placer().next_peer(); }) {
+      send_off_(node_.roster(), node_.kernel(), [this] { return node_.balance().placer().next_peer(); }),
+      reruns_(node_.roster(), node_.timers(), node_.kernel(), ledger, std::bind_front(&JobService::run_again, this)) {
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::attach);
   serve(sessions, &JobService::interrupt);
@@ -81,7 +93,7 @@ void JobService::provide(ProgramNeeds needs, std::string folder_of_need) {
 void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {
   if (request.place > PlacePolicy::here || request.launch.arguments.empty() ||
       !request.launch.directory.starts_with('/') || !is_sane(request.grace) ||
-      !is_sane_output(request.output) || request.launch.directory.size() >= PATH_MAX) {
+      !is_sane_output(request.output) || request.launch.directory.size() >= PATH_MAX || request.label.size() > JobRecord::max_name) {
     return call.fail(Error::invalid);
   }
   if (seats_.is_seated(session)) return call.fail(Error::invalid, std::string(one_job));
@@ -92,22 +104,42 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
     return call.fail(Error::unavailable, fmt::format("node {} is starting", here));
   if (!takes_work() && node_.balance().placer().next_peer() == no_node)
     return call.fail(Error::unavailable, fmt::format("node {} takes no work, and no other does now", here));
-  const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
-  if (const auto objection = is_from_afar ? object_to_paths(request.launch, host_) : std::nullopt)
-    return call.fail(Error::refused, *objection);
 
+  const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
+  const auto job = create(session.caller(), request, is_from_afar);
+  if (!job) return call.fail(job.error().error, job.error().message);
+  if (request.detached) {
+    const Attached attached{job->id, request.grace, job->output};
+    open(*job, std::nullopt, [=, this, place = request.place] { begin_detached(attached, place, call); });
+    return;
+  }
+  const JobRecord record = open(*job, JobSeats::taker(session, request.client), [this, id = job->id] { begin(id); });
+  seats_.seat(session, record, call.as<AttachJob>());
+}
+
+// Starts the first process, held back, and gives the record that must be opened in this turn.
+tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJob request, bool is_from_afar) {
+  if (const auto objection = is_from_afar ? object_to_paths(request.launch, host_) : std::nullopt)
+    return failure(Error::refused, *objection);
+  JobRecord job{.uid = caller.uid,
+                .command = request.command,
+                .grace = std::chrono::ceil<WallTime>(request.grace),
+                .name = request.label};
+  if (request.detached && request.retries > 0) {
+    job.retries = request.retries;
+    job.plan = encode(Plan{caller, request});
+    if (job.plan.size() > JobRecord::max_plan)
+      return failure(Error::refused, "the script and environment are too long to keep for --retry: put the script in a file");
+  }
+  if (request.retries > 0 || request.attempt > 1) set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
-  if (!needs) return call.fail(Error::invalid, needs.error());
+  if (!needs) return failure(Error::invalid, needs.error());
   needs->insert(usual_needs_.begin(), usual_needs_.end());
   add_to_path(request.launch.environment, folder_of_need_);
   if (request.detached || is_from_afar || !takes_work()) add_prologue(request);
-  const Caller& caller = session.caller();
-  const Job owner{.uid = caller.uid,
-                  .gid = caller.gid,
-                  .groups = caller.groups,
-                  .place = request.place,
-                  .needs = std::move(*needs)};
-  const std::optional<JobScratch> scratch = scratch_.choose(owner, request.launch.environment);
+
+  const Job owner{.uid = caller.uid, .gid = caller.gid, .groups = caller.groups, .place = request.place, .needs = std::move(*needs)};
+  job.scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),
                   .directory = request.launch.directory,
@@ -116,35 +148,38 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
                   .niceness = std::clamp(request.launch.niceness, 0, 19),
                   .descriptors = streams_.client_descriptors(request.layout)};
   const Result<Vproc*> leader = node_.kernel().start_job(owner, shell_.start(std::move(program)));
-  if (!leader) return call.fail(leader.error());
+  if (!leader) return failure(leader.error());
 
-  const JobId job = (*leader)->job().id;
+  job.id = (*leader)->job().id;
+  if (request.detached) job.output = output_of(job.id, request);
   // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
   // only record of a job that has shown its ID and has children elsewhere.
-  node_.kernel().hold_back(job);
-  if (session.is_remote()) warn_of_local_directory(job, request.launch.directory);
-  const auto once_prepared = [this, record = JobRecord{.id = job, .uid = caller.uid, .scratch = scratch}](
-                                 auto then) { return [this, record, then] { scratch_.make(record, then); }; };
-  if (request.detached) {
-    const Attached attached{job, request.grace, output_of(job, request)};
-    const auto listed = [=, this, place = request.place] { begin_detached(attached, place, call); };
-    ledger_.open(job, caller.uid, std::move(request.command), request.grace, std::nullopt,
-                 once_prepared(listed), attached.output, scratch);
-    return;
-  }
-  const JobRecord record = ledger_.open(job, caller.uid, std::move(request.command), request.grace,
-                                        JobSeats::taker(session, request.client),
-                                        once_prepared([this, job] { begin(job); }), {}, scratch);
-  seats_.seat(session, record, call.as<AttachJob>());
+  node_.kernel().hold_back(job.id);
+  return job;
 }
 
-void JobService::warn_of_local_directory(JobId job, const std::string& directory) {
-  const TieKeeper* ties = node_.kernel().hooks().ties;
-  if (ties == nullptr || !ties->is_local(directory)) return;
-  node_.kernel().add_notice(
-      job,
-      {fmt::format("the job runs on machine {}, whose {} is not the client's: start it in a shared folder",
-                   node_.roster().machine(), directory)});
+JobRecord JobService::open(const JobRecord& job, std::optional<SeatTaker> client, std::function<void()> prepared) {
+  const JobRecord owner{.id = job.id, .uid = job.uid, .scratch = job.scratch};
+  return ledger_.open(job, client, [this, owner, prepared = std::move(prepared)] { scratch_.make(owner, prepared); });
+}
+
+tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ended) {
+  std::optional<Plan> plan = decode<Plan>(ended.plan);
+  if (!plan) return tl::unexpected(Reruns::Refusal{Error::refused, "another version of vproc started it"});
+  StartJob& request = plan->request;
+  request.output = ended.output;
+  request.retries = ended.retries - 1;
+  ++request.attempt;
+  auto job = create(plan->caller, request, request.launch.host != host_.name);
+  if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
+  job->notices.add({fmt::format("this is attempt {}: node failure killed the first process of job {}", request.attempt,
+                                ended.id.number)});
+  open(*job, std::nullopt, [this, id = job->id] {
+    send_off_.begin(id, [this, id](bool is_here, const std::string&) {
+      if (is_here) node_.kernel().let_go(id);
+    });
+  });
+  return job->id;
 }
 
 bool JobService::takes_work() const { return node_.roster().find(node_.roster().here())->takes_work; }
@@ -227,11 +262,22 @@ void JobService::explain_job(Session&, ExplainJob request, const ClientCall<Expl
 }
 
 void JobService::wait(Session&, WaitJob request, const ClientCall<WaitJob>& call) {
-  const Ledger::Ticket question = ledger_.await_end(request.job, [this, call](Result<JobRecord> job) {
-    if (!job) return fail_to_find(call, job.error());
-    scratch_.remove(*job, [call, job] { call.reply(*job); });
-  });
-  call.on_abandoned([this, question] { ledger_.cancel(question); });
+  await_last_attempt(request.job, call);
+}
+
+void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call) {
+  const auto cancel_with_call = [this, call](Ledger::Ticket question) {
+    call.on_abandoned([this, question] { ledger_.cancel(question); });
+  };
+  const auto go_on = [this, call](Result<JobRecord> ended) {
+    if (!ended) return fail_to_find(call, ended.error());
+    if (ended->successor) return await_last_attempt(*ended->successor, call);
+    scratch_.remove(*ended, [call, ended] { call.reply(*ended); });
+  };
+  cancel_with_call(ledger_.await_end(job, [=, this](Result<JobRecord> ended) {
+    if (!ended || !ended->is_owed_rerun()) return go_on(std::move(ended));
+    cancel_with_call(ledger_.await_rerun(ended->id, go_on));
+  }));
 }
 
 void JobService::list(Session&, ListJobs request, const ClientCall<ListJobs>& call) {

@@ -3,6 +3,7 @@
 
 #include "daemon/job_seats.h"
 #include "daemon/job_start.h"
+#include "jobs/reruns.h"
 #include "jobs/send_off.h"
 #include "jobs/stalls.h"
 #include "shell/host.h"
@@ -23,17 +24,20 @@ class JobService {
 
  private:
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
+  tl::expected<JobRecord, client::Failure> create(const Caller& caller, client::StartJob request, bool is_from_afar);
+  JobRecord open(const JobRecord& job, std::optional<SeatTaker> client, std::function<void()> prepared);
+  tl::expected<JobId, Reruns::Refusal> run_again(const JobRecord& ended);
   void begin(JobId job);
   void begin_detached(const client::Attached& job, PlacePolicy place,
                       const ClientCall<client::StartJob>& call);
   std::string turn_back(JobId job, const std::string& reason);
-  void warn_of_local_directory(JobId job, const std::string& directory);
   bool takes_work() const;
   void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);
   void interrupt(Session& session, client::InterruptJob request,
                  const ClientCall<client::InterruptJob>& call);
   void explain_job(Session& session, client::ExplainJob request, const ClientCall<client::ExplainJob>& call);
   void wait(Session& session, client::WaitJob request, const ClientCall<client::WaitJob>& call);
+  void await_last_attempt(JobId job, const ClientCall<client::WaitJob>& call);
   void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
   void explain(JobPage page, const ClientCall<client::ListJobs>& call);
 
@@ -52,6 +56,7 @@ class JobService {
   Stalls stalls_;
   JobSeats seats_;
   SendOff send_off_;
+  Reruns reruns_;
 };
 
 }  // namespace vproc

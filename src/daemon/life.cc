@@ -32,7 +32,7 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_),
                 config.heeds_ties ? std::optional(config.places) : std::nullopt),
-      shell_(node_.timers(), streams_, node_.room(), &programs_, {.locality = locality_.get()}),
+      shell_(node_.timers(), streams_, node_.room(), &programs_, {.locality = locality_.get(), .roster = &node_.roster()}),
       clients_(node_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places}),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),

@@ -12,7 +12,13 @@ void JobRecord::merge(const JobRecord& other) {
     grace = other.grace;
     background = other.background;
     output = other.output;
+    name = other.name;
+    retries = other.retries;
   }
+  if (other.is_opened()) retries = std::min(retries, other.retries);
+  if (other.successor) successor = std::min(*other.successor, successor.value_or(*other.successor));
+  if (plan.empty()) plan = other.plan;
+  progress.merge(other.progress);
   client = std::max(client, other.client);
   if (other.doom) doom = std::min(*other.doom, doom.value_or(*other.doom));
   notices.merge(other.notices);
@@ -20,6 +26,7 @@ void JobRecord::merge(const JobRecord& other) {
   if (!status) status = other.status;
   // Two nodes may each see the end. All copies must come to agree on one time.
   if (other.ended && status) ended = std::min(*other.ended, ended.value_or(*other.ended));
+  if (ended && !is_owed_rerun()) plan.clear();
 }
 
 }  // namespace vproc

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.h"
+#include "jobs/progress.h"
 #include "vproc/notice.h"
 #include "vproc/signal.h"
 
@@ -56,8 +57,17 @@ struct JobRecord {
   Notices notices;
   std::string output;  // The file that it goes to, for a job that was started detached.
   std::optional<JobScratch> scratch;
+  std::string name;  // Its user's label, if any.
+  Progress progress;
 
-  static constexpr std::size_t max_command = 1024;
+  // How often a detached job may yet be run again, should node failure kill its first process.
+  std::uint32_t retries = 0;
+  // How to do that. It holds the user's environment, so it never leaves the coordinators and their store.
+  std::string plan;
+  std::optional<JobId> successor;  // The job that runs it again.
+
+  static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 128 << 10;
+  bool is_owed_rerun() const { return retries > 0 && status == Status::node_failure() && !doom && !successor; }
   // False while only news of the job has arrived, ahead of the record of its start.
   bool is_opened() const { return client.sequence != 0; }
   // What `vp run` and `vp wait` exit with, once there is a status.

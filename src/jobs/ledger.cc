@@ -38,7 +38,10 @@ struct Ledger::Parts {
 };
 
 Ledger::Parts::Parts(Context given) : context(std::move(given)) {
-  route_to_keeper<Submit>();
+  context.on<Submit>([this](NodeId from, const Submit& submit) {
+    if (keeper) keeper->on(from, submit);
+    if (coroner && submit.record.status == Status::node_failure()) coroner->consider_rerun(submit.record.id);
+  });
   route_to_keeper<Stored>();
   route_to_keeper<Question>();
   route_to_keeper<Withdraw>();
@@ -114,19 +117,11 @@ Ledger::Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Ker
 
 Ledger::~Ledger() = default;
 
-JobRecord Ledger::open(JobId job, Uid uid, std::string command, Duration grace,
-                       std::optional<SeatTaker> client, std::function<void()> done, std::string output,
-                       std::optional<JobScratch> scratch) {
-  command.resize(std::min(command.size(), JobRecord::max_command));
-  return attach({.id = job,
-                 .uid = uid,
-                 .command = std::move(command),
-                 .started = parts_->context.options.wall_clock(),
-                 .grace = std::chrono::ceil<WallTime>(grace),
-                 .background = !client,
-                 .output = std::move(output),
-                 .scratch = std::move(scratch)},
-                client, std::move(done));
+JobRecord Ledger::open(JobRecord job, std::optional<SeatTaker> client, std::function<void()> done) {
+  job.command.resize(std::min(job.command.size(), JobRecord::max_command));
+  job.started = parts_->context.options.wall_clock();
+  job.background = !client;
+  return attach(std::move(job), client, std::move(done));
 }
 
 JobRecord Ledger::attach(JobRecord known, std::optional<SeatTaker> client, std::function<void()> done) {
@@ -173,6 +168,10 @@ Ledger::Ticket Ledger::await_status(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::status, .job = job}, std::nullopt, std::move(done));
 }
 
+Ledger::Ticket Ledger::await_rerun(JobId job, Answer done) {
+  return parts_->ask_about_job({.kind = Question::Kind::rerun, .job = job}, std::nullopt, std::move(done));
+}
+
 const LedgerOptions& Ledger::options() const { return parts_->context.options; }
 
 void Ledger::cancel(Ticket ticket) { parts_->inquirer.cancel(ticket); }
@@ -183,6 +182,10 @@ void Ledger::on_abandoned(std::function<void(const JobRecord&)> listener) {
 
 void Ledger::on_doomed(std::function<void(const JobRecord&)> listener) {
   parts_->listeners.doomed = std::move(listener);
+}
+
+void Ledger::on_rerun_owed(std::function<void(const JobRecord&)> listener) {
+  parts_->listeners.rerun_owed = std::move(listener);
 }
 
 bool Ledger::is_flushed() const {

@@ -53,15 +53,14 @@ class Ledger {
   // Lists a job and reserves its ID: call it in the same turn as Kernel::start_job. `client` is
   // empty for a detached job. Once `done` is called, the record is in the store.
   // Questions from this node need not wait for that.
-  JobRecord open(JobId job, Uid uid, std::string command, Duration grace, std::optional<SeatTaker> client,
-                 std::function<void()> done, std::string output = {}, std::optional<JobScratch> scratch = {});
+  JobRecord open(JobRecord job, std::optional<SeatTaker> client, std::function<void()> done);
   // Says that the job's client is now this one of ours, or with none that the job is detached.
   // `known` is a recent record, from `get`. Gives the new one; `done` is called once that is in the store.
   JobRecord attach(JobRecord known, std::optional<SeatTaker> client, std::function<void()> done = nullptr);
   // Merges in a record that came from this class, and has since been added to.
   void amend(const JobRecord& record, std::function<void()> stored = nullptr);
 
-  // These two give `unavailable` after `patience`. The list is in order of IDs, and begins at {}.
+  // These two give `unavailable` after `patience`. The list is in order of IDs, begins at {}, and leaves failed needs out.
   Ticket get(JobId job, Duration patience, Answer done);
   Ticket list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done);
   // Answers once no process of the job is left. The status is final: every later answer has the same.
@@ -73,6 +72,8 @@ class Ledger {
   Ticket await_news(const JobRecord& known, Answer done);
   // Answers once the first process has a status, though others may outlive it.
   Ticket await_status(JobId job, Answer done);
+  // Answers once the job has ended, and either has its successor or will have none.
+  Ticket await_rerun(JobId job, Answer done);
   void cancel(Ticket ticket);
 
   // Called on one coordinator when a job's client was lost with its node and has not come back, and again
@@ -81,6 +82,10 @@ class Ledger {
   // Called on one coordinator after each change of view, for each unfinished job with a `doom`: the node that
   // kept its grace may be gone.
   void on_doomed(std::function<void(const JobRecord&)> listener);
+
+  // Called on one coordinator, with the plan, when a job is owed a rerun, and again after each change of view
+  // while it is. The listener may give it a successor only in the view of that call, so it never has two.
+  void on_rerun_owed(std::function<void(const JobRecord&)> listener);
 
   const LedgerOptions& options() const;
   // False while this node holds news that the store lacks. A daemon that is stopping waits a moment for it.

@@ -36,6 +36,9 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// Whether a user means that machine by `name`: case does not matter, nor a domain that only one of them has.
+bool is_name_of(std::string_view machine, std::string_view name);
+
 // Views are numbered, and all nodes agree on each one. A node may skip views, but never goes back.
 struct View {
   ViewNumber number = 0;
@@ -71,6 +74,8 @@ class Roster {
   bool is_on_this_machine(NodeId node) const { return is_up(node) && find(node)->machine == machine(); }
   // One of the other nodes there that accept work, or no_node. `choice` picks among them.
   NodeId peer_on(std::string_view machine, std::size_t choice) const;
+  // The same, for a machine as a user names it. This node comes first, and one that accepts no work last.
+  NodeId node_on(std::string_view name, std::size_t choice) const;
   // The last view by which a node may have died. One may have come and gone in views that this node skipped.
   ViewNumber last_loss() const { return last_loss_; }
 

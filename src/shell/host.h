@@ -27,6 +27,7 @@ struct ShellOptions {
   // A larger child starts beside its parent, where it shares what it has inherited. It can still move.
   std::size_t max_placed_bytes = std::size_t{64} << 20;
   ties::Locality* locality = nullptr;  // Null if there is only one machine.
+  const Roster* roster = nullptr;      // For machines' names. Null if there is no cluster.
   // For tests: before every step, each process is replaced by a copy restored from its image.
   bool restore_every_step = false;
 };

@@ -24,7 +24,6 @@ class Locality final : public TieKeeper {
   // The process itself has asked to be on that node, so it means that machine's files from now on.
   static void make_home(Vproc& process, NodeId node) { Kernel::change_ties(process).home = node; }
 
-  bool is_local(std::string_view path) const override { return places_.is_local(normal_path(path)); }
   void note(Vproc& process, TieNews news) override;
   void seek(Vproc& process, const Sought& sought, std::function<void(bool is_moving)> done) override;
   void watch() override { checks_.watch(); }

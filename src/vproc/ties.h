@@ -140,7 +140,6 @@ class TieKeeper {
   // Empty if nothing keeps the process here.
   using Verdict = std::function<void(std::string reason)>;
 
-  virtual bool is_local(std::string_view path) const = 0;
   virtual void note(Vproc& process, TieNews news) = 0;
   virtual void seek(Vproc& process, const Sought& sought, std::function<void(bool is_moving)> done) = 0;
   // Some process here has been given ties by the core: it has arrived with them, or inherited them.

@@ -132,7 +132,7 @@ print(ctypes.string_at(counters).decode())""")
 
     def test_a_client_with_no_node_is_told_that_its_local_directory_is_not_the_jobs(self):
         workstation = self.rig.on(4)
-        self.assertRan(workstation.vp("run", "-c", ":", env={"PWD": "/tmp"}), 0, "", "whose /tmp is not the client's")
+        self.assertRan(workstation.vp("run", "-c", ":", env={"PWD": "/tmp"}), 1, "", "/tmp is render4's own")
         self.assertRan(workstation.vp("run", "-c", ":"), 0, "", "^$")
 
     def test_a_cause_that_cannot_be_foreseen_is_named(self):

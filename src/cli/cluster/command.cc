@@ -1,5 +1,8 @@
 // vp cluster: its verbs and their options.
 #include "cli/command.h"
+#include "client/client.h"
+#include "client/node_names.h"
+#include "client/node_requests.h"
 #include "membership/types.h"
 
 #include <fmt/core.h>
@@ -24,11 +27,26 @@ int with_folder(const std::function<int(const Folder&)>& act) {
   return folder ? act(*folder) : complain(final_no, folder.error());
 }
 
+// Puts a machine's nodes in the place of its name, if the cluster answers and knows it.
+std::vector<std::string> with_numbers(const std::vector<std::string>& words) {
+  std::vector<std::string> numbers;
+  for (const std::string& word : words) {
+    const bool is_list = parse_servers({word}).has_value();
+    const auto nodes =
+        is_list ? client::failure(Error::invalid)
+                : client::ask(client::ListNodes{}).and_then(std::bind_front(client::nodes_on, word));
+    if (!nodes) numbers.push_back(word);
+    for (const NodeRow& row : nodes.value_or(std::vector<NodeRow>()))
+      numbers.push_back(std::to_string(number_of(row.node)));
+  }
+  return numbers;
+}
+
 Action on_servers(CLI::App& app, std::function<int(const Folder&, const std::vector<Server>&)> act) {
   auto words = std::make_shared<std::vector<std::string>>();
   app.add_option("NODES", *words, "Such as 3,7-9. etcd1 to etcd3 name the etcd members")->required();
   return [words, act = std::move(act)] {
-    const auto servers = parse_servers(*words);
+    const auto servers = parse_servers(with_numbers(*words));
     if (!servers) return complain(usage_error, servers.error());
     return with_folder([&](const Folder& folder) {
       const auto planned = folder.planned();

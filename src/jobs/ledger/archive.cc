@@ -9,6 +9,7 @@ namespace {
 constexpr const char* folder = "jobs/";
 constexpr const char* last_write_key = "jobs/last-write";
 constexpr Duration retry_delay = 200ms;
+constexpr std::size_t enough_bytes = 512 << 10;  // For one write. etcd takes 1.5 MiB.
 
 std::string key_of(JobId job) { return fmt::format("{}{}.{}", folder, job.number, job.birth); }
 
@@ -94,11 +95,13 @@ void Archive::write() {
   Store::Transaction transaction{.expected = {view_fence(context_.view()), {last_write_key, last_write_}},
                                  .writes = {{last_write_key, number}}};
   Stored stored{context_.view(), {}};
-  while (!changed_.empty() && transaction.writes.size() < Store::max_writes) {
+  std::size_t bytes = 0;
+  while (!changed_.empty() && transaction.writes.size() < Store::max_writes && bytes < enough_bytes) {
     const JobId job = changed_.extract(changed_.begin()).value();
     Store::Entry& write = transaction.writes.emplace_back(Store::Entry{key_of(job), std::nullopt});
     if (const auto found = shelf_.entries().find(job); found != shelf_.entries().end()) {
       write.value = encode(stored.records.emplace_back(found->second.record()));
+      bytes += write.value->size();
     }
   }
   context_.store.commit(std::move(transaction), lifetime_.guard([this, number, stored](Result<bool> made) {

@@ -35,6 +35,7 @@ void Coroner::on_view_change() {
 void Coroner::on_settled() {
   for (const auto& [job, entry] : shelf_.entries()) {
     const JobRecord& record = entry.record();
+    if (record.is_owed_rerun()) listeners_.rerun_owed(record);
     if (record.ended) continue;
     watch(record);
     if (!record.status) look_for_leader(job);
@@ -44,6 +45,13 @@ void Coroner::on_settled() {
     }
   }
   if (!empty_.empty() || !leaderless_.empty()) inquest_timer_.set_within(inquest_delay);
+}
+
+// Until the view has settled, a successor that the last coroner gave it may still be on its way.
+void Coroner::consider_rerun(JobId job) const {
+  const Shelf::Entry* entry = shelf_.find(job);
+  if (entry != nullptr && entry->record().is_owed_rerun() && context_.barrier.is_settled())
+    listeners_.rerun_owed(entry->record());
 }
 
 void Coroner::watch(const JobRecord& record) {

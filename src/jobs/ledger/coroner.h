@@ -13,7 +13,7 @@ namespace vproc::ledger {
 class Coroner {
  public:
   struct Listeners {
-    std::function<void(const JobRecord&)> abandoned = [](const JobRecord&) {}, doomed = abandoned;
+    std::function<void(const JobRecord&)> abandoned = [](const JobRecord&) {}, doomed = abandoned, rerun_owed = abandoned;
   };
 
   Coroner(Context& context, const Shelf& shelf, Scribe& scribe, Flush& flush, const Listeners& listeners);
@@ -21,6 +21,7 @@ class Coroner {
   void on_view_change();
   // A death always brings a view, so the jobs unfinished at its settling are all that it can have hurt.
   void on_settled();
+  void consider_rerun(JobId job) const;
   void on(const ClientSought& answer);
 
   std::size_t size() const {

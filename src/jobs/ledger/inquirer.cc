@@ -40,6 +40,7 @@ bool Inquirer::is_settled(const Inquiry& inquiry) const {
   if (context_.is_everyone(inquiry.answered | inquiry.denied)) return true;
   switch (inquiry.question.kind) {
     case Question::Kind::status:
+    case Question::Kind::rerun:
     case Question::Kind::client: return context_.is_majority(inquiry.answered & ~inquiry.heard_more);
     case Question::Kind::end:
       return inquiry.answered.any() && context_.is_majority(inquiry.answered | inquiry.heard_more);

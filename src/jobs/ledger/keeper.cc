@@ -4,6 +4,7 @@ namespace vproc::ledger {
 namespace {
 
 bool settles(const JobRecord& record, const Question& question) {
+  if (question.kind == Question::Kind::rerun) return record.ended && !record.is_owed_rerun();
   const bool has_moved = question.kind == Question::Kind::client && record.client.supersedes(question.after);
   const bool has_news = question.prompt_notices && record.notices.count_prompt() > *question.prompt_notices;
   const bool has_status = question.kind == Question::Kind::status && record.status;
@@ -92,7 +93,7 @@ bool Keeper::answer_from(const Shelf::Entry& entry, NodeId node, Asker& asker) {
 
   asker.was_told_of_more = has_heard_more;
   Reply reply{.view = context_.view(), .ticket = question.ticket, .has_heard_more = has_heard_more};
-  if (has_answer) reply.page.records.push_back(stored);
+  if (has_answer) reply.page.records.emplace_back(stored).plan.clear();
   context_.post.send(node, reply);
   return !has_heard_more;
 }

@@ -74,7 +74,7 @@ struct Stored {
 
 struct Question {
   static constexpr std::string_view name = "AskLedger";
-  enum class Kind : std::uint8_t { client, status, end, list };
+  enum class Kind : std::uint8_t { client, status, end, rerun, list };
   ViewNumber view;
   Ledger::Ticket ticket;
   Kind kind;

@@ -63,7 +63,9 @@ JobPage Shelf::list(JobId from) const {
     if (page.records.size() == context_.options.page_size) {
       page.next = each->first;
     } else if (each->second.stored.is_opened()) {
-      page.records.push_back(each->second.stored);
+      JobRecord& row = page.records.emplace_back(each->second.stored);
+      row.plan.clear();
+      row.progress.failures = {};
     }
   }
   return page;

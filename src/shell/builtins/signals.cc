@@ -223,12 +223,19 @@ Outcome continue_job(Invocation& call) {
   return Outcome::Kind::again;
 }
 
+int node_operand(const Process& process, const Text& operand) {
+  const Roster* roster = process.services.options.roster;
+  const bool is_name = operand.view().find_first_not_of("+-0123456789") != std::string_view::npos;
+  if (!is_name || roster == nullptr) return count_operand(operand);
+  return number_of(roster->node_on(operand, process.self.pid().number));
+}
+
 Outcome migrate(Invocation& call) {
   Process& process = call.process;
   call.skip_options();
   if (call.operands.empty() || call.operands.size() > 2) raise_error("Usage: migrate [PID] NODE");
   const int pid = call.operands.size() == 2 ? count_operand(call.operands.front()) : 0;
-  const int node = count_operand(call.operands.back());
+  const int node = node_operand(process, call.operands.back());
   if (node == 0 || node > max_node) throw ShellError{std::string(describe(Error::no_such_node)), 1};
   const auto result = call_core(process, [&] { process.self.migrate(pid, static_cast<NodeId>(node)); });
   if (!result) return Outcome::Kind::blocked;

@@ -1,0 +1,62 @@
+// How far a job has got: its `need` commands that have ended, and the processor time of its real programs.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "base/ids.h"
+#include "vproc/signal.h"
+
+namespace vproc {
+
+// Each count only rises.
+struct Tally {
+  std::uint64_t begun = 0, done = 0, failed = 0;
+  std::uint64_t cpu_us = 0;
+
+  void add(const Tally& more);
+  void raise_to(const Tally& other);
+  bool operator==(const Tally&) const = default;
+};
+
+struct FailedNeed {
+  NodeId node{};
+  Status status;
+  std::string command;
+  bool operator==(const FailedNeed&) const = default;
+};
+
+// A bounded set, which is the same in whatever order it is filled: the lowest PIDs are kept.
+struct FailedNeeds {
+  static constexpr std::size_t most = 300, longest_command = 200;
+
+  // Cuts the middle out of a long one, since a frame's number is usually at the end.
+  static std::string shorten(std::string command);
+  void add(Pid process, const FailedNeed& need);
+  void merge(const FailedNeeds& other);
+  bool operator==(const FailedNeeds&) const = default;
+
+  std::map<Pid, FailedNeed> by_pid;
+};
+
+// The part of a job's record. Copies can be merged in any order.
+struct Progress {
+  Tally total;
+  std::map<Incarnation, Tally> departed;  // The shares in `total` of nodes that have died or been stopped.
+  FailedNeeds failures;
+
+  void merge(const Progress& other);
+  bool operator==(const Progress&) const = default;
+};
+
+// What a job is doing now.
+struct Activity {
+  std::uint64_t queued = 0;
+  std::uint64_t cores_held = 0, memory_held = 0;  // By its needs.
+  std::uint64_t memory = 0;                       // Resident bytes of its real programs.
+
+  void add(const Activity& more);
+  bool operator==(const Activity&) const = default;
+};
+
+}  // namespace vproc

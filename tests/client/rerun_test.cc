@@ -1,0 +1,89 @@
+// Detached jobs that are run again when node failure kills their first process.
+#include <gtest/gtest.h>
+
+#include "services.h"
+#include "support/seeds.h"
+
+namespace vproc::test {
+namespace {
+
+using namespace client;
+using Kind = AnswerFrame::Kind;
+
+JobId detach(ServedCluster& cluster, const std::string& script, std::uint32_t retries) {
+  FrameClient starter(cluster, cluster.any_node());
+  Launch launch = shell_text(script);
+  launch.environment = {"SECRET=hidden"};
+  const CallId call = starter.start(StartJob{.launch = launch, .detached = true, .output = "/log", .retries = retries});
+  return std::get<Attached>(starter.await<JobEvent>(call, Kind::item).value()).job;
+}
+
+NodeId node_of(ServedCluster& cluster, JobId job) {
+  for (const Member& member : cluster.view().members) {
+    Node* node = cluster.node(member.node);
+    if (node != nullptr && node->kernel().find(leader_of(job)) != nullptr) return member.node;
+  }
+  return no_node;
+}
+
+std::vector<JobRow> all_jobs(ServedCluster& cluster) {
+  FrameClient asker(cluster, cluster.view().members.front().node);
+  return asker.await<ListJobs::Reply>(asker.start(ListJobs{}), Kind::reply).value().rows;
+}
+
+JobRecord wait_for(ServedCluster& cluster, JobId job) {
+  FrameClient waiter(cluster, cluster.view().members.front().node);
+  return waiter.await<JobRecord>(waiter.start(WaitJob{job}), Kind::reply, 200s).value();
+}
+
+TEST(Rerun, EachLostAttemptHasOneSuccessorWhicheverCoordinatorDiesOrLeavesMeanwhile) {
+  sim::for_each_seed(sim::Seeds::fixed(150), [](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 7, .seed = seed, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    const JobId first = detach(cluster, "[ $VP_ATTEMPT != 1 ] || sleep 9999 & sleep 30; echo $VP_ATTEMPT", 2);
+    cluster.run_for(1s);
+    cluster.crash(node_of(cluster, first));
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.view().members.size() == 6; }, 20s));
+    cluster.run_for(cluster.random().any_scale(500ms));
+    const NodeId coordinator = cluster.view().coordinators.front();
+    if (seed % 3 == 1) cluster.crash(coordinator);
+    if (seed % 3 == 2) cluster.on(coordinator, [&](Node&) { cluster.membership(coordinator).set_draining(true); });
+    cluster.run_for(15s);
+
+    EXPECT_EQ(wait_for(cluster, first).status, Status::exited(0));
+    const std::vector<JobRow> jobs = all_jobs(cluster);
+    EXPECT_EQ(cluster.disk.find("/log")->bytes, fmt::format("{}\n", jobs.size()));
+    for (const JobRow& row : jobs) {
+      EXPECT_TRUE(row.record.ended);
+      EXPECT_EQ(row.record.successor.has_value(), row.record.status == Status::node_failure());
+    }
+  });
+}
+
+TEST(Rerun, ItStopsWhenTheRetriesAreSpentAndThePlanIsShownToNobody) {
+  ServedCluster cluster(7);
+  const JobId first = detach(cluster, "sleep 9999", 1);
+  JobId job = first;
+  for (int attempt = 1; attempt <= 2; ++attempt) {
+    cluster.run_for(1s);
+    FrameClient asker(cluster, cluster.view().members.front().node);
+    for (const ListJobs& request : {ListJobs{job}, ListJobs{}})
+      EXPECT_EQ(encode(asker.await<ListJobs::Reply>(asker.start(request), Kind::reply)).find("hidden"), std::string::npos);
+    cluster.crash(node_of(cluster, job));
+    cluster.run_for(15s);
+    for (const JobRow& row : all_jobs(cluster)) job = row.record.successor.value_or(job);
+  }
+  EXPECT_EQ(wait_for(cluster, first).id, job);
+  EXPECT_EQ(wait_for(cluster, first).status, Status::node_failure());
+  EXPECT_EQ(all_jobs(cluster).size(), 2U);
+}
+
+TEST(Rerun, AJobThatFailsByItselfIsNotRunAgain) {
+  ServedCluster cluster(4);
+  EXPECT_EQ(wait_for(cluster, detach(cluster, "kill -9 $$", 3)).status, Status::killed(SIGKILL));
+  cluster.run_for(5s);
+  EXPECT_EQ(all_jobs(cluster).size(), 1U);
+}
+
+}  // namespace
+}  // namespace vproc::test
