@@ -6,9 +6,10 @@ import uuid
 from typing import Iterator, Optional, Sequence, Union
 
 from .errors import TryAgain, UsageError, error_for
-from .records import Job, Node, Process
+from .records import Failure, Job, Node, Process
 
 Command = Union[str, Sequence[object]]  # Shell text, or a script or program and its arguments.
+NodeName = Union[int, str]  # A node's number, or a machine's name.
 
 
 def _options(**values) -> list:
@@ -16,24 +17,29 @@ def _options(**values) -> list:
             for word in ("--" + name.replace("_", "-"), value)]
 
 
-def _launch(command: Command, **options) -> list:
-    return [*_options(**options), *(["-c", command] if isinstance(command, str) else ["--", *command])]
+def _launch(command: Command, needs: Sequence[str], **options) -> list:
+    return [*_options(**options), *(word for need in needs for word in ("--need", need)),
+            *(["-c", command] if isinstance(command, str) else ["--", *command])]
 
 
 class Cluster:
-    def __init__(self, folder: Optional[os.PathLike] = None, node: Optional[int] = None, vp: str = "vp"):
+    def __init__(self, folder: Optional[os.PathLike] = None, node: Optional[NodeName] = None, vp: str = "vp"):
         """`folder` and `node` stand for VP_CLUSTER and VP_NODE."""
         self._vp = vp
         self._variables = {name: str(value) for name, value in (("VP_CLUSTER", folder), ("VP_NODE", node)) if value}
 
     def run(self, command: Command, *, input: str = "", cwd=None, place: Optional[str] = None,
-            grace: Optional[float] = None) -> subprocess.CompletedProcess:
+            grace: Optional[float] = None, name: Optional[str] = None, retry: Optional[int] = None,
+            needs: Sequence[str] = ()) -> subprocess.CompletedProcess:
         """Runs a job to its end, and gives its status and output. Any status is a result, not an error."""
-        return self._call(["run", *_launch(command, place=place, grace=grace)], input=input, cwd=cwd)
+        return self._call(["run", *_launch(command, needs, place=place, grace=grace, name=name, retry=retry)],
+                          input=input, cwd=cwd)
 
-    def start(self, command: Command, *, cwd=None, place: Optional[str] = None, output=None) -> int:
+    def start(self, command: Command, *, cwd=None, place: Optional[str] = None, output=None,
+              name: Optional[str] = None, retry: Optional[int] = None, needs: Sequence[str] = ()) -> int:
         """Starts a detached job, and gives its ID. It writes to `output`, or to vp-JOB.out in its directory."""
-        return int(self._output(["run", "--detach", *_launch(command, place=place, output=output)], cwd=cwd))
+        words = _launch(command, needs, place=place, output=output, name=name, retry=retry)
+        return int(self._output(["run", "--detach", *words], cwd=cwd))
 
     def logs(self, job: int) -> str:
         """What a detached job has written so far."""
@@ -58,6 +64,13 @@ class Cluster:
     def jobs(self) -> list[Job]:
         return self._list(Job, "jobs")
 
+    def job(self, job: int) -> Job:
+        return self._list(Job, "jobs", job)[0]
+
+    def failures(self, job: int) -> list[Failure]:
+        """The job's failed `need` commands. Only so many are kept: `Job.failed` counts them all."""
+        return self._list(Failure, "failures", job)
+
     def kill(self, pid: Optional[int] = None, *, group: Optional[int] = None, session: Optional[int] = None,
              job: Optional[int] = None, signal: Union[int, str] = "TERM", request_id: Optional[str] = None,
              timeout: Optional[float] = None) -> None:
@@ -74,15 +87,15 @@ class Cluster:
             error.request_id = request_id
             raise
 
-    def migrate(self, pid: int, node: int, force: bool = False) -> None:
+    def migrate(self, pid: int, node: NodeName, force: bool = False) -> None:
         """With `force`, even off a machine that the process is tied to."""
         self._output(["migrate", *(["--force"] if force else []), pid, node])
 
-    def drain(self, node: int, timeout: Optional[float] = None) -> None:
+    def drain(self, node: NodeName, timeout: Optional[float] = None) -> None:
         """Returns once the node is safe to stop. `Refused` names whatever cannot move."""
         self._output(["drain", node, *_options(timeout=timeout)])
 
-    def undrain(self, node: int) -> None:
+    def undrain(self, node: NodeName) -> None:
         self._output(["undrain", node])
 
     def events(self) -> Iterator[dict]:

@@ -34,6 +34,10 @@ class Node(Record):
     machine: str
     processes: int
     load: float
+    cores: int
+    memory: int  # Bytes.
+    cores_held: Optional[int]
+    memory_held: Optional[int]
     role: str  # worker, coordinator or no-work
     why: str  # It is suspect or down.
 
@@ -41,11 +45,28 @@ class Node(Record):
 @dataclasses.dataclass(frozen=True)
 class Job(Record):
     job: int
+    name: Optional[str]
     user: str
     state: str  # running or finished
     status: Optional[int]
     reason: Optional[str]  # Such as "exited" or "killed by node failure".
+    queued: Optional[int]  # Its `need` commands that wait for room. None while no coordinator answers.
+    done: int
+    failed: int
+    cpu_seconds: float
+    memory: Optional[int]  # Resident bytes of its real programs.
     command: str
     waiting_for: Optional[str]
     notices: Optional[str]  # What the status may not show, such as processes killed by node failure.
     output: Optional[str]  # The file that a detached job writes to.
+
+
+@dataclasses.dataclass(frozen=True)
+class Failure(Record):
+    """A `need` command that ended with a status other than 0."""
+    pid: int
+    node: int
+    machine: Optional[str]
+    status: int
+    reason: str  # Such as "exited" or "killed for memory".
+    command: str

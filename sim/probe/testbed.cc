@@ -84,7 +84,7 @@ Result<Process*> Testbed::start_job(Node& node, Uid uid) {
   cluster_.trace("job {} starts", name_of((*leader)->pid()));
   Process& process = model_.lives.start_job(**leader, node.roster().self());
   if (Ledger* jobs = ledger(node.roster().here())) {
-    jobs->open(process.job, uid, "probe", 2s, std::nullopt,
+    jobs->open({.id = process.job, .uid = uid, .command = "probe"}, std::nullopt,
                [this, job = process.job] { model_.jobs.list(job); });
   }
   return &process;

@@ -42,7 +42,8 @@ int drain(const DrainNode& request, double timeout) {
 // All the nodes begin before any is waited for, so that none is sent another's processes.
 int drain_machine(const std::string& name, bool draining, double timeout) {
   const auto nodes = client::ask(client::ListNodes{}).and_then(std::bind_front(client::nodes_on, name));
-  if (!nodes && nodes.error().error == Error::no_such_node) return complain(usage_error, nodes.error().message);
+  if (!nodes && nodes.error().error == Error::no_such_node)
+    return complain(usage_error, nodes.error().message);
   if (!nodes) return report(nodes.error());
   std::vector<DrainNode> requests;
   for (const NodeRow& row : *nodes) {
@@ -66,7 +67,9 @@ Action set_up_drain(CLI::App& app, bool draining) {
   app.add_option("NODE", *node, "The node's number, or a machine's name for all its nodes")
       ->required()
       ->check([](const std::string& word) {
-        return client::is_machine_name(word) || net::parse_node(word) ? "" : fmt::format("a node's number is from 1 to {}", max_node);
+        return client::is_machine_name(word) || net::parse_node(word)
+                   ? ""
+                   : fmt::format("a node's number is from 1 to {}", max_node);
       });
   app.add_option("--timeout", *timeout, "Seconds to wait (600). The node carries on without us")
       ->check(CLI::NonNegativeNumber);

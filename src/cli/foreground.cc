@@ -66,7 +66,9 @@ int Foreground::run_to_end() {
   return finish();
 }
 
-bool Foreground::should_run_again() const { return may_run_again_ && has_lost_first_process_ && !was_interrupted_; }
+bool Foreground::should_run_again() const {
+  return may_run_again_ && has_lost_first_process_ && !was_interrupted_;
+}
 
 // Each attempt has a connection of its own, so that nothing of the last one's can call into it.
 int Foreground::start(client::StartJob request, Keys keys) {

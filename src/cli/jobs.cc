@@ -1,10 +1,11 @@
-// vp jobs and vp wait
+// vp jobs, vp failures and vp wait
 #include <fmt/chrono.h>
 
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/table.h"
 #include "client/job_list.h"
+#include "client/node_requests.h"
 
 namespace vproc::cli {
 namespace {
@@ -22,15 +23,20 @@ std::string time_of(WallTime time, bool json) {
               : fmt::format("{:%m-%d %T}", fmt::localtime(seconds));
 }
 
+Cell number(std::uint64_t count) { return static_cast<std::int64_t>(count); }
+
 void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
-  Table table({"job", "name", "user", "state", "status", "reason", "client", "started", "ended", "command",
-               "waiting_for", "notices", "output"},
+  Table table({"job", "name", "user", "state", "status", "reason", "queued", "done", "failed", "cpu_seconds",
+               "memory", "client", "started", "ended", "command", "waiting_for", "notices", "output"},
               json);
-  for (const auto& [job, waiting_for] : rows) {
+  for (const auto& [job, waiting_for, activity] : rows) {
     const bool attached = !job.ended && !job.client.is_detached();
+    const Tally& total = job.progress.total;
     table.add(
         {job.id.number, unless_empty(job.name), user_name(job.uid), job.ended ? "finished" : "running",
          job.ended ? Cell(job.exit_code()) : Cell(), unless_empty(job.ended ? job.status->reason() : ""),
+         activity ? number(activity->queued) : Cell(), number(total.done), number(total.failed),
+         seconds_in(total.cpu_us), activity ? Cell(Bytes{activity->memory}) : Cell(),
          attached ? Cell(number_of(job.client.node.node)) : Cell(), time_of(job.started, json),
          unless_empty(job.ended ? time_of(*job.ended, json) : ""),
          json ? job.command : shortened(job.command, 40), unless_empty(waiting_for),
@@ -39,22 +45,50 @@ void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
   table.print();
 }
 
+client::Answer<std::vector<client::JobRow>> fetch_jobs(std::optional<JobId> job) {
+  return client::Client::connect().and_then([&](const auto& cluster) {
+    std::optional<client::Answer<std::vector<client::JobRow>>> rows;
+    client::list_jobs(*cluster, job, [&](auto given) { rows = std::move(given); });
+    while (!rows) cluster->wait();
+    return std::move(*rows);
+  });
+}
+
 int list_jobs(const Options& options) {
-  const auto cluster = client::Client::connect();
-  if (!cluster) return report(cluster.error());
-  std::optional<client::Answer<std::vector<client::JobRow>>> rows;
-  client::list_jobs(**cluster, options.job ? std::optional(job_led_by(*options.job)) : std::nullopt,
-                    [&](auto given) { rows = std::move(given); });
-  while (!rows) (*cluster)->wait();
-  if (!*rows) return report(rows->error());
-  print_jobs(**rows, options.json);
+  const auto rows = fetch_jobs(options.job ? std::optional(job_led_by(*options.job)) : std::nullopt);
+  if (!rows) return report(rows.error());
+  print_jobs(*rows, options.json);
+  return success;
+}
+
+int list_failures(const Options& options) {
+  const auto rows = fetch_jobs(job_led_by(*options.job));
+  if (!rows) return report(rows.error(), std::to_string(options.job->number));
+  const client::JobRow& row = rows->at(0);
+  if (!row.activity)
+    return complain(try_again, "the coordinators are not answering, so the list may be short");
+  const auto nodes = client::ask(client::ListNodes{}).value_or(std::vector<NodeRow>());
+  const Progress& progress = row.record.progress;
+  Table table({"pid", "node", "machine", "status", "reason", "command"}, options.json);
+  for (const auto& [pid, need] : progress.failures.by_pid) {
+    const auto node = std::ranges::find(nodes, need.node, &NodeRow::node);
+    table.add({pid.number, number_of(need.node), node != nodes.end() ? Cell(node->machine) : Cell(),
+               need.status.shell_code(), need.status.reason(), need.command});
+  }
+  table.print();
+  const std::size_t listed = progress.failures.by_pid.size();
+  if (progress.total.failed > listed)
+    warn(fmt::format("{} more failed; a job's record keeps {} at most", progress.total.failed - listed,
+                     FailedNeeds::most));
   return success;
 }
 
 int wait_for_job(const Options& options) {
   const auto job = client::ask(client::WaitJob{job_led_by(*options.job)}, {.outwait_stalls = true});
   if (!job) return report(job.error(), std::to_string(options.job->number));
-  if (options.json) print_jobs({{*job}}, true);
+  // A listing has the latest progress.
+  if (options.json)
+    print_jobs(fetch_jobs(job->id).value_or(std::vector<client::JobRow>{{*job, "", Activity()}}), true);
   if (job->status->kind == Status::Kind::node_failure) warn(first_process_lost);
   report(job->notices);
   return job->exit_code();
@@ -65,9 +99,19 @@ const Command jobs("jobs", "List running and finished jobs", [](CLI::App& app) -
   add_id(app, "JOB", options->job, "Only this job");
   add_json(app, options->json);
   app.footer(
+      "QUEUED, DONE and FAILED count the job's 'need' commands, and 'vp failures' lists the failed ones.\n"
+      "CPU_SECONDS and MEMORY are those of its real programs.\n"
       "CLIENT is the node through which the job is attached. WAITING_FOR says why a job is stuck.\n"
       "NOTICES are what its status may not show, such as processes killed by node failure.");
   return [options] { return list_jobs(*options); };
+});
+
+const Command failures("failures", "List a job's failed 'need' commands", [](CLI::App& app) -> Action {
+  const auto options = std::make_shared<Options>();
+  add_id(app, "JOB", options->job, "The job's ID")->required();
+  add_json(app, options->json);
+  app.footer("A command has failed if its status is not 0. Each attempt of 'need --retry' counts by itself.");
+  return [options] { return list_failures(*options); };
 });
 
 const Command wait("wait", "Wait for a job to end, and exit with its status", [](CLI::App& app) -> Action {

@@ -102,7 +102,8 @@ client::Answer<Migrate> parse_move(const std::string& line, bool force, Machines
   const auto process = parse_id(pid), destination = parse_id(node);
   if (process && extra.empty() && client::is_machine_name(node))
     return machines.node_on(node).map([&](NodeId to) { return Migrate{*process, to, force}; });
-  if (!process || !destination || destination->number > UINT16_MAX || !extra.empty()) return client::failure(Error::invalid);
+  if (!process || !destination || destination->number > UINT16_MAX || !extra.empty())
+    return client::failure(Error::invalid);
   return Migrate{*process, static_cast<NodeId>(destination->number), force};
 }
 
@@ -195,7 +196,9 @@ int migrate(const std::vector<std::string>& words, bool force) {
 
 const Command command("migrate", "Move a running process to another node", [](CLI::App& app) -> Action {
   const auto words = std::make_shared<std::vector<std::string>>();
-  app.add_option("MOVE", *words, "PID NODE, or - to read such lines from stdin. A machine's name will do for NODE")->required();
+  app.add_option("MOVE", *words,
+                 "PID NODE, or - to read such lines from stdin. A machine's name will do for NODE")
+      ->required();
   const auto* force = app.add_flag("--force")->description(
       "Even off a machine that it is tied to. What ties it stays behind");
   app.footer(

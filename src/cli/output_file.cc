@@ -32,6 +32,17 @@ void OutputFile::skip_to_end() {
   if (::stat(path_.c_str(), &status) == 0) offset_ = status.st_size;
 }
 
+net::Outcome<std::string> OutputFile::tail(std::size_t bytes) const {
+  const net::Fd file(::open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+  const off_t size = file ? ::lseek(file.get(), 0, SEEK_END) : -1;
+  std::string text(std::min(bytes, static_cast<std::size_t>(std::max<off_t>(size, 0))), '\0');
+  const ssize_t count =
+      size < 0 ? -1 : ::pread(file.get(), text.data(), text.size(), size - std::ssize(text));
+  if (count < 0) return net::system_failure("cannot read " + printable(path_));
+  text.resize(static_cast<std::size_t>(count));
+  return text;
+}
+
 // The file is opened anew each time, since NFS shows what other machines wrote only to a later open.
 net::Outcome<> OutputFile::copy(Pace pace) {
   const std::string name = printable(path_);

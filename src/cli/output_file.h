@@ -21,6 +21,7 @@ class OutputFile {
   enum class Pace : std::uint8_t { whole, without_waiting };
   // Writes to stdout what the file has gained since the last call. A file that does not exist has nothing.
   net::Outcome<> copy(Pace pace);
+  net::Outcome<std::string> tail(std::size_t bytes) const;  // Its last bytes.
   bool was_found() const { return was_found_; }
 
  private:

@@ -165,12 +165,16 @@ const Command run_command("run", "Run a script or program as a job", [](CLI::App
       "-c", [options](const std::string& text) { options->text = text; },
       "Run this shell text; any words after it are $0, $1...");
   add_job_options(app, options->request);
-  app.add_option("--name", options->request.label, "A label for 'vp jobs' and 'vp top'")->check([](const std::string& name) {
-    return name.size() <= JobRecord::max_name ? "" : fmt::format("a name has {} bytes at most", JobRecord::max_name);
-  });
+  app.add_option("--name", options->request.label, "A label for 'vp jobs' and 'vp top'")
+      ->check([](const std::string& name) {
+        return name.size() <= JobRecord::max_name
+                   ? ""
+                   : fmt::format("a name has {} bytes at most", JobRecord::max_name);
+      });
   app.add_option("--retry", options->request.retries,
                  "If node failure kills its first process, end the rest and run it again, up to N times")
-      ->type_name("N")->check(CLI::Range(0, 1000));
+      ->type_name("N")
+      ->check(CLI::Range(0, 1000));
   auto* detach = app.add_flag(
       "-d,--detach", options->detach,
       "Print the job's ID and return; the job starts on another node, and 'vp logs' has its output");

@@ -64,7 +64,7 @@ struct StartJob {
   bool detached = false;
   std::string output;  // For a detached job: a file to append to. If empty, vp-J.out in its directory.
   std::vector<std::string> needs;  // Each is "PROGRAM: OPTIONS".
-  std::string label;  // The job's name.
+  std::string label;               // The job's name.
   // How often it may yet be run again after node failure has killed its first process. The cluster does that
   // for a detached job, and the client for any other.
   std::uint32_t retries = 0;
@@ -124,6 +124,8 @@ struct WaitJob {
 struct JobRow {
   JobRecord record;
   std::string waiting_for;  // Empty unless the job is stuck.
+  std::optional<Activity>
+      activity;  // Empty if no coordinator has said. The record's progress is then seconds old.
 };
 
 // One job, or one page of the list, in order of IDs. `list_jobs` gathers the pages.

@@ -13,13 +13,19 @@ bool is_machine_name(std::string_view word) {
 // A whole name wins over those that differ in their domains.
 Answer<std::vector<NodeRow>> nodes_on(std::string_view name, std::vector<NodeRow> all) {
   const bool is_exact = std::ranges::count(all, name, &NodeRow::machine) != 0;
-  std::erase_if(all, [&](const NodeRow& row) { return is_exact ? row.machine != name : !is_name_of(row.machine, name); });
-  if (all.empty()) return failure(Error::no_such_node, fmt::format("no machine is called '{}'; see 'vp nodes'", name));
-  const auto other = std::ranges::find_if(all, [&](const NodeRow& row) { return row.machine != all.front().machine; });
+  std::erase_if(all, [&](const NodeRow& row) {
+    return is_exact ? row.machine != name : !is_name_of(row.machine, name);
+  });
+  if (all.empty())
+    return failure(Error::no_such_node, fmt::format("no machine is called '{}'; see 'vp nodes'", name));
+  const auto other =
+      std::ranges::find_if(all, [&](const NodeRow& row) { return row.machine != all.front().machine; });
   if (other != all.end())
-    return failure(Error::no_such_node, fmt::format("'{}' may mean {} or {}", name, all.front().machine, other->machine));
+    return failure(Error::no_such_node,
+                   fmt::format("'{}' may mean {} or {}", name, all.front().machine, other->machine));
   std::ranges::stable_sort(all, {}, [](const NodeRow& row) {
-    return std::tuple(row.state == NodeState::down, row.state != NodeState::up, !row.takes_work, row.load.busy);
+    return std::tuple(row.state == NodeState::down, row.state != NodeState::up, !row.takes_work,
+                      row.load.busy);
   });
   return all;
 }

@@ -77,7 +77,8 @@ Answer<void> Uplink::connect() {
 
 Answer<NodeId> Uplink::find_node_on(std::string_view machine) {
   const auto witness = dialer_.connect({});
-  if (!witness) return failure(witness.error().retryable ? Error::unavailable : Error::refused, witness.error().reason);
+  if (!witness)
+    return failure(witness.error().retryable ? Error::unavailable : Error::refused, witness.error().reason);
   const auto all = list_nodes(*witness->channel, longest_silence);
   if (!all) return failure(Error::unavailable, "the list of nodes is not to be had");
   const auto there = nodes_on(machine, *all);

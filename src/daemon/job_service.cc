@@ -48,6 +48,14 @@ void fail_to_find(const ClientCall<Request>& call, Error error) {
   call.fail(error, error == Error::no_such_process ? "no such job" : "");
 }
 
+void add_progress(JobRow& row, const progress::Collector::Summaries* summaries) {
+  if (summaries != nullptr || row.record.ended) row.activity.emplace();
+  if (summaries == nullptr || !summaries->contains(row.record.id)) return;
+  const progress::Summary& summary = summaries->at(row.record.id);
+  summary.apply_to(row.record);
+  if (!row.record.ended) row.activity = summary.activity;
+}
+
 void add_stall(JobRow& row, const Stalls::Table& stalls) {
   const auto stall = stalls.find(row.record.id);
   if (row.record.ended || stall == stalls.end()) return;
@@ -74,7 +82,10 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
       stalls_(node_.roster(), node_.timers(), node_.post()),
       seats_(sessions, ledger, streams, interrupts_, scratch),
       send_off_(node_.roster(), node_.kernel(), [this] { return node_.balance().placer().next_peer(); }),
-      reruns_(node_.roster(), node_.timers(), node_.kernel(), ledger, std::bind_front(&JobService::run_again, this)) {
+      reruns_(node_.roster(), node_.timers(), node_.kernel(), ledger,
+              std::bind_front(&JobService::run_again, this)),
+      reporter_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), node_.room()),
+      collector_(node_.roster(), node_.timers(), node_.post(), ledger) {
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::attach);
   serve(sessions, &JobService::interrupt);
@@ -93,7 +104,8 @@ void JobService::provide(ProgramNeeds needs, std::string folder_of_need) {
 void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {
   if (request.place > PlacePolicy::here || request.launch.arguments.empty() ||
       !request.launch.directory.starts_with('/') || !is_sane(request.grace) ||
-      !is_sane_output(request.output) || request.launch.directory.size() >= PATH_MAX || request.label.size() > JobRecord::max_name) {
+      !is_sane_output(request.output) || request.launch.directory.size() >= PATH_MAX ||
+      request.label.size() > JobRecord::max_name) {
     return call.fail(Error::invalid);
   }
   if (seats_.is_seated(session)) return call.fail(Error::invalid, std::string(one_job));
@@ -113,12 +125,14 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
     open(*job, std::nullopt, [=, this, place = request.place] { begin_detached(attached, place, call); });
     return;
   }
-  const JobRecord record = open(*job, JobSeats::taker(session, request.client), [this, id = job->id] { begin(id); });
+  const JobRecord record =
+      open(*job, JobSeats::taker(session, request.client), [this, id = job->id] { begin(id); });
   seats_.seat(session, record, call.as<AttachJob>());
 }
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.
-tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJob request, bool is_from_afar) {
+tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJob request,
+                                                    bool is_from_afar) {
   if (const auto objection = is_from_afar ? object_to_paths(request.launch, host_) : std::nullopt)
     return failure(Error::refused, *objection);
   JobRecord job{.uid = caller.uid,
@@ -129,16 +143,22 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
     job.retries = request.retries;
     job.plan = encode(Plan{caller, request});
     if (job.plan.size() > JobRecord::max_plan)
-      return failure(Error::refused, "the script and environment are too long to keep for --retry: put the script in a file");
+      return failure(Error::refused,
+                     "the script and environment are too long to keep for --retry: put the script in a file");
   }
-  if (request.retries > 0 || request.attempt > 1) set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
+  if (request.retries > 0 || request.attempt > 1)
+    set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
   if (!needs) return failure(Error::invalid, needs.error());
   needs->insert(usual_needs_.begin(), usual_needs_.end());
   add_to_path(request.launch.environment, folder_of_need_);
   if (request.detached || is_from_afar || !takes_work()) add_prologue(request);
 
-  const Job owner{.uid = caller.uid, .gid = caller.gid, .groups = caller.groups, .place = request.place, .needs = std::move(*needs)};
+  const Job owner{.uid = caller.uid,
+                  .gid = caller.gid,
+                  .groups = caller.groups,
+                  .place = request.place,
+                  .needs = std::move(*needs)};
   job.scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),
@@ -158,9 +178,11 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   return job;
 }
 
-JobRecord JobService::open(const JobRecord& job, std::optional<SeatTaker> client, std::function<void()> prepared) {
+JobRecord JobService::open(const JobRecord& job, std::optional<SeatTaker> client,
+                           std::function<void()> prepared) {
   const JobRecord owner{.id = job.id, .uid = job.uid, .scratch = job.scratch};
-  return ledger_.open(job, client, [this, owner, prepared = std::move(prepared)] { scratch_.make(owner, prepared); });
+  return ledger_.open(job, client,
+                      [this, owner, prepared = std::move(prepared)] { scratch_.make(owner, prepared); });
 }
 
 tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ended) {
@@ -172,8 +194,8 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   ++request.attempt;
   auto job = create(plan->caller, request, request.launch.host != host_.name);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
-  job->notices.add({fmt::format("this is attempt {}: node failure killed the first process of job {}", request.attempt,
-                                ended.id.number)});
+  job->notices.add({fmt::format("this is attempt {}: node failure killed the first process of job {}",
+                                request.attempt, ended.id.number)});
   open(*job, std::nullopt, [this, id = job->id] {
     send_off_.begin(id, [this, id](bool is_here, const std::string&) {
       if (is_here) node_.kernel().let_go(id);
@@ -281,8 +303,9 @@ void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call) 
 }
 
 void JobService::list(Session&, ListJobs request, const ClientCall<ListJobs>& call) {
-  const auto on_list = [this, call](Result<JobPage> page) {
-    page ? explain(std::move(*page), call) : fail_to_find(call, page.error());
+  const auto on_list = [this, call, request](Result<JobPage> page) {
+    if (!page) return fail_to_find(call, page.error());
+    explain(std::move(*page), request.job.has_value(), call);
   };
   if (!request.job) return void(ledger_.list(request.from, ledger_patience, on_list));
   ledger_.get(*request.job, ledger_patience, [on_list](Result<JobRecord> job) {
@@ -290,15 +313,21 @@ void JobService::list(Session&, ListJobs request, const ClientCall<ListJobs>& ca
   });
 }
 
-void JobService::explain(JobPage page, const ClientCall<ListJobs>& call) {
+void JobService::explain(JobPage page, bool is_one_job, const ClientCall<ListJobs>& call) {
   std::vector<JobRecord>& jobs = page.records;
   const auto reply =
       std::make_shared<ListJobs::Reply>(ListJobs::Reply{std::vector<JobRow>(jobs.size()), page.next});
   if (jobs.empty()) return call.reply(*reply);
-  const auto explained = after_all(jobs.size(), [this, reply, call] {
-    stalls_.list(500ms, [reply, call](const Stalls::Table& stalls) {
+  const auto gathered = after_all(2, [reply, call] { call.reply(*reply); });
+  const auto explained = after_all(jobs.size(), [this, reply, gathered, is_one_job] {
+    stalls_.list(500ms, [reply, gathered](const Stalls::Table& stalls) {
       for (JobRow& row : reply->rows) add_stall(row, stalls);
-      call.reply(*reply);
+      gathered();
+    });
+    const auto only = is_one_job ? std::optional(reply->rows.front().record.id) : std::nullopt;
+    collector_.ask(only, [reply, gathered](const progress::Collector::Summaries* summaries) {
+      for (JobRow& row : reply->rows) add_progress(row, summaries);
+      gathered();
     });
   });
   for (std::size_t i = 0; i < jobs.size(); ++i) {

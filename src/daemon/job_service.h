@@ -3,6 +3,8 @@
 
 #include "daemon/job_seats.h"
 #include "daemon/job_start.h"
+#include "jobs/progress_collector.h"
+#include "jobs/progress_reporter.h"
 #include "jobs/reruns.h"
 #include "jobs/send_off.h"
 #include "jobs/stalls.h"
@@ -16,7 +18,10 @@ class JobService {
              HostFacts host);
 
   // False while stopping this node would leave a job without its client, or cut its grace short.
-  bool is_idle() const { return !seats_.is_needed() && interrupts_.graces_running() == 0; }
+  bool is_idle() const {
+    return !seats_.is_needed() && interrupts_.graces_running() == 0 && reporter_.is_flushed();
+  }
+  std::size_t progress_entries() const { return reporter_.size() + collector_.size(); }
   Stalls& stalls() { return stalls_; }
 
   // The operator's needs for programs, and the folder that has the program `need`.
@@ -24,7 +29,8 @@ class JobService {
 
  private:
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
-  tl::expected<JobRecord, client::Failure> create(const Caller& caller, client::StartJob request, bool is_from_afar);
+  tl::expected<JobRecord, client::Failure> create(const Caller& caller, client::StartJob request,
+                                                  bool is_from_afar);
   JobRecord open(const JobRecord& job, std::optional<SeatTaker> client, std::function<void()> prepared);
   tl::expected<JobId, Reruns::Refusal> run_again(const JobRecord& ended);
   void begin(JobId job);
@@ -39,7 +45,7 @@ class JobService {
   void wait(Session& session, client::WaitJob request, const ClientCall<client::WaitJob>& call);
   void await_last_attempt(JobId job, const ClientCall<client::WaitJob>& call);
   void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
-  void explain(JobPage page, const ClientCall<client::ListJobs>& call);
+  void explain(JobPage page, bool is_one_job, const ClientCall<client::ListJobs>& call);
 
   template <class Request>
   void serve(Sessions& sessions, void (JobService::*handler)(Session&, Request, const ClientCall<Request>&));
@@ -57,6 +63,8 @@ class JobService {
   JobSeats seats_;
   SendOff send_off_;
   Reruns reruns_;
+  progress::Reporter reporter_;
+  progress::Collector collector_;
 };
 
 }  // namespace vproc

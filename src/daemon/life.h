@@ -14,6 +14,7 @@
 #include "native/native_host.h"
 #include "node/node.h"
 #include "node/turn_store.h"
+#include "room/memory_watch.h"
 #include "shell/host.h"
 #include "streams/streams.h"
 #include "ties/locality.h"
@@ -45,6 +46,7 @@ class Life {
   Ledger ledger_;
   ScratchFolders scratch_;
   NodeDirectory directory_;
+  room::MemoryWatch memory_watch_;
   NativeHost programs_;
   ShellHost shell_;
   ClientServices clients_;

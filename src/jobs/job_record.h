@@ -67,7 +67,9 @@ struct JobRecord {
   std::optional<JobId> successor;  // The job that runs it again.
 
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 128 << 10;
-  bool is_owed_rerun() const { return retries > 0 && status == Status::node_failure() && !doom && !successor; }
+  bool is_owed_rerun() const {
+    return retries > 0 && status == Status::node_failure() && !doom && !successor;
+  }
   // False while only news of the job has arrived, ahead of the record of its start.
   bool is_opened() const { return client.sequence != 0; }
   // What `vp run` and `vp wait` exit with, once there is a status.

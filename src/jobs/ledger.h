@@ -60,7 +60,8 @@ class Ledger {
   // Merges in a record that came from this class, and has since been added to.
   void amend(const JobRecord& record, std::function<void()> stored = nullptr);
 
-  // These two give `unavailable` after `patience`. The list is in order of IDs, begins at {}, and leaves failed needs out.
+  // These two give `unavailable` after `patience`. The list is in order of IDs, begins at {}, and leaves
+  // failed needs out.
   Ticket get(JobId job, Duration patience, Answer done);
   Ticket list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done);
   // Answers once no process of the job is left. The status is final: every later answer has the same.

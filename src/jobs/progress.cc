@@ -30,7 +30,8 @@ void Tally::raise_to(const Tally& other) {
 std::string FailedNeeds::shorten(std::string command) {
   constexpr std::string_view gap = "...";
   constexpr std::size_t head = longest_command / 3;
-  if (command.size() > longest_command) command.replace(head, command.size() - longest_command + gap.size(), gap);
+  if (command.size() > longest_command)
+    command.replace(head, command.size() - longest_command + gap.size(), gap);
   return command;
 }
 

@@ -13,7 +13,9 @@ constexpr Duration pause = 1s;
 }  // namespace
 
 Reruns::Reruns(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger, Start start)
-    : roster_(roster), kernel_(kernel), ledger_(ledger), start_(std::move(start)), timer_(timers, [this] { start_all(); }) {
+    : roster_(roster), kernel_(kernel), ledger_(ledger), start_(std::move(start)), timer_(timers, [this] {
+        start_all();
+      }) {
   ledger.on_rerun_owed([this](const JobRecord& job) { end_what_is_left(job); });
   roster.on_change([this](const ViewChange&) {
     for (const auto& [job, owed] : std::exchange(owed_, {})) ledger_.cancel(owed.question);
@@ -36,7 +38,8 @@ void Reruns::end_what_is_left(const JobRecord& job) {
   });
   if (job.ended) return;
   const Kill kill{.target = Scope::of(job.id), .info = {.signal = SIGKILL, .uid = root_uid}};
-  kernel_.kill(request_named(std::string_view("rerun"), job.id, roster_.view().number), kill, [](Result<>) {});
+  kernel_.kill(request_named(std::string_view("rerun"), job.id, roster_.view().number), kill,
+               [](Result<>) {});
 }
 
 void Reruns::start_all() {

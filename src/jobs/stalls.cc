@@ -46,15 +46,8 @@ Stalls::Stalls(Roster& roster, Timers& timers, Post& post)
   post.on<Reply>([this](Incarnation, const Reply& reply) { answer(reply.table); });
 }
 
-NodeId Stalls::collector() const {
-  const auto& coordinators = roster_.view().coordinators;
-  const auto heard = std::ranges::find_if(
-      coordinators, [this](NodeId node) { return roster_.is_up(node) && !roster_.is_suspect(node); });
-  return heard == coordinators.end() ? roster_.here() : *heard;
-}
-
 void Stalls::report(JobId job, std::string_view path) {
-  post_.send(collector(), Report{job, path.substr(0, longest_path)});
+  post_.send(roster_.heard_coordinator(), Report{job, path.substr(0, longest_path)});
 }
 
 void Stalls::age() {
@@ -63,7 +56,7 @@ void Stalls::age() {
 }
 
 void Stalls::list(Duration patience, std::function<void(const Table&)> done) {
-  if (waiting_.empty()) post_.send(collector(), Ask{});
+  if (waiting_.empty()) post_.send(roster_.heard_coordinator(), Ask{});
   waiting_.push_back(std::move(done));
   patience_.set_within(patience);
 }

@@ -33,7 +33,6 @@ class Stalls {
   struct Report;
   struct Ask;
   struct Reply;
-  NodeId collector() const;
   void age();
   void answer(const Table& table);
 

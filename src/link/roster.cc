@@ -20,7 +20,8 @@ bool Roster::is_alive(Incarnation incarnation) const {
 bool is_name_of(std::string_view machine, std::string_view name) {
   const auto [shorter, longer] = std::ranges::minmax(machine, name, {}, &std::string_view::size);
   const auto lower = [](unsigned char letter) { return std::tolower(letter); };
-  if (shorter.empty() || !std::ranges::equal(shorter, longer.substr(0, shorter.size()), {}, lower, lower)) return false;
+  if (shorter.empty() || !std::ranges::equal(shorter, longer.substr(0, shorter.size()), {}, lower, lower))
+    return false;
   const bool is_host = shorter.find('.') == std::string_view::npos && std::isalpha(lower(longer.back())) != 0;
   return shorter.size() == longer.size() || (is_host && longer[shorter.size()] == '.');
 }
@@ -28,10 +29,18 @@ bool is_name_of(std::string_view machine, std::string_view name) {
 NodeId Roster::node_on(std::string_view name, std::size_t choice) const {
   if (is_name_of(machine(), name) && accepts_work(here())) return here();
   const auto& members = view().members;
-  const auto named = std::ranges::find_if(members, [&](const Member& member) { return is_name_of(member.machine, name); });
+  const auto named =
+      std::ranges::find_if(members, [&](const Member& member) { return is_name_of(member.machine, name); });
   if (named == members.end()) return no_node;
   const NodeId open = peer_on(named->machine, choice);
   return open != no_node ? open : named->node;
+}
+
+NodeId Roster::heard_coordinator() const {
+  const auto& coordinators = view().coordinators;
+  const auto heard =
+      std::ranges::find_if(coordinators, [this](NodeId node) { return is_up(node) && !is_suspect(node); });
+  return heard == coordinators.end() ? here() : *heard;
 }
 
 NodeId Roster::peer_on(std::string_view machine, std::size_t choice) const {

@@ -42,6 +42,14 @@ bool Queue::has_any_of(JobId job) const {
   return first != lines_.end() && first->first.job == job;
 }
 
+std::size_t Queue::size_of(JobId job) const {
+  std::size_t size = 0;
+  for (auto line = lines_.lower_bound(before_all_of(job)); line != lines_.end() && line->first.job == job;
+       ++line)
+    size += line->second.places.size();
+  return size;
+}
+
 void Queue::join(Place& place, Vproc& process, const Demand& demand, Seniority seniority) {
   INVARIANT(!place.is_in_line(), "process {} is in the queue twice", process.pid().number);
   place.line_ = lines_.try_emplace(demand).first;
@@ -140,6 +148,7 @@ void Queue::report() {
       waiting.rows.push_back(
           {line->first, static_cast<std::uint32_t>(line->second.places.size()), first_of(line)});
     post_.send(matcher_of(roster_), waiting);
+    on_change(job);
   }
 }
 

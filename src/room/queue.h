@@ -53,6 +53,9 @@ class Queue {
 
   std::size_t size() const { return size_; }
   bool has_any_of(JobId job) const;
+  std::size_t size_of(JobId job) const;
+
+  std::function<void(JobId)> on_change;  // Once a turn.
 
  private:
   friend class Place;

@@ -31,6 +31,9 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel&
                     }),
       survey_timer_(timers, [this] { answer_surveys(fail(Error::unavailable)); }) {
   kernel.hooks().room = this;
+  queue_.on_change = [this](JobId job) {
+    if (hooks_.changed) hooks_.changed(job);
+  };
   holds_.on_released = [this](HoldId id) {
     if (hooks_.released) hooks_.released(id);
   };
@@ -60,8 +63,10 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
                 request.need};
   if (place.range() != Place::Range::farm) demand.reach.machine = roster_.machine();
   if (place.range() == Place::Range::node) demand.reach.node = roster_.here();
-  if (std::string reason = obstacle(demand, request.is_first); !reason.empty())
+  if (std::string reason = obstacle(demand, request.is_first); !reason.empty()) {
+    if (hooks_.refused) hooks_.refused(process, request.command());
     return {State::failed, std::move(reason)};
+  }
   queue_.join(place, process, demand, seniority_of(request.asker));
   return {};
 }
@@ -159,6 +164,7 @@ NodeId Room::follow_parent(Vproc& process, NodeId followed) {
 
 void Room::on_entered(Vproc& tenant) {
   const Tenancy& tenancy = *Kernel::tenancy_of(tenant);
+  if (tenancy.command && hooks_.arrived) hooks_.arrived(tenant, *tenancy.command);
   if (!holds_.enter(tenancy.hold, tenant.pid())) return;
   if (hooks_.entered && !tenancy.is_on_its_way)
     hooks_.entered(tenant, tenancy.hold, *holds_.find(tenancy.hold));
@@ -167,6 +173,8 @@ void Room::on_entered(Vproc& tenant) {
 void Room::on_left(Vproc& tenant, std::optional<Status> status) {
   const Tenancy& tenancy = *Kernel::tenancy_of(tenant);
   if (status && tenancy.command && hooks_.ended) hooks_.ended(tenant, *tenancy.command, *status);
+  if (!status && tenancy.command && hooks_.departed) hooks_.departed(tenant);
+  if (hooks_.changed) hooks_.changed(tenant.job().id);
   holds_.leave(tenancy.hold, tenant.pid());
 }
 

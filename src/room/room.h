@@ -13,6 +13,11 @@ struct RoomHooks {
   // A need's command is about to run here, or has ended here. One that is lost with its node causes no call.
   std::function<void(Vproc& process, const std::string& command)> began;
   std::function<void(Vproc& process, const std::string& command, Status status)> ended;
+  // The same process has moved here, or away.
+  std::function<void(Vproc& process, const std::string& command)> arrived;
+  std::function<void(Vproc& process)> departed;
+  std::function<void(Vproc& process, const std::string& command)> refused;  // No node could meet it.
+  std::function<void(JobId job)> changed;  // What the job has in this node's queue, or holds here.
   // A process has come under a need on this node, by beginning it, by a fork or by a move.
   std::function<void(Vproc& tenant, HoldId id, const Hold& hold)> entered;
   std::function<void(HoldId id)> released;  // The need holds nothing on this node any more.

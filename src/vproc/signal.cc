@@ -78,6 +78,7 @@ std::string Status::reason() const {
     case Kind::killed: return "killed by signal " + signal_name(code);
     case Kind::node_failure: return "killed by node failure";
     case Kind::lost_input: return "killed for lost input";
+    case Kind::out_of_memory: return "killed for memory";
     case Kind::stopped: return "stopped by signal " + signal_name(code);
     case Kind::continued: return "continued";
   }

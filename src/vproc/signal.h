@@ -44,7 +44,8 @@ struct Status {
     stopped,
     continued,
     dumped_core,
-    lost_input
+    lost_input,
+    out_of_memory
   };
   Kind kind = Kind::exited;
   std::uint8_t code = 0;  // The exit code or the signal.
@@ -56,6 +57,7 @@ struct Status {
   static Status continued() { return {Kind::continued, SIGCONT}; }
   static Status node_failure() { return {Kind::node_failure, SIGKILL}; }
   static Status lost_input() { return {Kind::lost_input, SIGKILL}; }
+  static Status out_of_memory() { return {Kind::out_of_memory, SIGKILL}; }
 
   bool is_final() const { return kind != Kind::stopped && kind != Kind::continued; }
   int shell_code() const { return kind == Kind::exited ? code : 128 + code; }

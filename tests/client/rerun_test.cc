@@ -14,7 +14,8 @@ JobId detach(ServedCluster& cluster, const std::string& script, std::uint32_t re
   FrameClient starter(cluster, cluster.any_node());
   Launch launch = shell_text(script);
   launch.environment = {"SECRET=hidden"};
-  const CallId call = starter.start(StartJob{.launch = launch, .detached = true, .output = "/log", .retries = retries});
+  const CallId call =
+      starter.start(StartJob{.launch = launch, .detached = true, .output = "/log", .retries = retries});
   return std::get<Attached>(starter.await<JobEvent>(call, Kind::item).value()).job;
 }
 
@@ -47,7 +48,8 @@ TEST(Rerun, EachLostAttemptHasOneSuccessorWhicheverCoordinatorDiesOrLeavesMeanwh
     cluster.run_for(cluster.random().any_scale(500ms));
     const NodeId coordinator = cluster.view().coordinators.front();
     if (seed % 3 == 1) cluster.crash(coordinator);
-    if (seed % 3 == 2) cluster.on(coordinator, [&](Node&) { cluster.membership(coordinator).set_draining(true); });
+    if (seed % 3 == 2)
+      cluster.on(coordinator, [&](Node&) { cluster.membership(coordinator).set_draining(true); });
     cluster.run_for(15s);
 
     EXPECT_EQ(wait_for(cluster, first).status, Status::exited(0));
@@ -68,7 +70,8 @@ TEST(Rerun, ItStopsWhenTheRetriesAreSpentAndThePlanIsShownToNobody) {
     cluster.run_for(1s);
     FrameClient asker(cluster, cluster.view().members.front().node);
     for (const ListJobs& request : {ListJobs{job}, ListJobs{}})
-      EXPECT_EQ(encode(asker.await<ListJobs::Reply>(asker.start(request), Kind::reply)).find("hidden"), std::string::npos);
+      EXPECT_EQ(encode(asker.await<ListJobs::Reply>(asker.start(request), Kind::reply)).find("hidden"),
+                std::string::npos);
     cluster.crash(node_of(cluster, job));
     cluster.run_for(15s);
     for (const JobRow& row : all_jobs(cluster)) job = row.record.successor.value_or(job);

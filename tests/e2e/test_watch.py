@@ -121,6 +121,21 @@ class Web(WatchTest):
         wanted = f"3 processes of job {job.job} were killed by the failure of node 4"
         eventually(lambda: wanted in fetch(self.address.replace("/?", "/farm?"))[1], wanted)
 
+    def test_the_page_shows_progress_failures_and_the_log_and_filters(self):
+        script = "echo '<b>first' line; need true; need sh -c 'exit 3'; exit 0"
+        job = int(self.cluster.must("run", "--detach", "--name", "sh010", "-c", script))
+        self.cluster.must("wait", job)
+        browser = self.open_browser()
+        browser.get(self.address)
+
+        def text():
+            return browser.execute_script("return document.getElementById('jobs').innerText")
+        eventually(lambda: "exited 0, 1 failed" in text() and "1 of 2" in text() and str(self.shot.job) in text(), "the jobs")
+        browser.find_element("id", "filter").send_keys("SH010")
+        eventually(lambda: str(self.shot.job) not in text(), "the filter")
+        browser.execute_script("document.querySelector('#jobs button').click()")
+        eventually(lambda: "sh -c exit 3: exited 3 on" in text() and "\n<b>first line" in text(), "the details")
+
     def test_the_page_stops_continues_drains_and_kills(self):
         browser = self.open_browser()
         hostile = self.job("echo '<img src=x onerror=\"document.title=1\">'; sleep 1000")

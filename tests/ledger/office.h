@@ -70,7 +70,8 @@ class Office : public Host {
     onlooker(plan.code, Step::ran);
     const JobId job = (*leader)->job().id;
     const auto client = session ? std::optional(SeatTaker{*session}) : std::nullopt;
-    ledger.open({.id = job, .uid = Uid{7}, .command = "nap"}, client, [job, listed = std::move(listed)] { listed(job); });
+    ledger.open({.id = job, .uid = Uid{7}, .command = "nap"}, client,
+                [job, listed = std::move(listed)] { listed(job); });
     return job;
   }
 

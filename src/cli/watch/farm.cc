@@ -15,17 +15,22 @@ Farm::Job describe(const client::JobRow& row, observe::Census& census) {
   const JobRecord& record = row.record;
   const auto now = std::chrono::system_clock::now().time_since_epoch();
   Farm::Job job{.id = record.id.number,
+                .name = printable(record.name),
                 .user = std::string(user_name(record.uid)),
                 .command = printable(record.command),
                 .state = row.waiting_for.empty() ? "running" : "waiting for " + printable(row.waiting_for),
                 .ended = record.ended.has_value(),
                 .age = std::chrono::duration_cast<std::chrono::seconds>((record.ended ? *record.ended : now) -
                                                                         record.started),
-                .share = census.jobs[record.id.number]};
+                .share = census.jobs[record.id.number],
+                .total = record.progress.total,
+                .activity = row.activity.value_or(Activity())};
   if (job.ended && record.status) {
     const Status status = *record.status;
-    job.failed = status.shell_code() != 0;
-    job.state = status.kind == Status::Kind::exited ? fmt::format("exited {}", status.code) : status.reason();
+    job.failed = record.exit_code() != 0 || job.total.failed != 0;
+    job.state =
+        status.kind == Status::Kind::exited ? fmt::format("exited {}", record.exit_code()) : status.reason();
+    if (job.total.failed != 0) job.state += fmt::format(", {} failed", job.total.failed);
   }
   return job;
 }
@@ -35,7 +40,7 @@ struct Look {
   Farm farm;
   std::vector<client::JobRow> jobs;
   std::optional<client::Failure> failure;
-  int awaited = 3;
+  int awaited = 4;
 
   void finish() {
     if (failure) return done(tl::unexpected(*failure));
@@ -60,6 +65,25 @@ auto into(const std::shared_ptr<Look>& look, Reply& part) {
 
 std::size_t Farm::count(NodeState state) const { return std::ranges::count(nodes, state, &NodeRow::state); }
 
+room::Amount Farm::held_on(NodeId node) const {
+  const auto held = occupancy.nodes.find(node);
+  return held == occupancy.nodes.end() ? room::Amount() : held->second;
+}
+
+room::Amount Farm::room() const {
+  room::Amount sum;
+  for (const NodeRow& node : nodes) {
+    if (node.state != NodeState::down && node.takes_work) sum = sum + room::Amount::of(node.capacity);
+  }
+  return sum;
+}
+
+Activity Farm::activity() const {
+  Activity sum;
+  for (const Job& job : jobs) sum.add(job.activity);
+  return sum;
+}
+
 std::uint64_t Farm::total(const std::string& measure) const {
   std::uint64_t sum = 0;
   for (const auto& [node, measures] : census.nodes)
@@ -72,6 +96,9 @@ void look_at_farm(client::Client& client, std::function<void(client::Answer<Farm
   client.start(client::ListNodes{}, into(look, look->farm.nodes));
   client::list_jobs(client, std::nullopt, into(look, look->jobs));
   client.start(client::TakeCensus{}, into(look, look->farm.census));
+  client.start(client::ListRoom{}, [take = into(look, look->farm.occupancy)](const auto& occupancy) {
+    take(occupancy.value_or(room::Occupancy()));
+  });
 }
 
 }  // namespace vproc::cli

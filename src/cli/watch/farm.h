@@ -11,18 +11,24 @@ namespace vproc::cli {
 struct Farm {
   struct Job {
     std::uint32_t id = 0;
-    std::string user, command;
+    std::string name, user, command;
     std::string state;  // "running", what it is waiting for, or how it ended.
     bool ended = false, failed = false;
     std::chrono::seconds age{};
     observe::JobShare share;
+    Tally total;
+    Activity activity;
   };
 
   std::vector<NodeRow> nodes;
   std::vector<Job> jobs;  // The running ones, largest first; then the ended ones, latest first.
   observe::Census census;
+  room::Occupancy occupancy;  // Empty if it is not known just now.
 
   std::size_t count(NodeState state) const;
+  room::Amount held_on(NodeId node) const;
+  room::Amount room() const;  // Of the nodes that are alive and take work.
+  Activity activity() const;
   std::uint64_t total(const std::string& measure) const;
 };
 

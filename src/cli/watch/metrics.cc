@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "cli/command.h"
+#include "cli/table.h"
 #include "cli/watch/farm.h"
 #include "cli/watch/http.h"
 
@@ -58,6 +59,14 @@ void expose_nodes(const Farm& farm, Exposition& out) {
             [](const NodeRow& row) { return row.load.processes; });
   each_node("node_load", "Processes on the node that keep wanting a core.",
             [](const NodeRow& row) { return row.load.cores(); });
+  each_node("node_cores", "Cores that the node has for needs.",
+            [](const NodeRow& row) { return row.capacity.cores; });
+  each_node("node_memory_bytes", "Memory that the node has for needs.",
+            [](const NodeRow& row) { return row.capacity.memory; });
+  each_node("node_cores_held", "Cores that needs hold on the node.",
+            [&](const NodeRow& row) { return farm.held_on(row.node).cores; });
+  each_node("node_memory_held_bytes", "Memory that needs hold on the node.",
+            [&](const NodeRow& row) { return farm.held_on(row.node).memory; });
   for (const auto& [name, help] : node_measures) {
     out.family(fmt::format("node_{}", name), help);
     for (const auto& [node, measures] : farm.census.nodes) {
@@ -67,16 +76,53 @@ void expose_nodes(const Farm& farm, Exposition& out) {
   }
 }
 
+std::string escaped(std::string_view label) {
+  std::string text;
+  for (const char letter : printable(label)) {
+    if (letter == '"' || letter == '\\') text += '\\';
+    text += letter;
+  }
+  return text;
+}
+
+// Finished jobs expire, so none of these is a counter.
+void expose_usage(const Farm& farm, Exposition& out) {
+  const auto by_user = [&](std::string_view name, std::string_view help, auto value) {
+    std::map<std::string, decltype(value(Farm::Job()))> sums;
+    for (const Farm::Job& job : farm.jobs) sums[job.user] += value(job);
+    out.family(fmt::format("user_{}", name), fmt::format("{}, in each user's listed jobs.", help));
+    for (const auto& [user, sum] : sums) out.sample("user", escaped(user), sum);
+  };
+  const auto by_user_and_job = [&](std::string_view name, std::string_view help, auto value) {
+    by_user(name, help, value);
+    out.family(fmt::format("job_{}", name), fmt::format("{}, in each running job.", help));
+    for (const Farm::Job& job : farm.jobs) {
+      if (!job.ended) out.sample("job_id", job.id, value(job));
+    }
+  };
+  using Job = const Farm::Job&;
+  by_user("jobs", "Running jobs", [](Job job) { return job.ended ? 0 : 1; });
+  by_user_and_job("processes", "Processes", [](Job job) { return job.share.processes; });
+  by_user_and_job("needs_queued", "Needs that wait for room", [](Job job) { return job.activity.queued; });
+  by_user_and_job("needs_done", "Needs that ended with status 0", [](Job job) { return job.total.done; });
+  by_user_and_job("needs_failed", "Needs that ended with another status",
+                  [](Job job) { return job.total.failed; });
+  by_user_and_job("cores_held", "Cores held by needs", [](Job job) { return job.activity.cores_held; });
+  by_user_and_job("memory_held_bytes", "Memory held by needs",
+                  [](Job job) { return job.activity.memory_held; });
+  by_user_and_job("memory_bytes", "Resident memory of real programs",
+                  [](Job job) { return job.activity.memory; });
+  by_user_and_job("cpu_seconds", "Processor time of real programs",
+                  [](Job job) { return seconds_in(job.total.cpu_us); });
+}
+
 std::string expose(const Farm& farm) {
   Exposition out;
   expose_nodes(farm, out);
   out.family("jobs", "Listed jobs in each state.");
   out.sample("state", "running", std::ranges::count(farm.jobs, false, &Farm::Job::ended));
   out.sample("state", "ended", std::ranges::count(farm.jobs, true, &Farm::Job::ended));
-  out.family("job_processes", "Processes of each running job.");
-  for (const Farm::Job& job : farm.jobs) {
-    if (!job.ended) out.sample("job_id", job.id, job.share.processes);
-  }
+  expose_usage(farm, out);
   return std::move(out.text);
 }
 

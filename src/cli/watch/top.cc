@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 
 #include "cli/command.h"
+#include "cli/table.h"
 #include "cli/watch/farm.h"
 
 #define NCURSES_NOMACROS
@@ -71,31 +72,48 @@ void draw_map(Screen& screen, const std::vector<NodeRow>& nodes) {
   }
 }
 
-void draw_nodes(Screen& screen, std::vector<NodeRow> nodes, std::size_t skipped) {
+void draw_nodes(Screen& screen, const Farm& farm, std::size_t skipped) {
+  static constexpr std::string_view columns = "{:>5} {:<9} {:>9} {:>6} {:>7} {:>11} {}";
+  std::vector<NodeRow> nodes = farm.nodes;
   std::ranges::stable_sort(nodes, std::greater{}, [](const NodeRow& node) {
     return std::tuple(node.state, node.load.busy, node.load.processes);
   });
-  screen.heading(fmt::format("{:>5} {:<9} {:>9} {:>6} MACHINE", "NODE", "STATE", "PROCESSES", "LOAD"));
+  screen.heading(fmt::format(columns, "NODE", "STATE", "PROCESSES", "LOAD", "CORES", "MEMORY", "MACHINE"));
   for (std::size_t i = skipped; i < nodes.size() && screen.rows_left() > 0; ++i) {
     const NodeRow& node = nodes[i];
-    screen.line(fmt::format("{:>5} {:<9} {:>9} {:>6.1f} {}", number_of(node.node), name_of(node.state),
-                            node.load.processes, node.load.cores(), node.machine),
+    const room::Amount held = farm.held_on(node.node);
+    screen.line(fmt::format(columns, number_of(node.node), name_of(node.state), node.load.processes,
+                            fmt::format("{:.1f}", node.load.cores()),
+                            fmt::format("{}/{}", held.cores, node.capacity.cores),
+                            Bytes{held.memory}.text() + '/' + Bytes{node.capacity.memory}.text(),
+                            printable(node.machine)),
                 node.state == NodeState::up ? plain : symbol_for(node, 1).second);
   }
 }
 
+std::string brief(std::chrono::seconds time) {
+  if (time >= 100min) return fmt::format("{}h", time / 1h);
+  return fmt::format("{}:{:02}", time / 1min, time.count() % 60);
+}
+
+// A narrow terminal goes without the columns of usage.
 void draw_jobs(Screen& screen, const std::vector<Farm::Job>& jobs, std::size_t skipped) {
-  static constexpr std::string_view columns = "{:>10} {:<8.8} {:>7} {:>6} {:>5} {:>8} {:<{}} {}";
-  std::size_t state_width = 10;
-  for (const Farm::Job& job : jobs) state_width = std::max(state_width, job.state.size());
-  screen.heading(
-      fmt::format(columns, "JOB", "USER", "PROCS", "RUN", "NODES", "TIME", "STATE", state_width, "COMMAND"));
+  static constexpr std::string_view columns = "{:>10} {:<8.8} {:>6} {:>5} {:>6} {:>5} {:>6}{} {:<8} {}";
+  const auto usage = [](auto running, auto cpu, auto memory, auto age) {
+    return COLS >= 100 ? fmt::format(" {:>5} {:>6} {:>5} {:>5}", running, cpu, memory, age) : "";
+  };
+  screen.heading(fmt::format(columns, "JOB", "USER", "PROCS", "NODES", "QUEUED", "DONE", "FAILED",
+                             usage("RUN", "CPU", "MEM", "TIME"), "STATE", "NAME OR COMMAND"));
   for (std::size_t i = skipped; i < jobs.size() && screen.rows_left() > 0; ++i) {
     const Farm::Job& job = jobs[i];
-    const std::string time = fmt::format("{}:{:02}", job.age / 1min, job.age.count() % 60);
-    screen.line(fmt::format(columns, job.id, job.user, job.share.processes, job.share.running,
-                            job.share.nodes, time, job.state, state_width, job.command),
-                job.failed ? bad : plain, job.ended ? A_DIM : A_NORMAL);
+    const Colour colour = job.total.failed != 0 ? warning : plain;
+    const std::string used =
+        usage(job.share.running, brief(std::chrono::seconds(job.total.cpu_us / 1'000'000)),
+              Bytes{job.activity.memory}.text(), brief(job.age));
+    screen.line(fmt::format(columns, job.id, job.user, job.share.processes, job.share.nodes,
+                            job.activity.queued, job.total.done, job.total.failed, used, job.state,
+                            job.name.empty() ? job.command : job.name),
+                job.failed ? bad : colour, job.ended ? A_DIM : A_NORMAL);
   }
 }
 
@@ -152,9 +170,13 @@ class Top {
     screen_.line(fmt::format("Jobs: {} running, {} processes, {} moves a minute",
                              std::ranges::count(farm_.jobs, false, &Farm::Job::ended), processes,
                              moves_per_minute_));
+    const Activity needs = farm_.activity();
+    screen_.line(fmt::format("Room: {} of {} cores and {} of {} held, {} queued", needs.cores_held,
+                             farm_.room().cores, Bytes{needs.memory_held}.text(),
+                             Bytes{farm_.room().memory}.text(), needs.queued));
     if (!trouble_.empty()) screen_.line(trouble_, bad);
     if (shows_map_) draw_map(screen_, farm_.nodes);
-    lists_nodes_ ? draw_nodes(screen_, farm_.nodes, skipped_) : draw_jobs(screen_, farm_.jobs, skipped_);
+    lists_nodes_ ? draw_nodes(screen_, farm_, skipped_) : draw_jobs(screen_, farm_.jobs, skipped_);
     refresh();
   }
 

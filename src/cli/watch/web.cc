@@ -8,7 +8,9 @@
 
 #include "base/numbers.h"
 #include "cli/command.h"
+#include "cli/output_file.h"
 #include "cli/process_tree.h"
+#include "cli/table.h"
 #include "cli/watch/event_text.h"
 #include "cli/watch/farm.h"
 #include "cli/watch/http.h"
@@ -20,6 +22,7 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 constexpr std::size_t events_kept = 60;
+constexpr std::size_t log_shown = 16 << 10;
 
 http::Response as_json(const Json& json) {
   return {200, json.dump(-1, ' ', false, Json::error_handler_t::replace), "application/json"};
@@ -57,6 +60,21 @@ Json json_of(const std::map<std::uint32_t, Group>& groups) {
   return rows;
 }
 
+Json details_of(const JobRecord& job) {
+  Json details{{"failures", Json::array()}, {"notices", job.notices.describe()}, {"output", job.output}};
+  for (const auto& [pid, need] : job.progress.failures.by_pid) {
+    details["failures"].push_back({{"pid", pid.number},
+                                   {"node", number_of(need.node)},
+                                   {"status", need.status.shell_code()},
+                                   {"reason", need.status.reason()},
+                                   {"command", need.command}});
+  }
+  if (job.output.empty()) return details;
+  const auto log = OutputFile(job.output).tail(log_shown);
+  details["log"] = log ? *log : log.error();
+  return details;
+}
+
 class Dashboard {
  public:
   explicit Dashboard(client::Client& client) : client_(client) {
@@ -75,6 +93,7 @@ class Dashboard {
     if (route == "GET /") return respond({200, web_page, "text/html; charset=utf-8"});
     if (route == "GET /farm") return show_farm(respond);
     if (route == "GET /groups") return show_groups(JobId{number_in(request, "job")}, respond);
+    if (route == "GET /job") return show_job(JobId{number_in(request, "job")}, respond);
     if (route == "POST /signal") return signal(request, respond);
     if (route == "POST /drain" || route == "POST /undrain") return drain(request, respond);
     respond({404, "There is no such page.\n"});
@@ -122,10 +141,15 @@ class Dashboard {
                        {"state", name_of(row.state)},
                        {"machine", row.machine},
                        {"processes", row.load.processes},
-                       {"load", row.load.cores()}});
+                       {"load", row.load.cores()},
+                       {"cores", row.capacity.cores},
+                       {"memory", row.capacity.memory},
+                       {"cores_held", farm.held_on(row.node).cores},
+                       {"memory_held", farm.held_on(row.node).memory}});
     }
     for (const Farm::Job& job : farm.jobs) {
       jobs.push_back({{"job", job.id},
+                      {"name", job.name},
                       {"user", job.user},
                       {"command", job.command},
                       {"state", job.state},
@@ -133,13 +157,27 @@ class Dashboard {
                       {"failed", job.failed},
                       {"seconds", job.age.count()},
                       {"processes", job.share.processes},
-                      {"nodes", job.share.nodes}});
+                      {"nodes", job.share.nodes},
+                      {"queued", job.activity.queued},
+                      {"begun", job.total.begun},
+                      {"done", job.total.done},
+                      {"failures", job.total.failed},
+                      {"cores_held", job.activity.cores_held},
+                      {"cpu_seconds", seconds_in(job.total.cpu_us)},
+                      {"memory", job.activity.memory}});
     }
     return {{"nodes", nodes},
             {"jobs", jobs},
+            {"cores", farm.room().cores},
             {"arrivals", farm.total("arrivals_total")},
             {"moves", moves_},
             {"changes", changes_}};
+  }
+
+  void show_job(JobId job, const http::Respond& respond) {
+    client_.start(client::ListJobs{job}, [respond](const client::Answer<client::ListJobs::Reply>& answer) {
+      respond(response_to(answer, [](const auto& reply) { return details_of(reply.rows.at(0).record); }));
+    });
   }
 
   void show_groups(JobId job, const http::Respond& respond) {

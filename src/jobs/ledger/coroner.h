@@ -13,7 +13,8 @@ namespace vproc::ledger {
 class Coroner {
  public:
   struct Listeners {
-    std::function<void(const JobRecord&)> abandoned = [](const JobRecord&) {}, doomed = abandoned, rerun_owed = abandoned;
+    std::function<void(const JobRecord&)> abandoned = [](const JobRecord&) {}, doomed = abandoned,
+                                          rerun_owed = abandoned;
   };
 
   Coroner(Context& context, const Shelf& shelf, Scribe& scribe, Flush& flush, const Listeners& listeners);

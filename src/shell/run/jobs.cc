@@ -32,6 +32,7 @@ std::string describe_status(Status status) {
     case Status::Kind::exited: return status.code == 0 ? "Done" : fmt::format("Done({})", status.code);
     case Status::Kind::node_failure: return "Killed by node failure";
     case Status::Kind::lost_input: return "Killed for lost input";
+    case Status::Kind::out_of_memory: return "Killed for memory";
     default: return describe_signal(status.code);
   }
 }

@@ -1,0 +1,174 @@
+#include "jobs/progress_collector.h"
+
+#include "base/invariant.h"
+
+namespace vproc::progress {
+namespace {
+
+constexpr Duration saving_period = 10s;
+constexpr Duration settling_delay = 300ms;  // After a job's end, for the last reports.
+constexpr Duration deference = 1s;          // Of each coordinator to the one before it.
+constexpr Duration memory_span = 30s;       // After a job's end. A report cannot be this late.
+constexpr Duration ask_patience = 500ms, ledger_patience = 10s;
+
+}  // namespace
+
+struct Collector::Ask {
+  static constexpr std::string_view name = "AskProgress";
+  std::uint64_t ticket;
+  std::optional<JobId> job;
+};
+struct Collector::Reply {
+  static constexpr std::string_view name = "Progress";
+  std::uint64_t ticket;
+  Summaries summaries;
+};
+
+// Coordinators may differ over a dead node's last moment, so the account that is on record stands.
+void Summary::apply_to(JobRecord& record) const {
+  Progress& progress = record.progress;
+  progress.failures.merge(failures);
+  for (const auto& [node, share] : departed) {
+    const bool is_new = progress.departed.try_emplace(node, share.tally).second;
+    if (is_new) progress.failures.merge(share.lost);
+  }
+  Tally total = living;
+  for (const auto& [node, tally] : progress.departed) total.add(tally);
+  progress.total.raise_to(total);
+  // A need that was lost on its way between two nodes was running on neither.
+  if (record.ended && !progress.departed.empty() && total.begun > progress.total.done)
+    progress.total.failed = std::max(progress.total.failed, total.begun - progress.total.done);
+}
+
+Collector::Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
+    : roster_(roster), timers_(timers), post_(post), ledger_(ledger) {
+  post.on<Report>([this](Incarnation from, const Report& report) { on(from, report); });
+  post.on<Ask>([this](Incarnation from, const Ask& ask) {
+    Reply reply{ask.ticket};
+    for (const auto& [job, entry] : jobs_) {
+      if (!ask.job || *ask.job == job) reply.summaries[job] = summarize(entry, ask.job.has_value());
+    }
+    post_.send(from, reply, Urgency::prompt, Bearing::none());
+  });
+  post.on<Reply>([this](Incarnation, const Reply& reply) { answer(reply.ticket, &reply.summaries); });
+  roster.on_change([this](const ViewChange&) { on_view_change(); });
+}
+
+std::optional<std::size_t> Collector::rank() const {
+  const std::vector<NodeId>& coordinators = roster_.view().coordinators;
+  const auto seat = std::ranges::find(coordinators, roster_.here());
+  if (seat == coordinators.end()) return std::nullopt;
+  return seat - coordinators.begin();
+}
+
+void Collector::on(Incarnation from, const Report& report) {
+  Entry& entry = enter(report.job);
+  Share& share = entry.shares[from];
+  share.tally = report.share.tally;
+  share.activity = report.share.activity;
+  if (report.is_whole) share.running.clear();
+  for (const Pid process : report.no_longer_running) share.running.erase(process);
+  share.running.insert(report.share.running.begin(), report.share.running.end());
+  entry.failures.merge(report.share.failures);
+  save_within(entry, entry.has_ended ? settling_delay : saving_period);
+  if (entry.has_ended) entry.forgetting->set(memory_span);
+}
+
+Collector::Entry& Collector::enter(JobId job) {
+  const auto [found, is_new] = jobs_.try_emplace(job);
+  Entry& entry = found->second;
+  if (!is_new) return entry;
+  entry.saving.emplace(timers_, [this, job] { save(job); });
+  entry.forgetting.emplace(timers_, [this, job] { forget(job); });
+  ledger_.await_end(job, [this, &entry](const Result<JobRecord>&) {
+    entry.has_ended = true;
+    save_within(entry, settling_delay);
+    entry.forgetting->set(memory_span);
+  });
+  return entry;
+}
+
+void Collector::on_view_change() {
+  for (auto& [job, entry] : jobs_) {
+    std::vector<Incarnation> dead;
+    for (const auto& [node, share] : entry.shares) {
+      if (!roster_.is_alive(node)) dead.push_back(node);
+    }
+    for (const Incarnation node : dead) bury(entry, node);
+  }
+}
+
+// A node that is a coordinator no longer has had no reports since, so what it holds is out of date.
+void Collector::bury(Entry& entry, Incarnation node) {
+  const Share share = std::move(entry.shares.extract(node).mapped());
+  if (!rank()) return;
+  Summary::Departed& departed = entry.departed[node] = {share.tally};
+  for (const auto& running : share.running) {
+    const auto has_it = [&](const auto& other) { return other.second.running.contains(running.first); };
+    if (std::ranges::any_of(entry.shares, has_it)) continue;
+    RARE("a need is lost with its node");
+    ++departed.tally.failed;
+    departed.lost.add(running.first, {node.node, Status::node_failure(), running.second});
+  }
+  entry.has_unsaved_loss = true;
+  save_within(entry, 0s);
+}
+
+Summary Collector::summarize(const Entry& entry, bool with_failures) {
+  Summary summary;
+  for (const auto& [node, share] : entry.shares) {
+    summary.living.add(share.tally);
+    summary.activity.add(share.activity);
+  }
+  for (const auto& [node, share] : entry.departed)
+    summary.departed[node] = with_failures ? share : Summary::Departed{share.tally};
+  if (with_failures) summary.failures = entry.failures;
+  return summary;
+}
+
+// The others step in for the first coordinator only where that matters: after a loss, and at the end.
+void Collector::save_within(Entry& entry, Duration delay) const {
+  const std::optional<std::size_t> seat = rank();
+  if (!seat || (*seat != 0 && !entry.has_ended && !entry.has_unsaved_loss)) return;
+  entry.saving->set_within(delay + static_cast<int>(*seat) * deference);
+}
+
+void Collector::save(JobId job) {
+  ledger_.get(job, ledger_patience, [this, job](Result<JobRecord> record) {
+    const auto found = jobs_.find(job);
+    if (found == jobs_.end()) return;
+    Entry& entry = found->second;
+    if (!record && is_retryable(record.error())) {
+      entry.saving->set_within(0s);
+      if (entry.has_ended) entry.forgetting->set(memory_span);
+      return;
+    }
+    entry.has_unsaved_loss = false;
+    if (!record) return;
+    const Progress before = record->progress;
+    summarize(entry, true).apply_to(*record);
+    if (record->progress != before) ledger_.amend({.id = job, .progress = std::move(record->progress)});
+  });
+}
+
+void Collector::forget(JobId job) {
+  const auto entry = jobs_.extract(job);
+  for (const auto& [node, share] : entry.mapped().shares)
+    post_.send(node, Forget{job}, Urgency::lazy, Bearing::none());
+}
+
+void Collector::ask(std::optional<JobId> job, std::function<void(const Summaries*)> done) {
+  const std::uint64_t ticket = ++last_ticket_;
+  Asker& asker = askers_[ticket];
+  asker.done = std::move(done);
+  asker.patience.emplace(timers_, [this, ticket] { answer(ticket, nullptr); });
+  asker.patience->set(ask_patience);
+  post_.send(roster_.heard_coordinator(), Ask{ticket, job}, Urgency::prompt, Bearing::none());
+}
+
+void Collector::answer(std::uint64_t ticket, const Summaries* summaries) {
+  const auto asker = askers_.extract(ticket);
+  if (asker) asker.mapped().done(summaries);
+}
+
+}  // namespace vproc::progress

@@ -1,0 +1,71 @@
+// A coordinator's part in gathering jobs' progress, and any node's way to ask for it: progress_messages.h.
+#pragma once
+
+#include "jobs/ledger.h"
+#include "jobs/progress_messages.h"
+
+namespace vproc::progress {
+
+// What a coordinator knows of one job.
+struct Summary {
+  // The share of a node that has gone, with the needs that it was running counted as failed.
+  struct Departed {
+    Tally tally;
+    FailedNeeds lost;
+  };
+  Tally living;
+  Activity activity;
+  std::map<Incarnation, Departed> departed;
+  FailedNeeds failures;
+
+  void apply_to(JobRecord& record) const;
+};
+
+class Collector {
+ public:
+  using Summaries = std::map<JobId, Summary>;
+
+  Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger);
+
+  // Of one job with its failed needs, or of all without. Null if no coordinator answers in time.
+  void ask(std::optional<JobId> job, std::function<void(const Summaries*)> done);
+
+  std::size_t size() const { return jobs_.size() + askers_.size(); }
+
+ private:
+  struct Ask;
+  struct Reply;
+  struct Entry {
+    std::map<Incarnation, Share> shares;  // Their failures are below.
+    std::map<Incarnation, Summary::Departed> departed;
+    FailedNeeds failures;
+    bool has_ended = false;
+    bool has_unsaved_loss = false;
+    std::optional<Timer> saving, forgetting;
+  };
+  struct Asker {
+    std::function<void(const Summaries*)> done;
+    std::optional<Timer> patience;
+  };
+
+  void on(Incarnation from, const Report& report);
+  Entry& enter(JobId job);
+  void on_view_change();
+  void bury(Entry& entry, Incarnation node);
+  static Summary summarize(const Entry& entry, bool with_failures);
+  void save_within(Entry& entry, Duration delay) const;
+  void save(JobId job);
+  void forget(JobId job);
+  void answer(std::uint64_t ticket, const Summaries* summaries);
+  std::optional<std::size_t> rank() const;  // Among the coordinators.
+
+  Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  Ledger& ledger_;
+  std::map<JobId, Entry> jobs_;
+  std::map<std::uint64_t, Asker> askers_;
+  std::uint64_t last_ticket_ = 0;
+};
+
+}  // namespace vproc::progress

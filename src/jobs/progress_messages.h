@@ -1,0 +1,36 @@
+// How jobs' progress is gathered. Each node keeps its own tally of each job, and tells every coordinator of
+// changes. The coordinators add the tallies up in memory, and now and then write the sum on the job's record.
+// A tally is cumulative, so nothing is counted twice whoever is told again.
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "jobs/progress.h"
+
+namespace vproc::progress {
+
+// One node's share of one job.
+struct Share {
+  Tally tally;
+  Activity activity;
+  std::map<Pid, std::string> running;  // The commands of needs. They are lost if the node is.
+  FailedNeeds failures;
+};
+
+struct Report {
+  static constexpr std::string_view name = "ReportProgress";
+  JobId job;
+  // Unless it is whole, `running` and `failures` have only what is new since the sender's last report.
+  bool is_whole = false;
+  Share share;
+  std::vector<Pid> no_longer_running;
+};
+
+// The job ended a while ago, and its record has the sum.
+struct Forget {
+  static constexpr std::string_view name = "ForgetProgress";
+  JobId job;
+};
+
+}  // namespace vproc::progress

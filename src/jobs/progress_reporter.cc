@@ -1,0 +1,138 @@
+#include "jobs/progress_reporter.h"
+
+#include "base/callbacks.h"
+
+namespace vproc::progress {
+namespace {
+
+// A need's beginning and end are told at once, since this node's death would otherwise misstate them.
+constexpr Duration room_delay = 100ms;
+constexpr Duration use_delay = 1s;
+// A program that ends with this much untold is told of at once, for whoever looks as soon as the job has
+// ended.
+constexpr std::uint64_t notable_cpu_us = 50'000;
+
+}  // namespace
+
+Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room)
+    : roster_(roster), timers_(timers), post_(post), room_(room), timer_(timers, [this] { send_due(); }) {
+  room::RoomHooks& hooks = room.hooks();
+  add_listener(hooks.began, [this](const Vproc& process, const std::string& command) {
+    ++change(process.job().id, 0s).share.tally.begun;
+    note_running(process, command);
+  });
+  add_listener(hooks.refused, [this](const Vproc& process, const std::string& command) {
+    ++change(process.job().id, 0s).share.tally.begun;
+    note_end(process, command, Status::exited(1));
+  });
+  add_listener(hooks.ended, [this](const Vproc& process, const std::string& command, Status status) {
+    note_gone(process);
+    note_end(process, command, status);
+  });
+  add_listener(hooks.arrived, std::bind_front(&Reporter::note_running, this));
+  add_listener(hooks.departed, std::bind_front(&Reporter::note_gone, this));
+  add_listener(hooks.changed, [this](JobId job) { change(job, room_delay); });
+  add_listener(kernel.hooks().metered,
+               [this](const Vproc& process, std::uint64_t cpu_us, std::int64_t memory) {
+                 note_use(process.job().id, cpu_us, memory);
+               });
+  roster.on_change([this](const ViewChange&) { greet_new_coordinators(); });
+  greet_new_coordinators();
+  post.on<Forget>([this](Incarnation, Forget forget) {
+    if (!due_.contains(forget.job)) jobs_.erase(forget.job);
+  });
+}
+
+Reporter::Entry& Reporter::change(JobId job, Duration delay) {
+  Instant& due = due_.try_emplace(job, Instant::max()).first->second;
+  due = std::min(due, timers_.now() + delay);
+  timer_.set_within(delay);
+  return jobs_[job];
+}
+
+void Reporter::note_running(const Vproc& process, const std::string& command) {
+  Entry& entry = change(process.job().id, 0s);
+  entry.share.running[process.pid()] = FailedNeeds::shorten(command);
+  entry.news.share.running[process.pid()] = entry.share.running[process.pid()];
+}
+
+void Reporter::note_gone(const Vproc& process) {
+  Entry& entry = change(process.job().id, 0s);
+  entry.share.running.erase(process.pid());
+  entry.news.share.running.erase(process.pid());
+  entry.news.no_longer_running.push_back(process.pid());
+}
+
+void Reporter::note_end(const Vproc& process, const std::string& command, Status status) {
+  Entry& entry = change(process.job().id, 0s);
+  if (status == Status::exited(0)) {
+    ++entry.share.tally.done;
+    return;
+  }
+  ++entry.share.tally.failed;
+  const FailedNeed failure{roster_.here(), status, FailedNeeds::shorten(command)};
+  entry.share.failures.add(process.pid(), failure);
+  entry.news.share.failures.add(process.pid(), failure);
+}
+
+void Reporter::note_use(JobId job, std::uint64_t more_cpu_us, std::int64_t more_memory) {
+  Entry& entry = change(job, use_delay);
+  entry.share.tally.cpu_us += more_cpu_us;
+  entry.share.activity.memory += static_cast<std::uint64_t>(more_memory);
+  const bool is_last_program = entry.share.activity.memory == 0;
+  if (is_last_program && entry.share.tally.cpu_us - entry.told.cpu_us >= notable_cpu_us) change(job, 0s);
+}
+
+void Reporter::look_at_room(JobId job, Activity& activity) const {
+  room::Amount held;
+  for (const auto& [id, hold] : room_.holds().all()) {
+    if (hold.demand.job == job && !hold.tenants.empty()) held = held + hold.amount;
+  }
+  activity = {room_.queue().size_of(job), held.cores, held.memory, activity.memory};
+}
+
+void Reporter::send_due() {
+  for (auto each = due_.begin(); each != due_.end();) {
+    const auto [job, due] = *each;
+    if (due > timers_.now()) {
+      timer_.set_within(due - timers_.now());
+      ++each;
+      continue;
+    }
+    each = due_.erase(each);
+    send(job, jobs_.at(job));
+  }
+}
+
+void Reporter::send(JobId job, Entry& entry) {
+  Share& share = entry.share;
+  look_at_room(job, share.activity);
+  Report report = std::exchange(entry.news, {});
+  const bool has_news = share.tally != entry.told || share.activity != entry.shown ||
+                        !report.share.running.empty() || !report.no_longer_running.empty();
+  if (!has_news) {
+    if (!entry.was_ever_told) jobs_.erase(job);  // No coordinator would tell us to forget it.
+    return;
+  }
+  entry.was_ever_told = true;
+  entry.told = report.share.tally = share.tally;
+  entry.shown = report.share.activity = share.activity;
+  report.job = job;
+  for (const Incarnation coordinator : coordinators_)
+    post_.send(coordinator, report, Urgency::prompt, Bearing::none());
+}
+
+void Reporter::greet_new_coordinators() {
+  const std::set<Incarnation> earlier = std::exchange(coordinators_, {});
+  for (const NodeId node : roster_.view().coordinators) {
+    const Member* member = roster_.find(node);
+    if (member == nullptr) continue;
+    const Incarnation coordinator{node, member->since};
+    coordinators_.insert(coordinator);
+    if (earlier.contains(coordinator)) continue;
+    for (const auto& [job, entry] : jobs_)
+      post_.send(coordinator, Report{job, true, entry.share}, Urgency::prompt, Bearing::none());
+  }
+}
+
+}  // namespace vproc::progress

@@ -1,0 +1,49 @@
+// Keeps this node's share of each job's progress, and tells the coordinators: progress_messages.h. A job with
+// no need and no real program causes no call here.
+#pragma once
+
+#include <set>
+
+#include "jobs/progress_messages.h"
+#include "room/room.h"
+
+namespace vproc::progress {
+
+class Reporter {
+ public:
+  // Adds itself to the room's hooks and to KernelHooks::metered.
+  Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room);
+
+  bool is_flushed() const { return due_.empty(); }
+  std::size_t size() const { return jobs_.size(); }
+
+ private:
+  struct Entry {
+    Share share;
+    Report news;
+    Tally told;
+    Activity shown;
+    bool was_ever_told = false;
+  };
+
+  Entry& change(JobId job, Duration delay);
+  void note_running(const Vproc& process, const std::string& command);
+  void note_gone(const Vproc& process);
+  void note_end(const Vproc& process, const std::string& command, Status status);
+  void note_use(JobId job, std::uint64_t more_cpu_us, std::int64_t more_memory);
+  void look_at_room(JobId job, Activity& activity) const;
+  void send_due();
+  void send(JobId job, Entry& entry);
+  void greet_new_coordinators();
+
+  Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  const room::Room& room_;
+  std::map<JobId, Entry> jobs_;
+  std::map<JobId, Instant> due_;
+  std::set<Incarnation> coordinators_;  // Those that have had every report.
+  Timer timer_;
+};
+
+}  // namespace vproc::progress

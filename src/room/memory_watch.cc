@@ -1,0 +1,172 @@
+#include "room/memory_watch.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "base/callbacks.h"
+#include "base/invariant.h"
+
+namespace vproc::room {
+namespace {
+
+constexpr Duration review_period = 20ms;
+constexpr Duration weighing_patience = 2s;  // After that, a program is taken at its resident size.
+constexpr Duration weighing_pause = 500ms;  // Weighing a large program is costly.
+constexpr std::size_t evictions_remembered = 256;
+
+}  // namespace
+
+MemoryWatch::MemoryWatch(Roster& roster, Timers& timers, Kernel& kernel, Room& room)
+    : roster_(roster), timers_(timers), kernel_(kernel), room_(room), timer_(timers, [this] { review(); }) {
+  add_listener(kernel.hooks().metered, [this](const Vproc& process, std::uint64_t, std::int64_t more_memory) {
+    on_metered(process, more_memory);
+  });
+}
+
+// A program that has run may have copied shared pages, and so weigh more at the same resident size.
+void MemoryWatch::on_metered(const Vproc& process, std::int64_t more_memory) {
+  std::uint64_t& bytes = resident_[process.pid()];
+  bytes += static_cast<std::uint64_t>(more_memory);
+  total_ += static_cast<std::uint64_t>(more_memory);
+  if (bytes == 0) {
+    resident_.erase(process.pid());
+    return;
+  }
+  const auto suspect = [this](Group group) {
+    inquiries_.try_emplace(group);
+    timer_.set_within(review_period);
+  };
+  if (const Tenancy* tenancy = Kernel::tenancy_of(process)) suspect(tenancy->hold);
+  if (!room_.holds().all().empty() && total_ > roster_.find(roster_.here())->capacity.memory)
+    suspect(std::nullopt);
+}
+
+void MemoryWatch::review() {
+  for (auto each = inquiries_.begin(); each != inquiries_.end();) {
+    const bool goes_on = advance(each->first, each->second);
+    each = goes_on ? std::next(each) : inquiries_.erase(each);
+  }
+  if (!inquiries_.empty()) timer_.set_within(review_period);
+}
+
+bool MemoryWatch::advance(Group group, Inquiry& inquiry) {
+  using Stage = Inquiry::Stage;
+  if (inquiry.stage == Stage::weighing) return judge(group, inquiry);
+  if (inquiry.stage == Stage::removing && resident_.contains(inquiry.victim)) return true;
+  if (timers_.now() < inquiry.deadline) return true;
+  const std::vector<Vproc*> programs = programs_in(group);
+  if (resident_bytes(programs) <= limit_of(group)) return false;
+  inquiry = {Stage::weighing, timers_.now() + weighing_patience};
+  for (Vproc* program : programs) kernel_.pproc_of(*program).weigh();
+  return true;
+}
+
+bool MemoryWatch::judge(Group group, Inquiry& inquiry) {
+  std::uint64_t sum = 0;
+  std::pair<std::uint64_t, Pid> largest;
+  for (Vproc* program : programs_in(group)) {
+    const std::optional<std::uint64_t> weight = kernel_.pproc_of(*program).weight();
+    if (!weight && timers_.now() < inquiry.deadline) return true;
+    const std::uint64_t bytes = weight.value_or(resident_.at(program->pid()));
+    sum += bytes;
+    largest = std::max(largest, {bytes, program->pid()});
+  }
+  const std::uint64_t limit = limit_of(group);
+  if (sum <= limit) {
+    inquiry = {.deadline = timers_.now() + weighing_pause};
+    return true;
+  }
+  inquiry = {.stage = Inquiry::Stage::removing, .victim = largest.second};
+  if (group) {
+    end(largest.second, fmt::format("outgrew the {} of its need", describe_size(limit)));
+  } else {
+    evict(largest.second, largest.first);
+  }
+  return true;
+}
+
+std::vector<Vproc*> MemoryWatch::programs_in(Group group) const {
+  std::vector<Vproc*> programs;
+  if (!group) {
+    for (const auto& [pid, bytes] : resident_) {
+      Vproc* program = kernel_.find(pid);
+      if (program != nullptr && Kernel::tenancy_of(*program) == nullptr) programs.push_back(program);
+    }
+  } else if (const Hold* hold = room_.holds().find(*group)) {
+    for (const Pid tenant : hold->tenants) {
+      if (resident_.contains(tenant)) programs.push_back(kernel_.find(tenant));
+    }
+  }
+  return programs;
+}
+
+std::uint64_t MemoryWatch::resident_bytes(const std::vector<Vproc*>& programs) const {
+  std::uint64_t sum = 0;
+  for (const Vproc* program : programs) sum += resident_.at(program->pid());
+  return sum;
+}
+
+// Work that asked for nothing may have whatever the needs are not using of their own.
+std::uint64_t MemoryWatch::limit_of(Group group) const {
+  if (group) {
+    const Hold* hold = room_.holds().find(*group);
+    return hold != nullptr ? hold->amount.memory : 0;
+  }
+  if (room_.holds().all().empty()) return UINT64_MAX;
+  std::uint64_t left = roster_.find(roster_.here())->capacity.memory;
+  for (const auto& [id, hold] : room_.holds().all())
+    left -= std::min({left, hold.amount.memory, resident_bytes(programs_in(id))});
+  return left;
+}
+
+void MemoryWatch::evict(Pid program, std::uint64_t bytes) {
+  const auto give_up = [this, program] {
+    end(program, "asked for no memory, and no node had enough for it");
+  };
+  if (std::ranges::count(evicted_, program) != 0) return give_up();
+  evicted_.push_back(program);
+  if (evicted_.size() > evictions_remembered) evicted_.pop_front();
+  // A fault is no reason to end it: the inquiry begins again, and this attempt does not count.
+  const auto try_later = [this, program] {
+    std::erase(evicted_, program);
+    inquiries_[std::nullopt] = {.deadline = timers_.now() + weighing_pause};
+    timer_.set_within(review_period);
+  };
+  room_.survey([=, this](const Result<Occupancy>& occupancy) {
+    if (!occupancy) return try_later();
+    const NodeId to = roomiest(*occupancy, bytes);
+    if (to == no_node) return give_up();
+    RARE("a program is moved for want of memory");
+    kernel_.migrate(root_uid, program, to, [=](const MoveResult& moved) {
+      if (moved || moved.error().error == Error::no_such_process) return;
+      if (is_retryable(moved.error().error)) return try_later();
+      give_up();
+    });
+  });
+}
+
+NodeId MemoryWatch::roomiest(const Occupancy& occupancy, std::uint64_t bytes) const {
+  std::pair<std::uint64_t, NodeId> best{bytes, no_node};
+  for (const Member& member : roster_.view().members) {
+    if (member.node == roster_.here() || !roster_.accepts_work(member.node)) continue;
+    const auto held = occupancy.nodes.find(member.node);
+    const Amount free =
+        Amount::of(member.capacity) - (held == occupancy.nodes.end() ? Amount() : held->second);
+    best = std::max(best, {free.memory, member.node});
+  }
+  return best.second;
+}
+
+void MemoryWatch::end(Pid program, const std::string& reason) {
+  Vproc* process = kernel_.find(program);
+  if (process == nullptr) return;
+  RARE("a program is killed for memory");
+  const std::string command = kernel_.pproc_of(*process).command();
+  process->add_notice(
+      {.text = fmt::format("{} was killed for memory: it {}", command.substr(0, command.find(' ')), reason),
+       .nodes = {roster_.here()}});
+  process->exit(Status::out_of_memory());
+}
+
+}  // namespace vproc::room

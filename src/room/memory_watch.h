@@ -1,0 +1,50 @@
+// Holds real programs to the memory that they were granted, by watching what they use.
+//
+// A need whose programs together outgrow it loses the largest. When a node that holds needs is short, the
+// largest program that asked for nothing is moved away, or ended if it cannot be. Resident sizes count shared
+// pages many times over, so they only raise the suspicion: nobody is ended before all have been weighed.
+#pragma once
+
+#include <deque>
+
+#include "room/room.h"
+
+namespace vproc::room {
+
+class MemoryWatch {
+ public:
+  // Adds itself to KernelHooks::metered.
+  MemoryWatch(Roster& roster, Timers& timers, Kernel& kernel, Room& room);
+
+ private:
+  // A need's programs, or with no ID those that asked for nothing.
+  using Group = std::optional<HoldId>;
+  struct Inquiry {
+    enum class Stage : std::uint8_t { suspecting, weighing, removing } stage = Stage::suspecting;
+    Instant deadline;  // To wait for, in the first two stages.
+    Pid victim;
+  };
+
+  void on_metered(const Vproc& process, std::int64_t more_memory);
+  void review();
+  bool advance(Group group, Inquiry& inquiry);  // False once it is over.
+  bool judge(Group group, Inquiry& inquiry);
+  std::vector<Vproc*> programs_in(Group group) const;
+  std::uint64_t resident_bytes(const std::vector<Vproc*>& programs) const;
+  std::uint64_t limit_of(Group group) const;
+  void evict(Pid program, std::uint64_t bytes);
+  NodeId roomiest(const Occupancy& occupancy, std::uint64_t bytes) const;
+  void end(Pid program, const std::string& reason);
+
+  Roster& roster_;
+  Timers& timers_;
+  Kernel& kernel_;
+  Room& room_;
+  std::map<Pid, std::uint64_t> resident_;  // Of every real program here.
+  std::uint64_t total_ = 0;
+  std::map<Group, Inquiry> inquiries_;
+  std::deque<Pid> evicted_;  // Lately. One that comes back and must go again has found no room anywhere.
+  Timer timer_;
+};
+
+}  // namespace vproc::room
