@@ -49,8 +49,9 @@ class Farm:
     def any_node(self):
         return self.rng.choice(self.entries or [None])
 
-    def shot(self, workers, groups):
-        self.jobs.append(Shot(self.system, self.rng, workers, groups, self.any_node()))
+    def shot(self, workers, groups, is_managed=False):
+        worker = None if is_managed else self.options.worker
+        self.jobs.append(Shot(self.system, self.rng, workers, groups, self.any_node(), worker))
         return self.jobs[-1]
 
     def running_shot(self, workers, groups):
@@ -76,7 +77,7 @@ class Farm:
 
     def other_shots(self):
         sizes = zipf(self.rng, self.options.others, 39, 0.5) if self.options.others else []
-        others = [self.shot(workers, max(1, workers // 67)) for workers in sizes]
+        others = [self.shot(workers, max(1, workers // 67), is_managed=True) for workers in sizes]
         for shot in others:
             shot.launched()
             shot.job = self.system.job_of(shot.pid)

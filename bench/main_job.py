@@ -4,6 +4,7 @@
   main_job.py --vp build/bin/vp                    on a running cluster, at full size
   main_job.py --vp build/bin/vp --nodes 1000       on a cluster that is started for the run
   main_job.py --linux --others 0 --trials 5        the same script on this machine's bash
+  main_job.py ... --worker PATH                    most workers are that real program, such as native/worker.c
 
 A wrong, missing or repeated status, a leftover process or a shot that is not spread out
 fails the whole run. No trial is dropped. The last line printed is one JSON object.
@@ -38,6 +39,7 @@ def parse_options():
     parser.add_argument("--moves", type=int, default=3000, help="a minute")
     parser.add_argument("--trials", type=int, default=300)
     parser.add_argument("--place", help="passed to vp run, such as 'random'")
+    parser.add_argument("--worker", help="a real program for most of the timed shot's workers, at one path on every machine")
     parser.add_argument("--fault", choices=("kill", "pause", "partition", "daemon"), default="kill",
                         help="for --mode fault: a silent one, or a daemon's death that its machine announces")
     parser.add_argument("--fail-machine", nargs=3, metavar=("NAME", "FAIL", "REPAIR"),

@@ -3,6 +3,7 @@ import collections
 import json
 import math
 import os
+import shlex
 import signal
 import subprocess
 import threading
@@ -93,15 +94,23 @@ class Linux:
             os.killpg(group, sig)
 
 
+def script_with(worker):
+    """The shot's command, with a real program in place of the workers that only say "up" and sleep."""
+    text, plain = Path(SCRIPT).read_text(), 'echo "up"; exec sleep 86400'
+    require(plain in text, "shot.sh has no plain worker")
+    return "-c", text.replace(plain, f"exec {shlex.quote(os.path.abspath(worker))}"), "shot.sh"
+
+
 class Shot:
-    def __init__(self, system, rng, workers, groups, entry=None):
+    def __init__(self, system, rng, workers, groups, entry=None, worker=None):
         self.system, self.seed, self.sizes = system, rng.randrange(10007), zipf(rng, workers, groups)
         self.counts, self.reports, self.changed = collections.Counter(), [], threading.Condition()
         self.rows, self.pid, self.job, self.closed, self.entry = [], None, None, False, entry
         environment = dict(os.environ, **({"VP_NODE": str(entry)} if entry else {}))
+        script = script_with(worker) if worker else [SCRIPT]
         self.started = now()
         self.process = subprocess.Popen(
-            [*system.launcher, SCRIPT, str(self.seed), *map(str, self.sizes)], env=environment,
+            [*system.launcher, *script, str(self.seed), *map(str, self.sizes)], env=environment,
             stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, start_new_session=True)
         threading.Thread(target=self.read, daemon=True).start()
 

@@ -2,6 +2,7 @@
 import os
 import signal
 import time
+from pathlib import Path
 
 from program_test import PYTHON, ProgramTest, eventually
 
@@ -31,6 +32,12 @@ def is_alive(real_pid):
 def parent_of(real_pid):
     with open(f"/proc/{real_pid}/stat") as stat:
         return int(stat.read().rpartition(")")[2].split()[1])
+
+
+def ancestor_named(name, real_pid):
+    while Path(f"/proc/{real_pid}/comm").read_text() != name + "\n":
+        real_pid = parent_of(real_pid)
+    return real_pid
 
 
 class Fencing(ProgramTest):
@@ -70,9 +77,20 @@ class Fencing(ProgramTest):
 
     def test_no_program_outlives_the_spawner_that_fences_it(self):
         client, real_pids = self.start_writers(3)
-        os.kill(parent_of(real_pids[0]), signal.SIGKILL)
+        os.kill(ancestor_named("vpd-spawner", real_pids[0]), signal.SIGKILL)
         client.expect("killed by signal KILL")
         self.assertFalse(any(self.is_writing()))
+        eventually(lambda: not any(map(is_alive, real_pids)), "the programs to be gone")
+
+    def test_programs_outlive_their_zygote_and_stay_fenced(self):
+        client, real_pids = self.start_writers(3)
+        spawner = ancestor_named("vpd-spawner", real_pids[0])
+        zygote = ancestor_named("vpd-helper", real_pids[0])
+        os.kill(zygote, signal.SIGKILL)
+        eventually(lambda: not is_alive(zygote), "the zygote to be gone")
+        eventually(lambda: all(self.is_writing()), "every thread to write")
+        os.kill(spawner, signal.SIGKILL)
+        client.expect("killed by signal KILL")
         eventually(lambda: not any(map(is_alive, real_pids)), "the programs to be gone")
 
     def test_every_thread_freezes_before_the_verdict_though_the_daemon_is_stopped(self):

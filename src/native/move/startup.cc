@@ -80,6 +80,7 @@ SpawnRequest Startup::prepare_request() {
   request.traps.making = services.places.has_value();
   if (blueprint_->stage == Blueprint::Stage::unstarted) {
     request.setting.ignored = ignored_by(self);
+    process_.signals().maybe_ignored = request.setting.ignored;
     request.setting.blocked = self.blocked();
     process_.traits.children.ignored = (request.setting.ignored & bit_of(SIGCHLD)) != 0;
   }

@@ -34,13 +34,17 @@ std::uint64_t weight_of(pid_t pid) {
 
 }  // namespace
 
+bool Meter::has_run(pid_t pid) {
+  if (clock_ == 0 && clock_getcpuclockid(pid, &clock_) != 0) return false;
+  const Duration before = latest_;
+  latest_ = std::max(read_clock(clock_), before);
+  return latest_ != before;
+}
+
 void Meter::look(pid_t pid, Instant now) {
-  clockid_t clock = 0;
-  if (clock_getcpuclockid(pid, &clock) != 0) return;
   if (next_flush_ == Instant()) next_flush_ = now + flush_period;
-  const Duration time = read_clock(clock);
-  if (time > time_) {
-    time_ = time;
+  if (latest_ > time_) {
+    time_ = latest_;
     resident_bytes_ = procfs::field(procfs::read(pid, "statm"), " ") * sysconf(_SC_PAGESIZE);
     owes_flush_ = true;
   }

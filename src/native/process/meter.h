@@ -15,7 +15,9 @@ class Meter {
  public:
   explicit Meter(agent::Workers& workers) : workers_(workers) {}
 
-  // One that has not run since the last look costs one reading of its clock.
+  // Since this was last asked. It costs one reading of the process's clock.
+  bool has_run(pid_t pid);
+  // Follows `has_run`, and costs nothing unless the process has run since the last look.
   void look(pid_t pid, Instant now);
   bool wants_another_look() const { return owes_flush_; }
 
@@ -28,7 +30,8 @@ class Meter {
 
  private:
   agent::Workers& workers_;
-  Duration time_{};
+  clockid_t clock_ = 0;
+  Duration latest_{}, time_{};  // At the last `has_run`, and at the last look.
   std::uint64_t resident_bytes_ = 0;
   Instant next_flush_;
   bool owes_flush_ = false, is_flushing_ = false, is_weighing_ = false;

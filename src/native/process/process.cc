@@ -61,8 +61,10 @@ void Process::take_signals_while_waiting() {
   if (!startup_ && owns_signals_ && !is_killed_ && is_running()) signals_.deliver();
 }
 
-void Process::kill_real() const {
-  if (is_running()) kill(real_pid(), SIGKILL);
+void Process::kill_real() {
+  if (!is_running() || is_sent_kill_) return;
+  is_sent_kill_ = true;
+  kill(real_pid(), SIGKILL);
 }
 
 void Process::run() {
@@ -294,6 +296,7 @@ void Process::retire(Thread& thread) {
 std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   auto child = std::make_unique<Process>(*services_, nullptr);
   child->traits = traits;
+  child->signals_.maybe_ignored = signals_.maybe_ignored;
   child->traits.lists_processes = false;
   Lineage& born = child->lineage;
   born.is_forked = true;

@@ -126,7 +126,7 @@ class Process final : public Pproc {
   void on_signalled(int signal);
   // While its strand waits for memory. It may be given a signal, or be killed.
   void take_signals_while_waiting();
-  void kill_real() const;
+  void kill_real();
   void set_child_handling(const ChildHandling& handling);
   void stop_by(int signal);
   // Ends it as `signal` would, but saves it a stop.
@@ -163,6 +163,7 @@ class Process final : public Pproc {
   std::optional<Stop> end_;
   std::set<std::string, std::less<>> complaints_;  // Each is made once.
   bool is_killed_ = false;
+  bool is_sent_kill_ = false;
   bool stopped_ = false;
   bool freezing_ = false;
   bool placing_ = false;  // Has executed a program, which has not begun, and has asked to move.

@@ -93,6 +93,9 @@ void SignalGate::deliver() {
 
 bool SignalGate::could_be_noticed(int signal) const {
   if ((process_.self().pending() & bit_of(signal)) != 0) return false;  // It waits behind another.
+  // This one is likely to end the program, so /proc is read only once, when its threads have been caught.
+  if (default_action(signal) == DefaultAction::terminate && (maybe_ignored & bit_of(signal)) == 0)
+    return true;
   const procfs::ThreadStatus status = read_status();
   if ((status.blocked & bit_of(signal)) == 0) return !is_ignored(signal, status);
   return (status.pending_for_process & bit_of(signal)) == 0;
@@ -162,7 +165,7 @@ bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
 bool SignalGate::is_surely_fatal(int signal, const procfs::ThreadStatus& status) const {
   return default_action(signal) == DefaultAction::terminate &&
          ((status.blocked | status.ignored | status.caught | core_signals) & bit_of(signal)) == 0 &&
-         std::ranges::all_of(process_.threads(), &Thread::is_in_hand) &&
+         std::ranges::all_of(process_.threads(), &Thread::is_caught) &&
          std::ranges::none_of(process_.threads(), &Thread::may_change_mask);
 }
 
@@ -245,6 +248,7 @@ void SignalGate::on_taken(signalfd_siginfo& read) {
 }
 
 void SignalGate::discard(int signal) {
+  maybe_ignored |= bit_of(signal);
   while (process_.self().take_signal_in(bit_of(signal))) continue;
   if (state_.sent == signal) state_.sent = 0;
 }

@@ -32,7 +32,7 @@ class SignalGate {
   // Makes the core leave every signal to us.
   void take_over();
   void deliver();
-  // Whether one that has just come will interrupt the program, or show as pending.
+  // Whether one that has just come may interrupt the program, or show as pending.
   bool could_be_noticed(int signal) const;
   // POSIX: what a process sends itself arrives before kill returns, even inside a handler.
   void deliver_at_once(const Thread& sender, int signal);
@@ -60,6 +60,8 @@ class SignalGate {
 
   // No signal is taken from the core while this is above 0, so that a fork cannot miss one.
   int forks_under_way = 0;
+  // The program is known not to ignore any other.
+  SignalMask maybe_ignored = ~SignalMask{0};
 
  private:
   bool is_shut() const;

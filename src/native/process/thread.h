@@ -29,6 +29,8 @@ class Thread {
   bool is_parked() const { return parked_; }
   // It is stopped, or is in a call that stops when it returns.
   bool is_in_hand() const { return parked_ || unhandled_ || call_; }
+  // It may yet finish a call, but runs no more of its program without our leave.
+  bool is_caught() const { return is_in_hand() || tracee.is_interrupted(); }
   // For a thread that a task has left stopped.
   void mark_parked() { parked_ = true; }
   // After an exec, which may have been made by another thread in this one's place.

@@ -181,7 +181,8 @@ void RemoteVproc::send_facts(bool is_busy) {
 // All processes are looked at together, so that an agent of sleepers seldom wakes.
 void RemoteVproc::look_if_busy() {
   if (process_ == nullptr) return;
-  const bool is_busy = process_->is_busy();
+  const bool has_run = process_->is_running() && meter_.has_run(process_->real_pid());
+  const bool is_busy = (has_run || sent_facts_.is_busy) && process_->is_busy();
   // A program that has gone to sleep may be listed as it is now for a long time.
   if (std::exchange(wants_look_, false) || (sent_facts_.is_busy && !is_busy)) process_->look_around();
   send_facts(is_busy);

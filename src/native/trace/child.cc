@@ -9,16 +9,13 @@
 
 #include <cstring>
 
-#include "base/wire.h"
-#include "native/trace/haste.h"
+#include "native/trace/raw_call.h"
 
 namespace vproc::native {
 namespace {
 
-SpawnError last_error(std::string_view what) {
-  const int error = errno;
-  return {error, what.empty() ? std::strerror(error) : fmt::format("{}: {}", what, std::strerror(error))};
-}
+constexpr std::string_view too_many_descriptors =
+    "it has more pipes and streams than half the node's limit on open files allows";
 
 std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
   std::vector<char*> pointers;
@@ -28,166 +25,205 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
   return pointers;
 }
 
-// This is no sandbox, so the program is spared the mitigation that would slow it down.
-int load_filter(std::span<const sock_filter> filter, bool has_listener) {
-  constexpr unsigned listening = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
-  const sock_fprog program{static_cast<unsigned short>(filter.size()),
-                           const_cast<sock_filter*>(filter.data())};
-  return static_cast<int>(syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
-                                  SECCOMP_FILTER_FLAG_SPEC_ALLOW | (has_listener ? listening : 0), &program));
+[[noreturn]] void leave() {
+  for (;;) raw_call(SYS_exit, 127);
 }
 
-class Child {
- public:
-  explicit Child(int channel) : channel_(channel) {}
+// One byte, and some descriptors.
+struct Message {
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(os::most_in_a_parcel * sizeof(int))> control{};
+  msghdr header{
+      .msg_iov = &data, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 
-  [[noreturn]] void become() {
-    close_range(STDIN_FILENO, STDERR_FILENO, 0);
-    greet();
-    const bool has_all_descriptors = receive_plan();
-    if (char go = 0; recv(channel_, &go, 1, 0) != 1) _exit(127);  // The agent no longer wants the program.
-    if (!has_all_descriptors) give_up({EMFILE, "cannot set up descriptors: there are too many"});
-    if (plan_.is_hurried) set_hurried(0, true);
-    setpriority(PRIO_PROCESS, 0, std::max(setting_.niceness, getpriority(PRIO_PROCESS, 0)));
-    require(setting_.scheduling.apply(), "its scheduling policy or processors");
-    require(chdir(setting_.directory.c_str()) == 0, setting_.directory);
-    umask(setting_.umask);
-    number_descriptors();
-    const std::vector<char*> arguments = pointers_to(setting_.arguments);
-    const std::vector<char*> environment = pointers_to(setting_.environment);
-    set_signals();
-    set_filter();
-    set_limits();
-    syscall(SYS_execve, setting_.path.c_str(), arguments.data(), environment.data(), 0, 0, free_pass);
-    give_up(last_error(""));
+  char* descriptors() { return control.data() + CMSG_LEN(0); }
+  std::size_t count() const {
+    return header.msg_controllen == 0 ? 0 : (CMSG_FIRSTHDR(&header)->cmsg_len - CMSG_LEN(0)) / sizeof(int);
   }
-
- private:
-  [[noreturn]] void give_up(const SpawnError& error) const {
-    const std::string report = encode(error);
-    send(channel_, report.data(), report.size(), MSG_NOSIGNAL);
-    _exit(127);
-  }
-  void require(bool done, std::string_view what) const {
-    if (!done) give_up(last_error(what));
-  }
-
-  // The agent is not our ancestor, so a kernel with Yama must be told that it may trace us.
-  void greet() const {
-    ucred agent{};
-    socklen_t size = sizeof agent;
-    getsockopt(channel_, SOL_SOCKET, SO_PEERCRED, &agent, &size);
-    prctl(PR_SET_PTRACER, agent.pid);
-    prctl(PR_SET_DUMPABLE, 1);
-    os::send_parcel(channel_, {encode(Greeting{.pid = getpid()})});
-  }
-
-  // False if we had no room for all the descriptors.
-  bool receive_plan() {
-    std::string bytes;
-    for (bool is_last = false; !is_last;) {
-      os::Parcel piece = os::receive_parcel(channel_);
-      if (piece.bytes.empty()) _exit(127);
-      is_last = piece.bytes.front() != 0;
-      bytes.append(piece.bytes, 1);
-      for (os::Fd& fd : piece.descriptors) received_.push_back(fd.release());
-    }
-    Reader in(bytes);
-    in(plan_);
-    return std::ssize(received_) == std::ranges::count(plan_.opens, false, [](const Plan::Open& open) {
-             return open.file.has_value();
-           });
-  }
-
-  int open_file(const FileAtPath& file) const {
-    const int fd = open(file.path.c_str(), file.flags | O_NOCTTY);
-    struct stat found {};
-    require(fd >= 0 && fstat(fd, &found) == 0, file.path);
-    if (S_ISREG(found.st_mode) && found.st_ino != file.inode &&
-        std::cmp_not_equal(found.st_size, file.size)) {
-      give_up({ESTALE, fmt::format("{} is a different file there", file.path)});
-    }
-    if (file.offset != 0) require(lseek(fd, file.offset, SEEK_SET) >= 0, file.path);
-    return fd;
-  }
-
-  // Everything first goes to a number that the program does not use, so that no dup2 overwrites a source.
-  void number_descriptors() {
-    std::vector<int> wanted;
-    for (const auto& open : plan_.opens)
-      wanted.insert(wanted.end(), open.numbers.begin(), open.numbers.end());
-    std::ranges::sort(wanted);
-    int from = 0;
-    const auto set_aside = [&](int fd) {
-      while (std::ranges::binary_search(wanted, fd)) {
-        while (std::ranges::binary_search(wanted, from)) ++from;
-        const int copy = fcntl(fd, F_DUPFD_CLOEXEC, from++);
-        if (copy < 0 && errno == EINVAL) errno = EMFILE;  // It would be beyond the limit.
-        require(copy >= 0, "cannot set up descriptors");
-        close(std::exchange(fd, copy));
-      }
-      return fd;
-    };
-    channel_ = set_aside(channel_);
-    std::vector<int> sources;
-    sources.reserve(plan_.opens.size());
-    auto sent = received_.begin();
-    for (const auto& open : plan_.opens)
-      sources.push_back(set_aside(open.file ? open_file(*open.file) : *sent++));
-    for (std::size_t i = 0; i < sources.size(); ++i) {
-      for (const int number : plan_.opens[i].numbers) {
-        require(dup2(sources[i], number) >= 0, "cannot set up descriptors");
-      }
-      close(sources[i]);
-    }
-  }
-
-  void set_limits() const {
-    for (const ResourceLimit& limit : setting_.limits) {
-      const auto resource = static_cast<__rlimit_resource>(limit.resource);
-      rlimit now{};
-      getrlimit(resource, &now);
-      const rlimit wanted{std::min(limit.soft, now.rlim_max), std::min(limit.hard, now.rlim_max)};
-      setrlimit(resource, &wanted);
-    }
-  }
-
-  // Through the raw calls, since glibc hides two signals.
-  void set_signals() const {
-    for (int signal = 1; signal <= max_signal; ++signal) {
-      const std::uint64_t action[4] = {(setting_.ignored & bit_of(signal)) != 0 ? 1U : 0U};
-      syscall(SYS_rt_sigaction, signal, action, nullptr, sizeof(SignalMask));
-    }
-    syscall(SYS_rt_sigprocmask, SIG_SETMASK, &setting_.blocked, nullptr, sizeof(SignalMask));
-  }
-
-  // A process can have only one listener, and a container's runtime may have taken that.
-  void set_filter() const {
-    require(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0, "cannot give up privileges");
-    std::vector<sock_filter> filter(plan_.filter.size() / sizeof(sock_filter));
-    std::memcpy(filter.data(), plan_.filter.data(), filter.size() * sizeof(sock_filter));
-    if (Traps traps = plan_.traps; traps.has_listener) {
-      if (const RealFd listener(load_filter(filter, true)); listener)
-        return require(listener.send_over(channel_), "cannot pass on its listener");
-      traps.has_listener = false;
-      filter = filter_for(traps);
-    }
-    require(load_filter(filter, false) == 0,
-            "real programs need seccomp filters, which this machine forbids");
-  }
-
-  int channel_;
-  Plan plan_;
-  const Setting& setting_ = plan_.setting;
-  std::vector<int> received_;
 };
+
+long send_descriptor(int socket, int fd) {
+  Message message;
+  const cmsghdr rights{CMSG_LEN(sizeof fd), SOL_SOCKET, SCM_RIGHTS};
+  std::memcpy(message.control.data(), &rights, sizeof rights);
+  std::memcpy(message.descriptors(), &fd, sizeof fd);
+  message.header.msg_controllen = CMSG_SPACE(sizeof fd);
+  return raw_call(SYS_sendmsg, socket, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
 
 }  // namespace
 
-void become_program(int channel) {
-  const int moved = fcntl(channel, F_DUPFD_CLOEXEC, STDERR_FILENO + 1);
-  close(channel);
-  Child(moved).become();
+Child::Child(Plan plan, int channel, pid_t agent)
+    : plan_(std::move(plan)),
+      channel_(channel),
+      agent_(agent),
+      arguments_(pointers_to(setting_.arguments)),
+      environment_(pointers_to(setting_.environment)),
+      filter_(plan_.filter.size() / sizeof(sock_filter)) {
+  std::memcpy(filter_.data(), plan_.filter.data(), filter_.size() * sizeof(sock_filter));
+  for (const Plan::Open& open : plan_.opens) {
+    wanted_.insert(wanted_.end(), open.numbers.begin(), open.numbers.end());
+    if (!open.file) received_.push_back(-1);
+  }
+  std::ranges::sort(wanted_);
+}
+
+void Child::become() {
+  greet();
+  const bool has_all_descriptors = receive_descriptors();
+  if (char go = 0; raw_call(SYS_read, channel_, &go, 1) != 1) leave();  // The agent no longer wants it.
+  if (!has_all_descriptors) give_up(EMFILE, "{}", too_many_descriptors);
+  set_priority();
+  require(raw_call(SYS_chdir, setting_.directory.c_str()), setting_.directory);
+  raw_call(SYS_umask, setting_.umask);
+  number_descriptors();
+  set_signals();
+  set_filter();
+  set_limits();
+  require(
+      raw_call(SYS_execve, setting_.path.c_str(), arguments_.data(), environment_.data(), 0, 0, free_pass),
+      "");
+  leave();
+}
+
+template <class... Arguments>
+void Child::give_up(int error, fmt::format_string<Arguments...> text, Arguments&&... arguments) const {
+  Failure failure{error};
+  const char* end =
+      fmt::format_to_n(failure.text.data(), failure.text.size(), text, std::forward<Arguments>(arguments)...)
+          .out;
+  raw_call(SYS_sendto, channel_, &failure, offsetof(Failure, text) + (end - failure.text.data()),
+           MSG_NOSIGNAL);
+  leave();
+}
+
+void Child::require(long result, std::string_view what) const {
+  if (result >= 0) return;
+  const int error = static_cast<int>(-result);
+  const char* description = strerrordesc_np(error);
+  give_up(error, "{}{}{}", what, what.empty() ? "" : ": ",
+          description != nullptr ? description : "Unknown error");
+}
+
+// It keeps none of the zygote's descriptors. The agent may not be our ancestor, so a kernel with Yama must be
+// told that it may trace us.
+void Child::greet() {
+  raw_call(SYS_close_range, channel_ + 1, ~0U);
+  if (channel_ > 0) raw_call(SYS_close_range, 0, channel_ - 1);
+  raw_call(SYS_prctl, PR_SET_PTRACER, agent_);
+  raw_call(SYS_prctl, PR_SET_DUMPABLE, 1);
+  const Greeting greeting{.pid = static_cast<std::int32_t>(raw_call(SYS_getpid))};
+  raw_call(SYS_sendto, channel_, &greeting, sizeof greeting, MSG_NOSIGNAL);
+}
+
+// False if there was no room for them all.
+bool Child::receive_descriptors() {
+  bool has_all = true;
+  for (std::size_t done = 0; done < received_.size(); done += os::most_in_a_parcel) {
+    Message message;
+    if (raw_call(SYS_recvmsg, channel_, &message.header, MSG_CMSG_CLOEXEC) != 1) leave();
+    has_all &= message.count() == std::min(received_.size() - done, os::most_in_a_parcel);
+    if (has_all) std::memcpy(&received_[done], message.descriptors(), message.count() * sizeof(int));
+  }
+  return has_all;
+}
+
+// Gives `fd` a number that the program does not use.
+int Child::set_aside(int fd) {
+  while (std::ranges::binary_search(wanted_, fd)) {
+    while (std::ranges::binary_search(wanted_, next_spare_)) ++next_spare_;
+    const long copy = raw_call(SYS_fcntl, fd, F_DUPFD_CLOEXEC, next_spare_++);
+    if (copy < 0) give_up(EMFILE, "{}", too_many_descriptors);
+    raw_call(SYS_close, fd);
+    fd = static_cast<int>(copy);
+  }
+  return fd;
+}
+
+// What we were sent is first set aside, so that no dup2 overwrites a source. Files need no spare numbers:
+// each is opened when the others are in place.
+void Child::number_descriptors() {
+  channel_ = set_aside(channel_);
+  for (int& fd : received_) fd = set_aside(fd);
+  auto sent = received_.begin();
+  for (const Plan::Open& open : plan_.opens) {
+    if (!open.file) renumber(*sent++, open.numbers);
+  }
+  for (const Plan::Open& open : plan_.opens) {
+    if (open.file) renumber(open_file(*open.file), open.numbers);
+  }
+}
+
+void Child::renumber(int fd, const std::vector<int>& numbers) const {
+  for (const int number : numbers) {
+    if (raw_call(SYS_dup2, fd, number) < 0)
+      give_up(EMFILE, "its descriptor {} is beyond the node's limit on open files", number);
+  }
+  if (std::ranges::count(numbers, fd) == 0) {
+    raw_call(SYS_close, fd);
+  } else {
+    raw_call(SYS_fcntl, fd, F_SETFD, 0);
+  }
+}
+
+int Child::open_file(const FileAtPath& file) const {
+  const long fd = raw_call(SYS_open, file.path.c_str(), file.flags | O_NOCTTY);
+  require(fd, file.path);
+  struct stat found {};
+  require(raw_call(SYS_fstat, fd, &found), file.path);
+  if (!file.is_same_as(found)) give_up(ESTALE, "{} is a different file there", file.path);
+  if (file.offset != 0) require(raw_call(SYS_lseek, fd, file.offset, SEEK_SET), file.path);
+  return static_cast<int>(fd);
+}
+
+void Child::set_priority() const {
+  constexpr long nicest = 20;  // The kernel gives this less the niceness.
+  const long niceness = nicest - raw_call(SYS_getpriority, PRIO_PROCESS, 0);
+  if (setting_.niceness > niceness) raw_call(SYS_setpriority, PRIO_PROCESS, 0, setting_.niceness);
+  require(setting_.scheduling.apply(), "its scheduling policy or processors");
+}
+
+void Child::set_limits() const {
+  for (const ResourceLimit& limit : setting_.limits) {
+    rlimit now{};
+    raw_call(SYS_getrlimit, limit.resource, &now);
+    const rlimit wanted{std::min(limit.soft, now.rlim_max), std::min(limit.hard, now.rlim_max)};
+    if (wanted.rlim_cur != now.rlim_cur || wanted.rlim_max != now.rlim_max)
+      raw_call(SYS_setrlimit, limit.resource, &wanted);
+  }
+}
+
+// The zygote ignores SIGCHLD, and leaves every other signal to its default action.
+void Child::set_signals() const {
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    const bool ignores = (setting_.ignored & bit_of(signal)) != 0;
+    if (ignores != (signal == SIGCHLD)) set_ignoring(signal, ignores);
+  }
+  raw_call(SYS_rt_sigprocmask, SIG_SETMASK, &setting_.blocked, 0, sizeof(SignalMask));
+}
+
+// A process can have only one listener, and a container's runtime may have taken that. The calls that would
+// have been asked are then trapped.
+void Child::set_filter() {
+  require(raw_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1), "cannot give up privileges");
+  if (const long listener = plan_.has_listener ? load_filter(true) : -1; listener >= 0)
+    return require(send_descriptor(channel_, static_cast<int>(listener)), "cannot pass on its listener");
+  for (sock_filter& step : filter_) {
+    if (step.code == (BPF_RET | BPF_K) && step.k == SECCOMP_RET_USER_NOTIF) step.k = SECCOMP_RET_TRACE;
+  }
+  require(load_filter(false), "real programs need seccomp filters, which this machine forbids");
+}
+
+long Child::load_filter(bool has_listener) {
+  const sock_fprog program{static_cast<unsigned short>(filter_.size()), filter_.data()};
+  return raw_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER, filter_flags(has_listener), &program);
+}
+
+// Through the raw call, since glibc hides two signals.
+void set_ignoring(int signal, bool ignores) {
+  const std::array<std::uint64_t, 4> action{ignores ? 1U : 0U};
+  raw_call(SYS_rt_sigaction, signal, action.data(), 0, sizeof(SignalMask));
 }
 
 }  // namespace vproc::native

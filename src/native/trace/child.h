@@ -1,34 +1,81 @@
-// A zygote's child, from its fork to its execve. It does all that might block.
+// A zygote's child, from its birth to its execve. It does all that might block.
 //
-// It greets the agent on its socket, reads a Plan with the descriptors that go with it, and waits for one
-// more byte, which says that it is traced. It then sends its listener, if it has one, and a SpawnError if it
-// fails.
+// On its socket it sends a Greeting, receives the descriptors that its Plan needs, and waits for one more
+// byte, which says that it is traced. It then sends its listener, if it has one, and a Failure if it fails.
+//
+// A child runs in the zygote's memory, beside the zygote and its other children, and may be killed at any
+// point. So it allocates nothing, takes no lock and never touches errno: the constructor, which runs in the
+// zygote, prepares all that it needs.
 #pragma once
+
+#include <fmt/core.h>
+
+#include <array>
 
 #include "native/trace/spawn.h"
 
 namespace vproc::native {
 
+// This and the next cross the socket as they lie in memory.
 struct Greeting {
-  int error = 0;  // From the zygote, if it could not fork.
+  int error = 0;  // From the zygote, if it could not make the child.
   std::int32_t pid = 0;
+};
+
+struct Failure {
+  int error = 0;
+  std::array<char, 4 << 10> text;  // Only the part that is used is sent.
 };
 
 struct Plan {
   struct Open {
-    std::optional<FileAtPath> file;  // Otherwise it is the next of the descriptors that were sent.
+    std::optional<FileAtPath> file;  // Otherwise it is the next of the descriptors that are sent.
     std::vector<int> numbers;
   };
   Setting setting;
   std::vector<Open> opens;
-  Traps traps;
-  std::string filter;  // For those traps, so that each child need not compile it.
-  bool is_hurried = false;
+  bool has_listener = false;
+  std::string filter;
+  bool is_agents_child = false;  // Otherwise it is the zygote's.
 };
 
-// A plan travels in messages of at most this many bytes, after one that says whether it is the last.
-inline constexpr std::size_t plan_piece = 32 << 10;
+class Child {
+ public:
+  // `channel` is the number of its socket, and `agent` is the process that will trace it.
+  Child(Plan plan, int channel, pid_t agent);
+  Child(const Child&) = delete;
 
-[[noreturn]] void become_program(int channel);
+  [[noreturn]] void become();
+
+ private:
+  template <class... Arguments>
+  [[noreturn]] void give_up(int error, fmt::format_string<Arguments...> text, Arguments&&... arguments) const;
+  void require(long result, std::string_view what) const;
+
+  void greet();
+  bool receive_descriptors();
+  int set_aside(int fd);
+  void number_descriptors();
+  void renumber(int fd, const std::vector<int>& numbers) const;
+  int open_file(const FileAtPath& file) const;
+  void set_priority() const;
+  void set_signals() const;
+  void set_limits() const;
+  void set_filter();
+  long load_filter(bool has_listener);
+
+  const Plan plan_;
+  const Setting& setting_ = plan_.setting;
+  int channel_;
+  pid_t agent_;
+  std::vector<char*> arguments_, environment_;
+  std::vector<sock_filter> filter_;
+  std::vector<int> wanted_;    // The numbers that the program will use, in order.
+  std::vector<int> received_;  // With room for all that are to come.
+  int next_spare_ = 0;
+};
+
+// Otherwise the signal gets its default action.
+void set_ignoring(int signal, bool ignores);
 
 }  // namespace vproc::native

@@ -181,6 +181,12 @@ std::vector<sock_filter> compile(const Traps& traps) {
 
 }  // namespace
 
+// This is no sandbox, so the program is spared the mitigation that would slow it down.
+unsigned filter_flags(bool has_listener) {
+  constexpr unsigned listening = SECCOMP_FILTER_FLAG_NEW_LISTENER | SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV;
+  return SECCOMP_FILTER_FLAG_SPEC_ALLOW | (has_listener ? listening : 0);
+}
+
 const std::vector<sock_filter>& filter_for(const Traps& traps) {
   static std::map<Traps, std::vector<sock_filter>> filters;
   auto& filter = filters[traps];

@@ -69,6 +69,8 @@ inline constexpr std::array<sock_filter, 9> second_filter{{
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
 }};
 
+unsigned filter_flags(bool has_listener);  // For the seccomp call.
+
 // Empty if libseccomp fails.
 const std::vector<sock_filter>& filter_for(const Traps& traps);
 

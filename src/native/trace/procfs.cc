@@ -68,8 +68,9 @@ std::string read(pid_t tid, std::string_view name) {
 }
 
 std::string read_link(pid_t tid, std::string_view name) {
-  std::error_code ignored;
-  return std::filesystem::read_symlink(path(tid, name), ignored);
+  char target[PATH_MAX];
+  const ssize_t size = readlink(path(tid, name).c_str(), target, sizeof target);
+  return {target, static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
 }
 
 std::vector<int> numbers_in(pid_t tid, std::string_view name) {

@@ -46,14 +46,6 @@ bool RealFd::leaves_plenty(int growth) const {
   return getrlimit(RLIMIT_NOFILE, &limit) == 0 && std::cmp_less(fd_, limit.rlim_cur / 2 / growth);
 }
 
-bool RealFd::send_over(int socket) const {
-  Message message;
-  const cmsghdr rights{CMSG_LEN(sizeof fd_), SOL_SOCKET, SCM_RIGHTS};
-  std::memcpy(message.control, &rights, sizeof rights);
-  std::memcpy(message.control + CMSG_LEN(0), &fd_, sizeof fd_);
-  return sendmsg(socket, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
-}
-
 std::optional<RealFd> RealFd::receive(int socket) {
   Message message;
   if (recvmsg(socket, &message.header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC) <= 0) return std::nullopt;

@@ -45,7 +45,6 @@ class RealFd {
   static RealFd reopen_pipe_of(pid_t pid, int fd, int access, uid_t owner);
   // From a Unix socket, without waiting. Empty if nothing has come, and invalid if we have no room for it.
   static std::optional<RealFd> receive(int socket);
-  bool send_over(int socket) const;
 
   // Of one that is new, and so was the lowest free: we would have descriptors to spare, even if we came to
   // use `growth` times as many.

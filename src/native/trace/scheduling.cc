@@ -1,5 +1,9 @@
 #include "native/trace/scheduling.h"
 
+#include <sys/syscall.h>
+
+#include "native/trace/raw_call.h"
+
 namespace vproc::native {
 namespace {
 
@@ -21,11 +25,11 @@ Scheduling Scheduling::of(pid_t tid) {
   return scheduling;
 }
 
-bool Scheduling::apply() const {
+long Scheduling::apply() const {
   const sched_param parameters{priority};
-  const auto* set = reinterpret_cast<const cpu_set_t*>(processors.data());
-  return (policy == SCHED_OTHER || sched_setscheduler(0, policy, &parameters) == 0) &&
-         (processors.empty() || sched_setaffinity(0, processors.size(), set) == 0);
+  const long result = policy == SCHED_OTHER ? 0 : raw_call(SYS_sched_setscheduler, 0, policy, &parameters);
+  if (result < 0 || processors.empty()) return result;
+  return raw_call(SYS_sched_setaffinity, 0, processors.size(), processors.data());
 }
 
 }  // namespace vproc::native

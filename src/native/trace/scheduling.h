@@ -12,8 +12,8 @@ struct Scheduling {
   std::string processors;  // A cpu_set_t. Empty if they are the agent's, and so will be the next agent's.
 
   static Scheduling of(pid_t tid);
-  // To the calling thread. If false, errno says why.
-  bool apply() const;
+  // To the calling thread. Gives zero, or an errno negated.
+  long apply() const;
 };
 
 }  // namespace vproc::native

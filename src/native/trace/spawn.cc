@@ -9,6 +9,7 @@
 #include "base/lifetime.h"
 #include "base/wire.h"
 #include "native/trace/child.h"
+#include "native/trace/haste.h"
 #include "native/trace/tracee.h"
 
 namespace vproc::native {
@@ -23,9 +24,8 @@ constexpr std::string_view cannot_start = "cannot start a process";
 Plan plan_for(SpawnRequest& request, std::vector<int>& descriptors) {
   const std::vector<sock_filter>& filter = filter_for(request.traps);
   Plan plan{.setting = std::move(request.setting),
-            .traps = request.traps,
-            .filter = {reinterpret_cast<const char*>(filter.data()), filter.size() * sizeof(sock_filter)},
-            .is_hurried = request.is_hurried};
+            .has_listener = request.traps.has_listener,
+            .filter = {reinterpret_cast<const char*>(filter.data()), filter.size() * sizeof(sock_filter)}};
   for (SpawnRequest::Open& open : request.opens) {
     plan.opens.push_back({.numbers = std::move(open.numbers)});
     if (auto* file = std::get_if<FileAtPath>(&open.source)) plan.opens.back().file = std::move(*file);
@@ -42,38 +42,36 @@ Task Spawned::start(Zygote& zygote, SpawnRequest request) {
   if (!ours) refuse(cannot_start, errno);
   channel_ = RealFd(ours.release());
   request.traps.has_listener &= channel_.leaves_plenty();
-  fork(zygote, childs, request.clock_lead);
-  childs = os::Fd();
 
   std::vector<int> descriptors;
-  const std::string plan = encode(plan_for(request, descriptors));
-  co_await send_plan(plan, descriptors);
+  Plan plan = plan_for(request, descriptors);
+  plan.is_agents_child = zygote.gives_children_to_agent();
+  make_child(zygote, encode(plan), childs, request.clock_lead);
+  childs = os::Fd();
+  co_await send_descriptors(descriptors);
   request.opens.clear();
-  co_await seize();
+  co_await seize(request.is_hurried);
 }
 
 // Without the privilege for a time namespace, a program's clocks may still jump forward, but never back.
-void Spawned::fork(Zygote& zygote, const os::Fd& childs_end, Duration clock_lead) {
-  auto forked = zygote.fork(childs_end, clock_lead);
-  if (!forked && clock_lead < Duration::zero()) forked = zygote.fork(childs_end, {});
-  if (forked) return;
+void Spawned::make_child(Zygote& zygote, std::string_view plan, const os::Fd& childs_end,
+                         Duration clock_lead) {
+  auto made = zygote.make_child(plan, childs_end, clock_lead);
+  if (!made && clock_lead < Duration::zero()) made = zygote.make_child(plan, childs_end, {});
+  if (made) return;
   refuse(clock_lead > Duration::zero()
              ? "its monotonic clock would run backward there, and the daemon cannot "
                "make a time namespace"
              : cannot_start,
-         forked.error());
+         made.error());
 }
 
 // If the child has gone, its greeting says why.
-Task Spawned::send_plan(std::string_view plan, std::span<const int> descriptors) {
-  for (bool is_sent = false; !is_sent;) {
-    const std::string_view bytes = plan.substr(0, plan_piece);
+Task Spawned::send_descriptors(std::span<const int> descriptors) {
+  while (!descriptors.empty()) {
     const auto some = descriptors.first(std::min(descriptors.size(), os::most_in_a_parcel));
-    const bool is_last = bytes.size() == plan.size() && some.size() == descriptors.size();
-    if (os::send_parcel(channel_.get(), encode(is_last).append(bytes), some)) {
-      plan.remove_prefix(bytes.size());
+    if (os::send_parcel(channel_.get(), "d", some)) {
       descriptors = descriptors.subspan(some.size());
-      is_sent = is_last;
     } else if (errno == EAGAIN) {
       co_await until_ready(boost::asio::posix::descriptor_base::wait_write);
     } else if (errno == EPIPE || errno == ECONNRESET) {
@@ -84,18 +82,15 @@ Task Spawned::send_plan(std::string_view plan, std::span<const int> descriptors)
   }
 }
 
-Task Spawned::seize() {
-  char said[32];
-  ssize_t size = -1;
-  while ((size = recv(channel_.get(), said, sizeof said, MSG_DONTWAIT)) < 0) {
+Task Spawned::seize(bool is_hurried) {
+  Greeting greeting{.error = ESRCH};
+  while (recv(channel_.get(), &greeting, sizeof greeting, MSG_DONTWAIT) < 0) {
     if (errno == EAGAIN) {
       co_await until_ready(boost::asio::posix::descriptor_base::wait_read);
     } else if (errno != ECONNRESET && errno != EINTR) {
       refuse(cannot_start, errno);
     }
   }
-  const Greeting greeting =
-      decode<Greeting>({said, static_cast<std::size_t>(size)}).value_or(Greeting{ESRCH});
   if (greeting.error != 0) refuse(cannot_start, greeting.error == EAGAIN ? out_of_processes : greeting.error);
   if (ptrace(PTRACE_SEIZE, greeting.pid, nullptr, trace_options) != 0) {
     refuse(
@@ -104,6 +99,7 @@ Task Spawned::seize() {
         errno);
   }
   pid_ = greeting.pid;
+  if (is_hurried) set_hurried(pid_, true);
   send(channel_.get(), "", 1, MSG_NOSIGNAL | MSG_DONTWAIT);
 }
 
@@ -117,10 +113,11 @@ Task Spawned::until_ready(boost::asio::posix::descriptor_base::wait_type how) {
 }
 
 std::optional<SpawnError> Spawned::failure() const {
-  char report[8 << 10];
+  Failure report{};
   ssize_t size = 1;
-  while (size == 1) size = recv(channel_.get(), report, sizeof report, MSG_DONTWAIT);  // Past its listener.
-  return size > 0 ? decode<SpawnError>({report, static_cast<std::size_t>(size)}) : std::nullopt;
+  while (size == 1) size = recv(channel_.get(), &report, sizeof report, MSG_DONTWAIT);  // Past its listener.
+  if (std::cmp_less(size, offsetof(Failure, text))) return std::nullopt;
+  return SpawnError{report.error, {report.text.data(), size - offsetof(Failure, text)}};
 }
 
 }  // namespace vproc::native

@@ -1,6 +1,8 @@
 // Starts a real program as a tracee. Nothing here waits: the child does all that might.
 #pragma once
 
+#include <sys/stat.h>
+
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <optional>
 #include <span>
@@ -25,6 +27,10 @@ struct FileAtPath {
   int flags = 0;
   std::int64_t offset = 0;
   std::uint64_t inode = 0, size = 0;  // For a regular file: one of the two must match.
+
+  bool is_same_as(const struct stat& found) const {
+    return !S_ISREG(found.st_mode) || found.st_ino == inode || std::cmp_equal(found.st_size, size);
+  }
 };
 
 // What a program inherits through execve, but for its descriptors.
@@ -77,9 +83,10 @@ class Spawned {
   std::optional<SpawnError> failure() const;
 
  private:
-  static void fork(Zygote& zygote, const os::Fd& childs_end, Duration clock_lead);
-  Task send_plan(std::string_view plan, std::span<const int> descriptors);
-  Task seize();
+  static void make_child(Zygote& zygote, std::string_view plan, const os::Fd& childs_end,
+                         Duration clock_lead);
+  Task send_descriptors(std::span<const int> descriptors);
+  Task seize(bool is_hurried);
   Task until_ready(boost::asio::posix::descriptor_base::wait_type how);
 
   boost::asio::io_context& loop_;

@@ -44,11 +44,17 @@ Tracee::Tracee(Tracer& tracer, const ThreadGroup& group, pid_t tid, std::functio
 
 Tracee::~Tracee() { tracer_.remove(*this); }
 
-void Tracee::resume(int signal) const { ptrace(PTRACE_CONT, tid_, nullptr, static_cast<long>(signal)); }
+void Tracee::resume(int signal) const {
+  is_interrupted_ = false;
+  ptrace(PTRACE_CONT, tid_, nullptr, static_cast<long>(signal));
+}
+
 void Tracee::resume_to_call_boundary(int signal) const {
+  is_interrupted_ = false;
   ptrace(PTRACE_SYSCALL, tid_, nullptr, static_cast<long>(signal));
 }
-void Tracee::interrupt() const { ptrace(PTRACE_INTERRUPT, tid_, nullptr, nullptr); }
+
+void Tracee::interrupt() const { is_interrupted_ = ptrace(PTRACE_INTERRUPT, tid_, nullptr, nullptr) == 0; }
 
 void Tracee::answer(std::optional<long> result) {
   answered_at_ = std::chrono::steady_clock::now();

@@ -71,6 +71,8 @@ class Tracee {
   void resume_to_call_boundary(int signal = 0) const;
   // Parks it soon, unless another stop comes first: any stop uses the request up.
   void interrupt() const;
+  // Whether it has been interrupted since it was last let go. It then runs no more of its program.
+  bool is_interrupted() const { return is_interrupted_; }
   // Its last stop was `asked`. Without a result, the kernel runs the call.
   void answer(std::optional<long> result);
 
@@ -120,6 +122,7 @@ class Tracee {
   Rendezvous stopped_;
   Instant answered_at_;
   bool is_exiting_ = false;
+  mutable bool is_interrupted_ = false;
   unsigned quick_questions_ = 0;  // In a row.
 };
 

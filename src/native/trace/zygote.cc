@@ -2,52 +2,128 @@
 
 #include <poll.h>
 #include <sched.h>
-#include <sys/syscall.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <csignal>
+#include <list>
 
+#include "base/wire.h"
 #include "native/trace/child.h"
 
 namespace vproc::native {
 namespace {
 
+// A plan travels in messages of at most this many bytes, after one that says whether it is the last. The last
+// carries the child's socket.
+constexpr std::size_t plan_piece = 32 << 10;
+
+#ifdef VPROC_SANITIZED
+constexpr bool may_share_memory = false;  // A sanitizer keeps state for each thread.
+#else
+constexpr bool may_share_memory = true;
+#endif
+
 // The zygote waits for nothing but a processor, so its socket is never full for long.
-bool send_order(int zygote, const os::Fd& channel) {
-  while (!os::send_parcel(zygote, "fork", std::array{channel.get()})) {
-    pollfd room{.fd = zygote, .events = POLLOUT};
-    if (errno != EAGAIN) return false;
-    poll(&room, 1, -1);
+bool send_order(int zygote, std::string_view plan, const os::Fd& channel) {
+  const std::array descriptors{channel.get()};
+  while (!plan.empty()) {
+    const std::string_view bytes = plan.substr(0, plan_piece);
+    const bool is_last = bytes.size() == plan.size();
+    if (os::send_parcel(zygote, encode(is_last).append(bytes),
+                        std::span(descriptors).first(is_last ? 1 : 0))) {
+      plan.remove_prefix(bytes.size());
+    } else if (errno == EAGAIN) {
+      pollfd room{.fd = zygote, .events = POLLOUT};
+      poll(&room, 1, -1);
+    } else {
+      return false;
+    }
   }
   return true;
 }
 
+// Empty if the agent has gone.
+os::Parcel receive_order(int agent) {
+  os::Parcel order;
+  for (bool is_last = false; !is_last;) {
+    os::Parcel piece = os::receive_parcel(agent);
+    if (piece.bytes.empty()) return {};
+    is_last = piece.bytes.front() != 0;
+    order.bytes.append(piece.bytes, 1);
+    order.descriptors = std::move(piece.descriptors);
+  }
+  return order;
+}
+
+pid_t peer_of(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return peer.pid;
+}
+
+// The memory that one child uses.
+class Berth {
+ public:
+  Berth(Plan plan, int channel)
+      : parent_(plan.is_agents_child ? CLONE_PARENT : 0),
+        child_(std::move(plan), channel, peer_of(channel)) {}
+
+  // False, with errno set, if there is no child. An older kernel shares no memory across time namespaces.
+  bool start() {
+    if (may_share_memory && clone_with(CLONE_VM | CLONE_CHILD_CLEARTID)) return true;
+    is_occupied_ = 0;
+    return clone_with(0);
+  }
+  bool is_vacant() const { return is_occupied_ == 0; }
+
+ private:
+  bool clone_with(int flags) {
+    const auto enter = [](void* child) -> int { static_cast<Child*>(child)->become(); };
+    return clone(enter, stack_.end(), flags | parent_ | SIGCHLD, &child_, nullptr, nullptr, &is_occupied_) >
+           0;
+  }
+
+  int parent_;
+  Child child_;
+  std::atomic<pid_t> is_occupied_ = 1;  // The kernel clears it when the child executes a program or ends.
+  alignas(16) std::array<char, 64 << 10> stack_;
+};
+
 }  // namespace
 
-// A time namespace takes a zygote of its own, which ends once it has forked.
-OrErrno<void> Zygote::fork(const os::Fd& channel, Duration clock_lead) {
+// A time namespace takes a zygote of its own, which ends once it has made the child.
+OrErrno<void> Zygote::make_child(std::string_view plan, const os::Fd& channel, Duration clock_lead) {
   const bool is_usual = clock_lead == Duration::zero();
-  if (is_usual && socket_ && send_order(socket_.get(), channel)) return {};
+  if (is_usual && socket_ && send_order(socket_.get(), plan, channel)) return {};
+  if (is_usual) socket_ = os::Fd();  // It may have been sent a part of the plan.
   auto helper = agent_.start_helper(clock_lead);
   if (!helper) return tl::unexpected(helper.error());
-  if (!send_order(helper->socket.get(), channel)) return tl::unexpected(errno);
+  if (!send_order(helper->socket.get(), plan, channel)) return tl::unexpected(errno);
   if (is_usual) socket_ = std::move(helper->socket);
   return {};
 }
 
-// Children are born with every signal blocked. Their parent is ours, which reaps them and can fence them.
+// Children are born with every signal blocked. Since SIGCHLD is ignored, the agent's wait as their tracer is
+// the only one that they need. The zygote ends without freeing anything, for children may outlive it.
 void Zygote::run(int agent) {
   sigset_t all;
   sigfillset(&all);
   sigprocmask(SIG_SETMASK, &all, nullptr);
-  for (os::Parcel order; !(order = os::receive_parcel(agent)).bytes.empty(); order = {}) {
+  for (int signal = 1; signal <= max_signal; ++signal) set_ignoring(signal, signal == SIGCHLD);
+  std::list<Berth> berths;
+  for (;;) {
+    const os::Parcel order = receive_order(agent);
+    std::optional<Plan> plan = decode<Plan>(order.bytes);
+    if (!plan) _exit(0);
     if (order.descriptors.empty()) continue;
     const int channel = order.descriptors.front().get();
-    const long child = syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0L, 0L, 0L, 0L);
-    if (child < 0) os::send_parcel(channel, {encode(Greeting{.error = errno})});
-    if (child != 0) continue;
-    close(agent);
-    become_program(channel);
+    std::erase_if(berths, [](const Berth& berth) { return berth.is_vacant(); });
+    if (berths.emplace_back(std::move(*plan), channel).start()) continue;
+    const Greeting refusal{.error = errno};
+    send(channel, &refusal, sizeof refusal, MSG_DONTWAIT | MSG_NOSIGNAL);
   }
 }
 

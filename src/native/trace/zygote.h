@@ -1,6 +1,11 @@
-// Programs are forked by a zygote: a helper of the agent's with one thread, little memory and no files. So a
-// fork is cheap whatever the agent holds, and never has to close a file on a mount that has stalled.
+// Programs are started by a zygote: a helper of the agent's with one thread, little memory and no files. So a
+// start is cheap whatever the agent holds, and never has to close a file on a mount that has stalled.
+//
+// A child shares the zygote's memory until it executes its program, which spares the kernel a copy. Unlike
+// vfork's, it has a stack of its own, and the zygote does not wait for it.
 #pragma once
+
+#include <string_view>
 
 #include "agent/agent.h"
 #include "base/timers.h"
@@ -11,12 +16,15 @@ class Zygote {
  public:
   explicit Zygote(agent::Agent& agent) : agent_(agent) {}
 
-  // Has a child forked, which runs `become_program` on the socket `channel`. If that fails, an errno is sent
-  // there instead. The child's monotonic clocks are `clock_lead` ahead of ours.
-  OrErrno<void> fork(const os::Fd& channel, Duration clock_lead);
+  // Has a Child made, for an encoded Plan and the socket `channel`. If that fails, a Greeting there says why.
+  // The program's monotonic clocks are `clock_lead` ahead of ours.
+  OrErrno<void> make_child(std::string_view plan, const os::Fd& channel, Duration clock_lead);
 
-  // The zygote's own main function. It returns when the agent closes its socket.
-  static void run(int agent);
+  // With no spawner above it, the agent adopts the children, so that their times count in its own.
+  bool gives_children_to_agent() const { return !agent_.is_fenced(); }
+
+  // The zygote's own main function. It ends the process when the agent closes its socket.
+  [[noreturn]] static void run(int agent);
 
  private:
   agent::Agent& agent_;
