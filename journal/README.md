@@ -79,6 +79,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [The simulator, and what it found](simulator.md)
 - [What the model excused, and fixes that had no test](excuses.md)
 - [Notices: what a job's status does not show](notices.md)
+- [A job's own /proc](proc.md)
 - [A job does not hang on an artist's machine](artists-machine.md)
 - [What the running system got wrong](faults-found.md)
 - [Floods, and other things that the main job never does](floods.md)

@@ -50,14 +50,15 @@ static void calls(void) {
 static volatile sig_atomic_t is_finished;
 static void finish(int signal) { is_finished = signal; }
 
-// A move gives it a new real PID, which /proc still shows.
+// A move gives it a new real PID, which the machine's own /proc shows.
 static void gaps(void) {
   char last[16] = "", current[16] = "";
+  const char* self = access("/proc/.real", F_OK) == 0 ? "/proc/.real/self" : "/proc/self";
   signal(SIGTERM, finish);
   dprintf(STDOUT_FILENO, "%d\n", getpid());
   for (double earlier = now(), before = earlier; !is_finished; earlier = before, before = now()) {
     memset(current, 0, sizeof current);
-    if (readlink("/proc/self", current, sizeof current - 1) < 0) return;
+    if (readlink(self, current, sizeof current - 1) < 0) return;
     if (last[0] != 0 && strcmp(last, current) != 0) printf("%f\n", now() - earlier);
     strcpy(last, current);
   }

@@ -53,9 +53,22 @@ OrErrno<Agent::Helper> Agent::start_helper(Duration clock_lead) {
   if (answer.descriptors.empty()) return tl::unexpected(EMFILE);
   // The helper's own first word says whether it got its clocks and its user.
   Helper helper{started->pid, std::move(answer.descriptors.front())};
-  const int error = decode<int>(os::receive_parcel(helper.socket.get()).bytes).value_or(agent_lost);
+  os::Parcel word = os::receive_parcel(helper.socket.get());
+  has_had_helper_ = true;
+  if (word.descriptors.size() == 3 && serve_proc_) {
+    proc_root_ = std::move(word.descriptors[1]);
+    mount_namespace_ = std::move(word.descriptors[2]);
+    serve_proc_(std::move(word.descriptors[0]));
+  }
+  const int error = decode<int>(word.bytes).value_or(agent_lost);
   if (error != 0) return tl::unexpected(error);
   return helper;
+}
+
+// The keeper outlasts the spawner's hold on the namespace, whose end may wait for a file server.
+OrErrno<void> Agent::mount_proc() {
+  if (has_had_helper_ || !is_fenced()) return {};
+  return start_keeper().and_then([this] { return start_helper({}); }).map([](const Helper&) {});
 }
 
 OrErrno<Agent::Helper> Agent::fork_helper() const {

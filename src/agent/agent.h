@@ -46,6 +46,14 @@ class Agent {
   };
   OrErrno<Helper> start_helper(Duration clock_lead);
 
+  // Helpers, and so programs, are in a mount namespace where /proc is the job's own, if the spawner could make
+  // one. The agent stays in the machine's. `serve` is given the FUSE device when the first helper has started.
+  void on_proc_mounted(std::function<void(os::Fd device)> serve) { serve_proc_ = std::move(serve); }
+  // These are -1 if there is none, or none yet. Only `mount_proc` starts a helper to make one.
+  int proc_root() const { return proc_root_.get(); }
+  int mount_namespace() const { return mount_namespace_.get(); }
+  OrErrno<void> mount_proc();
+
  private:
   OrErrno<Helper> fork_helper() const;
 
@@ -56,6 +64,9 @@ class Agent {
   std::shared_ptr<Channel> channel_;
   Workers workers_;
   bool has_keeper_ = false;
+  bool has_had_helper_ = false;
+  std::function<void(os::Fd)> serve_proc_;
+  os::Fd proc_root_, mount_namespace_;
 };
 
 // Makes the parts of an agent, which register their messages. The result owns them.

@@ -95,6 +95,11 @@ OrErrno<std::shared_ptr<AgentLink>> Agents::of(const Job& job) {
   return link;
 }
 
+std::shared_ptr<AgentLink> Agents::find(JobId job) const {
+  const auto found = links_.find(job);
+  return found == links_.end() || found->second->loss() ? nullptr : found->second;
+}
+
 OrErrno<void> Agents::make_room(Uid user) {
   const auto is_users = [user](const auto& entry) { return entry.second->job().uid == user; };
   if (std::cmp_less(std::ranges::count_if(links_, is_users), limits_.agents)) return {};

@@ -81,6 +81,8 @@ class Agents {
   // Starts it if need be. Messages may be sent at once. It ends about a second after the last holder lets go.
   OrErrno<std::shared_ptr<AgentLink>> of(const Job& job);
 
+  std::shared_ptr<AgentLink> find(JobId job) const;  // Null if the job has none here now.
+
   // `handler(AgentLink&, Message)` runs in a turn of the node.
   template <class Message, class Handler>
   void on(Handler handler) {

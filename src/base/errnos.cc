@@ -10,6 +10,7 @@ std::string_view describe_errno(int error) {
     case too_many_agents: return "This user has too many jobs using files or programs on this node";
     case agent_lost: return "This job's agent on this node was killed or has failed";
     case wrong_user: return "Not permitted: a daemon that is not root acts only as its own user";
+    case node_unreachable: return "A node with processes of this job does not answer";
     default: return std::strerror(error);
   }
 }

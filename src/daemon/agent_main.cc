@@ -6,6 +6,7 @@
 #include "files/file_server.h"
 #include "files/stall_watch.h"
 #include "native/native_agent.h"
+#include "procview/job_proc.h"
 #include "spawner/spawner.h"
 
 namespace vproc {
@@ -17,6 +18,7 @@ void run_agent(Job job, os::Fd daemon, os::Fd spawner) {
                     {.spawner = std::move(spawner), .on_end = [] { _exit(0); }});
   files::FileServer files(self);
   const NativeAgent programs(self, files);
+  procview::JobProc proc(self, programs.directory());
   files::StallWatch stalls(self, [&programs] { return programs.real_threads(); });
   loop.run();
 }

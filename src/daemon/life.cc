@@ -38,7 +38,8 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
       clients_(node_, ledger_, streams_, directory_, shell_, scratch_,
                {boost::asio::ip::host_name(), config.places}),
       farm_(clients_.sessions(), Uid{::geteuid()}, std::bind_front(&Membership::set_setting, &membership)),
-      agent_reports_(node_, agents_, files_, clients_.jobs().stalls()) {
+      agent_reports_(node_, agents_, files_, clients_.jobs().stalls()),
+      census_(node_, agents_) {
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need);
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());

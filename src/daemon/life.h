@@ -3,6 +3,7 @@
 
 #include "agent/agents.h"
 #include "daemon/agent_reports.h"
+#include "procview/census.h"
 #include "daemon/client_services.h"
 #include "daemon/config.h"
 #include "daemon/farm_service.h"
@@ -52,6 +53,7 @@ class Life {
   ClientServices clients_;
   FarmService farm_;
   AgentReports agent_reports_;
+  procview::Census census_;
 };
 
 }  // namespace vproc

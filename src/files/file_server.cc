@@ -53,6 +53,11 @@ int FileServer::lend(int fd) {
 // `done` is given the result, and whether it is still wanted.
 template <class Work, class Done>
 void FileServer::run_on_path(CallId id, std::string_view path, Work work, Done done) {
+  if (is_about_processes(path)) {
+    const OrErrno<void> mounted = agent_.mount_proc();
+    if (!mounted) return answer(id, tl::unexpected(mounted.error()));
+    use_jobs_proc(agent_.proc_root());
+  }
   const auto is_wanted = std::make_shared<std::atomic<bool>>(true);
   is_wanted_[id] = is_wanted;
   after_closes([=, this, lane = lane_of(path)] {

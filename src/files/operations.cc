@@ -11,11 +11,42 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 
+#include "os/fd.h"
+
 namespace vproc::files {
 namespace {
+
+std::atomic<int> jobs_proc = -1;
+
+// The rest of a path that is about processes, after "/proc".
+std::optional<std::string> below_proc(std::string_view path) {
+  if (path.find("/proc") == path.npos) return std::nullopt;
+  const auto skip_dots = [&path] {
+    while (path.starts_with('/') || path.starts_with("./") || path == ".") path.remove_prefix(1);
+  };
+  skip_dots();
+  if (path != "proc" && !path.starts_with("proc/")) return std::nullopt;
+  path.remove_prefix(std::string_view("proc").size());
+  skip_dots();
+  if (!path.empty() && std::isdigit(static_cast<unsigned char>(path.front())) == 0) return std::nullopt;
+  return fmt::format("./{}", path);
+}
+
+// The first two arguments of a call such as openat.
+struct At {
+  explicit At(const std::string& whole) : path(whole) {
+    const auto rest = jobs_proc < 0 ? std::nullopt : below_proc(whole);
+    if (!rest) return;
+    folder = jobs_proc;
+    path = *rest;
+  }
+  int folder = AT_FDCWD;
+  std::string path;
+};
 
 bool holds_lock(int fd) {
   std::ifstream info(fmt::format("/proc/self/fdinfo/{}", fd));
@@ -51,13 +82,18 @@ OrErrno<std::string> perform_and_encode(const Operations& operation, Arguments&.
 
 }  // namespace
 
+bool is_about_processes(std::string_view path) { return below_proc(path).has_value(); }
+
+void use_jobs_proc(int root) { jobs_proc = root; }
+
 // No magic links: through /proc/self/fd, a path could reach this process's own descriptors.
 OrErrno<std::shared_ptr<Descriptor>> Open::perform() const {
   open_how how{.flags = static_cast<std::uint32_t>(flags | O_CLOEXEC | O_NOCTTY | O_NONBLOCK),
                .mode = (flags & O_CREAT) != 0 ? mode & 07777 : 0,
                .resolve = RESOLVE_NO_MAGICLINKS};
+  const At at(path);
   return uninterrupted([&]() -> OrErrno<std::shared_ptr<Descriptor>> {
-    const auto fd = static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how));
+    const auto fd = static_cast<int>(syscall(SYS_openat2, at.folder, at.path.c_str(), &how, sizeof how));
     if (fd >= 0) return std::make_shared<Descriptor>(fd, Descriptor::Origin::opened_here);
     const int error = errno;
     std::error_code ignored;
@@ -67,7 +103,8 @@ OrErrno<std::shared_ptr<Descriptor>> Open::perform() const {
 
 OrErrno<FileStatus> Stat::perform() const {
   struct stat found {};
-  if (fstatat(AT_FDCWD, path.c_str(), &found, follow_link ? 0 : AT_SYMLINK_NOFOLLOW) != 0)
+  const At at(path);
+  if (fstatat(at.folder, at.path.c_str(), &found, follow_link ? 0 : AT_SYMLINK_NOFOLLOW) != 0)
     return last_error();
   return FileStatus{found.st_mode,
                     found.st_uid,
@@ -79,14 +116,17 @@ OrErrno<FileStatus> Stat::perform() const {
 }
 
 OrErrno<void> Access::perform() const {
-  if (faccessat(AT_FDCWD, path.c_str(), mode, AT_EACCESS) != 0) return last_error();
+  const At at(path);
+  if (faccessat(at.folder, at.path.c_str(), mode, AT_EACCESS) != 0) return last_error();
   return {};
 }
 
 OrErrno<std::vector<std::string>> List::perform() const {
   std::vector<std::string> names;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(path, error), end; !error && entry != end;
+  const At at(path);
+  const std::string whole = at.folder == AT_FDCWD ? path : fmt::format("/proc/self/fd/{}/{}", at.folder, at.path);
+  for (std::filesystem::directory_iterator entry(whole, error), end; !error && entry != end;
        entry.increment(error)) {
     names.push_back(entry->path().filename());
   }
@@ -97,7 +137,11 @@ OrErrno<std::vector<std::string>> List::perform() const {
 
 OrErrno<std::string> Resolve::perform() const {
   std::error_code error;
-  const auto resolved = std::filesystem::canonical(path, error);
+  const At at(path);
+  const os::Fd found(at.folder == AT_FDCWD ? -1 : openat(at.folder, at.path.c_str(), O_PATH | O_CLOEXEC));
+  if (at.folder != AT_FDCWD && !found) return last_error();
+  const auto resolved = found ? std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", found.get()), error)
+                              : std::filesystem::canonical(path, error);
   if (error) return tl::unexpected(error.value());
   return resolved.string();
 }

@@ -85,6 +85,11 @@ struct Open {
   OrErrno<std::shared_ptr<Descriptor>> perform() const;
 };
 
+// Whether the path is /proc, or is in the folder of a process there.
+bool is_about_processes(std::string_view path);
+// From now on such paths lead into this folder, which is the job's own /proc.
+void use_jobs_proc(int root);
+
 // The path that an operation may keep its caller waiting for, or else empty.
 std::string_view path_of(const PathOperation& operation);
 

@@ -7,6 +7,7 @@
 
 #include "agent/agent.h"
 #include "files/file_server.h"
+#include "procview/directory.h"
 
 namespace vproc {
 namespace native {
@@ -21,6 +22,8 @@ class NativeAgent {
   ~NativeAgent();
 
   std::vector<pid_t> real_threads() const;  // Of all its programs.
+
+  const procview::Directory& directory() const;
 
   // The main function of the agent's helpers, which fork its programs.
   static void run_zygote(os::Fd agent);

@@ -43,7 +43,7 @@ void close_all_but(std::vector<int> kept) {
   int from = STDERR_FILENO + 1;
   for (const int fd : kept) {
     if (from < fd) close_range(from, fd - 1, 0);
-    from = fd + 1;
+    from = std::max(from, fd + 1);
   }
   close_range(from, ~0U, 0);
 }
@@ -81,7 +81,9 @@ bool send_parcel(int socket, std::string_view bytes, std::span<const int> descri
   return sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0;
 }
 
-Parcel receive_parcel(int socket) {
+namespace {
+
+Parcel read_parcel(int socket, int flags) {
   msghdr measure{};
   const ssize_t size = receive(socket, measure, MSG_PEEK | MSG_TRUNC);
   if (size <= 0) return {};
@@ -92,7 +94,7 @@ Parcel receive_parcel(int socket) {
                  .msg_iovlen = 1,
                  .msg_control = control.bytes.data(),
                  .msg_controllen = control.bytes.size()};
-  if (receive(socket, message, MSG_CMSG_CLOEXEC) != size) return {};
+  if (receive(socket, message, MSG_CMSG_CLOEXEC | flags) != size) return {};
   const cmsghdr* header = CMSG_FIRSTHDR(&message);
   const std::size_t count = header == nullptr ? 0 : (header->cmsg_len - CMSG_LEN(0)) / sizeof(int);
   for (std::size_t i = 0; i < count; ++i) {
@@ -102,5 +104,11 @@ Parcel receive_parcel(int socket) {
   }
   return parcel;
 }
+
+}  // namespace
+
+Parcel receive_parcel(int socket) { return read_parcel(socket, 0); }
+
+Parcel peek_at_parcel(int socket) { return read_parcel(socket, MSG_PEEK); }
 
 }  // namespace vproc::os

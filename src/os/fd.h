@@ -55,5 +55,6 @@ bool send_parcel(int socket, const Parcel& parcel);
 bool send_parcel(int socket, std::string_view bytes, std::span<const int> descriptors);
 // Waits for one. It is empty if the peer has gone, and lacks the descriptors that we have no room for.
 Parcel receive_parcel(int socket);
+Parcel peek_at_parcel(int socket);  // The same, but it also stays in the socket.
 
 }  // namespace vproc::os

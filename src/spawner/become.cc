@@ -50,16 +50,7 @@ void yield_memory_to_daemon() {
   write_to("/proc/self/oom_score_adj", std::to_string(std::min<long>(daemons + whole_memory, whole_memory)));
 }
 
-// An agent needs more descriptors, memory and time than its job's programs may have, so each program takes
-// the rest of the caller's limits, and any greater niceness, as it starts.
-void take_limits(const agent::StartAgent& order, bool is_daemons_user) {
-  if (order.most_processes != 0) {
-    lower_limit(RLIMIT_NPROC, order.most_processes);
-  } else if (const long pids = number_in("/proc/sys/kernel/pid_max"); pids > 0 && !is_daemons_user) {
-    lower_limit(RLIMIT_NPROC, pids / 2);
-  }
-  yield_memory_to_daemon();
-}
+bool is_daemons_user(const Job& job) { return static_cast<uid_t>(job.uid) == geteuid(); }
 
 bool take_ids(const Job& job) {
   const auto uid = static_cast<uid_t>(job.uid);
@@ -108,13 +99,21 @@ int shift_clocks(Duration lead) {
   return unshare(CLONE_NEWTIME) == 0 && write_to("/proc/self/timens_offsets", theirs) ? 0 : errno;
 }
 
-int become(const agent::StartAgent& order, char* title, const char* name) {
-  const Job& job = order.job;
-  const bool is_daemons_user = static_cast<uid_t>(job.uid) == geteuid();
+// An agent needs more descriptors, memory and time than its job's programs may have, so each program takes
+// the rest of the caller's limits, and any greater niceness, as it starts.
+void take_limits(const agent::StartAgent& order) {
+  if (order.most_processes != 0) {
+    lower_limit(RLIMIT_NPROC, order.most_processes);
+  } else if (const long pids = number_in("/proc/sys/kernel/pid_max"); pids > 0 && !is_daemons_user(order.job)) {
+    lower_limit(RLIMIT_NPROC, pids / 2);
+  }
+  yield_memory_to_daemon();
+}
+
+int become(const Job& job, char* title, const char* name) {
   std::strncpy(title, name, std::strlen(title));
   prctl(PR_SET_NAME, name);
-  if (!is_daemons_user) os::blank(STDERR_FILENO);  // It is the daemon's log.
-  take_limits(order, is_daemons_user);
+  if (!is_daemons_user(job)) os::blank(STDERR_FILENO);  // It is the daemon's log.
   if (!take_ids(job) || !keep_only(job.uid == root_uid ? ~std::uint64_t{0} : 0)) return wrong_user;
   prctl(PR_SET_DUMPABLE, 0);  // Its user may signal it, but not trace it.
   umask(0);

@@ -11,8 +11,11 @@ void leave_daemons_ways();
 // Puts the caller's future children in a time namespace whose monotonic clocks are `lead` ahead of its own.
 int shift_clocks(Duration lead);
 
-// Takes the job's user, groups and limits for good, and the name `name`, which must fit in `title`.
-int become(const agent::StartAgent& order, char* title, const char* name);
+// This and `shift_clocks` use /proc, so they come before the job's is mounted.
+void take_limits(const agent::StartAgent& order);
+
+// Takes the job's user and groups for good, and the name `name`, which must fit in `title`.
+int become(const Job& job, char* title, const char* name);
 
 // The kernel does not check a process that was forked by root against its new user's limit.
 bool is_within_process_limit();

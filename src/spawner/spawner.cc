@@ -18,6 +18,7 @@
 #include "os/lifeline.h"
 #include "spawner/become.h"
 #include "spawner/fence.h"
+#include "spawner/mount_table.h"
 
 namespace vproc::spawner {
 namespace {
@@ -37,6 +38,9 @@ struct Ward {  // An agent, whose PID also names its process group.
   os::Fd tripwire;
   os::Fd requests;
   int wakings = 0;  // During this lapse of the lease.
+  JobMounts mounts;
+  std::shared_ptr<const Mounts> mounts_copied;  // The machine's, when its own were last brought in line.
+  pid_t mount_copier = 0;
 };
 
 int fork_error() { return errno == EAGAIN ? out_of_processes : errno; }
@@ -73,7 +77,7 @@ class Spawner {
   bool serve_once() {
     alarm_.postpone(round_period + 100ms);
     std::vector<pollfd> watched{
-        {orders_fd, POLLIN, 0}, {signals_.get(), POLLIN, 0}, {is_frozen_ ? -1 : lease_fd, POLLIN, 0}};
+        {orders_fd, POLLIN, 0}, {signals_.get(), POLLIN, 0}, {is_frozen_ ? -1 : lease_fd, POLLIN, 0}, {mountinfo_.get(), POLLPRI, 0}};
     std::vector<pid_t> agents;
     for (const auto& [pid, ward] : wards_) {
       agents.push_back(pid);
@@ -84,10 +88,12 @@ class Spawner {
 
     follow_lease();
     for (std::size_t i = 0; i < agents.size(); ++i) {
-      if (watched[3 + 2 * i].revents != 0) dismiss(agents[i]);
-      if (watched[4 + 2 * i].revents != 0 && wards_.contains(agents[i])) serve_agent(agents[i]);
+      if (watched[4 + 2 * i].revents != 0) dismiss(agents[i]);
+      if (watched[5 + 2 * i].revents != 0 && wards_.contains(agents[i])) serve_agent(agents[i]);
     }
     if (watched[1].revents != 0) reap();
+    if (watched[3].revents != 0) read_machines_mounts();
+    for (auto& [agent, ward] : wards_) copy_mounts(agent, ward);
     if (Clock::now() >= next_round_) make_round();
     return watched[0].revents == 0 || take_order();
   }
@@ -114,7 +120,8 @@ class Spawner {
     if (pid < 0) return report_failure(given[0], fork_error());
     if (pid == 0) {
       os::close_all_but({given[0].get(), agents_end.get()});
-      const int error = become(order, title_, "vpd-agent");
+      take_limits(order);
+      const int error = become(order.job, title_, "vpd-agent");
       if (error != 0) report_failure(given[0], error);
       // The agent does nothing until it is in its group and the tripwire is set.
       if (error != 0 || os::receive_parcel(agents_end.get()).bytes.empty()) _exit(1);
@@ -131,15 +138,18 @@ class Spawner {
   }
 
   void serve_agent(pid_t agent) {
-    const Ward& ward = wards_.at(agent);
+    Ward& ward = wards_.at(agent);
     std::array<char, 16> bytes{};
     const ssize_t size = recv(ward.requests.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
     const auto request =
         decode<StartHelper>({bytes.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))});
     if (!request) return dismiss(agent);
     auto [agents_end, helpers_end] = os::socket_pair(SOCK_SEQPACKET);
+    os::Fd for_mounts = ward.mounts.prepare();
+    if (for_mounts) ward.mounts_copied = machines_mounts();
     const pid_t pid = agents_end ? fork() : -1;
-    if (pid == 0) become_helper(agent, *request, std::move(helpers_end));
+    if (pid == 0) become_helper(agent, *request, std::move(helpers_end), std::move(for_mounts));
+    if (pid < 0 && for_mounts) ward.mounts = {};
     os::Parcel answer{encode(HelperStarted{pid < 0 ? fork_error() : 0, pid})};
     if (pid > 0) setpgid(pid, agent);
     if (pid > 0) answer.descriptors.push_back(std::move(agents_end));
@@ -147,21 +157,64 @@ class Spawner {
     if (!os::send_parcel(ward.requests.get(), answer)) dismiss(agent);
   }
 
-  [[noreturn]] void become_helper(pid_t agent, StartHelper request, os::Fd socket) const {
-    os::close_all_but({socket.get()});
+  [[noreturn]] void become_helper(pid_t agent, StartHelper request, os::Fd socket, os::Fd for_mounts) {
+    Ward& ward = wards_.at(agent);
+    os::close_all_but({socket.get(), ward.mounts.socket(), for_mounts.get()});
     if (setpgid(0, agent) != 0) _exit(1);
     int error = shift_clocks(request.clock_lead);
-    if (error == 0) error = become(wards_.at(agent).order, title_, "vpd-helper");
+    take_limits(ward.order);
+    os::Parcel word;
+    if (for_mounts) {
+      word.descriptors = JobMounts::make(for_mounts);
+    } else {
+      ward.mounts.enter();
+    }
+    for_mounts = os::Fd();
+    ward.mounts = {};
+    if (error == 0) error = become(ward.order.job, title_, "vpd-helper");
     if (error == 0 && !is_within_process_limit()) error = out_of_processes;
     prctl(PR_SET_PTRACER, agent);
-    if (os::send_parcel(socket.get(), {encode(error)}) && error == 0) mains_.helper(std::move(socket));
+    word.bytes = encode(error);
+    const bool is_heard = os::send_parcel(socket.get(), word);
+    word = {};
+    if (is_heard && error == 0) mains_.helper(std::move(socket));
     _exit(1);
+  }
+
+  std::shared_ptr<const Mounts> machines_mounts() {
+    if (mountinfo_) return mounts_;
+    mountinfo_ = os::Fd(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+    read_machines_mounts();
+    return mounts_;
+  }
+
+  void read_machines_mounts() { mounts_ = std::make_shared<const Mounts>(read_mounts(mountinfo_)); }
+
+  // One child at a time does this for a job, so that changes are made in their order.
+  void copy_mounts(pid_t agent, Ward& ward) {
+    if (ward.mounts_copied == nullptr || ward.mounts_copied == mounts_ || ward.mount_copier != 0) return;
+    const auto is_passed_on = [](const Mount& mount) { return mount.is_shared || mount.is_in_proc(); };
+    if (std::ranges::all_of(*ward.mounts_copied, is_passed_on)) {
+      ward.mounts_copied = mounts_;
+      return;
+    }
+    const pid_t pid = fork();
+    if (pid < 0) return;
+    if (pid == 0) {
+      os::close_all_but({ward.mounts.socket()});
+      copy_changes(*ward.mounts_copied, *mounts_, ward.mounts);
+      _exit(0);
+    }
+    setpgid(pid, agent);
+    ward.mount_copier = pid;
+    ward.mounts_copied = mounts_;
   }
 
   // An agent is reaped only after this, so its PID and its group's are still its own.
   void dismiss(pid_t agent) {
     const auto ward = wards_.extract(agent);
     if (!ward) return;
+    ward.mapped().mounts = {};  // Before the keeper lets go, since the last to do so may be kept waiting.
     kill(-agent, SIGKILL);
     kill(agent, SIGKILL);
     shutdown(ward.mapped().channel.get(), SHUT_RDWR);
@@ -175,6 +228,9 @@ class Spawner {
       siginfo_t ended{};
       if (waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT | __WALL) != 0 || ended.si_pid == 0) return;
       dismiss(ended.si_pid);
+      for (auto& [agent, ward] : wards_) {
+        if (ward.mount_copier == ended.si_pid) ward.mount_copier = 0;
+      }
       waitpid(ended.si_pid, nullptr, WNOHANG | __WALL);
       may_have_strays_ = true;
     }
@@ -226,6 +282,8 @@ class Spawner {
   os::Fd signals_;
   WakeUpAlarm alarm_;
   std::map<pid_t, Ward> wards_;
+  os::Fd mountinfo_;  // Opened for the first job that has mounts of its own.
+  std::shared_ptr<const Mounts> mounts_;
   Clock::time_point next_round_{};
   bool is_frozen_ = false;
   bool may_have_strays_ = false;

@@ -10,7 +10,7 @@ from harness import eventually
 # It prints its real PID.
 PROGRAM = """exec /usr/bin/python3 -c '
 import os, time
-print("real", os.readlink("/proc/self"), flush=True)
+print("real", os.path.realpath("/proc/self/ns").split("/")[-2], flush=True)
 time.sleep(1000)'"""
 
 

@@ -14,7 +14,7 @@ pages = memoryview(mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PRO
 for _ in range(int(sys.argv[2]) - 1):
     threading.Thread(target=time.sleep, args=(1000,), daemon=True).start()
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-print("mapped", os.getpid(), os.readlink("/proc/self"), file=sys.stderr, flush=True)
+print("mapped", os.getpid(), os.path.realpath("/proc/self/ns").split("/")[-2], file=sys.stderr, flush=True)
 signal.sigwait([signal.SIGUSR1])
 os.write(1, pages[4 << 20:(4 << 20) + 5])
 """
@@ -105,7 +105,7 @@ class Agent(ProgramTest):
     def test_the_programs_of_a_killed_agent_read_no_end_of_file_and_are_reported_killed(self):
         client = self.job(f"""exec 3<&0
             (migrate 2; exec {PYTHON} -uc 'import os
-print("real", os.readlink("/proc/self")); os.read(0, 1); os.mkdir("failed")' <&3) &
+print("real", os.path.realpath("/proc/self/ns").split("/")[-2]); os.read(0, 1); os.mkdir("failed")' <&3) &
             for i in $(seq 40); do (migrate 2; exec {self.program('endless_read')} <&3) & pids="$pids $!"; done
             for pid in $pids; do wait $pid; echo "$? $WAIT_REASON"; done >reasons
             migrate 2; sort -u reasons""",

@@ -137,14 +137,9 @@ class Refusals(ProgramTest):
         name = f"stranger{os.getpid()}"
         stranger = subprocess.Popen([shutil.copy("/bin/sleep", self.cluster.files / name), "600"])
         self.addCleanup(lambda: (stranger.kill(), stranger.wait()))
-        for script in (f"pkill -x {name}", f"kill $(pgrep -x {name})"):
-            self.assertRan(self.cluster.vp("run", "bash", "-c", script), 1, "", "by its machine's PID")
+        self.assertRan(self.cluster.vp("run", "pkill", "-x", name), 1, "")
+        self.assertRan(self.cluster.vp("run", "bash", "-c", f"kill {stranger.pid}"), 1, "", "by its machine's PID")
         self.assertIsNone(stranger.poll())
-
-    def test_ps_and_pgrep_work_on_the_machines_pids(self):
-        self.assertRan(self.cluster.vp("run", "ps", "-o", "pid=", "-p", "1"), 0, None, "ps sees only this machine's")
-        self.write("pattern", f"nothing{os.getpid()}")
-        self.assertRan(self.cluster.vp("run", "-c", "pgrep -f $(cat pattern)"), 1, "", "pgrep sees only this machine's")
 
     def test_the_message_does_not_wait_for_the_job_to_end(self):
         terminal = self.terminal(VP, "run", PYTHON, "-c", "import ctypes, time; ctypes.CDLL(None).prctl(36, 1); time.sleep(600)")

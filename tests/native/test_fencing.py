@@ -17,7 +17,7 @@ counters = mmap.mmap(os.open("counters", os.O_RDWR), 0)
 first = 40 if os.fork() else 0
 for index in range(first, first + 40):
     threading.Thread(target=count, args=(counters, index)).start()
-os.write(1, f"real {os.readlink('/proc/self')}\\n".encode())
+os.write(1, f"real {os.path.realpath('/proc/self/ns').split('/')[-2]}\\n".encode())
 """
 
 

@@ -1,6 +1,7 @@
 #include "native/move/setting.h"
 
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 namespace vproc::native {
 namespace {
@@ -35,10 +36,19 @@ void check_rights(const Process& process, std::string_view status) {
     throw Refusal("it has a seccomp filter of its own");
 }
 
-void check_surroundings(pid_t pid) {
+// Programs may have a mount namespace that the agent is not in, for the job's /proc.
+std::string usual_namespace(const agent::Agent& agent, std::string_view space) {
+  const bool is_jobs = space == "ns/mnt" && agent.mount_namespace() >= 0;
+  if (!is_jobs) return procfs::read_link(procfs::self, space);
+  struct stat found {};
+  fstat(agent.mount_namespace(), &found);
+  return fmt::format("mnt:[{}]", found.st_ino);
+}
+
+void check_surroundings(const agent::Agent& agent, pid_t pid) {
   if (procfs::read_link(pid, "root") != "/") throw Refusal("it has changed its root directory");
   for (const char* space : {"ns/mnt", "ns/net", "ns/user"}) {
-    if (procfs::read_link(pid, space) != procfs::read_link(procfs::self, space))
+    if (procfs::read_link(pid, space) != usual_namespace(agent, space))
       throw Refusal("it is in a namespace of its own");
   }
   if (!procfs::read(pid, "timers").empty()) throw Refusal("it has a POSIX timer");
@@ -50,7 +60,7 @@ Setting capture_setting(const Process& process, bool with_arguments) {
   const pid_t pid = process.real_pid();
   const std::string status = procfs::read(pid, "status");
   check_rights(process, status);
-  check_surroundings(pid);
+  check_surroundings(process.services().agent, pid);
   Setting setting;
   setting.path = procfs::read_link(pid, "exe");
   setting.directory = procfs::read_link(pid, "cwd");

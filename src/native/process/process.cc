@@ -43,6 +43,7 @@ Process::Process(Services& services, std::unique_ptr<Blueprint> blueprint)
 
 Process::~Process() {
   kill_real();
+  for (const auto& thread : threads_) services_->directory.remove_thread(thread->tracee.tid());
   services_->processes.erase(self_);
 }
 
@@ -109,7 +110,7 @@ void Process::check_program() {
     return self_->exit(Status::exited(cannot_execute));
   }
   const std::string program = procfs::read_link(real_pid(), "exe");
-  traits.lists_processes =
+  traits.lists_processes = services_->agent.proc_root() < 0 &&
       std::ranges::any_of(process_listers, [&](const char* name) { return program.ends_with(name); });
   if (traits.lists_processes)
     complain(
@@ -271,6 +272,10 @@ Thread* Process::find_thread(std::int64_t id) const {
 }
 
 Thread& Process::add_thread(std::uint32_t id, pid_t tid) {
+  if (accounts.started == Duration::zero()) accounts.started = read_clock(CLOCK_REALTIME);
+  services_->directory.add_thread(
+      {.pid = self_->pid().number, .started = accounts.started, .before_moves = accounts.before_moves},
+      is_running() ? real_pid() : tid, {id, tid});
   return *threads_.emplace_back(std::make_unique<Thread>(*this, id, tid));
 }
 
@@ -287,6 +292,7 @@ void Process::on_thread_ended(Thread& thread, const Stop& end) {
 }
 
 void Process::retire(Thread& thread) {
+  services_->directory.remove_thread(thread.tracee.tid());
   for (Io* io : {&thread.io, &thread.unanswered}) {
     if (io->in_flight()) orphaned_calls_.push_back(std::move(*io));
   }

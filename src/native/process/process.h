@@ -37,7 +37,7 @@ struct Traits {
   ChildHandling children;
   std::string command;
   bool is_vsh = false;           // It has executed vsh, and has run none of it.
-  bool lists_processes = false;  // It is one of the tools that do so from /proc.
+  bool lists_processes = false;  // It is a tool that does so, and /proc is not the job's own.
   bool uses_signalfd = false;    // Or its ancestor did.
   bool has_changed_user = false;
   Untrapped untrapped = Untrapped::all;
@@ -54,6 +54,7 @@ struct FastTimer {
 
 // What the real kernel does not know of a process. A child inherits none of it.
 struct Accounts {
+  Duration started{};  // On the wall clock.
   Usage before_moves, children;
   std::uint32_t unreaped_children = 0;
   int parent_death_signal = 0;

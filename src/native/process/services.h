@@ -13,6 +13,7 @@
 #include "native/remote/streams.h"
 #include "native/trace/tracer.h"
 #include "native/trace/zygote.h"
+#include "procview/directory.h"
 
 namespace vproc::native {
 
@@ -40,6 +41,7 @@ struct Services {
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
   std::map<const Vproc*, Process*> processes;
+  procview::Directory directory;
 
  private:
   RemoteVproc* find(bridge::Key process) const;

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <sstream>
 
+#include "agent/orders.h"
 #include "native/trace/real_fd.h"
 
 namespace vproc::native::procfs {
@@ -68,9 +69,13 @@ std::string read(pid_t tid, std::string_view name) {
 }
 
 std::string read_link(pid_t tid, std::string_view name) {
-  char target[PATH_MAX];
-  const ssize_t size = readlink(path(tid, name).c_str(), target, sizeof target);
-  return {target, static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
+  char bytes[PATH_MAX];
+  const ssize_t size = readlink(path(tid, name).c_str(), bytes, sizeof bytes);
+  std::string target(bytes, std::max<ssize_t>(size, 0));
+  // A program reaches the machine's /proc by links in the job's, which are there on any node.
+  static const std::string real = fmt::format("/proc/{}/", agent::real_proc_name);
+  if (target.starts_with(real)) target.replace(0, real.size(), "/proc/");
+  return target;
 }
 
 std::vector<int> numbers_in(pid_t tid, std::string_view name) {

@@ -1,0 +1,1 @@
+vproc_library(procview USES vproc_agent vproc_node Threads::Threads)

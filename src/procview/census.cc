@@ -1,0 +1,168 @@
+#include "procview/census.h"
+
+#include <algorithm>
+
+namespace vproc::procview {
+namespace {
+
+constexpr Duration patience = 12s;  // A silent node has had its verdict by then, if it is to have one.
+constexpr Duration review_period = 250ms;
+constexpr std::size_t entries_in_a_piece = 128;
+
+}  // namespace
+
+struct Census::WantPortraits {
+  static constexpr std::string_view name = "proc.WantPortraits";
+  JobId job;
+  std::uint64_t batch = 0;
+  std::vector<Pid> pids;
+};
+
+struct Census::Portraits {
+  static constexpr std::string_view name = "proc.Portraits";
+  std::uint64_t batch = 0;
+  std::vector<Portrait> portraits;
+  std::vector<Pid> absent;  // They have moved or ended since they were listed.
+};
+
+Census::Census(Node& node, agent::Agents& agents)
+    : node_(node), agents_(agents), review_timer_(node.timers(), [this] { review(); }) {
+  agents.on<Ask>(lifetime_.guard(std::bind_front(&Census::on_ask, this)));
+  agents.on<Portrayed>(lifetime_.guard(std::bind_front(&Census::on_portrayed, this)));
+  agents.on_lost(lifetime_.guard(std::bind_front(&Census::on_agent_lost, this)));
+  node.post().on<WantPortraits>(lifetime_.guard(std::bind_front(&Census::on_wanted, this)));
+  node.post().on<Portraits>(lifetime_.guard(std::bind_front(&Census::on_portraits, this)));
+}
+
+void Census::on_ask(agent::AgentLink& link, const Ask& ask) {
+  const auto is_its_own = [&](const auto& query) { return query.second.asker.lock().get() == &link; };
+  if (std::cmp_greater_equal(std::ranges::count_if(queries_, is_its_own), Ask::most_outstanding))
+    return link.dismiss("it asked too much at once about its job's processes");
+  const std::uint64_t id = ++last_id_;
+  queries_[id] = {link.weak_from_this(), ask, link.job().id, node_.timers().now() + patience};
+  review_timer_.set_within(review_period);
+  list(id, ask.pid == 0 ? Scope::of(link.job().id) : Scope::of(Pid{ask.pid}));
+}
+
+void Census::list(std::uint64_t id, Scope scope) {
+  ++queries_.at(id).awaited;
+  node_.kernel().list(scope, patience, false, lifetime_.guard(std::bind_front(&Census::on_listed, this, id)));
+}
+
+void Census::on_listed(std::uint64_t id, Result<Listing> listing) {
+  if (!queries_.contains(id)) return;
+  if (!listing) return give_up(id);
+  Query& query = queries_.at(id);
+  std::map<NodeId, std::vector<Pid>> living;
+  for (ProcessRow& row : listing->rows) {
+    if (row.job != query.job.number) continue;
+    if (row.state != RunState::zombie) living[row.node].push_back(row.pid);
+    const std::uint32_t pid = row.pid.number;
+    query.entries[pid] = {std::move(row)};
+  }
+  for (const auto& [node, pids] : living) {
+    const Incarnation at = node_.roster().is_up(node) ? node_.roster().incarnation_of(node) : Incarnation{node};
+    for (std::size_t first = 0; first < pids.size(); first += Portray::most_pids) {
+      const auto some = std::span(pids).subspan(first, std::min(Portray::most_pids, pids.size() - first));
+      const std::uint64_t batch = ++last_id_;
+      batches_[batch] = {id, at, {some.begin(), some.end()}};
+      ++query.awaited;
+      node_.post().send(at, WantPortraits{query.job, batch, batches_[batch].pids});
+    }
+  }
+  end_step(id);
+}
+
+void Census::on_portraits(Incarnation /*from*/, Portraits answer) {
+  const auto batch = batches_.extract(answer.batch);
+  if (!batch || !queries_.contains(batch.mapped().query)) return;
+  const std::uint64_t id = batch.mapped().query;
+  auto& entries = queries_.at(id).entries;
+  for (Portrait& portrait : answer.portraits) {
+    const auto entry = entries.find(portrait.program.pid);
+    if (entry != entries.end() && !portrait.program.threads.empty())
+      entry->second.portrait = std::move(portrait);
+  }
+  for (const Pid pid : answer.absent) entries.erase(pid.number);
+  for (const Pid pid : answer.absent) {
+    if (queries_.contains(id)) list(id, Scope::of(pid));
+  }
+  if (queries_.contains(id)) end_step(id);
+}
+
+void Census::end_step(std::uint64_t id) {
+  --queries_.at(id).awaited;
+  if (queries_.at(id).awaited > 0) return;
+  Query query = std::move(queries_.extract(id).mapped());
+  const auto asker = query.asker.lock();
+  if (asker == nullptr) return;
+  Told piece{.id = query.ask.id, .is_last = false};
+  for (auto& [pid, entry] : query.entries) {
+    piece.entries.push_back(std::move(entry));
+    if (piece.entries.size() < entries_in_a_piece) continue;
+    asker->send(piece);
+    piece.entries.clear();
+  }
+  piece.is_last = true;
+  asker->send(piece);
+}
+
+// Many programs take any error in /proc for the absence of a process, so the job's user is told as well.
+void Census::give_up(std::uint64_t id) {
+  const Query query = std::move(queries_.extract(id).mapped());
+  std::erase_if(batches_, [id](const auto& batch) { return batch.second.query == id; });
+  const auto asker = query.asker.lock();
+  if (asker == nullptr) return;
+  node_.kernel().add_notice(query.job, {.text = "a look at /proc failed, since a node did not answer"});
+  asker->send(Told{.id = query.ask.id, .has_failed = true});
+}
+
+void Census::review() {
+  std::vector<Portraits> never_coming;
+  for (const auto& [id, batch] : batches_) {
+    if (!node_.roster().is_alive(batch.node)) never_coming.push_back({.batch = id, .absent = batch.pids});
+  }
+  for (Portraits& answer : never_coming) on_portraits({}, std::move(answer));
+  while (!queries_.empty() && queries_.begin()->second.deadline <= node_.timers().now())
+    give_up(queries_.begin()->first);
+  if (!queries_.empty()) review_timer_.set(review_period);
+}
+
+void Census::on_wanted(Incarnation from, const WantPortraits& want) {
+  const auto agent = agents_.find(want.job);
+  Sitting sitting{agent.get(), from, want.batch};
+  Portray question{++last_id_};
+  for (const Pid pid : want.pids) {
+    Vproc* resident = node_.kernel().find(pid);
+    if (resident == nullptr) {
+      sitting.absent.push_back(pid);
+    } else if (node_.kernel().pproc_of(*resident).kind() == HostKind::native) {
+      sitting.present.push_back(pid);
+      question.pids.push_back(pid.number);
+    }
+  }
+  if (agent == nullptr || question.pids.empty())
+    return node_.post().send(from, Portraits{.batch = want.batch, .absent = sitting.absent});
+  agent->send(question);
+  sittings_[question.id] = std::move(sitting);
+}
+
+void Census::on_portrayed(const agent::AgentLink& link, Portrayed answer) {
+  const auto found = sittings_.find(answer.id);
+  if (found == sittings_.end() || found->second.agent != &link) return;
+  Sitting sitting = std::move(sittings_.extract(found).mapped());
+  // The agent may have looked at one just as it left.
+  std::ranges::copy_if(sitting.present, std::back_inserter(sitting.absent),
+                       [this](Pid pid) { return node_.kernel().find(pid) == nullptr; });
+  node_.post().send(sitting.asker, Portraits{sitting.batch, std::move(answer.portraits), sitting.absent});
+}
+
+void Census::on_agent_lost(const agent::AgentLink& link) {
+  std::vector<std::uint64_t> unanswered;
+  for (const auto& [id, sitting] : sittings_) {
+    if (sitting.agent == &link) unanswered.push_back(id);
+  }
+  for (const std::uint64_t id : unanswered) on_portrayed(link, {.id = id});
+}
+
+}  // namespace vproc::procview

@@ -1,0 +1,66 @@
+// The daemon's part of a job's /proc. For an agent that asks, it lists the job, and then has the agents of the
+// nodes in that list portray their programs.
+#pragma once
+
+#include <map>
+
+#include "agent/agents.h"
+#include "node/node.h"
+#include "procview/messages.h"
+
+namespace vproc::procview {
+
+class Census {
+ public:
+  Census(Node& node, agent::Agents& agents);
+
+ private:
+  struct WantPortraits;
+  struct Portraits;
+
+  // An agent's question.
+  struct Query {
+    std::weak_ptr<agent::AgentLink> asker;
+    Ask ask;
+    JobId job;
+    Instant deadline;
+    std::map<std::uint32_t, Entry> entries;
+    std::size_t awaited = 0;  // Listings and batches.
+  };
+  // Some of a query's processes, whose node has been asked for them.
+  struct Batch {
+    std::uint64_t query = 0;
+    Incarnation node;
+    std::vector<Pid> pids;
+  };
+  // Another node's batch, for which an agent here has been asked.
+  struct Sitting {
+    const agent::AgentLink* agent = nullptr;
+    Incarnation asker;
+    std::uint64_t batch = 0;
+    std::vector<Pid> present, absent;
+  };
+
+  void on_ask(agent::AgentLink& link, const Ask& ask);
+  void list(std::uint64_t id, Scope scope);
+  void on_listed(std::uint64_t id, Result<Listing> listing);
+  void on_portraits(Incarnation from, Portraits answer);
+  void end_step(std::uint64_t id);
+  void give_up(std::uint64_t id);
+  void review();
+
+  void on_wanted(Incarnation from, const WantPortraits& want);
+  void on_portrayed(const agent::AgentLink& link, Portrayed answer);
+  void on_agent_lost(const agent::AgentLink& link);
+
+  Node& node_;
+  agent::Agents& agents_;
+  std::map<std::uint64_t, Query> queries_;
+  std::map<std::uint64_t, Batch> batches_;
+  std::map<std::uint64_t, Sitting> sittings_;
+  std::uint64_t last_id_ = 0;
+  Timer review_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::procview

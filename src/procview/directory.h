@@ -1,0 +1,26 @@
+// The real programs of one agent, under both their kinds of ID. Any thread may use it.
+#pragma once
+
+#include <map>
+#include <mutex>
+
+#include "procview/messages.h"
+
+namespace vproc::procview {
+
+class Directory {
+ public:
+  // `program` needs no threads. A program is listed from its leader's addition to its leader's removal.
+  void add_thread(const Program& program, std::int32_t real_pid, ThreadIds thread);
+  void remove_thread(std::int32_t real);
+
+  std::optional<Program> with_thread(std::int32_t real) const;
+  std::vector<Program> with_pids(std::vector<std::uint32_t> pids) const;
+
+ private:
+  mutable std::mutex mutex_;
+  std::map<std::int32_t, Program> programs_;      // By real PID.
+  std::map<std::int32_t, std::int32_t> leaders_;  // By real thread.
+};
+
+}  // namespace vproc::procview

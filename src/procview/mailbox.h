@@ -1,0 +1,35 @@
+// Between an agent's loop and the thread that serves its job's /proc.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <utility>
+
+#include "procview/messages.h"
+
+namespace vproc::procview {
+
+template <class Message>
+class Mailbox {
+ public:
+  void put(Message message) {
+    const std::scoped_lock lock(mutex_);
+    messages_.push_back(std::move(message));
+  }
+  std::deque<Message> take_all() {
+    const std::scoped_lock lock(mutex_);
+    return std::exchange(messages_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::deque<Message> messages_;
+};
+
+// Whoever puts something in then writes a byte to a socket, to wake the other.
+struct Mail {
+  Mailbox<Ask> asks;
+  Mailbox<Told> answers;
+};
+
+}  // namespace vproc::procview

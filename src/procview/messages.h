@@ -1,0 +1,71 @@
+// What a job's /proc is made from, and how an agent and its daemon ask each other for it: docs/proc.md.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/timers.h"
+#include "vproc/types.h"
+
+namespace vproc::procview {
+
+struct ThreadIds {
+  std::uint32_t id = 0;  // As the program knows it.
+  std::int32_t real = 0;
+};
+
+// A real program, as its agent knows it.
+struct Program {
+  std::uint32_t pid = 0;
+  std::vector<ThreadIds> threads;  // The first is the leader.
+  Duration started{};              // On the wall clock.
+  Usage before_moves;
+
+  std::int32_t real_pid() const { return threads.front().real; }
+};
+
+// What the real /proc of its machine said about a program.
+struct Portrait {
+  static constexpr std::size_t longest_cmdline = 4096;
+
+  Program program;
+  std::string machine;  // Agents for which this is the same see the same real PIDs.
+  std::string stat, statm, cmdline, exe, cwd;
+};
+
+struct Entry {
+  ProcessRow row;
+  std::optional<Portrait> portrait;  // A managed process or a zombie has none.
+};
+
+// An agent asks for one process of its job, or with PID 0 for all.
+struct Ask {
+  static constexpr std::size_t most_outstanding = 32;
+
+  std::uint64_t id = 0;
+  std::uint32_t pid = 0;
+};
+
+// A piece of the answer.
+struct Told {
+  std::uint64_t id = 0;
+  bool has_failed = false;
+  bool is_last = true;
+  std::vector<Entry> entries;
+};
+
+// A daemon asks its agent, which leaves out the processes that it does not run.
+struct Portray {
+  static constexpr std::size_t most_pids = 128;
+
+  std::uint64_t id = 0;
+  std::vector<std::uint32_t> pids;
+};
+
+struct Portrayed {
+  std::uint64_t id = 0;
+  std::vector<Portrait> portraits;
+};
+
+}  // namespace vproc::procview

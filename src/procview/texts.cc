@@ -1,0 +1,137 @@
+#include "procview/texts.h"
+
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+
+#include "procview/real_proc.h"
+
+namespace vproc::procview {
+namespace {
+
+constexpr std::size_t longest_name = 15;
+constexpr Duration tick = 10ms;  // USER_HZ is 100 on x86-64.
+constexpr std::uint64_t page_size = 4096;
+
+// The real process is stopped whenever its agent looks at it, so only the core knows its state.
+std::string_view state_of(const Subject& subject) {
+  switch (subject.entry.row.state) {
+    case RunState::running: return "R (running)";
+    case RunState::stopped: return "T (stopped)";
+    case RunState::zombie: return "Z (zombie)";
+    default: return subject.caller.is(subject.entry.row.pid.number) ? "R (running)" : "S (sleeping)";
+  }
+}
+
+// Nothing records when a managed process began. psutil and Java know a process by its start, and believe in no
+// child that is older than its parent, so it is said to be exactly as old as whoever asks.
+std::int64_t start_of(const Subject& subject) {
+  Duration started{};
+  if (subject.entry.portrait) {
+    started = subject.entry.portrait->program.started;
+  } else if (subject.caller.program) {
+    started = subject.caller.program->started;
+  }
+  return std::max<std::int64_t>((started - boot_time_for(subject.caller.thread)) / tick, 0);
+}
+
+// What the real kernel says, or would if it knew the process.
+StatLine real_stat(const Subject& subject) {
+  const Entry& entry = subject.entry;
+  if (subject.is_thread && !subject.real.empty()) return StatLine(read_real(subject.real + "/stat"));
+  if (entry.portrait) return StatLine(entry.portrait->stat);
+  StatLine line("");
+  line[StatLine::name] = name_of(entry);
+  line[StatLine::user_time] = std::to_string(entry.row.footprint.cpu_us * 1us / tick);
+  line[StatLine::priority] = "20";
+  line[StatLine::threads] = "1";
+  line[StatLine::size] = std::to_string(entry.row.footprint.memory);
+  line[StatLine::resident] = std::to_string(entry.row.footprint.memory / page_size);
+  return line;
+}
+
+// The lines of "status" that can be told without the real one.
+std::string bare_status(const Subject& subject) {
+  StatLine line = real_stat(subject);
+  return fmt::format(
+      "Name:\t{0}\nState:\nTgid:\nPid:\nPPid:\nTracerPid:\nUid:\t{1}\t{1}\t{1}\t{1}\nGid:\t{2}\t{2}\t{2}\t{2}\n"
+      "NStgid:\nNSpid:\nNSpgid:\nNSsid:\nVmSize:\t{3:8} kB\nVmRSS:\t{4:8} kB\nThreads:\t{5}\n"
+      "voluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n",
+      line[StatLine::name], static_cast<std::uint32_t>(subject.entry.row.uid),
+      subject.entry.row.pid == init_pid ? 0 : getgid(), line.number(StatLine::size) >> 10,
+      line.number(StatLine::resident) * page_size >> 10, line[StatLine::threads]);
+}
+
+}  // namespace
+
+std::string name_of(const Entry& entry) {
+  if (entry.portrait) return StatLine(entry.portrait->stat)[StatLine::name];
+  const std::string program = entry.row.command.substr(0, entry.row.command.find_first_of(" \n"));
+  return program.substr(program.rfind('/') + 1, longest_name);
+}
+
+std::string cmdline_of(const Entry& entry) {
+  if (entry.portrait) return entry.portrait->cmdline;
+  if (entry.row.state == RunState::zombie) return "";
+  std::string words = entry.row.command + ' ';
+  std::ranges::replace(words, ' ', '\0');
+  return words;
+}
+
+std::string statm_of(const Entry& entry) {
+  if (entry.portrait) return entry.portrait->statm;
+  return fmt::format("{0} {0} 0 0 0 0 0\n", entry.row.footprint.memory / page_size);
+}
+
+std::string stat_of(const Subject& subject) {
+  const ProcessRow& row = subject.entry.row;
+  StatLine line = real_stat(subject);
+  line[StatLine::pid] = std::to_string(subject.id);
+  line[StatLine::state] = state_of(subject).substr(0, 1);
+  line[StatLine::ppid] = std::to_string(row.ppid);
+  line[StatLine::pgid] = std::to_string(row.pgid);
+  line[StatLine::sid] = std::to_string(row.sid);
+  line[StatLine::terminal] = "0";
+  line[StatLine::foreground] = "-1";
+  line[StatLine::start_time] = std::to_string(start_of(subject));
+  if (subject.entry.portrait && !subject.is_thread) {
+    const Usage& before = subject.entry.portrait->program.before_moves;
+    for (const auto& [field, more] : {std::pair(StatLine::user_time, before.user_us),
+                                      std::pair(StatLine::system_time, before.system_us)})
+      line[field] = std::to_string(line.number(field) + more * 1us / tick);
+  }
+  // The agent may see addresses that the caller may not.
+  if (subject.caller.user != root_uid && subject.caller.user != row.uid) {
+    for (int field = StatLine::first_address; field <= StatLine::last_late_address; ++field) {
+      if (field <= StatLine::last_address || field >= StatLine::first_late_address) line[field] = "0";
+    }
+  }
+  return line.text();
+}
+
+std::string status_of(const Subject& subject) {
+  const ProcessRow& row = subject.entry.row;
+  const std::map<std::string, std::string> ours{{"State", std::string(state_of(subject))},
+                                                {"Tgid", std::to_string(row.pid.number)},
+                                                {"Pid", std::to_string(subject.id)},
+                                                {"PPid", std::to_string(row.ppid)},
+                                                {"TracerPid", "0"},
+                                                {"NStgid", std::to_string(row.pid.number)},
+                                                {"NSpid", std::to_string(subject.id)},
+                                                {"NSpgid", std::to_string(row.pgid)},
+                                                {"NSsid", std::to_string(row.sid)}};
+  std::string real = subject.real.empty() ? "" : read_real(subject.real + "/status");
+  if (real.empty()) real = bare_status(subject);
+  std::string text;
+  for (const auto piece : absl::StrSplit(real, '\n', absl::SkipEmpty())) {
+    const std::string line(piece);
+    const auto replaced = ours.find(line.substr(0, line.find(':')));
+    text += replaced == ours.end() ? line + '\n' : fmt::format("{}:\t{}\n", replaced->first, replaced->second);
+  }
+  return text;
+}
+
+}  // namespace vproc::procview

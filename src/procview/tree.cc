@@ -1,0 +1,221 @@
+#include "procview/tree.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "agent/orders.h"
+#include "procview/real_proc.h"
+
+namespace vproc::procview {
+namespace {
+
+using Steps = std::span<const std::string>;
+using Found = OrErrno<Item>;
+
+// Any process has these, wherever it is.
+constexpr std::array<std::string_view, 5> common_files{"cmdline", "comm", "stat", "statm", "status"};
+
+// 0 unless the name is a positive number as the kernel would write it.
+std::uint32_t number_in(const std::string& name) {
+  std::int32_t number = 0;
+  std::from_chars(name.data(), name.data() + name.size(), number);
+  return number > 0 && std::to_string(number) == name ? number : 0;
+}
+
+const Entry& init() {
+  static const Entry entry{{.pid = init_pid,
+                            .pgid = init_pid.number,
+                            .sid = init_pid.number,
+                            .state = RunState::sleeping,
+                            .command = "init"}};
+  return entry;
+}
+
+class Finder {
+ public:
+  Finder(const Path& path, Depth depth, const Caller& caller, const Entries& known)
+      : path_(path), wants_contents_(depth == Depth::contents), caller_(caller), known_(known) {}
+
+  Found find() {
+    if (path_.empty()) return root();
+    const std::string& name = path_.front();
+    if (name == agent::real_proc_name) return folder();
+    if (const std::uint32_t pid = number_in(name); pid != 0) return in_process(pid);
+    if (name == "self" && caller_.program) return link(std::to_string(caller_.program->pid));
+    if (name == "thread-self" && caller_.program) {
+      const auto thread = std::ranges::find(caller_.program->threads, caller_.thread, &ThreadIds::real);
+      return link(fmt::format("{}/task/{}", caller_.program->pid, thread->id));
+    }
+    return link_to_real(name);
+  }
+
+ private:
+  Item folder() const { return {S_IFDIR | 0555, owner_}; }
+  Item link(std::string text) const { return {S_IFLNK | 0777, owner_, std::move(text)}; }
+
+  template <class Make>
+  Item file(Make make) const {
+    return {S_IFREG | 0444, owner_, wants_contents_ ? make() : ""};
+  }
+
+  // The link is relative, since the agent follows it from outside the job's mount namespace.
+  Found link_to_real(const std::string& real) const {
+    if (real_mode(real) == 0) return tl::unexpected(ENOENT);
+    std::string up;
+    for (std::size_t i = 1; i < path_.size(); ++i) up += "../";
+    return link(fmt::format("{}{}/{}", up, agent::real_proc_name, real));
+  }
+
+  // The kernel's own links, such as "exe" and "fd/0", read as one thing and lead to another: to a pipe, or to
+  // a file that has been deleted. FUSE asks the same question for both uses.
+  Found magic_link(const std::string& real) const {
+    if (!may_pry_) return tl::unexpected(EACCES);
+    Found item = link_to_real(real);
+    if (!item) return item;
+    item->mode = S_IFLNK | (real_mode(real) & 0777);
+    if (!wants_contents_) return item;
+    const std::string text = read_real_link(real);
+    const bool is_plain = text.starts_with('/') && !text.ends_with(" (deleted)");
+    if (!text.empty() && is_reading_link(caller_.thread).value_or(is_plain)) item->text = text;
+    return item;
+  }
+
+  Item root() const {
+    Item item = folder();
+    if (!wants_contents_) return item;
+    for (std::string& name : list_real("")) {
+      if (number_in(name) == 0) item.names.emplace_back(std::move(name), S_IFLNK);
+    }
+    item.names.emplace_back(std::to_string(init_pid.number), S_IFDIR);
+    for (const auto& [pid, entry] : known_) item.names.emplace_back(std::to_string(pid), S_IFDIR);
+    return item;
+  }
+
+  Found in_process(std::uint32_t pid) {
+    // Unless it was needed, nobody has been asked about the caller.
+    const Entry unasked{{.pid = {pid}, .uid = caller_.user}};
+    const Entry* entry = known_.contains(pid) ? &known_.at(pid) : nullptr;
+    if (entry == nullptr && caller_.is(pid)) entry = &unasked;
+    if (pid == init_pid.number) entry = &init();
+    if (entry == nullptr) return tl::unexpected(ENOENT);
+    owner_ = entry->row.uid;
+    may_pry_ = caller_.is(pid) || may_control(caller_.user, owner_);
+    if (path_.size() == 1 && !wants_contents_) return folder();
+
+    Subject subject{*entry, caller_, pid};
+    if (caller_.is(pid)) {
+      threads_ = caller_.program->threads;
+    } else if (entry->portrait) {
+      threads_ = entry->portrait->program.threads;
+    }
+    if (caller_.is(pid) || (entry->portrait && is_within_reach(*entry->portrait)))
+      subject.real = std::to_string(threads_.front().real);
+    if (threads_.empty()) threads_.push_back({.id = pid});
+    return in_subject(subject, Steps(path_).subspan(1));
+  }
+
+  Found in_subject(const Subject& subject, Steps steps) const {
+    if (steps.empty()) return listing_of(subject);
+    const std::string& name = steps.front();
+    const Entry& entry = subject.entry;
+    const std::string real = fmt::format("{}/{}", subject.real, name);
+    const bool is_here = !subject.real.empty();
+    if (name == "task" && !subject.is_thread) return in_tasks(subject, steps.subspan(1));
+    if (name == "stat") return file([&] { return stat_of(subject); });
+    if (name == "status") return file([&] { return status_of(subject); });
+    if (name == "children" && subject.is_thread) return file([&] { return children_of(subject); });
+    // A portrait is used where it will do, since it outlasts a move.
+    const bool is_real_better = caller_.is(entry.row.pid.number) || subject.is_thread ||
+                                (name == "cmdline" && cmdline_of(entry).size() == Portrait::longest_cmdline);
+    if (!is_here || !is_real_better) {
+      if (name == "cmdline") return file([&] { return cmdline_of(entry); });
+      if (name == "comm") return file([&] { return name_of(entry) + '\n'; });
+      if (name == "statm") return file([&] { return statm_of(entry); });
+    }
+    if (!is_here) return out_of_reach(entry, name);
+    if (name == "fd") return in_descriptors(real, steps.subspan(1));
+    if (name == "exe" || name == "cwd" || name == "root") return magic_link(real);
+    return link_to_real(real);
+  }
+
+  // Tools expect to be refused some of a process's files, but take a missing one for the process's end.
+  Found out_of_reach(const Entry& entry, const std::string& name) const {
+    if (entry.portrait && may_pry_ && name == "exe") return link(entry.portrait->exe);
+    if (entry.portrait && may_pry_ && name == "cwd") return link(entry.portrait->cwd);
+    return tl::unexpected(real_mode("self/" + name) == 0 ? ENOENT : EACCES);
+  }
+
+  Item listing_of(const Subject& subject) const {
+    Item item = folder();
+    if (!wants_contents_) return item;
+    if (!subject.real.empty()) {
+      for (std::string& name : list_real(subject.real)) item.names.emplace_back(std::move(name), 0);
+      return item;
+    }
+    for (const std::string_view name : common_files) item.names.emplace_back(name, S_IFREG);
+    item.names.emplace_back(subject.is_thread ? "children" : "task", 0);
+    return item;
+  }
+
+  Found in_tasks(const Subject& process, Steps steps) const {
+    if (steps.empty()) {
+      Item item = folder();
+      for (const ThreadIds& thread : threads_) item.names.emplace_back(std::to_string(thread.id), S_IFDIR);
+      return item;
+    }
+    const auto thread = std::ranges::find(threads_, number_in(steps.front()), &ThreadIds::id);
+    if (thread == threads_.end()) return tl::unexpected(ENOENT);
+    const std::string real = process.real.empty() ? "" : fmt::format("{}/task/{}", process.real, thread->real);
+    return in_subject({process.entry, caller_, thread->id, true, real}, steps.subspan(1));
+  }
+
+  Found in_descriptors(const std::string& real, Steps steps) const {
+    if (!steps.empty()) return magic_link(fmt::format("{}/{}", real, steps.front()));
+    Item item{S_IFDIR | 0500, owner_};
+    if (!wants_contents_) return item;
+    if (!may_pry_) return tl::unexpected(EACCES);
+    for (std::string& name : list_real(real)) item.names.emplace_back(std::move(name), S_IFLNK);
+    return item;
+  }
+
+  // The core does not know which thread forked a child, so they are all the first one's.
+  std::string children_of(const Subject& subject) const {
+    std::string text;
+    for (const auto& [pid, entry] : known_) {
+      if (entry.row.ppid == subject.id) text += fmt::format("{} ", pid);
+    }
+    return text;
+  }
+
+  const Path& path_;
+  const bool wants_contents_;
+  const Caller& caller_;
+  const Entries& known_;
+  // Of the process that the path is in.
+  Uid owner_ = root_uid;
+  bool may_pry_ = false;
+  std::vector<ThreadIds> threads_;
+};
+
+}  // namespace
+
+std::optional<std::uint32_t> needs_of(const Path& path, Depth depth, const Caller& caller) {
+  const bool wants_contents = depth == Depth::contents;
+  if (wants_contents && (path.empty() || path.back() == "children")) return 0;
+  const std::uint32_t pid = path.empty() ? 0 : number_in(path.front());
+  if (pid < lowest_pid) return std::nullopt;
+  const bool names_relatives = wants_contents && (path.back() == "stat" || path.back() == "status");
+  if (caller.is(pid) && !names_relatives) return std::nullopt;
+  return pid;
+}
+
+bool is_constant(const Path& path) { return path.empty() || number_in(path.front()) == 0; }
+
+OrErrno<Item> find(const Path& path, Depth depth, const Caller& caller, const Entries& known) {
+  return Finder(path, depth, caller, known).find();
+}
+
+}  // namespace vproc::procview

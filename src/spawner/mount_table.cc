@@ -1,0 +1,89 @@
+#include "spawner/mount_table.h"
+
+#include <absl/strings/escaping.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/openat2.h>
+#include <sys/mount.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <ranges>
+#include <sstream>
+
+namespace vproc::spawner {
+namespace {
+
+std::string read_all(const os::Fd& file) {
+  std::string text;
+  std::array<char, 16 << 10> piece{};
+  lseek(file.get(), 0, SEEK_SET);
+  for (ssize_t size = 0; (size = read(file.get(), piece.data(), piece.size())) > 0;)
+    text.append(piece.data(), size);
+  return text;
+}
+
+bool has(const Mounts& mounts, const Mount& wanted) {
+  return std::ranges::any_of(mounts, [&](const Mount& mount) {
+    return mount.place == wanted.place && mount.device == wanted.device && mount.root == wanted.root;
+  });
+}
+
+// A user may own the folders on the way, and must not be able to lead us elsewhere.
+os::Fd open_place(const std::string& path) {
+  open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  return os::Fd(static_cast<int>(syscall(SYS_openat2, AT_FDCWD, path.c_str(), &how, sizeof how)));
+}
+
+// Invalid if another mount covers it, or has taken its place.
+os::Fd copy_of(const Mount& mount) {
+  const os::Fd top = open_place(mount.place);
+  const os::Fd info(open(fmt::format("/proc/self/fdinfo/{}", top.get()).c_str(), O_RDONLY | O_CLOEXEC));
+  if (read_all(info).find(fmt::format("mnt_id:\t{}\n", mount.id)) == std::string::npos) return {};
+  return os::Fd(open_tree(top.get(), "", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_EMPTY_PATH));
+}
+
+// Through the descriptor, which `real_proc` names without a look at the job's own /proc.
+void unmount(const Mount& mount, const os::Fd& real_proc) {
+  const os::Fd top = open_place(mount.place);
+  if (top && fchdir(real_proc.get()) == 0) umount2(fmt::format("self/fd/{}", top.get()).c_str(), MNT_DETACH);
+}
+
+}  // namespace
+
+// "36 35 98:0 /root /place rw,noatime shared:1 - ext4 /dev/sda1 rw", with octal escapes in the paths.
+Mounts read_mounts(const os::Fd& mountinfo) {
+  Mounts mounts;
+  std::istringstream lines(read_all(mountinfo));
+  for (std::string line; std::getline(lines, line);) {
+    Mount& mount = mounts.emplace_back();
+    std::istringstream words(line);
+    std::string word, place;
+    words >> mount.id >> word >> mount.device >> mount.root >> place;
+    absl::CUnescape(place, &mount.place);
+    while (words >> word && word != "-") mount.is_shared |= word.starts_with("shared:") || word.starts_with("master:");
+    words >> mount.type;
+  }
+  return mounts;
+}
+
+void copy_changes(const Mounts& before, const Mounts& now, const JobMounts& job) {
+  const os::Fd real_proc(open("/proc", O_PATH | O_CLOEXEC));
+  std::vector<std::pair<const Mount*, os::Fd>> added;
+  for (const Mount& mount : now) {
+    if (!mount.is_in_proc() && !has(before, mount)) added.emplace_back(&mount, copy_of(mount));
+  }
+  if (!job.enter()) return;
+  const Mounts jobs = read_mounts(os::Fd(openat(real_proc.get(), "self/mountinfo", O_RDONLY | O_CLOEXEC)));
+  for (const Mount& mount : std::views::reverse(before)) {
+    if (!mount.is_in_proc() && !has(now, mount) && has(jobs, mount)) unmount(mount, real_proc);
+  }
+  for (const auto& [mount, copy] : added) {
+    if (!copy || has(jobs, *mount)) continue;
+    move_mount(copy.get(), "", open_place(mount->place).get(), "", MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH);
+  }
+}
+
+}  // namespace vproc::spawner
