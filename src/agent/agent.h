@@ -46,8 +46,9 @@ class Agent {
   };
   OrErrno<Helper> start_helper(Duration clock_lead);
 
-  // Helpers, and so programs, are in a mount namespace where /proc is the job's own, if the spawner could make
-  // one. The agent stays in the machine's. `serve` is given the FUSE device when the first helper has started.
+  // Helpers, and so programs, are in a mount namespace where /proc is the job's own, if the spawner could
+  // make one. The agent stays in the machine's. `serve` is given the FUSE device when the first helper has
+  // started.
   void on_proc_mounted(std::function<void(os::Fd device)> serve) { serve_proc_ = std::move(serve); }
   // These are -1 if there is none, or none yet. Only `mount_proc` starts a helper to make one.
   int proc_root() const { return proc_root_.get(); }

@@ -40,9 +40,9 @@ struct StartHelper {
   Duration clock_lead{};
 };
 
-// A helper's own first word is an errno, or 0. The first one of an agent also mounts the job's /proc, if it can,
-// and sends three descriptors with that word: the FUSE device, the mount's root, and the mount namespace.
-// The machine's own /proc is mounted on this folder of the job's, which no listing shows.
+// A helper's own first word is an errno, or 0. The first one of an agent also mounts the job's /proc, if it
+// can, and sends three descriptors with that word: the FUSE device, the mount's root, and the mount
+// namespace. The machine's own /proc is mounted on this folder of the job's, which no listing shows.
 inline constexpr std::string_view real_proc_name = ".real";
 inline constexpr std::uint64_t real_proc_inode = 2;
 

@@ -16,7 +16,7 @@ inline constexpr int out_of_processes = EUSERS;  // The machine or the user has 
 inline constexpr int too_many_agents = ETOOMANYREFS;  // The user has too many jobs at work on the node.
 inline constexpr int agent_lost = EOWNERDEAD;         // The job's agent on the node was killed or misbehaved.
 inline constexpr int wrong_user = ENOPROTOOPT;        // A daemon that is not root serves only its own user.
-inline constexpr int node_unreachable = ENOLINK;  // A job's /proc could not hear from a node.
+inline constexpr int node_unreachable = ENOLINK;      // A job's /proc could not hear from a node.
 
 // Whether the call failed for a shortage or a fault, so that its question has no answer.
 constexpr bool is_no_answer(int error) {

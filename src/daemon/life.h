@@ -3,7 +3,6 @@
 
 #include "agent/agents.h"
 #include "daemon/agent_reports.h"
-#include "procview/census.h"
 #include "daemon/client_services.h"
 #include "daemon/config.h"
 #include "daemon/farm_service.h"
@@ -15,6 +14,7 @@
 #include "native/native_host.h"
 #include "node/node.h"
 #include "node/turn_store.h"
+#include "procview/census.h"
 #include "room/memory_watch.h"
 #include "shell/host.h"
 #include "streams/streams.h"

@@ -125,7 +125,8 @@ OrErrno<std::vector<std::string>> List::perform() const {
   std::vector<std::string> names;
   std::error_code error;
   const At at(path);
-  const std::string whole = at.folder == AT_FDCWD ? path : fmt::format("/proc/self/fd/{}/{}", at.folder, at.path);
+  const std::string whole =
+      at.folder == AT_FDCWD ? path : fmt::format("/proc/self/fd/{}/{}", at.folder, at.path);
   for (std::filesystem::directory_iterator entry(whole, error), end; !error && entry != end;
        entry.increment(error)) {
     names.push_back(entry->path().filename());
@@ -140,8 +141,9 @@ OrErrno<std::string> Resolve::perform() const {
   const At at(path);
   const os::Fd found(at.folder == AT_FDCWD ? -1 : openat(at.folder, at.path.c_str(), O_PATH | O_CLOEXEC));
   if (at.folder != AT_FDCWD && !found) return last_error();
-  const auto resolved = found ? std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", found.get()), error)
-                              : std::filesystem::canonical(path, error);
+  const auto resolved =
+      found ? std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", found.get()), error)
+            : std::filesystem::canonical(path, error);
   if (error) return tl::unexpected(error.value());
   return resolved.string();
 }

@@ -61,7 +61,8 @@ void Census::on_listed(std::uint64_t id, Result<Listing> listing) {
     query.entries[pid] = {std::move(row)};
   }
   for (const auto& [node, pids] : living) {
-    const Incarnation at = node_.roster().is_up(node) ? node_.roster().incarnation_of(node) : Incarnation{node};
+    const Incarnation at =
+        node_.roster().is_up(node) ? node_.roster().incarnation_of(node) : Incarnation{node};
     for (std::size_t first = 0; first < pids.size(); first += Portray::most_pids) {
       const auto some = std::span(pids).subspan(first, std::min(Portray::most_pids, pids.size() - first));
       const std::uint64_t batch = ++last_id_;

@@ -1,5 +1,5 @@
-// The daemon's part of a job's /proc. For an agent that asks, it lists the job, and then has the agents of the
-// nodes in that list portray their programs.
+// The daemon's part of a job's /proc. For an agent that asks, it lists the job, and then has the agents of
+// the nodes in that list portray their programs.
 #pragma once
 
 #include <map>

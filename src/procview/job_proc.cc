@@ -22,7 +22,9 @@ constexpr auto readable = boost::asio::posix::stream_descriptor::wait_read;
 void serve(int device, int doorbell, Mail& mail, const Directory& directory, std::promise<bool> has_started) {
   if (close_range(0, ~0U, CLOSE_RANGE_UNSHARE) != 0) return has_started.set_value(false);
   const os::Fd agent(static_cast<int>(syscall(SYS_pidfd_open, getpid(), 0)));
-  const auto copy = [&](int fd) { return os::Fd(static_cast<int>(syscall(SYS_pidfd_getfd, agent.get(), fd, 0))); };
+  const auto copy = [&](int fd) {
+    return os::Fd(static_cast<int>(syscall(SYS_pidfd_getfd, agent.get(), fd, 0)));
+  };
   os::Fd own_device = copy(device), own_doorbell = copy(doorbell);
   const bool is_ready = own_device && own_doorbell;
   has_started.set_value(is_ready);

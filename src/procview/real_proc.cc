@@ -69,7 +69,9 @@ StatLine::StatLine(std::string_view text) : fields_(state, "0") {
   fields_.resize(std::max<std::size_t>(fields_.size(), count + 1), "0");
 }
 
-std::uint64_t StatLine::number(Field field) const { return std::strtoull(fields_[field].c_str(), nullptr, 10); }
+std::uint64_t StatLine::number(Field field) const {
+  return std::strtoull(fields_[field].c_str(), nullptr, 10);
+}
 
 std::string StatLine::text() const {
   return fmt::format("{} ({}) {}\n", fields_[pid], fields_[name],

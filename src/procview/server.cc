@@ -18,8 +18,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration review_period = 100ms;
-constexpr Duration walk_time = 50ms;  // At most, for one path.
-constexpr Duration scan_time = 1s;    // At most, for one process of a listing.
+constexpr Duration walk_time = 50ms;           // At most, for one path.
+constexpr Duration scan_time = 1s;             // At most, for one process of a listing.
 constexpr std::uint64_t forever = 1ULL << 31;  // In seconds.
 
 template <class T>
@@ -63,8 +63,8 @@ std::string folder_entries(const Item& folder, const fuse_read_in& read) {
   return bytes;
 }
 
-// A folder is listed when it is first read, as "fd" must show the descriptor that reads it. But /proc itself is
-// listed when it is opened, since ps takes a failed read for the end of the list.
+// A folder is listed when it is first read, as "fd" must show the descriptor that reads it. But /proc itself
+// is listed when it is opened, since ps takes a failed read for the end of the list.
 Depth depth_of(std::uint32_t opcode, const Path& path) {
   const bool is_shallow = opcode == FUSE_LOOKUP || (opcode == FUSE_OPENDIR && !path.empty());
   return is_shallow ? Depth::attributes : Depth::contents;
@@ -79,7 +79,8 @@ Server::Server(os::Fd device, os::Fd doorbell, Mail& mail, const Directory& dire
       directory_(directory),
       last_id_(agent::real_proc_inode) {
   const Path real{std::string(agent::real_proc_name)};
-  for (const auto& [id, path] : {std::pair<std::uint64_t, Path>(FUSE_ROOT_ID, {}), {agent::real_proc_inode, real}}) {
+  for (const auto& [id, path] :
+       {std::pair<std::uint64_t, Path>(FUSE_ROOT_ID, {}), {agent::real_proc_inode, real}}) {
     inodes_[id] = {path, attributes_of(id, {S_IFDIR | 0555}), 1};
     inode_at_[path] = id;
   }
@@ -121,9 +122,15 @@ bool Server::take_request() {
         forget(one.nodeid, one.nlookup);
       }
       break;
-    case FUSE_GETATTR: reply(header, 0, bytes_of(fuse_attr_out{.attr_valid = forever, .attr = attributes})); break;
-    case FUSE_STATFS: reply(header, 0, bytes_of(fuse_statfs_out{{.bsize = 4096, .namelen = NAME_MAX}})); break;
-    case FUSE_ACCESS: reply(header, (take<fuse_access_in>(body).mask & ~(attributes.mode >> 6) & 7) == 0 ? 0 : EACCES); break;
+    case FUSE_GETATTR:
+      reply(header, 0, bytes_of(fuse_attr_out{.attr_valid = forever, .attr = attributes}));
+      break;
+    case FUSE_STATFS:
+      reply(header, 0, bytes_of(fuse_statfs_out{{.bsize = 4096, .namelen = NAME_MAX}}));
+      break;
+    case FUSE_ACCESS:
+      reply(header, (take<fuse_access_in>(body).mask & ~(attributes.mode >> 6) & 7) == 0 ? 0 : EACCES);
+      break;
     case FUSE_LOOKUP:
       request.path.emplace_back(body.substr(0, body.find('\0')));
       look(std::move(request));
@@ -309,7 +316,8 @@ void Server::answer_read(const Request& request, Handle& handle) {
 bool Server::reply(const fuse_in_header& request, int error, std::string_view bytes) const {
   if (error != 0) bytes = {};
   fuse_out_header header{static_cast<std::uint32_t>(sizeof header + bytes.size()), -error, request.unique};
-  const std::array<iovec, 2> pieces{{{&header, sizeof header}, {const_cast<char*>(bytes.data()), bytes.size()}}};
+  const std::array<iovec, 2> pieces{
+      {{&header, sizeof header}, {const_cast<char*>(bytes.data()), bytes.size()}}};
   return writev(device_.get(), pieces.data(), pieces.size()) >= 0;
 }
 

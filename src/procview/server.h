@@ -1,5 +1,5 @@
-// Answers the kernel's FUSE requests for a job's /proc, on a thread of its own. A request that needs the cluster
-// is set aside until the answer comes, so it holds up no other.
+// Answers the kernel's FUSE requests for a job's /proc, on a thread of its own. A request that needs the
+// cluster is set aside until the answer comes, so it holds up no other.
 #pragma once
 
 #include <linux/fuse.h>

@@ -26,8 +26,8 @@ std::string_view state_of(const Subject& subject) {
   }
 }
 
-// Nothing records when a managed process began. psutil and Java know a process by its start, and believe in no
-// child that is older than its parent, so it is said to be exactly as old as whoever asks.
+// Nothing records when a managed process began. psutil and Java know a process by its start, and believe in
+// no child that is older than its parent, so it is said to be exactly as old as whoever asks.
 std::int64_t start_of(const Subject& subject) {
   Duration started{};
   if (subject.entry.portrait) {
@@ -57,7 +57,8 @@ StatLine real_stat(const Subject& subject) {
 std::string bare_status(const Subject& subject) {
   StatLine line = real_stat(subject);
   return fmt::format(
-      "Name:\t{0}\nState:\nTgid:\nPid:\nPPid:\nTracerPid:\nUid:\t{1}\t{1}\t{1}\t{1}\nGid:\t{2}\t{2}\t{2}\t{2}\n"
+      "Name:\t{0}\nState:\nTgid:\nPid:\nPPid:\nTracerPid:\nUid:\t{1}\t{1}\t{1}\t{1}\nGid:\t{2}\t{2}\t{2}\t{2}"
+      "\n"
       "NStgid:\nNSpid:\nNSpgid:\nNSsid:\nVmSize:\t{3:8} kB\nVmRSS:\t{4:8} kB\nThreads:\t{5}\n"
       "voluntary_ctxt_switches:\t0\nnonvoluntary_ctxt_switches:\t0\n",
       line[StatLine::name], static_cast<std::uint32_t>(subject.entry.row.uid),
@@ -99,8 +100,8 @@ std::string stat_of(const Subject& subject) {
   line[StatLine::start_time] = std::to_string(start_of(subject));
   if (subject.entry.portrait && !subject.is_thread) {
     const Usage& before = subject.entry.portrait->program.before_moves;
-    for (const auto& [field, more] : {std::pair(StatLine::user_time, before.user_us),
-                                      std::pair(StatLine::system_time, before.system_us)})
+    for (const auto& [field, more] :
+         {std::pair(StatLine::user_time, before.user_us), std::pair(StatLine::system_time, before.system_us)})
       line[field] = std::to_string(line.number(field) + more * 1us / tick);
   }
   // The agent may see addresses that the caller may not.
@@ -129,7 +130,8 @@ std::string status_of(const Subject& subject) {
   for (const auto piece : absl::StrSplit(real, '\n', absl::SkipEmpty())) {
     const std::string line(piece);
     const auto replaced = ours.find(line.substr(0, line.find(':')));
-    text += replaced == ours.end() ? line + '\n' : fmt::format("{}:\t{}\n", replaced->first, replaced->second);
+    text +=
+        replaced == ours.end() ? line + '\n' : fmt::format("{}:\t{}\n", replaced->first, replaced->second);
   }
   return text;
 }

@@ -49,7 +49,7 @@ class Finder {
       const auto thread = std::ranges::find(caller_.program->threads, caller_.thread, &ThreadIds::real);
       return link(fmt::format("{}/task/{}", caller_.program->pid, thread->id));
     }
-    return link_to_real(name);
+    return in_machines();
   }
 
  private:
@@ -87,10 +87,22 @@ class Finder {
     Item item = folder();
     if (!wants_contents_) return item;
     for (std::string& name : list_real("")) {
-      if (number_in(name) == 0) item.names.emplace_back(std::move(name), S_IFLNK);
+      if (number_in(name) == 0) item.names.emplace_back(std::move(name), 0);
     }
     item.names.emplace_back(std::to_string(init_pid.number), S_IFDIR);
     for (const auto& [pid, entry] : known_) item.names.emplace_back(std::to_string(pid), S_IFDIR);
+    return item;
+  }
+
+  // top and ps make their columns as wide as the highest PID, so that one setting is ours.
+  Found in_machines() const {
+    static const Path pid_max{"sys", "kernel", "pid_max"};
+    const std::string real = fmt::format("{}", fmt::join(path_, "/"));
+    if (path_ == pid_max) return file([] { return fmt::format("{}\n", highest_pid + 1); });
+    if (std::ranges::mismatch(path_, pid_max).in1 != path_.end()) return link_to_real(real);
+    Item item = folder();
+    if (!wants_contents_) return item;
+    for (std::string& name : list_real(real)) item.names.emplace_back(std::move(name), 0);
     return item;
   }
 
@@ -168,7 +180,8 @@ class Finder {
     }
     const auto thread = std::ranges::find(threads_, number_in(steps.front()), &ThreadIds::id);
     if (thread == threads_.end()) return tl::unexpected(ENOENT);
-    const std::string real = process.real.empty() ? "" : fmt::format("{}/task/{}", process.real, thread->real);
+    const std::string real =
+        process.real.empty() ? "" : fmt::format("{}/task/{}", process.real, thread->real);
     return in_subject({process.entry, caller_, thread->id, true, real}, steps.subspan(1));
   }
 

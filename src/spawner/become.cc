@@ -104,7 +104,8 @@ int shift_clocks(Duration lead) {
 void take_limits(const agent::StartAgent& order) {
   if (order.most_processes != 0) {
     lower_limit(RLIMIT_NPROC, order.most_processes);
-  } else if (const long pids = number_in("/proc/sys/kernel/pid_max"); pids > 0 && !is_daemons_user(order.job)) {
+  } else if (const long pids = number_in("/proc/sys/kernel/pid_max");
+             pids > 0 && !is_daemons_user(order.job)) {
     lower_limit(RLIMIT_NPROC, pids / 2);
   }
   yield_memory_to_daemon();

@@ -63,7 +63,8 @@ Mounts read_mounts(const os::Fd& mountinfo) {
     std::string word, place;
     words >> mount.id >> word >> mount.device >> mount.root >> place;
     absl::CUnescape(place, &mount.place);
-    while (words >> word && word != "-") mount.is_shared |= word.starts_with("shared:") || word.starts_with("master:");
+    while (words >> word && word != "-")
+      mount.is_shared |= word.starts_with("shared:") || word.starts_with("master:");
     words >> mount.type;
   }
   return mounts;
@@ -82,7 +83,8 @@ void copy_changes(const Mounts& before, const Mounts& now, const JobMounts& job)
   }
   for (const auto& [mount, copy] : added) {
     if (!copy || has(jobs, *mount)) continue;
-    move_mount(copy.get(), "", open_place(mount->place).get(), "", MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH);
+    move_mount(copy.get(), "", open_place(mount->place).get(), "",
+               MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH);
   }
 }
 

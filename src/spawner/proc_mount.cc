@@ -46,8 +46,8 @@ bool mount_below(const os::Fd& device, const os::Fd& real) {
   try {
     auto answered = std::async(std::launch::async, [&] { return answer_next(device, folder); });
     const os::Fd place(open(path.c_str(), O_PATH | O_CLOEXEC));
-    return answered.get() &&
-           move_mount(real.get(), "", place.get(), "", MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH) == 0;
+    return answered.get() && move_mount(real.get(), "", place.get(), "",
+                                        MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_EMPTY_PATH) == 0;
   } catch (const std::system_error&) {
     return false;
   }
@@ -57,12 +57,15 @@ bool mount_below(const os::Fd& device, const os::Fd& real) {
 bool mount_proc(const os::Fd& device) {
   if (mount(nullptr, "/proc", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) return false;
   const os::Fd real(open_tree(AT_FDCWD, "/proc", OPEN_TREE_CLONE | OPEN_TREE_CLOEXEC | AT_RECURSIVE));
-  const std::string options = fmt::format("fd={},rootmode=40000,user_id=0,group_id=0,allow_other", device.get());
+  const std::string options =
+      fmt::format("fd={},rootmode=40000,user_id=0,group_id=0,allow_other", device.get());
   const fuse_init_out terms{.major = FUSE_KERNEL_VERSION,
                             .minor = FUSE_KERNEL_MINOR_VERSION,
                             .flags = FUSE_PARALLEL_DIROPS,
                             .max_write = 4096};
-  return real && mount("vproc", "/proc", "fuse", MS_NOSUID | MS_NODEV | MS_NOEXEC | MS_NOATIME, options.c_str()) == 0 &&
+  return real &&
+         mount("vproc", "/proc", "fuse", MS_NOSUID | MS_NODEV | MS_NOEXEC | MS_NOATIME, options.c_str()) ==
+             0 &&
          answer_next(device, terms) && mount_below(device, real);
 }
 
@@ -82,10 +85,9 @@ bool may_change_namespaces() { return chroot("/") == 0; }
 
 // An automounter answers a job at once, and so its mounts cannot wait to be copied.
 bool would_miss_automounts() {
-  return std::ranges::any_of(read_mounts(os::Fd(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC))),
-                             [](const Mount& mount) {
-                               return mount.type == "autofs" && !mount.is_shared && !mount.is_in_proc();
-                             });
+  return std::ranges::any_of(
+      read_mounts(os::Fd(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC))),
+      [](const Mount& mount) { return mount.type == "autofs" && !mount.is_shared && !mount.is_in_proc(); });
 }
 
 }  // namespace
@@ -101,7 +103,9 @@ std::vector<os::Fd> JobMounts::make(const os::Fd& socket) {
   os::Fd device(open("/dev/fuse", O_RDWR | O_NONBLOCK | O_CLOEXEC));
   const os::Fd machines(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
   const os::Fd top(open("/", O_PATH | O_CLOEXEC));
-  if (!device || !machines || !top || !may_change_namespaces() || would_miss_automounts() || unshare(CLONE_NEWNS) != 0) return {};
+  if (!device || !machines || !top || !may_change_namespaces() || would_miss_automounts() ||
+      unshare(CLONE_NEWNS) != 0)
+    return {};
   os::Fd jobs(open("/proc/self/ns/mnt", O_RDONLY | O_CLOEXEC));
   os::Fd root(jobs && keeps_root(jobs) && mount_proc(device) ? open("/proc", O_PATH | O_CLOEXEC) : -1);
   if (!root || !os::send_parcel(socket.get(), "made", std::array{jobs.get()})) {

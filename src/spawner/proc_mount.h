@@ -8,8 +8,8 @@
 
 namespace vproc::spawner {
 
-// The spawner holds a namespace as a descriptor that lies unread in a socket, so it need not wait for the child
-// that makes one, and its later children can.
+// The spawner holds a namespace as a descriptor that lies unread in a socket, so it need not wait for the
+// child that makes one, and its later children can.
 class JobMounts {
  public:
   // In the spawner, before it forks a helper. Gives the socket for `make` if this is the first.

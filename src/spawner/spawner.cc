@@ -76,8 +76,10 @@ class Spawner {
   // False once the daemon has gone.
   bool serve_once() {
     alarm_.postpone(round_period + 100ms);
-    std::vector<pollfd> watched{
-        {orders_fd, POLLIN, 0}, {signals_.get(), POLLIN, 0}, {is_frozen_ ? -1 : lease_fd, POLLIN, 0}, {mountinfo_.get(), POLLPRI, 0}};
+    std::vector<pollfd> watched{{orders_fd, POLLIN, 0},
+                                {signals_.get(), POLLIN, 0},
+                                {is_frozen_ ? -1 : lease_fd, POLLIN, 0},
+                                {mountinfo_.get(), POLLPRI, 0}};
     std::vector<pid_t> agents;
     for (const auto& [pid, ward] : wards_) {
       agents.push_back(pid);

@@ -110,7 +110,8 @@ void Process::check_program() {
     return self_->exit(Status::exited(cannot_execute));
   }
   const std::string program = procfs::read_link(real_pid(), "exe");
-  traits.lists_processes = services_->agent.proc_root() < 0 &&
+  traits.lists_processes =
+      services_->agent.proc_root() < 0 &&
       std::ranges::any_of(process_listers, [&](const char* name) { return program.ends_with(name); });
   if (traits.lists_processes)
     complain(
