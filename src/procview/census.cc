@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration patience = 12s;  // A silent node has had its verdict by then, if it is to have one.
 constexpr Duration review_period = 250ms;
+constexpr Duration stray_pause = 2ms;
 constexpr std::size_t entries_in_a_piece = 128;
 
 }  // namespace
@@ -31,7 +32,8 @@ Census::Census(Node& node, agent::Agents& agents)
   agents.on<Portrayed>(lifetime_.guard(std::bind_front(&Census::on_portrayed, this)));
   agents.on_lost(lifetime_.guard(std::bind_front(&Census::on_agent_lost, this)));
   node.post().on<WantPortraits>(lifetime_.guard(std::bind_front(&Census::on_wanted, this)));
-  node.post().on<Portraits>(lifetime_.guard(std::bind_front(&Census::on_portraits, this)));
+  node.post().on<Portraits>(
+      lifetime_.guard([this](Incarnation, Portraits answer) { on_portraits(std::move(answer)); }));
 }
 
 void Census::on_ask(agent::AgentLink& link, const Ask& ask) {
@@ -45,7 +47,6 @@ void Census::on_ask(agent::AgentLink& link, const Ask& ask) {
 }
 
 void Census::list(std::uint64_t id, Scope scope) {
-  ++queries_.at(id).awaited;
   node_.kernel().list(scope, patience, false, lifetime_.guard(std::bind_front(&Census::on_listed, this, id)));
 }
 
@@ -74,21 +75,23 @@ void Census::on_listed(std::uint64_t id, Result<Listing> listing) {
   end_step(id);
 }
 
-void Census::on_portraits(Incarnation /*from*/, Portraits answer) {
+void Census::on_portraits(Portraits answer) {
   const auto batch = batches_.extract(answer.batch);
   if (!batch || !queries_.contains(batch.mapped().query)) return;
   const std::uint64_t id = batch.mapped().query;
-  auto& entries = queries_.at(id).entries;
+  Query& query = queries_.at(id);
   for (Portrait& portrait : answer.portraits) {
-    const auto entry = entries.find(portrait.program.pid);
-    if (entry != entries.end() && !portrait.program.threads.empty())
+    const auto entry = query.entries.find(portrait.program.pid);
+    if (entry != query.entries.end() && !portrait.program.threads.empty())
       entry->second.portrait = std::move(portrait);
   }
-  for (const Pid pid : answer.absent) entries.erase(pid.number);
   for (const Pid pid : answer.absent) {
-    if (queries_.contains(id)) list(id, Scope::of(pid));
+    query.entries.erase(pid.number);
+    query.strays.push_back(pid);
+    ++query.awaited;
+    review_timer_.set_within(stray_pause);
   }
-  if (queries_.contains(id)) end_step(id);
+  end_step(id);
 }
 
 void Census::end_step(std::uint64_t id) {
@@ -123,10 +126,17 @@ void Census::review() {
   for (const auto& [id, batch] : batches_) {
     if (!node_.roster().is_alive(batch.node)) never_coming.push_back({.batch = id, .absent = batch.pids});
   }
-  for (Portraits& answer : never_coming) on_portraits({}, std::move(answer));
+  for (Portraits& answer : never_coming) on_portraits(std::move(answer));
+  std::vector<std::pair<std::uint64_t, Pid>> strays;
+  for (auto& [id, query] : queries_) {
+    for (const Pid pid : std::exchange(query.strays, {})) strays.emplace_back(id, pid);
+  }
+  for (const auto& [id, pid] : strays) {
+    if (queries_.contains(id)) list(id, Scope::of(pid));
+  }
   while (!queries_.empty() && queries_.begin()->second.deadline <= node_.timers().now())
     give_up(queries_.begin()->first);
-  if (!queries_.empty()) review_timer_.set(review_period);
+  if (!queries_.empty()) review_timer_.set_within(review_period);
 }
 
 void Census::on_wanted(Incarnation from, const WantPortraits& want) {

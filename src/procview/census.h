@@ -25,7 +25,8 @@ class Census {
     JobId job;
     Instant deadline;
     std::map<std::uint32_t, Entry> entries;
-    std::size_t awaited = 0;  // Listings and batches.
+    std::size_t awaited = 1;  // Listings, batches and strays.
+    std::vector<Pid> strays;  // They were not where they were listed, and are to be looked for again.
   };
   // Some of a query's processes, whose node has been asked for them.
   struct Batch {
@@ -44,7 +45,7 @@ class Census {
   void on_ask(agent::AgentLink& link, const Ask& ask);
   void list(std::uint64_t id, Scope scope);
   void on_listed(std::uint64_t id, Result<Listing> listing);
-  void on_portraits(Incarnation from, Portraits answer);
+  void on_portraits(Portraits answer);
   void end_step(std::uint64_t id);
   void give_up(std::uint64_t id);
   void review();

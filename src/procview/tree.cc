@@ -79,7 +79,8 @@ class Finder {
     if (!wants_contents_) return item;
     const std::string text = read_real_link(real);
     const bool is_plain = text.starts_with('/') && !text.ends_with(" (deleted)");
-    if (!text.empty() && is_reading_link(caller_.thread).value_or(is_plain)) item->text = text;
+    const auto is_reading = caller_.program ? is_reading_link(caller_.thread) : std::nullopt;
+    if (!text.empty() && is_reading.value_or(is_plain)) item->text = text;
     return item;
   }
 

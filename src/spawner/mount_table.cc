@@ -31,6 +31,11 @@ bool has(const Mounts& mounts, const Mount& wanted) {
   });
 }
 
+bool is_ours_to_copy(const Mount& mount, const Mounts& all) {
+  const auto parent = std::ranges::find(all, mount.parent, &Mount::id);
+  return !mount.is_in_proc() && parent != all.end() && !parent->is_shared;
+}
+
 // A user may own the folders on the way, and must not be able to lead us elsewhere.
 os::Fd open_place(const std::string& path) {
   open_how how{.flags = O_PATH | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
@@ -61,10 +66,9 @@ Mounts read_mounts(const os::Fd& mountinfo) {
     Mount& mount = mounts.emplace_back();
     std::istringstream words(line);
     std::string word, place;
-    words >> mount.id >> word >> mount.device >> mount.root >> place;
+    words >> mount.id >> mount.parent >> mount.device >> mount.root >> place;
     absl::CUnescape(place, &mount.place);
-    while (words >> word && word != "-")
-      mount.is_shared |= word.starts_with("shared:") || word.starts_with("master:");
+    while (words >> word && word != "-") mount.is_shared |= word.starts_with("shared:");
     words >> mount.type;
   }
   return mounts;
@@ -74,12 +78,12 @@ void copy_changes(const Mounts& before, const Mounts& now, const JobMounts& job)
   const os::Fd real_proc(open("/proc", O_PATH | O_CLOEXEC));
   std::vector<std::pair<const Mount*, os::Fd>> added;
   for (const Mount& mount : now) {
-    if (!mount.is_in_proc() && !has(before, mount)) added.emplace_back(&mount, copy_of(mount));
+    if (is_ours_to_copy(mount, now) && !has(before, mount)) added.emplace_back(&mount, copy_of(mount));
   }
   if (!job.enter()) return;
   const Mounts jobs = read_mounts(os::Fd(openat(real_proc.get(), "self/mountinfo", O_RDONLY | O_CLOEXEC)));
   for (const Mount& mount : std::views::reverse(before)) {
-    if (!mount.is_in_proc() && !has(now, mount) && has(jobs, mount)) unmount(mount, real_proc);
+    if (is_ours_to_copy(mount, before) && !has(now, mount) && has(jobs, mount)) unmount(mount, real_proc);
   }
   for (const auto& [mount, copy] : added) {
     if (!copy || has(jobs, *mount)) continue;

@@ -11,7 +11,7 @@
 namespace vproc::spawner {
 
 struct Mount {
-  std::string id;  // Differs between namespaces.
+  std::string id, parent;  // These differ between namespaces.
   std::string device, root, place, type;
   bool is_shared = false;
 
