@@ -1,5 +1,9 @@
-.PHONY: bench-native
+.PHONY: bench-native bench-make
 
 # For example: make bench-native BENCH='--nodes 20 --workers 1000'.
 bench-native: all
 	VP=$(abspath $(BUILD))/bin/vp python3 -B bench/native/compare.py $(BENCH)
+
+# For example: make bench-make BENCH='--machines 4 --cores 2'.
+bench-make: all
+	VP=$(abspath $(BUILD))/bin/vp python3 -B bench/native/parallel_make.py $(BENCH)

@@ -91,9 +91,9 @@ class Cluster:
         """With `force`, even off a machine that the process is tied to."""
         self._output(["migrate", *(["--force"] if force else []), pid, node])
 
-    def drain(self, node: NodeName, timeout: Optional[float] = None) -> None:
-        """Returns once the node is safe to stop. `Refused` names whatever cannot move."""
-        self._output(["drain", node, *_options(timeout=timeout)])
+    def drain(self, node: NodeName, timeout: Optional[float] = None, wait: bool = False) -> None:
+        """Returns once the node is safe to stop. `Refused` names whatever cannot move, unless `wait` waits for that to end."""
+        self._output(["drain", node, *(["--wait"] if wait else []), *_options(timeout=timeout)])
 
     def undrain(self, node: NodeName) -> None:
         self._output(["undrain", node])

@@ -59,6 +59,7 @@ DrainProgress Drain::take_duties() {
   for (const Duty& duty : duties_) {
     DrainProgress one = duty();
     all.waiting_for = std::move(one.waiting_for);
+    all.needs_another_node |= one.needs_another_node;
     std::ranges::move(one.stuck, std::back_inserter(all.stuck));
     if (!all.waiting_for.empty()) break;
   }
@@ -142,7 +143,8 @@ DrainProgress Drain::hand_over_coordination() const {
   if (std::ranges::any_of(view.members, could_replace)) return {.waiting_for = "another node to coordinate"};
   const auto others = static_cast<std::size_t>(std::ranges::count_if(view.coordinators, is_open));
   if (2 * others > view.coordinators.size()) return {};
-  return {.stuck = {"its duty as a coordinator: the others would not be a majority, so add a node first"}};
+  return {.stuck = {"its duty as a coordinator: the others would not be a majority, so add a node first"},
+          .needs_another_node = true};
 }
 
 }  // namespace vproc::balance

@@ -13,8 +13,9 @@
 namespace vproc::balance {
 
 struct DrainProgress {
-  std::string waiting_for;         // What is under way. Empty once nothing is.
-  std::vector<std::string> stuck;  // What cannot leave, and why.
+  std::string waiting_for;          // What is under way. Empty once nothing is.
+  std::vector<std::string> stuck;   // What cannot leave, and why.
+  bool needs_another_node = false;  // Something that is stuck will not end by itself.
   bool is_complete() const { return waiting_for.empty() && stuck.empty(); }
 };
 

@@ -78,7 +78,8 @@ NodeId Placer::next_peer() { return advance(own_tour_); }
 
 NodeId Placer::place(PlacePolicy policy, const Birth& birth) {
   NodeId node = no_node;
-  if (policy == PlacePolicy::automatic) node = place_automatically(birth);
+  if (policy == PlacePolicy::automatic)
+    node = birth.is_program ? place_program(birth) : place_automatically(birth);
   if (policy == PlacePolicy::random) {
     Tour tour = new_tour();
     node = advance(tour);
@@ -129,6 +130,16 @@ NodeId Placer::place_automatically(const Birth& birth) {
   }
   --run.left;
   return run.node;
+}
+
+// The parent's first child is on this node, so this node's next turn comes after every other's.
+NodeId Placer::place_program(const Birth& birth) {
+  const NodeId here = roster_.here();
+  if (birth.seat == here ? roster_.accepts_work(here) : has_room(birth.seat)) return birth.seat;
+  Run& run = run_of(birth.parent);
+  ++run.placed;
+  if (run.placed % (open_peers_.size() + 1) == 0 && has_room(here)) return here;
+  return advance(run.tour);
 }
 
 std::uint32_t Placer::run_length(const Birth& birth) const {

@@ -6,6 +6,8 @@
 //
 // A parent that gets through short-lived children one at a time has no run to batch. It sends them to one of
 // this node's two partners, so that they share packets with other parents' however large the farm is.
+//
+// Real programs gain nothing by runs. Each follows the one that it succeeds, or else takes the next node.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -51,6 +53,7 @@ class Placer {
   Run& run_of(Pid parent);
   std::uint32_t run_length(const Birth& birth) const;
   NodeId place_automatically(const Birth& birth);
+  NodeId place_program(const Birth& birth);
   bool is_churning(Run& run, const Birth& birth);
   NodeId partner_for(Pid parent) const;
   bool has_room(NodeId node) const { return roster_.accepts_work(node) && !crowded_.test(number_of(node)); }

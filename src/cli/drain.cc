@@ -2,6 +2,10 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <limits>
+#include <set>
+#include <thread>
+
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/follow.h"
@@ -19,15 +23,28 @@ using client::AdjustBalance;
 using client::DrainNode;
 using Clock = std::chrono::steady_clock;
 
-int drain(const DrainNode& request, double timeout) {
+constexpr double usual_timeout = 600;
+
+// With `outwaits`, it waits for what cannot leave to end.
+int drain(const DrainNode& request, double timeout, bool outwaits) {
   const std::string node = fmt::format("node {}", number_of(request.node));
+  const auto will_wait = [&](const balance::DrainProgress& so_far) {
+    return outwaits && !so_far.stuck.empty() && !so_far.needs_another_node;
+  };
   auto next_word = Clock::now() + 2s;
+  std::set<std::string> named;
   const auto progress = follow(request, timeout, [&](const balance::DrainProgress& so_far) {
     if (!so_far.waiting_for.empty() && Clock::now() > next_word && isatty(STDERR_FILENO) != 0) {
       warn(fmt::format("{} is waiting for {}", node, so_far.waiting_for));
       next_word = Clock::now() + 2s;
     }
-    return so_far.waiting_for.empty();
+    if (!will_wait(so_far)) return so_far.waiting_for.empty();
+    for (const std::string& thing : so_far.stuck) {
+      const bool is_new = named.insert(thing).second;
+      if (is_new) warn(fmt::format("{} is waiting for {}", node, printable(thing)));
+    }
+    std::this_thread::sleep_for(200ms);  // This may last for hours.
+    return false;
   });
   if (!progress) return report(progress.error(), node);
   for (const std::string& thing : progress->stuck) warn(fmt::format("{} keeps {}", node, printable(thing)));
@@ -35,12 +52,13 @@ int drain(const DrainNode& request, double timeout) {
     return complain(try_again, fmt::format("{} is still waiting for {}", node, progress->waiting_for));
   }
   if (progress->is_complete()) return success;
+  if (will_wait(*progress)) return complain(try_again, fmt::format("{} is still waiting for those", node));
   return complain(final_no, fmt::format("{} is not safe to stop. It takes no new work until 'vp undrain {}'",
                                         node, number_of(request.node)));
 }
 
 // All the nodes begin before any is waited for, so that none is sent another's processes.
-int drain_machine(const std::string& name, bool draining, double timeout) {
+int drain_machine(const std::string& name, bool draining, double timeout, bool outwaits) {
   const auto nodes = client::ask(client::ListNodes{}).and_then(std::bind_front(client::nodes_on, name));
   if (!nodes && nodes.error().error == Error::no_such_node)
     return complain(usage_error, nodes.error().message);
@@ -55,7 +73,7 @@ int drain_machine(const std::string& name, bool draining, double timeout) {
   const auto began = Clock::now();
   int worst = success;
   for (const DrainNode& request : requests) {
-    const int status = drain(request, timeout - (Clock::now() - began) / 1.0s);
+    const int status = drain(request, timeout - (Clock::now() - began) / 1.0s, outwaits);
     if (status != success && worst != final_no) worst = status;
   }
   return worst;
@@ -63,7 +81,8 @@ int drain_machine(const std::string& name, bool draining, double timeout) {
 
 Action set_up_drain(CLI::App& app, bool draining) {
   auto node = std::make_shared<std::string>();
-  auto timeout = std::make_shared<double>(600);
+  auto timeout = std::make_shared<std::optional<double>>();
+  auto outwaits = std::make_shared<bool>();
   app.add_option("NODE", *node, "The node's number, or a machine's name for all its nodes")
       ->required()
       ->check([](const std::string& word) {
@@ -73,9 +92,15 @@ Action set_up_drain(CLI::App& app, bool draining) {
       });
   app.add_option("--timeout", *timeout, "Seconds to wait (600). The node carries on without us")
       ->check(CLI::NonNegativeNumber);
+  if (draining) {
+    app.add_flag("--wait", *outwaits,
+                 "Wait for what cannot move to end, with no limit unless --timeout is given");
+  }
   return [=] {
-    if (client::is_machine_name(*node)) return drain_machine(*node, draining, *timeout);
-    return drain({*net::parse_node(*node), draining}, *timeout);
+    const double seconds =
+        timeout->value_or(*outwaits ? std::numeric_limits<double>::infinity() : usual_timeout);
+    if (client::is_machine_name(*node)) return drain_machine(*node, draining, seconds, *outwaits);
+    return drain({*net::parse_node(*node), draining}, seconds, *outwaits);
   };
 }
 

@@ -33,7 +33,7 @@ void add_drain_duties(Node& node, Streams& streams, const Ledger& ledger, const 
   drain.add_duty([&]() -> DrainProgress {
     if (jobs.is_idle()) return {};
     if (node.balance().placer().next_peer() == no_node)
-      return {.stuck = {"its clients: no other node can take them"}};
+      return {.stuck = {"its clients: no other node can take them"}, .needs_another_node = true};
     return {.waiting_for = "its clients to go to other nodes"};
   });
   drain.add_duty([&] { return DrainProgress{ledger.is_flushed() ? "" : "job records to be stored"}; });

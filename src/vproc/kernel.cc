@@ -50,6 +50,13 @@ Result<Vproc*> Kernel::start_job(Job job, std::unique_ptr<Pproc> leader) {
   return core_->children.start_job(std::move(job), std::move(leader));
 }
 
+bool Kernel::is_fresh_leader(const Vproc& process) {
+  const auto& resident = static_cast<const Resident&>(process);
+  const Pvproc& pv = resident.pv;
+  return pv.pid == leader_of(pv.job) && pv.pid.origin() == process.node() && pv.calls == 0 &&
+         !resident.children;
+}
+
 void Kernel::hold_back(JobId job) {
   Resident& leader = *core_->residents.find(leader_of(job));
   leader.held_back = leader.held_here = true;

@@ -49,6 +49,12 @@ class Pproc {
   // Tells Vproc::note its Surroundings, now or soon. It must also do so by itself before it is frozen.
   virtual void look_around() {}
 
+  // For listings: what its host knows to keep it on this node, and why a move of it has just been refused.
+  virtual std::string why_it_stays() const { return {}; }
+  virtual void on_refused(const std::string& /*reason*/) {}
+  // It has asked for the move under way, so as to begin a program there. That does not count as a move.
+  virtual bool is_being_placed() const { return false; }
+
   virtual Footprint footprint() const { return {}; }
   // Asks for a fresh `weight`, which is empty meanwhile: the bytes that no file backs, with each page divided
   // among the processes that share it.

@@ -47,6 +47,20 @@ TEST(Placer, GivesAFewWorkersANodeEach) {
   }
 }
 
+TEST(Placer, DealsRealProgramsEvenlyAndLetsEachFollowItsPredecessor) {
+  Site site(NodeId{1}, view_of(8));
+  const auto place = [&](NodeId seat) {
+    return site.placer.place(PlacePolicy::automatic, {.parent = {9, 1}, .is_program = true, .seat = seat});
+  };
+  std::map<NodeId, int> programs{{NodeId{1}, 1}};  // The first stays beside its parent.
+  for (int k = 1; k < 32; ++k) ++programs[place(no_node)];
+  for (const auto& [node, count] : programs) EXPECT_EQ(count, 4) << number_of(node);
+  EXPECT_EQ(place(NodeId{5}), NodeId{5});
+  site.placer.set_crowded(NodeSet().set(1).set(5));
+  EXPECT_NE(place(NodeId{5}), NodeId{5});
+  EXPECT_EQ(place(NodeId{1}), NodeId{1});
+}
+
 TEST(Placer, SendsOneChildAtATimeToTheSameOtherNode) {
   Site site(NodeId{1}, view_of(100));
   std::set<NodeId> nodes;

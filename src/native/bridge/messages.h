@@ -248,6 +248,12 @@ struct Metered {
   Footprint footprint;
 };
 
+// What keeps the process on this node. It is empty once nothing is known to.
+struct Stays {
+  Key process = 0;
+  std::string why;
+};
+
 struct Weighed {
   Key process = 0;
   std::uint64_t bytes = 0;
@@ -324,8 +330,8 @@ struct Fork {
     NodeId place = no_node;  // Where the child should run the program that it executes.
   };
   Key process = 0, child = 0;
-  SignalMask deferred = 0;   // Pending signals that the agent knows of, and that the process cannot take yet.
-  std::uint32_t family = 1;  // As in Birth.
+  SignalMask deferred = 0;  // Pending signals that the agent knows of, and that the process cannot take yet.
+  NodeId seat = no_node;    // As in Birth.
   bool as_sibling = false;
 };
 

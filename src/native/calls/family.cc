@@ -43,7 +43,6 @@ long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth,
   }
   const std::uint32_t pid = (*forked)->pid().number;
   process.add_thread(pid, tid).birth = birth;
-  if (!is_sibling) ++call.process.accounts.unreaped_children;
   return pid;
 }
 
@@ -85,10 +84,8 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   child = *found;
   call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);
   if (!child || !child->status.is_final() || what.peek) co_return;
-  Accounts& accounts = call.process.accounts;
-  accounts.children.add(child->usage);
-  accounts.unreaped_children -=
-      accounts.unreaped_children > 0 ? 1 : 0;  // It may be a shell's, from before exec.
+  call.process.accounts.children.add(child->usage);
+  call.process.seats.vacate(child->pid);
 }
 
 WaitFor group_or_own(const Syscall& call, std::uint32_t group) {

@@ -60,7 +60,7 @@ void hide_slowness(const Syscall& call, int timer, Address report) {
 }  // namespace
 
 Task set_timer(Syscall& call) {
-  if (call.number() != SYS_timer_settime) call.process.lineage.place = no_node;  // These outlive an exec.
+  if (call.number() != SYS_timer_settime) call.process.accounts.has_set_timer = true;
   auto& timers = call.process.accounts.fast_timers;
   if (call.number() == SYS_alarm) {
     timers.erase(alarm_clock);

@@ -20,6 +20,7 @@ Scope as_named_by(const Vproc& self, Scope target) {
 
 void StandIn::act(bridge::Executed executed) {
   command_ = executed.command.substr(0, bridge::longest_command);
+  last_refusal_.clear();
   self_->note_exec();
 }
 
@@ -78,15 +79,29 @@ bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
   if (!forked) return {forked.error()};
   child.join(agent_, fork.child);
   child.send_state();
+  return {std::nullopt, (*forked)->pid(), place(self_->pid(), is_valid(fork.seat) ? fork.seat : no_node)};
+}
 
-  // As in vsh, an only child stays beside its parent, which is most likely just waiting for it.
-  bridge::Fork::Answer answer{std::nullopt, (*forked)->pid()};
-  const auto& place = services_->node.kernel().hooks().place;
-  const std::uint32_t family = std::clamp<std::uint32_t>(fork.family, 1, self_->job().max_processes);
-  if (place && Kernel::tenancy_of(*self_) == nullptr &&
-      (family > 1 || self_->job().place == PlacePolicy::random))
-    answer.place = place(*self_, {.parent = self_->pid(), .family = family});
-  return answer;
+NodeId StandIn::place(Pid parent, NodeId seat) const {
+  const auto& choose = services_->node.kernel().hooks().place;
+  if (!choose || Kernel::tenancy_of(*self_) != nullptr) return self_->node();
+  return choose(*self_, {.parent = parent, .is_program = true, .seat = seat});
+}
+
+// The programs that one user starts here, each as a job, are placed as if they were siblings.
+bool StandIn::awaits_placement() {
+  const auto is_sibling = [this](const auto& entry) {
+    const Job& job = entry.first->job();
+    return job.uid == self_->job().uid && entry.first->pid() == leader_of(job.id) && entry.second->may_act();
+  };
+  if (self_->job().place == PlacePolicy::automatic && Kernel::is_fresh_leader(*self_) &&
+      std::ranges::any_of(services_->started, is_sibling)) {
+    const NodeId to = place(init_pid, no_node);
+    is_being_placed_ = to != self_->node();
+    if (is_being_placed_) self_->migrate(0, to);
+  }
+  if (is_being_placed_) is_being_placed_ = !self_->take_result();
+  return is_being_placed_;
 }
 
 bridge::Wait::Answer StandIn::act(const bridge::Wait& wait) {
@@ -111,6 +126,7 @@ void StandIn::start_call(const bridge::Call& call) {
                         [&](const calls::SetGroup& change) { self.setpgid(change.pid, change.pgid); },
                         [&](const calls::SetSession&) { self.setsid(); },
                         [&](const calls::Migrate& move) {
+                          is_being_placed_ = true;
                           self.migrate(0, is_valid(move.to) ? move.to : self.node());
                         },
                         [&](const calls::Inspect& query) { self.inspect(query.pid); },

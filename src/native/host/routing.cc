@@ -104,7 +104,7 @@ void route_pages(Services& services) {
 void route_messages(Services& services) {
   namespace b = bridge;
   route_all<b::GiveBack, b::OfferPipe, b::OpenNull, b::ListHomes, b::FindFile, b::AdoptFile, b::AdoptPipe,
-            b::PollIo, b::DropIo, b::Facts, b::Metered, b::Weighed, b::Executed, b::SetHandling,
+            b::PollIo, b::DropIo, b::Facts, b::Metered, b::Stays, b::Weighed, b::Executed, b::SetHandling,
             b::SetChildFlags, b::SetParentDeathSignal, b::AddNotice, b::SetUser, b::Note, b::TookSignal,
             b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::Call, b::BecomeShell, b::Exit,
             b::AddUsage, b::Finished, b::Verdict, b::WantChunk, b::Chunk>(services);

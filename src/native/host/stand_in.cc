@@ -155,6 +155,12 @@ void StandIn::on(const bridge::Metered& reading) {
   if (may_act()) set_footprint(reading.footprint);
 }
 
+// A refusal is forgotten when what probably caused it has gone.
+void StandIn::on(const bridge::Stays& stays) {
+  if (!obstacle_.empty()) last_refusal_.clear();
+  obstacle_ = stays.why.substr(0, Notices::max_text);
+}
+
 void StandIn::look_around() {
   const Instant now = services_->node.timers().now();
   if (agent_ == nullptr || state_.order != Order::run || now < next_look_) return;
@@ -173,6 +179,7 @@ void StandIn::serve() {
   if (awaits_result_) {
     state_.result = self_->take_result();
     awaits_result_ = !state_.result;
+    is_being_placed_ &= awaits_result_;
   }
   state_.ios = ios_->advance(awaits_result_);
   owes_state_ |= std::exchange(awaits_child_, false);
@@ -182,8 +189,11 @@ void StandIn::serve() {
 void StandIn::run() {
   thaw();
   if (is_gone_) return self_->exit(Status::killed(SIGKILL));
-  if (is_unstarted()) return start();
-  serve();
+  if (!is_unstarted()) {
+    serve();
+  } else if (!awaits_placement()) {
+    start();
+  }
 }
 
 void StandIn::stop() {

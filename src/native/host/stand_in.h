@@ -22,6 +22,9 @@ class StandIn final : public Pproc {
   void stop() override;
   void look_around() override;
   Footprint footprint() const override { return footprint_; }
+  std::string why_it_stays() const override { return obstacle_.empty() ? last_refusal_ : obstacle_; }
+  void on_refused(const std::string& reason) override { last_refusal_ = "it could not leave: " + reason; }
+  bool is_being_placed() const override { return is_being_placed_; }
   void weigh() override;
   std::optional<std::uint64_t> weight() const override { return weight_; }
   bool finish() override;
@@ -40,6 +43,7 @@ class StandIn final : public Pproc {
   // stand_in.cc: what an agent may say at any time.
   void on(const bridge::Facts& facts);
   void on(const bridge::Metered& reading);
+  void on(const bridge::Stays& stays);
   void on(const bridge::Weighed& reading) { weight_ = std::min(reading.bytes, most_memory); }
   void on(bridge::PollIo poll);
   void on(const bridge::DropIo& drop);
@@ -76,6 +80,8 @@ class StandIn final : public Pproc {
 
   StandIn(const StandIn& parent, bridge::Key key);
 
+  bool awaits_placement();
+  NodeId place(Pid parent, NodeId seat) const;
   void start();
   void join(std::shared_ptr<JobAgent> agent, bridge::Key key);
   void fail_to_start(int error);
@@ -117,6 +123,8 @@ class StandIn final : public Pproc {
 
   std::optional<bridge::Call> queued_call_;
   bool awaits_result_ = false;
+  bool is_being_placed_ = false;
+  std::string obstacle_, last_refusal_;  // For listings.
 
   std::optional<std::string> refusal_;  // Of the move under way.
   bool is_ready_ = false;               // For that move: frozen, or prepared.

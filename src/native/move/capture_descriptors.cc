@@ -7,6 +7,7 @@
 #include <cstring>
 #include <deque>
 #include <set>
+#include <span>
 
 #include "native/move/descriptors.h"
 #include "native/process/process.h"
@@ -24,6 +25,8 @@ struct Held {
   int flags = 0;
   std::int64_t offset = 0;
   bool is_locked = false, is_shared = false;
+  bool has_record_lock = false;  // Which is the process's own. Any other lock is the description's.
+  bool closes_on_exec = false;
   Stream stream;  // Whose home is here, and shares it.
 
   int fd() const { return numbers.front(); }
@@ -32,6 +35,7 @@ struct Held {
 };
 
 constexpr int most_looks = 8;
+constexpr std::size_t most_glanced_at = 64;
 
 using Descriptions = std::vector<Held*>;  // Those of one inode, in kcmp's order.
 enum class Search : std::uint8_t { found, absent, failed };
@@ -59,10 +63,70 @@ void refuse_path_only(const Held& held) {
     throw Refusal(fmt::format("descriptor {} was opened with O_PATH", held.fd()));
 }
 
+Held look_at(pid_t pid, int fd) {
+  const std::string info = procfs::read(pid, fmt::format("fdinfo/{}", fd));
+  const auto flags = static_cast<int>(procfs::field(info, "flags:", 8));
+  return {.numbers = {fd},
+          .inode = procfs::inode_behind(pid, fd).value_or(procfs::Inode{}),
+          .name = procfs::read_link(pid, fmt::format("fd/{}", fd)),
+          .flags = flags & ~O_CLOEXEC,
+          .offset = static_cast<std::int64_t>(procfs::field(info, "pos:")),
+          .is_locked = info.find("\nlock:") != info.npos,
+          .has_record_lock = info.find(" POSIX ") != info.npos || info.find(" LEASE ") != info.npos,
+          .closes_on_exec = (flags & O_CLOEXEC) != 0};
+}
+
+// Why a running program cannot take this along, whoever else has it. Empty if it may be able to.
+std::string obstacle_in(const Held& held) {
+  if (held.is_locked) return fmt::format("it holds a lock on {}", held.name);
+  if ((held.flags & O_ASYNC) != 0) return fmt::format("it gets SIGIO from descriptor {}", held.fd());
+  const bool is_kernels = !held.name.starts_with('/') || held.name.starts_with("/proc/");
+  switch (held.inode.type) {
+    case S_IFIFO: return {};
+    case S_IFREG:
+      if (is_reading_kernel_setting(held) || (!is_kernels && !held.name.starts_with("/sys/"))) return {};
+      break;
+    case S_IFDIR:
+      if (!is_kernels && !held.is_deleted()) return {};
+      break;
+    case S_IFSOCK: return fmt::format("it holds a socket (descriptor {})", held.fd());
+    case S_IFCHR:
+      return is_stateless_device(held.name) ? "" : fmt::format("it holds the device {}", held.name);
+    default: break;
+  }
+  return fmt::format("it holds {} (descriptor {})", held.name, held.fd());
+}
+
+bool is_unnamed(const sockaddr_storage& name, socklen_t size) {
+  return name.ss_family == AF_UNIX && size == sizeof name.ss_family;
+}
+
+// The type of a UNIX socket that has no name, or 0.
+int type_if_unnamed(const RealFd& socket) {
+  sockaddr_storage name{};
+  int type = 0;
+  socklen_t size = sizeof name, type_size = sizeof type;
+  if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&name), &size) == 0 && is_unnamed(name, size))
+    getsockopt(socket.get(), SOL_SOCKET, SO_TYPE, &type, &type_size);
+  return type;
+}
+
+enum class Peer : std::uint8_t { none, unnamed, named };
+
+Peer peer_of(const RealFd& socket) {
+  sockaddr_storage name{};
+  socklen_t size = sizeof name;
+  if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&name), &size) != 0) return Peer::none;
+  return is_unnamed(name, size) ? Peer::unnamed : Peer::named;
+}
+
 class Capture {
  public:
-  explicit Capture(const Process& process)
-      : process_(process), services_(process.services()), pid_(process.real_pid()) {
+  explicit Capture(const Process& process, bool has_just_executed = false)
+      : process_(process),
+        services_(process.services()),
+        pid_(process.real_pid()),
+        has_just_executed_(has_just_executed) {
     for (const int fd : procfs::numbers_in(pid_, "fd")) list(fd);
     find_homes();
   }
@@ -93,15 +157,8 @@ class Capture {
   }
 
   void list(int fd) {
-    const std::string info = procfs::read(pid_, fmt::format("fdinfo/{}", fd));
-    const auto flags = static_cast<int>(procfs::field(info, "flags:", 8));
-    const Held held{.numbers = {fd},
-                    .inode = procfs::inode_behind(pid_, fd).value_or(procfs::Inode{}),
-                    .name = procfs::read_link(pid_, fmt::format("fd/{}", fd)),
-                    .flags = flags & ~O_CLOEXEC,
-                    .offset = static_cast<std::int64_t>(procfs::field(info, "pos:")),
-                    .is_locked = info.find("\nlock:") != info.npos};
-    if ((flags & O_CLOEXEC) != 0) image_.close_on_exec.push_back(fd);
+    const Held held = look_at(pid_, fd);
+    if (held.closes_on_exec) image_.close_on_exec.push_back(fd);
     Descriptions& known = by_inode_[held.inode];
     const auto [place, outcome] = search(known, pid_, fd);
     if (outcome == Search::failed)
@@ -189,56 +246,67 @@ class Capture {
   }
 
   Source source_of(const Held& held) {
-    if (held.is_locked) throw Refusal(fmt::format("it holds a lock on {}", held.name));
-    if ((held.flags & O_ASYNC) != 0)
-      throw Refusal(fmt::format("it gets SIGIO from descriptor {}", held.fd()));
     if (held.inode.type == S_IFIFO || held.inode.type == S_IFCHR) refuse_path_only(held);
-    if (const auto proxy = services_.proxies.find(held.inode)) return stream_end(proxy->stream(), held);
+    if ((held.flags & O_ASYNC) == 0) {
+      const auto proxy = services_.proxies.find(held.inode);
+      if (proxy != nullptr && !held.is_locked) return stream_end(proxy->stream(), held);
+      if (is_inherited_lock(held)) return stream_end(export_description(held), held);
+      if (is_socket_for_pipe(held)) return export_socket(held);
+      if (held.fd() == process_.connecting_socket) return new_socket(held);
+    }
+    if (const std::string obstacle = obstacle_in(held); !obstacle.empty()) throw Refusal(obstacle);
     switch (held.inode.type) {
       case S_IFIFO:
         return held.is_shared || !held.is_pipe() ? stream_end(export_pipe(held), held) : private_pipe(held);
-      case S_IFREG:
-        if (is_reading_kernel_setting(held)) return reopened(held);
-        if (!held.name.starts_with('/') || held.name.starts_with("/proc/") || held.name.starts_with("/sys/"))
-          break;
-        return held.is_shared || held.is_deleted() ? export_file(held) : reopened(held);
-      case S_IFDIR:
-        if (held.is_deleted() || held.name.starts_with("/proc/")) break;
-        return reopened(held);
-      case S_IFSOCK: return new_socket(held);
-      case S_IFCHR:
-        if (is_stateless_device(held.name)) return FileAtPath{held.name, held.flags};
-        throw Refusal(fmt::format("it holds the device {}", held.name));
-      default: break;
+      case S_IFREG: return held.is_shared || held.is_deleted() ? export_file(held) : reopened(held);
+      case S_IFDIR: return reopened(held);
+      default: return FileAtPath{held.name, held.flags};
     }
-    throw Refusal(fmt::format("it holds {} (descriptor {})", held.name, held.fd()));
+  }
+
+  // A new program has been left the descriptor by which its script holds a lock. The description stays here,
+  // open and locked for as long as anybody has it. The file must have nothing that the program could map.
+  bool is_inherited_lock(const Held& held) const {
+    return has_just_executed_ && held.is_locked && !held.has_record_lock && held.is_shared &&
+           held.inode.type == S_IFREG && ((held.flags & O_ACCMODE) == O_WRONLY || size_of(held) == 0);
+  }
+
+  // Some parents, Node.js for one, give a program socket pairs where others would give it pipes. One that is
+  // both its input and its output is meant as a socket.
+  bool is_socket_for_pipe(const Held& held) const {
+    if (!has_just_executed_ || held.inode.type != S_IFSOCK || held.numbers.back() > STDERR_FILENO ||
+        (held.fd() == STDIN_FILENO && held.numbers.size() > 1))
+      return false;
+    const RealFd socket = RealFd::borrow(pid_, held.fd());
+    return type_if_unnamed(socket) == SOCK_STREAM && peer_of(socket) == Peer::unnamed;
+  }
+
+  Source export_socket(Held held) {
+    held.flags = (held.flags & ~O_ACCMODE) | (held.fd() == STDIN_FILENO ? O_RDONLY : O_WRONLY);
+    return stream_end(export_description(held), held);
   }
 
   Source new_socket(const Held& held) const {
-    const RealFd socket =
-        held.fd() == process_.connecting_socket ? RealFd::borrow(pid_, held.fd()) : RealFd();
-    sockaddr_storage name{};
-    socklen_t size = sizeof name, type_size = sizeof(int);
-    DescriptorImage::NewSocket image{.flags = held.flags};
-    if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&name), &size) != 0 ||
-        name.ss_family != AF_UNIX || size != sizeof name.ss_family ||
-        getpeername(socket.get(), reinterpret_cast<sockaddr*>(&name), &size) == 0 ||
-        getsockopt(socket.get(), SOL_SOCKET, SO_TYPE, &image.type, &type_size) != 0) {
-      throw Refusal(fmt::format("it holds a socket (descriptor {})", held.fd()));
-    }
+    const RealFd socket = RealFd::borrow(pid_, held.fd());
+    DescriptorImage::NewSocket image{type_if_unnamed(socket), held.flags};
+    if (image.type == 0 || peer_of(socket) != Peer::none) throw Refusal(obstacle_in(held));
     for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO, SO_PASSCRED, SO_RCVLOWAT}) {
       std::array<char, sizeof(timeval)> value{};
-      size = value.size();
+      socklen_t size = value.size();
       if (getsockopt(socket.get(), SOL_SOCKET, option, value.data(), &size) == 0)
         image.options[option].assign(value.data(), size);
     }
     return image;
   }
 
-  Source reopened(const Held& held) const {
+  std::uint64_t size_of(const Held& held) const {
     struct statx found {};
     statx(AT_FDCWD, link_to(held).c_str(), AT_STATX_DONT_SYNC, STATX_SIZE, &found);
-    return FileAtPath{held.name, held.flags, held.offset, held.inode.number, found.stx_size};
+    return found.stx_size;
+  }
+
+  Source reopened(const Held& held) const {
+    return FileAtPath{held.name, held.flags, held.offset, held.inode.number, size_of(held)};
   }
 
   // Elsewhere it can only be read, written and sought in, which is all that is asked of a redirection.
@@ -323,6 +391,7 @@ class Capture {
   const Process& process_;
   Services& services_;
   pid_t pid_;
+  bool has_just_executed_;
   std::vector<Stream> streams_;
   std::deque<Held> held_;
   std::map<procfs::Inode, Descriptions> by_inode_;
@@ -334,8 +403,22 @@ class Capture {
 
 }  // namespace
 
-DescriptorImage capture_descriptors(const Process& process, std::vector<Stream>& streams) {
-  return Capture(process).take(streams);
+DescriptorImage capture_descriptors(const Process& process, bool has_just_executed,
+                                    std::vector<Stream>& streams) {
+  return Capture(process, has_just_executed).take(streams);
+}
+
+std::string obstacle_among_descriptors(const Process& process) {
+  const pid_t pid = process.real_pid();
+  const std::vector<int> numbers = procfs::numbers_in(pid, "fd");
+  for (const int fd : std::span(numbers).first(std::min(numbers.size(), most_glanced_at))) {
+    const auto inode = procfs::inode_behind(pid, fd);
+    if (!inode || inode->type == S_IFIFO || process.services().proxies.find(*inode) != nullptr) continue;
+    const Held held = look_at(pid, fd);
+    if (held.inode != *inode || held.name.empty()) continue;  // It has been closed meanwhile.
+    if (std::string obstacle = obstacle_in(held); !obstacle.empty()) return obstacle;
+  }
+  return {};
 }
 
 Descriptors adopt_descriptors(const Process& process) { return Capture(process).adopt_all(); }

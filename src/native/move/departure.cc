@@ -93,7 +93,7 @@ Task Departure::capture(bool has_just_executed) {
   try {
     blueprint_.setting = capture_setting(process_, has_just_executed);
     blueprint_.stage = has_just_executed ? Blueprint::Stage::executed : Blueprint::Stage::running;
-    blueprint_.descriptors = capture_descriptors(process_, blueprint_.streams);
+    blueprint_.descriptors = capture_descriptors(process_, has_just_executed, blueprint_.streams);
     blueprint_.traits = process_.traits;
     blueprint_.accounts = process_.accounts;
     if (has_just_executed) {

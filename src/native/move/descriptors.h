@@ -48,7 +48,11 @@ DescriptorImage describe(const Descriptors& descriptors, std::vector<Stream>& st
 
 // Of a process whose threads are all parked. A real pipe or file offset that it shares with another process
 // becomes a stream, with this node as its home. Throws Refusal, and changes nothing either way.
-DescriptorImage capture_descriptors(const Process& process, std::vector<Stream>& streams);
+DescriptorImage capture_descriptors(const Process& process, bool has_just_executed,
+                                    std::vector<Stream>& streams);
+
+// What a glance at a running process's first descriptors shows that it could not take along, or nothing.
+std::string obstacle_among_descriptors(const Process& process);
 
 // The same, for a process that stays on this node as a managed one: every descriptor becomes a stream.
 Descriptors adopt_descriptors(const Process& process);

@@ -53,8 +53,6 @@ Task Startup::bring_up() {
     }
     if (auto listener = spawned_->take_listener()) process_.services().listen_to(std::move(*listener));
     spawned_.reset();
-    process_.traits.given_input =
-        procfs::inode_behind(leader.tracee.tid(), STDIN_FILENO).value_or(procfs::Inode{}).number;
     leader.mark_parked();
     if (!leader.tracee.load<Address>(leader.tracee.registers().rsp)) {
       throw Refusal("its memory may not be read: it must be a program that its user can read");

@@ -1,8 +1,6 @@
 #include "native/process/process.h"
 
-#include <poll.h>
 #include <sched.h>
-#include <sys/stat.h>
 
 #include <span>
 
@@ -19,18 +17,6 @@ constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
                                      "/top", "/pstree", "/killall", "/killall5"};
 constexpr int cannot_execute = 126;
 constexpr Pproc::Freeze::State not_yet = Pproc::Freeze::State::not_yet;
-
-// As in vsh, a later stage stays beside the one that feeds it. make hands its children a pipe that has ended.
-bool is_in_pipeline(const Process& process) {
-  const auto input = procfs::inode_behind(process.real_pid(), STDIN_FILENO);
-  if (!input || input->type != S_IFIFO || process.services().proxies.find(*input) != nullptr ||
-      input->number == process.traits.given_input)
-    return false;
-  const RealFd pipe = RealFd::reopen_pipe_of(process.real_pid(), STDIN_FILENO, O_RDONLY,
-                                             static_cast<uid_t>(process.self().job().uid));
-  pollfd state{.fd = pipe.get(), .events = POLLIN};
-  return poll(&state, 1, 0) == 0 || state.revents != POLLHUP;
-}
 
 bool is_named_need(pid_t pid) { return procfs::read(pid, "comm") == "need\n"; }
 
@@ -312,10 +298,11 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   born.shares_state = (clone_flags & (CLONE_FILES | CLONE_FS)) != 0 ||
                       ((clone_flags & CLONE_VM) != 0 && !born.borrows_memory);
   lineage.shares_state |= born.shares_state;
+  seats.before_fork();
   if (services_->places) {
     born.parents_binary = procfs::read_link(real_pid(), "exe");
     // A child that may be placed inherits what this finds.
-    if (accounts.unreaped_children > 0 || self_->job().place == PlacePolicy::random) look_around();
+    if (seats.offer() != self_->node() || self_->job().place == PlacePolicy::random) look_around();
   }
   return child;
 }
@@ -342,19 +329,18 @@ void Process::on_executed() {
       (procfs::status(real_pid()).ignored & bit_of(SIGQUIT)) != 0) {
     self_->set_disposition(SIGINT, Disposition::ignored_in_background);
   }
-  const bool is_tied = services_->places && note_program(before);
-  if (is_tied || before.place == no_node || before.place == self_->node() || stopped_ || freezing_ ||
-      !can_ask())
-    return;
+  if (before.is_forked) seats.look_at_input();
+  const NodeId seat = accounts.has_set_timer ? self_->node() : seats.own();
+  const bool is_tied = services_->places && note_program(before, seat != self_->node());
+  if (is_tied || seat == self_->node() || stopped_ || freezing_ || !can_ask()) return;
   if (traits.is_vsh && is_named_need(real_pid())) return;  // It waits beside its parent.
-  if (self_->job().place == PlacePolicy::automatic && is_in_pipeline(*this)) return;
   placing_ = true;
-  ask([&] { self_->migrate(0, before.place); });
+  ask([&] { self_->migrate(0, seat); });
 }
 
 // True if it is plain already that the program should start here. An argument counts even if nothing has that
 // name yet, since the parent may be watching for it. vsh finds out for itself which arguments are its script.
-bool Process::note_program(const Lineage& before) {
+bool Process::note_program(const Lineage& before, bool may_leave) {
   const ties::Places& places = *services_->places;
   const std::string binary = procfs::read_link(real_pid(), "exe");
   Executed program{.environment = procfs::strings_in(real_pid(), "environ"),
@@ -363,7 +349,7 @@ bool Process::note_program(const Lineage& before) {
   if (!program.arguments.empty()) program.arguments.erase(program.arguments.begin());
   const bool names_local_path = !places.named_in(program.arguments).empty();
   self_->note(std::move(program));
-  if (before.place == no_node) return true;
+  if (!may_leave) return true;
   return names_local_path || surroundings_of(*this, places).ties();
 }
 

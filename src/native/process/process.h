@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "native/process/seats.h"
 #include "native/process/services.h"
 #include "native/process/signal_gate.h"
 #include "native/process/thread.h"
@@ -41,8 +42,7 @@ struct Traits {
   bool uses_signalfd = false;    // Or its ancestor did.
   bool has_changed_user = false;
   Untrapped untrapped = Untrapped::all;
-  Address pi_routine = 0;         // Where calls/locks.cc last mapped its code.
-  std::uint64_t given_input = 0;  // The inode of the stdin that it, or its ancestor, began with on this node.
+  Address pi_routine = 0;  // Where calls/locks.cc last mapped its code.
 };
 
 // An interval timer that calls/timers.cc slows while its signal is ignored.
@@ -56,14 +56,13 @@ struct FastTimer {
 struct Accounts {
   Duration started{};  // On the wall clock.
   Usage before_moves, children;
-  std::uint32_t unreaped_children = 0;
   int parent_death_signal = 0;
+  bool has_set_timer = false;  // Of a kind that outlives an exec, and that a placement would lose.
   std::map<int, FastTimer> fast_timers;
 };
 
 // What matters between a fork and the exec that may follow it.
 struct Lineage {
-  NodeId place = no_node;      // Where to run the program.
   std::string parents_binary;  // Only where there are several machines.
   bool is_forked = false;
   bool has_set_interrupts = false;  // To other than the default.
@@ -96,6 +95,7 @@ class Process final : public Pproc {
   Traits traits;
   Accounts accounts;
   Lineage lineage;
+  Seats seats{*this};
   std::optional<int> connecting_socket;  // Goes along if the process is moved to a listener.
 
   Services& services() const { return *services_; }
@@ -141,7 +141,7 @@ class Process final : public Pproc {
 
  private:
   void advance();
-  bool note_program(const Lineage& before);
+  bool note_program(const Lineage& before, bool may_leave);
   bool take_over_from_startup();
   void check_program();
   void hold_threads();

@@ -5,15 +5,12 @@
 #include "native/process/process.h"
 
 namespace vproc::native {
-namespace {
 
 bool is_written(pid_t pid, int fd) {
   struct stat link {};  // Its mode shows how the file was opened.
   return lstat(procfs::path(pid, fmt::format("fd/{}", fd)).c_str(), &link) == 0 &&
          (link.st_mode & S_IWUSR) != 0;
 }
-
-}  // namespace
 
 Thing file_at(std::string path) {
   return {path.starts_with("/dev/shm/sem.") ? Thing::Kind::semaphore : Thing::Kind::file, std::move(path)};

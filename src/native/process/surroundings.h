@@ -12,4 +12,6 @@ Surroundings surroundings_of(const Process& process, const ties::Places& places)
 // For a path in a local place.
 Thing file_at(std::string path);
 
+bool is_written(pid_t pid, int fd);  // Whether the descriptor is open for writing.
+
 }  // namespace vproc::native

@@ -38,8 +38,9 @@ const bridge::Identify::Answer& RemoteVproc::identity() const {
 Result<Vproc*> RemoteVproc::fork(std::unique_ptr<Pproc> child, const ForkOptions& options,
                                  bool signals_deferred) {
   RemoteVproc& born = services_.add_child();
-  const auto answer = ask(bridge::Fork{key_, born.key_, signals_deferred ? pending_ : 0,
-                                       process_->accounts.unreaped_children + 1, options.as_sibling});
+  const NodeId seat = process_->seats.offer();
+  const auto answer =
+      ask(bridge::Fork{key_, born.key_, signals_deferred ? pending_ : 0, seat, options.as_sibling});
   if (answer.error) {
     services_.forget(born.key_);
     return fail(*answer.error);
@@ -48,7 +49,7 @@ Result<Vproc*> RemoteVproc::fork(std::unique_ptr<Pproc> child, const ForkOptions
   born.node_ = node_;
   born.handling_ = born.sent_handling_ = handling_;
   born.adopt(std::unique_ptr<Process>(static_cast<Process*>(child.release())));
-  born.process_->lineage.place = answer.place;
+  process_->seats.give(*born.process_, answer.place, !options.as_sibling);
   born.wake();
   fruitless_wait_.reset();
   return &born;

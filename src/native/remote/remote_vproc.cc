@@ -201,6 +201,15 @@ void RemoteVproc::send_footprint() {
   const Usage& elsewhere = process_->accounts.before_moves;
   const std::uint64_t cpu_us = elsewhere.user_us + elsewhere.system_us + meter_.time() / 1us;
   services_.daemon.tell(bridge::Metered{key_, {cpu_us, meter_.resident_bytes()}});
+  if (before != Duration()) send_obstacle();  // Most programs end before their second reading.
+}
+
+void RemoteVproc::send_obstacle() {
+  std::string why = obstacle_among_descriptors(*process_);
+  if (why.empty()) why = process_->seats.why_here();
+  if (why == sent_obstacle_) return;
+  sent_obstacle_ = why;
+  services_.daemon.tell(bridge::Stays{key_, std::move(why)});
 }
 
 // A vfork's child has no memory of its own.

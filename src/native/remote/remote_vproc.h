@@ -96,6 +96,7 @@ class RemoteVproc final : public Vproc {
   void send_facts(bool is_busy);
   void look_if_busy();
   void send_footprint();
+  void send_obstacle();
   void send_weight();
 
   Services& services_;
@@ -132,6 +133,7 @@ class RemoteVproc final : public Vproc {
 
   Timer busy_timer_, wait_timer_;
   Strand strand_;
+  std::string sent_obstacle_;
   Meter meter_;
   Instant next_metering_;
   RemoteIos ios_;

@@ -138,7 +138,7 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     if (!placement || process.pv.changes != 0) core_.parents.report(process);
     if (!placement) {
       core_.parents.announce(process);
-      if (core_.hooks.moved) core_.hooks.moved(process, from.node);
+      if (core_.hooks.moved && !commit.is_for_start) core_.hooks.moved(process, from.node);
     } else if (core_.parents.is_in_doubt(process.pv.parent.pid)) {
       RARE("child is placed across a view change");
       core_.parents.check_alive(process.pv.parent.pid);

@@ -59,7 +59,8 @@ struct Commit {
   absl::btree_map<JobId, Job> jobs;
   absl::btree_map<Scope, Marks> marks;  // Of every group, session and job that the parcels name.
   std::vector<Parcel> parcels;
-  std::string_view images;  // For placement.
+  std::string_view images;    // For placement.
+  bool is_for_start = false;  // The process was moved in the usual way, but only so as to begin there.
   LargeImages::Number sent_ahead = 0;
 };
 

@@ -118,7 +118,7 @@ void Moves::advance(Resident& process) {
     return postpone(process);
   const Pproc::Freeze freeze = process.pproc->freeze(move.to.node);
   if (freeze.state == Pproc::Freeze::State::not_yet || process.residency != Residency::frozen) return;
-  if (freeze.state == Pproc::Freeze::State::refused) return abandon(process, {Error::refused, freeze.reason});
+  if (freeze.state == Pproc::Freeze::State::refused) return refuse(process, freeze.reason);
   if (!move.heeds_ties || !process.has_ties()) return send_image(process);
   move.stage = Move::Stage::releasing;
   core_.hooks.ties->release(process, unless_tied(process.pv.pid, std::bind_front(&Moves::send_image, this)));
@@ -149,7 +149,7 @@ void Moves::post_image(const Resident& process, std::string_view image) {
 void Moves::on(const move::Verdict& verdict) {
   Resident* process = moving(verdict.pid, verdict.attempt);
   if (process == nullptr) return;
-  if (verdict.refusal) return abandon(*process, {Error::refused, *verdict.refusal});
+  if (verdict.refusal) return refuse(*process, *verdict.refusal);
   const Move::Stage stage = moves_.at(process->pv.pid).stage;
   if (stage == Move::Stage::asking) return consent(process->pv.pid, verdict.attempt);
   if (stage != Move::Stage::preparing) return;
@@ -160,7 +160,8 @@ void Moves::on(const move::Verdict& verdict) {
 void Moves::commit(Resident& process) {
   const Move move = std::move(moves_.extract(process.pv.pid).mapped());
   core_.courier.remember(process.pv.pid, move.to.node);
-  core_.departures.send(move.to, {.attempt = move.attempt}, {&process},
+  const bool is_for_start = process.held_back || process.pproc->is_being_placed();
+  core_.departures.send(move.to, {.attempt = move.attempt, .is_for_start = is_for_start}, {&process},
                         [this, back = move.back] { core_.courier.answer(back, {}); });
 }
 
@@ -183,6 +184,11 @@ std::optional<ReturnAddress> Moves::undo(Resident& process) {
 
 void Moves::abandon(Resident& process, const request::Answer& answer) {
   if (const auto back = undo(process)) core_.courier.answer(*back, answer);
+}
+
+void Moves::refuse(Resident& process, const std::string& reason) {
+  process.pproc->on_refused(reason);
+  abandon(process, {Error::refused, reason});
 }
 
 void Moves::postpone(Resident& process) {

@@ -50,6 +50,7 @@ class Moves {
   void on(const move::Verdict& verdict);
   void post_image(const Resident& process, std::string_view image);
   void commit(Resident& process);
+  void refuse(Resident& process, const std::string& reason);
   std::optional<ReturnAddress> undo(Resident& process);
   void give_up_on_silent_nodes();
 

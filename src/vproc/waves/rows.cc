@@ -12,10 +12,15 @@ RunState state_of(const Resident& process) {
   return process.is_linked() || process.pproc->is_busy() ? RunState::running : RunState::sleeping;
 }
 
+std::string joined(const std::string& first, const std::string& second) {
+  return first.empty() || second.empty() ? first + second : first + "; " + second;
+}
+
 std::string why_it_stays(const Core& core, const Resident& process) {
-  if (core.hooks.ties == nullptr || process.dying) return {};
+  if (process.dying) return {};
+  if (core.hooks.ties == nullptr) return process.pproc->why_it_stays();
   process.pproc->look_around();
-  return process.more ? process.more->ties.reason(process.pv.pid) : "";
+  return joined(process.more ? process.more->ties.reason(process.pv.pid) : "", process.pproc->why_it_stays());
 }
 
 }  // namespace
@@ -35,7 +40,7 @@ ProcessRow row_of(const Core& core, const Resident& process) {
                  process.pproc->footprint()};
   if (const std::optional<std::string> room = process.dying ? std::nullopt : process.pproc->waits_for()) {
     if (row.state != RunState::stopped) row.state = RunState::queued;
-    row.why = row.why.empty() ? *room : *room + "; " + row.why;
+    row.why = joined(*room, row.why);
   }
   return row;
 }
