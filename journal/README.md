@@ -49,6 +49,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [What a trapped read costs](native-traps.md)
 - [Leaving a shell's pipe to the kernel](native-pipes.md)
 - [Moving a real program](native-moves.md)
+- [Seats: spreading a shot however it is written, and `make -j`](seats.md)
 - [Real programs in the job's agent](native-in-the-agent.md)
 - [Mutexes that name their owner](native-mutexes.md)
 - [Small wrong answers to real programs, and saying what cannot work](native-answers.md)

@@ -1,7 +1,6 @@
 """Shots use the farm however they are written, what is sequential stays, and what cannot leave is named and waited for."""
 import collections
 import shutil
-import signal
 import unittest
 
 from harness import eventually
@@ -25,6 +24,7 @@ class SpreadingTest(RigTest):
     def setUp(self):
         super().setUp()
         self.rig.must("balance", "off")
+        eventually(lambda: not self.rig.ask("ps"), "earlier jobs to end")
 
 
 class Shots(SpreadingTest):
@@ -120,7 +120,7 @@ class Staying(SpreadingTest):
     def test_a_frame_elsewhere_keeps_its_scripts_lock_until_it_ends(self):
         client = self.start("run", "bash", "-c", """exec 9>lock; flock 9; sleep 600 9>&- &
             sh -c 'hostname; read _; flock -u 9; echo; read _; flock 9; echo; read _' <&0 &
-            exec 9>&-; echo closed >&2; wait $!; kill %1""")
+            exec 9>&-; wait $!; kill %1""")
         self.assertNotEqual(client.line(), "render1")
         for expected in (True, False):
             self.assertEqual(self.is_locked(), expected)
@@ -171,5 +171,5 @@ class Staying(SpreadingTest):
         self.assertRan(self.rig.vp("drain", "--wait", "--timeout", 1, 4), 75, stderr="holds a socket")
         self.assertNotIn("render4", self.rig.must("run", "bash", "-c", f"{EIGHT} hostname & done; wait"))
         self.assertIsNone(drain.process.poll())
-        client.signal(signal.SIGINT)
-        self.assertEqual(drain.status(), 0)
+        client.send("\n\n")
+        self.assertEqual((client.status(), drain.status()), (0, 0))

@@ -92,7 +92,8 @@ NodeId StandIn::place(Pid parent, NodeId seat) const {
 bool StandIn::awaits_placement() {
   const auto is_sibling = [this](const auto& entry) {
     const Job& job = entry.first->job();
-    return job.uid == self_->job().uid && entry.first->pid() == leader_of(job.id) && entry.second->may_act();
+    return job.uid == self_->job().uid && entry.first->pid() == leader_of(job.id) &&
+           entry.second->may_act() && !Kernel::is_interrupted(*entry.first);
   };
   if (self_->job().place == PlacePolicy::automatic && Kernel::is_fresh_leader(*self_) &&
       std::ranges::any_of(services_->started, is_sibling)) {

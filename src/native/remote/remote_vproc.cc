@@ -201,7 +201,7 @@ void RemoteVproc::send_footprint() {
   const Usage& elsewhere = process_->accounts.before_moves;
   const std::uint64_t cpu_us = elsewhere.user_us + elsewhere.system_us + meter_.time() / 1us;
   services_.daemon.tell(bridge::Metered{key_, {cpu_us, meter_.resident_bytes()}});
-  if (before != Duration()) send_obstacle();  // Most programs end before their second reading.
+  send_obstacle();
 }
 
 void RemoteVproc::send_obstacle() {
