@@ -109,10 +109,12 @@ time.sleep(600)
             move.process.wait(0.2)
         client.signal(signal.SIGINT)
         client.expect("cleaning\n")
-        self.assertEqual(move.status(), 75)
-        self.assertRan(self.cluster.vp("migrate", client.pid, away), 75, "", "interrupted")
+        later_move = self.start("migrate", client.pid, away)
+        with self.assertRaises(subprocess.TimeoutExpired):
+            later_move.process.wait(3)
         self.assertEqual(self.cluster.process(client.pid)["node"], home)
         self.assertEndsWell(client)
+        self.assertEqual((move.status(), later_move.status()), (1, 1))  # No such process: with no fault, nothing is retryable.
 
 
 class ParentsNodeFails(ProgramTest):

@@ -16,6 +16,12 @@ bool would_leave_its_room(const Resident& process, MovePurpose purpose) {
   return process.is_tenant() && purpose < MovePurpose::to_room;
 }
 
+// A real program may be frozen for as long as its memory takes to copy, which could use up its grace. The grace
+// ends in its death, so a move waits, and then finds it gone.
+bool is_in_its_grace(const Resident& process) {
+  return process.presence[Resident::in_job]->is_interrupted && process.pproc->kind() == HostKind::native;
+}
+
 }  // namespace
 
 Moves::Moves(Core& core) : core_(core), watch_(core.timers, [this] { give_up_on_silent_nodes(); }) {
@@ -30,9 +36,6 @@ std::optional<request::Answer> Moves::objection(const Resident& process, const r
   if (member == nullptr) return about_node(Error::no_such_node, request.to, "is not up");
   if (member->draining) return about_node(Error::refused, request.to, "is draining");
   if (!member->takes_work) return about_node(Error::refused, request.to, "takes no work");
-  // A real program is frozen for as long as its memory takes to copy, which could use up its grace.
-  if (process.presence[Resident::in_job]->is_interrupted && process.pproc->kind() == HostKind::native)
-    return request::Answer{Error::unavailable, "its job has been interrupted, and is about to end"};
   return std::nullopt;
 }
 
@@ -43,7 +46,7 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
     return core_.courier.bounce(back);
   }
   if (const auto answer = objection(process, request)) return core_.courier.answer(back, *answer);
-  if (core_.roster.is_suspect(request.to)) return core_.courier.bounce(back);
+  if (core_.roster.is_suspect(request.to) || is_in_its_grace(process)) return core_.courier.bounce(back);
   if (would_leave_its_room(process, request.purpose)) return move_with_need(process, request, back);
 
   const move::Attempt attempt = ++last_attempt_;
