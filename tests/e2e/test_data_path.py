@@ -28,7 +28,7 @@ class OneNodeAMachine(DataPathTest):
     def test_ctrl_c_returns_beside_a_node_that_loses_large_packets_which_stays_out_until_it_is_mended(self):
         victim = self.rig.plain_worker()
         self.rig.drop(f"ip daddr {address(victim)} ip length gt 1400")
-        shot = self.job(sleepers(12), node=1, env=LARGE)
+        shot = self.job(sleepers(100), "--place", "random", node=1, env=LARGE)  # So that some go to the victim.
         shot.expect("ready\n")
         shot.signal(signal.SIGINT)
         self.await_removal([victim], via=1)
