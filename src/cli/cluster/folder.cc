@@ -27,7 +27,8 @@ using net::Fd;
 using net::system_failure;
 
 struct flock lock_of(Server server) {
-  constexpr off_t etcd_offset = 1023;  // The same in every build, so that each can stop a cluster of another's.
+  constexpr off_t etcd_offset =
+      1023;  // The same in every build, so that each can stop a cluster of another's.
   static_assert(etcd_offset >= max_node);
   const off_t byte = server.number + (server.is_node() ? 0 : etcd_offset);
   return {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = byte, .l_len = 1};

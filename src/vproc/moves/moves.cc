@@ -16,8 +16,8 @@ bool would_leave_its_room(const Resident& process, MovePurpose purpose) {
   return process.is_tenant() && purpose < MovePurpose::to_room;
 }
 
-// A real program may be frozen for as long as its memory takes to copy, which could use up its grace. The grace
-// ends in its death, so a move waits, and then finds it gone.
+// A real program may be frozen for as long as its memory takes to copy, which could use up its grace. The
+// grace ends in its death, so a move waits, and then finds it gone.
 bool is_in_its_grace(const Resident& process) {
   return process.presence[Resident::in_job]->is_interrupted && process.pproc->kind() == HostKind::native;
 }
