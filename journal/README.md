@@ -48,6 +48,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [How a real program reaches a stream on another node](native-streams.md)
 - [What a trapped read costs](native-traps.md)
 - [Leaving a shell's pipe to the kernel](native-pipes.md)
+- [Real programs that read and write a great deal](native-bulk.md)
 - [Moving a real program](native-moves.md)
 - [Seats: spreading a shot however it is written, and `make -j`](seats.md)
 - [Real programs in the job's agent](native-in-the-agent.md)

@@ -16,7 +16,7 @@ sys.path.append(str(HERE.parents[1] / "tests/e2e"))
 from harness import VP, Cluster  # noqa: E402
 
 CORES = len(os.sched_getaffinity(0))
-PARTS = ("spin", "calls", "streams", "move", "shot")
+PARTS = ("spin", "calls", "streams", "bulk", "move", "shot")
 
 # usage: shot PROGRAM WORKERS. Leaders keep any one parent's share small.
 SHOT = """
@@ -50,9 +50,10 @@ def compare_probe(cluster, probe, mode, rounds):
         report(name, [(plain[name], hosted[name]) for plain, hosted in runs])
 
 
-def seconds_for(command, cluster):
+def seconds_for(command, cluster, stdin=None):
     began = time.monotonic()
-    subprocess.run(command, env=cluster.environment(), cwd=cluster.files, stdout=subprocess.DEVNULL, check=True)
+    subprocess.run(command, env=cluster.environment(), cwd=cluster.files, stdin=stdin, stdout=subprocess.DEVNULL,
+                   check=True)
     return time.monotonic() - began
 
 
@@ -72,6 +73,29 @@ def compare_streams(cluster, rounds):
     ):
         report(name, [(seconds_for(["bash", "-c", script], cluster),
                        seconds_for([VP, "run", *options, "-c", script], cluster)) for _ in range(rounds)])
+
+
+def compare_bulk(cluster, rounds, mebibytes):
+    """The nodes of the second cluster count as separate machines, and so speak TLS."""
+    source = f"head -c {mebibytes}M /dev/zero"
+    pipeline = f"{source} | wc -c"
+    master, terminal = os.openpty()
+    apart = Cluster(2, "--transport", "tls")
+    try:
+        apart.must("balance", "off")
+        for name, on, shell, script, plain, stdin in (
+            ("under bash", cluster, ("bash",), pipeline, pipeline, subprocess.DEVNULL),
+            ("at a terminal", cluster, ("bash",), pipeline, pipeline, terminal),
+            ("over TLS", apart, (), f"(migrate 1; exec {source}) | (migrate 2; exec wc -c)", pipeline, subprocess.DEVNULL),
+            ("to the client", cluster, (), source, source, subprocess.DEVNULL),
+        ):
+            report(name, [(seconds_for(["bash", "-c", plain], on, stdin),
+                           seconds_for([VP, "run", "--place", "here", *shell, "-c", script], on, stdin))
+                          for _ in range(rounds)])
+    finally:
+        apart.down()
+        os.close(master)
+        os.close(terminal)
 
 
 @contextlib.contextmanager
@@ -162,6 +186,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=200)
     parser.add_argument("--workers", type=int, default=10_000, help="in hundreds")
     parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument("--mebibytes", type=int, default=1024, help="for the bulk part")
     parser.add_argument("--only", nargs="+", choices=PARTS, default=PARTS)
     options = parser.parse_args()
     cluster = Cluster(options.nodes)
@@ -175,6 +200,8 @@ def main():
                 compare_probe(cluster, probe, mode, options.rounds)
         if "streams" in options.only:
             compare_streams(cluster, options.rounds)
+        if "bulk" in options.only:
+            compare_bulk(cluster, options.rounds, options.mebibytes)
         if "move" in options.only:
             compare_frozen(cluster, probe, 300)
         if "shot" in options.only:

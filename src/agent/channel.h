@@ -114,7 +114,15 @@ class Channel : public std::enable_shared_from_this<Channel> {
     append_frame(unsent_, message);
     flush_soon();
   }
+  // Keeps its place in the order, but leaves only with the next `send` or `flush`.
+  template <class Message>
+  void send_later(const Message& message) {
+    if (!is_closed_ && !is_overfull()) append_frame(unsent_, message);
+  }
   void flush();  // Writes at once as much as the socket will take.
+  void flush_if_due() {
+    if (will_flush_) flush();
+  }
 
   void receive();  // Handles what has come, without waiting for the loop to notice it.
 

@@ -36,6 +36,7 @@ struct Streams::Parts {
         calls(timers, files, descriptions, holdings, clients, deferral,
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }) {
     homes.backlogs = &queues;
+    homes.debt_of_programs = std::bind_front(&Queues::debt_of_programs, &queues);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
     clients.on_loan(std::bind_front(&Loans::accept, &loans));
     homes.jobs_with_programs = [&core] {
@@ -141,6 +142,18 @@ bool Streams::prepare_for_program(JobId job, std::span<const Stream> streams) {
     return stream == nullptr || parts_->descriptions.has_exact_offset(*stream);
   });
 }
+
+bool Streams::write_behind(const Vproc& writer, const Stream& stream, std::string_view data) {
+  if (stream == nullptr || stream->kind() != Description::Kind::client || stream->is_terminal() ||
+      !stream->is_writable())
+    return false;
+  parts_->queues.add_programs_output(writer.job().id, writer.pid(), *as_plain(*stream)->fields.channel, data);
+  return true;
+}
+
+Debt Streams::debt_of_programs(JobId job) const { return parts_->queues.debt_of_programs(job); }
+
+std::uint32_t Streams::credit_for_programs(JobId job) { return parts_->queues.watch_credit(job); }
 
 std::uint32_t Streams::type_of(const Stream& stream) const {
   return stream == nullptr ? 0 : Descriptions::type_of(*stream);

@@ -142,6 +142,12 @@ TEST_F(Liar, IsDismissedForClaimingANodeFailure) {
   expect_bystander_unharmed();
 }
 
+TEST_F(Liar, IsDismissedForWritingBehindToAnotherJobsStream) {
+  lie(b::WroteBehind{liar().start.process, bystander().start.streams.at(1).first.key, "forged"});
+  EXPECT_EQ(liar().channel, nullptr);
+  expect_bystander_unharmed();
+}
+
 TEST_F(Liar, CannotKeepAKilledProcessAliveBySayingNothing) {
   node.kernel().kill({std::uint64_t{1} << 63, 1}, {Scope::of(liar().start.pid), {.signal = SIGKILL}},
                      [](Result<>) {});
@@ -156,7 +162,7 @@ TEST_F(Liar, HarmsNoOtherJobWhateverItSays) {
                   b::AdoptPipe, b::PollIo, b::DropIo, b::Facts, b::Executed, b::SetHandling, b::SetChildFlags,
                   b::SetParentDeathSignal, b::SetUser, b::AddNotice, b::Note, b::TookSignal, b::TakeSignal,
                   b::Raise, b::Identify, b::Fork, b::Wait, b::Call, b::BecomeShell, b::Exit, b::AddUsage,
-                  b::Finished, b::Verdict, b::WantChunk, b::Chunk>(random);
+                  b::Finished, b::Verdict, b::WantChunk, b::Chunk, b::WantAllowance, b::WroteBehind>(random);
     if (ends.contains(liars_user) || liar().channel == nullptr) start(liars_user);
   }
   expect_bystander_unharmed();

@@ -168,6 +168,22 @@ struct IoNews {
   std::optional<IoOutcome> outcome;  // When it is done.
 };
 
+// ---- Writes to the client that have returned already
+
+// The agent may write this much more behind, but may hold no more than `allowances_held` times as much.
+struct Allowance {
+  std::uint32_t bytes = 0;
+};
+inline constexpr std::uint64_t allowances_held = 3;
+
+struct WantAllowance {};
+
+struct WroteBehind {
+  Key writer = 0;
+  StreamKey stream = 0;
+  std::string_view data;
+};
+
 // ---- From the daemon, about a process
 
 // Which of Pproc's methods the core is calling. `forget` stands for its destructor.

@@ -56,6 +56,7 @@ Task handle(Syscall& call) {
     case SYS_clock_getres: return with_cpu_clock(call);
     case SYS_fcntl:
       if (call.int_arg(1) == F_SETFD) return guard_direct(call);
+      if (call.int_arg(1) == F_SETPIPE_SZ) return resize_pipe(call);
       return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
     case SYS_futex: return pi_futex(call);
@@ -110,8 +111,8 @@ Task handle(Syscall& call) {
     case SYS_close:
     case SYS_close_range:
     case SYS_dup2:
-    case SYS_dup3:
-    case SYS_seccomp: return guard_direct(call);
+    case SYS_dup3: return guard_direct(call);
+    case SYS_seccomp: return add_own_filter(call);
 
     case SYS_getsockopt: return peer_credentials(call);
     case SYS_sendmsg: return send_message(call);

@@ -86,6 +86,14 @@ Task create(Syscall& call, int folder_index, int path_index, int flags);
 // direct.cc
 Task trap_all_transfers(Syscall& call);  // And then has the call made again.
 Task guard_direct(Syscall& call);
+Task add_own_filter(Syscall& call);
+
+// shortcuts.cc
+// For a read or write on a real descriptor. It may have the call made again.
+Task count_needless_trap(Syscall& call);
+void remove_shortcuts(Syscall& call);
+void take_back_pass(const Process& process, const Tracee& tracee);  // Of a thread that has stopped.
+Task resize_pipe(Syscall& call);
 
 // terminal.cc
 Task ioctl(Syscall& call);

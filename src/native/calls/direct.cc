@@ -29,4 +29,11 @@ Task guard_direct(Syscall& call) {
   co_await trap_all_transfers(call);
 }
 
+// The program's filter might forbid what a shortcut does, or our second filter.
+Task add_own_filter(Syscall& call) {
+  call.process.traits.has_own_filter = true;
+  remove_shortcuts(call);
+  co_await guard_direct(call);
+}
+
 }  // namespace vproc::native::calls

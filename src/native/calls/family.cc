@@ -105,6 +105,7 @@ Task clone(Syscall& call) {
   }
   const bool is_thread = (flags & CLONE_THREAD) != 0;
   if ((flags & CLONE_PIDFD) != 0) co_return call.fail(EINVAL);
+  if ((flags & CLONE_FILES) != 0 || (flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM) remove_shortcuts(call);
   // Another thread may add the second filter too late for the child. Nor would one reach a process that
   // shares our table.
   const Untrapped untrapped = call.process.traits.untrapped;
@@ -180,7 +181,7 @@ Task prctl(Syscall& call) {
     case PR_GET_PDEATHSIG: co_return call.answer_with(call.arg(1), call.process.accounts.parent_death_signal);
     case PR_SET_CHILD_SUBREAPER:
       co_return call.refuse(EINVAL, "cannot adopt orphans (PR_SET_CHILD_SUBREAPER): they all go to init");
-    default: co_await guard_direct(call);
+    default: co_await add_own_filter(call);
   }
 }
 

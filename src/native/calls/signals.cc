@@ -130,6 +130,7 @@ Task sigaction(Syscall& call) {
 Task signalfd(Syscall& call) {
   Traits& traits = call.process.traits;
   traits.uses_signalfd = true;
+  remove_shortcuts(call);
   if (traits.untrapped == Untrapped::all || traits.untrapped == Untrapped::direct)
     co_await trap_all_transfers(call);
 }

@@ -112,6 +112,13 @@ Task write_rest_in_kernel(Syscall& call, std::uint64_t written) {
   call.restart();
 }
 
+void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
+  std::string data(buffers.size(), '\0');
+  if (!buffers.gather(0, data)) return call.fail(EFAULT);
+  call.process.services().output.write_behind(call.self.key(), stream, data);
+  call.answer(std::ssize(data));
+}
+
 bool is_on_signalfd(const Syscall& call) {
   return call.process.traits.uses_signalfd &&
          procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0))) ==
@@ -137,7 +144,8 @@ Task read_signals(Syscall& call) {
 Task read(Syscall& call) {
   if (is_on_signalfd(call)) co_return co_await read_signals(call);
   const auto proxy = proxy_in(call);
-  if (proxy == nullptr || has_offset(call)) co_return;
+  if (proxy == nullptr) co_return co_await count_needless_trap(call);
+  if (has_offset(call)) co_return;
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid() || buffers.size() == 0) co_return;
   const Stream& stream = proxy->stream();
@@ -153,11 +161,14 @@ Task write(Syscall& call) {
   std::uint64_t written = std::exchange(call.thread.progress.written, 0);
   call.thread.progress.resumes_before = 0;
   const auto proxy = proxy_in(call);
-  if (proxy == nullptr && written != 0) co_await write_rest_in_kernel(call, written);
-  if (proxy == nullptr || has_offset(call)) co_return;
+  if (proxy == nullptr && written != 0) co_return co_await write_rest_in_kernel(call, written);
+  if (proxy == nullptr) co_return co_await count_needless_trap(call);
+  if (has_offset(call)) co_return;
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid()) co_return;
   const Stream& stream = proxy->stream();
+  if (written == 0 && !call.thread.io && call.process.services().output.admit(stream, buffers.size()))
+    co_return write_behind(call, stream, buffers);
 
   IoResult result;
   while (written < buffers.size()) {
@@ -172,6 +183,7 @@ Task write(Syscall& call) {
     written += result.count;
     if (result.count < size) break;
   }
+  call.process.services().output.note_end_of_write(stream);
   if (call.thread.unanswered) {
     call.thread.progress.written = written;
     co_return call.restart();

@@ -58,6 +58,7 @@ bridge::Raise::Answer StandIn::act(const bridge::Raise& raise) {
   // A SIGCONT that is still queued was sent after the stop signal that the process has taken, and undoes it.
   if (default_action(raise.signal) == DefaultAction::stop && (self_->pending() & bit_of(SIGCONT)) != 0)
     return {};
+  take_on_debt();
   self_->raise({.signal = raise.signal, .uid = self_->job().uid});
   return {};
 }
@@ -115,6 +116,7 @@ bridge::Wait::Answer StandIn::act(const bridge::Wait& wait) {
 
 void StandIn::act(const bridge::Call& call) {
   queued_call_ = call;
+  debt_of_call_ = std::holds_alternative<bridge::call::Kill>(call.what) ? agent_->debt() : 0;
   self_->wake();
 }
 
@@ -149,6 +151,7 @@ void StandIn::act(bridge::BecomeShell shell) {
   if (!program) return agent_->reject("a shell with descriptors that it was not given");
 
   is_gone_ = true;
+  take_on_debt();
   self_->exec(services_->start_shell(std::move(*program)));
   for (int signal = 1; signal <= max_signal; ++signal) {
     if ((shell.ignored & bit_of(signal)) == 0) {

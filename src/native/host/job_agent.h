@@ -41,6 +41,14 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
     return notices_.size() < Notices::max_notices && notices_.insert(text).second;
   }
 
+  // output.cc. Programs can influence each other unseen, so each has the debt of all that any has written
+  // behind.
+  Debt debt() const;
+  Backlogs::Standing await(Debt debt,
+                           Vproc& process);  // Unless it is safe, `process` is woken when that changes.
+  void on(const bridge::WroteBehind& write);
+  void on(const bridge::WantAllowance& wish);
+
   void on(const bridge::GiveBack& message);
   bridge::OfferPipe::Answer on(const bridge::OfferPipe& offer);
   bridge::OpenNull::Answer on(const bridge::OpenNull& question);
@@ -50,6 +58,9 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   bridge::AdoptPipe::Answer on(const bridge::AdoptPipe& question);
 
  private:
+  // More than an honest agent can have been allowed and not yet have sent, even by an earlier JobAgent.
+  static constexpr std::uint64_t most_written_behind = 1 << 20;
+
   struct Granted {
     Stream stream;
     std::uint64_t grants = 0;
@@ -58,6 +69,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   JobId job() const { return link_->job().id; }
   void withdraw();
   bool may_search();
+  void allow_after(Debt debt);
 
   std::shared_ptr<Services> services_;
   std::shared_ptr<agent::AgentLink> link_;
@@ -66,6 +78,10 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   absl::flat_hash_map<const Description*, bridge::StreamKey> keys_;
   std::set<std::string> notices_;
   MemoryAccount::Ptr memory_;  // Beneath the job's.
+  std::uint64_t may_write_behind_ = most_written_behind;
+  Debt debt_at_last_wish_ = 0;
+  bool owes_allowance_ = false;
+  std::set<std::pair<Vproc*, Debt>> waiters_;
   Instant searched_at_;
   int searches_ = 0;  // In the turn of that time.
 };

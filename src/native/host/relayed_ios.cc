@@ -40,6 +40,10 @@ bridge::IoOutcome outcome_of(IoResult result) {
   return {result.error, result.count, result.needs_sigpipe, std::move(result.data), result.terminal};
 }
 
+bridge::IoNews interruption_of(bridge::IoKey key, std::uint64_t polls) {
+  return {key, polls, IoStage::done, bridge::IoOutcome{EINTR}};
+}
+
 }  // namespace
 
 void RelayedIos::add(bridge::IoKey key, Io io, Charge charge) {
@@ -51,15 +55,18 @@ void RelayedIos::add(bridge::IoKey key, Io io, Charge charge) {
 void RelayedIos::on(bridge::PollIo poll) {
   if (poll.request) {
     const Stream stream = agent_.stream(poll.request->stream);  // A null one gives EBADF.
+    const bool only_looks = std::holds_alternative<bridge::io::Await>(poll.request->operation);
     Io io = make_io(stream, std::move(*poll.request));
     Charge charge = agent_.charge(self_.memory(), cost_of_a_call + io.footprint());
     add(poll.io, std::move(io), std::move(charge));
+    if (!only_looks) entries_[poll.io].debt = agent_.debt();
   }
   const auto found = entries_.find(poll.io);
   if (found == entries_.end()) return;
   Entry& entry = found->second;
   entry.io.forget_interrupt();
   if (poll.interrupted) entry.io.interrupt();
+  entry.is_interrupted = poll.interrupted;
   ++entry.polls;
   entry.blocked = poll.blocked;
   entry.believed = IoStage::busy;
@@ -85,6 +92,16 @@ std::vector<bridge::IoNews> RelayedIos::advance(bool core_is_busy) {
   core_is_busy |= awaits_core();
   for (auto& [key, entry] : entries_) {
     const bool is_asked_for = entry.believed == IoStage::busy || entry.believed == IoStage::awaits_core;
+    // A call that waits for a debt counts as in flight, or, while the client is silent, as waiting for room.
+    const Backlogs::Standing standing = agent_.await(entry.debt, self_);
+    if (standing != Backlogs::Standing::safe) {
+      if (!is_asked_for || standing == Backlogs::Standing::pending) continue;
+      entry.believed = IoStage::waiting;
+      news.push_back(entry.is_interrupted ? interruption_of(key, entry.polls)
+                                          : bridge::IoNews{key, entry.polls, IoStage::waiting});
+      continue;
+    }
+    entry.debt = 0;
     if (is_asked_for) {
       const bool had_core = entry.io.awaits_core();
       if (entry.on_terminal && core_is_busy && !had_core) continue;
@@ -109,7 +126,7 @@ std::vector<bridge::IoNews> RelayedIos::abandon() {
   std::vector<bridge::IoNews> news;
   for (const auto& [key, entry] : entries_) {
     streams_.lose_patience(entry.io);
-    if (!entry.io.holds_up()) news.push_back({key, entry.polls, IoStage::done, bridge::IoOutcome{EINTR}});
+    if (!entry.io.holds_up()) news.push_back(interruption_of(key, entry.polls));
   }
   drop_ended(news);
   return news;

@@ -32,6 +32,8 @@ class RelayedIos {
     Charge charge;
     std::uint64_t polls = 0;
     SignalMask blocked = 0;
+    Debt debt = 0;  // It begins only once that is safe.
+    bool is_interrupted = false;
     bridge::IoStage believed = bridge::IoStage::ready;  // By the agent.
   };
 

@@ -107,7 +107,8 @@ void route_messages(Services& services) {
             b::PollIo, b::DropIo, b::Facts, b::Metered, b::Stays, b::Weighed, b::Executed, b::SetHandling,
             b::SetChildFlags, b::SetParentDeathSignal, b::AddNotice, b::SetUser, b::Note, b::TookSignal,
             b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::Call, b::BecomeShell, b::Exit,
-            b::AddUsage, b::Finished, b::Verdict, b::WantChunk, b::Chunk>(services);
+            b::AddUsage, b::Finished, b::Verdict, b::WantAllowance, b::WroteBehind, b::WantChunk, b::Chunk>(
+      services);
   route_pages(services);
   services.agents.on_lost(services.lifetime.guard([&services](agent::AgentLink& link) {
     if (const auto agent = JobAgent::behind(services, link)) agent->on_lost();

@@ -170,9 +170,14 @@ void StandIn::look_around() {
   send_state();
 }
 
+// The core runs no real program that has a debt, so it is told of one only when the program cannot run
+// anyway.
+void StandIn::take_on_debt() { Kernel::add_debt(*self_, agent_->debt()); }
+
 // The core takes one call at a time from a process, and calls on a terminal make some of their own.
 void StandIn::serve() {
-  if (queued_call_ && !awaits_result_ && !ios_->awaits_core()) {
+  if (queued_call_ && !awaits_result_ && !ios_->awaits_core() &&
+      agent_->await(debt_of_call_, *self_) == Backlogs::Standing::safe) {
     awaits_result_ = true;
     start_call(*std::exchange(queued_call_, std::nullopt));
   }
@@ -206,6 +211,7 @@ void StandIn::stop() {
 void StandIn::on_signalled(const SignalInfo& info) {
   owes_state_ = true;
   if (info.child || !may_act()) return;
+  if (info.signal == SIGSTOP) take_on_debt();
   agent_->link().send(bridge::Hold{state_.process, info.signal});
   agent_->link().keep_in_step();
   self_->wake();
@@ -217,7 +223,10 @@ bool StandIn::finish() {
   state_.ios = ios_->abandon();
   send_state();
   if (!is_gone_ && !timer_.is_set()) timer_.set(finish_patience);
-  return is_gone_ && !ios_->holds_up();
+  if (!is_gone_ || ios_->holds_up()) return false;
+  if (!has_last_debt_) take_on_debt();
+  has_last_debt_ = true;
+  return !services_->streams.holds_up_exit(*self_);
 }
 
 void StandIn::on_timer() {
@@ -343,6 +352,7 @@ void StandIn::on(bridge::Verdict verdict) {
     }
     image_ = std::move(image);
     unanswered_ = std::move(verdict.image.unanswered);
+    take_on_debt();
   }
   is_ready_ = true;
 }

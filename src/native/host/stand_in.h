@@ -37,6 +37,8 @@ class StandIn final : public Pproc {
   void on_agent_lost();
   // Whether the process may make calls: it is neither frozen, nor a copy that has not landed, nor ending.
   bool may_act() const;
+  bool may_write() const { return !is_gone_ && !is_in_transit(); }  // It may have, just before it was killed.
+  const Vproc& vproc() const { return *self_; }
   // Sends the agent what has changed. It goes ahead of each answer, which may be an effect of it.
   void send_state();
 
@@ -88,6 +90,7 @@ class StandIn final : public Pproc {
   void end(Status status, std::string why);
   void set_footprint(Footprint latest);
   void serve();
+  void take_on_debt();
   void start_call(const bridge::Call& call);
   void on_timer();
   bool is_unstarted() const { return agent_ == nullptr && image_.has_value(); }
@@ -122,9 +125,11 @@ class StandIn final : public Pproc {
   bool awaits_child_ = false;  // The core does not say why it runs a process, so any run may be for a child.
 
   std::optional<bridge::Call> queued_call_;
+  Debt debt_of_call_ = 0;
   bool awaits_result_ = false;
   bool is_being_placed_ = false;
   std::string obstacle_, last_refusal_;  // For listings.
+  bool has_last_debt_ = false;
 
   std::optional<std::string> refusal_;  // Of the move under way.
   bool is_ready_ = false;               // For that move: frozen, or prepared.

@@ -313,6 +313,7 @@ void Process::on_executed() {
   threads_.front()->unanswered = {};
   threads_.front()->wants_trap = false;
   threads_.front()->awaited_signals = 0;
+  traits.shortcuts = {};
   traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));
   traits.is_vsh = procfs::read_link(real_pid(), "exe").ends_with("/vsh");
   self_->note_exec();

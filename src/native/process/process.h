@@ -32,6 +32,14 @@ enum class Untrapped : std::uint8_t {
   no_longer,  // It has added the second filter.
 };
 
+// Of glibc's read or write: see calls/shortcuts.cc.
+struct Shortcut {
+  std::uint32_t needless_traps = 0;
+  bool is_tried = false;
+  Address entry = 0, routine = 0;
+  std::uint64_t original = 0;  // The function's first word, while that is replaced.
+};
+
 // What a child inherits.
 struct Traits {
   TrapLevel traps = TrapLevel::processes;
@@ -41,6 +49,8 @@ struct Traits {
   bool lists_processes = false;  // It is a tool that does so, and /proc is not the job's own.
   bool uses_signalfd = false;    // Or its ancestor did.
   bool has_changed_user = false;
+  bool has_own_filter = false;
+  std::array<Shortcut, 2> shortcuts{};  // By the call's number.
   Untrapped untrapped = Untrapped::all;
   Address pi_routine = 0;  // Where calls/locks.cc last mapped its code.
 };

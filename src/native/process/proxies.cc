@@ -20,8 +20,7 @@ RealFd open_pty() {
 
 RealFd open_pipe_end(Direction direction) {
   auto [reader, writer] = RealFd::pipe();
-  if (!reader) return RealFd();
-  fcntl(reader.get(), F_SETPIPE_SZ, page_size);
+  if (!reader || fcntl(reader.get(), F_SETPIPE_SZ, page_size) != page_size) return RealFd();
   return direction == Direction::in ? std::move(reader) : std::move(writer);
 }
 

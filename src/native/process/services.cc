@@ -24,6 +24,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     : agent(agent),
       daemon(agent.channel()),
       streams(daemon, files),
+      output(agent.channel(), timers),
       proxies(agent.loop()),
       zygote(agent),
       alarm_(agent.loop()) {
@@ -88,7 +89,7 @@ void Services::turn() {
     RemoteVproc* process = find(key);
     if (process != nullptr && !process->step()) forget(key);
   }
-  agent.channel().flush();
+  agent.channel().flush_if_due();
   will_turn_ = false;
   if (!runnable_.empty() || (tracer_ && tracer_->has_news())) turn_soon();
   set_alarm();

@@ -9,6 +9,7 @@
 #include "agent/agent.h"
 #include "base/lifetime.h"
 #include "native/process/proxies.h"
+#include "native/remote/output.h"
 #include "native/remote/remote_vproc.h"
 #include "native/remote/streams.h"
 #include "native/trace/tracer.h"
@@ -37,6 +38,7 @@ struct Services {
   Timers timers;
   Daemon daemon;
   RemoteStreams streams;
+  Output output;
   Proxies proxies;
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.

@@ -36,7 +36,7 @@ class Syscall {
   // Puts a small value below the program's stack, for a rewritten argument to point to.
   template <class T>
   Address stash(const T& value) const {
-    static_assert(sizeof value <= 72);
+    static_assert(sizeof value <= 88);
     const Address at = (entry.rsp - red_zone - sizeof value) & ~Address{15};
     tracee.store(at, value);
     return at;

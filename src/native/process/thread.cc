@@ -66,6 +66,8 @@ void Thread::handle(const Stop& stop) {
   if (birth) complete_birth();
   if (own_mask_ && stop.kind != Stop::Kind::executed) tracee.set_blocked(*own_mask_);
   own_mask_.reset();
+  if (stop.kind == Stop::Kind::signalled || stop.kind == Stop::Kind::parked)
+    calls::take_back_pass(process_, tracee);
   switch (stop.kind) {
     case Stop::Kind::asked:
     case Stop::Kind::trapped: return on_trap(stop.kind == Stop::Kind::asked);

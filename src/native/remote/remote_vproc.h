@@ -24,6 +24,7 @@ class RemoteVproc final : public Vproc {
   // Carries out the latest order as far as it can. False once the process is gone.
   bool step();
 
+  bridge::Key key() const { return key_; }
   Strand& strand() { return strand_; }
   RemoteIos& ios() { return ios_; }
   PageExchange& pages() { return pages_; }

@@ -1,6 +1,7 @@
 #include "native/trace/filter.h"
 
 #include <fcntl.h>
+#include <linux/audit.h>
 #include <linux/futex.h>
 #include <linux/sockios.h>
 #include <seccomp.h>
@@ -107,6 +108,8 @@ void trap_processes(Rules& rules) {
   rules.trap({SYS_getsockopt}, {int_is(1, SOL_SOCKET), int_is(2, SO_PEERCRED)});
   for (const int option : {PR_SET_PDEATHSIG, PR_GET_PDEATHSIG}) rules.trap({SYS_prctl}, {int_is(0, option)});
   rules.trap({SYS_prctl}, {int_is(0, PR_SET_CHILD_SUBREAPER), is_set(1)});
+  rules.trap({SYS_seccomp}, {has_no_pass});
+  rules.trap({SYS_prctl}, {int_is(0, PR_SET_SECCOMP)});
   // Libraries fall back on older calls when these are missing.
   rules.deny(ENOSYS, {SYS_clone3, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_kcmp, SYS_io_uring_setup});
   if (geteuid() == 0) rules.trap({SYS_setuid, SYS_setreuid, SYS_setresuid});
@@ -126,7 +129,7 @@ void trap_locks(Rules& rules) {
   rules.trap({SYS_shmat, SYS_execve, SYS_execveat}, {has_no_pass});
 }
 
-// Whatever could free its number or put a proxy there, and what could keep us from adding a filter later.
+// Whatever could free its number or put a proxy there.
 void guard_direct(Rules& rules, int fd) {
   rules.trap({SYS_close}, {int_is(0, fd), has_no_pass});
   rules.trap({SYS_dup2, SYS_dup3}, {int_is(1, fd), has_no_pass});
@@ -134,8 +137,6 @@ void guard_direct(Rules& rules, int fd) {
              {int_is(0, fd), int_is(1, F_SETFD), {2, SCMP_CMP_MASKED_EQ, FD_CLOEXEC, FD_CLOEXEC}});
   rules.trap({SYS_ioctl}, {int_is(0, fd), int_is(1, FIOCLEX)});
   for (int first = 0; first <= fd; ++first) rules.trap({SYS_close_range}, {int_is(0, first)});
-  rules.trap({SYS_seccomp});
-  rules.trap({SYS_prctl}, {int_is(0, PR_SET_SECCOMP)});
 }
 
 void trap_streams(Rules& rules, const Traps& traps) {
@@ -147,6 +148,7 @@ void trap_streams(Rules& rules, const Traps& traps) {
               SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_flock,
               SYS_sendmsg});
   rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
+  rules.trap({SYS_fcntl}, {int_is(1, F_SETPIPE_SZ)});
   for (const int command : record_lock_commands) rules.trap({SYS_fcntl}, {int_is(1, command)});
 }
 
@@ -163,6 +165,17 @@ void trap_making(Rules& rules) {
   rules.trap({SYS_openat}, {{2, SCMP_CMP_MASKED_EQ, O_CREAT, O_CREAT}});
 }
 
+// Goes ahead of the rules, which have no way to make an exception.
+constexpr std::array<sock_filter, 7> admit_transfer_pass{{
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, arch)),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, AUDIT_ARCH_X86_64, 0, 5),
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+    BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, SYS_write, 3, 0),
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_transfer_pass),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, transfer_pass, 0, 1),
+    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+}};
+
 std::vector<sock_filter> compile(const Traps& traps) {
   const TrapLevel level = traps.level;
   Rules rules(traps.has_listener);
@@ -176,7 +189,10 @@ std::vector<sock_filter> compile(const Traps& traps) {
   if (level >= TrapLevel::streams) trap_streams(rules, traps);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);
-  return rules.compile();
+  std::vector<sock_filter> filter = rules.compile();
+  if (level >= TrapLevel::streams && !filter.empty())
+    filter.insert(filter.begin(), admit_transfer_pass.begin(), admit_transfer_pass.end());
+  return filter;
 }
 
 }  // namespace

@@ -24,6 +24,10 @@ enum class TrapLevel : std::uint8_t {
 // As the sixth argument of a call that takes fewer, it lets a call that we have injected go by untrapped.
 inline constexpr std::uint64_t free_pass = 0x7670'726f'6321'5aa5;
 
+// As the upper half of the descriptor of a read or write, which the kernel ignores, it lets that call go by.
+inline constexpr std::uint32_t transfer_pass = 0x7670'726f;
+inline constexpr std::uint32_t place_of_transfer_pass = offsetof(seccomp_data, args) + sizeof transfer_pass;
+
 inline constexpr std::array record_lock_commands{F_GETLK,     F_SETLK,     F_SETLKW,
                                                  F_OFD_GETLK, F_OFD_SETLK, F_OFD_SETLKW};
 
@@ -57,14 +61,16 @@ struct Traps {
 
 // Traps every read, write and seek that the first one lets by. Written by hand, to fit below a program's
 // stack.
-inline constexpr std::array<sock_filter, 9> second_filter{{
+inline constexpr std::array<sock_filter, 11> second_filter{{
     BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_read, 6, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_readv, 5, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 4, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_write, 3, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_writev, 2, 0),
-    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_lseek, 1, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_read, 5, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_readv, 4, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_preadv2, 3, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_write, 2, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_writev, 1, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_lseek, 0, 2),
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, place_of_transfer_pass),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, transfer_pass, 0, 1),
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
 }};

@@ -75,6 +75,24 @@ Debt Queues::add_output(JobId job, Pid writer, Channel channel, std::string_view
   return entry.place;
 }
 
+void Queues::add_programs_output(JobId job, Pid writer, Channel channel, std::string_view bytes) {
+  const Debt debt = add_output(job, writer, channel, bytes);
+  queues_.at(job)->of_programs = debt;
+}
+
+Debt Queues::debt_of_programs(JobId job) const {
+  const Queue* queue = find(job);
+  return queue == nullptr || standing(job, queue->of_programs) == Standing::safe ? 0 : queue->of_programs;
+}
+
+std::uint32_t Queues::watch_credit(JobId job) {
+  std::unique_ptr<Queue>& queue = queues_[job];
+  if (queue == nullptr) queue = std::make_unique<Queue>();
+  queue->busy_until = timers_.now() + grant_life;
+  idle_timer_.set_within(idle_interval);
+  return queue->credit;
+}
+
 Debt Queues::add_reading(JobId job, Pid reader, std::uint64_t count) {
   Entry& entry = open_entry(job, reader, std::nullopt);
   entry.call.bytes_read += count;

@@ -28,6 +28,10 @@ class Queues final : public Backlogs, private ClientRoutes::Listener {
   // Each gives the debt of the process that made the call.
   Debt add_output(JobId job, Pid writer, Channel channel, std::string_view bytes);
   Debt add_reading(JobId job, Pid reader, std::uint64_t count);
+  void add_programs_output(JobId job, Pid writer, Channel channel, std::string_view bytes);
+  Debt debt_of_programs(JobId job) const;  // Of all the job's real programs here. 0 if it is safe.
+  // The client's latest credit. For a while, the credit that comes with any answer is then remembered.
+  std::uint32_t watch_credit(JobId job);
   void end_loan(JobId job);
   Debt end_of(JobId job) const;
   // Sends what is new, so that a request made next comes after it.
@@ -54,6 +58,7 @@ class Queues final : public Backlogs, private ClientRoutes::Listener {
     std::deque<Entry> entries;
     std::size_t bytes = 0;
     Debt sent = 0, sealed = 0, stalled = 0;  // An entry that has been sent or copied must not grow.
+    Debt of_programs = 0;
     bool is_flush_due = false;
     bool is_stranded = false;
     absl::btree_map<Incarnation, Ticket> adopted;  // The last of each other node's calls that came here.

@@ -64,9 +64,18 @@ Handover::Handover(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
   });
 }
 
+// A new home would know nothing of the debts here. Only a drain does not wait for a silent client.
 bool Handover::can_move(const Home& home) const {
+  const auto holds_up = [this](JobId job, Debt debt) {
+    if (debt == 0) return false;
+    const Backlogs::Standing standing = homes_.backlogs->standing(job, debt);
+    return standing == Backlogs::Standing::pending ||
+           (standing == Backlogs::Standing::stalled && !roster_.is_draining(roster_.here()));
+  };
+  if (home.in_kernel && holds_up(home.in_kernel->job, homes_.debt_of_programs(home.in_kernel->job)))
+    return false;
   return barrier_.is_settled() && home.is_serving() && !home.awaits_ruling && !home.moved_from &&
-         homes_.debt_standing(home) != Backlogs::Standing::pending;
+         !holds_up(home.debtor, home.debt);
 }
 
 // Real programs use a kernel pipe, or the kernel's own offset in a file, and are not counted as holders once

@@ -23,6 +23,8 @@ class Homes {
   void on_stray_pipe(std::function<void(const StreamId&)> handler) { stray_pipe_ = std::move(handler); }
   JobsWithPrograms jobs_with_programs = [] { return absl::btree_set<JobId>(); };
   Backlogs* backlogs = nullptr;
+  // For what a job's real programs here have written behind.
+  std::function<Debt(JobId)> debt_of_programs = [](JobId) { return Debt{}; };
   // Whether only shells on this node can notice a read, or any call.
   bool is_read_only_here(const Home& home) const;
   bool is_used_only_here(const Home& home) const;
@@ -77,6 +79,9 @@ class Homes {
   Answer perform_on_pipe(Home& pipe, const Operation& operation) const;
   void answer_for_pipe(Home& pipe, Incarnation to, const Request& request, Answer answer);
   void perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation from, Request request);
+  void give_after_programs(const std::shared_ptr<Home>& pipe, Direction side, Answer answer,
+                           const std::function<void(Answer)>& give);
+  Answer unless_too_early(Home& pipe, Direction side, Debt debt, Answer answer);
   void stop_fetching(Home& pipe, bool has_everything);
   void empty_kernel_pipe(const std::shared_ptr<Home>& pipe);
   bool seems_ready_in_kernel(const Home& pipe, Direction side);

@@ -75,6 +75,11 @@ void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation fro
   const Direction side = side_of(request.operation);
   const std::shared_ptr<File> end = rest.ends[side];
   if (end == nullptr) return answer_for_pipe(*pipe, from, request, {.error = EBADF});
+  const Debt debt = debt_of_programs(rest.job);
+  if (debt != 0 && backlogs->standing(rest.job, debt) == Backlogs::Standing::stalled) {
+    pipe->add_debt(rest.job, debt);
+    return await_debt(pipe, from, request);
+  }
   const auto* read = std::get_if<Read>(&request.operation);
   const bool reads_ahead = read != nullptr && read->until == Until::newline && !rest.has_real_reader;
   if (reads_ahead) rest.fetching = Fetching::ahead;
@@ -101,7 +106,38 @@ void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation fro
       stop_fetching(*home, false);
     }
   };
-  perform(*end, side, reads_ahead ? Read{chunk_size} : asked->operation, give);
+  perform(*end, side, reads_ahead ? Read{chunk_size} : asked->operation,
+          [this, side, give, weak = std::weak_ptr(pipe)](Answer answer) {
+            if (const auto home = weak.lock()) give_after_programs(home, side, std::move(answer), give);
+          });
+}
+
+// What an answer shows may be a real program's doing, and must not be seen before what that program had
+// written behind. But a call in flight holds up SIGKILL. So if the client falls silent, the caller is told to
+// wait, unless the call cannot be undone.
+void Homes::give_after_programs(const std::shared_ptr<Home>& pipe, Direction side, Answer answer,
+                                const std::function<void(Answer)>& give) {
+  const JobId job = pipe->in_kernel->job;
+  const Debt debt = answer.is_wait() ? 0 : debt_of_programs(job);
+  if (debt != 0 && backlogs->standing(job, debt) == Backlogs::Standing::pending) {
+    return backlogs->await(job, debt, [=, this, weak = std::weak_ptr(pipe), answer = std::move(answer)] {
+      if (const auto home = weak.lock()) give(unless_too_early(*home, side, debt, answer));
+    });
+  }
+  give(unless_too_early(*pipe, side, debt, std::move(answer)));
+}
+
+Answer Homes::unless_too_early(Home& pipe, Direction side, Debt debt, Answer answer) {
+  const KernelPipe& kernel = *pipe.in_kernel;
+  const bool is_safe = debt == 0 || backlogs->standing(kernel.job, debt) == Backlogs::Standing::safe;
+  const bool overtakes = side == Direction::in && !pipe.bytes.empty();  // Those of a read that was undone.
+  const bool has_written = side == Direction::out && answer.count != 0;
+  const bool can_undo = !has_written && (answer.data.empty() || !kernel.has_real_reader);
+  if ((is_safe && !overtakes) || !can_undo) return answer;
+  pipe.bytes.push(answer.data);
+  buffered_ += answer.data.size();
+  if (!is_safe) pipe.add_debt(kernel.job, debt);
+  return {.error = EAGAIN};
 }
 
 void Homes::stop_fetching(Home& pipe, bool has_everything) {
