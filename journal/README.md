@@ -87,3 +87,4 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Floods, and other things that the main job never does](floods.md)
 - [The promises, checked from outside](promise-check.md)
 - [A reading of the tree, and a newcomer's first hour](review.md)
+- [Counting frames, running a job again, and limits on memory](progress.md)

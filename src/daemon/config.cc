@@ -162,11 +162,11 @@ ProgramNeeds read_needs(Section& top) {
 
 Config read_config(Section top) {
   top.expect({"node", "address", "credentials", "etcd"},
-             {"machine",     "transport",        "folder",         "faults",          "log_level",
-              "log_format",  "stop_timeout",     "takes_work",     "lease_ms",        "client_timeout",
-              "user_agents", "user_files",       "user_processes", "user_memory_mib", "user_connections",
-              "scratch",     "local_places",     "untied_names",   "cores",           "memory",
-              "tags",        "nodes_on_machine", "needs"});
+             {"machine",          "transport",    "folder",           "faults",         "log_level",
+              "log_format",       "stop_timeout", "takes_work",       "lease_ms",       "client_timeout",
+              "cgroup",           "user_agents",  "user_files",       "user_processes", "user_memory_mib",
+              "user_connections", "scratch",      "local_places",     "untied_names",   "cores",
+              "memory",           "tags",         "nodes_on_machine", "needs"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -179,6 +179,8 @@ Config read_config(Section top) {
   config.log_level = spdlog::level::from_str(top.choice("log_level", {"info", "debug", "warning", "error"}));
   config.logs_json = top.choice("log_format", {"text", "json"}) == "json";
   config.stop_timeout = 1s * top.integer("stop_timeout", 0, 86'400).value_or(config.stop_timeout / 1s);
+  config.cgroup = ties::normal_path(top.text("cgroup").value_or(""));
+  if (top.has("cgroup") && !config.cgroup.is_absolute()) top.complain("cgroup", "must be an absolute path");
   config.client_timeout = 1s * top.integer("client_timeout", 10, 300).value_or(config.client_timeout / 1s);
   const auto lease_ms =
       top.integer("lease_ms", MembershipTiming::shortest_lease / 1ms, MembershipTiming::longest_lease / 1ms);

@@ -26,7 +26,10 @@ struct Config {
   std::filesystem::path faults;  // Empty except in a local cluster.
   spdlog::level::level_enum log_level = spdlog::level::info;
   bool logs_json = false;
-  Duration stop_timeout = 30s;     // For processes to move away after SIGTERM.
+  Duration stop_timeout = 30s;  // For processes to move away after SIGTERM.
+  // For needs' memory limits, or empty. As read it is the operator's subtree, and once prepared this node's
+  // part.
+  std::filesystem::path cgroup;
   Duration client_timeout = 110s;  // Of silence from a client's machine, before its job is hung up.
   Duration lease = MembershipTiming().lease;
   bool takes_work = true;

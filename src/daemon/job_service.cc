@@ -53,7 +53,9 @@ void add_progress(JobRow& row, const progress::Collector::Summaries* summaries) 
   if (summaries == nullptr || !summaries->contains(row.record.id)) return;
   const progress::Summary& summary = summaries->at(row.record.id);
   summary.apply_to(row.record);
-  if (!row.record.ended) row.activity = summary.activity;
+  if (row.record.ended) return;
+  row.activity = summary.activity;
+  if (row.waiting_for.empty()) row.waiting_for = summary.hindrance;
 }
 
 void add_stall(JobRow& row, const Stalls::Table& stalls) {

@@ -3,6 +3,7 @@
 
 #include "agent/agents.h"
 #include "daemon/agent_reports.h"
+#include "daemon/cgroups.h"
 #include "daemon/client_services.h"
 #include "daemon/config.h"
 #include "daemon/farm_service.h"
@@ -49,6 +50,7 @@ class Life {
   NodeDirectory directory_;
   room::MemoryWatch memory_watch_;
   NativeHost programs_;
+  std::unique_ptr<Cgroups> cgroups_;  // Null unless the operator has given us a subtree.
   ShellHost shell_;
   ClientServices clients_;
   FarmService farm_;

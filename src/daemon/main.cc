@@ -8,6 +8,7 @@
 
 #include "agent/orders.h"
 #include "daemon/agent_main.h"
+#include "daemon/cgroups.h"
 #include "daemon/daemon.h"
 #include "daemon/log.h"
 #include "daemon/small_objects.h"
@@ -82,6 +83,12 @@ int main(int argc, char** argv) {
   auto config =
       vproc::net::read_file(path).and_then([&](const auto& text) { return vproc::parse_config(text, path); });
   if (!config) return give_up(usage_error, config.error());
+
+  if (!config->cgroup.empty()) {
+    const auto folder = vproc::Cgroups::prepare(config->cgroup, config->node);
+    if (!folder) return give_up(usage_error, folder.error());
+    config->cgroup = *folder;
+  }
 
   prepare_process();
   vproc::SmallObjects::adopt_for_new();

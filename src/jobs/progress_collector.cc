@@ -1,5 +1,7 @@
 #include "jobs/progress_collector.h"
 
+#include <fmt/core.h>
+
 #include "base/invariant.h"
 
 namespace vproc::progress {
@@ -10,6 +12,32 @@ constexpr Duration settling_delay = 300ms;  // After a job's end, for the last r
 constexpr Duration deference = 1s;          // Of each coordinator to the one before it.
 constexpr Duration memory_span = 30s;       // After a job's end. A report cannot be this late.
 constexpr Duration ask_patience = 500ms, ledger_patience = 10s;
+
+std::string name_hindrance(const std::map<Incarnation, Share>& shares) {
+  std::map<std::uint64_t, Pid> queued_readers, queued_writers;
+  for (const auto& [node, share] : shares) {
+    if (!share.idlers.stopped.empty()) {
+      return fmt::format("SIGCONT, as process {} on node {} is stopped and holds room",
+                         share.idlers.stopped.begin()->number, number_of(node.node));
+    }
+    for (const auto& [pid, pipes] : share.idlers.queued) {
+      if (pipes.input != 0) queued_readers.emplace(pipes.input, pid);
+      if (pipes.output != 0) queued_writers.emplace(pipes.output, pid);
+    }
+  }
+  for (const auto& [node, share] : shares) {
+    for (const auto& [pid, pipes] : share.idlers.asleep) {
+      const bool has_reader = queued_readers.contains(pipes.output);
+      if (!has_reader && !queued_writers.contains(pipes.input)) continue;
+      const Pid partner = has_reader ? queued_readers.at(pipes.output) : queued_writers.at(pipes.input);
+      return fmt::format(
+          "process {}, which is queued while {} on node {} holds room and sleeps on a pipe to it; put both "
+          "under one need",
+          partner.number, pid.number, number_of(node.node));
+    }
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -66,6 +94,7 @@ void Collector::on(Incarnation from, const Report& report) {
   Share& share = entry.shares[from];
   share.tally = report.share.tally;
   share.activity = report.share.activity;
+  share.idlers = report.share.idlers;
   if (report.is_whole) share.running.clear();
   for (const Pid process : report.no_longer_running) share.running.erase(process);
   share.running.insert(report.share.running.begin(), report.share.running.end());
@@ -123,6 +152,7 @@ Summary Collector::summarize(const Entry& entry, bool with_failures) {
   for (const auto& [node, share] : entry.departed)
     summary.departed[node] = with_failures ? share : Summary::Departed{share.tally};
   if (with_failures) summary.failures = entry.failures;
+  summary.hindrance = name_hindrance(entry.shares);
   return summary;
 }
 

@@ -17,6 +17,7 @@ struct Summary {
   Activity activity;
   std::map<Incarnation, Departed> departed;
   FailedNeeds failures;
+  std::string hindrance;  // A phrase for what some holder of room is waiting for, or nothing.
 
   void apply_to(JobRecord& record) const;
 };

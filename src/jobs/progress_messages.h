@@ -3,12 +3,23 @@
 // A tally is cumulative, so nothing is counted twice whoever is told again.
 #pragma once
 
+#include <set>
 #include <string_view>
 #include <vector>
 
 #include "jobs/progress.h"
+#include "vproc/tenancy.h"
 
 namespace vproc::progress {
+
+// A few of the processes that may be holding room to no purpose. It is advice, for `vp jobs`.
+struct Idlers {
+  static constexpr std::size_t most = 8;  // Of each kind of holder.
+  std::set<Pid> stopped;
+  std::map<Pid, StandardPipes> asleep;  // Needs on pipes, none of whose processes has run for a second.
+  std::map<Pid, StandardPipes> queued;
+  bool operator==(const Idlers&) const = default;
+};
 
 // One node's share of one job.
 struct Share {
@@ -16,6 +27,7 @@ struct Share {
   Activity activity;
   std::map<Pid, std::string> running;  // The commands of needs. They are lost if the node is.
   FailedNeeds failures;
+  Idlers idlers;
 };
 
 struct Report {

@@ -8,6 +8,7 @@ namespace {
 // A need's beginning and end are told at once, since this node's death would otherwise misstate them.
 constexpr Duration room_delay = 100ms;
 constexpr Duration use_delay = 1s;
+constexpr Duration idle_period = 1s;
 // A program that ends with this much untold is told of at once, for whoever looks as soon as the job has
 // ended.
 constexpr std::uint64_t notable_cpu_us = 50'000;
@@ -15,7 +16,13 @@ constexpr std::uint64_t notable_cpu_us = 50'000;
 }  // namespace
 
 Reporter::Reporter(Roster& roster, Timers& timers, Post& post, Kernel& kernel, room::Room& room)
-    : roster_(roster), timers_(timers), post_(post), room_(room), timer_(timers, [this] { send_due(); }) {
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      kernel_(kernel),
+      room_(room),
+      timer_(timers, [this] { send_due(); }),
+      idle_timer_(timers, [this] { look_at_holders(); }) {
   room::RoomHooks& hooks = room.hooks();
   add_listener(hooks.began, [this](const Vproc& process, const std::string& command) {
     ++change(process.job().id, 0s).share.tally.begun;
@@ -91,6 +98,36 @@ void Reporter::look_at_room(JobId job, Activity& activity) const {
   activity = {room_.queue().size_of(job), held.cores, held.memory, activity.memory};
 }
 
+Idlers Reporter::find_idlers(JobId job, Entry& entry) const {
+  Idlers idlers{.queued = room_.queue().first_on_pipes(job)};
+  const std::map<HoldId, Rest> earlier = std::exchange(entry.rests, {});
+  for (const auto& [id, hold] : room_.holds().all()) {
+    if (hold.demand.job != job) continue;
+    Rest rest{0, timers_.now()};
+    Vproc* on_pipes = nullptr;
+    for (const Pid pid : hold.tenants) {
+      Vproc& tenant = *kernel_.find(pid);
+      rest.cpu_us += kernel_.pproc_of(tenant).footprint().cpu_us;
+      if (Kernel::is_stopped(tenant) && idlers.stopped.size() < Idlers::most) idlers.stopped.insert(pid);
+      if (Kernel::tenancy_of(tenant)->pipes != StandardPipes()) on_pipes = &tenant;
+    }
+    if (on_pipes == nullptr) continue;
+    if (const auto last = earlier.find(id); last != earlier.end() && last->second.cpu_us == rest.cpu_us)
+      rest = last->second;
+    entry.rests[id] = rest;
+    if (timers_.now() - rest.since >= idle_period && idlers.asleep.size() < Idlers::most)
+      idlers.asleep[on_pipes->pid()] = Kernel::tenancy_of(*on_pipes)->pipes;
+  }
+  return idlers;
+}
+
+// Nothing announces that a holder has stopped, or gone to sleep.
+void Reporter::look_at_holders() {
+  for (auto& [job, entry] : jobs_) {
+    if (entry.share.activity.cores_held != 0) send(job, entry);
+  }
+}
+
 void Reporter::send_due() {
   for (auto each = due_.begin(); each != due_.end();) {
     const auto [job, due] = *each;
@@ -108,13 +145,17 @@ void Reporter::send(JobId job, Entry& entry) {
   Share& share = entry.share;
   look_at_room(job, share.activity);
   Report report = std::exchange(entry.news, {});
-  const bool has_news = share.tally != entry.told || share.activity != entry.shown ||
-                        !report.share.running.empty() || !report.no_longer_running.empty();
+  report.share.idlers = find_idlers(job, entry);
+  if (share.activity.cores_held != 0) idle_timer_.set_within(idle_period);
+  const bool has_news = report.share.idlers != share.idlers || share.tally != entry.told ||
+                        share.activity != entry.shown || !report.share.running.empty() ||
+                        !report.no_longer_running.empty();
   if (!has_news) {
     if (!entry.was_ever_told) jobs_.erase(job);  // No coordinator would tell us to forget it.
     return;
   }
   entry.was_ever_told = true;
+  share.idlers = report.share.idlers;
   entry.told = report.share.tally = share.tally;
   entry.shown = report.share.activity = share.activity;
   report.job = job;

@@ -18,11 +18,16 @@ class Reporter {
   std::size_t size() const { return jobs_.size(); }
 
  private:
+  struct Rest {
+    std::uint64_t cpu_us = 0;
+    Instant since;
+  };
   struct Entry {
     Share share;
     Report news;
     Tally told;
     Activity shown;
+    std::map<HoldId, Rest> rests;  // Of its needs that are on pipes.
     bool was_ever_told = false;
   };
 
@@ -32,6 +37,8 @@ class Reporter {
   void note_end(const Vproc& process, const std::string& command, Status status);
   void note_use(JobId job, std::uint64_t more_cpu_us, std::int64_t more_memory);
   void look_at_room(JobId job, Activity& activity) const;
+  Idlers find_idlers(JobId job, Entry& entry) const;
+  void look_at_holders();
   void send_due();
   void send(JobId job, Entry& entry);
   void greet_new_coordinators();
@@ -39,11 +46,12 @@ class Reporter {
   Roster& roster_;
   Timers& timers_;
   Post& post_;
+  const Kernel& kernel_;
   const room::Room& room_;
   std::map<JobId, Entry> jobs_;
   std::map<JobId, Instant> due_;
   std::set<Incarnation> coordinators_;  // Those that have had every report.
-  Timer timer_;
+  Timer timer_, idle_timer_;
 };
 
 }  // namespace vproc::progress

@@ -15,6 +15,8 @@ NativeHost::NativeHost(Node& node, Streams& streams, agent::Agents& agents, Real
 
 NativeHost::~NativeHost() = default;
 
+ProgramHooks& NativeHost::hooks() { return services_->hooks; }
+
 OrErrno<std::unique_ptr<Pproc>> NativeHost::launch(Program program) {
   stand_in::Image image{.command = bridge::command_line(program.arguments)};
   image.origin = bridge::Launch::of(std::move(program), image.streams);

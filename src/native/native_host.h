@@ -18,6 +18,14 @@ namespace stand_in {
 struct Services;
 }
 
+// For a layer that has the kernel limit programs. Both are optional.
+struct ProgramHooks {
+  // The process has begun to run here, as that real process if its agent is honest.
+  std::function<void(const Vproc& process, pid_t real_pid)> running;
+  // Asked once about a program that SIGKILL has ended, if we did not send it.
+  std::function<bool(const Vproc& process)> was_killed_for_memory;
+};
+
 // One for each incarnation. It adds itself to the node's kernel.
 class NativeHost final : public Host, public Launcher {
  public:
@@ -28,6 +36,8 @@ class NativeHost final : public Host, public Launcher {
   NativeHost(Node& node, Streams& streams, agent::Agents& agents, RealFiles& files, StartShell start_shell,
              std::optional<ties::Places> places = {});
   ~NativeHost() override;
+
+  ProgramHooks& hooks();
 
   OrErrno<std::unique_ptr<Pproc>> launch(Program program) override;
   std::unique_ptr<Pproc> restore(Reader& image, NodeId from) override;

@@ -50,6 +50,22 @@ std::size_t Queue::size_of(JobId job) const {
   return size;
 }
 
+std::map<Pid, StandardPipes> Queue::first_on_pipes(JobId job) const {
+  constexpr std::size_t most = 64;
+  std::map<Pid, StandardPipes> found;
+  auto line = lines_.lower_bound(before_all_of(job));
+  for (std::size_t rows = 0; rows < most_rows && line != lines_.end() && line->first.job == job;
+       ++rows, ++line) {
+    auto place = line->second.places.begin();
+    for (std::size_t seen = 0; seen < most && found.size() < most && place != line->second.places.end();
+         ++seen, ++place) {
+      if (place->second->pipes != StandardPipes())
+        found[place->second->process_->pid()] = place->second->pipes;
+    }
+  }
+  return found;
+}
+
 void Queue::join(Place& place, Vproc& process, const Demand& demand, Seniority seniority) {
   INVARIANT(!place.is_in_line(), "process {} is in the queue twice", process.pid().number);
   place.line_ = lines_.try_emplace(demand).first;

@@ -34,6 +34,8 @@ class Place {
   Range range() const { return range_ ? *range_ : Range::farm; }
   void narrow(Range range);
 
+  StandardPipes pipes;
+
  private:
   friend class Queue;
   Queue* queue_ = nullptr;
@@ -54,6 +56,8 @@ class Queue {
   std::size_t size() const { return size_; }
   bool has_any_of(JobId job) const;
   std::size_t size_of(JobId job) const;
+  // Those among the first of the job's in each line that read or write a pipe.
+  std::map<Pid, StandardPipes> first_on_pipes(JobId job) const;
 
   std::function<void(JobId)> on_change;  // Once a turn.
 

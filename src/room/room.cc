@@ -67,6 +67,7 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
     if (hooks_.refused) hooks_.refused(process, request.command());
     return {State::failed, std::move(reason)};
   }
+  place.pipes = request.pipes;
   queue_.join(place, process, demand, seniority_of(request.asker));
   return {};
 }
@@ -104,6 +105,7 @@ Room::Answer Room::begin(Vproc& process, Tenancy tenancy, const Request& request
   if (hold == nullptr) return {};
   tenancy.is_on_its_way = false;
   tenancy.command = request.command();
+  tenancy.pipes = request.pipes;
   Kernel::set_tenancy(process, tenancy);
   if (hooks_.entered) hooks_.entered(process, tenancy.hold, *hold);
   if (hooks_.began) hooks_.began(process, *tenancy.command);

@@ -37,6 +37,7 @@ class Room final : private RoomKeeper {
     Pid asker;  // Its age decides the order. It is the process itself, or the parent that retries it.
     bool is_first = false;  // The process has not waited before, on any node.
     std::function<std::string()> command;
+    StandardPipes pipes;
   };
   struct Answer {
     enum class State : std::uint8_t { waiting, granted, failed } state = State::waiting;

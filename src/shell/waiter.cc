@@ -96,10 +96,12 @@ bool Waiter::settle_in() {
 void Waiter::run() {
   if (!settle_in()) return;
   const bool is_first = !std::exchange(wish_.has_asked, true);
+  const StandardPipes pipes{Streams::pipe_number(state_.descriptors.get(0)),
+                            Streams::pipe_number(state_.descriptors.get(1))};
   const room::Room::Answer answer =
       services_.room.ask(place_, *self_,
                          {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.asker, is_first,
-                          [this] { return command_words(); }});
+                          [this] { return command_words(); }, pipes});
   if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
   if (answer.state == room::Room::Answer::State::granted)
     self_->exec(std::make_unique<Shell>(services_, std::move(state_)));

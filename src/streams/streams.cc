@@ -164,6 +164,12 @@ std::string_view Streams::path_of(const Stream& stream) {
   return static_cast<const Holding&>(*stream).reference.path;
 }
 
+std::uint64_t Streams::pipe_number(const Stream& stream) {
+  if (stream == nullptr || stream->kind() != Description::Kind::pipe) return 0;
+  const StreamId id = static_cast<const Holding&>(*stream).reference.end.stream;
+  return std::uint64_t{number_of(id.maker.node)} << 54 ^ std::uint64_t{id.maker.since} << 36 ^ id.serial;
+}
+
 bool Streams::is_on_this_machine(const Stream& stream) const {
   const Reference& reference = static_cast<const Holding&>(*stream).reference;
   return parts_->roster.is_on_this_machine(reference.address.home.node);

@@ -71,7 +71,9 @@ class Streams {
   std::uint32_t type_of(const Stream& stream) const;
   // The path by which a file or FIFO was opened, if that is known.
   static std::string_view path_of(const Stream& stream);
-  // Whether the home of such a stream is on this machine.
+  // The same for both ends of a pipe on every node, and most unlikely to be another's. 0 if it is no pipe.
+  static std::uint64_t pipe_number(const Stream& stream);
+  // Whether the home of a file or FIFO is on this machine.
   bool is_on_this_machine(const Stream& stream) const;
 
   // Images. Saving changes nothing, and the saved objects must be kept until the copy has landed. A call

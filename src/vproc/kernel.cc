@@ -172,6 +172,10 @@ const Ties* Kernel::ties_of(const Vproc& resident) {
 
 Ties& Kernel::change_ties(Vproc& resident) { return static_cast<Resident&>(resident).extras().ties; }
 
+bool Kernel::is_stopped(const Vproc& resident) {
+  return static_cast<const Resident&>(resident).pv.stopped_by != 0;
+}
+
 const Tenancy* Kernel::tenancy_of(const Vproc& resident) {
   const auto& process = static_cast<const Resident&>(resident);
   return process.is_tenant() ? &*process.more->tenancy : nullptr;

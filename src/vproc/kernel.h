@@ -159,6 +159,7 @@ class Kernel {
   static Ties& change_ties(Vproc& resident);
   // Whether it is a job's first process, which has no child and has not asked to be anywhere.
   static bool is_fresh_leader(const Vproc& process);
+  static bool is_stopped(const Vproc& resident);
   static const Tenancy* tenancy_of(const Vproc& resident);  // Null for most processes.
   static void set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy);
   // Whether its job has had Ctrl-C, or the like.

@@ -28,12 +28,19 @@ struct Loan {
   Counts counts;
 };
 
+// The pipes that were a need's standard input and output when it asked, by Streams::pipe_number.
+struct StandardPipes {
+  std::uint64_t input = 0, output = 0;
+  bool operator==(const StandardPipes&) const = default;
+};
+
 struct Tenancy {
   HoldId hold;
   std::vector<Loan> loans;  // The outermost first.
-  // These two are set only in the process that asked, and are not inherited.
+  // These are set only in the process that asked, and are not inherited.
   bool is_on_its_way = false;  // It has been granted the room, and its command has not begun.
   std::optional<std::string> command;
+  StandardPipes pipes;
 };
 
 class Vproc;

@@ -52,6 +52,24 @@ class Progress(ClusterTest):
         self.assertEqual([(row["pid"], row["node"], row["status"], row["reason"]) for row in self.cluster.ask("failures", client.job)],
                          [(lost["pid"], 5, 137, "killed by node failure")])
 
+    def test_holders_that_are_stopped_or_blocked_on_a_queued_process_are_named(self):
+        def await_reason(job, text):
+            eventually(lambda: text in (self.cluster.job(job)["waiting_for"] or ""), text)
+        filler = self.job("for i in 1 2 3 4; do need sleep 1000 & done; echo $!; wait")
+        holder = int(filler.line())
+        eventually(lambda: sum(row["cores_held"] for row in self.cluster.ask("nodes")) == 4, "the farm to fill")
+        self.assertIsNone(self.cluster.job(filler.job)["waiting_for"])
+        self.cluster.must("kill", "-s", "STOP", holder)
+        await_reason(filler.job, f"process {holder} on node {self.cluster.process(holder)['node']} is stopped and holds room")
+        self.cluster.must("kill", "-s", "CONT", holder)
+        eventually(lambda: not self.cluster.job(filler.job)["waiting_for"], "it to go on")
+        pipeline = self.job("need head -c 10000000 /dev/zero | need wc -c")
+        await_reason(pipeline.job, "holds room and sleeps on a pipe to it")
+        queued, = (row["pid"] for row in self.cluster.ask("ps", "--job", pipeline.job) if row["state"] == "queued")
+        await_reason(pipeline.job, f"process {queued}, which is queued")
+        self.cluster.must("kill", holder)
+        self.assertEqual(pipeline.finish(), (0, "10000000\n"))
+
     def test_time_is_counted_once_through_moves_and_for_short_programs(self):
         client = self.job(f"{BURN.replace('pass', 'pass' + chr(10) + 'print(1, flush=True); input()')} <&0")
         self.assertEqual(client.line(), "1")

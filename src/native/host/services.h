@@ -26,6 +26,7 @@ struct Services {
   RealFiles& files;
   const NativeHost::StartShell start_shell;
   std::optional<ties::Places> places;
+  ProgramHooks hooks;
 
   absl::flat_hash_map<JobId, JobAgent*> jobs;           // Those whose agents are not lost.
   absl::flat_hash_map<const Vproc*, StandIn*> started;  // Those that an agent knows of.

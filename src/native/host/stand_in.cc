@@ -195,10 +195,17 @@ void StandIn::run() {
   thaw();
   if (is_gone_) return self_->exit(Status::killed(SIGKILL));
   if (!is_unstarted()) {
+    announce();
     serve();
   } else if (!awaits_placement()) {
     start();
   }
+}
+
+void StandIn::announce() {
+  if (is_announced_ || real_pid_ <= 0 || !services_->hooks.running) return;
+  is_announced_ = true;
+  services_->hooks.running(*self_, real_pid_);
 }
 
 void StandIn::stop() {
@@ -290,6 +297,7 @@ Pproc::Freeze StandIn::prepare() {
 
 void StandIn::on(const bridge::Facts& facts) {
   real_pid_ = facts.real_pid;
+  if (state_.order == Order::run) announce();
   // The core asks whether a process is busy only once it has seen it so after a run.
   if (facts.is_busy && !is_busy_) self_->wake();
   is_busy_ = facts.is_busy;
@@ -309,7 +317,15 @@ void StandIn::on(const bridge::DropIo& drop) {
 
 void StandIn::on(const bridge::Exit& exit) {
   if (!is_own_end(exit.status)) return agent_->reject("an impossible exit status");
-  if (!is_gone_) self_->exit(exit.status);
+  if (is_gone_) return;
+  const auto& was_killed_for_memory = services_->hooks.was_killed_for_memory;
+  const bool is_unexplained = exit.status == Status::killed(SIGKILL) && state_.order != Order::finish;
+  if (!is_unexplained || !was_killed_for_memory || !was_killed_for_memory(*self_))
+    return self_->exit(exit.status);
+  self_->add_notice({.text = command_.substr(0, command_.find(' ')) +
+                             " was killed for memory: it outgrew the memory of its need",
+                     .nodes = {self_->node()}});
+  self_->exit(Status::out_of_memory());
 }
 
 void StandIn::on(const bridge::AddUsage& more) {

@@ -89,6 +89,7 @@ class StandIn final : public Pproc {
   void fail_to_start(int error);
   void end(Status status, std::string why);
   void set_footprint(Footprint latest);
+  void announce();
   void serve();
   void take_on_debt();
   void start_call(const bridge::Call& call);
@@ -109,6 +110,7 @@ class StandIn final : public Pproc {
   std::int32_t real_pid_ = 0;
   Footprint footprint_;
   std::optional<std::uint64_t> weight_ = 0;
+  bool is_announced_ = false;  // To ProgramHooks::running.
   bool is_busy_ = false;
   bool is_gone_ = false;  // The real process is, or it can never run again.
 

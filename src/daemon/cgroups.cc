@@ -1,0 +1,141 @@
+#include "daemon/cgroups.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <boost/asio/post.hpp>
+#include <cstring>
+#include <fstream>
+#include <set>
+
+#include "base/callbacks.h"
+
+namespace vproc {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Sets errno if it fails.
+bool set(const fs::path& file, std::string_view value) {
+  const int fd = ::open(file.c_str(), O_WRONLY | O_CLOEXEC);
+  if (fd < 0) return false;
+  const bool is_written = ::write(fd, value.data(), value.size()) == std::ssize(value);
+  const int error = errno;
+  ::close(fd);
+  errno = error;
+  return is_written;
+}
+
+bool make(const fs::path& folder) { return ::mkdir(folder.c_str(), 0755) == 0 || errno == EEXIST; }
+
+// What follows `key` on the first line that begins with it.
+std::string value_in(const fs::path& file, std::string_view key) {
+  std::ifstream lines(file);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with(key)) return line.substr(key.size());
+  }
+  return {};
+}
+
+// The kernel refuses to remove one that still has a process.
+void remove_empty_cgroups(const fs::path& folder, const std::set<fs::path>& wanted) {
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
+    if (entry->path().filename().native().starts_with("need-") && !wanted.contains(entry->path()))
+      ::rmdir(entry->path().c_str());
+  }
+}
+
+// The number comes from the job's agent, so it must be shown to name one of that user's programs of ours:
+// those are in the daemon's cgroup, or in that of a need.
+bool may_confine(pid_t real_pid, Uid user, const fs::path& node_folder) {
+  const fs::path process = fmt::format("/proc/{}", real_pid);
+  const std::string uids = value_in(process / "status", "Uid:\t");
+  if (user != root_uid && !uids.starts_with(fmt::format("{}\t", static_cast<uid_t>(user)))) return false;
+  const fs::path cgroup = value_in(process / "cgroup", "0::");
+  if (cgroup.empty()) return false;
+  const bool is_in_need = cgroup.filename().native().starts_with("need-") &&
+                          node_folder.native().ends_with(cgroup.parent_path().native());
+  return is_in_need || cgroup == value_in("/proc/self/cgroup", "0::");
+}
+
+}  // namespace
+
+// A cgroup that shares a controller out may hold no process itself, and a service manager starts us in it.
+net::Outcome<fs::path> Cgroups::prepare(const fs::path& subtree, NodeId node) {
+  if (value_in(subtree / "cgroup.controllers", "").find("memory") == std::string::npos)
+    return net::failure(
+        fmt::format("cgroup: {} is no cgroup v2 with the memory controller", subtree.native()));
+  std::ifstream members(subtree / "cgroup.procs");
+  for (std::string pid; std::getline(members, pid);) {
+    if (pid == std::to_string(::getpid()) && make(subtree / "daemon"))
+      set(subtree / "daemon/cgroup.procs", pid);
+  }
+  const fs::path folder = subtree / fmt::format("node-{}", number_of(node));
+  if (!set(subtree / "cgroup.subtree_control", "+memory") || !make(folder) ||
+      !set(folder / "cgroup.subtree_control", "+memory")) {
+    return net::system_failure(
+        fmt::format("cgroup: {} must be ours to change, and hold no other process", subtree.native()));
+  }
+  return folder;
+}
+
+Cgroups::Cgroups(fs::path folder, room::Room& room, NativeHost& programs)
+    : folder_(std::move(folder)), room_(room) {
+  programs.hooks() = {.running = std::bind_front(&Cgroups::confine, this),
+                      .was_killed_for_memory = std::bind_front(&Cgroups::was_killed_for_memory, this)};
+  add_listener(room.hooks().released, std::bind_front(&Cgroups::release, this));
+  boost::asio::post(worker_, [this] { remove_empty_cgroups(folder_, {}); });
+}
+
+Cgroups::~Cgroups() {
+  worker_.stop();
+  worker_.join();
+}
+
+fs::path Cgroups::folder_of(HoldId id) const {
+  return folder_ / fmt::format("need-{}-{}", id.view, id.serial);
+}
+
+void Cgroups::confine(const Vproc& process, pid_t real_pid) {
+  const Tenancy* tenancy = Kernel::tenancy_of(process);
+  const room::Hold* hold = tenancy != nullptr ? room_.holds().find(tenancy->hold) : nullptr;
+  if (hold == nullptr) return;
+  const bool is_new = kills_seen_.try_emplace(tenancy->hold).second;
+  boost::asio::post(worker_, [this, is_new, real_pid, user = process.job().uid, bytes = hold->amount.memory,
+                              folder = folder_of(tenancy->hold)] {
+    if (is_new) {
+      if (!make(folder) || !set(folder / "memory.max", std::to_string(bytes)))
+        return spdlog::warn("cannot make the cgroup {}: {}", folder.native(), std::strerror(errno));
+      set(folder / "memory.swap.max", "0");  // A kernel without swap has no such file.
+    }
+    const bool is_there =
+        fs::path(value_in(fmt::format("/proc/{}/cgroup", real_pid), "0::")).filename() == folder.filename();
+    if (is_there || !may_confine(real_pid, user, folder_)) return;
+    if (!set(folder / "cgroup.procs", std::to_string(real_pid)) && errno != ESRCH)
+      spdlog::warn("cannot put a program in the cgroup {}: {}", folder.native(), std::strerror(errno));
+  });
+}
+
+// The kernel counts a kill before it sends the signal.
+bool Cgroups::was_killed_for_memory(const Vproc& process) {
+  const Tenancy* tenancy = Kernel::tenancy_of(process);
+  const auto seen = tenancy != nullptr ? kills_seen_.find(tenancy->hold) : kills_seen_.end();
+  if (seen == kills_seen_.end()) return false;
+  const std::string kills = value_in(folder_of(seen->first) / "memory.events", "oom_kill ");
+  if (std::strtoull(kills.c_str(), nullptr, 10) <= seen->second) return false;
+  ++seen->second;
+  return true;
+}
+
+// One whose last program is slow to go is removed with a later one.
+void Cgroups::release(HoldId id) {
+  if (kills_seen_.erase(id) == 0) return;
+  std::set<fs::path> wanted;
+  for (const auto& [other, kills] : kills_seen_) wanted.insert(folder_of(other));
+  boost::asio::post(worker_, [this, wanted = std::move(wanted)] { remove_empty_cgroups(folder_, wanted); });
+}
+
+}  // namespace vproc

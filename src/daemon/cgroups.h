@@ -1,0 +1,37 @@
+// Has the kernel hold each need's real programs to its memory, in a subtree of cgroup v2 that the operator
+// has given to the daemon. room::MemoryWatch goes on beside it, for what a program had before it was put
+// there.
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+#include <filesystem>
+#include <map>
+
+#include "native/native_host.h"
+#include "net/system.h"
+#include "room/room.h"
+
+namespace vproc {
+
+class Cgroups {
+ public:
+  // Once, before the daemon starts any process. Gives the node's own folder in the subtree.
+  static net::Outcome<std::filesystem::path> prepare(const std::filesystem::path& subtree, NodeId node);
+
+  // Takes the host's ProgramHooks, and adds itself to RoomHooks::released.
+  Cgroups(std::filesystem::path folder, room::Room& room, NativeHost& programs);
+  ~Cgroups();
+
+ private:
+  std::filesystem::path folder_of(HoldId id) const;
+  void confine(const Vproc& process, pid_t real_pid);
+  bool was_killed_for_memory(const Vproc& process);
+  void release(HoldId id);
+
+  const std::filesystem::path folder_;
+  const room::Room& room_;
+  std::map<HoldId, std::uint64_t> kills_seen_;  // Of each need that has a cgroup.
+  boost::asio::thread_pool worker_{1};          // Moving a process into a cgroup takes milliseconds.
+};
+
+}  // namespace vproc
