@@ -3,7 +3,7 @@ import signal
 import time
 
 from faults import KILLED, PROMISED, REPORT, child_on
-from harness import eventually, sleepers
+from harness import eventually
 from rig import RigTest, address
 
 LARGE = {"LARGE": "x" * 5000}  # In the environment, it makes every fork to another node a large packet.
@@ -28,8 +28,9 @@ class OneNodeAMachine(DataPathTest):
     def test_ctrl_c_returns_beside_a_node_that_loses_large_packets_which_stays_out_until_it_is_mended(self):
         victim = self.rig.plain_worker()
         self.rig.drop(f"ip daddr {address(victim)} ip length gt 1400")
-        shot = self.job(sleepers(100), "--place", "random", node=1, env=LARGE)  # So that some go to the victim.
-        shot.expect("ready\n")
+        script = "i=0; while [ $((i += 1)) -le 100 ]; do { echo up; sleep 1000; } & done; wait"
+        shot = self.job(script, "--place", "random", node=1, env=LARGE)
+        shot.expect("up\n" * 55)  # So the workers have left their parent's node, and some for the victim.
         shot.signal(signal.SIGINT)
         self.await_removal([victim], via=1)
         self.assertEqual(shot.status(), 130)
