@@ -2,6 +2,7 @@
 """`make -j` of part of this project: beside plain Linux on the same cores, and on a rig of machines with cores of their own."""
 import argparse
 import os
+import re
 import resource
 import shutil
 import statistics
@@ -51,7 +52,7 @@ def plant(folder, tree, count):
 
 
 def daemons_time(daemons):
-    """Agents and programs are counted to their daemon once they have all ended."""
+    """Agents are counted to their daemon once they have ended. Programs are not."""
     def is_alone(pid):
         return not any(path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children"))
     eventually(lambda: all(map(is_alone, daemons)), "the agents to end")
@@ -63,6 +64,20 @@ def children_time():
     return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
 
 
+def hosted(jobs):
+    return f"vp run bash -c 'make -j {jobs} && times >out/times'"
+
+
+def plain(jobs):
+    return f"nice -n 10 make -j {jobs}"  # As a job's programs are.
+
+
+def programs_time(rig):
+    report = rig.files / "out/times"
+    parts = re.findall(r"(\d+)m([\d.]+)s", report.read_text()) if report.exists() else []
+    return sum(60 * int(minutes) + float(seconds) for minutes, seconds in parts)
+
+
 def build(rig, command, archives):
     """Gives the seconds and the processor's seconds. Every build must make the same archive."""
     shutil.rmtree(rig.files / "out", ignore_errors=True)
@@ -71,7 +86,7 @@ def build(rig, command, archives):
     used, began = daemons_time(daemons) + children_time(), time.monotonic()
     rig.sh(command, timeout=None, check=True, capture_output=False, stdin=subprocess.DEVNULL)
     seconds = time.monotonic() - began
-    used = daemons_time(daemons) + children_time() - used
+    used = daemons_time(daemons) + children_time() + programs_time(rig) - used
     archives.add((rig.files / "out/all.a").read_bytes())
     if len(archives) > 1:
         sys.exit(f"{command} made a different archive")
@@ -97,10 +112,10 @@ def main():
         parser.error(f"that takes {machines * cores} processors, and there are {len(available)}")
     processors = [available[k * cores:(k + 1) * cores] for k in range(machines)]
     everywhere = ",".join(map(str, available[:machines * cores]))
-    farms = [(processors[:1], {"Linux, 1 machine": f"make -j {cores}", "vp, 1 machine": f"vp run make -j {cores}"})]
+    farms = [(processors[:1], {"Linux, 1 machine": plain(cores), "vp, 1 machine": hosted(cores)})]
     if machines > 1:
-        farms.append((processors, {f"Linux, {machines * cores} cores": f"taskset -c {everywhere} make -j {machines * cores}",
-                                   f"vp, {machines} machines": f"vp run make -j {machines * cores}"}))
+        farms.append((processors, {f"Linux, {machines * cores} cores": f"taskset -c {everywhere} {plain(machines * cores)}",
+                                   f"vp, {machines} machines": hosted(machines * cores)}))
     trees = {tree: count for tree, count in zip(TREES, options.files) if count > 0}
     results, archives = {tree: {} for tree in trees}, {tree: set() for tree in trees}
     print(f"load {os.getloadavg()[0]:.0f} on {len(available)} processors; machines of {cores} cores", flush=True)
