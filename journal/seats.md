@@ -43,3 +43,20 @@ as servers under inetd, have one socket for both directions, and are left in pla
 
 Looking at a program's descriptors only when it is listed would leave the first listing empty, and send a message for each program at each listing. The agent already reads a program's clock to see whether it has run.
 Only one that has run can have opened anything, so it looks then. Mappings are not read, since that can wait for a stalled page.
+
+## `make -j`
+
+`bench/native/parallel_make.py` compiles part of this project beside plain Linux on the same cores, and on a rig whose machines have cores of their own. Every build must give the same archive.
+These runs were small, on a machine of 32 processors with a load of 50 to 100, so **the wall-clock times are noise** (the same comparison gave 0.78 and 1.54), and processor time is good to perhaps a tenth.
+
+| Processor time, as a multiple of Linux's | Every read trapped | With the shortcut for real descriptors |
+|---|---|---|
+| 8 C++ files, one machine of 4 cores | 0.98 | not run |
+| 100 small C files, one machine of 2 cores | 1.45 | 1.17 |
+| The same on four machines | 1.42 | 1.28 |
+
+The largest cost was not placement. A job that holds the client's streams had all its reads trapped, those of header files too. The daemon and the agent used 1.6 s for 100 files, and 0.8 s when `make`'s streams were
+`/dev/null`. The shortcut, which was made for pipes, removes most of that. The rest, 11 to 16 ms a file for three programs, has not been profiled. Four machines were 3.0 and 3.2 times as fast as one, where Linux
+on the same cores was 3.0 and 2.6. Eight machines of four cores have not been run.
+
+The benchmark's first count of processor time gave 0.02 of Linux's. Programs had become children of a zygote that ignores SIGCHLD, so nobody inherits their time. It now asks the job.
