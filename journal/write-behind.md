@@ -55,4 +55,23 @@ The model, `models/write_behind.py`, found nothing wrong in 16.6 million states 
 passed 2,500 seeds each. We then took 19 checks out of the code, one at a time. Those tests and the first directed ones caught only 10: a move that does not wait still carries its debt, so it goes wrong only with a second fault.
 A table of scripts with one slow route, and two more tests, catch the other nine.
 
-One gap is known, from reasoning. If a parent dies with its node while it holds a child's carried line, and the client is away until the job has ended, the child's node may resend that line too late. `vp run` then reports the node failure, but not the line.
+## Two gaps that a second reader closed
+
+**A line could be lost with the process that answered for it.** An exit or a move copies lines to another node. If that node died while the client was away, the job could end with status 0
+before the first node had sent them again. The first node now keeps its part in the job until the lines are safe, so the line is delivered and nothing need be reported. SIGKILL and drains still pass, and note the doubt.
+We thought of only noting a doubt when the other node dies, but that fails jobs whose output then arrives whole.
+
+**A line could follow word of its writer's death.** A move passes a silent client because the gateway has put the line ahead of all that follows. A broken connection undoes that order. The options were only reasoned about.
+
+| Option | Trouble |
+|---|---|
+| No move passes a silent client | A drain must, and `vp migrate` would hang on a stopped `vp run` |
+| The old node drops the line | It was seen to move afterwards, so the line must be safe; and other processes' lines may depend on it |
+| The parent takes a copy | A pipe's reader can see the death too |
+| Every node adds the line to its own backlog at the death | A parent hears of a death at once, before the view settles, so its own line is there first |
+| **Every gateway is given the line inside the view's barrier, and pauses until then** | A message to each node, but only when the very node that the process moved to has died. Built |
+
+The pause ends after a second even if the view has not settled, or a second silent node would hold every job's output beyond the promised 10 s. The order can therefore still be broken, if the old node is also silent for that second.
+
+**Left as they are.** A node's first write after `vp run | head` has closed succeeds, as a write does into any pipe that has a `cat` behind it; knowing sooner would cost each worker's first line a round trip.
+When SIGKILL passes output, `vp wait` prints the doubt but keeps the status, since only the job's own client can know whether anything was lost.

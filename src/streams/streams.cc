@@ -20,7 +20,7 @@ struct Streams::Parts {
         handover(roster, timers, post, barrier, homes, files, std::bind_front(&Kernel::memory_of, &core)),
         arbiter(roster, post, barrier),
         recovery(roster, post, barrier, homes, files),
-        gateway(roster, timers, post),
+        gateway(roster, timers, post, barrier),
         holdings(roster, post, barrier, homes),
         clients(roster, timers, post, hooks),
         queues(roster, timers, post, clients,
@@ -29,7 +29,9 @@ struct Streams::Parts {
                     [&core](JobId job) {
                       core.add_notice(job, {"some of the job's output was lost, as its client had gone"});
                     },
-                .awaited = [this](JobId job) { loans.end(job); }}),
+                .awaited = [this](JobId job) { loans.end(job); },
+                .moved = std::bind_front(&LastWords::note_move, &last_words)}),
+        last_words(roster, post, barrier, queues),
         loans(timers, queues),
         deferral(core, homes, queues, loans),
         descriptions(homes, holdings),
@@ -59,6 +61,7 @@ struct Streams::Parts {
   Holdings holdings;
   ClientRoutes clients;
   Queues queues;
+  LastWords last_words;
   Loans loans;
   Deferral deferral;
   Descriptions descriptions;
@@ -263,6 +266,7 @@ std::map<std::string, std::size_t> Streams::census() const {
           {"stream holdings", parts_->holdings.size()},
           {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size()},
           {"backlogs", parts_->queues.size() + parts_->loans.size()},
+          {"last words", parts_->last_words.size() + parts_->gateway.last_words_kept()},
           {"files read ahead", parts_->homes.read_ahead().size()},
           {"client routes", parts_->clients.size()},
           {"attached clients", parts_->gateway.size()}};

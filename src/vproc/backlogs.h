@@ -39,6 +39,8 @@ class Backlogs {
   // repeats.
   virtual std::string copy(JobId job, Debt debt) = 0;
   virtual Debt adopt(JobId job, std::string_view copy, Pid owner) = 0;
+  // A process has moved with a copy of a debt that is not safe.
+  virtual void note_move(JobId job, Debt debt, Incarnation destination) = 0;
 
  protected:
   ~Backlogs() = default;

@@ -11,6 +11,7 @@
 #include "vproc/moves/newborns.h"
 #include "vproc/process/calls.h"
 #include "vproc/process/debts.h"
+#include "vproc/process/kept_jobs.h"
 #include "vproc/process/residents.h"
 #include "vproc/process/scheduler.h"
 #include "vproc/process/users.h"
@@ -50,6 +51,7 @@ struct Core {
   Presences presences{*this};
   Scheduler scheduler{*this};
   Debts debts{roster, hooks, [this](Pid pid) { scheduler.wake(pid); }};
+  KeptJobs kept_jobs{*this};
   Residents residents{*this};
   Courier courier{*this};
   Seeker seeker{*this};

@@ -247,7 +247,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"large images", core.large_images.size()},
           {"children", core.children.size()},
           {"claims", core.claims.size()},
-          {"debts", core.debts.size()},
+          {"debts", core.debts.size() + core.kept_jobs.size()},
           {"departures", core.departures.size()},
           {"echoes", core.echoes.size()},
           {"errands", core.courier.errands()},

@@ -48,6 +48,40 @@ TEST_F(LostClient, OneThatChangesNodeTwiceWhileTheStoreIsSlowStillGetsItsOutput)
   EXPECT_EQ(client.devices.output, "up\nlate\n");
 }
 
+// Node 3's line goes to node 6 with a status or a move, and node 6 dies with it while the client is away.
+class LineOnADeadNode : public LostClient, public testing::WithParamInterface<const char*> {
+ protected:
+  void lose_the_line() {
+    start(fmt::format("{{ {}; }} & sleep 3; wait; :", GetParam()));
+    cluster.run_for(400ms);
+    client.freeze();
+    cluster.run_for(2s);
+    cluster.crash(third);
+    ASSERT_EQ(status_within(15s), std::nullopt);
+  }
+};
+
+TEST_P(LineOnADeadNode, KeepsItsJobUntilTheClientHasIt) {
+  lose_the_line();
+  client.move_on(away);
+  client.thaw();
+  EXPECT_EQ(client.await_end(30s), Status::exited(0));
+  EXPECT_EQ(client.devices.output, "up\nline\n");
+}
+
+TEST_P(LineOnADeadNode, IsPassedBySigkillWithANotice) {
+  lose_the_line();
+  kill();
+  EXPECT_TRUE(status_within(2s));
+  client.thaw();
+  ASSERT_TRUE(client.await_end(30s));
+  EXPECT_EQ(std::ranges::count(client.notices.all(), output_in_doubt, &Notice::text), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(ByStatusAndByMove, LineOnADeadNode,
+                         testing::Values("migrate 6; { migrate 3; sleep 1; echo line; } & wait; sleep 99",
+                                         "migrate 3; sleep 1; echo line; migrate 6; sleep 99"));
+
 TEST_F(LostClient, OneThatVanishesBeforeItsNewSeatIsStoredIsMissed) {
   start("sleep 1000");
   cluster.crash(home);

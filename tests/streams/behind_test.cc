@@ -321,6 +321,34 @@ TEST(Behind, ADrainHandsUnacknowledgedOutputToAnotherNode) {
   EXPECT_EQ(farm.devices.output, "set\none\ntwo\n");
 }
 
+// The child moves while the client is silent, and dies. Then the connection breaks, with its line and its
+// parent's in it, and the child's old node is the slowest to say its part again.
+TEST(Behind, NoLineComesAfterWordOfItsWritersDeathThoughItMovedAndTheConnectionBroke) {
+  for (const bool breaks_first : {false, true}) {
+    ShellCluster farm({.nodes = 6});
+    Cluster& cluster = farm.cluster();
+    farm.start(
+        "{ migrate 4; echo set; sleep 1; echo last; migrate 5; sleep 99; } & wait $!; echo $WAIT_REASON");
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    farm.stop_client(breaks_first ? 3s : 20s);
+    cluster.run_for(2s);
+    ASSERT_EQ(cluster.node(NodeId{5})->kernel().resident_count(), 1);
+    cluster.crash(NodeId{5});
+    if (breaks_first) {
+      farm.disconnect(ClientPlace::State::attached);
+      cluster.network().slow_data(NodeId{4}, NodeId{2}, 200ms);
+      ASSERT_TRUE(
+          cluster.run_until([&] { return !cluster.node(NodeId{1})->roster().is_up(NodeId{5}); }, 10s));
+    } else {
+      cluster.run_for(10s);
+      cluster.network().slow_data(NodeId{4}, NodeId{2}, 700ms);
+    }
+    farm.reconnect(NodeId{2});
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, "set\nlast\nkilled by node failure\n");
+  }
+}
+
 TEST(Behind, AWriterThatSeldomWritesStillGetsSigpipe) {
   ShellCluster farm({.nodes = 3});
   farm.devices.write_error = EPIPE;

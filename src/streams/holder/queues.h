@@ -19,6 +19,7 @@ class Queues final : public Backlogs, private ClientRoutes::Listener {
     std::function<bool(JobId)> has_processes;  // On this node.
     std::function<void(JobId)> output_lost;    // Its client has gone.
     std::function<void(JobId)> awaited;        // Something is about to wait for the job's backlog.
+    std::function<void(JobId, Debt, Incarnation)> moved;
   };
   Queues(Roster& roster, Timers& timers, Post& post, ClientRoutes& routes, Hooks hooks);
 
@@ -44,6 +45,7 @@ class Queues final : public Backlogs, private ClientRoutes::Listener {
   void bequeath(JobId job, Pid child, Pid parent) override;
   std::string copy(JobId job, Debt debt) override;
   Debt adopt(JobId job, std::string_view copy, Pid owner) override;
+  void note_move(JobId job, Debt debt, Incarnation to) override { hooks_.moved(job, debt, to); }
 
   std::size_t size() const { return queues_.size(); }
 

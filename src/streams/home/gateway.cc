@@ -5,6 +5,8 @@
 namespace vproc::streams {
 
 constexpr Duration client_patience = 250ms;
+// A second silent node keeps the view from settling, and must not hold up every job's output for that long.
+constexpr Duration longest_pause = 1s;
 
 // Sent to ourselves, so that it is handled after all the requests that this turn has brought.
 struct Gateway::SendFrame {
@@ -23,6 +25,7 @@ class Gateway::Client final : public Attachment {
 
   void forward(Incarnation from, std::string_view request) {
     if (frame_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
+    if (frame_.size() >= 4 * chunk_size) full_frames_.push_back(std::exchange(frame_, {}));
     Writer out(frame_);
     out(FrameToClient{from, request});
     Owed& owed = owed_[from];
@@ -33,8 +36,13 @@ class Gateway::Client final : public Attachment {
   }
 
   void send_frame() {
-    if (!frame_.empty()) send_(std::exchange(frame_, {}));
+    if (frame_.empty() || gateway_->pause_.is_set()) return;
+    if (owes_last_words_) send_last_words();
+    for (std::string& frame : std::exchange(full_frames_, {})) send_(std::move(frame));
+    send_(std::exchange(frame_, {}));
   }
+
+  void note_last_words() { owes_last_words_ = true; }
 
   bool receive(std::string_view frame) override {
     was_heard_ = true;
@@ -42,6 +50,7 @@ class Gateway::Client final : public Attachment {
     while (gateway_ != nullptr && !in.rest().empty()) {
       auto item = in.take<FrameFromClient>();
       if (!in.ok()) return false;
+      if (item.to == Incarnation{}) continue;  // It answers last words.
       settle(item);
       gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)}, Urgency::prompt,
                            Bearing::of(job_));
@@ -65,8 +74,16 @@ class Gateway::Client final : public Attachment {
     Ticket last = 0;
   };
 
+  void send_last_words() {
+    owes_last_words_ = false;
+    const auto& all = gateway_->last_words_;
+    for (auto words = all.lower_bound({job_}); words != all.end() && words->first.job == job_; ++words)
+      send_(words->second);
+  }
+
   void report_silence() {
     if (gateway_ == nullptr) return;
+    if (gateway_->pause_.is_set()) was_heard_ = true;
     const bool was_heard = std::exchange(was_heard_, false);
     for (const auto& [node, owed] : owed_) {
       if (owed.replies == 0) continue;
@@ -88,12 +105,31 @@ class Gateway::Client final : public Attachment {
   JobId job_;
   std::function<void(std::string)> send_;
   std::string frame_;
+  std::vector<std::string> full_frames_;  // Those before it, during a pause.
+  bool owes_last_words_ = true;
   absl::btree_map<Incarnation, Owed> owed_;
   Timer silence_;
   bool was_heard_ = false;  // Since that last fired.
 };
 
-Gateway::Gateway(Roster& roster, Timers& timers, Post& post) : roster_(roster), timers_(timers), post_(post) {
+Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
+    : roster_(roster), timers_(timers), post_(post), pause_(timers, [this] { resume(); }) {
+  roster.on_change([this](const ViewChange& change) {
+    if (change.died.none()) return;
+    absl::erase_if(last_words_, [&](const auto& words) { return !roster_.is_alive(words.first.source); });
+    pause_.set(longest_pause);
+  });
+  barrier.on_settled([this] { resume(); });
+  post.on<KeepLastWords>([this](Incarnation from, KeepLastWords message) {
+    const std::string request =
+        encode(ClientRequest{.operation = Deliver{.calls = std::move(message.calls)}});
+    last_words_[message.words] = encode(FrameToClient{{}, request});
+    if (const auto client = clients_.find(message.words.job); client != clients_.end())
+      client->second->note_last_words();
+    post_.send(from, LastWordsKept{message.view});
+  });
+  post.on<ForgetLastWords>(
+      [this](Incarnation, ForgetLastWords message) { last_words_.erase(message.words); });
   post.on<ToClient>([this](Incarnation from, ToClient message) {
     const auto client = clients_.find(message.job);
     if (client == clients_.end()) return post_.send(from, ClientNotHere{message.job});
@@ -107,6 +143,15 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post) : roster_(roster), 
 
 Gateway::~Gateway() {
   for (const auto& [job, client] : clients_) client->abandon();
+}
+
+void Gateway::resume() {
+  pause_.cancel();
+  std::vector<JobId> jobs;
+  for (const auto& [job, client] : clients_) jobs.push_back(job);
+  for (const JobId job : jobs) {
+    if (const auto client = clients_.find(job); client != clients_.end()) client->second->send_frame();
+  }
 }
 
 std::unique_ptr<Attachment> Gateway::attach(JobId job, std::function<void(std::string)> send) {

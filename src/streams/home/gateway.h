@@ -1,5 +1,5 @@
-// Relays between the nodes of a job and its client, on the node that the client talks to. It keeps no
-// stream state, so its death loses nothing.
+// Relays between the nodes of a job and its client, on the node that the client talks to. It keeps only
+// copies, so its death loses nothing.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -7,25 +7,31 @@
 #include "base/timers.h"
 #include "link/post.h"
 #include "streams/attachment.h"
+#include "streams/holder/last_words.h"
 
 namespace vproc::streams {
 
 class Gateway {
  public:
-  Gateway(Roster& roster, Timers& timers, Post& post);
+  Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier);
   ~Gateway();
 
   std::unique_ptr<Attachment> attach(JobId job, std::function<void(std::string)> send);
   std::size_t size() const { return clients_.size(); }
+  std::size_t last_words_kept() const { return last_words_.size(); }
 
  private:
   class Client;
   struct SendFrame;
 
+  void resume();
+
   Roster& roster_;
   Timers& timers_;
   Post& post_;
   absl::btree_map<JobId, Client*> clients_;
+  absl::btree_map<LastWordsName, std::string> last_words_;  // Each is a frame.
+  Timer pause_;  // Set from a node's death until all last words are here. Nothing goes to a client meanwhile.
 };
 
 }  // namespace vproc::streams

@@ -50,6 +50,10 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
     if (process->has_ties() && !core_.roster.is_on_this_machine(to.node)) process->more->ties.leave_machine();
     commit.parcels.push_back(pack(*process, commit));
     commit.parcels.back().backlog = core_.debts.copy(*process);
+    if (process->debt != 0) {
+      core_.debts.backlogs().note_move(process->pv.job, process->debt, to);
+      core_.kept_jobs.keep(*process, to.node);
+    }
     core_.children.withdraw(*process);
     departure.copies.push_back(core_.residents.withdraw(*process));
   }

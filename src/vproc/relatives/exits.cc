@@ -194,11 +194,12 @@ void Exits::send(std::span<Unsent> siblings) {
   }
   exited.output = core_.debts.copy(*deepest_in_debt);
   const Unsent& last = siblings.back();
-  const auto acknowledged = [this, tickets](const request::Answer& answer, NodeId) {
+  const auto acknowledged = [this, tickets](const request::Answer& answer, NodeId parent_node) {
     if (answer.error) RARE("exit finds no parent");
     for (const std::uint64_t ticket : tickets) {
       const std::unique_ptr<Resident> ended = std::move(reporting_.extract(ticket).mapped());
       if (answer.error) keep_job_until_safe(*ended);
+      if (ended->debt != 0) core_.kept_jobs.keep(*ended, parent_node);
       core_.residents.let_go(*ended);
     }
     core_.echoes.on_landing();

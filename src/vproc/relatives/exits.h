@@ -29,6 +29,7 @@ class Exits {
 
   bool awaits_debt(Resident& process);  // Whether its exit must. If so, it will be woken.
   void keep_job_until_safe(Resident& process);
+  void note_doubt(JobId job);  // That output of the job has been passed, and may be lost.
 
   // Sends the reports that are ready, siblings together.
   void send_reports();
@@ -47,7 +48,6 @@ class Exits {
   void resume(Resident& process);
   void conclude(Resident& process, const KernelHooks::Confirm& closes);
   bool can_leave_debt(Resident& process) const;
-  void note_doubt(JobId job);
   void leave_debt(Resident& process);
   void announce(const Resident& process);
   void leave(Resident& process, const KernelHooks::Confirm& closes);

@@ -118,6 +118,9 @@ void Waves::apply(Active& active) {
   if (wave.purpose == Wave::Purpose::probe || wave.purpose == Wave::Purpose::join) return;
   const bool had = presence->marks.covers(wave.id, wave.begun_in);
   if (wave.purpose == Wave::Purpose::signal) presence->marks.add(wave.id);
+  if (wave.purpose == Wave::Purpose::signal && wave.info.signal == SIGKILL && owns_job &&
+      wave.scope.kind == Scope::Kind::job)
+    core_.kept_jobs.on_job_killed(presence->job->id);
   // A full queue may refuse only where the sender will hear of it: on a node that is in the node set and has
   // yet to answer. A member that the wave meets anywhere else takes one signal too many.
   const bool will_be_visited = core_.claims.is_confirmed(wave.scope.id.origin(), presence->ticket);

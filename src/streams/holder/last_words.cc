@@ -1,0 +1,63 @@
+#include "streams/holder/last_words.h"
+
+#include "base/invariant.h"
+
+namespace vproc::streams {
+
+LastWords::LastWords(Roster& roster, Post& post, Barrier& barrier, Backlogs& backlogs)
+    : roster_(roster), post_(post), backlogs_(backlogs) {
+  barrier.add_participant([this](Barrier::Done done) {
+    on_all_kept_ = std::move(done);
+    give_to_gateways();
+    report_if_kept();
+  });
+  post.on<LastWordsKept>([this](Incarnation, LastWordsKept message) {
+    if (message.view != roster_.view().number || unacknowledged_ == 0) return;
+    --unacknowledged_;
+    report_if_kept();
+  });
+}
+
+LastWordsName LastWords::name_of(const Key& key) const {
+  return {key.first, moves_.at(key).since, roster_.self(), key.second};
+}
+
+void LastWords::note_move(JobId job, Debt debt, Incarnation destination) {
+  const Key key(job, destination);
+  const bool is_new = !moves_.contains(key);
+  Moved& moved = moves_[key];
+  moved.debt = std::max(moved.debt, debt);
+  if (is_new) forget_when_safe(key);
+}
+
+void LastWords::forget_when_safe(const Key& key) {
+  const Moved moved = moves_.at(key);
+  if (backlogs_.standing(key.first, moved.debt) != Backlogs::Standing::safe)
+    return backlogs_.await(key.first, moved.debt, [this, key] { forget_when_safe(key); });
+  if (moved.since != 0) {
+    for (const Member& member : roster_.view().members)
+      post_.send(member.node, ForgetLastWords{name_of(key)}, Urgency::lazy, Bearing::none());
+  }
+  moves_.erase(key);
+}
+
+// Again in each view, which may have new members.
+void LastWords::give_to_gateways() {
+  unacknowledged_ = 0;
+  const ViewNumber view = roster_.view().number;
+  for (auto& [key, moved] : moves_) {
+    if (roster_.is_alive(key.second)) continue;
+    RARE("streams: a process dies after it moved with output that its client lacks");
+    if (moved.since == 0) moved.since = view;
+    const KeepLastWords message{name_of(key), view,
+                                *decode<std::vector<Deferred>>(backlogs_.copy(key.first, moved.debt))};
+    for (const Member& member : roster_.view().members) post_.send(member.node, message);
+    unacknowledged_ += roster_.view().members.size();
+  }
+}
+
+void LastWords::report_if_kept() {
+  if (unacknowledged_ == 0 && on_all_kept_) std::exchange(on_all_kept_, nullptr)();
+}
+
+}  // namespace vproc::streams

@@ -1,0 +1,64 @@
+// Sees to it that a process's output reaches its client before word of its death, though it had moved while
+// the client was silent.
+//
+// The move relied on the order of the client's connection, which may yet break. So when the process's new
+// node dies, its old one gives the output to every gateway before the view settles, and they send it first.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "link/barrier.h"
+#include "streams/protocol.h"
+#include "vproc/backlogs.h"
+
+namespace vproc::streams {
+
+struct LastWordsName {
+  JobId job;
+  ViewNumber since = 0;  // Those of a later view may tell of the death of those of an earlier one.
+  Incarnation source, destination;
+  auto operator<=>(const LastWordsName&) const = default;
+};
+struct KeepLastWords {
+  static constexpr std::string_view name = "KeepLastWords";
+  LastWordsName words;
+  ViewNumber view = 0;
+  std::vector<Deferred> calls;
+};
+struct LastWordsKept {
+  static constexpr std::string_view name = "LastWordsKept";
+  ViewNumber view = 0;
+};
+struct ForgetLastWords {
+  static constexpr std::string_view name = "ForgetLastWords";
+  LastWordsName words;
+};
+
+class LastWords {
+ public:
+  LastWords(Roster& roster, Post& post, Barrier& barrier, Backlogs& backlogs);
+
+  void note_move(JobId job, Debt debt, Incarnation destination);
+  std::size_t size() const { return moves_.size(); }
+
+ private:
+  using Key = std::pair<JobId, Incarnation>;
+  struct Moved {
+    Debt debt = 0;
+    ViewNumber since = 0;  // Unless 0, the gateways have been given it.
+  };
+
+  LastWordsName name_of(const Key& key) const;
+  void forget_when_safe(const Key& key);
+  void give_to_gateways();
+  void report_if_kept();
+
+  Roster& roster_;
+  Post& post_;
+  Backlogs& backlogs_;
+  absl::btree_map<Key, Moved> moves_;
+  std::size_t unacknowledged_ = 0;
+  Barrier::Done on_all_kept_;
+};
+
+}  // namespace vproc::streams

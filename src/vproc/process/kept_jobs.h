@@ -1,0 +1,37 @@
+// Keeps a job from ending while this node has output of its that an exit or a move has copied to another.
+//
+// The process that answers for that output may die with the other node. Ours is then the only copy, and a
+// client that was away would come back to a finished job, and leave without it.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "vproc/process/resident.h"
+
+namespace vproc {
+
+class KeptJobs {
+ public:
+  explicit KeptJobs(Core& core);
+
+  // The debt of `process` has been copied to `carrier`.
+  void keep(Resident& process, NodeId carrier);
+  void on_job_killed(JobId job);
+
+  std::size_t size() const { return jobs_.size(); }
+
+ private:
+  struct Kept {
+    Presence* presence = nullptr;
+    Debt debt = 0, awaited = 0;
+    NodeSet carriers;
+    bool has_lost_carrier = false, is_killed = false;
+  };
+
+  void review(JobId job);
+
+  Core& core_;
+  absl::btree_map<JobId, Kept> jobs_;
+};
+
+}  // namespace vproc
