@@ -26,7 +26,9 @@ Calls that overlap share a flush. The contract would have allowed `EIO` here, bu
 
 **The write in flight.** A write at an offset can be repeated. An append cannot, so the heir reads what lies beyond the recorded size and looks for it. Our first rule, to
 find the bytes anywhere, was wrong: a write sent during the four seconds of silence never arrived, and "3\n" is in another program's "13\n". It now matches only at the
-start of a line or just after another match. Telling the deputy before the write as well would narrow the doubt further, at the price of another round trip for each line.
+start of a line or just after another match. That still lost lines in silence: during those four seconds another writer's identical line was taken for ours. So the deputies are now told before each append too, at the price of another round trip,
+and only an append that was begun is looked for. Even that cannot always be told from another's. Failing every such write would ruin a shot whenever a shared log's home died in the middle of a line, so it fails only if the file is known to have other writers
+and the same bytes are in it more than once.
 
 **Real programs at the home** use the kernel's descriptor, and we see none of their calls. The record says so. A log then goes on at its end, and anything else is lost.
 
@@ -54,4 +56,8 @@ We failed every request on a pipe that a dead home had left unanswered, since it
 safely reached its reader's node, only the word of its new address was lost, and the reader was killed. The hand-over now says which requests were served, and the rest are repeated.
 
 The first test of a lost lock failed on the rig. We asked the kernel whether the file was locked, and the kernel does not know of locks that a FUSE file system keeps
-for itself. The home now also remembers the locks that it took.
+for itself. The home now also remembers the locks that it took. That left a real program's lock at the home unseen, so `flock` is now always trapped, and the home takes it. We did not test for a lock by trying to take it, since that would
+make another program's attempt fail.
+
+A lost pipe's reader is killed even when only a dead writer's own bytes were in it, where an end of file would do. To know that, another node would have to hear of every writer's exit before its parent does, and the pipe
+would have to be rebuilt for the writers that live. We left it: the error is loud, and needs a pipe that is still on the dead node.

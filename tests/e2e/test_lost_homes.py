@@ -38,6 +38,8 @@ class LostHomes(RigTest):
             wait; :""")
         locked = self.begin("""migrate 4; exec 9>locked; migrate 2; flock 9; echo a >&9; echo set; read go
             bash -c 'echo b >&9'; echo $?""")
+        locked_at_home = self.begin("""migrate 4; exec 9>locked-at-home; flock 9; migrate 2; echo set; read go
+            bash -c 'echo b >&9'; echo $?""")
         local = self.begin(f"""exec 3<&0; migrate 4; exec 4<<END
 $(seq 8)
 END
@@ -45,9 +47,11 @@ END
             {{ migrate 2; exec bash -c '{LOOP}' <&4; }} & exec 4<&-; wait $!; echo $? $WAIT_REASON""")
         shared.expect("set\nset\n")
         locked.expect("set\n")
+        locked_at_home.expect("set\n")
         local.expect("1\n2\n")
-        self.lose_machine_4(shared, locked, local)
+        self.lose_machine_4(shared, locked, locked_at_home, local)
         self.assertEqual(shared.finish(), (0, "frame 0\n"))
         self.assertEqual(self.rig.sh("cat frames.log").stdout, "script\na\nb\n")
         self.assertEqual(locked.finish(), (1, "1\n"))
+        self.assertEqual(locked_at_home.finish(), (1, "1\n"))
         self.assertEqual(local.finish(), (0, "137 killed for lost input\n"))

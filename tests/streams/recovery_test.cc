@@ -44,6 +44,25 @@ TEST(Recovery, EveryWriteIsInTheFileOnceThoughItsHomeDiesInTheMiddleOfOne) {
   }
 }
 
+// Two writers open the log separately, and write the same line over and over.
+TEST(Recovery, AnAppendIsNeverTakenForAnotherWritersLineInSilence) {
+  int whole = 0, doubted = 0;
+  for_seeds(40, [&](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    farm.start(R"(tiles() { i=0; while [ $((i += 1)) -le $1 ]; do echo tile; sleep $2; done; }
+      { migrate 3; tiles 100 0.1 >>log; } &
+      migrate 5; exec 3>&1 >>log; migrate 2; sleep 1; echo set >&3; tiles 100 0.003; wait)");
+    crash_when_set(farm, {home}, 100ms);
+    if (forbids_success(farm)) {
+      ++doubted;
+    } else {
+      ++whole;
+      EXPECT_EQ(std::ranges::count(farm.disk.find("/tmp/log")->bytes, '\n'), 200);
+    }
+  });
+  EXPECT_GT(whole, doubted) << "only an append that the home had begun can be in doubt";
+}
+
 TEST(Recovery, AFileOutlivesItsHomeAndThenItsHeir) {
   for_seeds(20, [](const ClusterOptions& options) {
     ShellCluster farm(options);
@@ -118,6 +137,20 @@ TEST(Recovery, APipeOutlivesTheNodeThatMadeItOnceItsReaderHasLeft) {
   });
 }
 
+// A lost packet may keep the bytes on the old home for longer than this. The reader must then be killed.
+TEST(Recovery, APipeLeavesItsMakerWithin200MillisecondsUnlessAPacketIsLost) {
+  for_seeds(10, [](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    farm.start(tools + "migrate 5; numbered a 8 | { migrate $$ 1; migrate 3; echo set; sleep 3; copy; }");
+    crash_when_set(farm, {home}, 0s);
+    if (options.weather.loss_percent != 0 && farm.status() == Status::exited(137)) {
+      EXPECT_EQ(farm.devices.output, "set\n");
+    } else {
+      EXPECT_EQ(farm.devices.output, "set\n" + numbered("a", 8));
+    }
+  });
+}
+
 // Whatever dies, the log has each writer's lines in order, once, and all that it was told were written. A
 // line of the list is never seen twice, and one is missing only if a process was killed.
 TEST(Recovery, RandomFaultsNeverLoseOrRepeatALineInSilence) {
@@ -160,6 +193,20 @@ TEST(Recovery, RandomFaultsNeverLoseOrRepeatALineInSilence) {
       EXPECT_EQ(read.size(), 120);
     }
   });
+}
+
+TEST(Recovery, AWriteIsDoubtedIfOthersWriteTheSameBytes) {
+  const auto is_doubted = [](std::string_view before, std::string_view tail, const std::string& data) {
+    const streams::UnansweredWrites writes{{streams::RequestName{}, data}};
+    streams::Answers answers = streams::find_appended(tail, writes);
+    streams::doubt_appended(before, tail, writes, answers);
+    return answers[{}].error == streams::lost_answer;
+  };
+  EXPECT_FALSE(is_doubted("a 1\n", "b 1\na 2\n", "a 2\n"));
+  EXPECT_FALSE(is_doubted("tile\n", "other\n", "tile\n"));
+  EXPECT_TRUE(is_doubted("tile\n", "tile\n", "tile\n"));
+  EXPECT_TRUE(is_doubted("", "tile\ntile\n", "tile\n"));
+  EXPECT_TRUE(is_doubted("", "no newline, tile\n", "tile\n"));
 }
 
 TEST(Recovery, AWriteIsFoundInATailOnlyAsAWholeOrAtItsEnd) {

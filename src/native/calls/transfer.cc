@@ -1,9 +1,12 @@
 // Reads and writes on a proxy are made on its stream. Those on any other descriptor are left to the kernel.
+#include <fcntl.h>
+#include <linux/kcmp.h>
 #include <poll.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
@@ -80,6 +83,18 @@ std::shared_ptr<Proxy> file_proxy_in(const Syscall& call) {
   auto proxy = proxy_in(call);
   const std::uint32_t type = proxy ? call.process.services().streams.type_of(proxy->stream()) : 0;
   return type == S_IFREG || type == S_IFDIR ? proxy : nullptr;
+}
+
+// The stream whose home is the very description that the call names, if there is one.
+Stream file_at_home_in(const Syscall& call) {
+  RemoteStreams& streams = call.process.services().streams;
+  const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (!inode || inode->type != S_IFREG) return nullptr;
+  for (const int home : streams.homes()) {
+    if (syscall(SYS_kcmp, getpid(), call.tracee.tid(), KCMP_FILE, home, call.int_arg(0)) == 0)
+      return streams.find_file(home, fcntl(home, F_GETFL));
+  }
+  return nullptr;
 }
 
 bool has_offset(const Syscall& call) {
@@ -236,11 +251,13 @@ Task lseek(Syscall& call) {
   call.answer(result.error != 0 ? failure(result.error) : static_cast<long>(result.count));
 }
 
-// Left to the kernel, this would lock the proxy, and keep nobody out of the file.
+// Left to the kernel, this would lock the proxy, and keep nobody out of the file. At the file's home it would
+// lock it unseen, and the loss of that lock would be silent.
 Task flock(Syscall& call) {
   const auto proxy = file_proxy_in(call);
-  if (proxy == nullptr) co_return;
-  Io io = Io::lock(proxy->stream(), call.int_arg(1) & ~LOCK_NB);
+  const Stream stream = proxy != nullptr ? proxy->stream() : file_at_home_in(call);
+  if (stream == nullptr) co_return;
+  Io io = Io::lock(stream, call.int_arg(1) & ~LOCK_NB);
   if ((call.int_arg(1) & LOCK_NB) != 0) io = std::move(io).without_waiting();
   IoResult result;
   co_await call.perform(std::move(io), false, result);

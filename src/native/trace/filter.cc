@@ -117,8 +117,9 @@ void trap_processes(Rules& rules) {
   if (geteuid() != 0) rules.deny(EPERM, {SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
 }
 
-// For the mutexes that name their owner.
+// For the mutexes that name their owner, and the locks that a file's home must know of.
 void trap_locks(Rules& rules) {
+  rules.trap({SYS_flock});
   for (const unsigned operation : {FUTEX_LOCK_PI, FUTEX_LOCK_PI2, FUTEX_TRYLOCK_PI, FUTEX_UNLOCK_PI,
                                    FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI}) {
     rules.trap({SYS_futex}, {{1, SCMP_CMP_MASKED_EQ, static_cast<std::uint32_t>(FUTEX_CMD_MASK), operation}});
@@ -145,8 +146,7 @@ void trap_streams(Rules& rules, const Traps& traps) {
     traps.direct.at(fd) ? guard_direct(rules, fd) : rules.ask(stream_questions, {int_is(0, fd)});
   }
   rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
-              SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_flock,
-              SYS_sendmsg});
+              SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_sendmsg});
   rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
   rules.trap({SYS_fcntl}, {int_is(1, F_SETPIPE_SZ)});
   for (const int command : record_lock_commands) rules.trap({SYS_fcntl}, {int_is(1, command)});

@@ -74,9 +74,25 @@ void Deputies::note_lent(const std::shared_ptr<Home>& home) {
   send_record(*home, {}, {});
 }
 
+// An heir looks in the file for an append that was begun, and makes any other afresh.
+bool Deputies::may_begin(Home& home, const RequestName& write, std::function<void()> again) {
+  FileRecord& record = home.open->record;
+  RecordCopies& copies = home.open->copies;
+  if (copies.deputies.empty() || record.begun.contains(write)) return true;
+  record.begun.insert(write);
+  if (!record.may_append()) return true;
+  send_record(home, {}, {});
+  copies.unacknowledged.push_back(
+      {.proceed = [again = std::move(again)](const Answer&) { again(); }, .version = copies.version});
+  return false;
+}
+
 void Deputies::await_record(const std::shared_ptr<Home>& home, RecordCopies::Waiter waiter) {
   RecordCopies& copies = home->open->copies;
-  if (copies.deputies.empty() && !copies.is_measuring) return waiter.proceed(std::move(waiter.answer));
+  if (copies.deputies.empty() && !copies.is_measuring) {
+    if (waiter.call) home->open->record.begun.erase(*waiter.call);
+    return waiter.proceed(std::move(waiter.answer));
+  }
   copies.unrecorded.push_back(std::move(waiter));
   // A file's calls end in order, so a measurement that has yet to end includes this one.
   if (!copies.is_measuring) refresh(home);
@@ -97,6 +113,9 @@ void Deputies::on_measured(const std::shared_ptr<Home>& home, const OrErrno<File
   FileRecord& record = home->open->record;
   RecordCopies& copies = home->open->copies;
   copies.is_measuring = false;
+  if (place && record.error == 0 && place->size > record.place.size + copies.written)
+    record.has_other_writers = true;
+  copies.written = 0;
   record.place = place.value_or(FilePlace{});
   record.error = place ? 0 : place.error();
 
@@ -104,6 +123,7 @@ void Deputies::on_measured(const std::shared_ptr<Home>& home, const OrErrno<File
   std::vector<RequestName> oldest;
   for (RecordCopies::Waiter& waiter : copies.unrecorded) {
     if (!place && !only_prevents_reopening(place.error())) waiter.answer = {.error = place.error()};
+    if (waiter.call) record.begun.erase(*waiter.call);
     if (waiter.call && waiter.call->node != roster_.self()) {
       record.forget_before(oldest.emplace_back(RequestName{waiter.call->node, waiter.oldest}));
       if (!waiter.answer.is_wait()) record.answers[*waiter.call] = news[*waiter.call] = waiter.answer;
@@ -134,8 +154,9 @@ void Deputies::send_record(Home& home, const Answers& news, const std::vector<Re
   RecordCopies& copies = home.open->copies;
   ++copies.version;
   for (RecordCopies::Deputy& deputy : copies.deputies) {
-    const FileRecord part{record.place, record.error, record.is_lent,
-                          deputy.has_all_answers ? news : record.answers};
+    const FileRecord part{record.place,   record.error,
+                          record.is_lent, deputy.has_all_answers ? news : record.answers,
+                          record.begun,   record.has_other_writers};
     deputy.has_all_answers = true;
     post_.send(deputy.node, Update{home.id, home.moves, copies.version, home.open->job, part, oldest},
                Urgency::prompt, Bearing::of(home.open->job.id));

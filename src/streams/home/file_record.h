@@ -2,6 +2,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <fcntl.h>
 
 #include <deque>
 #include <functional>
@@ -18,6 +21,11 @@ struct FileRecord {
   int error = ESTALE;    // Unless 0, why the file cannot be opened anew. EBUSY means that it is locked.
   bool is_lent = false;  // Real programs at the home may be using its descriptor, unseen.
   Answers answers;       // Of calls that `place` includes, until their nodes are known to have them.
+  // The writes that may have been made since. The deputies hear of an append before it is begun.
+  absl::btree_set<RequestName> begun;
+  bool has_other_writers = false;  // The file has grown by more than the home's own writes.
+
+  bool may_append() const { return error != 0 || is_lent || (place.flags & O_APPEND) != 0; }
 
   // That node has the answers to all its calls before `oldest`.
   void forget_before(const RequestName& oldest) {
@@ -43,6 +51,7 @@ struct RecordCopies {
 
   std::vector<Deputy> deputies;
   std::uint64_t version = 0;
+  std::uint64_t written = 0;  // Since the file was last measured.
   bool is_measuring = false, is_outdated = false;
   std::vector<Waiter> unrecorded;
   std::deque<Waiter> unacknowledged;

@@ -193,6 +193,9 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
     return reply(from, request.ticket, answer->second);
   }
   const auto weak = std::weak_ptr(home);
+  if (std::holds_alternative<Write>(request.operation) && !home->open->copies.deputies.empty()) {
+    if (!deputies_.may_begin(*home, name, [=, this] { serve(from, request); })) return;
+  }
   const auto give = [=, this, side = side_of(request.operation)](Answer answer) {
     if (const auto still_open = weak.lock())
       answer_from_file(*still_open, side, from, name.ticket, std::move(answer));
@@ -210,7 +213,13 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   File& file = *home->open->file;
   std::visit(
       Overloaded{[&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
-                 [&](Write& op) { file.write(std::move(op.data), done); },
+                 [&](Write& op) {
+                   file.write(std::move(op.data), [=](const OrErrno<std::size_t>& count) {
+                     if (const auto still_open = weak.lock())
+                       still_open->open->copies.written += count.value_or(0);
+                     done(count);
+                   });
+                 },
                  [&](Await& op) { file.check(op.direction, done); },
                  [&](Seek& op) { file.seek(op.offset, op.whence, done); },
                  [&](Lock& op) {

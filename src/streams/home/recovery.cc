@@ -56,9 +56,10 @@ void Recovery::on_ruling(const Ruling& ruling) {
     if (!home->is_closed(claim.end.side)) home->holders[claim.end.side].insert(node);
   }
   home->awaits_ruling = false;
+  if (home->is_heir) inherit(home, ruling);
+  if (homes_.find(ruling.id) != home) return;  // It was given up at once, and its holders have been told why.
   // To every holder: one that told a dead home of its release says so again.
   homes_.announce(*home, {roster_.self(), home->moves});
-  if (home->is_heir) inherit(home, ruling);
   homes_.drop_dead_holders(*home);
 }
 
@@ -69,9 +70,13 @@ void Recovery::inherit(const std::shared_ptr<Home>& home, const Ruling& ruling) 
   UnansweredWrites writes;
   for (const auto& [node, claim] : ruling.claims) {
     for (const auto& [ticket, data] : claim.writes) {
-      if (!open.record.answers.contains({node, ticket})) writes[{node, ticket}] = data;
+      const RequestName name{node, ticket};
+      if (open.record.begun.contains(name) && !open.record.answers.contains(name)) writes[name] = data;
     }
   }
+  // The writes of dead callers may be in the file too, and nobody claims them.
+  open.record.has_other_writers |= open.record.begun.size() > writes.size();
+  open.record.begun.clear();
   reopen_after_death(files_, open.job, open.record, std::move(writes),
                      lifetime_.guard([this, weak = std::weak_ptr(home)](OrErrno<Inheritance> inherited) {
                        const auto still_open = weak.lock();

@@ -3,12 +3,15 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <map>
+
 #include "base/invariant.h"
 
 namespace vproc::streams {
 namespace {
 
 constexpr std::uint64_t longest_tail = 64 << 20;
+constexpr std::uint64_t history = 1 << 20;  // How far back we look for what other writers tend to write.
 
 struct Reopened {
   std::shared_ptr<File> file;
@@ -40,13 +43,12 @@ void read_exactly(const std::shared_ptr<File>& file, std::size_t size,
              });
 }
 
-// What has been added to the file beyond `place.size`, up to `end`.
-void read_tail(FileSystem& files, const Job& job, FilePlace place, std::uint64_t end,
-               const FileCallback<std::string>& done) {
-  const std::uint64_t size = end - place.size;
+void read_between(FileSystem& files, const Job& job, FilePlace place, std::uint64_t start, std::uint64_t end,
+                  const FileCallback<std::string>& done) {
+  const std::uint64_t size = end - start;
   if (size > longest_tail) return done(tl::unexpected(EFBIG));
   place.flags = O_RDONLY;
-  place.offset = place.size;
+  place.offset = start;
   open_at(files, job, place, [=](const OrErrno<Reopened>& reader) {
     if (!reader) return done(tl::unexpected(reader.error()));
     read_exactly(reader->file, size, std::make_shared<std::string>(), done);
@@ -66,7 +68,35 @@ UnansweredWrites::iterator write_at_front(std::string_view tail, UnansweredWrite
   return whole != writes.end() ? whole : cut;
 }
 
+std::size_t occurrences(std::string_view text, std::string_view part) {
+  std::size_t count = 0;
+  for (auto at = text.find(part); at != text.npos; at = text.find(part, at + part.size())) ++count;
+  return count;
+}
+
+Answers judge_appends(const FileRecord& record, std::string_view before, std::string_view tail,
+                      const UnansweredWrites& writes) {
+  Answers answers = find_appended(tail, writes);
+  std::size_t found = 0;
+  for (const auto& [name, answer] : answers) found += answer.count;
+  if (record.is_lent || record.has_other_writers || found < tail.size())
+    doubt_appended(before, tail, writes, answers);
+  return answers;
+}
+
 }  // namespace
+
+void doubt_appended(std::string_view before, std::string_view tail, const UnansweredWrites& writes,
+                    Answers& answers) {
+  std::map<std::string_view, std::size_t> found;
+  for (const auto& [name, answer] : answers) ++found[writes.at(name)];
+  for (const auto& [name, data] : writes) {
+    const std::size_t in_tail = data.empty() ? 0 : occurrences(tail, data);
+    if (in_tail == 0 || (in_tail == found[data] && before.find(data) == before.npos)) continue;
+    RARE("streams: a dead home's last write cannot be told from another writer's");
+    answers[name] = {.error = lost_answer};
+  }
+}
 
 void reopen(FileSystem& files, const Job& job, const FilePlace& place,
             FileCallback<std::shared_ptr<File>> done) {
@@ -111,12 +141,15 @@ void reopen_after_death(FileSystem& files, const Job& job, const FileRecord& rec
     const bool has_grown = appends && reopened->size > place.size;
     if (has_grown && is_log) file->seek(0, SEEK_END, [](const auto&) {});
     if (!has_grown || writes.empty()) return done(Inheritance{file});
-    read_tail(files, job, place, reopened->size, [=](const OrErrno<std::string>& tail) {
-      if (!tail) return done(tl::unexpected(damaged_file));
-      Answers answers = find_appended(*tail, writes);
-      if (!answers.empty()) file->seek(0, SEEK_END, [](const auto&) {});
-      done(Inheritance{file, std::move(answers)});
-    });
+    const std::uint64_t before = std::min(place.size, history);
+    read_between(
+        files, job, place, place.size - before, reopened->size, [=](const OrErrno<std::string>& read) {
+          if (!read) return done(tl::unexpected(damaged_file));
+          const std::string_view text = *read;
+          Answers answers = judge_appends(record, text.substr(0, before), text.substr(before), writes);
+          if (!answers.empty()) file->seek(0, SEEK_END, [](const auto&) {});
+          done(Inheritance{file, std::move(answers)});
+        });
   });
 }
 

@@ -9,7 +9,7 @@ namespace vproc::streams {
 void reopen(FileSystem& files, const Job& job, const FilePlace& place,
             FileCallback<std::shared_ptr<File>> done);
 
-// Writes that a dead home was sent, and that its record does not include. It may have made them.
+// Writes that a dead home was sent, and that its record has as begun. It may have made them.
 using UnansweredWrites = absl::btree_map<RequestName, std::string>;
 
 struct Inheritance {
@@ -24,5 +24,10 @@ void reopen_after_death(FileSystem& files, const Job& job, const FileRecord& rec
 // Finds `writes` in what was appended to a file since its record was made. Other writers' lines may lie
 // between them, and the last may be cut short.
 Answers find_appended(std::string_view tail, UnansweredWrites writes);
+
+// For a file that others write too, whose `tail` follows `before`. Where they may have written the very bytes
+// of one of the `writes`, nobody can tell whether it was made, and its answer becomes `lost_answer`.
+void doubt_appended(std::string_view before, std::string_view tail, const UnansweredWrites& writes,
+                    Answers& answers);
 
 }  // namespace vproc::streams
