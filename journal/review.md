@@ -201,3 +201,25 @@ Jobs ran through all but the last three steps, and lost a process only to the SI
 
 These containers could make no time namespace, and they shared one clock under different boot IDs. So a real program's move was at times refused, because its clock might have run
 backward by the error of our estimate. One `vp drain` failed for that, and two stops took 11 and 15 s, probably in trying again. That is documented, and not mended.
+
+## A second reader of the changed checks
+
+A second reader, who had written none of them, read every change to an existing test or checker since cb58ec3, and asked whether the old form was wrong and the new one as strict. These are verdicts from reading, except where a run is named.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `Recovery.APipeOutlives…` | After seed 8 failed, it waited up to 2 s for the pipe to leave, and not 200 ms | The old form, run again, fails on seed 8 and the system is not at fault: a link probes for a lost packet after 500 ms, and a reader whose bytes die with a node is to be killed. But the new form let a sound network take 2 s too. The old script and timing are back as `APipeLeavesItsMaker…`, which allows the kill only where packets are lost |
+| `Moves.ALongPipeline…` | Its last stage sleeps | The guard that failed was about the test's length. But no test then had a pipeline at full speed, so the old script is back as `AFastPipeline…` |
+| `Notices.ALossIsNamed…` | It compared only the end of the notice | **Weaker, and unlisted.** It is exact again, with "probably" in the one case where a child may have exited unheard |
+| `Fence.AnAgentThatWakesItself…` | Split in two after a failure | The old one was wrong: an attack that lapses leaves nothing to kill. The new one did not check that the program stayed at rest, and now does |
+| `LostClient`, `LedgerTest` | A client that nobody can see has 110 s, not 10 s | Sound. Such a client may be stopped or cut off. They now bound the time from both sides, within the promised 120 s |
+| `Failures`, three tests of lost homes | Status 137, and a file that survives | Sound: the promise changed. One of them expects a kill where no byte was lost, which is [a known limit](lost-homes.md) |
+| `ShellLimits`, `ShellSteps` | Larger or other inputs | Sound. They follow limits that were raised on purpose, and still reach each error |
+| The nemesis | Crashes begin with SIGSTOP; two more faults | As strict: the 10 s run from the stop, and the new faults displace no silent crash |
+| The simulator's trials, `is_ready` and the membership faults | Gateways, a new fault, a longer wait for rest | No check changed. Old seeds now give other runs |
+| The census, the canaries' status, a reader's false end | Fewer excuses | Stricter |
+| The fence's, keeper's, files', ptrace's and `/proc`'s tests | Other processes do the work | The same assertions, on the processes that now matter |
+| PIDs, `vp ps` fields, completions, the grid's option, plants, a file awaited | New constants and names | As exact as before |
+| `ffmpeg` | Lossless | Sound, if lossy output differs on plain Linux as was reported. It still compares every byte |
+| `test_ties`, a workstation's `/tmp` (unlisted) | A refusal, where it was a warning | Stricter, and what promise 8 asks |
+| `test_bad_input`, the session fuzzer, `test_planted`, the detached episode (unlisted) | The newest version, new requests, a new check, `--output` | Sound. The new check has no case in the recorded history, but has a plant |

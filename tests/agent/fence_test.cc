@@ -101,6 +101,7 @@ TEST_F(Fence, AnAgentThatWakesItselfWithoutALeaseIsKilledOrStaysStopped) {
   ASSERT_TRUE(has_files(me));
   lapse();
   ASSERT_TRUE(comes_to_rest(ticker));
+  const auto ticks = ticker.ticks();
   std::this_thread::sleep_for(1s);
   started.reset();
   ticker.link->send(StartTicker{folder + "/late"});
@@ -108,6 +109,7 @@ TEST_F(Fence, AnAgentThatWakesItselfWithoutALeaseIsKilledOrStaysStopped) {
   run_until([&] { return std::chrono::steady_clock::now() > deadline; });
   EXPECT_FALSE(started);
   EXPECT_FALSE(std::filesystem::exists(folder + "/late"));
+  EXPECT_EQ(ticker.ticks(), ticks);
 }
 
 TEST_F(Fence, AnAgentThatIsWokenAgainAndAgainWithoutALeaseIsKilled) {

@@ -60,8 +60,11 @@ TEST(Notices, ALossIsNamedThoughNoParentIsLeftToHearOfIt) {
       ASSERT_TRUE(client.await_output("up\n"));
       cluster.crash(away);
       EXPECT_EQ(client.await_end(30s), Status::exited(0));
-      ASSERT_EQ(client.notices.all().size(), 1U) << script;
-      EXPECT_TRUE(client.notices.describe()[0].ends_with("killed by node failure (node 5)")) << script;
+      // A child whose parent ends before the verdict may have exited unheard.
+      const std::string_view were = script == scripts[1] ? "were probably" : "were";
+      EXPECT_EQ(client.notices.describe(),
+                Lines{fmt::format("some of the job's processes {} killed by node failure (node 5)", were)})
+          << script;
     }
   }
 }

@@ -71,6 +71,15 @@ TEST(Moves, ALongWriteGoesOnFromWhereItWasBlocked) {
       "524290 a z\n");
 }
 
+// It ends too soon for many moves, but no stage is held back, so the lines stream.
+TEST(Moves, AFastPipelinePassesEveryByte) {
+  for_seeds(10, [](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    run_shuffled(farm, "numbered n 40 | copy | copy | copy", 0);
+    EXPECT_EQ(farm.devices.output, numbered("n", 40));
+  });
+}
+
 TEST(Moves, ALongPipelinePassesEveryByte) {
   expect_output("numbered n 40 | copy | copy | while read -r x; do echo $x; sleep 0.0002; done",
                 numbered("n", 40));
