@@ -223,3 +223,11 @@ A second reader, who had written none of them, read every change to an existing 
 | `ffmpeg` | Lossless | Sound, if lossy output differs on plain Linux as was reported. It still compares every byte |
 | `test_ties`, a workstation's `/tmp` (unlisted) | A refusal, where it was a warning | Stricter, and what promise 8 asks |
 | `test_bad_input`, the session fuzzer, `test_planted`, the detached episode (unlisted) | The newest version, new requests, a new check, `--output` | Sound. The new check has no case in the recorded history, but has a plant |
+| `test_answers`, a move during Ctrl-C | The move waits and then finds no process, where it failed with 75 | Sound: without a fault, no call may fail retryably. It still checks that the program stays and ends well |
+| `test_data_path`, lost large packets | A larger shot, and Ctrl-C only once most workers have spoken | Sound. If no large packet is sent to the victim there are no grounds to remove it. The 10 s and the assertions are unchanged |
+
+Running the streams' random tests on 300 seeds, and not their usual 25 or 40, gave two failures, both of which were there before this reading.
+
+- `Recovery.EveryWrite…`, seed 94: a writer is placed on the node that is to crash, and has not left it in time. The test is at fault.
+- `Behind.EveryLineComesOnce…`, seed 268: the job never ends, with four lines unwritten. Moves are asked for faster than slow routes allow, and their queue grows without bound. We think that a process is then never at rest for long enough
+  to go on, or to take a report that carries output. It is not mended.
