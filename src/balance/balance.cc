@@ -72,7 +72,8 @@ std::vector<Resident> Balance::describe(const std::vector<Vproc*>& processes) co
         Kernel::tenancy_of(*process) != nullptr || room_.queue().has_any_of(process->job().id);
     residents.push_back({.pid = process->pid(),
                          .pinned = process->job().place == PlacePolicy::here || has_or_awaits_room,
-                         .costly = leads || kernel_.pproc_of(*process).kind() == HostKind::native});
+                         .costly = leads || kernel_.pproc_of(*process).kind() == HostKind::native,
+                         .bytes = kernel_.pproc_of(*process).move_cost()});
   }
   return residents;
 }

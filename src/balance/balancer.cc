@@ -11,6 +11,17 @@ constexpr int rest_beats = 10;
 constexpr Duration beat = MembershipTiming{}.heartbeat;
 constexpr Duration refusal_memory = 60s;
 
+constexpr std::uint64_t bytes_of_a_move = 32 << 20;  // A process is large if it has more.
+constexpr std::uint64_t bytes_copied_in_a_beat = 128
+                                                 << 20;  // At half the speed of a farm's usual link, or less.
+// Moves that share a link are each slow, and their programs are then slowed too.
+constexpr std::uint64_t most_bytes_leaving = std::uint64_t{1} << 30;
+
+bool is_large(const Resident& process) { return process.bytes > bytes_of_a_move; }
+Duration time_to_copy(std::uint64_t bytes) {
+  return beat * static_cast<std::int64_t>(bytes / bytes_copied_in_a_beat);
+}
+
 constexpr std::uint32_t excess(std::uint32_t amount, std::uint32_t limit) {
   return amount > limit ? amount - limit : 0;
 }
@@ -22,7 +33,8 @@ struct Balancer::AskRoom {
   std::uint64_t round;
   Weight weight;
   std::uint32_t count;
-  Load load;  // The asker's.
+  Load load;            // The asker's.
+  std::uint64_t bytes;  // Of all the processes that it may send.
 };
 struct Balancer::Room {
   static constexpr std::string_view name = "Room";
@@ -44,6 +56,13 @@ Load Balancer::measure(const LoadHints& hints) {
   hungry_.clear();
   std::ranges::set_intersection(running_, earlier, std::back_inserter(hungry_), {}, &Resident::pid,
                                 &Resident::pid);
+  std::erase_if(hungry_, [this](const Resident& one) { return leaving_.contains(one.pid); });
+  const auto since_before = std::exchange(hungry_since_, {});
+  for (const Resident& one : hungry_) {
+    if (!is_large(one)) continue;
+    const auto known = since_before.find(one.pid);
+    hungry_since_[one.pid] = known != since_before.end() ? known->second : timers_.now();
+  }
 
   const Load now = load();
   heavy_beats_ = now.is_well_above(hints_.mean) ? std::min(heavy_beats_ + 1, patience_beats) : 0;
@@ -96,20 +115,38 @@ void Balancer::review() {
   }
 }
 
+// How long a process has been busy is the best guess at how long it will go on.
+bool Balancer::is_worth_moving(const Resident& process, Weight weight) const {
+  if (process.pinned || left_alone_until_.contains(process.pid)) return false;
+  if (!is_large(process)) return true;
+  const auto since = hungry_since_.find(process.pid);
+  return weight == Weight::busy && since != hungry_since_.end() &&
+         timers_.now() - since->second >= time_to_copy(process.bytes);
+}
+
 bool Balancer::ask_for_room(Weight weight) {
   const std::uint32_t count = std::min(surplus(weight), static_cast<std::uint32_t>(allowance_));
   if (count == 0) return false;
   std::vector<Resident> movable = weight == Weight::busy ? hungry_ : residents_.all();
-  std::erase_if(movable,
-                [&](const Resident& one) { return one.pinned || left_alone_until_.contains(one.pid); });
-  std::ranges::stable_partition(movable, &Resident::costly);
-  const std::size_t taken = std::min<std::size_t>(count, movable.size());
+  std::erase_if(movable, [&](const Resident& one) { return !is_worth_moving(one, weight); });
+  std::ranges::stable_sort(movable, std::greater(),
+                           [](const Resident& one) { return std::pair(one.bytes, one.costly); });
+  std::uint64_t bytes = 0;
+  for (const auto& [pid, size] : leaving_) bytes += size;
+  std::size_t taken = 0;
+  for (; taken < std::min<std::size_t>(count, movable.size()); ++taken) {
+    const Resident& next = movable[movable.size() - 1 - taken];
+    if (!is_large(next)) continue;
+    if (bytes > 0 && bytes + next.bytes > most_bytes_leaving) break;
+    bytes += next.bytes;
+  }
   candidates_.assign(movable.end() - static_cast<std::ptrdiff_t>(taken), movable.end());
+  if (candidates_.empty() && !movable.empty()) return true;  // Their turn comes when the others have left.
   if (candidates_.empty()) return false;
 
   // Each is asked for its part, so that little room is promised and then not used.
   const std::size_t part = (taken + hints_.light.size() - 1) / hints_.light.size();
-  const AskRoom ask{++round_, weight, static_cast<std::uint32_t>(part), load()};
+  const AskRoom ask{++round_, weight, static_cast<std::uint32_t>(part), load(), bytes};
   for (const PeerLoad& peer : hints_.light) post_.send(peer.node, ask);
   return true;
 }
@@ -132,7 +169,7 @@ std::uint32_t Balancer::room_for(const AskRoom& ask) {
       (room(expected.processes, hints_.mean.processes + 1, ask.load.processes) + 1) / 2;
   const std::uint32_t count = std::min(ask.count, ask.weight == Weight::busy ? cores : places);
   // An arrival counts as hungry only after two heartbeats.
-  const Duration life = ask.weight == Weight::busy ? 3 * beat : beat / 2;
+  const Duration life = ask.weight == Weight::busy ? 3 * beat + time_to_copy(ask.bytes) : beat / 2;
   if (count > 0) promises_.push_back({timers_.now() + life, ask.weight, count});
   return count;
 }
@@ -140,11 +177,14 @@ std::uint32_t Balancer::room_for(const AskRoom& ask) {
 void Balancer::fill(NodeId node, const Room& room) {
   if (room.round != round_ || !settings_.enabled) return;
   for (std::uint32_t left = room.count; left > 0 && !candidates_.empty(); --left) {
-    const Pid pid = candidates_.back().pid;
+    const Resident next = candidates_.back();
+    const Pid pid = next.pid;
     candidates_.pop_back();
-    allowance_ -= 1;
+    allowance_ -= std::max(1.0, static_cast<double>(next.bytes) / bytes_of_a_move);
+    if (is_large(next)) leaving_[pid] = next.bytes;
     left_alone_until_[pid] = timers_.now() + refusal_memory;
     residents_.move(pid, node, [this, pid](const MoveResult& result) {
+      leaving_.erase(pid);
       if (result) ++moves_made_;
       if (result || result.error().error != Error::refused) left_alone_until_.erase(pid);
     });

@@ -4,6 +4,10 @@
 // No thrashing: a node sheds only after it has been well above the mean for a while, and then goes on until
 // it is close to the mean. No herding: it asks a light node for room first, and a node promises no more
 // room than it has, however many ask.
+//
+// A move is weighed by the bytes that it would send. The cheapest processes go first. A large one goes only
+// for a core, once it has wanted one for longer than its move would take, and it counts as many moves toward
+// the rate.
 #pragma once
 
 #include <map>
@@ -40,6 +44,7 @@ class Balancer {
 
   Load load() const;
   void earn_moves();
+  bool is_worth_moving(const Resident& process, Weight weight) const;
   bool ask_for_room(Weight weight);
   std::uint32_t surplus(Weight weight) const;
   std::uint32_t room_for(const AskRoom& ask);
@@ -53,6 +58,8 @@ class Balancer {
 
   LoadHints hints_;
   std::vector<Resident> running_, hungry_;  // Running at the last heartbeat, and at the last two.
+  std::map<Pid, Instant> hungry_since_;     // Of those that are large.
+  std::map<Pid, std::uint64_t> leaving_;    // The large ones that are on their way, and their bytes.
   int heavy_beats_ = 0;                     // In a row, well above the mean.
   int calm_beats_ = 0;                      // In a row, with no surplus.
   int resting_beats_ = 0;                   // Left, after finding nothing that can move.

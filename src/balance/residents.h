@@ -12,7 +12,8 @@ struct Resident {
   Pid pid;
   bool pinned =
       false;  // Its job asked to stay where it started, or it has to do with a `need`. Only a drain moves it.
-  bool costly = false;  // A real program, or a group's leader, whose children's reports must follow it.
+  bool costly = false;      // A real program, or a group's leader, whose children's reports must follow it.
+  std::uint64_t bytes = 0;  // That a move would send, if they are many.
 };
 
 class Residents {

@@ -20,7 +20,7 @@ int list_nodes(bool json) {
   if (!nodes) return report(nodes.error());
   const auto occupancy = client::ask(client::ListRoom{});
   Table table({"node", "state", "machine", "processes", "load", "cores", "memory", "cores_held",
-               "memory_held", "tags", "role", "why"},
+               "memory_held", "tags", "role", "moves", "why"},
               json);
   for (const NodeRow& row : *nodes) {
     room::Amount held;
@@ -34,7 +34,8 @@ int list_nodes(bool json) {
     table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes, row.load.cores(),
                std::int64_t{row.capacity.cores}, size_cell(row.capacity.memory, memory),
                occupancy ? Cell(static_cast<std::int64_t>(held.cores)) : Cell(),
-               occupancy ? size_cell(held.memory, memory_held) : Cell(), tags, role_of(row), row.why});
+               occupancy ? size_cell(held.memory, memory_held) : Cell(), tags, role_of(row),
+               std::string_view(row.capacity.copies_ahead ? "live" : "frozen"), row.why});
   }
   table.print();
   return success;
@@ -48,7 +49,9 @@ const Command nodes("nodes", "List the nodes", [](CLI::App& app) -> Action {
       "Its load is the number of its processes that keep wanting a core.\n"
       "Its cores and memory are what it has for 'need'. What is held of them is blank while that is not "
       "known.\n"
-      "Its role is worker, coordinator (which works too), or no-work if it only serves clients.");
+      "Its role is worker, coordinator (which works too), or no-work if it only serves clients.\n"
+      "Its moves are live if a large program runs on while its memory is copied from there, and frozen if\n"
+      "the node's kernel or its copy_ahead setting does not allow that.");
   return [json] { return list_nodes(*json); };
 });
 

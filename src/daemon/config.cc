@@ -7,6 +7,7 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <set>
 
+#include "native/native_host.h"
 #include "os/machine.h"
 
 namespace vproc {
@@ -150,6 +151,7 @@ Capacity read_capacity(Section& top) {
   }
   if (capacity.tags.size() > Capacity::most_tags)
     top.complain("tags", fmt::format("may name {} at most", Capacity::most_tags));
+  capacity.copies_ahead = top.flag("copy_ahead").value_or(true) && NativeHost::can_copy_ahead();
   return capacity;
 }
 
@@ -166,7 +168,7 @@ Config read_config(Section top) {
               "log_format",       "stop_timeout", "takes_work",       "lease_ms",       "client_timeout",
               "cgroup",           "user_agents",  "user_files",       "user_processes", "user_memory_mib",
               "user_connections", "scratch",      "local_places",     "untied_names",   "cores",
-              "memory",           "tags",         "nodes_on_machine", "needs"});
+              "memory",           "tags",         "nodes_on_machine", "needs",          "copy_ahead"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);

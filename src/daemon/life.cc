@@ -32,7 +32,8 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
       memory_watch_(node_.roster(), node_.timers(), node_.kernel(), node_.room()),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_),
-                config.heeds_ties ? std::optional(config.places) : std::nullopt),
+                config.heeds_ties ? std::optional(config.places) : std::nullopt,
+                config.capacity.copies_ahead),
       cgroups_(config.cgroup.empty() ? nullptr
                                      : std::make_unique<Cgroups>(config.cgroup, node_.room(), programs_)),
       shell_(node_.timers(), streams_, node_.room(), &programs_,

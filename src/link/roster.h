@@ -19,6 +19,7 @@ struct Capacity {
   std::uint32_t cores = 1;
   std::uint64_t memory = std::uint64_t{1} << 30;
   std::set<std::string> tags;
+  bool copies_ahead = false;  // Otherwise a real program is frozen for the whole of a move from it.
   bool operator==(const Capacity&) const = default;
 };
 

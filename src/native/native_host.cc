@@ -2,13 +2,15 @@
 
 #include "native/host/routing.h"
 #include "native/host/stand_in.h"
+#include "native/trace/write_tracker.h"
 
 namespace vproc {
 
 NativeHost::NativeHost(Node& node, Streams& streams, agent::Agents& agents, RealFiles& files,
-                       StartShell start_shell, std::optional<ties::Places> places)
+                       StartShell start_shell, std::optional<ties::Places> places, bool may_copy_ahead)
     : services_(std::make_shared<stand_in::Services>(node, streams, agents, files, std::move(start_shell))) {
   services_->places = std::move(places);
+  services_->may_copy_ahead = may_copy_ahead;
   stand_in::route_messages(*services_);
   node.kernel().add_host(HostKind::native, *this);
 }
@@ -16,6 +18,8 @@ NativeHost::NativeHost(Node& node, Streams& streams, agent::Agents& agents, Real
 NativeHost::~NativeHost() = default;
 
 ProgramHooks& NativeHost::hooks() { return services_->hooks; }
+
+bool NativeHost::can_copy_ahead() { return native::WriteTracker::is_supported(); }
 
 OrErrno<std::unique_ptr<Pproc>> NativeHost::launch(Program program) {
   stand_in::Image image{.command = bridge::command_line(program.arguments)};

@@ -32,12 +32,15 @@ class NativeHost final : public Host, public Launcher {
   // Makes the managed shell that takes the place of a program which has executed vsh.
   using StartShell = std::function<std::unique_ptr<Pproc>(Program)>;
 
-  // `places` is empty if there is only one machine.
+  // `places` is empty if there is only one machine. Without `may_copy_ahead`, a program is frozen for the
+  // whole of a move.
   NativeHost(Node& node, Streams& streams, agent::Agents& agents, RealFiles& files, StartShell start_shell,
-             std::optional<ties::Places> places = {});
+             std::optional<ties::Places> places = {}, bool may_copy_ahead = false);
   ~NativeHost() override;
 
   ProgramHooks& hooks();
+
+  static bool can_copy_ahead();  // Whether this kernel has the means, and lets us use them.
 
   OrErrno<std::unique_ptr<Pproc>> launch(Program program) override;
   std::unique_ptr<Pproc> restore(Reader& image, NodeId from) override;

@@ -2,6 +2,7 @@
 // cluster, and the core knows nothing of what it holds.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -72,7 +73,7 @@ class Pproc {
   // A move, at the source: `freeze` until it is frozen, `save` once, and then either `thaw`, or destruction
   // when the copy has landed. Whatever a host posts to `to` before `save` returns arrives before the image.
   struct Freeze {
-    enum class State : std::uint8_t { frozen, not_yet, refused } state = State::frozen;
+    enum class State : std::uint8_t { frozen, not_yet, refused, outlined } state = State::frozen;
     std::string reason;  // Why it was refused, for the user.
   };
   virtual Freeze freeze(NodeId /*to*/) { return {}; }
@@ -80,9 +81,24 @@ class Pproc {
   // Follows any freeze, finished or not, whose move is given up; and the `save` of a new child that stays.
   virtual void thaw() {}
 
+  // A large process may answer its first freeze with `outlined`. `save` then gives only enough for a copy to
+  // be begun, and this is called. The process runs on while the two hosts copy its memory between them. Once
+  // it has caught up it is frozen again, and `save` gives the rest. `on_change` is never called inside our
+  // calls.
+  enum class Copying : std::uint8_t {
+    caught_up,
+    spoilt,   // The move must start over.
+    stalled,  // One of the hosts has long done nothing. It may be said until the commit.
+  };
+  virtual void copy_ahead(std::function<void(Copying)> /*on_change*/) {}
+  // Roughly how many bytes a move would send, where that is far more than a message's worth.
+  virtual std::uint64_t move_cost() const { return 0; }
+
   // A move, at the destination. `prepare` is asked until the copy is ready (frozen) or refused; the copy
   // must do nothing until the first `run` or `stop`, and is destroyed if the move is given up.
   virtual Freeze prepare() { return {}; }
+  // A copy that was made from an outline is not ready until it has been given this. False if it is damaged.
+  virtual bool complete(Reader& /*rest*/, NodeId /*from*/) { return false; }
 };
 
 // Makes pprocs of one kind from their images.

@@ -81,6 +81,37 @@ TEST(Balancer, LeavesPinnedJobsAloneAndAsksTheImmovableOnce) {
   EXPECT_EQ(farm.attempts, 150);
 }
 
+constexpr std::uint64_t gib = std::uint64_t{1} << 30;
+
+TEST(Balancer, MovesTheCheapestOfTheHungry) {
+  Farm farm(2);
+  farm.add(1, 1, {.hungry = true, .bytes = gib / 16});
+  farm.add(1, 1, {.hungry = true, .bytes = gib / 8});
+  farm.run_for(30s);
+  ASSERT_EQ(farm[2].count(), 1U);
+  EXPECT_EQ(farm[2].all().front().bytes, gib / 16);
+}
+
+TEST(Balancer, LetsLargeProgramsProveThemselvesAndMovesThemOneAtATime) {
+  Farm farm(4);
+  farm.add(1, 4, {.hungry = true, .bytes = 4 * gib});
+  farm.run_for(15s);
+  EXPECT_EQ(farm.attempts, 0);
+  for (int second = 0; second < 60; ++second) {
+    farm.run_for(1s);
+    ASSERT_LE(farm.attempts, farm.moves + 1);
+  }
+  EXPECT_EQ(farm.fullest(), 1U);
+  EXPECT_EQ(farm.attempts, 3);
+}
+
+TEST(Balancer, DoesNotCopyLargeSleepersToEvenOutNumbers) {
+  Farm farm(4);
+  farm.add(1, 200, {.bytes = gib});
+  farm.run_for(60s);
+  EXPECT_EQ(farm.attempts, 0);
+}
+
 TEST(Balancer, DoesNothingWhenOff) {
   Farm farm(10);
   farm.configure({.enabled = false});

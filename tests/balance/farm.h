@@ -20,6 +20,7 @@ class Farm {
  public:
   struct Process {
     bool hungry = false, pinned = false, immovable = false;
+    std::uint64_t bytes = 0;
   };
 
   struct Site final : Residents {
@@ -30,7 +31,7 @@ class Farm {
     std::vector<Resident> list(bool only_hungry) const {
       std::vector<Resident> residents;
       for (const auto& [pid, process] : processes) {
-        if (process.hungry || !only_hungry) residents.push_back({pid, process.pinned});
+        if (process.hungry || !only_hungry) residents.push_back({pid, process.pinned, false, process.bytes});
       }
       return residents;
     }
@@ -38,13 +39,17 @@ class Farm {
       ++farm.attempts;
       if (processes.at(pid).immovable)
         return done(tl::unexpected(MoveError{Error::refused, "it has a socket"}));
-      farm.next_step_.emplace_back([=, this] {
+      const auto arrive = [=, this] {
         farm[number_of(to)].processes.insert(processes.extract(pid));
         ++farm.moves;
         done({});
-      });
+      };
+      const auto mib = static_cast<int>(processes.at(pid).bytes >> 20);
+      if (mib == 0) return farm.next_step_.push_back(arrive);
+      copies.emplace_back(farm.timers_, arrive).set(mib * 2ms);
     }
 
+    std::list<Timer> copies;
     Farm& farm;
     std::map<Pid, Process> processes;
     Roster roster;

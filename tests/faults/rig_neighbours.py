@@ -1,14 +1,20 @@
-"""Other users of the rig during a campaign: one whose file server stalls, and one who means harm."""
+"""Other users of the rig during a campaign: one whose file server stalls, one with a large program, and one who means harm."""
 import contextlib
 import json
+import shutil
 import signal
 import threading
 import time
 import traceback
+from pathlib import Path
 
+from client import WITNESS
 from history import now
 
-ARTIST, ATTACKER = 61011, 61012
+ARTIST, ATTACKER, RENDERER = 61011, 61012, 61013
+MUTATING = Path(WITNESS).parents[1] / "tests/native/native_mutating"
+LARGE_PROGRAM = "exec 2>&1; exec {program} 128 store zero kernel drop map mremap mprotect"
+LARGE_MOVES = 3
 FRAMES = 12
 # Shells and real programs, each of which opens, writes, maps and closes files on the server that stalls.
 STALLED_SHOT = f"""mkdir shot-$$ && cd shot-$$ || exit
@@ -38,7 +44,8 @@ class Neighbours:
     def __init__(self, rig, history, rng):
         self.rig, self.history, self.rng, self.ending = rig, history, rng, threading.Event()
         self.threads = [threading.Thread(target=self._repeat, args=[step], daemon=True)
-                        for step in (self._stall, self._work_on_the_server, self._attack)]
+                        for step in (self._stall, self._work_on_the_server, self._move_a_large_program, self._attack)]
+        self.mutating = shutil.copy(MUTATING, rig.bin)
 
     def __enter__(self):
         for thread in self.threads:
@@ -72,6 +79,19 @@ class Neighbours:
         was_told = done.returncode == 75 or "node failure" in done.stderr or "Input/output error" in done.stderr
         self._note("a shot on the server that stalls", start, "told of a failure" if was_told else saw,
                    [f"0 {STALLED_LINES}"], ["told of a failure"])
+
+    def _move_a_large_program(self):
+        """A move may fail, and the program may die with its node. But it must never find a wrong word in its memory."""
+        start, script = now(), LARGE_PROGRAM.format(program=self.mutating)
+        place = {"PWD": str(self.rig.plain)}
+        with contextlib.closing(self.rig.start("run", "-c", script, user=RENDERER, env=place)) as client:
+            with contextlib.suppress(AssertionError):  # It has ended already, and its status is judged below.
+                pid = client.expect(r"\A(\d+)\n")[1]
+                for _ in range(LARGE_MOVES):
+                    self.rig.vp("migrate", pid, self.rng.randint(1, self.rig.size), user=RENDERER)
+            client.process.stdin.close()
+            saw = "{} {}".format(*client.finish()).strip()
+        self._note("a large program that was moved", start, saw, ["0 ok"], ["137", "137 ok", "75"])
 
     def _attack(self):
         name = self.rng.choice(sorted(ATTACKS))

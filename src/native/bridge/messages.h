@@ -194,6 +194,7 @@ struct State {
   Order order = Order::run;
   std::uint64_t freezes = 0;  // So far. A new number, like another order, thaws the process.
   NodeId destination = no_node;
+  std::uint64_t copying = 0;  // The freeze at which a copy ahead began, until the move is given up.
   bool must_yield = false;
   // Signals stay in the core's queue until they are taken, so those that are left move with the process.
   std::optional<NextSignal> next_signal;
@@ -238,7 +239,7 @@ struct Launch {
 // A shell's request, or what an agent saved. Only an agent reads the latter.
 using Origin = std::variant<Launch, std::string>;
 
-// A State follows.
+// A State follows. A copy that was started from an outline gets a second Start, with the rest.
 struct Start {
   Key process = 0;
   Pid pid;
@@ -248,7 +249,9 @@ struct Start {
   std::vector<std::pair<Grant, Loan>> streams;
   // For each thread: 0, or one more than the index of the stream on which it has a call set aside.
   std::vector<std::uint64_t> unanswered;
-  std::optional<ties::Places> places;  // The same in every Start.
+  // These are the same in every Start.
+  std::optional<ties::Places> places;
+  bool may_copy_ahead = false;
 };
 
 // ---- From the agent, about a process. Most stand for a method of Vproc.
@@ -262,6 +265,7 @@ struct Facts {
 struct Metered {
   Key process = 0;
   Footprint footprint;
+  std::uint64_t move_cost = 0;  // As in Pproc.
 };
 
 // What keeps the process on this node. It is empty once nothing is known to.
@@ -418,6 +422,7 @@ struct Image {
   std::string body;
   std::vector<StreamKey> streams;
   std::vector<IoKey> unanswered;  // For each thread. 0 for none.
+  bool is_outline = false;        // The process is to run on while its memory is copied ahead.
 };
 
 // The end of Order::freeze or of Order::prepare.
@@ -428,18 +433,28 @@ struct Verdict {
   Image image;  // After a freeze.
 };
 
-// The destination's agent asks for memory a chunk at a time, and the two daemons pass these on.
+// The destination's agent asks for memory a chunk at a time, and the two daemons pass these on. A transfer
+// has the number of the source's freeze at which it began.
 inline constexpr std::uint64_t chunk_size = 256 << 10;
-inline constexpr std::uint64_t chunks_in_flight = 4;  // Few enough to leave room on the link.
+inline constexpr std::uint64_t longest_chunk_head = 64 << 10;
+inline constexpr std::uint64_t chunks_in_flight = 16;
 
 struct WantChunk {
   Key process = 0;
-  std::uint64_t offset = 0;
+  std::uint64_t transfer = 0;
 };
 
 struct Chunk {
   Key process = 0;
-  std::string_view bytes;  // Those after the last chunk's. Empty if they are no longer to be had.
+  std::uint64_t transfer = 0;
+  std::string_view head, bytes;
+};
+
+// The end of copying ahead.
+struct Copied {
+  Key process = 0;
+  std::uint64_t transfer = 0;
+  bool has_caught_up = false;  // Otherwise the process has executed another program.
 };
 
 inline constexpr std::size_t most_descriptors = 1 << 15;  // Of streams, in an image or a new shell.

@@ -1,6 +1,7 @@
 #include "native/calls/calls.h"
 
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
@@ -12,6 +13,15 @@ namespace {
 constexpr int ioprio_who_process = 1;  // <linux/ioprio.h> is not valid C++.
 
 Task let_run() { co_return; }
+
+}  // namespace
+
+namespace {
+
+Task note_advice(Syscall& call) {
+  call.process.traits.has_advised = true;
+  co_return;
+}
 
 }  // namespace
 
@@ -60,7 +70,9 @@ Task handle(Syscall& call) {
       return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
     case SYS_futex: return pi_futex(call);
+    case SYS_madvise: return note_advice(call);
     case SYS_mmap:
+      return (call.int_arg(3) & MAP_TYPE) == map_droppable ? note_advice(call) : share_memory(call);
     case SYS_shmat: return share_memory(call);
     case SYS_execve:
     case SYS_execveat: return exec(call);

@@ -10,7 +10,7 @@ namespace vproc::stand_in {
 struct Peer {
   NodeId node = no_node;
   bridge::Key key = 0;
-  std::uint64_t freezes = 0;  // The original's, which tells one attempt at a move from the next.
+  std::uint64_t transfer = 0;  // It tells one attempt at a move from the next.
 };
 
 struct Image {
@@ -18,6 +18,7 @@ struct Image {
   bridge::Origin origin;
   std::vector<Stream> streams;
   std::uint64_t cpu_us = 0;  // What its job has been charged for it so far.
+  bool is_outline = false;
   // Only at the destination.
   std::vector<Io> unanswered;  // Of each thread.
   Peer source;

@@ -90,12 +90,12 @@ StandIn* find(const Services& services, JobId job, bridge::Key key) {
 void route_pages(Services& services) {
   Post& post = services.node.post();
   post.on<WantChunk>(services.lifetime.guard([&](Incarnation from, const WantChunk& want) {
-    StandIn* original = find(services, want.job, want.original);
-    if (original == nullptr || !original->pass_on_want({from.node, want.copy, want.freezes}, want.offset))
-      post.send(from, Chunk{want.job, want.copy});
+    if (StandIn* original = find(services, want.job, want.original))
+      original->pass_on_want({from.node, want.copy, want.transfer});
   }));
   post.on<Chunk>(services.lifetime.guard([&services](Incarnation from, const Chunk& chunk) {
-    if (StandIn* copy = find(services, chunk.job, chunk.copy)) copy->pass_on_chunk(from.node, chunk.bytes);
+    services.chunks.acknowledge(from);
+    if (StandIn* copy = find(services, chunk.job, chunk.copy)) copy->pass_on_chunk(from.node, chunk);
   }));
 }
 
@@ -107,8 +107,8 @@ void route_messages(Services& services) {
             b::PollIo, b::DropIo, b::Facts, b::Metered, b::Stays, b::Weighed, b::Executed, b::SetHandling,
             b::SetChildFlags, b::SetParentDeathSignal, b::AddNotice, b::SetUser, b::Note, b::TookSignal,
             b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::Call, b::BecomeShell, b::Exit,
-            b::AddUsage, b::Finished, b::Verdict, b::WantAllowance, b::WroteBehind, b::WantChunk, b::Chunk>(
-      services);
+            b::AddUsage, b::Finished, b::Verdict, b::WantAllowance, b::WroteBehind, b::WantChunk, b::Chunk,
+            b::Copied>(services);
   route_pages(services);
   services.agents.on_lost(services.lifetime.guard([&services](agent::AgentLink& link) {
     if (const auto agent = JobAgent::behind(services, link)) agent->on_lost();

@@ -5,6 +5,7 @@
 
 #include "base/lifetime.h"
 #include "native/bridge/messages.h"
+#include "native/host/pages.h"
 #include "native/native_host.h"
 
 namespace vproc::stand_in {
@@ -15,7 +16,12 @@ class StandIn;
 struct Services {
   Services(Node& node, Streams& streams, agent::Agents& agents, RealFiles& files,
            NativeHost::StartShell start_shell)
-      : node(node), streams(streams), agents(agents), files(files), start_shell(std::move(start_shell)) {}
+      : node(node),
+        streams(streams),
+        agents(agents),
+        files(files),
+        start_shell(std::move(start_shell)),
+        chunks(node.post(), node.roster(), node.timers()) {}
 
   // Even, and never used twice, so that a late message cannot name a successor.
   std::uint64_t new_key() { return last_key += 2; }
@@ -27,6 +33,8 @@ struct Services {
   const NativeHost::StartShell start_shell;
   std::optional<ties::Places> places;
   ProgramHooks hooks;
+  bool may_copy_ahead = false;
+  ChunkQueues chunks;
 
   absl::flat_hash_map<JobId, JobAgent*> jobs;           // Those whose agents are not lost.
   absl::flat_hash_map<const Vproc*, StandIn*> started;  // Those that an agent knows of.

@@ -72,7 +72,12 @@ void StandIn::start() {
   if (!agent) return fail_to_start(agent.error());
   join(std::move(*agent), services_->new_key());
   peer_ = image.source;
+  send_start(std::move(image));
+}
 
+void StandIn::send_start(Image image) {
+  is_outline_ = image.is_outline;
+  if (state_.order == Order::prepare && !is_outline_ && !haste_) haste_.emplace();
   bridge::Start start{state_.process, self_->pid(), self_->node(), handling_of(*self_),
                       std::move(image.origin)};
   std::map<Stream, std::uint64_t> numbers;
@@ -87,6 +92,7 @@ void StandIn::start() {
     ios_->add(start.unanswered.size(), std::move(io));
   }
   start.places = services_->places;
+  start.may_copy_ahead = services_->may_copy_ahead;
   for (const Stream& stream : image.streams)
     start.streams.emplace_back(agent_->grant(stream),
                                in_use.contains(stream) ? bridge::Loan{} : agent_->lend(stream));
@@ -120,7 +126,7 @@ bool StandIn::may_act() const { return !is_gone_ && state_.order != Order::finis
 
 void StandIn::send_state() {
   if (is_gone_) return;
-  const Told now{state_.order, state_.freezes, self_->must_yield(), self_->pending()};
+  const Told now{state_.order, state_.freezes, state_.copying, self_->must_yield(), self_->pending()};
   if (now == told_ && !owes_state_ && !state_.result && state_.ios.empty()) return;
   state_.must_yield = now.must_yield;
   state_.next_signal = Kernel::next_signal(*self_);
@@ -153,6 +159,7 @@ void StandIn::set_footprint(Footprint latest) {
 // A copy that has yet to land is charged nothing, since its original still counts.
 void StandIn::on(const bridge::Metered& reading) {
   if (may_act()) set_footprint(reading.footprint);
+  move_cost_ = std::min(reading.move_cost, most_memory);
 }
 
 // A refusal is forgotten when what probably caused it has gone.
@@ -192,7 +199,7 @@ void StandIn::serve() {
 }
 
 void StandIn::run() {
-  thaw();
+  run_again();
   if (is_gone_) return self_->exit(Status::killed(SIGKILL));
   if (!is_unstarted()) {
     announce();
@@ -209,7 +216,7 @@ void StandIn::announce() {
 }
 
 void StandIn::stop() {
-  thaw();
+  run_again();
   is_busy_ = false;
   if (agent_ != nullptr) send_state();
 }
@@ -227,6 +234,7 @@ void StandIn::on_signalled(const SignalInfo& info) {
 bool StandIn::finish() {
   if (agent_ == nullptr) return true;
   state_.order = Order::finish;
+  copy_timer_.cancel();
   state_.ios = ios_->abandon();
   send_state();
   if (!is_gone_ && !timer_.is_set()) timer_.set(finish_patience);
@@ -246,14 +254,15 @@ void StandIn::on_timer() {
 
 Pproc::Freeze StandIn::verdict() const {
   if (refusal_) return {Freeze::State::refused, *refusal_};
-  return {is_ready_ && !ios_->holds_up() ? Freeze::State::frozen : Freeze::State::not_yet};
+  if (!is_ready_ || ios_->holds_up()) return {Freeze::State::not_yet};
+  return {is_outline_ ? Freeze::State::outlined : Freeze::State::frozen};
 }
 
 Pproc::Freeze StandIn::freeze(NodeId to) {
   if (is_unstarted()) return {};
   if (is_gone_) return {Freeze::State::refused, "it has ended"};
   if (state_.order != Order::freeze) {
-    thaw();
+    run_again();
     state_.order = Order::freeze;
     state_.destination = to;
     ++state_.freezes;
@@ -268,12 +277,20 @@ void StandIn::save(Writer& image, NodeId /*to*/) {
   calls.reserve(unanswered_.size());
   for (const bridge::IoKey key : unanswered_) calls.push_back(&ios_->get(key));
   image_->cpu_us = footprint_.cpu_us;
-  image_->save(image, services_->streams, {self_->node(), state_.process, state_.freezes}, calls);
+  image_->save(image, services_->streams, {self_->node(), state_.process, transfer()}, calls);
   if (!is_unstarted()) image_->origin = std::string();  // Only its streams are needed until the copy lands.
 }
 
-// Also for a copy that has landed. The agent hears of it with the next State, which the core's wake brings.
 void StandIn::thaw() {
+  run_again();
+  state_.copying = 0;
+  on_copied_ = nullptr;
+  copy_timer_.cancel();
+  chunks_wanted_ = 0;
+}
+
+// Also for a copy that has landed. The agent hears of it with the next State, which the core's wake brings.
+void StandIn::run_again() {
   if (state_.order == Order::run || is_unstarted()) return;
   state_.order = Order::run;
   refusal_.reset();
@@ -281,7 +298,7 @@ void StandIn::thaw() {
   unanswered_.clear();
   image_.reset();
   haste_.reset();
-  peer_ = {};
+  is_outline_ = false;
   chunks_wanted_ = 0;
 }
 
@@ -289,10 +306,18 @@ Pproc::Freeze StandIn::prepare() {
   if (is_unstarted() && std::holds_alternative<bridge::Launch>(image_->origin)) return {};
   if (is_unstarted()) {
     state_.order = Order::prepare;
-    if (!haste_) haste_.emplace();
     start();
   }
   return verdict();
+}
+
+bool StandIn::complete(Reader& rest, NodeId from) {
+  auto image = Image::restore(rest, services_->streams, from);
+  if (!image || image->is_outline || !is_outline_) return false;
+  command_ = image->command;
+  footprint_.cpu_us = image->cpu_us;
+  send_start(std::move(*image));
+  return true;
 }
 
 void StandIn::on(const bridge::Facts& facts) {
@@ -350,6 +375,8 @@ void StandIn::on(const bridge::Finished& /*finished*/) { end(Status::killed(SIGK
 void StandIn::on(bridge::Verdict verdict) {
   const bool is_moving = state_.order == Order::freeze || state_.order == Order::prepare;
   if (!is_moving || verdict.freezes != state_.freezes || is_ready_ || refusal_) return;
+  const bool is_out_of_turn = is_outline_ || (verdict.image.is_outline && state_.copying != 0);
+  if (is_out_of_turn && !verdict.refusal) return agent_->reject("a move's steps out of order");
   self_->wake();
   if (verdict.refusal) {
     refusal_ = verdict.refusal->substr(0, longest_refusal);
@@ -366,6 +393,7 @@ void StandIn::on(bridge::Verdict verdict) {
         std::max(image.streams.size(), verdict.image.unanswered.size()) > bridge::most_descriptors) {
       return agent_->reject("a damaged image");
     }
+    is_outline_ = image.is_outline = verdict.image.is_outline;
     image_ = std::move(image);
     unanswered_ = std::move(verdict.image.unanswered);
     take_on_debt();

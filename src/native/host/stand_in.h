@@ -32,6 +32,9 @@ class StandIn final : public Pproc {
   void save(Writer& image, NodeId to) override;
   void thaw() override;
   Freeze prepare() override;
+  void copy_ahead(std::function<void(Copying)> on_change) override;
+  bool complete(Reader& rest, NodeId from) override;
+  std::uint64_t move_cost() const override { return move_cost_; }
 
   void on_signalled(const SignalInfo& info);
   void on_agent_lost();
@@ -74,8 +77,9 @@ class StandIn final : public Pproc {
   // pages.cc
   void on(const bridge::WantChunk& want);
   void on(const bridge::Chunk& chunk);
-  bool pass_on_want(Peer copy, std::uint64_t offset);  // False if it is not frozen for that copy.
-  void pass_on_chunk(NodeId from, std::string_view bytes);
+  void on(const bridge::Copied& copied);
+  void pass_on_want(Peer copy);
+  void pass_on_chunk(NodeId from, const Chunk& chunk);
 
  private:
   static constexpr std::uint64_t most_memory = std::uint64_t{1} << 46;  // So that no sum overflows.
@@ -85,6 +89,10 @@ class StandIn final : public Pproc {
   bool awaits_placement();
   NodeId place(Pid parent, NodeId seat) const;
   void start();
+  void send_start(Image image);
+  void run_again();
+  std::uint64_t transfer() const;  // Of the original's memory, or 0.
+  void report_copy(Copying how);
   void join(std::shared_ptr<JobAgent> agent, bridge::Key key);
   void fail_to_start(int error);
   void end(Status status, std::string why);
@@ -112,13 +120,14 @@ class StandIn final : public Pproc {
   std::optional<std::uint64_t> weight_ = 0;
   bool is_announced_ = false;  // To ProgramHooks::running.
   bool is_busy_ = false;
+  std::uint64_t move_cost_ = 0;
   bool is_gone_ = false;  // The real process is, or it can never run again.
 
   bridge::State state_;  // With what is yet to be sent.
   // What the agent has been told, and whether it is owed a State even if none of that has changed.
   struct Told {
     bridge::Order order = bridge::Order::run;
-    std::uint64_t freezes = 0;
+    std::uint64_t freezes = 0, copying = 0;
     bool must_yield = false;
     SignalMask pending = 0;
     bool operator==(const Told&) const = default;
@@ -139,6 +148,9 @@ class StandIn final : public Pproc {
   std::optional<native::Haste> haste_;
   Peer peer_;
   std::uint64_t chunks_wanted_ = 0;
+  bool is_outline_ = false;  // The image is one, at either end.
+  std::function<void(Copying)> on_copied_;
+  Timer copy_timer_{services_->node.timers(), [this] { report_copy(Copying::stalled); }};
 
   Timer timer_;  // For a start that must wait, or for an end that is overdue.
   bool has_asked_spawner_ = false;

@@ -5,7 +5,7 @@
 namespace vproc::native {
 namespace {
 
-constexpr std::uint8_t format_version = 5;
+constexpr std::uint8_t format_version = 6;
 
 std::unique_ptr<Blueprint> unstarted(Program program) {
   auto blueprint = std::make_unique<Blueprint>();
@@ -26,9 +26,10 @@ std::unique_ptr<Blueprint> unstarted(Program program) {
 bridge::Image Blueprint::image(const std::vector<std::unique_ptr<Thread>>& threads) const {
   bridge::Image image;
   Writer body(image.body);
-  body(format_version, stage, setting, descriptors, traits, accounts, snapshot, local_program);
+  body(format_version, stage, setting, descriptors, traits, accounts, snapshot, memory, local_program);
   for (const Stream& stream : streams) image.streams.push_back(RemoteStreams::key_of(stream));
-  if (!snapshot) return image;
+  image.is_outline = stage == Stage::outlined;
+  if (stage != Stage::running) return image;
   for (const auto& thread : threads) image.unanswered.push_back(thread->unanswered.key());
   return image;
 }
@@ -43,12 +44,13 @@ std::unique_ptr<Blueprint> Blueprint::from(bridge::Origin origin, std::vector<St
   if (body.take<std::uint8_t>() != format_version) return nullptr;
   auto read = std::make_unique<Blueprint>();
   body(read->stage, read->setting, read->descriptors, read->traits, read->accounts, read->snapshot,
-       read->local_program);
+       read->memory, read->local_program);
   read->streams = std::move(streams);
   read->unanswered = std::move(unanswered);
   const std::size_t threads = read->snapshot ? read->snapshot->threads.size() : 0;
-  const bool is_whole =
-      read->stage == Stage::running ? threads > 0 : read->stage < Stage::running && !read->snapshot;
+  const bool is_whole = read->stage <= Stage::outlined &&
+                        read->snapshot.has_value() == (read->stage >= Stage::running) &&
+                        (threads > 0) == (read->stage == Stage::running);
   return body.ok() && is_whole && read->unanswered.size() == threads ? std::move(read) : nullptr;
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "native/move/descriptors.h"
+#include "native/move/pages.h"
 #include "native/move/platform.h"
 #include "native/process/process.h"
 
@@ -70,8 +71,9 @@ struct Snapshot {
   std::map<std::string, FileVersion> mapped_files;
   Raw<prctl_mm_map> layout;
   std::string auxiliary_vector;
-  std::vector<Extent> own_pages;
-  std::string first_pages;  // The rest are fetched.
+  std::vector<Extent> own_pages;  // Those that are in the image,
+  std::string first_pages;        // and their bytes.
+  bool has_more_pages = false;    // They come in chunks.
 
   std::array<Action, max_signal> actions{};
   std::vector<Raw<siginfo_t>> pending;
@@ -88,6 +90,8 @@ struct Blueprint {
     unstarted,  // As a shell asked for it. Its signals are still the core's to handle.
     executed,   // The source has done the execve, but has run none of the program: it is simply done again.
     running,
+    outlined,  // It runs on while its memory is copied. The snapshot has no threads, and there are no
+               // descriptors.
   };
   Stage stage = Stage::unstarted;
   Setting setting;
@@ -96,6 +100,7 @@ struct Blueprint {
   Traits traits;
   Accounts accounts;
   std::optional<Snapshot> snapshot;          // When running.
+  std::uint64_t memory = 0;                  // Its own bytes, when outlined.
   std::optional<FileVersion> local_program;  // When executed, if its file is in a local place.
   std::vector<Io> unanswered;                // Of each thread. Only at the destination.
 

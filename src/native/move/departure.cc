@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "native/move/layout.h"
 #include "native/move/restore.h"
 #include "native/move/setting.h"
 #include "native/move/thread_image.h"
@@ -16,27 +17,42 @@ constexpr std::uint64_t pages_in_image = 1 << 20;
 constexpr std::size_t pages_scanned_at_once = 1 << 16;
 
 // Nobody depends on a file with an untied name, such as a JVM's counters, so the program can do with a copy
-// of its own. Gives the memory to copy.
-std::vector<Extent> unshare_untied(std::vector<procfs::Mapping>& mappings, const ties::Places& places) {
-  std::vector<Extent> copies;
+// of its own.
+void unshare_untied(Mappings& mappings, const ties::Places& places) {
   for (procfs::Mapping& mapping : mappings) {
     const bool is_in_use = (mapping.protection & (PROT_READ | PROT_WRITE)) == (PROT_READ | PROT_WRITE);
     if (!mapping.shared || !is_in_use || !places.is_local(mapping.name) || !places.is_untied(mapping.name))
       continue;
-    mapping = {.start = mapping.start, .end = mapping.end, .protection = mapping.protection};
-    copies.push_back({mapping.start, mapping.size()});
+    mapping = {.start = mapping.start,
+               .end = mapping.end,
+               .protection = mapping.protection,
+               .is_copied_whole = true};
   }
-  return copies;
 }
 
-void check_mapping(const procfs::Mapping& mapping) {
-  const bool is_deleted = mapping.name.ends_with(" (deleted)");
-  if (mapping.shared && (is_deleted || !mapping.is_file() || (mapping.protection & PROT_WRITE) != 0)) {
-    throw Refusal(fmt::format("it has shared memory ({})", mapping.name));
+// Marks as locked those of `brief` that were a moment ago. False if that does not account for all that a copy
+// needs to know.
+bool complete(Mappings& brief, const Mappings& were_locked, const Process& process) {
+  std::uint64_t locked = 0;
+  for (const procfs::Mapping& was : were_locked) {
+    const auto is = std::ranges::lower_bound(brief, was.start, {}, &procfs::Mapping::start);
+    if (is == brief.end() || is->start != was.start || is->end != was.end) return false;
+    is->is_locked = true;
+    is->locks_on_fault = was.locks_on_fault;
+    locked += is->size();
   }
-  const bool is_plain = mapping.name.empty() || mapping.name == "[heap]" || mapping.name == "[stack]" ||
-                        mapping.name.starts_with("[anon:") || mapping.is_kernels() || mapping.is_file();
-  if (is_deleted || !is_plain) throw Refusal(fmt::format("it has mapped {}", mapping.name));
+  const std::string status = procfs::read(process.real_pid(), "status");
+  const auto stack = std::ranges::find(brief, "[stack]", &procfs::Mapping::name);
+  return !process.traits.has_advised && procfs::field(status, "\nVmLck:") << 10 == locked &&
+         stack != brief.end() && procfs::field(status, "\nVmStk:") << 10 == stack->size();
+}
+
+// A device writes such a file's bytes straight into memory, some time after the page counted as written.
+bool has_direct_io(const DescriptorImage& descriptors) {
+  return std::ranges::any_of(descriptors.opens, [](const DescriptorImage::Open& open) {
+    const auto* file = std::get_if<FileAtPath>(&open.source);
+    return file != nullptr && (file->flags & O_DIRECT) != 0;
+  });
 }
 
 // A network file system shows other machines what has been written only after a close, of any copy.
@@ -85,7 +101,6 @@ Departure::Departure(Process& process, bool has_just_executed)
 
 void Departure::cancel() {
   task_.reset();
-  offer_.reset();
   refusal_ = "it has been killed";
 }
 
@@ -113,10 +128,16 @@ Task Departure::capture(bool has_just_executed) {
 Task Departure::capture_state(Snapshot& snapshot) {
   const auto& threads = process_.threads();
   co_await Injector::park(leader_);  // It may still be inside execve.
-  snapshot.mappings = procfs::mappings(leader_.tid());
-  const std::vector<Extent> copies =
-      unshare_untied(snapshot.mappings, process_.services().places.value_or(ties::Places::usual()));
-  std::ranges::for_each(snapshot.mappings, check_mapping);
+  if (should_copy_ahead()) co_await outline(snapshot);
+  if (blueprint_.stage == Blueprint::Stage::outlined) co_return;
+  std::optional<PageSender>& sender = process_.self().sender;
+  const bool has_copied_ahead = sender.has_value();
+  snapshot.mappings = read_mappings();
+  if (has_copied_ahead) {
+    const std::uint64_t size = procfs::own_memory(leader_.tid());
+    blueprint_.accounts.copied_again = std::max(sender->bytes_sent(), size) - size;
+    sender->finish(snapshot.mappings, has_direct_io(blueprint_.descriptors));
+  }
   Injector injector(leader_, snapshot.mappings);
   snapshot.platform = Platform::here();
   snapshot.vdso_hash = injector.vdso_hash();
@@ -146,12 +167,86 @@ Task Departure::capture_state(Snapshot& snapshot) {
   }
   if (failure) std::rethrow_exception(failure);
 
-  co_await find_own_pages(snapshot);
-  snapshot.own_pages.insert(snapshot.own_pages.end(), copies.begin(), copies.end());
-  Pages pages(leader_, snapshot.own_pages);
-  snapshot.first_pages.resize(std::min(pages.size(), pages_in_image));
-  if (!pages.read(0, snapshot.first_pages)) throw Refusal("its memory cannot be read");
-  offer_.emplace(process_.self().pages(), std::move(pages));
+  if (has_copied_ahead) co_return;
+  std::vector<Extent> own_pages;
+  co_await find_own_pages(snapshot.mappings, own_pages);
+  send_pages(snapshot, own_pages);
+}
+
+bool Departure::should_copy_ahead() const {
+  return process_.services().may_copy_ahead && !process_.self().sender &&
+         procfs::own_memory(leader_.tid()) >= worth_copying_ahead && !has_direct_io(blueprint_.descriptors) &&
+         WriteTracker::is_supported();
+}
+
+Mappings Departure::read_mappings() const {
+  const std::optional<PageSender>& sender = process_.self().sender;
+  Mappings mappings;
+  if (sender) mappings = procfs::brief_mappings(leader_.tid());
+  if (!sender || !complete(mappings, sender->locked(), process_)) mappings = procfs::mappings(leader_.tid());
+  make_movable(mappings);
+  return mappings;
+}
+
+void Departure::make_movable(Mappings& mappings) const {
+  unshare_untied(mappings, process_.services().places.value_or(ties::Places::usual()));
+  for (const procfs::Mapping& mapping : mappings) {
+    if (const auto objection = objection_to(mapping)) throw Refusal(*objection);
+  }
+}
+
+// Has the process make a userfaultfd, and takes it. One that cannot is left to be frozen for the whole move.
+Task Departure::outline(Snapshot& snapshot) {
+  Mappings mappings = procfs::brief_mappings(leader_.tid());
+  make_movable(mappings);
+  const Injector injector(leader_, mappings);
+  const ThreadImage before = look_at(*process_.threads().front());
+  leader_.set_blocked(~SignalMask{0});
+  RealFd faults;
+  std::exception_ptr failure;
+  try {
+    auto make = RemoteCall::to(SYS_userfaultfd, WriteTracker::flags);
+    co_await injector.call(leader_, make);
+    if (make.result >= 0) {
+      faults = RealFd::borrow(leader_.tid(), static_cast<int>(make.result));
+      auto close = RemoteCall::to(SYS_close, make.result);
+      co_await injector.call(leader_, close);
+    }
+  } catch (const Refusal&) {
+    failure = std::current_exception();
+  }
+  co_await Injector::park(leader_);
+  leader_.set_registers(before.registers.value);
+  leader_.set_blocked(before.blocked);
+  if (failure) std::rethrow_exception(failure);
+
+  WriteTracker tracker(leader_.tid(), std::move(faults));
+  if (!tracker) co_return;
+  process_.self().sender.emplace(process_.services(), process_.self(), leader_.tid(), std::move(tracker));
+  blueprint_.stage = Blueprint::Stage::outlined;
+  blueprint_.descriptors = {};
+  blueprint_.streams.clear();
+  blueprint_.memory = procfs::own_memory(leader_.tid());
+  snapshot.platform = Platform::here();
+  snapshot.vdso_hash = injector.vdso_hash();
+  snapshot.clocks = read_clocks(leader_.tid());
+  snapshot.mappings = std::move(mappings);
+}
+
+// A small process's memory all goes in its image, which saves a round trip.
+void Departure::send_pages(Snapshot& snapshot, std::span<const Extent> extents) {
+  std::uint64_t size = 0;
+  for (; !extents.empty() && size + extents.front().size <= pages_in_image; extents = extents.subspan(1)) {
+    snapshot.own_pages.push_back(extents.front());
+    size += extents.front().size;
+  }
+  snapshot.first_pages.resize(size);
+  if (!Memory(leader_.tid()).read(snapshot.own_pages, snapshot.first_pages.data()))
+    throw Refusal("its memory cannot be read");
+  snapshot.has_more_pages = !extents.empty();
+  if (!snapshot.has_more_pages) return;
+  process_.self().sender.emplace(process_.services(), process_.self(), leader_.tid(), snapshot.mappings,
+                                 extents);
 }
 
 Task Departure::ask_other_threads(Injector& injector, Snapshot& snapshot) {
@@ -201,12 +296,12 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
 }
 
 // Those that are present or swapped out, and are not a file's.
-Task Departure::find_own_pages(Snapshot& snapshot) {
+Task Departure::find_own_pages(const Mappings& mappings, std::vector<Extent>& extents) {
   constexpr std::uint64_t exists = std::uint64_t{3} << 62, is_files = std::uint64_t{1} << 61;
   const RealFd page_map = RealFd::open(procfs::path(leader_.tid(), "pagemap"), O_RDONLY);
-  std::vector<Extent>& extents = snapshot.own_pages;
   std::vector<std::uint64_t> entries;
-  for (const procfs::Mapping& mapping : snapshot.mappings) {
+  for (const procfs::Mapping& mapping : mappings) {
+    if (mapping.is_copied_whole) extents.push_back({mapping.start, mapping.size()});
     if (!mapping.has_own_pages || mapping.is_kernels()) continue;
     for (Address at = mapping.start; at < mapping.end;) {
       entries.resize(std::min<std::size_t>((mapping.end - at) / page_size, pages_scanned_at_once));

@@ -21,15 +21,19 @@ class Departure {
  private:
   Task capture(bool has_just_executed);
   Task capture_state(Snapshot& snapshot);
+  bool should_copy_ahead() const;
+  Mappings read_mappings() const;
+  void make_movable(Mappings& mappings) const;  // Or refuses.
+  Task outline(Snapshot& snapshot);
   Task ask_other_threads(Injector& injector, Snapshot& snapshot);
   Task ask_process(Injector& injector, Snapshot& snapshot);
-  Task find_own_pages(Snapshot& snapshot);
+  Task find_own_pages(const Mappings& mappings, std::vector<Extent>& extents);
+  void send_pages(Snapshot& snapshot, std::span<const Extent> extents);
 
   Process& process_;
   Tracee& leader_;
   Blueprint blueprint_;
   std::string refusal_;
-  std::optional<PageExchange::Offer> offer_;
   Rendezvous next_turn_;
   Timer turn_timer_;
   std::optional<Task> task_;

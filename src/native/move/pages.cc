@@ -1,85 +1,67 @@
 #include "native/move/pages.h"
 
-#include <absl/cleanup/cleanup.h>
+#include <sys/uio.h>
 
-#include "native/trace/procfs.h"
-#include "native/trace/real_fd.h"
+#include <climits>
+
+#include "native/bridge/messages.h"
 
 namespace vproc::native {
 namespace {
 
-using bridge::chunk_size;
-
-// Slower than Tracee's way, but it passes a page's protection.
-RealFd memory_of(const Tracee& tracee) { return RealFd::open(procfs::path(tracee.tid(), "mem"), O_RDWR); }
-
-}  // namespace
-
-Pages::Pages(const Tracee& tracee, std::vector<Extent> extents)
-    : tracee_(tracee), extents_(std::move(extents)) {
-  for (const Extent& extent : extents_) ends_.push_back(size() + extent.size);
-}
-
-bool Pages::for_each_piece(std::uint64_t offset, std::uint64_t size,
-                           const std::function<bool(Address, std::size_t, std::size_t)>& copy) const {
-  std::size_t index = std::ranges::upper_bound(ends_, offset) - ends_.begin();
-  for (std::uint64_t done = 0; done < size; ++index) {
-    if (index >= extents_.size()) return false;
-    const std::uint64_t left = ends_[index] - (offset + done);
-    const std::uint64_t piece = std::min(left, size - done);
-    if (!copy(extents_[index].start + extents_[index].size - left, done, piece)) return false;
-    done += piece;
+// Many extents go in one call. That stops at a page whose protection forbids it, and /proc/PID/mem, which is
+// slower, then takes the rest of that extent.
+template <class Quickly, class Slowly>
+bool copy(std::span<const Extent> extents, char* bytes, Quickly quickly, Slowly slowly) {
+  std::vector<iovec> there;
+  while (!extents.empty()) {
+    const auto some = extents.first(std::min<std::size_t>(extents.size(), IOV_MAX));
+    there.clear();
+    for (const Extent& extent : some) there.push_back({reinterpret_cast<void*>(extent.start), extent.size});
+    std::uint64_t done = std::max<ssize_t>(quickly(iovec{bytes, size_of(some)}, there), 0);
+    for (const Extent& extent : some) {
+      const std::uint64_t left = extent.size - std::min(done, extent.size);
+      done -= extent.size - left;
+      bytes += extent.size;
+      extents = extents.subspan(1);
+      if (left == 0) continue;
+      if (std::cmp_not_equal(left, slowly(bytes - left, left, static_cast<off_t>(extent.end() - left))))
+        return false;
+      break;
+    }
   }
   return true;
 }
 
-bool Pages::read(std::uint64_t offset, std::span<char> into) const {
-  return for_each_piece(offset, into.size(), [&](Address at, std::size_t done, std::size_t size) {
-    return tracee_.read_at_once(at, into.subspan(done, size)) ||
-           std::cmp_equal(size, pread(memory_of(tracee_).get(), &into[done], size, static_cast<off_t>(at)));
-  });
+}  // namespace
+
+std::uint64_t size_of(std::span<const Extent> extents) {
+  std::uint64_t size = 0;
+  for (const Extent& extent : extents) size += extent.size;
+  return size;
 }
 
-bool Pages::write(std::uint64_t offset, std::string_view bytes) const {
-  return for_each_piece(offset, bytes.size(), [&](Address at, std::size_t done, std::size_t size) {
-    return tracee_.write_at_once(at, bytes.substr(done, size)) ||
-           std::cmp_equal(size, pwrite(memory_of(tracee_).get(), &bytes[done], size, static_cast<off_t>(at)));
-  });
+Memory::Memory(pid_t pid) : pid_(pid), file_(RealFd::open(procfs::path(pid, "mem"), O_RDWR)) {}
+
+bool Memory::read(std::span<const Extent> extents, char* into) const {
+  const auto quickly = [this](const iovec& here, std::span<const iovec> there) {
+    return process_vm_readv(pid_, &here, 1, there.data(), there.size(), 0);
+  };
+  return copy(extents, into, quickly, std::bind_front(pread, file_.get()));
 }
 
-struct PageExchange::Fetch {
-  const Pages& pages;
-  std::uint64_t filled;
-  bool failed = false;
-  Rendezvous progressed;
-};
-
-void PageExchange::on(const bridge::WantChunk& want) {
-  std::string bytes;
-  if (offered_ != nullptr && want.offset < offered_->size()) {
-    bytes.resize(std::min(chunk_size, offered_->size() - want.offset));
-    if (!offered_->read(want.offset, bytes)) bytes.clear();
-  }
-  daemon_.tell(bridge::Chunk{process_, bytes});
+bool Memory::write(std::span<const Extent> extents, const char* bytes) const {
+  const auto quickly = [this](const iovec& here, std::span<const iovec> there) {
+    return process_vm_writev(pid_, &here, 1, there.data(), there.size(), 0);
+  };
+  return copy(extents, const_cast<char*>(bytes), quickly, std::bind_front(pwrite, file_.get()));
 }
 
-void PageExchange::on(const bridge::Chunk& chunk) {
-  if (fetch_ == nullptr) return;
-  fetch_->failed = chunk.bytes.empty() || !fetch_->pages.write(fetch_->filled, chunk.bytes);
-  fetch_->filled += chunk.bytes.size();
-  fetch_->progressed.notify();
-}
-
-Task PageExchange::fetch(const Pages& pages, std::uint64_t offset) {
-  Fetch fetch{pages, offset};
-  fetch_ = &fetch;
-  const absl::Cleanup forget = [this] { fetch_ = nullptr; };
-  while (fetch.filled < pages.size()) {
-    const std::uint64_t end = std::min(pages.size(), fetch.filled + bridge::chunks_in_flight * chunk_size);
-    for (; offset < end; offset += chunk_size) daemon_.tell(bridge::WantChunk{process_, offset});
-    co_await fetch.progressed.wait();
-    if (fetch.failed) throw Refusal("its memory could not be copied");
-  }
+ChunkBuffers::Buffer ChunkBuffers::take() {
+  if (spare_.empty()) return std::make_shared_for_overwrite<char[]>(bridge::chunk_size);
+  Buffer buffer = std::move(spare_.back());
+  spare_.pop_back();
+  return buffer;
 }
 
 }  // namespace vproc::native

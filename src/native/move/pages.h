@@ -1,68 +1,62 @@
-// The memory of a moving process. The destination asks for it a chunk at a time, and writes each straight
-// into the copy, so no agent or daemon holds the whole or is busy for long.
+// The memory of a moving process, in the chunks that go from the source's agent to the destination's. No
+// agent or daemon ever holds more than a few.
 #pragma once
 
-#include <functional>
+#include <memory>
 #include <vector>
 
-#include "native/remote/daemon.h"
-#include "native/trace/tracee.h"
+#include "native/trace/procfs.h"
+#include "native/trace/real_fd.h"
 
 namespace vproc::native {
 
 struct Extent {
   Address start = 0;
   std::uint64_t size = 0;
+
+  Address end() const { return start + size; }
 };
 
-// Some pages of a process, end to end, whatever their protection.
-class Pages {
- public:
-  Pages(const Tracee& tracee, std::vector<Extent> extents);
+using Mappings = std::vector<procfs::Mapping>;
 
-  std::uint64_t size() const { return ends_.empty() ? 0 : ends_.back(); }
-  bool read(std::uint64_t offset, std::span<char> into) const;
-  bool write(std::uint64_t offset, std::string_view bytes) const;
+// What the destination is to do with a chunk, in the order of these fields.
+struct ChunkHead {
+  bool has_failed = false;
+  bool begins_round = false;  // No page is in two chunks of one round, so those may be written in any order.
+  Mappings mappings;          // Some of a new layout,
+  bool ends_layout = false;   // which is now complete.
+  std::vector<Extent> dropped;
+  std::vector<Extent> extents;  // Where the chunk's bytes go.
+  bool is_last = false;
 
- private:
-  bool for_each_piece(std::uint64_t offset, std::uint64_t size,
-                      const std::function<bool(Address at, std::size_t done, std::size_t size)>& copy) const;
-
-  const Tracee& tracee_;
-  std::vector<Extent> extents_;
-  std::vector<std::uint64_t> ends_;
+  bool rearranges() const { return !mappings.empty() || ends_layout || !dropped.empty(); }
 };
 
-// One process's part in that: as the frozen original, or as the copy.
-class PageExchange {
+// A process's pages, whatever their protection. Any thread may use it.
+class Memory {
  public:
-  PageExchange(Daemon& daemon, bridge::Key process) : daemon_(daemon), process_(process) {}
+  explicit Memory(pid_t pid);
 
-  // Lets the destination have the pages, for as long as this lasts.
-  class Offer {
-   public:
-    Offer(PageExchange& exchange, Pages pages) : exchange_(exchange), pages_(std::move(pages)) {
-      exchange_.offered_ = &pages_;
-    }
-    Offer(const Offer&) = delete;
-    ~Offer() { exchange_.offered_ = nullptr; }
-
-   private:
-    PageExchange& exchange_;
-    Pages pages_;
-  };
-  void on(const bridge::WantChunk& want);
-
-  // Fills `pages` from `offset` on.
-  Task fetch(const Pages& pages, std::uint64_t offset);
-  void on(const bridge::Chunk& chunk);
+  // The bytes of the extents lie end to end.
+  bool read(std::span<const Extent> extents, char* into) const;
+  bool write(std::span<const Extent> extents, const char* bytes) const;
 
  private:
-  struct Fetch;
-  Daemon& daemon_;
-  bridge::Key process_;
-  const Pages* offered_ = nullptr;
-  Fetch* fetch_ = nullptr;
+  pid_t pid_;
+  RealFd file_;
+};
+
+std::uint64_t size_of(std::span<const Extent> extents);
+
+// Room for one chunk's bytes. These are used again, since fresh memory costs more than filling it.
+class ChunkBuffers {
+ public:
+  using Buffer = std::shared_ptr<char[]>;
+  Buffer take();
+  void give(Buffer buffer) { spare_.push_back(std::move(buffer)); }
+
+ private:
+  std::vector<Buffer> spare_;
 };
 
 }  // namespace vproc::native

@@ -7,14 +7,17 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "native/move/furnishing.h"
+#include "native/move/layout.h"
+
 namespace vproc::native {
 namespace {
 
 using procfs::Mapping;
-using Mappings = std::vector<Mapping>;
 
 constexpr Address end_of_user_space = 0x7ffffffff000;
 constexpr Address room_for_vdso = 1 << 20;
+constexpr Duration longest_wait_for_clock = 1s;
 constexpr int thread_flags = CLONE_VM | CLONE_FS | CLONE_FILES | CLONE_SIGHAND | CLONE_THREAD | CLONE_SYSVSEM;
 
 // What to add to a reading of the source daemon's monotonic clock, for one of ours. Between machines, the
@@ -26,11 +29,12 @@ Duration clock_shift(const Snapshot& snapshot) {
   return read_clock(CLOCK_MONOTONIC) - std::max(read_clock(CLOCK_REALTIME) - then.real, 0ns) - then.daemons;
 }
 
-// For the scratch mapping, and for the vDSO on its way: room that neither address space uses.
+// For the scratch mapping, and for the vDSO on its way: room that neither address space uses, far from
+// where a heap or a stack could grow.
 Address find_gap(Mappings taken, const Mappings& also_taken) {
   taken.insert(taken.end(), also_taken.begin(), also_taken.end());
   std::ranges::sort(taken, {}, &Mapping::start);
-  Address free = Address{1} << 32;
+  Address free = Address{1} << 45;
   for (const Mapping& mapping : taken) {
     if (mapping.start >= free + Injector::scratch_size + room_for_vdso) break;
     free = std::max(free, mapping.end);
@@ -38,10 +42,11 @@ Address find_gap(Mappings taken, const Mappings& also_taken) {
   return free;
 }
 
-std::vector<std::pair<std::string, Address>> kernel_layout(const Mappings& mappings) {
+template <class Measure>
+std::vector<std::pair<std::string, Address>> kernel_layout(const Mappings& mappings, Measure measure) {
   std::vector<std::pair<std::string, Address>> layout;
   for (const Mapping& mapping : mappings) {
-    if (mapping.is_kernels()) layout.emplace_back(mapping.name, mapping.size());
+    if (mapping.is_kernels()) layout.emplace_back(mapping.name, std::invoke(measure, mapping));
   }
   return layout;
 }
@@ -78,17 +83,89 @@ class Restoration {
         injector_(leader_, fresh_) {}
 
   Task run() {
+    co_await begin();
+    CallTable table = injector_.new_table();
+    const std::map<std::string, Address> files = add_file_checks(table, snapshot_.mappings);
+    add_clearing(table);
+    add_rearrangement(table, {}, snapshot_.mappings, procfs::lowest_free_descriptor(leader_.tid()));
+    add_file_reads(table);
+    add_actions(table);
+    co_await injector_.run(leader_, table);
+    check_files(table, files);
+    if (size_of(snapshot_.own_pages) != snapshot_.first_pages.size() ||
+        !Memory(leader_.tid()).write(snapshot_.own_pages, snapshot_.first_pages.data()))
+      throw Refusal("its memory could not be copied");
+    if (snapshot_.has_more_pages) co_await receive_pages();
+    co_await finish();
+  }
+
+  Task run_ahead(std::function<Task(Injector&)> furnish) {
+    co_await begin();
+    CallTable table = injector_.new_table();
+    add_clearing(table);
+    co_await injector_.run(leader_, table);
+    const auto outlined_vdso = kernel_layout(snapshot_.mappings, &Mapping::start);
+    co_await receive_pages();
+
+    co_await furnish(injector_);
+    if (kernel_layout(snapshot_.mappings, &Mapping::start) != outlined_vdso)
+      throw Refusal("it has moved its vDSO");
+    clock_shift_ = clock_shift(snapshot_);
+    table = injector_.new_table();
+    const std::map<std::string, Address> files = add_file_checks(table, snapshot_.mappings);
+    add_actions(table);
+    add_wait_for_clock(table);
+    Furnishing::add_limits(table, leader_.tid(), blueprint_.setting.limits);
+    co_await injector_.run(leader_, table);
+    check_files(table, files);
+    co_await finish();
+  }
+
+ private:
+  Task begin() {
     if (injector_.vdso_hash() != snapshot_.vdso_hash ||
-        kernel_layout(fresh_) != kernel_layout(snapshot_.mappings)) {
+        kernel_layout(fresh_, &Mapping::size) != kernel_layout(snapshot_.mappings, &Mapping::size)) {
       throw Refusal("the destination runs another kernel (its vDSO differs)");
     }
     co_await Injector::park(leader_);
     co_await injector_.map_scratch(leader_, scratch_);
-    co_await rebuild_address_space();
-    const Pages pages(leader_, snapshot_.own_pages);
-    if (!pages.write(0, snapshot_.first_pages)) throw Refusal("its memory could not be copied");
-    co_await process_.self().pages().fetch(pages, snapshot_.first_pages.size());
+  }
 
+  Task receive_pages() {
+    Services& services = process_.services();
+    std::optional<PageReceiver>& receiver = process_.self().receiver;
+    receiver.emplace(services.daemon, services.agent.workers(), process_.self().key(), leader_.tid());
+    const std::function<Task(const ChunkHead&)> obey = std::bind_front(&Restoration::rearrange, this);
+    co_await receiver->receive(obey);
+    receiver.reset();
+  }
+
+  Task rearrange(const ChunkHead& head) {
+    for (const Mapping& mapping : head.mappings) {
+      if (mapping.start < scratch_ + Injector::scratch_size && scratch_ < mapping.end)
+        throw Refusal("it has just mapped memory where its copy was being worked on");
+      next_layout_.push_back(mapping);
+    }
+    CallTable table = injector_.new_table();
+    if (head.ends_layout) {
+      add_rearrangement(table, layout_, next_layout_, procfs::lowest_free_descriptor(leader_.tid()));
+      layout_ = std::exchange(next_layout_, {});
+    }
+    for (const Extent& extent : head.dropped)
+      table.add("madvise", SYS_madvise, extent.start, extent.size, MADV_DONTNEED);
+    if (!table.empty()) co_await injector_.run(leader_, table);
+  }
+
+  // The copy's clock was set from the outline. If the two machines disagree about the time of day, it may not
+  // yet have reached what the original's last showed.
+  void add_wait_for_clock(CallTable& table) const {
+    const Duration lead = procfs::clock_offset(leader_.tid()) - procfs::clock_offset(procfs::self);
+    const Duration behind = clock_lead_for(snapshot_) - lead;
+    if (behind >= longest_wait_for_clock) throw Refusal("its monotonic clock would run backward there");
+    if (behind > 0ns) table.add("nanosleep", SYS_nanosleep, table.put(timespec{0, behind.count()}), 0);
+  }
+
+  Task finish() {
     for (std::size_t i = 1; i < snapshot_.threads.size(); ++i) co_await clone_thread(snapshot_.threads[i].id);
     for (std::size_t i = snapshot_.threads.size(); i-- > 0;) {
       CallTable table = injector_.new_table();
@@ -105,12 +182,7 @@ class Restoration {
     process_.signals().carry_on(snapshot_.gate);
   }
 
- private:
-  Task rebuild_address_space() {
-    CallTable table = injector_.new_table();
-    const std::map<std::string, Address> files = add_file_checks(table, snapshot_.mappings);
-    add_mappings(table);
-    add_file_reads(table);
+  void add_actions(CallTable& table) const {
     add_barriers(table);
     // Before any signal is queued, since setting an action can discard one.
     for (int signal = 1; signal <= max_signal; ++signal) {
@@ -118,7 +190,9 @@ class Restoration {
       if (action != Snapshot::Action{})
         table.add("sigaction", SYS_rt_sigaction, signal, table.put(action), 0, sizeof(SignalMask));
     }
-    co_await injector_.run(leader_, table);
+  }
+
+  void check_files(const CallTable& table, const std::map<std::string, Address>& files) const {
     for (const auto& [path, at] : files) {
       const auto there = snapshot_.mapped_files.find(path);
       if (there == snapshot_.mapped_files.end() || there->second != version_in(table, at)) {
@@ -127,8 +201,9 @@ class Restoration {
     }
   }
 
-  // The vDSO goes in two steps, since its old and new places may overlap.
-  void add_mappings(CallTable& table) {
+  // Leaves only the vDSO, where the original has it. That goes in two steps, since its old and new places may
+  // overlap.
+  void add_clearing(CallTable& table) {
     const auto move = [&](Address from, Address to, Address size) {
       table.add("moving the vDSO", SYS_mremap, from, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, to);
     };
@@ -139,21 +214,10 @@ class Restoration {
     table.add("munmap", SYS_munmap, 0, scratch_);
     table.add("munmap", SYS_munmap, end, end_of_user_space - end);
 
-    const int fd = procfs::lowest_free_descriptor(leader_.tid());
     for (const Mapping& mapping : snapshot_.mappings) {
-      const int flags = MAP_FIXED | MAP_NORESERVE | (mapping.shared ? MAP_SHARED : MAP_PRIVATE);
-      if (mapping.is_kernels()) {
-        move(std::exchange(aside, aside + mapping.size()), mapping.start, mapping.size());
-        if (mapping.name == "[vdso]") injector_.vdso_moved_to(mapping.start);
-      } else if (mapping.is_file()) {
-        table.add(mapping.name, SYS_open, table.put_bytes(mapping.name), O_RDONLY);
-        table.add(mapping.name, SYS_mmap, mapping.start, mapping.size(), mapping.protection, flags, fd,
-                  mapping.offset);
-        table.add("close", SYS_close, fd);
-      } else {
-        table.add("mmap", SYS_mmap, mapping.start, mapping.size(), mapping.protection,
-                  flags | MAP_ANONYMOUS | (mapping.grows_down ? MAP_GROWSDOWN : 0), -1, 0);
-      }
+      if (!mapping.is_kernels()) continue;
+      move(std::exchange(aside, aside + mapping.size()), mapping.start, mapping.size());
+      if (mapping.name == "[vdso]") injector_.vdso_moved_to(mapping.start);
     }
   }
 
@@ -238,10 +302,11 @@ class Restoration {
   const Blueprint& blueprint_;
   const Snapshot& snapshot_;
   Tracee& leader_;
-  const Duration clock_shift_;
+  Duration clock_shift_;
   const Mappings fresh_;
   const Address scratch_;
   Injector injector_;
+  Mappings layout_, next_layout_;  // While memory is copied ahead.
 };
 
 }  // namespace
@@ -282,6 +347,11 @@ FileVersion version_in(const CallTable& table, Address at) {
 Task restore(Process& process, const Blueprint& blueprint) {
   Restoration restoration(process, blueprint);
   co_await restoration.run();
+}
+
+Task restore_ahead(Process& process, const Blueprint& blueprint, std::function<Task(Injector&)> furnish) {
+  Restoration restoration(process, blueprint);
+  co_await restoration.run_ahead(std::move(furnish));
 }
 
 }  // namespace vproc::native

@@ -18,5 +18,8 @@ FileVersion version_in(const CallTable& table, Address at);
 
 // Leaves every thread parked. Throws Refusal.
 Task restore(Process& process, const Blueprint& blueprint);
+// The same, from an outline. Once all the memory has come, `furnish` must put the rest in the place of
+// `blueprint`, and give the process its descriptors and its filter.
+Task restore_ahead(Process& process, const Blueprint& blueprint, std::function<Task(Injector&)> furnish);
 
 }  // namespace vproc::native

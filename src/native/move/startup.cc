@@ -1,5 +1,7 @@
 #include "native/move/startup.h"
 
+#include <fstream>
+
 #include "native/move/restore.h"
 
 namespace vproc::native {
@@ -14,6 +16,15 @@ SignalMask ignored_by(const Vproc& self) {
     if (is_ignoring(self.disposition(signal))) ignored |= bit_of(signal);
   }
   return ignored;
+}
+
+void require_memory(std::uint64_t bytes) {
+  std::ifstream file("/proc/meminfo");
+  const std::string text(std::istreambuf_iterator<char>(file), {});
+  const std::uint64_t free = (procfs::field(text, "MemAvailable:") + procfs::field(text, "SwapFree:")) << 10;
+  if (!text.empty() && bytes > free)
+    throw Refusal(
+        fmt::format("it holds {} MiB, and the destination has only {} free", bytes >> 20, free >> 20));
 }
 
 Stream standard_error(const Blueprint& blueprint) {
@@ -36,6 +47,7 @@ Startup::Startup(Process& process, std::unique_ptr<Blueprint> blueprint)
 }
 
 void Startup::begin() {
+  if (rest_) has_rest_.notify();
   if (std::exchange(has_begun_, true)) return;
   task_.emplace(bring_up()).start();
 }
@@ -43,6 +55,10 @@ void Startup::begin() {
 Task Startup::bring_up() {
   try {
     SpawnRequest request = prepare_request();
+    if (blueprint_->stage == Blueprint::Stage::outlined) {
+      require_memory(blueprint_->memory);
+      furnishing_.emplace(request);
+    }
     spawned_.emplace(process_.services().agent.loop());
     co_await spawned_->start(process_.services().zygote, std::move(request));
     Thread& leader = process_.add_thread(process_.self().pid().number, spawned_->pid());
@@ -59,13 +75,31 @@ Task Startup::bring_up() {
     }
     if (blueprint_->local_program && blueprint_->local_program != local_program_of(process_))
       throw Refusal(fmt::format("{} is a different file there", blueprint_->setting.path));
-    if (blueprint_->snapshot) co_await restore(process_, *blueprint_);
+    if (furnishing_) {
+      const std::function<Task(Injector&)> furnish = std::bind_front(&Startup::furnish, this);
+      co_await restore_ahead(process_, *blueprint_, furnish);
+    } else if (blueprint_->snapshot) {
+      co_await restore(process_, *blueprint_);
+    }
     for (std::size_t i = 0; i < blueprint_->unanswered.size(); ++i)
       process_.threads()[i]->unanswered = std::move(blueprint_->unanswered[i]);
   } catch (const std::runtime_error& error) {
     failure_.message = error.what();
   }
   process_.self().wake();
+}
+
+Task Startup::furnish(Injector& injector) {
+  while (!rest_) co_await has_rest_.wait();
+  Blueprint* rest = rest_->get();
+  if (rest == nullptr || rest->stage != Blueprint::Stage::running)
+    throw Refusal("the destination cannot read its image");
+  if (rest->setting.path != blueprint_->setting.path) throw Refusal("its program has just been renamed");
+  *blueprint_ = std::move(*rest);
+  process_.traits = blueprint_->traits;
+  process_.accounts = blueprint_->accounts;
+  co_await furnishing_->furnish(process_.threads().front()->tracee, injector, prepare_request());
+  if (furnishing_->listener) process_.services().listen_to(std::move(*furnishing_->listener));
 }
 
 SpawnRequest Startup::prepare_request() {
@@ -95,6 +129,7 @@ SpawnRequest Startup::prepare_request() {
   process_.traits.untrapped = request.traps.level == TrapLevel::processes ? Untrapped::all
                               : request.traps.direct == Traps{}.direct    ? Untrapped::none
                                                                           : Untrapped::direct;
+  process_.traits.has_bare_filter = furnishing_.has_value();
   process_.traits.uses_signalfd = false;  // One that holds any cannot move.
   return request;
 }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "native/move/blueprint.h"
+#include "native/move/furnishing.h"
 
 namespace vproc::native {
 
@@ -11,8 +12,10 @@ class Startup {
 
   const Blueprint& blueprint() const { return *blueprint_; }
   bool has_begun() const { return has_begun_; }
-  // The process is woken when it is done. Does nothing a second time.
+  // The process is woken when it is done. Call it again after `give_rest`.
   void begin();
+  void give_rest(std::unique_ptr<Blueprint> rest) { rest_ = std::move(rest); }
+  bool is_original_frozen() const { return rest_ || blueprint_->stage == Blueprint::Stage::running; }
   bool is_done() const { return has_begun_ && (!task_ || task_->is_done()); }
   void on_ended();  // A thread of the new process has.
 
@@ -23,10 +26,14 @@ class Startup {
 
  private:
   Task bring_up();
+  Task furnish(Injector& injector);
   SpawnRequest prepare_request();
 
   Process& process_;
   std::unique_ptr<Blueprint> blueprint_;
+  std::optional<std::unique_ptr<Blueprint>> rest_;  // Of an outline. Null if it was damaged.
+  Rendezvous has_rest_;
+  std::optional<Furnishing> furnishing_;
   bool has_begun_ = false;
   std::optional<Spawned> spawned_;
   SpawnError failure_;

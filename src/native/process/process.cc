@@ -60,12 +60,26 @@ void Process::run() {
   if (!std::exchange(owns_signals_, true)) signals_.take_over();
   if (startup_ && !take_over_from_startup()) return;
   if (end_) return self_->exit(end_->status);
+  pace();
   advance();
   hurry(false);
   if (traits.is_vsh && !stopped_ && !departure_ && can_ask()) {
     traits.is_vsh = false;
     if (!become_shell(*this)) self_->wake();
   }
+}
+
+void Process::pace() {
+  const bool was_paused = throttle_.is_paused();
+  const auto next = throttle_.pace(self_->sender ? self_->sender->share() : 1, services_->timers.now());
+  if (next) wake_within(*next);
+  if (throttle_.is_paused() && !was_paused) hold_threads();
+}
+
+std::uint64_t Process::move_cost() const { return procfs::own_memory(real_pid()) + accounts.copied_again; }
+
+void Process::give_rest(std::unique_ptr<Blueprint> rest) {
+  if (startup_) startup_->give_rest(std::move(rest));
 }
 
 bool Process::take_over_from_startup() {
@@ -145,6 +159,7 @@ void Process::hold_threads() {
 
 // The others of its group may be run first, and it must not see their ends through a pipe of the kernel's.
 void Process::on_signalled(int signal) {
+  throttle_.end_pause();
   if (startup_ || std::ranges::all_of(threads_, &Thread::is_in_hand)) return;
   if (!signals_.could_be_noticed(signal)) return;
   for (const auto& thread : threads_) {
@@ -202,6 +217,7 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
     return {Freeze::State::refused, "it is stopped between vfork and exec"};
 
   if (!freezing_) {
+    throttle_ = {};
     advance();
     // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
     if (departure_ || lineage.borrows_memory || is_killed_) return {not_yet};
@@ -245,7 +261,7 @@ void Process::thaw() {
 
 Pproc::Freeze Process::prepare() {
   if (startup_->blueprint().stage == Blueprint::Stage::unstarted) return {};
-  hurry(startup_->blueprint().snapshot.has_value());
+  hurry(startup_->is_original_frozen());
   startup_->begin();
   if (!startup_->is_done()) return {not_yet};
   return startup_->failure().empty() ? Freeze{} : Freeze{Freeze::State::refused, startup_->failure()};
@@ -314,6 +330,8 @@ void Process::on_executed() {
   threads_.front()->wants_trap = false;
   threads_.front()->awaited_signals = 0;
   traits.shortcuts = {};
+  traits.has_advised = false;
+  accounts.copied_again = 0;
   traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));
   traits.is_vsh = procfs::read_link(real_pid(), "exe").ends_with("/vsh");
   self_->note_exec();

@@ -10,6 +10,7 @@
 #include "native/process/services.h"
 #include "native/process/signal_gate.h"
 #include "native/process/thread.h"
+#include "native/process/throttle.h"
 #include "native/trace/filter.h"
 #include "native/trace/haste.h"
 #include "vproc/pproc.h"
@@ -51,6 +52,8 @@ struct Traits {
   bool has_changed_user = false;
   bool has_own_filter = false;
   std::array<Shortcut, 2> shortcuts{};  // By the call's number.
+  bool has_advised = false;             // Some mapping may have advice that a move must keep.
+  bool has_bare_filter = false;         // Beneath its real one, since its memory was copied ahead.
   Untrapped untrapped = Untrapped::all;
   Address pi_routine = 0;  // Where calls/locks.cc last mapped its code.
 };
@@ -69,6 +72,7 @@ struct Accounts {
   int parent_death_signal = 0;
   bool has_set_timer = false;  // Of a kind that outlives an exec, and that a placement would lose.
   std::map<int, FastTimer> fast_timers;
+  std::uint64_t copied_again = 0;  // Bytes that its last move sent twice.
 };
 
 // What matters between a fork and the exec that may follow it.
@@ -99,8 +103,10 @@ class Process final : public Pproc {
   void save(Writer& out, NodeId /*to*/) override { out(image()); }
   void thaw() override;
   Freeze prepare() override;
+  std::uint64_t move_cost() const override;
 
-  bridge::Image image() const;  // Once it is frozen.
+  bridge::Image image() const;                      // Once it is frozen.
+  void give_rest(std::unique_ptr<Blueprint> rest);  // After an outline. Null if its image was damaged.
 
   Traits traits;
   Accounts accounts;
@@ -127,7 +133,7 @@ class Process final : public Pproc {
   void on_thread_ended(Thread& thread, const Stop& end);
   bool is_freezing() const { return freezing_; }
   // While held, a thread parks as soon as it can, and starts no trapped call.
-  bool is_held() const { return stopped_ || freezing_ || placing_ || traits.is_vsh; }
+  bool is_held() const { return stopped_ || freezing_ || placing_ || traits.is_vsh || throttle_.is_paused(); }
 
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();
@@ -155,6 +161,7 @@ class Process final : public Pproc {
   bool take_over_from_startup();
   void check_program();
   void hold_threads();
+  void pace();
   void hurry(bool hurried);
   Freeze await_parking();
   void retire(Thread& thread);
@@ -165,6 +172,7 @@ class Process final : public Pproc {
   std::optional<ThreadGroup> group_;
   Timer wake_timer_;
   SignalGate signals_;
+  Throttle throttle_;
   std::vector<std::unique_ptr<Thread>> threads_;
   std::unique_ptr<Startup> startup_;
   std::unique_ptr<Departure> departure_;

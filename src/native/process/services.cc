@@ -31,17 +31,20 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   agent::Channel& channel = agent.channel();
   channel.on_urgent<bridge::Start>([this](bridge::Start start) {
     if (!places) places = std::move(start.places);
+    may_copy_ahead = start.may_copy_ahead;
     auto& process = vprocs_[start.process];
-    process = std::make_unique<RemoteVproc>(*this, start.process);
+    if (!process) process = std::make_unique<RemoteVproc>(*this, start.process);
     process->on(std::move(start));
   });
   channel.on_urgent<bridge::State>(to_process<bridge::State>());
   channel.on_urgent<bridge::Hold>(to_process<bridge::Hold>());
   channel.on<bridge::WantChunk>([this](const bridge::WantChunk& want) {
-    if (RemoteVproc* process = find(want.process)) process->pages().on(want);
+    RemoteVproc* process = find(want.process);
+    if (process != nullptr && process->sender) process->sender->on(want);
   });
   channel.on<bridge::Chunk>([this](const bridge::Chunk& chunk) {
-    if (RemoteVproc* process = find(chunk.process)) process->pages().on(chunk);
+    RemoteVproc* process = find(chunk.process);
+    if (process != nullptr && process->receiver) process->receiver->on(chunk);
   });
 }
 

@@ -42,6 +42,7 @@ struct Services {
   Proxies proxies;
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
+  bool may_copy_ahead = false;
   std::map<const Vproc*, Process*> processes;
   procview::Directory directory;
 

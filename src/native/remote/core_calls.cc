@@ -55,7 +55,11 @@ Result<Vproc*> RemoteVproc::fork(std::unique_ptr<Pproc> child, const ForkOptions
   return &born;
 }
 
-void RemoteVproc::note_exec() { tell(bridge::Executed{key_, process_->command()}); }
+void RemoteVproc::note_exec() {
+  tell(bridge::Executed{key_, process_->command()});
+  if (sender) tell(bridge::Copied{key_, sender->transfer(), false});
+  sender.reset();
+}
 
 // The core ignores the exit of a copy that has not landed. That exits when it is first run.
 void RemoteVproc::exit(Status status) {

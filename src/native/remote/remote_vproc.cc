@@ -26,8 +26,7 @@ RemoteVproc::RemoteVproc(Services& services, bridge::Key key)
       wait_timer_(services.timers, [this] { wake(); }),
       strand_(services.agent.workers(), [this] { wake(); }),
       meter_(services.agent.workers()),
-      ios_(services.daemon, key),
-      pages_(services.daemon, key) {}
+      ios_(services.daemon, key) {}
 
 RemoteVproc::~RemoteVproc() = default;
 
@@ -49,12 +48,14 @@ void RemoteVproc::on(bridge::Start start) {
   for (const std::uint64_t stream : start.unanswered)
     unanswered.push_back(Io::arrived(ios_, stream == 0 ? nullptr : streams.at(stream - 1)));
   auto blueprint = Blueprint::from(std::move(start.origin), std::move(streams), std::move(unanswered));
+  if (process_) return process_->give_rest(std::move(blueprint));
   if (blueprint) adopt(std::make_unique<Process>(services_, std::move(blueprint)));
 }
 
 void RemoteVproc::on(bridge::State state) {
   order_ = state.order;
   freezes_ = state.freezes;
+  copying_ = state.copying;
   destination_ = state.destination;
   must_yield_ = state.must_yield;
   pending_ = state.next_signal ? bit_of(state.next_signal->info.signal) | state.next_signal->others : 0;
@@ -105,6 +106,7 @@ bool RemoteVproc::advance() {
     frozen_for_.reset();
     process_->thaw();
   }
+  if (sender && sender->transfer() != copying_ && sender->transfer() != frozen_for_) sender.reset();
   if (!has_exited_ && order_ != Order::finish && !awaits_state_) obey();
   if (is_shell_) return false;
   if (has_exited_ || order_ == Order::finish) return !finish();
@@ -152,6 +154,7 @@ void RemoteVproc::conclude_move(const Pproc::Freeze& freeze) {
 
 // The process goes first, so that the daemon has its streams back before it reports the exit.
 bool RemoteVproc::finish() {
+  sender.reset();
   if (process_ && !process_->finish()) {
     send_facts(false);
     return false;
@@ -200,7 +203,8 @@ void RemoteVproc::send_footprint() {
   if (meter_.time() == before) return;
   const Usage& elsewhere = process_->accounts.before_moves;
   const std::uint64_t cpu_us = elsewhere.user_us + elsewhere.system_us + meter_.time() / 1us;
-  services_.daemon.tell(bridge::Metered{key_, {cpu_us, meter_.resident_bytes()}});
+  const std::uint64_t move_cost = meter_.resident_bytes() < worth_copying_ahead ? 0 : process_->move_cost();
+  services_.daemon.tell(bridge::Metered{key_, {cpu_us, meter_.resident_bytes()}, move_cost});
   send_obstacle();
 }
 

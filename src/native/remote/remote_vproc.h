@@ -3,7 +3,8 @@
 // the core has called on the stand-in.
 #pragma once
 
-#include "native/move/pages.h"
+#include "native/move/page_receiver.h"
+#include "native/move/page_sender.h"
 #include "native/process/meter.h"
 #include "native/remote/io.h"
 
@@ -27,7 +28,10 @@ class RemoteVproc final : public Vproc {
   bridge::Key key() const { return key_; }
   Strand& strand() { return strand_; }
   RemoteIos& ios() { return ios_; }
-  PageExchange& pages() { return pages_; }
+  std::uint64_t freezes() const { return frozen_for_.value_or(0); }  // The number of the one under way.
+  // Of its memory, during a move. A sender is dropped when the daemon gives the move up.
+  std::optional<PageSender> sender;
+  std::optional<PageReceiver> receiver;
   // Has a managed shell take the place of the real process, which is then killed.
   void become_shell(Program program, SignalMask ignored, std::vector<std::uint8_t> pending);
 
@@ -107,7 +111,7 @@ class RemoteVproc final : public Vproc {
 
   // From the latest State.
   bridge::Order order_ = bridge::Order::run;
-  std::uint64_t freezes_ = 0;
+  std::uint64_t freezes_ = 0, copying_ = 0;
   NodeId destination_ = no_node;
   bool must_yield_ = false;
   SignalMask pending_ = 0;  // The core may have had more since, and may have fewer left.
@@ -138,7 +142,6 @@ class RemoteVproc final : public Vproc {
   Meter meter_;
   Instant next_metering_;
   RemoteIos ios_;
-  PageExchange pages_;
   std::unique_ptr<Process> process_;  // Null if its image was damaged.
 };
 

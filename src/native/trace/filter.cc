@@ -130,6 +130,13 @@ void trap_locks(Rules& rules) {
   rules.trap({SYS_shmat, SYS_execve, SYS_execveat}, {has_no_pass});
 }
 
+// Whatever gives a mapping a quality that only /proc/PID/smaps shows, which is too slow to read in a freeze.
+void trap_advice(Rules& rules) {
+  for (const int advice : {MADV_DONTFORK, MADV_DONTDUMP, MADV_WIPEONFORK})
+    rules.trap({SYS_madvise}, {int_is(2, advice), has_no_pass});
+  rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_TYPE, map_droppable}});
+}
+
 // Whatever could free its number or put a proxy there.
 void guard_direct(Rules& rules, int fd) {
   rules.trap({SYS_close}, {int_is(0, fd), has_no_pass});
@@ -179,8 +186,13 @@ constexpr std::array<sock_filter, 7> admit_transfer_pass{{
 std::vector<sock_filter> compile(const Traps& traps) {
   const TrapLevel level = traps.level;
   Rules rules(traps.has_listener);
+  if (traps.is_bare) {
+    rules.trap({SYS_getpgrp});
+    return rules.compile();
+  }
   trap_processes(rules);
   trap_locks(rules);
+  trap_advice(rules);
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }

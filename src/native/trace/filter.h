@@ -56,6 +56,8 @@ struct Traps {
   // Whether stdin and stdout are *direct*: real, and read and written with no trap. calls/direct.cc guards
   // them.
   std::array<bool, 2> direct{};
+  bool is_bare =
+      false;  // Instead of all that, only the call that ends an Injector's run. Another filter follows.
   auto operator<=>(const Traps&) const = default;
 };
 
@@ -74,6 +76,8 @@ inline constexpr std::array<sock_filter, 11> second_filter{{
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
 }};
+
+inline constexpr unsigned map_droppable = 8;  // A type of mapping, from Linux 6.11, that comes with advice.
 
 unsigned filter_flags(bool has_listener);  // For the seccomp call.
 

@@ -36,9 +36,11 @@ Mapping parse_mapping(std::string_view line) {
       .start = number(words[0], 16),
       .end = field(words[0], "-", 16),
       .offset = number(words[2], 16),
+      .inode = number(words[4], 10),
       .protection =
           (allows('r') ? PROT_READ : 0) | (allows('w') ? PROT_WRITE : 0) | (allows('x') ? PROT_EXEC : 0),
       .shared = allows('s'),
+      .grows_down = words.back() == "[stack]",
       .name = words.size() > 5 ? std::string(words[5].begin(), line.end()) : "",
   };
 }
@@ -49,9 +51,25 @@ void parse_flags(std::string_view line, Mapping& mapping) {
   mapping.grows_down = has(" gd");
   mapping.is_locked = has(" lo");
   mapping.locks_on_fault = has(" lf");
+  mapping.wants_huge_pages = has(" hg");
   if (has(" wf")) mapping.advice.push_back(MADV_WIPEONFORK);
   if (has(" dc")) mapping.advice.push_back(MADV_DONTFORK);
   if (has(" dd")) mapping.advice.push_back(MADV_DONTDUMP);
+}
+
+std::vector<Mapping> parse_mappings(std::string_view text) {
+  std::vector<Mapping> all;
+  for (const std::string_view line : split(text, '\n')) {
+    if (std::isupper(line.front()) == 0) {
+      all.push_back(parse_mapping(line));
+    } else if (line.starts_with("Anonymous:") || line.starts_with("Swap:")) {
+      all.back().has_own_pages |= field(line, ":") != 0;
+    } else if (line.starts_with("VmFlags:")) {
+      parse_flags(line, all.back());
+    }
+  }
+  std::erase_if(all, [](const Mapping& mapping) { return mapping.name == "[vsyscall]"; });
+  return all;
 }
 
 }  // namespace
@@ -175,20 +193,13 @@ bool program_wants_other_rights(pid_t pid, uid_t user) {
   return (found.stx_mode & S_ISUID) != 0 && found.stx_uid != user;
 }
 
-std::vector<Mapping> mappings(pid_t tid) {
-  std::vector<Mapping> all;
-  const std::string text = read(tid, "smaps");
-  for (const std::string_view line : split(text, '\n')) {
-    if (std::isupper(line.front()) == 0) {
-      all.push_back(parse_mapping(line));
-    } else if (line.starts_with("Anonymous:") || line.starts_with("Swap:")) {
-      all.back().has_own_pages |= field(line, ":") != 0;
-    } else if (line.starts_with("VmFlags:")) {
-      parse_flags(line, all.back());
-    }
-  }
-  std::erase_if(all, [](const Mapping& mapping) { return mapping.name == "[vsyscall]"; });
-  return all;
+std::vector<Mapping> mappings(pid_t tid) { return parse_mappings(read(tid, "smaps")); }
+
+std::vector<Mapping> brief_mappings(pid_t tid) { return parse_mappings(read(tid, "maps")); }
+
+std::uint64_t own_memory(pid_t tid) {
+  const std::string text = read(tid, "status");
+  return (field(text, "\nRssAnon:") + field(text, "\nVmSwap:")) << 10;
 }
 
 }  // namespace vproc::native::procfs

@@ -54,20 +54,26 @@ bool program_wants_other_rights(pid_t pid, uid_t user);
 
 struct Mapping {
   Address start = 0, end = 0;
-  std::uint64_t offset = 0;
+  std::uint64_t offset = 0, inode = 0;
   int protection = 0;
   bool shared = false;
   bool grows_down = false;
   bool is_locked = false, locks_on_fault = false;
-  std::vector<int> advice;     // To madvise, of the kinds that are more than hints.
-  bool has_own_pages = false;  // Some differ from the file, or from zero.
-  std::string name;            // A path, a name in brackets, or nothing.
+  std::vector<int> advice;       // To madvise, of the kinds that are more than hints.
+  bool has_own_pages = false;    // Some differ from the file, or from zero.
+  bool is_copied_whole = false;  // The original has shared memory here, of which the copy gets its own.
+  bool wants_huge_pages = false;
+  std::string name;  // A path, a name in brackets, or nothing.
 
   Address size() const { return end - start; }
   bool is_file() const { return name.starts_with('/'); }
   // The vDSO and its data, which can be moved but not made.
   bool is_kernels() const { return name == "[vdso]" || name.starts_with("[vvar"); }
 };
-std::vector<Mapping> mappings(pid_t tid);
+std::vector<Mapping> mappings(pid_t tid);  // It visits every page: 15 ms for each GiB.
+// Quick, but it knows of no locks, advice or pages, and takes only "[stack]" to grow.
+std::vector<Mapping> brief_mappings(pid_t tid);
+
+std::uint64_t own_memory(pid_t tid);  // The bytes that are no file's, in memory or swapped out.
 
 }  // namespace vproc::native::procfs

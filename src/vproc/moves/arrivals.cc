@@ -53,13 +53,14 @@ std::unique_ptr<Pproc> Arrivals::restore(HostKind kind, Reader& image, NodeId fr
 
 void Arrivals::on(Incarnation from, const move::Image& message) {
   const std::string sent_ahead = core_.large_images.take(from, message.sent_ahead);
+  Reader image(message.sent_ahead != 0 ? sent_ahead : message.image);
+  if (message.follows_outline) return complete(from, message, image);
   move::Verdict refused{message.pv.pid, message.attempt, refusal()};
   if (const auto error = core_.users.refusal(core_.users.of(message.job.uid), core_.residents.size())) {
     refused.refusal = fmt::format("on node {}, {}", number_of(core_.roster.here()), describe(*error));
     return core_.post.send(from, refused);
   }
   const Scheduler::Stopwatch stopwatch(core_.scheduler, message.job);
-  Reader image(message.sent_ahead != 0 ? sent_ahead : message.image);
   KernelHooks::Confirm holdings;
   std::unique_ptr<Pproc> pproc = restore(message.host, image, from.node, holdings);
   if (pproc == nullptr) refused.refusal = "the destination cannot read its image";
@@ -72,6 +73,23 @@ void Arrivals::on(Incarnation from, const move::Image& message) {
   arriving_[{from, message.attempt}] = {std::move(copy), std::move(holdings)};
   unprepared_.insert({from, message.attempt});
   prepare_all();
+}
+
+// If the copy is gone, its refusal is on the way to the source.
+void Arrivals::complete(Incarnation from, const move::Image& message, Reader& rest) {
+  const auto arriving = arriving_.find({from, message.attempt});
+  if (arriving == arriving_.end()) return;
+  const Scheduler::Stopwatch stopwatch(core_.scheduler, message.job);
+  Resident& copy = *arriving->second.copy;
+  copy.pv = message.pv;
+  std::optional<std::string> refused = refusal();
+  const auto read = [&] {
+    if (!copy.pproc->complete(rest, from.node)) refused = "the destination cannot read its image";
+  };
+  if (!refused) arriving->second.holdings = core_.hooks.watch_holdings(std::ref(read));
+  if (!refused) return prepare_all();
+  core_.post.send(from, move::Verdict{message.pv.pid, message.attempt, refused});
+  arriving_.erase(arriving);
 }
 
 void Arrivals::prepare_all() {

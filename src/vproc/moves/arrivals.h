@@ -29,6 +29,7 @@ class Arrivals {
   std::optional<std::string> refusal() const;
   std::unique_ptr<Pproc> restore(HostKind kind, Reader& image, NodeId from, KernelHooks::Confirm& holdings);
   void on(Incarnation from, const move::Image& message);
+  void complete(Incarnation from, const move::Image& message, Reader& rest);
   void prepare_all();
   void on(Incarnation from, move::Commit&& commit);
   std::unique_ptr<Resident> copy_for(Incarnation from, const move::Commit& commit, const move::Parcel& parcel,

@@ -1,6 +1,7 @@
 // A move, in order: Propose, Verdict, Image, Verdict, Commit, Landed. Until Commit the source may send Abort
 // instead. Placement is a Commit alone, of many newborn children and their images. Large images go ahead of
-// the message that uses them, which then has only their number.
+// the message that uses them, which then has only their number. A process whose memory is copied ahead has
+// two Images, an outline and the rest, and the outline gets no Verdict unless it is refused.
 #pragma once
 
 #include <string_view>
@@ -26,6 +27,7 @@ struct Image {
   HostKind host;
   std::string_view image;
   LargeImages::Number sent_ahead = 0;
+  bool follows_outline = false;
 };
 
 struct Verdict {

@@ -106,11 +106,16 @@ void Moves::consent(Pid pid, move::Attempt attempt) {
   Resident* process = moving(pid, attempt);
   if (process == nullptr || --moves_.at(pid).consents_left != 0) return;
   if (process->is_pinned() || process->must_wait_to_be_saved()) return postpone(*process);
+  freeze(*process);
+}
+
+void Moves::freeze(Resident& process) {
+  Move& move = moves_.at(process.pv.pid);
   // It may have been granted room since the move began.
-  if (would_leave_its_room(*process, moves_.at(pid).purpose)) return postpone(*process);
-  moves_.at(pid).stage = Move::Stage::freezing;
-  process->residency = Residency::frozen;
-  advance(*process);
+  if (would_leave_its_room(process, move.purpose)) return postpone(process);
+  move.stage = Move::Stage::freezing;
+  process.residency = Residency::frozen;
+  advance(process);
 }
 
 void Moves::advance(Resident& process) {
@@ -122,6 +127,8 @@ void Moves::advance(Resident& process) {
   const Pproc::Freeze freeze = process.pproc->freeze(move.to.node);
   if (freeze.state == Pproc::Freeze::State::not_yet || process.residency != Residency::frozen) return;
   if (freeze.state == Pproc::Freeze::State::refused) return refuse(process, freeze.reason);
+  if (freeze.state == Pproc::Freeze::State::outlined && move.purpose != MovePurpose::trial)
+    return copy_ahead(process);
   if (!move.heeds_ties || !process.has_ties()) return send_image(process);
   move.stage = Move::Stage::releasing;
   core_.hooks.ties->release(process, unless_tied(process.pv.pid, std::bind_front(&Moves::send_image, this)));
@@ -131,7 +138,7 @@ void Moves::send_image(Resident& process) {
   Move& move = moves_.at(process.pv.pid);
   if (move.purpose == MovePurpose::trial) return abandon(process, {});
   const NodeId to = move.to.node;
-  move.stage = Move::Stage::preparing;
+  if (move.stage != Move::Stage::copying) move.stage = Move::Stage::preparing;
   const Scheduler::Stopwatch stopwatch(core_.scheduler, process.job());
   std::string image;
   Writer out(image);
@@ -144,9 +151,53 @@ void Moves::send_image(Resident& process) {
 }
 
 void Moves::post_image(const Resident& process, std::string_view image) {
+  Move& move = moves_.at(process.pv.pid);
+  core_.post.send(move.to.node, move::Image{move.attempt, process.pv, process.job(), process.pproc->kind(),
+                                            image, std::exchange(move.sent_ahead, 0), move.has_outline});
+  if (move.stage != Move::Stage::copying) return;
+  move.has_outline = true;
+  move.image = {};
+}
+
+void Moves::copy_ahead(Resident& process) {
+  RARE("memory is copied ahead");
+  Move& move = moves_.at(process.pv.pid);
+  move.stage = Move::Stage::copying;
+  send_image(process);
+  process.residency = Residency::settled;
+  process.pproc->copy_ahead(std::bind_front(&Moves::on_copying, this, process.pv.pid, move.attempt));
+  process.wake();
+  // The freeze may have shown ties that were not known, and the copy would be in vain.
+  if (move.heeds_ties && process.has_ties())
+    core_.hooks.ties->check(process, unless_tied(process.pv.pid, [](Resident&) {}));
+}
+
+void Moves::on_copying(Pid pid, move::Attempt attempt, Pproc::Copying how) {
+  Resident* process = moving(pid, attempt);
+  if (process == nullptr) return;
+  if (how == Pproc::Copying::spoilt) return postpone(*process);
+  if (how == Pproc::Copying::stalled)
+    return abandon(*process, {Error::unavailable, "the copying of its memory has stalled"});
+  moves_.at(pid).has_caught_up = true;
+  // A child may have changed group since the move began.
+  core_.claims.confirm(unconfirmed_origins(*process), [this, pid, attempt] {
+    if (Resident* still = moving(pid, attempt)) freeze_after_copy(*still);
+  });
+}
+
+// To put the move off would waste the copy, so a process that cannot go just now is looked at again by the
+// watch.
+void Moves::freeze_after_copy(Resident& process) {
   const Move& move = moves_.at(process.pv.pid);
-  core_.post.send(move.to, move::Image{move.attempt, process.pv, process.job(), process.pproc->kind(), image,
-                                       move.sent_ahead});
+  if (move.stage != Move::Stage::copying || !move.has_outline) return;
+  if (process.is_pinned() || process.must_wait_to_be_saved() || core_.roster.is_suspect(move.to.node)) return;
+  freeze(process);
+}
+
+void Moves::on_exec(Resident& process) {
+  const auto move = moves_.find(process.pv.pid);
+  if (move == moves_.end()) return;
+  if (move->second.stage == Move::Stage::copying || move->second.has_outline) postpone(process);
 }
 
 void Moves::on(const move::Verdict& verdict) {
@@ -208,10 +259,13 @@ Incarnation Moves::destination_of(const Resident& process) const {
 void Moves::give_up_on_silent_nodes() {
   const Roster& roster = core_.roster;
   std::vector<std::pair<Resident*, NodeId>> stuck;
+  std::vector<std::pair<Pid, move::Attempt>> copied;
   for (const auto& [pid, move] : moves_) {
     Resident* process = core_.residents.find(pid);
     const NodeId parent_node = core_.parents.node_of(process->pv.parent.pid);
-    if (!roster.is_alive(move.to) || roster.is_suspect(move.to.node)) {
+    if (move.stage == Move::Stage::copying && roster.is_alive(move.to)) {
+      if (move.has_caught_up) copied.emplace_back(pid, move.attempt);
+    } else if (!roster.is_alive(move.to) || roster.is_suspect(move.to.node)) {
       stuck.emplace_back(process, move.to.node);
     } else if (move.stage == Move::Stage::asking && roster.is_up(parent_node) &&
                roster.is_suspect(parent_node)) {
@@ -226,6 +280,7 @@ void Moves::give_up_on_silent_nodes() {
       abandon(*process, about_node(Error::unavailable, node, "is not answering"));
     }
   }
+  for (const auto& [pid, attempt] : copied) on_copying(pid, attempt, Pproc::Copying::caught_up);
   if (!moves_.empty()) watch_.set(watch_interval);
 }
 

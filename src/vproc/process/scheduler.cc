@@ -179,6 +179,7 @@ void Scheduler::step(Resident& resident) {
 
 void Scheduler::swap_pproc(Resident& resident) {
   if (!resident.next_pproc) return;
+  core_.moves.on_exec(resident);
   resident.pproc = std::move(resident.next_pproc);
   resident.pproc_stopped = false;
   resident.pproc->bind(resident);

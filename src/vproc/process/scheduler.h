@@ -50,7 +50,7 @@ class Scheduler {
   void rest_after(Presence& job, Pid process, Duration slice);
   void end_rest();
   void step(Resident& resident);
-  static void swap_pproc(Resident& resident);
+  void swap_pproc(Resident& resident);
 
   Core& core_;
   Queue<User> users_;

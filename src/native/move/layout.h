@@ -1,0 +1,23 @@
+// A process's mappings, and how its copy's are brought into line with them without losing the pages that have
+// arrived. Both ends of a move work that out, and must agree.
+#pragma once
+
+#include "native/move/pages.h"
+#include "native/trace/injector.h"
+
+namespace vproc::native {
+
+// Why no copy of the mapping can be made, if so.
+std::optional<std::string> objection_to(const procfs::Mapping& mapping);
+
+// For each of `after`, the part that keeps the pages which it had under `before`. It may be empty.
+struct Kept {
+  Extent part;
+  const procfs::Mapping* was = nullptr;
+};
+std::vector<Kept> kept_parts(const Mappings& before, const Mappings& after);
+
+// Leaves the kernel's own mappings alone. `free_fd` is the copy's lowest free descriptor.
+void add_rearrangement(CallTable& table, const Mappings& before, const Mappings& after, int free_fd);
+
+}  // namespace vproc::native
