@@ -123,6 +123,7 @@ class Process final : public Pproc {
   // The first thread is the leader.
   const std::vector<std::unique_ptr<Thread>>& threads() const { return threads_; }
   bool is_running() const { return !threads_.empty(); }
+  bool is_starting() const { return startup_ != nullptr; }
   bool is_in_hand() const { return !startup_ && std::ranges::all_of(threads_, &Thread::is_in_hand); }
   pid_t real_pid() const { return threads_.front()->tracee.tid(); }
   // What getpid gives. A tool that lists processes must find itself in /proc, or `pgrep -f` would match
