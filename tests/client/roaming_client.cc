@@ -109,7 +109,7 @@ void RoamingClient::plug_in() {
 }
 
 void RoamingClient::deliver_next(const std::shared_ptr<Wire>& wire) {
-  cluster_.after(cluster_.random().any_scale(1ms, 6), [this, wire] {
+  cluster_.after(round_trip + cluster_.random().any_scale(1ms, 6), [this, wire] {
     cluster_.on(wire->node, [wire](Node&) {
       if (const auto session = wire->session.lock()) wire->to_node.front()(*session);
       wire->to_node.pop_front();

@@ -35,6 +35,7 @@ class RoamingClient {
   Notices notices;
   bool has_lost_first_process = false;
   bool is_remote = false;
+  Duration round_trip{};         // To its node and back. All of it is added to the way there.
   std::optional<Error> failure;  // Why it gave up.
 
  private:

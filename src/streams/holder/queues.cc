@@ -46,7 +46,7 @@ bool Queues::has_credit(JobId job, std::size_t size, bool is_terminal_shared) co
   const Queue* queue = find(job);
   if (queue == nullptr) return !is_terminal_shared && size <= standing_credit;
   if (is_terminal_shared && timers_.now() >= queue->terminal_free_until) return false;
-  return queue->bytes + size <= queue->credit;
+  return queue->bytes - queue->carried_bytes + size <= queue->credit;
 }
 
 Queues::Entry& Queues::append(JobId job, Queue& queue, Pid owner, Deferred call) {
@@ -160,8 +160,10 @@ void Queues::on_delivered(JobId job, Debt last, int error) {
   queue.is_stranded = false;
   bool had_output = false;
   for (; !queue.entries.empty() && queue.entries.front().place <= last; queue.entries.pop_front()) {
-    had_output |= !queue.entries.front().call.output.empty();
-    queue.bytes -= cost_of(queue.entries.front().call);
+    const Deferred& call = queue.entries.front().call;
+    had_output |= !call.output.empty();
+    queue.bytes -= cost_of(call);
+    if (call.name.node != roster_.self()) queue.carried_bytes -= cost_of(call);
   }
   const auto due = take_waiters(queue, 0, last);
   if (error != 0 && had_output) hooks_.output_lost(job);
@@ -249,6 +251,7 @@ Debt Queues::adopt(JobId job, std::string_view copy, Pid owner) {
     Ticket& last = queue->adopted[call.name.node];
     if (call.name.ticket <= last) continue;
     last = call.name.ticket;
+    queue->carried_bytes += cost_of(call);
     append(job, *queue, owner, std::move(call));
   }
   const Debt debt = end_of(job);

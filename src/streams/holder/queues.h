@@ -59,6 +59,7 @@ class Queues final : public Backlogs, private ClientRoutes::Listener {
   struct Queue {
     std::deque<Entry> entries;
     std::size_t bytes = 0;
+    std::size_t carried_bytes = 0;           // Of those. They were written under other nodes' credit.
     Debt sent = 0, sealed = 0, stalled = 0;  // An entry that has been sent or copied must not grow.
     Debt of_programs = 0;
     bool is_flush_due = false;

@@ -1,0 +1,79 @@
+// How often the main job's Ctrl-C crosses the network in sequence, from the key to the prompt.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <random>
+
+#include "roaming_client.h"
+
+namespace vproc::test {
+namespace {
+
+constexpr int machines = 40, nodes_each = 25, groups = 300;
+constexpr Duration crossing = 20ms;  // Far more than all the other delays of a Ctrl-C together.
+// The store's leader, which is beside the coordinator that writes, goes to a follower and back.
+constexpr int crossings_not_simulated = 2;
+
+// 20,000 workers, or nearly, in groups whose sizes follow Zipf's law.
+std::string shot() {
+  std::string script = "set -- 1";
+  for (int rank = 1; rank <= groups; ++rank) script += fmt::format(" {}", 3200 / rank);
+  std::ifstream file(SHOT_SCRIPT);
+  return script + "\n" + std::string(std::istreambuf_iterator<char>(file), {});
+}
+
+class ShotCrossings : public testing::Test {
+ protected:
+  std::vector<ProcessRow> list(JobId job) {
+    std::optional<Result<Listing>> listing;
+    cluster.on(NodeId{1}, [&](Node& node) {
+      node.kernel().list(Scope::of(job), 5s, false,
+                         [&](Result<Listing> found) { listing = std::move(found); });
+    });
+    EXPECT_TRUE(cluster.run_until([&] { return listing.has_value(); }, 10s));
+    return listing.value().value().rows;
+  }
+  void move(Pid pid) {
+    cluster.on(NodeId{1}, [pid, to = any_node()](Node& node) {
+      node.kernel().migrate(root_uid, pid, to, [](const MoveResult&) {});
+    });
+  }
+  NodeId any_node() { return static_cast<NodeId>(1 + random() % (machines * nodes_each)); }
+
+  // `moves` of the shot's processes are moved beforehand, and perhaps its first.
+  std::int64_t crossings_of_a_ctrl_c(int moves, bool moves_first) {
+    RoamingClient client(cluster);
+    client.round_trip = 2 * crossing;
+    client.run(shot(), any_node(), PlacePolicy::automatic);
+    cluster.run_for(1500ms);
+    const std::vector<ProcessRow> rows = list(client.job.value());
+    EXPECT_GT(rows.size(), 18000U);
+    for (int i = 0; i < moves; ++i) move(rows[random() % rows.size()].pid);
+    if (moves_first) move(leader_of(*client.job));
+    cluster.run_for(1200ms);
+
+    const Duration pressed = cluster.now();
+    client.press_ctrl_c();
+    EXPECT_EQ(client.await_end(10s), Status::exited(130));
+    return (cluster.now() - pressed) / crossing + crossings_not_simulated;
+  }
+
+  std::mt19937_64 random{7};
+  ServedCluster cluster{{.nodes = machines * nodes_each,
+                         .nodes_per_machine = nodes_each,
+                         .weather = {.latency = 1us, .jitter = 0us, .between_machines = crossing},
+                         .balancing = false}};
+};
+
+TEST_F(ShotCrossings, AreElevenWithOneMoreForMovedWorkersAndTwoForAMovedRoot) {
+  ASSERT_TRUE(cluster.await_ready());
+  cluster.run_for(2s);
+  EXPECT_LE(crossings_of_a_ctrl_c(0, false), 11);
+  EXPECT_LE(crossings_of_a_ctrl_c(500, false), 12);
+  EXPECT_LE(crossings_of_a_ctrl_c(0, true), 13);
+  EXPECT_LE(crossings_of_a_ctrl_c(500, true), 14);
+}
+
+}  // namespace
+}  // namespace vproc::test
