@@ -66,6 +66,8 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Scripts that are not the main job](other-shapes.md)
 - [A grid, so that a job meets no cold connection](grid.md)
 - [One connection for each pair of machines](gateways.md)
+- [The commit of a job's status, in four crossings](shorter-commit.md)
+- [The flight recorder](flight-recorder.md)
 - [On fifty machines](real-machines.md)
 - [Placement: how long a run?](placement.md)
 - [The balancer and the drain](balancer.md)
@@ -84,6 +86,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Notices: what a job's status does not show](notices.md)
 - [A job's own /proc](proc.md)
 - [A job does not hang on an artist's machine](artists-machine.md)
+- [Separate machines on one host](rig.md)
 - [What the running system got wrong](faults-found.md)
 - [Floods, and other things that the main job never does](floods.md)
 - [The promises, checked from outside](promise-check.md)
