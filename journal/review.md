@@ -225,6 +225,7 @@ A second reader, who had written none of them, read every change to an existing 
 | `test_bad_input`, the session fuzzer, `test_planted`, the detached episode (unlisted) | The newest version, new requests, a new check, `--output` | Sound. The new check has no case in the recorded history, but has a plant |
 | `test_answers`, a move during Ctrl-C | The move waits and then finds no process, where it failed with 75 | Sound: without a fault, no call may fail retryably. It still checks that the program stays and ends well |
 | `test_data_path`, lost large packets | A larger shot, and Ctrl-C only once most workers have spoken | Sound. If no large packet is sent to the victim there are no grounds to remove it. The 10 s and the assertions are unchanged |
+| `test_agent`, a program stuck on a page | It blocks SIGUSR1 before it starts its threads | Sound: on Linux too, a signal that came before `sigwait` would kill the old one through another thread. A signal that a thread awaits counts as caught, so the short path for fatal signals is not the cause. The failure was not reproduced |
 
 Running the streams' random tests on 300 seeds, and not their usual 25 or 40, gave two failures, both of which were there before this reading.
 
