@@ -1,5 +1,5 @@
 # Each folder uses only those before it.
-foreach(folder cluster shells model probe trial scenario)
+foreach(folder cluster shells farm model probe trial scenario)
   add_subdirectory(${folder})
 endforeach()
 vproc_program(vpsim SOURCES main.cc USES vproc_sim_scenario)

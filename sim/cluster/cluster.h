@@ -34,6 +34,8 @@ struct ClusterOptions {
   bool balancing = true;     // Without it nodes hear of no loads, so the balancer moves nothing.
   NodeId no_work = no_node;  // This one only serves clients.
   std::function<Capacity(NodeId)> capacity = [](NodeId) { return Capacity{}; };
+  // Membership's clock runs this many times slower. For long runs with no fault, which are mostly heartbeats.
+  int membership_slowdown = 1;
   bool trace = false;  // Prints every message and fault.
 };
 

@@ -24,7 +24,7 @@ Machine::~Machine() { expel(); }
 
 void Machine::boot() {
   ++boots_;
-  timers_.set_now(clock());
+  timers_.set_now(membership_clock());
   store_ = cluster_.store_->connect(id_, [this, boot = boots_](std::function<void()> answer) {
     if (boot == boots_) enqueue(std::move(answer));
   });
@@ -168,14 +168,18 @@ void Machine::submit(std::function<void(Node&)> action) {
 bool Machine::is_ready() const {
   if (has_crashed() || membership_->is_cut_off() || membership_->doubts_its_path()) return false;
   return node_ != nullptr && !paused_ && node_->roster().view().number == cluster_.view().number &&
-         membership_->lease_end() - clock() > MembershipTiming().lease / 2 && node_->barrier().is_settled() &&
-         node_->kernel().is_ready();
+         membership_->lease_end() - membership_clock() > MembershipTiming().lease / 2 &&
+         node_->barrier().is_settled() && node_->kernel().is_ready();
 }
 
 Instant Machine::clock() const {
   const Duration now = cluster_.now();
   const auto [whole, part] = std::div(now.count(), million);
   return Instant(clock_offset_ + now + Duration(whole * drift_ppm_ + part * drift_ppm_ / million));
+}
+
+Instant Machine::membership_clock() const {
+  return Instant(clock().time_since_epoch() / cluster_.options().membership_slowdown);
 }
 
 void Machine::receive(bool is_datagram, const std::string& bytes) {
@@ -206,10 +210,10 @@ void Machine::wake_within(Duration delay) {
 
 void Machine::turn() {
   in_turn_ = true;
-  timers_.set_now(clock());
+  timers_.set_now(membership_clock());
   for (const auto& input : std::exchange(inputs_, {})) input();
   timers_.fire_due();
-  if (node_) node_->turn(timers_.now());
+  if (node_) node_->turn(clock());
   in_turn_ = false;
   if (after_turn_) return std::exchange(after_turn_, {})();
   if (!paused_) transmit();
@@ -235,10 +239,12 @@ void Machine::transmit() {
 }
 
 void Machine::await_deadline() {
-  const Instant distant = timers_.now() + 1h;
-  const Instant deadline = std::min({distant, timers_.next_deadline().value_or(distant),
-                                     node_ ? node_->next_deadline().value_or(distant) : distant});
-  const Duration by_own_clock = std::max(deadline - timers_.now(), Duration::zero());
+  Duration by_own_clock = 1h;
+  if (const auto due = timers_.next_deadline())
+    by_own_clock = std::min(by_own_clock, (*due - timers_.now()) * cluster_.options().membership_slowdown);
+  if (const auto due = node_ ? node_->next_deadline() : std::nullopt)
+    by_own_clock = std::min(by_own_clock, *due - clock());
+  by_own_clock = std::max(by_own_clock, Duration::zero());
   wake_within(by_own_clock * million / (million + drift_ppm_) + shortest_turn);
 }
 

@@ -39,6 +39,7 @@ class Machine {
   void observe(NodeId to, std::string_view name, std::string_view bytes);
 
   Instant clock() const;
+  Instant membership_clock() const;
   void receive(bool is_datagram, const std::string& bytes);
   void enqueue(std::function<void()> input);
   void wake_soon();

@@ -84,7 +84,7 @@ void Balance::move(Pid pid, NodeId to, std::function<void(MoveResult)> done) {
     return room_.move_away(*process, std::move(done));
   if (process != nullptr && kernel_.pproc_of(*process).waits_for()) {
     const NodeId home = kernel_.node_of_parent(*process);
-    return kernel_.migrate(pid, roster_.accepts_work(home) ? home : to, MovePurpose::to_parent, false,
+    return kernel_.migrate(pid, {roster_.accepts_work(home) ? home : to}, MovePurpose::to_parent, false,
                            std::move(done));
   }
   kernel_.migrate(root_uid, pid, to, std::move(done));

@@ -62,7 +62,7 @@ void Books::keep(NodeBook& node, Backlog& backlog) {
   backlog.kept.push_back(node.member->node);
   backlog.cores_passed = 0;
   kept_.insert(node.member->node);
-  turns_.add_held(*backlog.demand, backlog.demand->need.on(node.member->capacity));
+  turns_.add_kept(*backlog.demand, backlog.demand->need.on(node.member->capacity));
   book_counts(backlog.demand->need.counts);
 }
 
@@ -70,7 +70,7 @@ void Books::stop_keeping(NodeBook& node) {
   Backlog& backlog = *std::exchange(node.kept_for, nullptr);
   std::erase(backlog.kept, node.member->node);
   kept_.erase(node.member->node);
-  turns_.remove_held(*backlog.demand, backlog.demand->need.on(node.member->capacity));
+  turns_.remove_kept(*backlog.demand, backlog.demand->need.on(node.member->capacity));
   return_counts(backlog.demand->need.counts);
 }
 

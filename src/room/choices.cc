@@ -11,6 +11,9 @@ namespace {
 
 // A node is kept for a user who is behind by this much of a fair share for each need that is in the way.
 constexpr double lag_per_obstacle = 0.3;
+// It is kept ahead of a user's own later work once that has had this many times its cores for each need in
+// the way.
+constexpr double passes_per_obstacle = 8;
 // Bytes a second. A need is moved only once it has run for longer than its memory would take to copy.
 constexpr double copying_speed = 256 << 20;
 
@@ -61,14 +64,14 @@ Matcher::Choice Matcher::choose(const NodeBook& node) {
           own = Passed{backlog, standing, obstacles(node, wanted)};
         continue;
       }
-      if (account->is_newcomer) return {backlog};
+      if (account->is_newcomer) return {.backlog = backlog, .is_for_newcomer = true};
       const auto claim = [&, its_standing = standing](const Passed& one) {
         return its_standing - one.standing - lag_per_obstacle * one.obstacles * turns_.fair_share();
       };
       const auto strongest = std::ranges::max_element(passed, {}, claim);
       if (strongest != passed.end() && claim(*strongest) > 0) return {strongest->backlog, true};
       if (own && static_cast<double>(own->backlog->cores_passed) >=
-                     own->backlog->demand->need.cores * own->obstacles)
+                     own->backlog->demand->need.cores * own->obstacles * passes_per_obstacle)
         return {own->backlog, true};
       return {backlog};
     }
@@ -142,8 +145,8 @@ void Matcher::grant_wishes() {
 }
 
 // One need at a time leaves each kept node, since they share its network.
-void Matcher::take_from_kept_nodes(NodeBook& node) {
-  if (!may_move_) return;
+bool Matcher::take_from_kept_node(NodeBook& node) {
+  if (!may_move_) return false;
   for (const NodeId source : books_.kept()) {
     const NodeBook& kept = *books_.node(source);
     const auto is_leaving = [&](HoldId id) { return books_.find(id)->nodes.size() > 1; };
@@ -160,9 +163,10 @@ void Matcher::take_from_kept_nodes(NodeBook& node) {
       RARE("need is moved to empty a node");
       booking.was_asked_to_move = true;
       book_move(id, source, node);
-      break;
+      return true;
     }
   }
+  return false;
 }
 
 }  // namespace vproc::room

@@ -51,7 +51,7 @@ bool Matcher::is_current(ViewNumber view) const {
 
 void Matcher::start_view() {
   for (const NodeId node : books_.kept()) on_kept(node, false);
-  turns_.start_view();
+  turns_.start_view(is_current(roster_.view().number));
   books_.start_view(is_current(roster_.view().number));
   changed_.clear();
   wishes_.clear();
@@ -170,8 +170,8 @@ bool Matcher::fill(NodeBook& node, bool may_keep) {
       if (is_wanted && has_counts_for(*wide)) grant(node, *wide);
       continue;
     }
-    take_from_kept_nodes(node);
     const Choice choice = choose(node);
+    if (!choice.is_for_newcomer && take_from_kept_node(node)) continue;
     if (choice.backlog == nullptr) break;
     if (choice.is_to_keep && !may_keep) return false;
     if (choice.is_to_keep) {

@@ -26,6 +26,7 @@ class Matcher {
   struct Choice {
     Backlog* backlog = nullptr;
     bool is_to_keep = false;  // It does not fit yet.
+    bool is_for_newcomer = false;
   };
 
   bool is_current(ViewNumber view) const;
@@ -51,7 +52,7 @@ class Matcher {
   void note_passing(const Backlog& served, const NodeBook& node);
 
   void grant_wishes();
-  void take_from_kept_nodes(NodeBook& node);
+  bool take_from_kept_node(NodeBook& node);
   bool could_take(const NodeBook& node, HoldId id, const Booking& booking) const;
   void book_move(HoldId id, NodeId source, NodeBook& to);
 

@@ -115,8 +115,7 @@ void Mover::step(HoldId id) {
     due_.push_back(id);
     step_timer_.set_within(result ? 0ms : 1ms);  // A tenant that is ending may take a moment to go.
   };
-  kernel_.migrate(pid, move.to.node, is_trial ? MovePurpose::trial : MovePurpose::to_room, move.force,
-                  answered);
+  kernel_.migrate(pid, move.to, is_trial ? MovePurpose::trial : MovePurpose::to_room, move.force, answered);
 }
 
 void Mover::finish(HoldId id, const MoveResult& result) {

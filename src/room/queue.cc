@@ -113,7 +113,7 @@ void Queue::on(Incarnation from, const Grant& grant) {
     post_.send(from, Settle{grant.hold});
     if (!result) take_back(pid, grant.demand, from.node, result.error(), *range);
   };
-  kernel_.migrate(process.pid(), from.node, MovePurpose::to_room, false, moved);
+  kernel_.migrate(process.pid(), from, MovePurpose::to_room, false, moved);
 }
 
 // The process joins the line again when it runs, in its old place.

@@ -160,7 +160,7 @@ NodeId Room::follow_parent(Vproc& process, NodeId followed) {
   const NodeId home = kernel_.node_of_parent(process);
   if (home == followed || Kernel::tenancy_of(process) != nullptr) return followed;
   if (home != roster_.here() && roster_.accepts_work(home))
-    kernel_.migrate(process.pid(), home, MovePurpose::to_parent, false, [](const MoveResult&) {});
+    kernel_.migrate(process.pid(), {home}, MovePurpose::to_parent, false, [](const MoveResult&) {});
   return home;
 }
 

@@ -5,9 +5,9 @@
 namespace vproc::room {
 namespace {
 
-constexpr double frames_of_history = 3;
+constexpr double frames_of_history = 0.5;
 // In fair shares. A user whose work could not run, for want of a licence perhaps, is owed only so much.
-constexpr double greatest_lag = 4, greatest_lead = 32;
+constexpr double greatest_lag = 12, greatest_lead = 32;
 
 Demand before_all_of(JobId job) { return {.job = job, .niceness = INT8_MIN}; }
 
@@ -15,7 +15,8 @@ double seconds_in(Duration span) { return std::chrono::duration<double>(span).co
 
 }  // namespace
 
-void Turns::start_view() {
+void Turns::start_view(bool is_matcher) {
+  if (!is_matcher) accounts_.clear();
   farm_ = {};
   for (const Member& member : roster_.view().members) {
     if (member.is_open()) farm_ = farm_ + Amount::of(member.capacity);
@@ -98,13 +99,27 @@ void Turns::remove_held(const Demand& demand, Amount amount) {
   if (of_job == Amount{}) account.jobs.erase(demand.job);
 }
 
+void Turns::add_kept(const Demand& demand, Amount amount) {
+  Account& account = change(demand.user);
+  const bool is_newcomer = account.is_newcomer;
+  add_held(demand, amount);
+  account.kept = account.kept + amount;
+  account.is_newcomer = is_newcomer;
+}
+
+void Turns::remove_kept(const Demand& demand, Amount amount) {
+  remove_held(demand, amount);
+  Amount& kept = change(demand.user).kept;
+  kept = kept - amount;
+}
+
 // Use counts only against that of users who are waiting, so nobody pays for having had an idle farm, and
 // nobody saves up by staying away.
 void Turns::pass_time(Duration span, Duration frame) {
   history_ = frames_of_history * seconds_in(frame);
   std::vector<double> leads;
   for (auto& [user, account] : accounts_) {
-    account.lead += share_of(account.held) * seconds_in(span);
+    account.lead += share_of(account.held - account.kept) * seconds_in(span);
     account.is_lineup_stale = true;  // Some source may have become a suspect, or ceased to be one.
     if (!account.backlogs.empty()) leads.push_back(account.lead);
   }

@@ -28,7 +28,8 @@ struct Backlog {
 };
 
 struct Account {
-  Amount held;  // With the room that is kept for this user.
+  Amount held;  // With the room that is kept for this user,
+  Amount kept;  // which does not count as use.
   std::map<JobId, Amount> jobs;
   double lead = 0;  // In shares, times seconds.
   bool is_newcomer = false;
@@ -42,14 +43,16 @@ class Turns {
  public:
   explicit Turns(const Roster& roster) : roster_(roster) {}
 
-  // Forgets all but past use.
-  void start_view();
+  // Forgets all but past use, and that too on a node that is not the matcher.
+  void start_view(bool is_matcher);
   // Whether the message offers work that the matcher had none of.
   bool on(NodeId from, const Waiting& waiting);
   void offer(Backlog& backlog);
   void end_offer(const Demand& demand, NodeId source);
   void add_held(const Demand& demand, Amount amount);
   void remove_held(const Demand& demand, Amount amount);
+  void add_kept(const Demand& demand, Amount amount);
+  void remove_kept(const Demand& demand, Amount amount);
   // Counts `span` of use. `frame` is how long a need typically lasts, which is how fast a lead is to be made
   // up.
   void pass_time(Duration span, Duration frame);
@@ -63,7 +66,6 @@ class Turns {
   double fair_share() const {
     return 1.0 / static_cast<double>(std::max<std::size_t>(contenders_.size(), 1));
   }
-  Account& account_of(Uid user) { return accounts_[user]; }
   // Drops the backlogs that nothing waits in. `dropping` is called for each first.
   void sweep(Uid user, JobId job, const std::function<void(Backlog&)>& dropping);
   std::size_t size() const { return accounts_.size(); }

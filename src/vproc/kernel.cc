@@ -108,9 +108,9 @@ void Kernel::migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResu
   core_->calls.migrate(pid, {caller, to, force}, std::move(done));
 }
 
-void Kernel::migrate(Pid pid, NodeId to, MovePurpose purpose, bool force,
+void Kernel::migrate(Pid pid, Incarnation to, MovePurpose purpose, bool force,
                      std::function<void(MoveResult)> done) {
-  core_->calls.migrate(pid, {root_uid, to, force, purpose}, std::move(done));
+  core_->calls.migrate(pid, {root_uid, to.node, force, purpose, to.since}, std::move(done));
 }
 
 void Kernel::bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done) {

@@ -136,8 +136,9 @@ class Kernel {
   void kill(RequestId id, const Kill& request, std::function<void(Result<>)> done);
   // With `force`, it leaves its machine whatever ties it there.
   void migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done, bool force = false);
-  // As the keeper of room does.
-  void migrate(Pid pid, NodeId to, MovePurpose purpose, bool force, std::function<void(MoveResult)> done);
+  // As the keeper of room does. With `since` 0, any incarnation of the node will do.
+  void migrate(Pid pid, Incarnation to, MovePurpose purpose, bool force,
+               std::function<void(MoveResult)> done);
   // Gives `no_such_process` if the parent has ended, and otherwise its node.
   void bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done);
   // After `patience` it gives `unavailable`, or with `partial` a list with named gaps.

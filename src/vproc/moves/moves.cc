@@ -34,6 +34,8 @@ std::optional<request::Answer> Moves::objection(const Resident& process, const r
   if (request.to == core_.roster.here()) return request::Answer{};
   const Member* member = core_.roster.find(request.to);
   if (member == nullptr) return about_node(Error::no_such_node, request.to, "is not up");
+  if (request.since != 0 && request.since != member->since)
+    return about_node(Error::unavailable, request.to, "has started again");
   if (member->draining) return about_node(Error::refused, request.to, "is draining");
   if (!member->takes_work) return about_node(Error::refused, request.to, "takes no work");
   return std::nullopt;

@@ -45,6 +45,8 @@ struct Move {
   NodeId to{};
   bool force = false;  // Whatever ties it to its machine.
   MovePurpose purpose = MovePurpose::asked;
+  ViewNumber since =
+      0;  // If not 0, only that incarnation of the node will do: its successor has no room booked.
 };
 
 struct SetGroup {

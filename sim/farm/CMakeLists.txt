@@ -1,0 +1,1 @@
+vproc_library(sim_farm USES vproc_sim_shells)

@@ -1,0 +1,70 @@
+#include "sim/farm/farm.h"
+
+#include "base/invariant.h"
+
+namespace vproc::sim {
+
+struct Farm::Layers {
+  Layers(Disk& disk, Node& node)
+      : files(disk, disk, std::bind_front(&Node::submit, &node)),
+        streams(node.roster(), node.timers(), node.post(), node.barrier(), node.kernel(), files),
+        shell(node.timers(), streams, node.room(), nullptr) {}
+
+  MemoryFiles files;
+  Streams streams;
+  ShellHost shell;
+};
+
+Farm::Farm(const ClusterOptions& options, std::function<void(Node&)> watch)
+    : watch_(std::move(watch)), cluster_(options, [this](Node& node) { return equip(node); }) {}
+
+std::shared_ptr<Farm::Layers> Farm::equip(Node& node) {
+  auto layers = std::make_shared<Layers>(disk_, node);
+  node.kernel().add_host(HostKind::shell, layers->shell);
+  node.kernel().hooks().leader_exited = [this](const LeaderExit& exit) { statuses_[exit.job] = exit.status; };
+  watch_(node);
+  return layers;
+}
+
+void Farm::submit(Shot shot, std::function<void(JobId)> started) {
+  const NodeId at = shot.node;
+  cluster_.on(at, [this, shot = std::move(shot), started = std::move(started)](Node& node) {
+    auto leader = cluster_.layers<Layers>(shot.node).shell.start(
+        {.arguments = {"vsh", "-c", shot.script}, .directory = "/tmp", .niceness = shot.niceness});
+    const Result<Vproc*> process = node.kernel().start_job({.uid = shot.user}, std::move(leader));
+    if (process) started((*process)->job().id);
+  });
+}
+
+JobId Farm::start(Shot shot) {
+  JobId job;
+  submit(std::move(shot), [&](JobId started) { job = started; });
+  INVARIANT(cluster_.run_until([&] { return job != JobId{}; }, 10s), "a simulated job does not start");
+  return job;
+}
+
+void Farm::signal(Scope target, int signal, NodeId through) {
+  const RequestId id{std::uint64_t{1} << 63 | ++kills_, 1};
+  cluster_.on(through, [=](Node& node) {
+    const Kill kill{target, {.signal = static_cast<std::uint8_t>(signal)}, /*interrupt=*/signal == SIGINT};
+    node.kernel().kill(id, kill, [](Result<>) {});
+  });
+}
+
+void Farm::set_count(const std::string& name, std::uint32_t count) {
+  cluster_.on(NodeId{1}, [=, this](Node&) {
+    cluster_.membership(NodeId{1}).set_setting(std::string(room::count_prefix) + name, std::to_string(count));
+  });
+  const auto is_set = [&] { return room::counts_in(cluster_.view())[name] == count; };
+  INVARIANT(cluster_.run_until(is_set, 1h) && cluster_.await_ready(1h), "a simulated count is not set");
+}
+
+void Farm::each_process(const std::function<void(Node&, Vproc&)>& visit) const {
+  for (const NodeId id : cluster_.nodes()) {
+    Node* node = cluster_.node(id);
+    if (node == nullptr || cluster_.is_dead(node->roster().self())) continue;
+    for (Vproc* process : node->kernel().residents()) visit(*node, *process);
+  }
+}
+
+}  // namespace vproc::sim

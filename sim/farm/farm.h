@@ -1,0 +1,49 @@
+// A simulated cluster that runs many users' scripts at once, with the real shell and no clients.
+#pragma once
+
+#include "shell/host.h"
+#include "sim/cluster/cluster.h"
+#include "sim/shells/memory_files.h"
+
+namespace vproc::sim {
+
+class Farm {
+ public:
+  // `watch` is called for each new incarnation, to set its hooks.
+  explicit Farm(
+      const ClusterOptions& options, std::function<void(Node&)> watch = [](Node&) {});
+
+  Cluster& cluster() { return cluster_; }
+
+  struct Shot {
+    Uid user{};
+    std::string script;
+    NodeId node{1};
+    int niceness = 0;
+  };
+  // `started` is not called if the node dies first, or is not ready.
+  void submit(
+      Shot shot, std::function<void(JobId)> started = [](JobId) {});
+  // Runs until the job has started.
+  JobId start(Shot shot);
+  void signal(Scope target, int signal, NodeId through = NodeId{1});
+  // Runs until every node has the new count.
+  void set_count(const std::string& name, std::uint32_t count);
+
+  // The statuses of the first processes that have ended.
+  const std::map<JobId, Status>& statuses() const { return statuses_; }
+  // Calls `visit` for each process on a node that has neither crashed nor been declared dead.
+  void each_process(const std::function<void(Node&, Vproc&)>& visit) const;
+
+ private:
+  struct Layers;
+  std::shared_ptr<Layers> equip(Node& node);
+
+  std::function<void(Node&)> watch_;
+  Disk disk_;
+  std::map<JobId, Status> statuses_;
+  std::uint64_t kills_ = 0;
+  Cluster cluster_;
+};
+
+}  // namespace vproc::sim

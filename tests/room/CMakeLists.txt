@@ -1,0 +1,1 @@
+vproc_test(room USES vproc_sim_farm)

@@ -1,0 +1,127 @@
+// Who gets room, and in what order.
+#include <gtest/gtest.h>
+
+#include "sim/farm/farm.h"
+
+namespace vproc::sim {
+namespace {
+
+std::string frames(int count, std::string_view need) {
+  return fmt::format("i=0; while [ $((i += 1)) -le {} ]; do need {} & done; wait", count, need);
+}
+
+class Turns : public testing::Test {
+ protected:
+  void build(int nodes, std::uint32_t cores) {
+    const auto capacity = [cores](NodeId) { return Capacity{cores, std::uint64_t{cores} << 20}; };
+    farm_.emplace(ClusterOptions{.nodes = nodes, .capacity = capacity}, [this](Node& node) {
+      node.room().hooks().began = [this](Vproc& process, const std::string&) {
+        begun_.push_back(process.job().id);
+      };
+    });
+    ASSERT_TRUE(farm_->cluster().await_ready());
+  }
+  JobId start(int user, std::string script, int niceness = 0) {
+    const JobId job = farm_->start({Uid(user), std::move(script), NodeId{1}, niceness});
+    farm_->cluster().run_for(100ms);
+    return job;
+  }
+  double begun(JobId job) const { return static_cast<double>(std::ranges::count(begun_, job)); }
+  bool ends_within(JobId job, Duration limit) {
+    return farm_->cluster().run_until([&] { return farm_->statuses().contains(job); }, limit);
+  }
+
+  std::optional<Farm> farm_;
+  std::vector<JobId> begun_;
+};
+
+// Frames of uneven length, so that a node does not empty by chance.
+const std::string narrow = frames(6000, "sleep $((i * 7 % 5 + 1)).$((i * 13 % 10))");
+
+TEST_F(Turns, UsersGetEqualSharesWhateverTheirFrames) {
+  build(8, 8);
+  const JobId small = start(1, frames(9000, "sleep 2")), wide = start(2, frames(900, "-c 8 sleep 3")),
+              slow = start(3, frames(900, "-c 2 sleep 17"));
+  farm_->cluster().run_for(600s);
+  const std::array use{begun(small) * 2, begun(wide) * 8 * 3, begun(slow) * 2 * 17};
+  EXPECT_LT(std::ranges::max(use) / std::ranges::min(use), 1.1);
+  EXPECT_GT(use[0] + use[1] + use[2], 0.9 * 64 * 600);
+}
+
+TEST_F(Turns, AnIdleFarmIsNotHeldAgainstItsUser) {
+  build(4, 4);
+  const JobId early = start(1, frames(9000, "sleep 1"));
+  farm_->cluster().run_for(200s);
+  const JobId late = start(2, frames(9000, "sleep 1"));
+  begun_.clear();
+  farm_->cluster().run_for(30s);
+  EXPECT_NEAR(begun(early) / begun(late), 1, 0.1);
+}
+
+TEST_F(Turns, NicenessComesFirstAndThenTheJobThatHoldsLeast) {
+  build(3, 2);
+  start(1, frames(6, "sleep 5"));
+  const JobId nice = start(1, frames(6, "sleep 100"), 5), first = start(1, frames(6, "sleep 100")),
+              second = start(1, frames(6, "sleep 100"));
+  farm_->cluster().run_for(10s);
+  EXPECT_EQ((std::array{begun(nice), begun(first), begun(second)}), (std::array{0.0, 3.0, 3.0}));
+}
+
+TEST_F(Turns, AWideNeedIsNotStarvedByAnotherUserOrByItsOwn) {
+  build(3, 8);
+  start(1, narrow);
+  EXPECT_TRUE(ends_within(start(2, "need -c 8 true"), 60s));
+  EXPECT_TRUE(ends_within(start(1, "need -c 8 true"), 60s));
+}
+
+TEST_F(Turns, ANeedForManyLicencesIsNotStarved) {
+  build(3, 8);
+  farm_->set_count("lic", 6);
+  start(1, frames(6000, "-r lic=1 sleep $((i * 7 % 5 + 1)).$((i * 13 % 10))"));
+  EXPECT_TRUE(ends_within(start(2, "need -r lic=6 true"), 60s));
+}
+
+TEST_F(Turns, ALaterNeedFillsAGap) {
+  build(1, 4);
+  const JobId job = start(1, "need -c 3 sleep 100 & need -c 3 sleep 100 & need sleep 100 & wait");
+  EXPECT_EQ(begun(job), 2);
+}
+
+TEST_F(Turns, RunningNeedsAreMovedToOpenANode) {
+  build(2, 4);
+  start(1, "need sleep 1000 & need -c 3 sleep 1 & sleep 0.1; need sleep 1000 & sleep 2; " +
+               frames(99, "-c 3 sleep 2"));
+  farm_->cluster().run_for(3s);
+  EXPECT_TRUE(ends_within(start(2, "need -c 4 true"), 30s));
+}
+
+TEST_F(Turns, WaitingProcessesFollowTheirParentAndOutliveOtherNodes) {
+  build(5, 1);
+  const JobId job = start(1, frames(50, "sleep 1000"));
+  farm_->cluster().on(NodeId{1}, [&](Node& node) {
+    node.kernel().migrate(root_uid, leader_of(job), NodeId{4}, [](const MoveResult&) {});
+  });
+  farm_->cluster().run_for(1s);
+  EXPECT_EQ(farm_->cluster().node(NodeId{4})->room().queue().size(), 45U);
+  farm_->cluster().crash(NodeId{1});
+  farm_->cluster().run_for(10s);
+  EXPECT_EQ(farm_->cluster().node(NodeId{4})->room().queue().size(), 45U);
+}
+
+TEST_F(Turns, RetryStartsNoAttemptAfterCtrlC) {
+  build(5, 1);
+  const JobId job = start(1, "trap '' INT TERM; need sleep 1 & need --retry 3 sleep 1000");
+  NodeId attempt = no_node;
+  farm_->each_process([&](Node& node, Vproc& process) {
+    if (node.kernel().pproc_of(process).command() == "sleep 1000") attempt = process.node();
+  });
+  ASSERT_NE(attempt, NodeId{1});
+  farm_->signal(Scope::of(job), SIGINT);
+  farm_->cluster().run_for(2s);
+  farm_->cluster().crash(attempt);
+  ASSERT_TRUE(ends_within(job, 20s));
+  EXPECT_EQ(farm_->statuses().at(job).shell_code(), 137);
+}
+
+}  // namespace
+}  // namespace vproc::sim
