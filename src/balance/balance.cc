@@ -57,7 +57,9 @@ Load Balance::measure(const LoadHints& hints) {
 }
 
 std::vector<Resident> Balance::running() const {
-  std::vector<Resident> residents = describe(kernel_.running());
+  std::vector<Vproc*> processes = kernel_.running();
+  std::erase_if(processes, [](const Vproc* process) { return Kernel::tenancy_of(*process) != nullptr; });
+  std::vector<Resident> residents = describe(processes);
   std::ranges::sort(residents, {}, &Resident::pid);
   return residents;
 }

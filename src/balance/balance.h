@@ -36,6 +36,7 @@ class Balance final : private Residents {
   };
 
   std::size_t count() const override { return kernel_.resident_count() - room_.queue().size(); }
+  std::uint64_t cores_held() const override { return room_.holds().held().cores; }
   std::vector<Resident> all() const override { return describe(kernel_.residents()); }
   std::vector<Resident> running() const override;
   void move(Pid pid, NodeId to, std::function<void(MoveResult)> done) override;

@@ -78,9 +78,11 @@ Load Balancer::measure(const LoadHints& hints) {
 
 // Only the hungry count as busy: a burst of short-lived processes is over before it could be moved.
 Load Balancer::load() const {
+  const Member* self = roster_.find(roster_.here());
   return {.processes = static_cast<std::uint32_t>(residents_.count()),
-          .busy = static_cast<std::uint32_t>(hungry_.size()) * one_core,
-          .shedding = resting_beats_ == 0 && (thinning_ || heavy_beats_ > 0)};
+          .busy = static_cast<std::uint32_t>(hungry_.size() + residents_.cores_held()) * one_core,
+          .shedding = resting_beats_ == 0 && (thinning_ || heavy_beats_ > 0),
+          .size = (self != nullptr ? self->capacity.cores : 1) * one_core};
 }
 
 bool Balancer::wants_review() const {
@@ -93,9 +95,10 @@ std::uint32_t Balancer::surplus(Weight weight) const {
   if (weight == Weight::processes) {
     return thinning_ ? excess(load().processes, mean.processes + mean.processes / 16 + 2) : 0;
   }
-  const Load hunger{.busy = load().busy};
-  return hunger.is_well_above(mean) ? (hunger.busy - std::max(mean.busy, one_core) + one_core / 2) / one_core
-                                    : 0;
+  const Load hunger{.busy = load().busy, .size = load().size};
+  return hunger.is_well_above(mean)
+             ? (hunger.busy - std::max(hunger.busy_like(mean), one_core) + one_core / 2) / one_core
+             : 0;
 }
 
 // The nodes that are shedding divide the cluster's rate among them.
@@ -163,7 +166,9 @@ std::uint32_t Balancer::room_for(const AskRoom& ask) {
   const auto room = [](std::uint32_t own, std::uint32_t fair, std::uint32_t theirs) {
     return std::min(excess(fair, own), excess(theirs, own) / 2);
   };
-  const std::uint32_t cores = room(expected.busy, hints_.mean.busy + one_core - 1, ask.load.busy) / one_core;
+  const std::uint32_t cores =
+      room(expected.busy, expected.busy_like(hints_.mean) + one_core - 1, expected.busy_like(ask.load)) /
+      one_core;
   // Half of it at a time, in case the mean is inflated.
   const std::uint32_t places =
       (room(expected.processes, hints_.mean.processes + 1, ask.load.processes) + 1) / 2;

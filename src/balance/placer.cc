@@ -50,8 +50,11 @@ Placer::Placer(Roster& roster, const Timers& timers, std::uint64_t seed)
 
 void Placer::list_open_nodes() {
   open_peers_.clear();
+  most_cores_ = 1;
   for (const Member& member : roster_.view().members) {
-    if (member.is_open() && member.node != roster_.here()) open_peers_.push_back(member.node);
+    if (!member.is_open() || member.node == roster_.here()) continue;
+    open_peers_.push_back(member.node);
+    most_cores_ = std::max(most_cores_, member.capacity.cores);
   }
   partners_ = partners_of(roster_.here(), roster_.view());
 }
@@ -67,9 +70,14 @@ NodeId Placer::advance(Tour& tour) {
     tour.position = (tour.position + tour.stride) % open_peers_.size();
     const NodeId node = open_peers_[tour.position];
     if (roster_.is_suspect(node)) continue;
-    if (!crowded_.test(number_of(node))) return node;
     fallback = node;
-    ++passed;
+    if (crowded_.test(number_of(node))) {
+      ++passed;
+      continue;
+    }
+    // Each node is taken in proportion to its cores.
+    const std::uint32_t cores = roster_.find(node)->capacity.cores;
+    if (cores == most_cores_ || random_() % most_cores_ < cores) return node;
   }
   return fallback;
 }

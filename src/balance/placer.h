@@ -63,6 +63,7 @@ class Placer {
   const Timers& timers_;
   std::minstd_rand random_;
   std::vector<NodeId> open_peers_;  // Other members that are open to work.
+  std::uint32_t most_cores_ = 1;    // That any of them has.
   std::array<NodeId, 2> partners_{};
   NodeSet crowded_;
   Tour own_tour_;

@@ -20,6 +20,7 @@ class Residents {
  public:
   virtual ~Residents() = default;
   virtual std::size_t count() const = 0;
+  virtual std::uint64_t cores_held() const { return 0; }  // By needs, whose processes `running` leaves out.
   // Both are in order of PID, which keeps siblings together.
   virtual std::vector<Resident> all() const = 0;
   virtual std::vector<Resident> running() const = 0;

@@ -46,7 +46,7 @@ const Command nodes("nodes", "List the nodes", [](CLI::App& app) -> Action {
   add_json(app, *json);
   app.footer(
       "A node is up, suspect (silent or with no data path, and awaiting its verdict), draining or down.\n"
-      "Its load is the number of its processes that keep wanting a core.\n"
+      "Its load is the cores that needs hold, plus its other processes that keep wanting a core.\n"
       "Its cores and memory are what it has for 'need'. What is held of them is blank while that is not "
       "known.\n"
       "Its role is worker, coordinator (which works too), or no-work if it only serves clients.\n"

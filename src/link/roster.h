@@ -88,6 +88,7 @@ class Roster {
   // Advice for choosing nodes: no answer may depend on it.
   bool is_suspect(NodeId node) const { return is_valid(node) && suspects_.test(number_of(node)); }
   bool accepts_work(NodeId node) const { return is_open(node) && !is_suspect(node); }
+  const NodeSet& suspects() const { return suspects_; }
   void set_suspects(const NodeSet& suspects) { suspects_ = suspects; }
 
  private:

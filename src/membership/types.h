@@ -18,14 +18,22 @@ namespace vproc {
 struct Load {
   static constexpr std::uint32_t one_core = 1000;
   std::uint32_t processes = 0;
-  std::uint32_t busy = 0;  // Processes that keep wanting a core, in units of 1 / one_core.
-  bool shedding = false;   // The balancer is moving work away, or is about to.
+  // Cores that needs hold, and other processes that keep wanting a core, in units of 1 / one_core.
+  std::uint32_t busy = 0;
+  bool shedding = false;          // The balancer is moving work away, or is about to.
+  std::uint32_t size = one_core;  // The cores that the node has, in the same units.
 
+  // How busy a node of this size would be if it were as loaded as `other`.
+  std::uint32_t busy_like(const Load& other) const {
+    return static_cast<std::uint32_t>(
+        std::min<std::uint64_t>(std::uint64_t{other.busy} * size / std::max(other.size, 1U), 1U << 30));
+  }
   double cores() const { return busy / double{one_core}; }
   // By more than placement in runs explains, or by enough that a move would speed something up.
   bool is_well_above(const Load& mean) const {
+    const std::uint32_t fair = busy_like(mean);
     return processes > mean.processes + mean.processes / 4 + 32 ||
-           (busy >= 2 * one_core && busy >= mean.busy + std::max(mean.busy / 4, one_core * 9 / 10));
+           (busy >= 2 * one_core && busy >= fair + std::max(fair / 4, one_core * 9 / 10));
   }
   auto operator<=>(const Load&) const = default;
 };

@@ -95,20 +95,24 @@ void Watch::survey_loads() {
   light_.clear();
   std::uint64_t processes = 0;
   std::uint64_t busy = 0;
+  std::uint64_t size = 0;
   for (const auto& [node, watched] : members_) {
     if (!watched.latest || watched.latest->draining || avoided_.test(number_of(node))) continue;
     if (!context_.charter.nodes.at(node).member.takes_work) continue;
     light_.push_back({node, watched.latest->load});
     processes += watched.latest->load.processes;
     busy += watched.latest->load.busy;
+    size += watched.latest->load.size;
   }
   const std::size_t count = std::max<std::size_t>(light_.size(), 1);
-  const Load mean{static_cast<std::uint32_t>(processes / count), static_cast<std::uint32_t>(busy / count)};
+  const Load mean{.processes = static_cast<std::uint32_t>(processes / count),
+                  .busy = static_cast<std::uint32_t>(busy / count),
+                  .size = static_cast<std::uint32_t>(size / count)};
   NodeSet crowded;
   std::uint32_t shedding = 0;
   // Heartbeats that straddle a launch make half the farm look crowded, so only the worst few are named.
-  std::ranges::stable_sort(light_, std::greater(), [](const PeerLoad& peer) {
-    return std::pair(peer.load.busy, peer.load.processes);
+  std::ranges::stable_sort(light_, std::greater(), [&](const PeerLoad& peer) {
+    return std::pair(mean.busy_like(peer.load), peer.load.processes);
   });
   std::size_t room = count / 8 + 1;
   for (const auto& [node, load] : light_) {
@@ -117,7 +121,7 @@ void Watch::survey_loads() {
   }
   survey_ = {.mean = mean, .crowded = PackedNodes(crowded), .shedding = shedding};
   std::erase_if(light_, [&](const PeerLoad& peer) {
-    return peer.load.processes > mean.processes && peer.load.busy >= mean.busy;
+    return peer.load.processes > mean.processes && peer.load.busy >= peer.load.busy_like(mean);
   });
 }
 

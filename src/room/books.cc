@@ -3,6 +3,9 @@
 namespace vproc::room {
 namespace {
 
+// A need is moved only once it has run for longer than its memory would take to copy.
+constexpr std::uint64_t bytes_copied_per_ms = 256 << 10;
+
 std::uint64_t count_of(const Counts& counts, const std::string& name) {
   const auto found = counts.find(name);
   return found == counts.end() ? 0 : found->second;
@@ -44,6 +47,10 @@ Booking& Books::add(HoldId id, const Demand& demand, NodeBook& node, Amount amou
 
 bool Books::remove(HoldId id, NodeBook& node) {
   Booking& booking = bookings_.at(id);
+  for (const auto& [at, amount] : booking.nodes) {
+    if (nodes_.at(at).leaving == id) nodes_.at(at).leaving.reset();
+  }
+  std::erase_if(node.movable, [id](const Obstacle& obstacle) { return obstacle.id == id; });
   const Amount amount = booking.nodes.extract(node.member->node).mapped();
   node.free = node.free + amount;
   node.holds.erase(id);
@@ -61,7 +68,14 @@ void Books::keep(NodeBook& node, Backlog& backlog) {
   node.last_change = timers_.now();
   backlog.kept.push_back(node.member->node);
   backlog.cores_passed = 0;
-  kept_.insert(node.member->node);
+  kept_.push_back(&node);
+  for (const HoldId id : node.holds) {
+    const Booking& booking = bookings_.at(id);
+    const Need& need = booking.demand.need;
+    const Duration copying = 1ms * (booking.nodes.at(node.member->node).memory / bytes_copied_per_ms);
+    if (!booking.was_asked_to_move && need.cores < backlog.demand->need.cores)
+      node.movable.push_back({id, need.cores, need.memory, booking.since + copying});
+  }
   turns_.add_kept(*backlog.demand, backlog.demand->need.on(node.member->capacity));
   book_counts(backlog.demand->need.counts);
 }
@@ -69,7 +83,8 @@ void Books::keep(NodeBook& node, Backlog& backlog) {
 void Books::stop_keeping(NodeBook& node) {
   Backlog& backlog = *std::exchange(node.kept_for, nullptr);
   std::erase(backlog.kept, node.member->node);
-  kept_.erase(node.member->node);
+  std::erase(kept_, &node);
+  node.movable.clear();
   turns_.remove_kept(*backlog.demand, backlog.demand->need.on(node.member->capacity));
   return_counts(backlog.demand->need.counts);
 }

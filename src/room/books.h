@@ -16,11 +16,21 @@ struct Booking {
   bool was_asked_to_move = false;  // To empty its node. That is tried once.
 };
 
+// A need that is in the way on a kept node.
+struct Obstacle {
+  HoldId id;
+  std::uint32_t cores;
+  std::uint64_t memory;  // As in its Need.
+  Instant movable_from;
+};
+
 struct NodeBook {
   const Member* member = nullptr;
   Amount free;
   std::set<HoldId> holds;
   Backlog* kept_for = nullptr;
+  std::vector<Obstacle> movable;  // While it is kept.
+  std::optional<HoldId> leaving;  // One at a time, since they share its network.
   Instant last_change;
   bool is_stuck =
       false;  // It was kept for long and nothing ended, so it is not kept again until something does.
@@ -43,7 +53,7 @@ class Books {
 
   NodeBook* node(NodeId id);
   std::map<NodeId, NodeBook>& nodes() { return nodes_; }
-  const std::set<NodeId>& kept() const { return kept_; }
+  const std::vector<NodeBook*>& kept() const { return kept_; }
   Booking* find(HoldId id);
   std::uint64_t total_of(const std::string& name) const;
   std::uint64_t free_of(const std::string& name) const;
@@ -60,7 +70,7 @@ class Books {
   Turns& turns_;
   std::map<NodeId, NodeBook> nodes_;
   std::map<HoldId, Booking> bookings_;
-  std::set<NodeId> kept_;
+  std::vector<NodeBook*> kept_;  // The longest kept first.
   Counts totals_, booked_;
 };
 

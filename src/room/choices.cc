@@ -14,8 +14,6 @@ constexpr double lag_per_obstacle = 0.3;
 // It is kept ahead of a user's own later work once that has had this many times its cores for each need in
 // the way.
 constexpr double passes_per_obstacle = 8;
-// Bytes a second. A need is moved only once it has run for longer than its memory would take to copy.
-constexpr double copying_speed = 256 << 20;
 
 // About how many of the node's needs must end before `wanted` fits.
 double obstacles(const NodeBook& node, Amount wanted) {
@@ -144,27 +142,26 @@ void Matcher::grant_wishes() {
   });
 }
 
-// One need at a time leaves each kept node, since they share its network.
 bool Matcher::take_from_kept_node(NodeBook& node) {
   if (!may_move_) return false;
-  for (const NodeId source : books_.kept()) {
-    const NodeBook& kept = *books_.node(source);
-    const auto is_leaving = [&](HoldId id) { return books_.find(id)->nodes.size() > 1; };
-    if (std::ranges::any_of(kept.holds, is_leaving)) continue;
-    for (const HoldId id : kept.holds) {
-      Booking& booking = *books_.find(id);
-      const Amount amount = booking.nodes.at(source);
-      const std::chrono::duration<double> copying(static_cast<double>(amount.memory) / copying_speed);
-      if (booking.was_asked_to_move || booking.offered_to != no_node ||
-          timers_.now() - booking.since < copying || amount.cores >= kept.kept_for->demand->need.cores ||
-          !booking.demand.reach.includes(*node.member) || !could_take(node, id, booking)) {
-        continue;
-      }
-      RARE("need is moved to empty a node");
-      booking.was_asked_to_move = true;
-      book_move(id, source, node);
-      return true;
-    }
+  for (NodeBook* kept : books_.kept()) {
+    if (kept->leaving) continue;
+    const auto could_come = [&](const Obstacle& obstacle) {
+      if (!node.free.covers({obstacle.cores, obstacle.memory}) || timers_.now() < obstacle.movable_from)
+        return false;
+      const Booking& booking = *books_.find(obstacle.id);
+      return booking.nodes.size() == 1 && booking.offered_to == no_node &&
+             booking.demand.reach.includes(*node.member) && could_take(node, obstacle.id, booking);
+    };
+    const auto chosen = std::ranges::find_if(kept->movable, could_come);
+    if (chosen == kept->movable.end()) continue;
+    RARE("need is moved to empty a node");
+    const HoldId id = chosen->id;
+    kept->movable.erase(chosen);
+    kept->leaving = id;
+    books_.find(id)->was_asked_to_move = true;
+    book_move(id, kept->member->node, node);
+    return true;
   }
   return false;
 }

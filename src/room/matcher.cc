@@ -12,6 +12,7 @@ constexpr Duration tick_interval = 500ms;
 constexpr Duration shortest_frame = 1s;
 constexpr Duration wish_patience = 1s;  // For a need that may move to any node.
 constexpr int frames_before_stuck = 8;
+constexpr int full_rounds_per_frame = 32;
 constexpr std::size_t grants_per_round = 512;
 
 }  // namespace
@@ -50,7 +51,7 @@ bool Matcher::is_current(ViewNumber view) const {
 }
 
 void Matcher::start_view() {
-  for (const NodeId node : books_.kept()) on_kept(node, false);
+  for (const NodeBook* node : books_.kept()) on_kept(node->member->node, false);
   turns_.start_view(is_current(roster_.view().number));
   books_.start_view(is_current(roster_.view().number));
   changed_.clear();
@@ -84,7 +85,7 @@ void Matcher::on(NodeId from, const Released& released) {
   end_offer(*booking);
   const bool frees_counts = books_.remove(released.hold, *books_.node(from));
   if (was_unanswered) sweep(user, job);
-  if (frees_counts) look_everywhere();
+  if (frees_counts || was_unanswered) look_everywhere();
   look_at(from);
 }
 
@@ -114,12 +115,16 @@ void Matcher::tick() {
   // At any moment, the needs that are running are on average about half over.
   const Duration frame = std::max(2 * books_.mean_age(), shortest_frame);
   turns_.pass_time(span, frame);
-  for (const NodeId id : std::set(books_.kept())) {
-    NodeBook& node = *books_.node(id);
-    node.is_stuck = timers_.now() - node.last_change > frames_before_stuck * frame;
-    if (node.is_stuck || roster_.is_suspect(id)) stop_keeping(node);
+  for (NodeBook* node : std::vector(books_.kept())) {
+    node->is_stuck = timers_.now() - node->last_change > frames_before_stuck * frame;
+    if (node->is_stuck || roster_.is_suspect(node->member->node)) stop_keeping(*node);
   }
-  if (size() != 0) look_everywhere();
+  // No message says that a node is no longer a suspect, or that a need has run for long enough to be moved.
+  const bool have_suspects_changed = std::exchange(suspects_, roster_.suspects()) != roster_.suspects();
+  if (have_suspects_changed || timers_.now() - last_full_round_ > frame / full_rounds_per_frame)
+    look_everywhere();
+  if (!wishes_.empty()) round_timer_.set_within(0s);
+  if (size() != 0) tick_timer_.set(tick_interval);
 }
 
 void Matcher::look_at(NodeId node) {
@@ -147,6 +152,7 @@ void Matcher::match() {
   };
   const std::set<NodeId> changed = std::exchange(changed_, {});
   if (std::exchange(has_all_changed_, false)) {
+    last_full_round_ = timers_.now();
     for (auto& [id, node] : books_.nodes()) consider(node);
   } else {
     for (const NodeId id : changed) consider(*books_.node(id));

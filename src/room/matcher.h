@@ -70,7 +70,8 @@ class Matcher {
   const Backlog* saving_for_ = nullptr;  // Others must leave it the counted things that it wants.
   std::map<HoldId, Wish> wishes_;        // Running needs whose nodes want them moved.
   std::vector<std::pair<Incarnation, std::uint64_t>> askers_;
-  Instant last_tick_;
+  Instant last_tick_, last_full_round_;
+  NodeSet suspects_;  // At the last tick.
   Timer round_timer_, tick_timer_;
 };
 

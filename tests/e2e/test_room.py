@@ -126,8 +126,17 @@ class Basics(RoomTest):
         self.cluster.must("kill", running[0]["pid"])
         self.assertEqual(second.finish(), (0, "ran\n"))
 
+    @needs_root
+    def test_a_process_that_cannot_be_managed_is_told_so(self):
+        self.assertRan(self.cluster.vp("run", "setpriv", "--bounding-set", "-all", "need", "echo", "ran"), 1, "",
+                       "need cannot wait for room, since it has given up capabilities")
+
     def test_a_job_gives_needs_to_programs_by_name(self):
         self.assertRan(self.run_text("vsh -c whereami", "--need", "vsh: -t gpu", node=1), 0, "2\n")
+        self.write("frame", "#!/bin/sh -e\necho $0 $1 $VP_ATTEMPT; vsh -c whereami\n", 0o755)
+        done = self.cluster.vp("run", "--need", "frame: -t gpu --retry 1", "--need", "printenv: --retry 1", "bash", "-c",
+                               "./frame 'a b' & wait; printenv VP_ATTEMPT; need printenv VP_ATTEMPT; echo $?", node=1)
+        self.assertRan(done, 0, "./frame a b 1\n2\n1\n1\n")
         self.assertRan(self.cluster.vp("run", "--need", "nonsense", "true"), 2, "", "PROGRAM: OPTIONS")
 
 
@@ -149,6 +158,11 @@ import socket, time; s = socket.create_server((\\"127.0.0.1\\", 0)); print(1, fl
         self.assertRan(self.cluster.vp("migrate", rows[0]["pid"], rows[0]["node"] % 3 + 1), 1, "", "of its need")
         self.assertEqual({row["node"] for row in self.rows(client.job) if row["pid"] != client.job}, {rows[0]["node"]})
         eventually(lambda: sum(self.held()) == 2, "the destination's room to be released")
+
+    def test_work_that_asks_for_nothing_leaves_a_node_whose_cores_are_held(self):
+        self.await_rows(self.job("need -c 2 -t gpu sleep 1000", node=1).job, 1, command="sleep 1000")
+        busy = self.job("while :; do :; done", node=2).job
+        eventually(lambda: self.cluster.process(busy)["node"] != 2, "the balancer to move it")
 
     def test_retry_passes_on_signals_and_takes_its_attempt_with_it(self):
         client = self.job("""need --retry 2 vsh -c 'trap "echo usr1" USR1; echo $VP_ATTEMPT; while :; do sleep 0.1; done' &

@@ -123,5 +123,21 @@ TEST_F(Turns, RetryStartsNoAttemptAfterCtrlC) {
   EXPECT_EQ(farm_->statuses().at(job).shell_code(), 137);
 }
 
+std::map<int, int> count_by_node(const Farm& farm) {
+  std::map<int, int> counts;
+  farm.each_process([&](Node&, Vproc& process) { ++counts[number_of(process.node())]; });
+  return counts;
+}
+
+TEST(WorkThatAsksForNothing, IsPlacedInProportionToCores) {
+  Farm farm(
+      {.nodes = 7, .capacity = [](NodeId node) { return Capacity{number_of(node) % 2 == 0 ? 32U : 8U}; }});
+  ASSERT_TRUE(farm.cluster().await_ready());
+  farm.start({Uid{1}, "set -m; i=0; while [ $((i += 1)) -le 1500 ]; do sleep 100 & done; wait"});
+  farm.cluster().run_for(200ms);
+  std::map<int, int> counts = count_by_node(farm);
+  EXPECT_NEAR((counts[2] + counts[4] + counts[6]) / double(counts[3] + counts[5] + counts[7]), 4, 1);
+}
+
 }  // namespace
 }  // namespace vproc::sim

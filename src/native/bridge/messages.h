@@ -249,6 +249,7 @@ struct Start {
   std::vector<std::pair<Grant, Loan>> streams;
   // For each thread: 0, or one more than the index of the stream on which it has a call set aside.
   std::vector<std::uint64_t> unanswered;
+  bool is_tenant = false;  // It runs under a `need`.
   // These are the same in every Start.
   std::optional<ties::Places> places;
   bool may_copy_ahead = false;

@@ -93,6 +93,7 @@ void StandIn::send_start(Image image) {
   }
   start.places = services_->places;
   start.may_copy_ahead = services_->may_copy_ahead;
+  start.is_tenant = Kernel::tenancy_of(*self_) != nullptr;
   for (const Stream& stream : image.streams)
     start.streams.emplace_back(agent_->grant(stream),
                                in_use.contains(stream) ? bridge::Loan{} : agent_->lend(stream));

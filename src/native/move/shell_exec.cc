@@ -1,5 +1,10 @@
 #include "native/move/shell_exec.h"
 
+#include <elf.h>
+
+#include <climits>
+#include <cstring>
+
 #include "native/move/setting.h"
 #include "native/move/thread_image.h"
 
@@ -15,17 +20,69 @@ std::vector<std::uint8_t> signals_pending_in(const Process& process) {
   return signals;
 }
 
+std::string_view last_component(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+// As it was given to execve. The kernel leaves it at the top of the new stack.
+std::string executed_path(Process& process) {
+  const std::string table = procfs::read(process.real_pid(), "auxv");
+  for (std::size_t at = 0; at + sizeof(Elf64_auxv_t) <= table.size(); at += sizeof(Elf64_auxv_t)) {
+    std::array<std::uint64_t, 2> entry{};
+    std::memcpy(entry.data(), table.data() + at, sizeof entry);
+    if (entry[0] != AT_EXECFN) continue;
+    std::string path;
+    std::array<char, sizeof(std::uint64_t)> word{};  // The stack ends with one more of these, of zeros.
+    while (path.find('\0') == std::string::npos && path.size() < PATH_MAX &&
+           process.threads().front()->tracee.read_at_once(entry[1] + path.size(), word)) {
+      path.append(word.data(), word.size());
+    }
+    return path.substr(0, path.find('\0'));
+  }
+  return {};
+}
+
 }  // namespace
 
+bool is_need(const Process& process) {
+  return procfs::read_link(process.real_pid(), "exe").ends_with("/vsh") &&
+         procfs::read(process.real_pid(), "comm") == "need\n";
+}
+
+std::vector<std::string> under_job_need(Process& process) {
+  const ProgramNeeds& needs = process.self().job().needs;
+  if (needs.empty() || process.self().is_tenant()) return {};
+  const std::string path = executed_path(process);
+  const auto options = needs.find(std::string(last_component(path)));
+  std::vector<std::string> command = procfs::strings_in(process.real_pid(), "cmdline");
+  if (options == needs.end() || command.empty()) return {};
+  // For a script, the kernel has put its interpreter, and perhaps an option, in front of its path.
+  const auto reach = command.begin() + std::min<std::ptrdiff_t>(3, std::ssize(command));
+  const auto script = std::find(command.begin() + 1, reach, path);
+  if (script != reach && last_component(command.front()) != options->first)
+    command.erase(command.begin(), script);
+  command.front() = path.find('/') == std::string::npos ? "./" + path : path;
+  command.insert(command.begin(), "--");
+  command.insert(command.begin(), options->second.begin(), options->second.end());
+  command.insert(command.begin(), "need");
+  return command;
+}
+
 bool become_shell(Process& process) {
+  std::vector<std::string> under_need = under_job_need(process);
   Setting setting;
   Descriptors descriptors;
   try {
     setting = capture_setting(process, true);
     descriptors = adopt_descriptors(process);
-  } catch (const Refusal&) {
+  } catch (const Refusal& refusal) {
+    if (!under_need.empty())
+      process.complain(fmt::format("ran without waiting for room, since {}", refusal.what()));
+    if (is_need(process)) {
+      process.complain(fmt::format("cannot wait for room, since {}", refusal.what()));
+      process.self().exit(Status::exited(1));
+    }
     return false;
   }
+  if (!under_need.empty()) setting.arguments = std::move(under_need);
   RemoteVproc& self = process.self();
   Usage used = process.accounts.before_moves;
   used.add(time_used_by(process.real_pid()));

@@ -2,12 +2,21 @@
 // that executes vsh goes on as a managed shell, with the same PID, descriptors and children.
 #pragma once
 
+#include <string>
+#include <vector>
+
 namespace vproc::native {
 
 class Process;
 
+// These are for a process that has just executed a program. The second gives the command line that runs that
+// program under the `need` which its job has for it, and is empty if there is none or it is under one
+// already.
+bool is_need(const Process& process);
+std::vector<std::string> under_job_need(Process& process);
+
 // For a process that is parked at the end of its execve. False if a managed shell could not be what it is,
-// such as another user: it is then left as it was.
+// such as another user: it is then left as it was, but `need` itself fails.
 bool become_shell(Process& process);
 
 }  // namespace vproc::native

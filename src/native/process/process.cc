@@ -18,8 +18,6 @@ constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
 constexpr int cannot_execute = 126;
 constexpr Pproc::Freeze::State not_yet = Pproc::Freeze::State::not_yet;
 
-bool is_named_need(pid_t pid) { return procfs::read(pid, "comm") == "need\n"; }
-
 }  // namespace
 
 Process::Process(Services& services, std::unique_ptr<Blueprint> blueprint)
@@ -63,8 +61,8 @@ void Process::run() {
   pace();
   advance();
   hurry(false);
-  if (traits.is_vsh && !stopped_ && !departure_ && can_ask()) {
-    traits.is_vsh = false;
+  if (traits.is_to_be_managed && !stopped_ && !departure_ && can_ask()) {
+    traits.is_to_be_managed = false;
     if (!become_shell(*this)) self_->wake();
   }
 }
@@ -333,7 +331,8 @@ void Process::on_executed() {
   traits.has_advised = false;
   accounts.copied_again = 0;
   traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));
-  traits.is_vsh = procfs::read_link(real_pid(), "exe").ends_with("/vsh");
+  const bool waits_for_room = is_need(*this) || !under_job_need(*this).empty();
+  traits.is_to_be_managed = waits_for_room || procfs::read_link(real_pid(), "exe").ends_with("/vsh");
   self_->note_exec();
   if (traits.has_changed_user) self_->set_user(procfs::user_ids(real_pid()));  // The saved one has changed.
   signals_.reset();
@@ -352,7 +351,7 @@ void Process::on_executed() {
   const NodeId seat = accounts.has_set_timer ? self_->node() : seats.own();
   const bool is_tied = services_->places && note_program(before, seat != self_->node());
   if (is_tied || seat == self_->node() || stopped_ || freezing_ || !can_ask()) return;
-  if (traits.is_vsh && is_named_need(real_pid())) return;  // It waits beside its parent.
+  if (waits_for_room) return;  // It waits beside its parent.
   placing_ = true;
   ask([&] { self_->migrate(0, seat); });
 }
@@ -364,7 +363,7 @@ bool Process::note_program(const Lineage& before, bool may_leave) {
   const std::string binary = procfs::read_link(real_pid(), "exe");
   Executed program{.environment = procfs::strings_in(real_pid(), "environ"),
                    .is_parents_binary = binary == before.parents_binary};
-  if (!traits.is_vsh) program.arguments = procfs::strings_in(real_pid(), "cmdline");
+  if (!traits.is_to_be_managed) program.arguments = procfs::strings_in(real_pid(), "cmdline");
   if (!program.arguments.empty()) program.arguments.erase(program.arguments.begin());
   const bool names_local_path = !places.named_in(program.arguments).empty();
   self_->note(std::move(program));

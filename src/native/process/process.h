@@ -46,7 +46,8 @@ struct Traits {
   TrapLevel traps = TrapLevel::processes;
   ChildHandling children;
   std::string command;
-  bool is_vsh = false;           // It has executed vsh, and has run none of it.
+  // It has executed vsh, or a program that must wait for room, and has run none of it.
+  bool is_to_be_managed = false;
   bool lists_processes = false;  // It is a tool that does so, and /proc is not the job's own.
   bool uses_signalfd = false;    // Or its ancestor did.
   bool has_changed_user = false;
@@ -134,7 +135,9 @@ class Process final : public Pproc {
   void on_thread_ended(Thread& thread, const Stop& end);
   bool is_freezing() const { return freezing_; }
   // While held, a thread parks as soon as it can, and starts no trapped call.
-  bool is_held() const { return stopped_ || freezing_ || placing_ || traits.is_vsh || throttle_.is_paused(); }
+  bool is_held() const {
+    return stopped_ || freezing_ || placing_ || traits.is_to_be_managed || throttle_.is_paused();
+  }
 
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();

@@ -47,6 +47,7 @@ Result<Vproc*> RemoteVproc::fork(std::unique_ptr<Pproc> child, const ForkOptions
   }
   born.pid_ = answer.child;
   born.node_ = node_;
+  born.is_tenant_ = is_tenant_;
   born.handling_ = born.sent_handling_ = handling_;
   born.adopt(std::unique_ptr<Process>(static_cast<Process*>(child.release())));
   process_->seats.give(*born.process_, answer.place, !options.as_sibling);

@@ -26,6 +26,7 @@ class RemoteVproc final : public Vproc {
   bool step();
 
   bridge::Key key() const { return key_; }
+  bool is_tenant() const { return is_tenant_; }
   Strand& strand() { return strand_; }
   RemoteIos& ios() { return ios_; }
   std::uint64_t freezes() const { return frozen_for_.value_or(0); }  // The number of the one under way.
@@ -108,6 +109,7 @@ class RemoteVproc final : public Vproc {
   const bridge::Key key_;
   Pid pid_;
   NodeId node_ = no_node;
+  bool is_tenant_ = false;
 
   // From the latest State.
   bridge::Order order_ = bridge::Order::run;
