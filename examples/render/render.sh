@@ -1,35 +1,28 @@
 #!/bin/sh
-# usage: render.sh FOLDER [FRAMES [WIDTH]]
-# Renders the frames of scene.pov side by side. An ordinary script: under `vp run`, each `&` lands on a node
-# of its own, and under any other sh it renders on one machine.
+# usage: vp run render.sh FOLDER [FRAMES [WIDTH]]
+# Renders a shot with Blender. Every frame is started at once, and `need` lets as many run as the farm has room for.
 set -u
-folder=$1 frames=${2:-12} width=${3:-640}
-scene=$(dirname "$0")/scene.pov
-mkdir -p "$folder" || exit
+mkdir -p "$1" && folder=$(cd "$1" && pwd) || exit
+frames=${2:-24} width=${3:-640}
 
-render() {
-	exec povray "+I$scene" "+O$folder/frame" +FP "+W$width" "+H$((width * 3 / 4))" +WT2 -D \
-		+KFI1 "+KFF$((frames + 1))" "+SF$1" "+EF$1" </dev/null >/dev/null 2>&1
-}
+need -m 1G --retry 3 blender -b --factory-startup --python-exit-code 1 -P "$(dirname "$0")/scene.py" \
+	-- "$folder/shot.blend" "$frames" "$width" >/dev/null || exit
 
-todo=$(seq "$frames")
-while [ -n "$todo" ]; do
-	started=
-	for frame in $todo; do
-		render "$frame" &
-		started="$started $frame:$!"
-	done
-	todo=
-	for entry in $started; do
-		frame=${entry%:*}
-		if wait "${entry#*:}"; then
-			echo "frame $frame is done"
-		elif [ "${WAIT_REASON-}" = "killed by node failure" ]; then
-			echo "frame $frame was lost with its node, and will be rendered again"
-			todo="$todo $frame"
-		else
-			echo "frame $frame failed: ${WAIT_REASON-see povray's own output}" >&2
-			exit 1
-		fi
-	done
+for frame in $(seq "$frames"); do
+	need -c 2 -m 1G --retry 3 blender -b "$folder/shot.blend" -t 2 -o "$folder/frame-####" -f "$frame" >/dev/null &
+	eval "frame_of_$!=$frame"
 done
+
+ended=0 failed=0
+while [ $ended -lt "$frames" ]; do
+	if wait -n -p pid; then
+		outcome="is done"
+	else
+		outcome="failed: $WAIT_REASON, status $?"
+		failed=$((failed + 1))
+	fi
+	ended=$((ended + 1))
+	eval "frame=\$frame_of_$pid"
+	echo "[$ended/$frames] frame $frame $outcome"
+done
+[ $failed -eq 0 ]

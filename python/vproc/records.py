@@ -23,7 +23,7 @@ class Process(Record):
     state: str  # running, sleeping, queued, stopped or zombie
     cpu_seconds: float
     memory: int  # Resident bytes.
-    why: Optional[str]  # It stays on its machine.
+    why: Optional[str]  # What it is queued for, and what keeps it on its machine.
     command: str
 
 
@@ -36,8 +36,9 @@ class Node(Record):
     load: float
     cores: int
     memory: int  # Bytes.
-    cores_held: Optional[int]
+    cores_held: Optional[int]  # By `need`. None while that is not known.
     memory_held: Optional[int]
+    tags: str  # Separated by commas.
     role: str  # worker, coordinator or no-work
     why: str  # It is suspect or down.
 

@@ -1,4 +1,4 @@
-"""povray draws the same pixels however it is moved, and examples/render outlives a node."""
+"""Renderers draw the same pixels however they are moved, and examples/render outlives a node."""
 import itertools
 import re
 import shutil
@@ -15,17 +15,18 @@ def pixels(ppm):
 
 
 class Render(ProgramTest):
-    nodes = 5
+    nodes, up_options = 5, ("--cores", "2", "--memory", "2G")
 
     def setUp(self):
         self.cluster.await_all_up()
         shutil.copytree(EXAMPLE, self.cluster.files, dirs_exist_ok=True)
+        shutil.copy(ROOT / "tests/native/scene.pov", self.cluster.files)
 
     def on_linux(self, *command):
         return subprocess.run(command, cwd=self.cluster.files, capture_output=True, check=True).stdout
 
     def frames_in(self, folder):
-        return {path.name: pixels(path.read_bytes()) for path in (self.cluster.files / folder).glob("*.ppm")}
+        return {path.name: path.read_bytes() for path in (self.cluster.files / folder).glob("*.bmp")}
 
     def test_threaded_povray_after_100_moves(self):
         # It cannot end before the moves do, as its picture does not fit in the pipe and is not read until then.
@@ -37,28 +38,26 @@ class Render(ProgramTest):
         self.assertEqual(pixels((self.cluster.files / "moved.ppm").read_bytes()), pixels(self.on_linux("sh", "-c", povray)))
 
     def test_the_example_survives_moves_and_a_dead_node(self):
-        client = self.start("run", "render.sh", "cluster", 4, 500, node=1)
+        client = self.start("run", "render.sh", "cluster", 4, 320, node=1)
 
         def renderers():
             return [row for row in self.cluster.ask("ps", node=1)
-                    if row["command"].startswith("povray") and row["state"] != "zombie"]
+                    if re.match("blender .* -f ", row["command"]) and row["state"] != "zombie"]
 
-        # One frame is stopped and put on the doomed node, so that it is sure to be lost.
-        doomed = eventually(renderers, "a frame to start")[0]["pid"]
-        self.cluster.must("kill", "-s", "STOP", doomed)
-        self.cluster.must("migrate", doomed, 5)
-        self.cluster.admin("kill", 5)
-        self.addCleanup(self.cluster.admin, "restart", 5)
-        client.expect("lost with its node")
+        # One frame is stopped on the doomed node, so that it is sure to be lost.
+        doomed = eventually(lambda: [row for row in renderers() if row["node"] != 1], "a frame to start")[0]
+        self.cluster.must("kill", "-s", "STOP", doomed["pid"])
+        self.cluster.admin("restart", doomed["node"])
         moved = 0
-        for node in itertools.cycle(range(1, 5)):
+        for node in itertools.cycle(range(1, 6)):
             if client.process.poll() is not None:
                 break
-            moves = "".join(f"{row['pid']} {node}\n" for row in renderers() if row["node"] != node)
-            moved += self.cluster.vp("migrate", "-", input=moves).stdout.count(" ok")
+            for row in renderers() if moved < 3 else []:
+                moved += row["node"] != node and self.cluster.vp("migrate", row["pid"], node).returncode == 0
 
-        self.assertEqual(client.status(), 0)
+        status, progress = client.finish()
+        self.assertEqual((status, re.findall(r"(?m)^\[(\d)/4\] frame \d is done$", progress)), (0, list("1234")))
         self.assertGreater(moved, 0)
-        self.on_linux("sh", "render.sh", "alone", "4", "500")
+        self.on_linux("blender", "-b", self.cluster.files / "cluster/shot.blend", "-t", "2", "-o", f"{self.cluster.files}/alone/frame-####", "-a")
         self.assertEqual(len(self.frames_in("alone")), 4)
         self.assertTrue(self.frames_in("cluster") == self.frames_in("alone"), "the pixels differ")
