@@ -1,0 +1,60 @@
+# Room: who matches waiting work to free room
+
+## The problem
+
+Every `&` started at once, all nodes counted as equal, and nothing knew about memory. One user's 160 frames made another's 1 s of work take 17 s.
+A model of a farm's day, written first, showed that serving whoever holds least *now* leaves 15 to 20% of the cores idle, and that gossip which is 2 s old
+can give one user six shares. So we began from its rule: count past use, and keep a node only for a user who is well behind.
+
+All figures here are measured with `farm-day`, which runs the real shell and protocol in the simulator, unless they are marked otherwise.
+
+## The shape
+
+- **The queue is the process table.** A waiting process is a subshell with a place in its node's queue. The core knows only that a process is a *tenant* of some hold,
+  passes that to children, and hands every move of a tenant to the room.
+- **Every hold is made through the matcher, a move's too.** So the matcher knows of a licence at the destination before any process leaves the source. That replaces
+  the model's rule that a source must go on listing a holder that has left.
+- **The matcher forgets everything in every view,** and grants nothing until the barrier has settled. One path, taken at each join and drain, is then also the path
+  after a coordinator's death. The model's successor went on without a verdict; ours waits about 4 s. That was chosen for simplicity, and not measured against the other.
+- **Counts are settings of the view,** so that every node can fail an impossible need at once, with no message.
+
+## Turns: what we tried
+
+40 nodes, 20 s frames, three seeds. Spread is the best-served user over the worst, in percent. *History* is how long holding a share takes to weigh as much as holding it now.
+
+| Rule | Cores running | Spread |
+|---|---|---|
+| The model's: history of 3 frames, and a kept node counts as use (one seed) | 95.6 | 36 |
+| The same with a history of 0.5 frames and a wider bound on lag | 96.2, 96.1, 96.6 | 19, 30, 13 |
+| Kept room counts as held, but not as use; history of 3 frames | 96.6, 96.1, 96.6 | 15, 9, 16 |
+| The same, 1 frame | 95.7, 96.5, 96.3 | 5, 8, 10 |
+| **The same, 0.5 frames** | 96.6, 96.3, 95.8 | **2.4, 2.6, 1.9** |
+| The same, but a user must lag by 1 share for each frame in the way, and not 0.3 | 96.1, 97.0, 97.1 | 11, 19, 13 |
+
+Our first guess was that the bound on lag lost the wide users' credit. Widening it changed nothing. The cause was that we charged a user for the time during which a node
+stood kept for them, which a single long frame can make minutes. A "frame" is not configured: the matcher takes twice the mean age of the running needs. Long frames dominate that mean,
+which is probably why 0.5 here does what 3 medians did in the model (reasoned).
+
+Past use is kept as a lead over the *median* waiting user. Against the least, one user who is short of a licence would drag the reference down for ever; against the mean, all others would
+hit the bound together (both reasoned).
+
+## What the tests found
+
+- **A grant outlived its node.** A move names a node, and is retried while that node is silent. So a granted process could land on the node's *next* incarnation, which had booked nothing,
+  and wait there for ever. A running need could have overbooked it. The random-fault test found it within 300 runs. Moves to room now name the incarnation.
+- A former matcher kept its users' leads for ever.
+- A newcomer lost its place at the front as soon as a node was kept for it, and then waited 8 s on 8 nodes. We first blamed the benchmark's clock, wrongly.
+- Looking for frames to move off kept nodes took two thirds of the time at 1,000 nodes. Each kept node now has its list ready.
+
+## The cost of waiting
+
+On a real cluster of 4 nodes, with 8 KB of environment and `FRAME=N` in front of each command. One run each, on a busy machine.
+
+| | KiB each | Daemons' CPU while all wait, over idle | Ctrl-C |
+|---|---|---|---|
+| 20,000 managed sleepers on one node, for comparison | 1.1 | 1.1 | 64 ms |
+| 20,000 `need` from `vsh` | 1.8 | 1.0 | 118 ms |
+| 2,500 `need` from bash | 4.8 | 0.8 | 114 ms |
+
+Shells whose environments have the same names and differ in up to eight values now share one copy. Before, a shell from bash cost about 14 KiB. What is left above 2.5 KiB was not broken down:
+each has its own limits, descriptors and record of usage.
