@@ -58,13 +58,6 @@ class Day {
     if (licences_free_ != 0) farm_.set_count("lic", licences_free_);
     for (const NodeId node : cluster_.nodes())
       cluster_.node(node)->room().matcher().allow_moves(options_.moves);
-    if (options_.probes != 0) {
-      cluster_.on(NodeId{1}, [this](Node&) {
-        cluster_.membership(NodeId{1}).set_setting("matching", std::to_string(options_.probes));
-      });
-      cluster_.run_until([this] { return cluster_.view().settings.contains("matching"); }, 1h);
-      cluster_.await_ready(1h);
-    }
     for (int shot = 0; shot < 2 * artists; ++shot) submit(shot % artists);
     run_for(warm_up);
     is_measuring_ = true;
@@ -154,8 +147,7 @@ class Day {
     };
     hooks.entered = [this, id](Vproc&, HoldId, const room::Hold&) { on_entered(id); };
     hooks.released = [this, id](HoldId) { on_freed(id); };
-    node.room().asker().on_kept =
-        node.room().matcher().on_kept = [this](NodeId kept, bool is_kept) { on_kept(kept, is_kept); };
+    node.room().matcher().on_kept = [this](NodeId kept, bool is_kept) { on_kept(kept, is_kept); };
   }
 
   Place& place(NodeId node) { return nodes_[number_of(node)]; }

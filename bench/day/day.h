@@ -16,7 +16,6 @@ struct DayOptions {
   double backlog = 10;      // About how many times the farm the waiting work would fill.
   bool wide_users = false;  // Four users have only frames of 32 cores, besides a twentieth of all shots.
   bool moves = true;
-  int probes = 0;  // If not 0 there is no matcher, and a free node asks this many users' homes for work.
   std::uint64_t seed = 1;
 };
 

@@ -14,7 +14,6 @@ int main(int count, char** arguments) {
   app.add_option("--backlog", options.backlog, "How many times the waiting work would fill the farm");
   app.add_flag("--wide-users", options.wide_users, "Four users have only frames of 32 cores");
   app.add_flag("--moves,!--no-moves", options.moves, "Move running frames to open nodes");
-  app.add_option("--probes", options.probes, "Match by asking this many users' homes");
   app.add_option("--seed", options.seed);
   CLI11_PARSE(app, count, arguments);
   vproc::bench::run_day(options);

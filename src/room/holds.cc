@@ -91,9 +91,8 @@ void Holds::release_if_unused(HoldId id) {
   const Hold& hold = holds_.at(id);
   if (!hold.tenants.empty() || !hold.awaited.empty()) return;
   held_ = held_ - hold.amount;
-  on_releasing(hold);
   holds_.erase(id);
-  if (!is_matched_by_asking(roster_)) post_.send(matcher_of(roster_), Released{roster_.view().number, id});
+  post_.send(matcher_of(roster_), Released{roster_.view().number, id});
   on_released(id);
 }
 

@@ -34,11 +34,10 @@ class Holds {
   void pin(HoldId id);
   void settle(HoldId id, Incarnation source);
 
-  void on(const Reserve& order);
-  std::function<void(const Hold&)> on_releasing;
   std::function<void(HoldId)> on_released;
 
  private:
+  void on(const Reserve& order);
   void on(const ViewChange& change);
   void release_if_unused(HoldId id);
 

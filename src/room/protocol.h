@@ -141,14 +141,4 @@ inline NodeId matcher_of(const Roster& roster) {
   return view.coordinators.empty() ? view.members.front().node : view.coordinators.back();
 }
 
-// For room/asker.h.
-struct WaitingAtHome {
-  static constexpr std::string_view name = "RoomWantedAtHome";
-  Waiting waiting;
-};
-inline bool is_matched_by_asking(const Roster& roster) { return roster.view().settings.contains("matching"); }
-inline NodeId home_node_of(const Roster& roster, Uid user) {
-  return roster.view().members[static_cast<std::size_t>(user) * 7919 % roster.view().members.size()].node;
-}
-
 }  // namespace vproc::room

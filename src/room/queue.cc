@@ -163,10 +163,6 @@ void Queue::report() {
     for (const auto* line : lines)
       waiting.rows.push_back(
           {line->first, static_cast<std::uint32_t>(line->second.places.size()), first_of(line)});
-    if (is_matched_by_asking(roster_)) {
-      post_.send(home_node_of(roster_, news.user), WaitingAtHome{waiting});
-      continue;
-    }
     post_.send(matcher_of(roster_), waiting);
     on_change(job);
   }

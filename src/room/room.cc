@@ -23,7 +23,6 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel&
       queue_(roster, timers, post, kernel, holds_),
       mover_(roster, timers, post, kernel, holds_),
       matcher_(roster, timers, post, barrier),
-      asker_(roster, timers, post, holds_),
       borrow_timer_(timers,
                     [this] {
                       for (const Pid pid : std::exchange(borrowers_, {})) {
@@ -32,7 +31,6 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel&
                     }),
       survey_timer_(timers, [this] { answer_surveys(fail(Error::unavailable)); }) {
   kernel.hooks().room = this;
-  holds_.on_releasing = [this](const Hold& hold) { asker_.on_released(hold); };
   queue_.on_change = [this](JobId job) {
     if (hooks_.changed) hooks_.changed(job);
   };

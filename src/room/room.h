@@ -2,7 +2,6 @@
 // thread. docs/room.md describes it for users, and protocol.h has its messages.
 #pragma once
 
-#include "room/asker.h"
 #include "room/matcher.h"
 #include "room/mover.h"
 #include "room/queue.h"
@@ -57,7 +56,6 @@ class Room final : private RoomKeeper {
   RoomHooks& hooks() { return hooks_; }
   const Holds& holds() const { return holds_; }
   const Queue& queue() const { return queue_; }
-  Asker& asker() { return asker_; }
   Matcher& matcher() { return matcher_; }
   // Of all its tables. It reaches 0 soon after the last need has ended.
   std::size_t size() const { return holds_.all().size() + queue_.size() + mover_.size() + matcher_.size(); }
@@ -83,7 +81,6 @@ class Room final : private RoomKeeper {
   Queue queue_;
   Mover mover_;
   Matcher matcher_;
-  Asker asker_;
   std::uint16_t last_suitable_ = 1;  // The search for a node that could meet a need begins here.
   std::vector<Pid> borrowers_;       // Inner needs that wait for their need's move to end.
   std::vector<std::function<void(Result<Occupancy>)>> surveys_;
