@@ -56,8 +56,8 @@ class Day {
     INVARIANT(cluster_.await_ready(10h), "the simulated farm does not start");
     licences_free_ = static_cast<int>(options_.licences * options_.nodes);
     if (licences_free_ != 0) farm_.set_count("lic", licences_free_);
-    for (const NodeId node : cluster_.nodes())
-      cluster_.node(node)->room().matcher().allow_moves(options_.moves);
+    if (!options_.moves)
+      farm_.set(std::string(balance::Settings::key), encode(balance::Settings{.enabled = false}));
     for (int shot = 0; shot < 2 * artists; ++shot) submit(shot % artists);
     run_for(warm_up);
     is_measuring_ = true;

@@ -51,12 +51,17 @@ void Farm::signal(Scope target, int signal, NodeId through) {
   });
 }
 
+void Farm::set(const std::string& key, const std::string& value) {
+  cluster_.on(NodeId{1}, [=, this](Node&) { cluster_.membership(NodeId{1}).set_setting(key, value); });
+  const auto is_set = [&] {
+    const auto found = cluster_.view().settings.find(key);
+    return found != cluster_.view().settings.end() && found->second == value;
+  };
+  INVARIANT(cluster_.run_until(is_set, 1h) && cluster_.await_ready(1h), "a simulated setting is not made");
+}
+
 void Farm::set_count(const std::string& name, std::uint32_t count) {
-  cluster_.on(NodeId{1}, [=, this](Node&) {
-    cluster_.membership(NodeId{1}).set_setting(std::string(room::count_prefix) + name, std::to_string(count));
-  });
-  const auto is_set = [&] { return room::counts_in(cluster_.view())[name] == count; };
-  INVARIANT(cluster_.run_until(is_set, 1h) && cluster_.await_ready(1h), "a simulated count is not set");
+  set(std::string(room::count_prefix) + name, std::to_string(count));
 }
 
 void Farm::each_process(const std::function<void(Node&, Vproc&)>& visit) const {

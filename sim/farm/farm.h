@@ -27,7 +27,8 @@ class Farm {
   // Runs until the job has started.
   JobId start(Shot shot);
   void signal(Scope target, int signal, NodeId through = NodeId{1});
-  // Runs until every node has the new count.
+  // These run until every node has the new setting.
+  void set(const std::string& key, const std::string& value);
   void set_count(const std::string& name, std::uint32_t count);
 
   // The statuses of the first processes that have ended.
