@@ -18,6 +18,26 @@ All figures here are measured with `farm-day`, which runs the real shell and pro
   after a coordinator's death. The model's successor went on without a verdict; ours waits about 4 s. That was chosen for simplicity, and not measured against the other.
 - **Counts are settings of the view,** so that every node can fail an impossible need at once, with no message.
 
+## The trade: a matcher, or free nodes that ask
+
+We built the other side too (LOSER; the next commit removes it). Each user's waiting work and past use are known at one node, the user's home. A node with
+free room asks the homes of eight users for fresh figures, and chooses by the same rule. It has no licences, moves or recovery, so the matcher ran without moves. Frames are of 20 s.
+
+| | Cores running | Refill, p99 | Spread | A newcomer's longest wait | Messages a second |
+|---|---|---|---|---|---|
+| 40 nodes, matcher (2 seeds) | 96.5, 96.6 | 1.9 ms | 2.1, 2.8 | 2 ms | 78 |
+| 40 nodes, asking (3 seeds) | 95.2 to 95.8 | 406 to 843 ms | 2.5 to 3.6 | 3.2 to 4.0 s | 408 to 431 |
+| 200 nodes, matcher | 97.5 | 1.9 ms | 2.2 | 2 ms | 406 |
+| 200 nodes, asking | 96.9 | 818 ms | 2.5 | 0.7 s | 2,200 |
+
+Asking is as fair, and loses only a point of the cores. But a small gap often suits none of the eight who are asked, so it waits for a later round: after three fruitless rounds, a node rests for 2 s.
+Asking more often would shorten that and cost more messages; we did not tune it. Licences would still need one counter. We kept the matcher.
+
+## Moves to open a node
+
+With 10-minute frames on 1,000 nodes, moves cut the median time to open a node for a wide need from 510 s to 137 s. Cores running fell from 97.9% to 97.3%, and 16% of the frames were moved.
+A move takes no time in the simulator, so the gain is an upper bound. With 20 s frames on 40 nodes they gain nothing (18 s with, 14 s without). Openings also became more than twice as frequent; we do not know why.
+
 ## Turns: what we tried
 
 40 nodes, 20 s frames, three seeds. Spread is the best-served user over the worst, in percent. *History* is how long holding a share takes to weigh as much as holding it now.
@@ -44,6 +64,7 @@ hit the bound together (both reasoned).
   and wait there for ever. A running need could have overbooked it. The random-fault test found it within 300 runs. Moves to room now name the incarnation.
 - A former matcher kept its users' leads for ever.
 - A newcomer lost its place at the front as soon as a node was kept for it, and then waited 8 s on 8 nodes. We first blamed the benchmark's clock, wrongly.
+- On a day with one licence for each node, some user got nothing at all. The fullest node is filled first, so a licence went to whoever fitted there. Licences are now saved for a user who has been passed over.
 - Looking for frames to move off kept nodes took two thirds of the time at 1,000 nodes. Each kept node now has its list ready.
 
 ## The cost of waiting

@@ -78,15 +78,15 @@ Matcher::Choice Matcher::choose(const NodeBook& node) {
   return {};
 }
 
-// A need for several of some counted thing would starve too, were each one taken as it came free.
+// Were each counted thing taken as it came free, a need that wants several would starve, and so would one
+// that does not fit the node which happens to be filled first.
 void Matcher::note_passing(const Backlog& served, const NodeBook& node) {
   const Demand& demand = *served.demand;
   const auto note_counts = [&](Backlog& passed) {
     for (const auto& [name, wanted] : passed.demand->need.counts) {
       const auto taken = demand.need.counts.find(name);
-      if (taken == demand.need.counts.end() || wanted <= books_.free_of(name) ||
-          wanted > books_.total_of(name))
-        continue;
+      if (taken == demand.need.counts.end() || wanted > books_.total_of(name)) continue;
+      if (wanted + taken->second <= books_.free_of(name)) continue;
       passed.counts_passed += taken->second;
       if (saving_for_ == nullptr && passed.counts_passed >= wanted) saving_for_ = &passed;
     }

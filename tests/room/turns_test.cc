@@ -81,6 +81,13 @@ TEST_F(Turns, ANeedForManyLicencesIsNotStarved) {
   EXPECT_TRUE(ends_within(start(2, "need -r lic=6 true"), 60s));
 }
 
+TEST_F(Turns, ALicenceGoesByTurnsAndNotToWhateverFitsTheFullestNode) {
+  build(3, 8);
+  farm_->set_count("lic", 2);
+  start(1, "need sleep 1000 & " + frames(6000, "-r lic=1 sleep 1.$((i % 10))"));
+  EXPECT_TRUE(ends_within(start(2, "need -c 8 -r lic=1 true"), 5s));
+}
+
 TEST_F(Turns, ALaterNeedFillsAGap) {
   build(1, 4);
   const JobId job = start(1, "need -c 3 sleep 100 & need -c 3 sleep 100 & need sleep 100 & wait");
