@@ -64,7 +64,10 @@ hit the bound together (both reasoned).
   and wait there for ever. A running need could have overbooked it. The random-fault test found it within 300 runs. Moves to room now name the incarnation.
 - A former matcher kept its users' leads for ever.
 - A newcomer lost its place at the front as soon as a node was kept for it, and then waited 8 s on 8 nodes. We first blamed the benchmark's clock, wrongly.
-- On a day with one licence for each node, some user got nothing at all. The fullest node is filled first, so a licence went to whoever fitted there. Licences are now saved for a user who has been passed over.
+- **Not solved:** on a day with one licence for each of 40 nodes, 20% of the cores run and some user gets nothing at all. We first blamed the order in which nodes are filled, and licences are now
+  saved for a user who has been passed over; that did not change it. Our second guess is that a lead gained early takes the whole day to work off while shares are so small. Measuring a fair share
+  against what is held brought the spread from infinite to 530%, but took 8 nodes from 91% of the cores to 88% (one seed), so we left it out.
+- On 8 nodes the spread is erratic: 7% for three seeds of the final rule, but 26 to 35% for one seed of rules that differ only slightly. One wide, long frame is nearly half of a user's day there.
 - Looking for frames to move off kept nodes took two thirds of the time at 1,000 nodes. Each kept node now has its list ready.
 
 ## The cost of waiting
