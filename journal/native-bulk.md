@@ -36,7 +36,18 @@ Only the sixteenth write of a quick succession starts this. A renderer's line a 
 
 ## Results
 
-`bench/native/compare.py --nodes 4 --only bulk` measures each beside plain Linux.
+`bench/native/compare.py --nodes 4 --only bulk` measures each beside plain Linux. These are its ratios on a 32-core machine that others kept at a load of 58 to 133. Hosted programs are niced, so load
+hurts them more, and each time includes the start of `vp run`. No idle machine was measured, and the figures for "before" come from another run, at another load.
+
+| Times Linux | Before | 256 MiB, one round | 256 MiB, median of three | 1 GiB, median of three | Aim |
+|---|---|---|---|---|---|
+| A pipeline under bash | 36 | 1.1 | 2.1 | 1.8 | 1.5 |
+| The same with stdin on a terminal | | 2.4 | 2.2 | 2.6 | 4 |
+| Between two nodes over TLS | 82 | 19 | 60 | 66 | 4 |
+| To the client | 340 | 81 | 92 | | 10 |
+
+A write of 4 KiB to the client takes about 40 µs at that load. In a profile of the agent nothing stood out but waking: the rest is the trap's many small calls. We did not find out why the third row varies so much.
+With the debt set to nothing, the test of a silent client fails, and with the pass never taken back, so does the test of a pipeline under moves.
 
 ## What went wrong
 
