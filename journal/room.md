@@ -20,7 +20,7 @@ All figures here are measured with `farm-day`, which runs the real shell and pro
 
 ## The trade: a matcher, or free nodes that ask
 
-We built the other side too (LOSER; the next commit removes it). Each user's waiting work and past use are known at one node, the user's home. A node with
+We built the other side too (commit 5cadef8; the next commit removes it). Each user's waiting work and past use are known at one node, the user's home. A node with
 free room asks the homes of eight users for fresh figures, and chooses by the same rule. It has no licences, moves or recovery, so the matcher ran without moves. Frames are of 20 s.
 
 | | Cores running | Refill, p99 | Spread | A newcomer's longest wait | Messages a second |
