@@ -62,7 +62,7 @@ def main():
         farm = cleanup.enter_context(contextlib.closing(Farm(system, options)))
         figures |= MODES[options.mode](farm, options)
     print(json.dumps({"mode": options.mode, "nodes": len(system.nodes), "workers": options.workers,
-                      "seed": options.seed, **figures}))
+                      "place": options.place or "default", "seed": options.seed, **figures}))
 
 
 if __name__ == "__main__":

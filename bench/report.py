@@ -11,6 +11,7 @@ import matplotlib
 matplotlib.use("svg")
 from matplotlib import pyplot
 
+from modes.shapes import SHAPES
 from suite import HERE, RESULTS
 
 ERLANG_STOP, ERLANG_LAUNCH = "peers/erlang stop_ms median", "peers/erlang launch_ms median"
@@ -31,7 +32,11 @@ FIGURES = [
     ("All 40 artists at once, until the last prompt, p50", "ms", "together stop_all_ms p50", None),
     ("Launch, p50", "ms", "main launch_ms p50", (1, ERLANG_LAUNCH)),
     ("from one parent, p50", "ms", "big-group launch_ms p50", (3, ERLANG_LAUNCH)),
-    ("Spawn, exit and wait, 300 parents", "a second", "churn churn_per_s", (1, "peers/erlang churn_per_s median")),
+    *((f"`{name}.sh`'s {what}, over `shot.sh`'s", "times", f"shapes {what}_ratio {name}", 2)
+      for name in SHAPES for what in ("launch", "stop")),
+    ("Spawn, exit and wait, 300 parents, on random nodes as Erlang's are", "a second", "churn/random churn_per_s",
+     (1, "peers/erlang churn_per_s median")),
+    ("on the parent's partners, which is the default", "a second", "churn churn_per_s", None),
     ("in its slowest 2 s", "a second", "churn slowest_window_per_s", None),
     ("and the daemons' growth in its second half", "%", "churn late_growth_percent", None),
     ("`kill` to one group of all the workers, p50", "ms", "big-group kill_group_ms p50", (1, "big-group stop_ms p50")),

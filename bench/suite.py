@@ -24,6 +24,8 @@ OURS = {
     **{f"fault/{how}": {"mode": "fault", "fault": how, "trials": 5} for how in ("kill", "pause", "partition")},
     "big-group": {"mode": "big-group", "trials": 30},
     "churn": {"mode": "throughput", "others": 0, "trials": 30},
+    "churn/random": {"mode": "throughput", "place": "random", "others": 0, "trials": 30},
+    "shapes": {"mode": "shapes", "others": 0, "trials": 15},
     **{f"small-signals/{n}": {"mode": "small-signals", "nodes": n, "others": 0, "trials": 20} for n in (10, 1000)},
     "flood": {"mode": "flood", "workers": 50000, "others": 0},
     "moves": {"mode": "moves", "moves": 30000, "trials": 1000},

@@ -1,9 +1,10 @@
 """Each mode takes a Farm and the options, checks every answer, and returns its figures."""
-from modes import capacity, faults, moves, signals, stopping
+from modes import capacity, faults, moves, shapes, signals, stopping
 
 MODES = {
     "main": stopping.main,
     "together": stopping.together,
+    "shapes": shapes.shapes,
     "fault": faults.fault,
     "big-group": signals.big_group,
     "small-signals": signals.small_signals,
