@@ -17,6 +17,7 @@ struct Census::WantPortraits {
   JobId job;
   std::uint64_t batch = 0;
   std::vector<Pid> pids;
+  std::optional<Adjustment> adjustment;
 };
 
 struct Census::Portraits {
@@ -24,6 +25,7 @@ struct Census::Portraits {
   std::uint64_t batch = 0;
   std::vector<Portrait> portraits;
   std::vector<Pid> absent;  // They have moved or ended since they were listed.
+  std::optional<Outcome> outcome;
 };
 
 Census::Census(Node& node, agent::Agents& agents)
@@ -38,8 +40,10 @@ Census::Census(Node& node, agent::Agents& agents)
 
 void Census::on_ask(agent::AgentLink& link, const Ask& ask) {
   const auto is_its_own = [&](const auto& query) { return query.second.asker.lock().get() == &link; };
-  if (std::cmp_greater_equal(std::ranges::count_if(queries_, is_its_own), Ask::most_outstanding))
+  if (std::cmp_greater_equal(std::ranges::count_if(queries_, is_its_own), 2 * Ask::most_outstanding))
     return link.dismiss("it asked too much at once about its job's processes");
+  if (ask.adjustment && (ask.pid == 0 || ask.adjustment->input.size() > Adjustment::longest_input))
+    return link.dismiss("it asked for an impossible call on another process");
   const std::uint64_t id = ++last_id_;
   queries_[id] = {link.weak_from_this(), ask, link.job().id, node_.timers().now() + patience};
   review_timer_.set_within(review_period);
@@ -69,7 +73,7 @@ void Census::on_listed(std::uint64_t id, Result<Listing> listing) {
       const std::uint64_t batch = ++last_id_;
       batches_[batch] = {id, at, {some.begin(), some.end()}};
       ++query.awaited;
-      node_.post().send(at, WantPortraits{query.job, batch, batches_[batch].pids});
+      node_.post().send(at, WantPortraits{query.job, batch, batches_[batch].pids, query.ask.adjustment});
     }
   }
   end_step(id);
@@ -80,6 +84,7 @@ void Census::on_portraits(Portraits answer) {
   if (!batch || !queries_.contains(batch.mapped().query)) return;
   const std::uint64_t id = batch.mapped().query;
   Query& query = queries_.at(id);
+  query.outcome = std::move(answer.outcome);
   for (Portrait& portrait : answer.portraits) {
     const auto entry = query.entries.find(portrait.program.pid);
     if (entry != query.entries.end() && !portrait.program.threads.empty())
@@ -100,6 +105,7 @@ void Census::end_step(std::uint64_t id) {
   Query query = std::move(queries_.extract(id).mapped());
   const auto asker = query.asker.lock();
   if (asker == nullptr) return;
+  if (query.ask.adjustment) return asker->send(Adjusted{query.ask.id, query.outcome});
   Told piece{.id = query.ask.id, .is_last = false};
   for (auto& [pid, entry] : query.entries) {
     piece.entries.push_back(std::move(entry));
@@ -117,6 +123,7 @@ void Census::give_up(std::uint64_t id) {
   std::erase_if(batches_, [id](const auto& batch) { return batch.second.query == id; });
   const auto asker = query.asker.lock();
   if (asker == nullptr) return;
+  if (query.ask.adjustment) return asker->send(Adjusted{query.ask.id, Outcome{-EAGAIN}});
   node_.kernel().add_notice(query.job, {.text = "a look at /proc failed, since a node did not answer"});
   asker->send(Told{.id = query.ask.id, .has_failed = true});
 }
@@ -154,7 +161,12 @@ void Census::on_wanted(Incarnation from, const WantPortraits& want) {
   }
   if (agent == nullptr || question.pids.empty())
     return node_.post().send(from, Portraits{.batch = want.batch, .absent = sitting.absent});
-  agent->send(question);
+  sitting.is_adjusting = want.adjustment.has_value();
+  if (want.adjustment) {
+    agent->send(Adjust{question.id, question.pids.front(), *want.adjustment});
+  } else {
+    agent->send(question);
+  }
   sittings_[question.id] = std::move(sitting);
 }
 
@@ -162,10 +174,13 @@ void Census::on_portrayed(const agent::AgentLink& link, Portrayed answer) {
   const auto found = sittings_.find(answer.id);
   if (found == sittings_.end() || found->second.agent != &link) return;
   Sitting sitting = std::move(sittings_.extract(found).mapped());
-  // The agent may have looked at one just as it left.
-  std::ranges::copy_if(sitting.present, std::back_inserter(sitting.absent),
-                       [this](Pid pid) { return node_.kernel().find(pid) == nullptr; });
-  node_.post().send(sitting.asker, Portraits{sitting.batch, std::move(answer.portraits), sitting.absent});
+  for (const Pid pid : sitting.present) {
+    // The agent may have looked at one just as it left. It adjusts none that is leaving.
+    const bool is_missed = sitting.is_adjusting ? !answer.outcome : node_.kernel().find(pid) == nullptr;
+    if (is_missed) sitting.absent.push_back(pid);
+  }
+  node_.post().send(sitting.asker, Portraits{sitting.batch, std::move(answer.portraits), sitting.absent,
+                                             std::move(answer.outcome)});
 }
 
 void Census::on_agent_lost(const agent::AgentLink& link) {

@@ -1,5 +1,6 @@
 // The daemon's part of a job's /proc. For an agent that asks, it lists the job, and then has the agents of
-// the nodes in that list portray their programs.
+// the nodes in that list portray their programs. A call such as setpriority on another node's program goes
+// the same way.
 #pragma once
 
 #include <map>
@@ -27,6 +28,7 @@ class Census {
     std::map<std::uint32_t, Entry> entries;
     std::size_t awaited = 1;  // Listings, batches and strays.
     std::vector<Pid> strays;  // They were not where they were listed, and are to be looked for again.
+    std::optional<Outcome> outcome;
   };
   // Some of a query's processes, whose node has been asked for them.
   struct Batch {
@@ -40,6 +42,7 @@ class Census {
     Incarnation asker;
     std::uint64_t batch = 0;
     std::vector<Pid> present, absent;
+    bool is_adjusting = false;
   };
 
   void on_ask(agent::AgentLink& link, const Ask& ask);

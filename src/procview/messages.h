@@ -1,6 +1,7 @@
 // What a job's /proc is made from, and how an agent and its daemon ask each other for it: docs/proc.md.
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 #include <vector>
@@ -39,12 +40,32 @@ struct Entry {
   std::optional<Portrait> portrait;  // A managed process or a zombie has none.
 };
 
+// A system call that reads or changes a setting of another process: native/process/adjustments.h.
+struct Adjustment {
+  static constexpr std::size_t longest_input = 1024;  // A mask of as many processors as Linux can have.
+
+  std::int64_t call = 0;
+  std::array<std::uint64_t, 4> arguments{};
+  std::string input;
+};
+
+struct Outcome {
+  std::int64_t result = 0;  // As the kernel gives it.
+  std::string output;
+};
+
 // An agent asks for one process of its job, or with PID 0 for all.
 struct Ask {
-  static constexpr std::size_t most_outstanding = 32;
+  static constexpr std::size_t most_outstanding = 32;  // With an adjustment, and as many without.
 
   std::uint64_t id = 0;
   std::uint32_t pid = 0;
+  std::optional<Adjustment> adjustment;  // To be made on that one process. The answer is then Adjusted.
+};
+
+struct Adjusted {
+  std::uint64_t id = 0;
+  std::optional<Outcome> outcome;  // Empty if the job has no such real program.
 };
 
 // A piece of the answer.
@@ -63,9 +84,17 @@ struct Portray {
   std::vector<std::uint32_t> pids;
 };
 
+// Or else it asks for this, which is also answered by Portrayed.
+struct Adjust {
+  std::uint64_t id = 0;
+  std::uint32_t pid = 0;
+  Adjustment adjustment;
+};
+
 struct Portrayed {
   std::uint64_t id = 0;
   std::vector<Portrait> portraits;
+  std::optional<Outcome> outcome;
 };
 
 }  // namespace vproc::procview

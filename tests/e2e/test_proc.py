@@ -140,6 +140,31 @@ class Tools(Scripts, ClusterTest):
         self.assertRegex(client.rest(), r"\A(1\nkilled by signal TERM|[01]\nkilled by node failure)\n\Z")
 
 
+class Settings(Scripts, ClusterTest):
+    def test_priority_limits_and_affinity_reach_a_child_that_is_being_placed(self):
+        self.assertEqual(self.python("""if True:
+            import os, resource, subprocess, sys
+            report = ("import os, resource; input();"
+                      "print(os.nice(0), *resource.getrlimit(resource.RLIMIT_NOFILE), len(os.sched_getaffinity(0)))")
+            for _ in range(8):
+                child = subprocess.Popen([sys.executable, "-c", report], stdin=subprocess.PIPE)
+                os.setpriority(os.PRIO_PROCESS, child.pid, 19)
+                resource.prlimit(child.pid, resource.RLIMIT_NOFILE, (200, 300))
+                assert resource.prlimit(child.pid, resource.RLIMIT_NOFILE, (100, 200)) == (200, 300)
+                os.sched_setaffinity(child.pid, [min(os.sched_getaffinity(child.pid))])
+                assert os.getpriority(os.PRIO_PROCESS, child.pid) == 19
+                child.communicate(b"\\n")
+            try:
+                os.getpriority(os.PRIO_PROCESS, child.pid)
+            except ProcessLookupError:
+                print("gone")"""), ["19", "100", "200", "1"] * 8 + ["gone"])
+
+    def test_they_do_not_reach_another_jobs_program(self):
+        other = self.job("exec sh -c 'echo ready; exec sleep 1000'")
+        other.expect("ready\n")
+        self.assertRan(self.cluster.vp("run", "renice", "-n", 19, "-p", other.job), 1, "", "not permitted")
+
+
 @needs_fuse
 class Machines(Scripts, RigTest):
     machines = 4

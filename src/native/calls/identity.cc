@@ -26,6 +26,42 @@ Task fail_out_of_reach(Syscall& call, int pid) {
   if (call.result() == 0) call.fail(EPERM);
 }
 
+// An agent has all the job's rights, so the caller must have them too.
+bool has_jobs_rights(const Syscall& call) {
+  const auto capabilities = [](pid_t tid) {
+    return procfs::field(procfs::read(tid, "status"), "CapEff:", 16);
+  };
+  return !call.process.traits.has_changed_user &&
+         capabilities(call.tracee.tid()) == capabilities(procfs::self);
+}
+
+// An agent makes the call even for a process on this node, which might begin to move before the caller ran.
+Task adjust(Syscall& call, const CallShape* shape, int pid) {
+  Services& services = call.process.services();
+  procview::Adjustment adjustment;
+  adjustment.call = call.number();
+  for (int i = 0; i < std::ssize(adjustment.arguments); ++i) adjustment.arguments.at(i) = call.arg(i);
+  if (shape->input >= 0 && call.arg(shape->input) != 0) {
+    adjustment.input.resize(shape->size_in(adjustment));
+    if (!call.tracee.read(call.arg(shape->input), adjustment.input)) co_return call.fail(EFAULT);
+  }
+  auto outcome = services.adjustments.make_here(pid, adjustment);
+  if (!outcome) {
+    while (!services.adjustments.has_room()) {
+      call.process.wake_within(1ms);
+      co_await call.changed();
+    }
+    const auto reply = services.adjustments.start(pid, adjustment, [&call] { call.self.wake(); });
+    while (!*reply) co_await call.changed();
+    outcome = (*reply)->outcome;
+  }
+  if (!outcome) co_return co_await fail_out_of_reach(call, pid);
+  call.answer(outcome->result);
+  if (shape->output < 0 || outcome->output.empty()) co_return;
+  const std::string output = outcome->output.substr(0, shape->size_in(adjustment));
+  if (!call.tracee.write(call.arg(shape->output), output)) call.fail(EFAULT);
+}
+
 Task parent_id(Syscall& call) {
   Vproc::CallResult found{.ppid = call.self.ppid().number};
   if (!call.self.is_sure_of_ppid()) co_await call.ask([&] { call.self.ask_for_ppid(); }, &found);
@@ -104,6 +140,10 @@ Task set_user(Syscall& call) {
 Task with_pid(Syscall& call, int index) {
   const int pid = call.int_arg(index);
   if (pid <= 0) co_return;  // Names no other process.
+  const CallShape* shape = CallShape::of(call.number());
+  if (shape != nullptr && call.process.find_thread(pid) == nullptr &&
+      call.process.services().agent.is_fenced() && has_jobs_rights(call))
+    co_return co_await adjust(call, shape, pid);
   const pid_t real = real_id(call, pid);
   if (real == 0) co_return co_await fail_out_of_reach(call, pid);
   call.rewritten.set_arg(index, real);

@@ -265,6 +265,8 @@ Pproc::Freeze Process::prepare() {
   return startup_->failure().empty() ? Freeze{} : Freeze{Freeze::State::refused, startup_->failure()};
 }
 
+bool Process::is_settled() const { return is_running() && !departure_ && (!startup_ || startup_->is_done()); }
+
 std::uint32_t Process::own_pid() const { return traits.lists_processes ? real_pid() : self_->pid().number; }
 
 Thread* Process::find_thread(std::int64_t id) const {

@@ -133,6 +133,8 @@ class Process final : public Pproc {
   Thread* find_thread(std::int64_t id) const;
   Thread& add_thread(std::uint32_t id, pid_t tid);
   void on_thread_ended(Thread& thread, const Stop& end);
+  // A change to the real process is not lost: its settings have been applied, and not yet taken for a move.
+  bool is_settled() const;
   bool is_freezing() const { return freezing_; }
   // While held, a thread parks as soon as it can, and starts no trapped call.
   bool is_held() const {

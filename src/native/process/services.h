@@ -8,6 +8,7 @@
 
 #include "agent/agent.h"
 #include "base/lifetime.h"
+#include "native/process/adjustments.h"
 #include "native/process/proxies.h"
 #include "native/remote/output.h"
 #include "native/remote/remote_vproc.h"
@@ -45,6 +46,7 @@ struct Services {
   bool may_copy_ahead = false;
   std::map<const Vproc*, Process*> processes;
   procview::Directory directory;
+  Adjustments adjustments{*this};
 
  private:
   RemoteVproc* find(bridge::Key process) const;

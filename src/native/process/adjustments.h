@@ -1,0 +1,53 @@
+// Calls such as setpriority and prlimit on another real program of the job, wherever it is.
+// The daemons take the call to that program's agent, which makes it with the job's rights.
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "agent/channel.h"
+#include "procview/messages.h"
+
+namespace vproc::native {
+
+struct Services;
+
+// Which arguments of a call name the process, and the memory that it reads and writes. -1 for none.
+struct CallShape {
+  long call = 0;
+  int pid = 0;
+  int input = -1, output = -1;
+  std::uint64_t size = 0;  // Of each of those two. If it is 0, the second argument gives it.
+
+  static const CallShape* of(long call);  // Null unless it can be made from afar.
+  std::uint64_t size_in(const procview::Adjustment& adjustment) const;
+};
+
+class Adjustments {
+ public:
+  using Reply = std::shared_ptr<std::optional<procview::Adjusted>>;
+
+  explicit Adjustments(Services& services);
+
+  // Empty unless the process is on this node, and is not leaving it.
+  std::optional<procview::Outcome> make_here(std::uint32_t pid, const procview::Adjustment& adjustment) const;
+
+  bool has_room() const { return awaited_.size() < procview::Ask::most_outstanding; }
+  // `on_reply` is called once the reply has been filled in, unless nobody holds it any more.
+  Reply start(std::uint32_t pid, procview::Adjustment adjustment, std::function<void()> on_reply);
+
+ private:
+  struct Awaited {
+    std::weak_ptr<Reply::element_type> reply;
+    std::function<void()> on_reply;
+  };
+
+  void take_reply(procview::Adjusted adjusted);
+  void adjust(const procview::Adjust& order) const;
+
+  Services& services_;
+  std::map<std::uint64_t, Awaited> awaited_;
+  std::uint64_t last_id_ = 0;
+};
+
+}  // namespace vproc::native
