@@ -1,6 +1,7 @@
 """Inside a job, /proc and the tools that read it know the job's processes, by their cluster PIDs."""
 import os
 import shutil
+import signal
 import subprocess
 import time
 import unittest
@@ -138,6 +139,27 @@ class Tools(Scripts, ClusterTest):
         time.sleep(1)
         self.cluster.admin("resume", 4)
         self.assertRegex(client.rest(), r"\A(1\nkilled by signal TERM|[01]\nkilled by node failure)\n\Z")
+
+
+@needs_fuse
+class NoVerdict(ClusterTest):
+    nodes = 5
+
+    def test_a_listing_fails_and_its_reader_can_be_killed(self):
+        # The loss of a coordinator as well as the store would freeze every node.
+        silent = max(row["node"] for row in self.cluster.ask("nodes") if row["role"] != "coordinator")
+        client = self.job(f"""{{ migrate {silent}; echo ready; sleep 1000; }} &
+            read go
+            timeout -s KILL 1 ps; echo killed $?
+            ps >/dev/null || echo failed &
+            (echo /proc/[0-9]*); echo pattern $?; wait $!; echo done""", "--place", "here", node=1)
+        client.expect("ready\n")
+        for row in self.cluster.ask("cluster", "status"):
+            if row["name"].startswith("etcd") or row["node"] == silent:  # With no store, no node is declared dead.
+                os.kill(row["pid"], signal.SIGSTOP)
+                self.addCleanup(os.kill, row["pid"], signal.SIGCONT)
+        client.send("\n")
+        self.assertCountEqual(client.expect(r"(?s)\A(.*)done\n")[1].splitlines(), ["killed 137", "failed", "pattern 75"])
 
 
 class Settings(Scripts, ClusterTest):
