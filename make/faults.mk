@@ -1,4 +1,4 @@
-.PHONY: faults faults-farm faults-soak faults-rig faults-silent-origin faults-scripts faults-programs
+.PHONY: faults faults-farm faults-soak faults-rig faults-work faults-silent-origin faults-scripts faults-programs
 
 # For example: make faults FAULTS='--seed 7 --transport tls'. See docs/promises.md.
 faults: SIZE = default
@@ -11,6 +11,9 @@ faults faults-farm faults-soak: faults-programs
 RIG ?= default
 faults-rig: faults-programs
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/on_rig.py $(RIG) --folder $(BUILD)/$@ $(FAULTS)
+
+faults-work: faults-programs
+	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/farm_work.py $(BUILD)/$@ $(FAULTS)
 
 faults-silent-origin: all
 	VP=$(abspath $(BUILD))/bin/vp python3 -B tests/faults/silent_origin.py $(FAULTS)

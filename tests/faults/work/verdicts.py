@@ -1,0 +1,226 @@
+"""The checks of farm_work.py. Each yields one item a case: a complaint, or None."""
+import collections
+import hashlib
+import re
+
+from worker import block_of, line_of
+
+LOST = "killed by node failure"
+LEFT_SUM = hashlib.sha256("".join(f"{number}\n" for number in range(1, 50001)).encode()).hexdigest()
+VERDICT_SECONDS = 10
+CHECKS = []
+
+
+def check(function):
+    CHECKS.append(function)
+    return function
+
+
+def unless(fine, job, complaint):
+    return None if fine else f"{job['kind']} {job['id']} (status {job['status']}): {complaint}; stderr {job['stderr'][-300:]!r}"
+
+
+def jobs(events, *kinds):
+    return [job for job in events["job"] if job["id"] and (not kinds or job["kind"] in kinds)]
+
+
+def reaped(job):
+    return {name: (int(status), reason) for name, status, reason in re.findall(r"^reaped (\S+) (\d+) (.*)$", job["stdout"], re.M)}
+
+
+def met_a_fault(events, job, nodes=None):
+    return any(fault["start"] < job["t"] and fault["t"] + VERDICT_SECONDS > job["start"]
+               and (nodes is None or set(nodes) & set(fault["nodes"])) for fault in events["fault"])
+
+
+def written(job):
+    """For each talker, its lines before the report of its end, and those after."""
+    before, after, ended = collections.defaultdict(list), collections.defaultdict(list), set()
+    for line in job["stdout"].splitlines()[1:]:
+        word, writer, *_ = *line.split(), "", ""
+        if word == "reaped":
+            ended.add(writer)
+        else:
+            (after if writer in ended else before)[writer].append(line)
+    return before, after
+
+
+@check
+def output_is_a_prefix(events):
+    for job in jobs(events, "talkers"):
+        for writer, lines in written(job)[0].items():
+            wrong = [(number, line) for number, line in enumerate(lines, 1) if line != line_of(writer, number)]
+            yield unless(not wrong, job, f"writer {writer} has {wrong[:2]}")
+
+
+@check
+def success_means_all_output(events):
+    for job in jobs(events, "talkers"):
+        before = written(job)[0]
+        for writer, (status, _) in reaped(job).items():
+            if status == 0:
+                yield unless(len(before[writer]) == job["arguments"][0], job, f"writer {writer} gave {len(before[writer])} lines")
+
+
+@check
+def output_precedes_its_effects(events):
+    for job in jobs(events, "talkers"):
+        before = written(job)[0]
+        for name, text in job["files"].items():
+            writer, mark = name.removeprefix("marks-"), max(map(int, text.split()), default=0)
+            yield unless(len(before[writer]) >= mark, job, f"writer {writer} marked {mark}, and gave {len(before[writer])} lines")
+
+
+@check
+def the_dead_are_silent(events):
+    for job in jobs(events, "talkers"):
+        after = written(job)[1]
+        for writer, (_, reason) in reaped(job).items():
+            if reason == LOST:
+                yield unless(not after[writer], job, f"writer {writer} went on with {after[writer][:2]}")
+    for death in events["canary"]:
+        yield None if death["last_tick"] < death["reported"] else f"a canary ran after its death was reported: {death}"
+
+
+@check
+def a_killed_daemons_programs_end_first(events):
+    for fault in events["fault"]:
+        if fault["kind"] == "bare SIGKILL":
+            for death in events["canary"]:
+                if death["node"] in fault["nodes"] and death["perched"] < fault["start"] < death["t"]:
+                    was_fenced = death["last_tick_age"] > death["t"] - fault["start"] + 0.5  # By an earlier fault.
+                    in_time = death["t"] - fault["start"] < VERDICT_SECONDS
+                    yield None if (death["was_gone"] or was_fenced) and in_time else f"{death} after {fault}"
+
+
+@check
+def children_succeed_or_are_lost(events):
+    """This is the check of the scribbler's memory too. A need is tried again, so it always succeeds."""
+    for job in jobs(events, "talkers", "leavings", "scribbler", "needs"):
+        endings = reaped(job)
+        yield unless(len(endings) == job["children"], job, f"{len(endings)} children were reported")
+        for name, ending in endings.items():
+            is_excused = ending == (137, LOST) and job["kind"] != "needs" and met_a_fault(events, job)
+            # A shell passes on the status of its last command, which may have been lost alone.
+            is_excused |= ending == (137, "exited") and job["kind"] == "leavings" and "node failure" in job["stderr"]
+            yield unless(ending == (0, "exited") or is_excused, job, f"child {name} ended with {ending}")
+
+
+@check
+def losses_are_told(events):
+    for job in jobs(events):
+        if LOST in job["stdout"]:
+            yield unless("node failure" in job["stderr"], job, "nothing was said of the loss")
+        if job["status"] != 0:
+            yield unless(met_a_fault(events, job) and job["stderr"], job, "it failed with no fault, or with no word")
+
+
+@check
+def checksums_are_right(events):
+    for job in jobs(events, "pipeline", "bash_pipeline"):
+        if job["status"] == 0:
+            seed, blocks, *_ = job["arguments"]
+            right = hashlib.sha256(b"".join(block_of(seed, number) for number in range(blocks))).hexdigest()
+            yield unless(job["stdout"].splitlines()[1:] == [f"{right}  -"], job, f"it gave {job['stdout']!r}")
+
+
+def survivals(events, kind, right):
+    for job in jobs(events, kind):
+        lines = job["stdout"].splitlines()[1:]
+        if lines[:1] == ["left"]:
+            wrong = [pair for pair in zip(lines[1:], right) if pair[0] != pair[1]]
+            yield unless(job["status"] == 0 and lines[1:] == right, job, f"{len(lines) - 1} lines, with {wrong[:1]}")
+
+
+@check
+def shared_logs_survive(events):
+    return survivals(events, "shared_log", ["log " + " ".join(map(str, range(1, 121)))])
+
+
+@check
+def read_loops_survive(events):
+    return survivals(events, "read_loop", [f"read {number}" for number in range(1, 3001)])
+
+
+@check
+def leavings_are_brought(events):
+    for job in jobs(events, "leavings"):
+        for name, digest in re.findall(r"^found (\S+) (\w*)", job["stdout"], re.M):
+            was_told = job["status"] != 0 and name in job["stderr"] and met_a_fault(events, job)
+            yield unless(digest == LEFT_SUM or was_told, job, f"{name} has the sum {digest!r}")
+
+
+def holdings(events):
+    """Each stay of a need on a machine: its start, end, machine, node if it cannot have moved, cores and licences."""
+    for job in jobs(events, "needs"):
+        for text in job["files"].values():
+            stays = []
+            for moment, host, node, cores, licences in (line.split() for line in text.splitlines()):
+                if not stays or stays[-1][2] != host:
+                    stays.append([float(moment), None, host, None if job["moved"] else node, int(cores), int(licences)])
+                stays[-1][1] = float(moment)
+            yield from stays
+
+
+def peaks(events):
+    """What was in use as each stay began: the thing, the moment, the amount and the limit."""
+    limits, stays = events["farm"][0], list(holdings(events))
+    for start, _, host, node, _, _ in stays:
+        running = [stay for stay in stays if stay[0] <= start < stay[1]]
+        yield "licences", start, sum(stay[5] for stay in running), limits["licences"]
+        yield f"cores of {host}", start, sum(stay[4] for stay in running if stay[2] == host), limits["cores"] * limits["nodes_each"]
+        if node:
+            yield f"cores of node {node}", start, sum(stay[4] for stay in running if stay[3] == node), limits["cores"]
+
+
+@check
+def nothing_is_overbooked(events):
+    for thing, moment, amount, limit in peaks(events):
+        yield None if amount <= limit else f"{amount} {thing} were in use at {moment}, of {limit}"
+    for listing in events["nodes"]:
+        over = [row for row in listing["rows"] if (row.get("cores_held") or 0) > events["farm"][0]["cores"]]
+        yield f"vp nodes shows {over}" if over else None
+
+
+@check
+def no_room_is_lost(events):
+    for end in events["room at the end"]:
+        yield None if end["status"] == 0 and not end["held"] else f"at the end: {end}"
+
+
+@check
+def neighbours_get_their_due(events):
+    for seen in events["neighbour"]:
+        is_excused = seen["saw"] in seen["if_nodes_died"] and met_a_fault(events, seen)
+        yield None if seen["saw"] in seen["right"] or is_excused else str(seen)
+
+
+@check
+def everything_finishes(events):
+    yield from (hang["what"] for hang in events["hang"])
+    for job in events["job"]:
+        is_excused = job["kind"] == "read_loop" and met_a_fault(events, job)
+        yield unless(job["id"] or is_excused, job, "it did not start")
+
+
+def judge(record):
+    events = collections.defaultdict(list)
+    for event in record:
+        events[event["event"]].append(event)
+    print("faults:", dict(collections.Counter(fault["kind"] for fault in events["fault"])))
+    print("jobs, by status:", dict(sorted(collections.Counter(f"{job['kind']} {job['status']}" for job in events["job"]).items())))
+    print("moves:", dict(collections.Counter(answer for moves in events["moves"] for answer in moves["answers"])))
+    for kind in ("shared_log", "read_loop"):
+        struck = [job for job in jobs(events, kind) if any(
+            death["node"] == job["opener"] and job["start"] < death["t"] < job["t"] for death in events["canary"])]
+        print(f"{kind}: {len(struck)} ran through the death of the node where they began")
+    print(f"a limit on room was reached {sum(amount == limit for _, _, amount, limit in peaks(events))} times")
+    broken = 0
+    for function in CHECKS:
+        cases = list(function(events))
+        complaints = [case for case in cases if case]
+        print(f"{'BROKEN' if complaints else 'held' if cases else 'no case':>8} {function.__name__}: {len(complaints)} of {len(cases)} cases wrong")
+        for complaint in complaints[:4]:
+            print(f"{'':9}{complaint[:900]}")
+        broken += bool(complaints)
+    return 1 if broken else 0
