@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 
-from program_test import PYTHON, ProgramTest, eventually
+from program_test import PATIENCE, PYTHON, ProgramTest, eventually
 
 
 class KernelPipes(ProgramTest):
@@ -41,6 +41,20 @@ else:
                 self.cluster.admin("resume", *everyone)
             file.seek(0), file.write(b"\1")
         self.assertEqual(client.status(), 0)
+
+    def test_a_write_that_its_reader_cuts_short_returns_to_a_program_that_ignores_sigpipe(self):
+        self.write("pour.py", """
+import os, sys
+count = os.write(1, bytes(1 << 20))
+try:
+    os.write(1, b"more")
+except BrokenPipeError:
+    print("short" if 0 < count < 1 << 20 else count, file=sys.stderr)""")
+        reader = "head -c 100000 >/dev/null"
+        for script in (f"{PYTHON} pour.py | {reader}", f"{{ migrate 2; exec {PYTHON} pour.py; }} | {reader}",
+                       f"bash -c '{PYTHON} pour.py | {reader}'"):
+            with self.subTest(script):
+                self.assertRan(self.cluster.vp("run", "--place", "here", "-c", script, node=1, timeout=PATIENCE), 0, "", r"\Ashort\n\Z")
 
     def test_a_stream_that_takes_the_pipes_number_is_not_bypassed(self):
         ways = "dup2 dup3 close close_range thread clone sandbox exec_fcntl exec_ioctl exec_dup3".split()

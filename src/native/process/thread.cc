@@ -122,8 +122,14 @@ void Thread::on_signal(int signal) {
     tracee.set_registers(registers);
   }
   if (fate == SignalGate::Fate::handled && progress.resumes_before != 0) abandon_progress();
-  if (fate == SignalGate::Fate::dropped) hide_interruption();
+  if (fate == SignalGate::Fate::dropped && !is_raised_by_write(signal)) hide_interruption();
   resume(fate == SignalGate::Fate::dropped ? 0 : signal);
+}
+
+// Such a signal did not interrupt the write. To go on with the write would only raise it again.
+bool Thread::is_raised_by_write(int signal) const {
+  if (signal != SIGPIPE && signal != SIGXFSZ) return false;
+  return std::cmp_equal(tracee.signal_info().si_pid, process_.self().pid().number);
 }
 
 // The program is not to notice that it was stopped.

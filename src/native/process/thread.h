@@ -67,6 +67,7 @@ class Thread {
   void on_trap(bool is_asked);
   void end_call();
   void on_signal(int signal);
+  bool is_raised_by_write(int signal) const;
   void hide_interruption();
   bool needs_calls_mask(const Registers& registers) const;
   void note_restartable(const Registers& registers);
