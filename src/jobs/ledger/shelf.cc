@@ -58,9 +58,11 @@ const Shelf::Entry* Shelf::find(JobId job) const {
 }
 
 JobPage Shelf::list(JobId from) const {
+  // Three coordinators each send the asker a page, so each sends a third of what may be held at once.
+  const std::size_t page_size = (context_.options.page_size + 2) / 3;
   JobPage page;
   for (auto each = entries_.lower_bound(from); each != entries_.end() && !page.next; ++each) {
-    if (page.records.size() == context_.options.page_size) {
+    if (page.records.size() == page_size) {
       page.next = each->first;
     } else if (each->second.stored.is_opened()) {
       JobRecord& row = page.records.emplace_back(each->second.stored);
