@@ -47,3 +47,9 @@ With the same check, limits and seed (11), on 16 cores of a shared machine at lo
 | e6e8a31 | 620 | 5,359 | 8.1 s (14.6 s) | 2.4-2.9 to 3.5-4.1 | 2.3-2.7 to 2.4-3.3 | None |
 
 Two earlier starts were stopped unjudged: they ran from a copy of the tree that lacked `bench/shot.sh`, so their load had died at once.
+
+## Records grew again
+
+Names, progress, notices, retries and scratch folders took a record to 528 bytes, and the test of 2 MiB failed at 2.1 (it had been 1.2). Our first guess was the flight recorder's ring,
+and reserving it at once changed nothing. Measured stage by stage, 0.6 MiB more was in the records themselves and 0.25 MiB more in the copies that a listing makes. A listing's pages are now a third as long,
+and the figure is 1.7 MiB. Keeping the rare parts of a record behind a pointer would win back the rest, and is not done.
