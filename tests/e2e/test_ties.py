@@ -1,4 +1,6 @@
 """A process stays with the things of its machine's own that it needs, and only for as long as it needs them."""
+import re
+
 from harness import eventually
 from ties import FRAMES, MANAGER, PYTHON, TiesTest
 
@@ -27,7 +29,8 @@ class WhatTies(TiesTest):
                            "print('next')\ninput()")
                 client = self.held(PYTHON, "-u", "maker.py", node=1)
                 self.assertRan(self.rig.vp("migrate", client.pid, 3), 1, "", why)
-                self.assertRegex(self.rig.process(client.pid)["why"], why)
+                # The listing may be a second old, and show the file as still open.
+                eventually(lambda: re.search(why, self.rig.process(client.pid)["why"] or ""), f"the listing to say {why}")
                 client.send("\n")
                 client.expect("next")
                 self.assertFree(client.pid)
