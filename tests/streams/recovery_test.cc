@@ -18,10 +18,11 @@ void crash_when_set(ShellCluster& farm, std::initializer_list<NodeId> victims, D
   expect_clean_end(farm);
 }
 
-// Three writers on three nodes, none of which is the home.
+// Three writers on three nodes, none of which is the home. A writer may be placed on the home at first, so
+// each says "set" once it has reached its own node.
 std::string writers_to(std::string_view redirection) {
-  return tools + fmt::format(R"(migrate 5; exec 3>&1 {}; migrate 1; sleep 1; echo set >&3
-    for n in 2 3 4; do {{ migrate $n; numbered w$n 400; }} & done; wait; echo last line)",
+  return tools + fmt::format(R"(migrate 5; exec 3>&1 {}; migrate 1; sleep 1
+    for n in 2 3 4; do {{ migrate $n; echo set >&3; numbered w$n 400; }} & done; wait; echo last line)",
                              redirection);
 }
 
@@ -38,7 +39,11 @@ TEST(Recovery, EveryWriteIsInTheFileOnceThoughItsHomeDiesInTheMiddleOfOne) {
     for_seeds(25, [&](const ClusterOptions& options) {
       ShellCluster farm(options);
       farm.start(writers_to(redirection));
-      crash_when_set(farm, {home}, 100ms);
+      ASSERT_TRUE(await_output(farm, "set\nset\nset\n"));
+      farm.cluster().run_for(200ms + farm.cluster().random().between(0ns, 100ms));
+      EXPECT_LT(std::ranges::count(farm.disk.find("/tmp/log")->bytes, '\n'), 1200) << "the crash is too late";
+      farm.cluster().crash(home);
+      expect_clean_end(farm);
       expect_every_line_once(farm);
     });
   }
