@@ -11,6 +11,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Forty Ctrl-Cs at once](many-waves.md)
 - [Whom a number means](bare-numbers.md)
 - [Moves: the parent records the intent](moves.md)
+- [Moves of one process take turns](move-turns.md)
 - [Ties: things that exist on one machine only](ties.md)
 - [Orphaned groups: the stopped member remembers](orphaned-groups.md)
 - [Groups that empty, and are founded again](changing-groups.md)

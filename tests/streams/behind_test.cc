@@ -71,22 +71,44 @@ void slow_some_routes(Cluster& cluster) {
   }
 }
 
+void check_every_line_while_processes_move(const ClusterOptions& options) {
+  ShellCluster farm(options);
+  Cluster& cluster = farm.cluster();
+  farm.start("faultless=1; " + witnesses);
+  slow_some_routes(cluster);
+  farm.shuffle(5ms);
+  for (int turn = 0; turn < 12 && options.seed % 4 >= 2; ++turn) {
+    cluster.run_for(cluster.random().any_scale(200ms, 6));
+    if (cluster.random().percent(25)) farm.stop_client(cluster.random().between(0ms, 1500ms));
+    if (cluster.random().percent(40)) farm.reconnect(cluster.any_node());
+  }
+  expect_clean_end(farm);
+  expect_causal(farm.devices.output);
+  EXPECT_EQ(lines_of(farm.devices.output).size(), 134);
+  EXPECT_TRUE(farm.notices().all().empty());
+}
+
 TEST(Behind, EveryLineComesOnceAndAfterItsCausesWhileProcessesMoveAndTheClientStopsAndReconnects) {
-  for_seeds(40, [](const ClusterOptions& options) {
+  for_seeds(40, check_every_line_while_processes_move);
+}
+
+// With this seed the routes are so slow that moves are asked for faster than they finish.
+TEST(Behind, AProcessThatMovesItselfGetsItsTurnAmongEndlessOtherMoves) {
+  check_every_line_while_processes_move(options_for(268, false));
+}
+
+TEST(Behind, AProcessMovesItselfAgainAndAgainThoughOthersAskFasterThanItCanMove) {
+  for_seeds(10, [](const ClusterOptions& options) {
     ShellCluster farm(options);
-    Cluster& cluster = farm.cluster();
-    farm.start("faultless=1; " + witnesses);
-    slow_some_routes(cluster);
-    farm.shuffle(5ms);
-    for (int turn = 0; turn < 12 && options.seed % 4 >= 2; ++turn) {
-      cluster.run_for(cluster.random().any_scale(200ms, 6));
-      if (cluster.random().percent(25)) farm.stop_client(cluster.random().between(0ms, 1500ms));
-      if (cluster.random().percent(40)) farm.reconnect(cluster.any_node());
+    for (const NodeId from : farm.cluster().nodes()) {
+      for (const NodeId to : farm.cluster().nodes()) {
+        if (from != to) farm.cluster().network().slow(from, to, 20ms);
+      }
     }
+    farm.start("for n in 2 3 4 5 6 1 2 3 4 5; do migrate $n || exit; done; echo done");
+    farm.shuffle(5ms);
+    ASSERT_TRUE(await_output(farm, "done\n"));
     expect_clean_end(farm);
-    expect_causal(farm.devices.output);
-    EXPECT_EQ(lines_of(farm.devices.output).size(), 134);
-    EXPECT_TRUE(farm.notices().all().empty());
   });
 }
 

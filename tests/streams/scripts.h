@@ -32,16 +32,17 @@ inline std::map<std::string, std::string> by_writer(const std::string& text) {
 }
 
 // Six nodes, whose network is bad under every other seed.
+inline ClusterOptions options_for(std::uint64_t seed, bool trace) {
+  const int bad = seed % 2 == 0 ? 2 : 0;
+  return {.nodes = 6,
+          .seed = seed,
+          .weather = {.loss_percent = bad, .repeat_percent = bad, .straggle_percent = bad, .straggle = 20ms},
+          .trace = trace};
+}
+
 template <class Test>
 void for_seeds(std::uint64_t count, Test test) {
-  for_each_seed(Seeds::fixed(count), [&](std::uint64_t seed, bool trace) {
-    const int bad = seed % 2 == 0 ? 2 : 0;
-    test(ClusterOptions{
-        .nodes = 6,
-        .seed = seed,
-        .weather = {.loss_percent = bad, .repeat_percent = bad, .straggle_percent = bad, .straggle = 20ms},
-        .trace = trace});
-  });
+  for_each_seed(Seeds::fixed(count), [&](std::uint64_t seed, bool trace) { test(options_for(seed, trace)); });
 }
 
 inline void expect_clean_end(ShellCluster& farm) {

@@ -22,9 +22,18 @@ bool is_in_its_grace(const Resident& process) {
   return process.presence[Resident::in_job]->is_interrupted && process.pproc->kind() == HostKind::native;
 }
 
+bool is_waiting_to_go_to(const Resident& process, NodeId node) {
+  if (!process.more || !process.more->call) return false;
+  const auto* move = std::get_if<Call::Migrate>(&process.more->call->what);
+  return move != nullptr && move->process == process.pv.pid && move->to == node;
+}
+
 }  // namespace
 
-Moves::Moves(Core& core) : core_(core), watch_(core.timers, [this] { give_up_on_silent_nodes(); }) {
+Moves::Moves(Core& core)
+    : core_(core),
+      turns_(core.post, core.roster, core.timers),
+      watch_(core.timers, [this] { give_up_on_silent_nodes(); }) {
   core.post.on<move::Verdict>([this](Incarnation, const move::Verdict& verdict) { on(verdict); });
   core.roster.on_change([this](const ViewChange&) { give_up_on_silent_nodes(); });
 }
@@ -43,11 +52,16 @@ std::optional<request::Answer> Moves::objection(const Resident& process, const r
 
 void Moves::begin(Resident& process, const request::Move& request, ReturnAddress back) {
   const Pvproc& pv = process.pv;
-  if (moves_.contains(pv.pid) || process.residency != Residency::settled) {
+  const bool is_busy = moves_.contains(pv.pid) || process.residency != Residency::settled;
+  const auto answer = objection(process, request);
+  if (is_busy || (!answer && !turns_.is_next(pv.pid, back))) {
     RARE("move waits its turn");
+    if (may_control(request.caller, process.job().uid))
+      turns_.join(pv.pid, back, is_waiting_to_go_to(process, request.to));
     return core_.courier.bounce(back);
   }
-  if (const auto answer = objection(process, request)) return core_.courier.answer(back, *answer);
+  turns_.leave(pv.pid, back);
+  if (answer) return core_.courier.answer(back, *answer);
   if (core_.roster.is_suspect(request.to) || is_in_its_grace(process)) return core_.courier.bounce(back);
   if (would_leave_its_room(process, request.purpose)) return move_with_need(process, request, back);
 
@@ -217,6 +231,7 @@ void Moves::commit(Resident& process) {
   const Move move = std::move(moves_.extract(process.pv.pid).mapped());
   core_.courier.remember(process.pv.pid, move.to.node);
   const bool is_for_start = process.held_back || process.pproc->is_being_placed();
+  turns_.hand_over(process.pv.pid, move.to);
   core_.departures.send(move.to, {.attempt = move.attempt, .is_for_start = is_for_start}, {&process},
                         [this, back = move.back] { core_.courier.answer(back, {}); });
 }

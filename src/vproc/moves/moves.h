@@ -9,6 +9,7 @@
 #include <absl/container/btree_map.h>
 
 #include "vproc/moves/messages.h"
+#include "vproc/moves/turns.h"
 #include "vproc/process/resident.h"
 #include "vproc/routing/courier.h"
 
@@ -67,6 +68,7 @@ class Moves {
   Core& core_;
   absl::btree_map<Pid, Move> moves_;
   move::Attempt last_attempt_ = 0;
+  Turns turns_;
   Timer watch_;
 };
 
