@@ -154,7 +154,9 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   if (!needs) return failure(Error::invalid, needs.error());
   needs->insert(usual_needs_.begin(), usual_needs_.end());
   add_to_path(request.launch.environment, folder_of_need_);
-  if (request.detached || is_from_afar || !takes_work()) add_prologue(request);
+  const bool has_prologue = request.detached || is_from_afar || !takes_work();
+  const bool begins_with_a_file = has_prologue || names_script_first(request.launch);
+  if (has_prologue) add_prologue(request);
 
   const Job owner{.uid = caller.uid,
                   .gid = caller.gid,
@@ -177,6 +179,7 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
   // only record of a job that has shown its ID and has children elsewhere.
   node_.kernel().hold_back(job.id);
+  if (begins_with_a_file && takes_work()) start_agent_((*leader)->job());
   return job;
 }
 

@@ -26,6 +26,8 @@ class JobService {
 
   // The operator's needs for programs, and the folder that has the program `need`.
   void provide(ProgramNeeds needs, std::string folder_of_need);
+  // `start` is called for a job that is sure to need its agent here, while its record is being stored.
+  void start_agents_early(std::function<void(const Job&)> start) { start_agent_ = std::move(start); }
 
  private:
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
@@ -53,6 +55,7 @@ class JobService {
   Node& node_;
   ProgramNeeds usual_needs_;
   std::string folder_of_need_;
+  std::function<void(const Job&)> start_agent_ = [](const Job&) {};
   Ledger& ledger_;
   Streams& streams_;
   ShellHost& shell_;

@@ -34,6 +34,10 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
   return std::nullopt;
 }
 
+bool names_script_first(const client::Launch& launch) {
+  return launch.arguments.size() > 1 && !launch.arguments[1].starts_with('-') && !launch.arguments[1].starts_with('+');
+}
+
 void add_prologue(client::StartJob& request) {
   std::string script(check_directory);
   if (request.detached && request.output.empty()) script += use_default_file;

@@ -19,4 +19,7 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
 // it cannot, it leaves a notice and exits with 126. Otherwise it becomes the shell that was asked for.
 void add_prologue(client::StartJob& request);
 
+// Whether the shell's first argument is a script's file.
+bool names_script_first(const client::Launch& launch);
+
 }  // namespace vproc

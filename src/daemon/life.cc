@@ -45,6 +45,7 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
       census_(node_, agents_) {
   sessions().limit_users(config.user_limits);
   clients_.jobs().provide(config.needs, config.folder_of_need);
+  clients_.jobs().start_agents_early([this](const Job& job) { std::ignore = agents_.of(job); });
   add_drain_duties(node_, streams_, ledger_, clients_.jobs());
   node_.balance().drain().add_duty([this] {
     return balance::DrainProgress{

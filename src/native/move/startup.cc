@@ -70,7 +70,7 @@ Task Startup::bring_up() {
     if (auto listener = spawned_->take_listener()) process_.services().listen_to(std::move(*listener));
     spawned_.reset();
     leader.mark_parked();
-    if (!leader.tracee.load<Address>(leader.tracee.registers().rsp)) {
+    if (char byte = 0; !leader.tracee.read_at_once(leader.tracee.registers().rsp, {&byte, 1})) {
       throw Refusal("its memory may not be read: it must be a program that its user can read");
     }
     if (blueprint_->local_program && blueprint_->local_program != local_program_of(process_))

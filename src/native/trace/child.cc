@@ -49,7 +49,7 @@ long send_descriptor(int socket, int fd) {
   std::memcpy(message.control.data(), &rights, sizeof rights);
   std::memcpy(message.descriptors(), &fd, sizeof fd);
   message.header.msg_controllen = CMSG_SPACE(sizeof fd);
-  return raw_call(SYS_sendmsg, socket, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL);
+  return raw_call(SYS_sendmsg, socket, &message.header, MSG_DONTWAIT | MSG_NOSIGNAL, 0, 0, free_pass);
 }
 
 }  // namespace

@@ -153,7 +153,8 @@ void trap_streams(Rules& rules, const Traps& traps) {
     traps.direct.at(fd) ? guard_direct(rules, fd) : rules.ask(stream_questions, {int_is(0, fd)});
   }
   rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
-              SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2, SYS_sendmsg});
+              SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});
+  rules.trap({SYS_sendmsg}, {has_no_pass});
   rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
   rules.trap({SYS_fcntl}, {int_is(1, F_SETPIPE_SZ)});
   for (const int command : record_lock_commands) rules.trap({SYS_fcntl}, {int_is(1, command)});
