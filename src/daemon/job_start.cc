@@ -35,7 +35,8 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
 }
 
 bool names_script_first(const client::Launch& launch) {
-  return launch.arguments.size() > 1 && !launch.arguments[1].starts_with('-') && !launch.arguments[1].starts_with('+');
+  return launch.arguments.size() > 1 && !launch.arguments[1].starts_with('-') &&
+         !launch.arguments[1].starts_with('+');
 }
 
 void add_prologue(client::StartJob& request) {
