@@ -11,9 +11,9 @@ STUCK_ON_PAGE = """
 import mmap, os, signal, sys, threading, time
 signal.signal(signal.SIGINT, signal.SIG_DFL)
 pages = memoryview(mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, prot=mmap.PROT_READ))
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 for _ in range(int(sys.argv[2]) - 1):
     threading.Thread(target=time.sleep, args=(1000,), daemon=True).start()
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
 print("mapped", os.getpid(), os.path.realpath("/proc/self/ns").split("/")[-2], file=sys.stderr, flush=True)
 signal.sigwait([signal.SIGUSR1])
 os.write(1, pages[4 << 20:(4 << 20) + 5])
