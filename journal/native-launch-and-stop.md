@@ -42,3 +42,18 @@ rest was spent waiting for the kernel's lock on its list of tasks, which every p
 - We considered killing with no interruption when `/proc` shows a sleeper. It could wake, block the signal and be killed in the middle of what it meant to protect, so we did not.
 
 An agent also read the status of every sleeping program four times a second, to see whether it was busy. It now reads the program's processor clock, and the status only if that has moved or the program was busy.
+
+## The result
+
+Each row is one run on a 32-core virtual machine with nothing else on it, with bash on the same machine just afterwards. The shot's figures are medians of five trials (three for bash), and the `sleep`s' are one trial. Times are in ms.
+
+| | Launch | Bash's | Ratio | Stop | Bash's | Ratio | 10,000 `sleep`s: launch, ratio | Stop, ratio | Waited for the host, s |
+|---|---|---|---|---|---|---|---|---|---|
+| cb58ec3 | 1,078 | 1,089 | 0.99 | 278 | 306 | 0.91 | 1.79 | 0.99 | 2.7 |
+| The changes above | 762 | 1,077 | 0.71 | 197 | 321 | 0.61 | 1.39 | 0.81 | 0.4 |
+| With one ptrace stop fewer at each start | 1,418 | 1,389 | **1.02** | 293 | 481 | 0.61 | 1.46 | **1.26** | **38.7** |
+
+The last run waited a hundred times as long for its host, and bash slowed too. We believe that this explains it, but did not run it again, so the gain rests on one quiet run and on the processor times above.
+
+**What is left.** The kernel compiles the seccomp filter afresh for each program, which is 8% of a launch. Inheriting it from the zygote would need a zygote for each kind of filter, and one listener for all its programs.
+The agent's own work is a third of a launch, and much of that is paths under `/proc`.

@@ -74,3 +74,24 @@ live. About 0.5 MB of that is paid by the job and not by the process, since ever
 environment (0.3 MB), its descriptors (0.1 MB), and its groups' presences. Another 0.15 MB is links and their buffers. The rest of the resident size
 is holes in the heap. Trimming the nodes of large parents after a launch gave 2.26 in one run, but failed the test that ordinary nodes are left alone, so we left it out. The [trimming](trimming.md) that we kept gives 2.33.
 [Later work](memory.md) brought it under 2.
+
+## After agents: a second look
+
+The aim was a Ctrl-C p99 of 0.7 of cb58ec3's, with a launch that is no worse. **We met neither.** These runs took turns on an idle machine, with 100 trials each.
+
+| ms | Ctrl-C p50 / p99 / max | Launch p50 / p99 | Waited for the host, s |
+|---|---|---|---|
+| cb58ec3 | 20.7 / 24.2 / 26.0 | 65.1 / 76.1 | 1.4 |
+| Now | 21.6 / 26.0 / 30.2 | 76.7 / 87.6 | 9.1 |
+| cb58ec3 | 21.0 / 25.2 / 28.3 | 64.9 / 80.8 | 2.2 |
+| Now | 20.4 / 25.2 / 36.8 | 72.0 / 84.3 | 1.8 |
+
+On an empty farm, in five trials each, 60,000 workers took 1.9 times as long as 20,000 to launch and 2.0 times as long to stop; cb58ec3 took 2.9 and 2.2 times as long.
+The idle daemons held 1,894 MiB against 1,874, and used 1.0 of a core against 0.9 (three seconds, just after starting, on a disturbed host).
+
+**A Ctrl-C of 20 ms,** by the flight recorder: every node has been sent the wave by 4 ms, the last leader's line arrives at 17, the status is stored at 19.5. The daemons use 411 ms of processor time, which is 13 ms of 32 cores.
+The profile is still flat: no function of ours is above 3.5%, and `Waves::on_zombie`, which we suspected, is 0.5%. Prefetching the next free cell of the heap, and a wave's members, gave 369 ms against 387 for the stop and 1,052
+against 1,016 for the launch, on a busy machine. That is noise, so it is not in. We reason that only waking fewer nodes, or each fewer times, could give 30%.
+
+**A launch of 84 ms:** the client takes 5.5 ms to start, the job's record 4 to be stored, and then **the job's agent took 10 ms to start and read the script**, before the first line. The agent now starts while the record is stored,
+which can hide at most those 4 ms; the table includes that. The rest is about the size of the loss against cb58ec3. A client on the node's own machine could send the script's text, and spare the job an agent altogether; we did not build that.
