@@ -8,6 +8,8 @@ Ctrl-C gave up the move, but the asker tried again at once. A python3 of 2 GiB w
 A job that has had Ctrl-C ends within its grace whatever it does, so no real program of it is moved any more. The error is a retryable one, or a drain would give up over a job that has two seconds to live.
 Managed shells still move, since that costs them no time. Holding moves for a fixed while was rejected: the grace is the user's to choose.
 
+Later such a move was made to wait rather than fail. That held up every program that was executed during the grace and had a seat on another node, since a program asks for that move itself and does not begin without the answer: a script's cleaning up stood still until it was killed. A move that the process itself awaits is now refused, and the program starts where it is. The check is in the core and not at the exec, because Ctrl-C may come after the move was asked for.
+
 ## Stops that a program could notice
 
 We stop a thread for a move, for a blocked signal, and (the kernel does) for every ignored one. Three kinds of call gave that away.

@@ -174,6 +174,13 @@ print("ok")""")
         for case, client in zip(cases, clients):
             self.assertEqual(client.finish()[1].strip(), "done", case)
 
+    def test_programs_that_clean_up_after_ctrl_c_do_not_wait_to_be_placed(self):
+        script = "trap 'for i in $(seq 20); do /bin/true; done; echo cleaned; exit' INT; echo ready; read line"
+        client = self.start("run", "--place", "random", "--grace", "600", "dash", "-c", script)
+        client.line()
+        client.signal(signal.SIGINT)
+        self.assertEqual(client.finish()[1], "cleaned\n")
+
     def test_a_program_that_cannot_be_executed_says_why(self):
         self.write("orphan", "#!/no/such/interpreter\n", 0o755)
         self.assertRan(self.cluster.vp("run", "-c", "./orphan"), 127, "", "orphan: No such file")
