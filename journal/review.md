@@ -228,7 +228,7 @@ A second reader, who had written none of them, read every change to an existing 
 | `test_agent`, a program stuck on a page | It blocks SIGUSR1 before it starts its threads | Sound: on Linux too, a signal that came before `sigwait` would kill the old one through another thread. A signal that a thread awaits counts as caught, so the short path for fatal signals is not the cause. The failure was not reproduced |
 | `Recovery.EveryWrite…` | The crash is timed from the last writer's arrival on its own node | Sound. A writer that is still on the home dies with it, so the old test could ask for lines that nothing promises. The seeds, the delay and the assertions are the same, and a new one requires that the log is unfinished at the crash |
 | `test_ties`, the reason in `vp ps` | It polls for the reason, where it looked once | The old one was wrong: `why` may be about a second old, as was already documented. But the new one is **weaker than that needs**: it waits up to 60 s, so a reason that is far too old would pass. A limit of a few seconds would mend it. The refusal to move is still checked at once. The failure was not reproduced |
-| `test_render`, the example | Blender under `need --retry`, where it was povray in a loop | The example changed, and every pixel is still compared. **Somewhat weaker:** the loss is inferred, so a frame that ends just before its SIGSTOP lets the test pass with no retry; the node is restarted at once, where it stayed dead; and the moves stop after about three. `test_room` checks a retry after a node's death directly, and povray is still moved 100 times |
+| `test_render`, the example | Blender under `need --retry`, where it was povray in a loop | The example changed, and every pixel is still compared. **Somewhat weaker:** the loss is inferred, so a frame that ends just before its SIGSTOP lets the test pass with no retry; the node is restarted at once, where it stayed dead; and the moves stop after about three. `test_room` checks a retry directly, though also with a restart, and povray is still moved 100 times |
 | `Behind.EveryLineComesOnce…` (unlisted) | Its body is a function, which seed 268 also runs | Stricter. The system was mended, and the seed that failed is kept |
 | The simulator's clock for membership, `Farm::set_count`, `test_bench`, needs by name in `test_room` (unlisted) | An option to slow that clock, a shared function, more cases | As strict. Only the benchmark of a farm's day slows the clock |
 
