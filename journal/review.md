@@ -237,3 +237,5 @@ Running the streams' random tests on 300 seeds, and not their usual 25 or 40, ga
 - `Recovery.EveryWrite…`, seed 94: a writer is placed on the node that is to crash, and has not left it in time. The test was at fault, and now waits until each writer has reached its own node.
 - `Behind.EveryLineComesOnce…`, seed 268: the job never ends, with four lines unwritten. Moves are asked for faster than slow routes allow, and their queue grows without bound. The process that is stuck is the one that asks to move itself.
   A request that finds a move under way is sent back to try again, in no order, so it can lose to newer ones for ever. We first suspected reports that carry output, but only 12 were sent back in 30 s. It is mended by [a line of requests](move-turns.md).
+
+After that reading, the listing in the test of ties gets 5 s and not 60, and the test of the render example again makes sure that its frame has stopped and leaves the node dead. It still stops moving frames after three moves.

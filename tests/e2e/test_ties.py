@@ -30,7 +30,7 @@ class WhatTies(TiesTest):
                 client = self.held(PYTHON, "-u", "maker.py", node=1)
                 self.assertRan(self.rig.vp("migrate", client.pid, 3), 1, "", why)
                 # The listing may be a second old, and show the file as still open.
-                eventually(lambda: re.search(why, self.rig.process(client.pid)["why"] or ""), f"the listing to say {why}")
+                eventually(lambda: re.search(why, self.rig.process(client.pid)["why"] or ""), f"the listing to say {why}", 5)
                 client.send("\n")
                 client.expect("next")
                 self.assertFree(client.pid)

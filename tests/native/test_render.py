@@ -47,7 +47,9 @@ class Render(ProgramTest):
         # One frame is stopped on the doomed node, so that it is sure to be lost.
         doomed = eventually(lambda: [row for row in renderers() if row["node"] != 1], "a frame to start")[0]
         self.cluster.must("kill", "-s", "STOP", doomed["pid"])
-        self.cluster.admin("restart", doomed["node"])
+        eventually(lambda: self.cluster.process(doomed["pid"], node=1)["state"] == "stopped", "the frame to stop")
+        self.addCleanup(self.cluster.admin, "restart", doomed["node"])
+        self.cluster.admin("kill", doomed["node"])
         moved = 0
         for node in itertools.cycle(range(1, 6)):
             if client.process.poll() is not None:
