@@ -69,6 +69,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [One connection for each pair of machines](gateways.md)
 - [The commit of a job's status, in four crossings](shorter-commit.md)
 - [The flight recorder](flight-recorder.md)
+- [The main job on forty machines, and the length of the lease](farm-figures.md)
 - [On fifty machines](real-machines.md)
 - [Placement: how long a run?](placement.md)
 - [The balancer and the drain](balancer.md)

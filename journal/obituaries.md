@@ -41,4 +41,4 @@ Nodes that disagree about the lease are not safe: a coordinator that restarts wi
 impossible to change, since the charter outlives every daemon. So the charter holds the longest that any member asks for, and all follow it. Lengthening is safe at once. Shortening begins a new term, and uses the existing wait for former mandates.
 Our first version kept the longer wait until the next view, however late that came, and a test of a rolling change caught it.
 
-The default is unchanged. `bench/false_deaths.py` is for choosing it.
+The default is unchanged. [Runs under load](farm-figures.md#the-length-of-the-lease) say why.
