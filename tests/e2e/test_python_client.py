@@ -1,4 +1,5 @@
 """The Python client, on a real cluster."""
+import contextlib
 import shutil
 import signal
 import subprocess
@@ -17,6 +18,7 @@ class Client(ClusterTest):
 
     def setUp(self):
         self.farm = vproc.Cluster(self.cluster.folder, node=1, vp=VP)
+        self.enterContext(contextlib.chdir(self.cluster.files))  # Where a detached job's output goes.
 
     def test_run_gives_the_output_and_any_status(self):
         done = self.farm.run('read -r word; echo "$word" & wait; echo oops >&2; exit 75', input="hello\n")
