@@ -95,3 +95,18 @@ against 1,016 for the launch, on a busy machine. That is noise, so it is not in.
 
 **A launch of 84 ms:** the client takes 5.5 ms to start, the job's record 4 to be stored, and then **the job's agent took 10 ms to start and read the script**, before the first line. The agent now starts while the record is stored,
 which can hide at most those 4 ms; the table includes that. The rest is about the size of the loss against cb58ec3. A client on the node's own machine could send the script's text, and spare the job an agent altogether; we did not build that.
+
+### Three alternating runs at the end
+
+These were on a host that kept the machine waiting for its processors, so the tails say little. They are given whole, with 100 trials each.
+
+| ms | Ctrl-C p50 / p99 / max | Mid-launch p50 | Launch p50 | Waited for the host, s |
+|---|---|---|---|---|
+| cb58ec3 | 21.8 / 49.9 / 66.6 | 76.9 | 68.1 | 212 |
+| c8b2d3c | 29.9 / **91.0** / 104.7 | 45.5 | 107.8 | 400 |
+| cb58ec3 | 25.5 / 35.5 / 38.1 | 65.2 | 85.2 | 165 |
+| c8b2d3c | 25.3 / **82.9** / 94.1 | 45.6 | 94.1 | 251 |
+| cb58ec3 | 24.1 / 34.1 / 35.8 | 55.5 | 83.1 | 116 |
+| c8b2d3c | 23.6 / 31.2 / 32.9 | 44.8 | 87.7 | 61 |
+
+A Ctrl-C in mid-launch is 30% quicker. **An idle node costs more:** 1,993 KiB of its own memory against 1,587, and 1,000 of them use 0.93 of a core against 0.70. We have not found where either goes.
