@@ -75,9 +75,11 @@ class Neighbours:
 
     def remove_mount(self):
         if self.server:
+            status = self.server.poll()
             self.server.kill()
             self.server.communicate()
-            subprocess.run(["umount", "--lazy", "--no-canonicalize", self.folder / "mount"], check=True)
+            if subprocess.run(["umount", "--lazy", "--no-canonicalize", self.folder / "mount"]).returncode != 0:
+                self.history.add("hang", what=f"the stalling mount had gone before the end, and its server's status was {status}")
 
     def _attack_again_and_again(self, user, nodes):
         rng = random.Random(self.seed + user)
