@@ -185,3 +185,49 @@ It is too coarse for the race that the keeper mends: it passed at 9d524e4 too (9
   Nothing would notice a live daemon with two; the script above looked after each kill, and saw none.
 - *A learner makes way for a member that rebooted* (43118ff). Its test has `sleep` in the learner's place, so we tried a real one, beside a true disk, an old copy, and an old copy with the other voter restarted.
   Each time the learner ended in 3 s, `vp cluster up` had etcd whole 6 s later, and no status was lost.
+
+## Separate machines, streams and room (5 January 2027)
+
+An independent check, by someone who had written none of the system. **It found one fault, which needed no failure at all,** and is mended. Each run was made once, beside other work at load averages from 6 to 88.
+
+**What the campaigns left out.** `campaign.py` and `on_rig.py` check the first six promises and the seventh, with agents and gateways under them. They used no `need`, no local file, no shared log and no
+pipeline of several real programs, read no notice, and never asked whether a killed daemon's programs had ended. `make faults-work` (`tests/faults/farm_work.py`) was written for those.
+Fifteen errors were planted by hand in one of its records, and each was caught by the check meant for it. No test repeats that.
+
+| Run | Commit | Seed | Faults | Worst report | Broken |
+|---|---|---|---|---|---|
+| `faults-rig`: 12 machines of 3 nodes, with `--others 2000` | 3e7e986 | 40801 | 45 | 4.1 s | None |
+| `faults`: 40 nodes | 3e7e986 | 40802 | 137 | 4.5 s (13.5 s) | None |
+| `faults-work`: 9 machines of 2 nodes; a trial of 25 s | 3e7e986 | 1 | 9 | | None |
+| `faults-work` | 3e7e986 | 40803 | 60 | | **Two pipelines never ended** |
+| `faults` | 6d8c43f | 42304 | 144 | 6.4 s (9.5 s) | None, but see the mount below |
+| `faults-work` | 6d8c43f | 42301 | 60 | | None |
+| `faults-work` | 6d8c43f | 42302 | 45 | | None |
+| `faults-rig` | 6b8d94f | 42303 | 45 | 4.6 s | None |
+| `faults` | 6b8d94f | 43002 | 133 | 5.1 s (12.3 s) | None, and the mount stayed |
+| `faults-work` | 1015f09 | 43001 | 45 | | None |
+
+The times in brackets are of reports made while etcd or the coordinators had no majority. Seeds 42301 to 42303 had first been started without a program that the neighbours need, and stopped before any fault.
+
+**The fault.** A real program that ignores SIGPIPE, as Python does, spun for ever if its pipe's reader left in the middle of a large write: `python3 -c 'import os; os.write(1, bytes(1 << 20))' | sleep 1`.
+Linux returns a short count and raises SIGPIPE. A traced program stops even for an ignored signal, and we hide such stops by carrying on with the rest of a short write, which raised SIGPIPE again.
+Since 6d8c43f, a SIGPIPE or SIGXFSZ that the program raised itself is not taken for an interruption. The new test in `native/test_pipes.py` hangs without that. The case of SIGXFSZ is only reasoned.
+
+**What held,** in the two runs of `faults-work` on 6d8c43f:
+
+- 815 writers' output was a prefix with no torn line, and the 742 that gave 0 lost nothing. None of 188 processes was heard from, or ran, after its reported death.
+- 171 pipelines of four real programs gave 0, all with the right checksum. The other 51 failed, and `vp run` named node failure each time.
+- 102 shared logs and 116 `while read` loops were exact. Of those, 37 and 33 ran through the death of the node where they had begun.
+- All 1,398 files that a successful child left in `/tmp` were whole at its parent after `wait`.
+- Running needs reached a limit on cores or licences 1,240 times and never passed one. At the end all the room could be had at once.
+- 12 daemons got a bare SIGKILL, and the kernel had finished with each one's watched program before the report. Six reports took under 0.1 s, and the others from 1.0 to 2.9 s, among other faults.
+
+**Not explained.** At the end of the run with seed 42304, the neighbours' stalling mount was no longer mounted, and the campaign's clean-up failed on that. Its record was whole and was judged,
+but it may have had no stalls. We do not know what removed the mount. A campaign now records that as a failure, with the status of the mount's server.
+
+**Not checked.**
+
+- Anything above 40 nodes, the soak, and `make software`.
+- `/proc`, ties other than files in `/tmp`, drains, tags, fair shares and memory limits under random faults. Only their own tests cover them.
+- The 10 s for a node with no data path. Such faults were made, but no check times the removal. The slowest `vp kill` took 16 to 26 s in these runs, and the slowest Ctrl-C 10 to 26 s. Faults overlapped, and we did not trace which were the cause.
+- A file that cannot be brought to its parent: neither of those two runs had one.
