@@ -239,3 +239,5 @@ Running the streams' random tests on 300 seeds, and not their usual 25 or 40, ga
   A request that finds a move under way is sent back to try again, in no order, so it can lose to newer ones for ever. We first suspected reports that carry output, but only 12 were sent back in 30 s. It is mended by [a line of requests](move-turns.md).
 
 After that reading, the listing in the test of ties gets 5 s and not 60, and the test of the render example again makes sure that its frame has stopped and leaves the node dead. It still stops moving frames after three moves.
+
+The local campaign's clean-up used to raise an exception if its stalling mount had gone, and now records that as a broken promise. A second reader found it as strict: the run fails either way, and the record is now judged too.
