@@ -20,6 +20,8 @@ VP = os.environ.get("VP", str(ROOT / "build/bin/vp"))
 VPD, VSH = (str(Path(VP).with_name(name)) for name in ("vpd", "vsh"))
 RETRYABLE = 75
 PATIENCE = 60  # Seconds. Only a failing test waits this long, so a busy machine changes no outcome.
+for name in ("MAKELEVEL", "MAKEFLAGS", "MFLAGS"):  # A make that a test runs is not part of `make test`.
+    os.environ.pop(name, None)
 needs_root = unittest.skipUnless(os.geteuid() == 0, "only root can act as other users")
 
 
