@@ -32,9 +32,17 @@ class BesideTheStore(RigTest):
         self.rig.heal()
         eventually(lambda: self.coordinators_machines() == [1, 2, 3], "their return")
 
+    def hand_lead_to(self, machine):
+        """Whether that machine's member leads. etcd refuses to hand over to one that is still catching up."""
+        statuses = [row["Status"] for row in json.loads(self.etcdctl("endpoint", "status", "-w", "json") or "[]") or []
+                    if f"//{address(machine)}:" in row["Endpoint"]]
+        for status in statuses:
+            if status.get("leader") == status["header"]["member_id"]:
+                return True
+            self.etcdctl("move-leader", f"{status['header']['member_id']:x}")
+        return False
+
     def test_the_writer_follows_etcds_leader(self):
-        statuses = json.loads(self.etcdctl("endpoint", "status", "-w", "json"))
         for machine in (3, 2):
-            member = statuses[machine - 1]["Status"]["header"]["member_id"]
-            self.etcdctl("move-leader", f"{member:x}")
+            eventually(lambda: self.hand_lead_to(machine), f"etcd on machine {machine} to lead")
             eventually(lambda: self.machine_that_writes() == machine, f"machine {machine} to write")
