@@ -1,7 +1,11 @@
 """Pipes and files between real daemons, while their users and their homes move."""
+import contextlib
 import hashlib
 import itertools
 import os
+import signal
+import time
+from pathlib import Path
 
 from harness import ClusterTest, eventually
 
@@ -38,6 +42,23 @@ class Streams(ClusterTest):
     def test_a_fifo_joins_processes_on_different_nodes(self):
         script = "mkfifo p; { migrate 2; read x <p; echo got $x; } & migrate 3; echo word >p; wait"
         self.assertEqual(self.cluster.must("run", "-c", script), "got word\n")
+
+    def test_a_reader_of_a_fifo_notices_its_writer_however_late_its_agent_answers(self):
+        client = self.job("mkfifo late; echo ready; read x <late; echo got $x", "--place", "here", node=2)
+        client.expect("ready\n")
+        daemon = next(row["pid"] for row in self.cluster.ask("cluster", "status") if row["node"] == 2)
+        children = lambda pid: [int(child) for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+        agents = [os.pidfd_open(agent) for spawner in children(daemon) for agent in children(spawner)]
+        for number in (signal.SIGSTOP, signal.SIGCONT):
+            time.sleep(0.3)
+            for agent in agents:
+                with contextlib.suppress(ProcessLookupError):
+                    signal.pidfd_send_signal(agent, number)
+        for agent in agents:
+            os.close(agent)
+        time.sleep(0.3)
+        (self.cluster.files / "late").write_text("word\n")
+        self.assertEqual(client.finish(), (0, "got word\n"))
 
     def test_a_script_and_its_programs_take_turns_at_stdin(self):
         script = "read a; migrate 2; dd bs=1 count=4 status=none; migrate 3; read c; echo $a $c; cat"

@@ -72,7 +72,7 @@ Calls::Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Hold
       clients_(clients),
       deferral_(deferral),
       notify_(std::move(notify)),
-      fifo_timer_(timers, [this] { fifo_openers_.wake_all(); }),
+      fifo_timer_(timers, [this] { wake_fifo_openers(); }),
       patience_timer_(timers, [this] { give_up_calls(); }) {}
 
 void Calls::lose_patience(const std::shared_ptr<Call>& call) {
@@ -130,6 +130,7 @@ void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
   if (deferral_.intercept(*call, self)) return;
   const Plain* plain = as_plain(*call->stream);
   if (plain == nullptr) {
+    if (call->task.opening) asking_for_writers_.push_back(call);
     return holdings_.ask(
         call, call->task.opening ? retry_soon(*call) : static_cast<Holding&>(*call->stream).waiters);
   }
@@ -236,6 +237,16 @@ void Calls::on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>>
 Waiters& Calls::retry_soon(Call& call) {
   fifo_timer_.set_within(std::min<Duration>(++call.retries * 200us, 50ms));
   return fifo_openers_;
+}
+
+// An opener joins the waiters only when its question has been answered, which an agent may do after this.
+void Calls::wake_fifo_openers() {
+  std::erase_if(asking_for_writers_, [](const std::weak_ptr<Call>& asking) {
+    const auto call = asking.lock();
+    return call == nullptr || call->task.stage != Task::Stage::in_flight;
+  });
+  if (!asking_for_writers_.empty()) fifo_timer_.set_within(2ms);
+  fifo_openers_.wake_all();
 }
 
 // Most readers take any error for the end of their input, and would succeed with part of it. Many writers
