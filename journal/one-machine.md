@@ -109,4 +109,6 @@ These were on a host that kept the machine waiting for its processors, so the ta
 | cb58ec3 | 24.1 / 34.1 / 35.8 | 55.5 | 83.1 | 116 |
 | c8b2d3c | 23.6 / 31.2 / 32.9 | 44.8 | 87.7 | 61 |
 
-A Ctrl-C in mid-launch is 30% quicker. **An idle node costs more:** 1,993 KiB of its own memory against 1,587, and 1,000 of them use 0.93 of a core against 0.70. We have not found where either goes.
+On a quiet host afterwards, three alternating runs gave p99s of 25.4, 26.4 and 24.1 ms for cb58ec3 and 24.3, 25.0 and 24.7 for 43abd3e, and launches of 64 to 67 against 72 to 75. Mid-launch was level.
+
+**An idle node costs more:** 1,993 KiB of its own memory against 1,587, and 1,000 of them use 0.93 of a core against 0.70. We have not found where either goes.

@@ -260,6 +260,9 @@ class Rig(Cluster):
         for machine, mount in list(self.mounts.items()):
             if machine in machines or not machines:
                 mount.send_signal(number)
+                if number == signal.SIGSTOP:  # Until all its threads have stopped, it still answers.
+                    with contextlib.suppress(ChildProcessError):
+                        os.waitid(os.P_PID, mount.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
 
 class RigTest(ClusterTest):
