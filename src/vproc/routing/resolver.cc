@@ -34,7 +34,10 @@ Resolver::Resolver(Core& core) : core_(core), seek_timer_(core.timers, [this] { 
 }
 
 void Resolver::resolve(Scope scope, Done done) {
-  if (const std::optional<Pid> owner = known_here(scope)) return done(*owner);
+  if (!scope.id.is_bare() || scope == Scope::of(init_pid)) return done(scope.id);
+  // A damaged message can leave a record without a birth. Given that as the owner, the caller would ask
+  // again.
+  if (const std::optional<Pid> owner = known_here(scope); owner && !owner->is_bare()) return done(*owner);
   const std::uint64_t token = ++last_token_;
   ask(token, questions_[token] = {scope, std::move(done), core_.seeker.last_broadcast()});
 }
@@ -42,7 +45,6 @@ void Resolver::resolve(Scope scope, Done done) {
 // No number is reused while a process, zombie, group, session or job has it.
 std::optional<Pid> Resolver::known_here(Scope scope) const {
   using enum Scope::Kind;
-  if (!scope.id.is_bare() || scope == Scope::of(init_pid)) return scope.id;
   if (const Resident* process = core_.residents.find(scope.id)) return process->pv.pid;
   if (auto* entry = core_.children.find(scope.id)) return entry->child.pid;
   for (const Scope::Kind kind : {group, session, job}) {
