@@ -6,6 +6,7 @@
 #include "vproc/kernel.h"
 #include "vproc/moves/arrivals.h"
 #include "vproc/moves/departures.h"
+#include "vproc/moves/full_nodes.h"
 #include "vproc/moves/large_images.h"
 #include "vproc/moves/moves.h"
 #include "vproc/moves/newborns.h"
@@ -63,6 +64,7 @@ struct Core {
   Sweeps sweeps{*this};
   Calls calls{*this};
   LargeImages large_images{roster, post, options.image_window};
+  FullNodes full_nodes{roster, timers, post, [this](Uid user) { return users.refusal(users.of(user), residents.size()).has_value(); }};
   Arrivals arrivals{*this};
   Departures departures{*this};
   Newborns newborns{*this};

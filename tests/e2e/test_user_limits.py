@@ -74,6 +74,16 @@ class Neighbours(ClusterTest):
         self.assertUnharmed()
         self.cluster.must("kill", "-s", "KILL", "--job", bomb.job, user=ALICE, node=LIMITED)
 
+    def test_children_are_not_placed_where_their_user_has_no_room(self):
+        def nodes_of_children():
+            script = "for i in $(seq 60); do whereami & wait; done"
+            return self.cluster.must("run", "--place", "random", "-c", script, user=ALICE, node=1).split()
+        bomb = self.attack("(while :; do sleep 1000 & done) & wait $!; read line")
+        bomb.expect("Cannot fork: your jobs hold all the memory")
+        self.assertLessEqual(nodes_of_children().count(str(LIMITED)), 2)
+        self.cluster.must("kill", "-s", "KILL", "--job", bomb.job, user=ALICE, node=LIMITED)
+        eventually(lambda: nodes_of_children().count(str(LIMITED)) > 2, "children to be placed there again")
+
     def test_a_storm_of_group_signals(self):
         storm = self.attack("trap '' USR1; for i in $(seq 20000); do { sleep 1; while :; do kill -USR1 0; done; } & done;"
                             "sleep 2; echo ready; read line")

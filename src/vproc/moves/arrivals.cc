@@ -162,6 +162,9 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
       core_.parents.check_alive(process.pv.parent.pid);
     }
   }
+  if (placement) {
+    for (const auto& [id, job] : commit.jobs) core_.full_nodes.on_placed(from.node, job.uid);
+  }
   // Only now: had they gone into the presences first, an arrival would look as if it had had our waves.
   for (const auto& [scope, marks] : commit.marks) {
     if (Presence* presence = core_.presences.find(scope)) presence->marks.merge(marks);

@@ -109,6 +109,7 @@ NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
 bool Newborns::can_leave(const Resident& child, NodeId to) const {
   const Member* member = core_.roster.find(to);
   if (to == core_.roster.here() || member == nullptr || !member->is_open() || child.is_pinned()) return false;
+  if (core_.full_nodes.is_full(to, child.job().uid)) return false;
   return child.pv.parent.pid == init_pid || core_.children.find(child.pv.pid) != nullptr;
 }
 
