@@ -64,7 +64,9 @@ struct Core {
   Sweeps sweeps{*this};
   Calls calls{*this};
   LargeImages large_images{roster, post, options.image_window};
-  FullNodes full_nodes{roster, timers, post, [this](Uid user) { return users.refusal(users.of(user), residents.size()).has_value(); }};
+  FullNodes full_nodes{roster, timers, post, [this](Uid user) {
+                         return users.refusal(users.of(user), residents.size()).has_value();
+                       }};
   Arrivals arrivals{*this};
   Departures departures{*this};
   Newborns newborns{*this};

@@ -66,16 +66,24 @@ struct Status {
   bool operator==(const Status&) const = default;
 };
 
+// What else the right to signal depends on, for a sender that has changed its user IDs or capabilities.
+struct SenderRights {
+  Uid effective{};
+  bool may_signal_anybody = false;
+  Sid session;
+};
+
 struct SignalInfo {
   std::uint8_t signal = 0;
-  std::uint32_t sender = 0;  // A PID's number: the child's for SIGCHLD, and 0 from outside any job.
-  Uid uid{};
+  std::uint32_t sender = 0;            // A PID's number: the child's for SIGCHLD, and 0 from outside any job.
+  Uid uid{};                           // The sender's real user.
   std::optional<Status> child;         // For a SIGCHLD that a child caused.
   std::optional<std::uint64_t> value;  // From sigqueue.
 
   // For SIGSTOP: a child of the sender's that anchors the target's group, if it is still alive.
   Pid anchor;
   bool is_for_group = false;  // Or for a session or a job.
+  std::optional<SenderRights> rights;
 };
 
 // Resources used by a process and the children it has waited for.

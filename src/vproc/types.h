@@ -31,10 +31,26 @@ struct Job {
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
 
-// The user IDs of a process of root's job that has changed them.
+// The user IDs of a process of root's job that has changed them, or its capabilities.
 struct UserIds {
   Uid real{}, effective{}, saved{};
+  bool may_signal_anybody = false;  // It has CAP_KILL.
+
+  static UserIds of(Uid user) { return {user, user, user, user == root_uid}; }
 };
+
+constexpr bool may_signal_anybody(const SignalInfo& info) {
+  return info.rights ? info.rights->may_signal_anybody : info.uid == root_uid;
+}
+
+// Linux's rule. A session never spans two jobs, so a sender without `rights` gains nothing from sharing one.
+constexpr bool may_signal(const SignalInfo& info, const UserIds& target, Sid targets_session) {
+  const auto owns_target = [&](Uid user) { return user == target.real || user == target.saved; };
+  if (may_signal_anybody(info) || owns_target(info.uid)) return true;
+  if (!info.rights) return false;
+  return owns_target(info.rights->effective) ||
+         (info.signal == SIGCONT && info.rights->session == targets_session);
+}
 
 // A process, or all the members of a group, session or job. `cluster` is for listings only.
 struct Scope {
@@ -70,7 +86,7 @@ struct RequestId {
 
 struct Kill {
   Scope target;
-  SignalInfo info;  // Signal 0 only probes. `info.uid` must be root's or the target's.
+  SignalInfo info;  // Signal 0 only probes. See may_signal.
   // As a terminal sends it to a job: stopped members are continued, and one that ignores the signal only
   // because it is in the background gets SIGTERM instead.
   bool interrupt = false;

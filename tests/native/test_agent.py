@@ -1,6 +1,7 @@
 """A job's real programs share one agent on a node, and what befalls one of them, or it, gives no wrong answer."""
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 from program_test import NOBODY, PYTHON, ProgramTest, eventually, needs_root
@@ -67,6 +68,49 @@ os.kill(roots, signal.SIGUSR1)
 print("root's", os.wait()[1])
 """
 
+# Each line is a sender's right to signal a living process, a zombie, and the group that only that zombie is in.
+SIGNAL_RULES = """
+import ctypes, os, signal, struct, time
+
+def child(ids, body):
+    ready, done = os.pipe()
+    pid = os.fork()
+    if pid == 0:
+        os.setpgid(0, 0)
+        os.setresuid(*ids)
+        os.close(done)
+        body()
+        os._exit(0)
+    os.close(done)
+    os.read(ready, 1)
+    return pid
+
+def outcome(target, number):
+    try:
+        os.kill(target, number)
+        return "yes"
+    except PermissionError:
+        return "no"
+
+def drop_capabilities():
+    assert ctypes.CDLL(None).capset(struct.pack("Ii", 0x20080522, 0), bytes(24)) == 0
+
+def leave_session():
+    os.setpgid(0, os.getpgid(os.getppid()))
+    os.setsid()
+
+living, zombie = child((11, 12, 13), lambda: time.sleep(1000)), child((11, 12, 13), lambda: None)
+os.waitid(os.P_PID, zombie, os.WEXITED | os.WNOWAIT)
+senders = [(ids, int) for ids in ((11, 5, 5), (5, 11, 5), (5, 13, 5), (12, 12, 12), (5, 5, 11), (0, 5, 0), (5, 0, 5))]
+for ids, prepare in senders + [((0, 0, 0), drop_capabilities), ((5, 5, 5), leave_session)]:
+    def send():
+        prepare()
+        answers = [outcome(target, number) for number in (0, signal.SIGCONT) for target in (living, zombie, -zombie)]
+        print(ids, *answers, flush=True)
+    os.waitpid(child(ids, send), 0)
+os.kill(living, signal.SIGKILL)
+"""
+
 FORGER = """
 import ctypes, errno, os, signal, struct
 libc, rt_sigqueueinfo, rt_tgsigqueueinfo = ctypes.CDLL(None, use_errno=True), 129, 297
@@ -98,6 +142,12 @@ class Agent(ProgramTest):
         done = self.cluster.vp("run", "-c", '"$0" -c "$1"; true', PYTHON, CHANGED_USER)
         self.assertRan(done, 0, "saved root refused\neffective root allowed\nroot's refused own allowed 9\n"
                                 "group allowed\nchild 15\nroot's 10\n")
+
+    @needs_root
+    def test_the_right_to_signal_is_the_kernels_for_sessions_zombies_and_capabilities(self):
+        on_linux = subprocess.run([PYTHON, "-c", SIGNAL_RULES], capture_output=True, text=True, check=True).stdout
+        self.assertIn("(12, 12, 12) no no no yes yes yes", on_linux)
+        self.assertRan(self.cluster.vp("run", "-c", '"$0" -c "$1"; true', PYTHON, SIGNAL_RULES), 0, on_linux)
 
     def test_a_signals_sender_cannot_be_forged(self):
         self.assertRan(self.cluster.vp("run", PYTHON, "-c", FORGER), 0, "0\n")

@@ -60,8 +60,8 @@ Task handle(Syscall& call) {
     case SYS_setpriority: return with_kind_and_pid(call, PRIO_PROCESS);
     case SYS_ioprio_get:
     case SYS_ioprio_set: return with_kind_and_pid(call, ioprio_who_process);
-    case SYS_capget:
-    case SYS_capset: return with_capability_header(call);
+    case SYS_capget: return with_capability_header(call);
+    case SYS_capset: return set_capabilities(call);
     case SYS_clock_gettime:
     case SYS_clock_getres: return with_cpu_clock(call);
     case SYS_fcntl:

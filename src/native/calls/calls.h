@@ -29,6 +29,7 @@ Task group_or_session_of(Syscall& call);
 Task setpgid(Syscall& call);
 Task setsid(Syscall& call);
 Task set_user(Syscall& call);
+Task set_capabilities(Syscall& call);
 Task with_pid(Syscall& call, int index);
 Task with_kind_and_pid(Syscall& call, int process_kind);
 Task with_capability_header(Syscall& call);

@@ -26,6 +26,12 @@ Task fail_out_of_reach(Syscall& call, int pid) {
   if (call.result() == 0) call.fail(EPERM);
 }
 
+// The right to signal depends on a process's user IDs and capabilities.
+void note_rights(const Syscall& call) {
+  call.process.traits.has_changed_user = true;
+  call.self.set_user(procfs::user_ids(call.tracee.tid()));
+}
+
 // An agent has all the job's rights, so the caller must have them too.
 bool has_jobs_rights(const Syscall& call) {
   const auto capabilities = [](pid_t tid) {
@@ -132,9 +138,14 @@ Task setsid(Syscall& call) {
 
 Task set_user(Syscall& call) {
   co_await call.run();
-  if (call.result() != 0) co_return;
-  call.process.traits.has_changed_user = true;
-  call.self.set_user(procfs::user_ids(call.tracee.tid()));
+  if (call.result() == 0) note_rights(call);
+}
+
+Task set_capabilities(Syscall& call) {
+  co_await with_capability_header(call);
+  if (call.self.job().uid != root_uid) co_return;
+  if (!call.is_answered()) co_await call.run();
+  if (call.result() == 0) note_rights(call);
 }
 
 Task with_pid(Syscall& call, int index) {

@@ -1,6 +1,7 @@
 #include "native/trace/procfs.h"
 
 #include <absl/strings/str_split.h>
+#include <linux/capability.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -147,10 +148,14 @@ ThreadStatus status(pid_t tid) {
 // root.
 UserIds user_ids(pid_t tid) {
   constexpr std::uint32_t nobody = 65534;
-  std::istringstream line{std::string(after(read(tid, "status"), "\nUid:"))};
+  const std::string status = read(tid, "status");
+  std::istringstream line{std::string(after(status, "\nUid:"))};
   std::uint32_t real = 0, effective = 0, saved = 0;
   if (!(line >> real >> effective >> saved)) real = effective = saved = nobody;
-  return {Uid{real}, Uid{effective}, Uid{saved}};
+  // Anybody has every capability in a user namespace of their own.
+  const bool has_cap_kill = (field(status, "\nCapEff:", 16) >> CAP_KILL & 1) != 0 &&
+                            read_link(tid, "ns/user") == read_link(self, "ns/user");
+  return {Uid{real}, Uid{effective}, Uid{saved}, has_cap_kill};
 }
 
 // A heading, and then a line for each resource in order, with its name in the first 26 columns.

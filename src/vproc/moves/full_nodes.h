@@ -1,7 +1,8 @@
 // Keeps placement within each user's limits on the destination. Placing a child takes one message, which
-// cannot be refused. So a node on which a user has reached a limit tells every node that places a child of that
-// user's there, and tells it again when the user has room. Meanwhile those children start beside their parent,
-// where the fork has been checked. The limit is passed only by the children that were already on their way.
+// cannot be refused. So a node on which a user has reached a limit tells every node that places a child of
+// that user's there, and tells it again when the user has room. Meanwhile those children start beside their
+// parent, where the fork has been checked. The limit is passed only by the children that were already on
+// their way.
 #pragma once
 
 #include <functional>

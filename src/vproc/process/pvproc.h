@@ -97,7 +97,8 @@ struct PvprocExtras {
   std::optional<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;
   std::optional<Tenancy> tenancy;
-  std::optional<UserIds> user;  // If they are not the job's.
+  std::optional<UserIds> user;                    // If they are not the job's.
+  std::map<std::uint32_t, UserIds> zombie_users;  // Of its zombies, likewise, by their numbers.
   Ties ties;
 };
 

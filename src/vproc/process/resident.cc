@@ -81,14 +81,16 @@ void Resident::set_user(const UserIds& user) {
   if (job().uid == root_uid) extras().user = user;
 }
 
-// A signal carries one user. That is the real one, unless the effective one gives the right to signal
-// anybody.
-Uid Resident::user_as_sender() const {
-  return more && more->user && more->user->effective == root_uid ? root_uid : real_user();
+UserIds Resident::user_ids_of(const Child& zombie) const {
+  const bool has_own = more && more->zombie_users.contains(zombie.pid.number);
+  return has_own ? more->zombie_users.at(zombie.pid.number) : UserIds::of(job().uid);
 }
 
-bool Resident::takes_signals_from(Uid sender) const {
-  return may_control(sender, real_user()) || (more && more->user && sender == more->user->saved);
+SignalInfo Resident::signal_to_send(int signal) const {
+  const UserIds user = user_ids();
+  SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, user.real};
+  if (more && more->user) info.rights = {user.effective, user.may_signal_anybody, pv.sid};
+  return info;
 }
 
 Result<std::optional<Waited>> Resident::wait(const WaitFor& what) { return core.children.wait(*this, what); }
@@ -137,16 +139,15 @@ void Resident::raise(const SignalInfo& info) { core.signals.raise(*this, info); 
 
 void Resident::kill(Scope target, int signal, std::optional<std::uint64_t> value) {
   if (signal != 0 && !is_signal(signal)) return core.calls.finish(*this, {Error::invalid});
-  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, user_as_sender(), std::nullopt,
-                        value};
+  SignalInfo info = signal_to_send(signal);
+  info.value = value;
   core.calls.start(*this,
                    {Call::Signal{{.target = target, .info = info, .begun_in = core.roster.view().number}}});
 }
 
 void Resident::kill_each(std::vector<std::uint32_t> pids, int signal) {
   if (signal != 0 && !is_signal(signal)) return Calls::finish(*this, {Error::invalid});
-  const SignalInfo info{static_cast<std::uint8_t>(signal), pv.pid.number, user_as_sender()};
-  Call::SignalEach kill{.info = info};
+  Call::SignalEach kill{.info = signal_to_send(signal)};
   for (const std::uint32_t pid : pids) kill.pids.push_back({pid});
   core.calls.start(*this, {std::move(kill)});
 }

@@ -81,9 +81,10 @@ class Resident final : public Vproc, public Runnable {
   bool is_pinned() const;
   bool has_ties() const { return more && more->ties.needs_care(); }
   bool is_in(Scope scope) const;
-  Uid real_user() const { return more && more->user ? more->user->real : job().uid; }
-  Uid user_as_sender() const;
-  bool takes_signals_from(Uid sender) const;
+  UserIds user_ids() const { return more && more->user ? *more->user : UserIds::of(job().uid); }
+  UserIds user_ids_of(const Child& zombie) const;
+  SignalInfo signal_to_send(int signal) const;
+  bool takes(const SignalInfo& info) const { return may_signal(info, user_ids(), pv.sid); }
   // For the roles in which a member claims its group: anchor, stopped and stranded.
   static unsigned flag_for(Role role) {
     return 1U << (static_cast<int>(role) - static_cast<int>(Role::anchor));

@@ -176,6 +176,7 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   child.regrouped_by = report.regrouped_by;
   parent.pv.left_orphans |= report.left_orphans;
   if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
+  if (report.user) parent.extras().zombie_users[child.pid.number] = *report.user;
   const bool changed = std::exchange(child.changes, report.changes) != report.changes;
   if (changed || report.status.is_final()) record(parent, *entry, report.status);
   // A report that was sent before a verdict may name the dead node.
@@ -213,7 +214,7 @@ std::optional<Error> Children::regroup_zombie(Pid zombie, Presence& group) {
 }
 
 void Children::record(Resident& parent, Entry& entry, Status news) {
-  const SignalInfo signal{SIGCHLD, entry.child.pid.number, parent.job().uid, news};
+  const SignalInfo signal{SIGCHLD, entry.child.pid.number, parent.user_ids_of(entry.child).real, news};
   const bool ignores = (parent.pv.ignored & bit_of(SIGCHLD)) != 0;
   parent.children->set_news(entry, news);
   if (news.is_final()) {
@@ -272,6 +273,7 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
 void Children::reap(Resident& parent, Entry& entry) {
   count_zombie(parent, entry, -1);
   entries_.erase(entry.child.pid.number);
+  if (parent.more) parent.more->zombie_users.erase(entry.child.pid.number);
   release(entry, true);
   parent.children->remove(entry);
 }

@@ -161,7 +161,10 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   report.left_orphans = pv.left_orphans;
   report.has_execed = pv.has_execed;
   report.regrouped_by = pv.regrouped_by;
-  if (process.more) report.usage = process.more->usage;
+  if (process.more) {
+    report.usage = process.more->usage;
+    report.user = process.more->user;
+  }
   const std::uint64_t ticket = ++last_ticket_;
   Unsent unsent{pv.parent.pid, parent_node, ticket, std::move(report), &process};
   reporting_.emplace_hint(reporting_.end(), ticket, std::move(ended));

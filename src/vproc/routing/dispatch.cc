@@ -9,11 +9,12 @@ namespace vproc {
 namespace {
 
 // As on Linux, a process that has ended can be signalled and looked at until it is waited for.
-request::Answer answer_for_ended(const request::Any& request, const ProcessRow& row) {
+request::Answer answer_for_ended(const request::Any& request, const ProcessRow& row, const UserIds& user,
+                                 Sid session) {
   if (std::holds_alternative<request::Inspect>(request)) return {std::nullopt, row};
   const auto* signal = std::get_if<request::Signal>(&request);
   if (signal == nullptr) return {Error::no_such_process};
-  if (!may_control(signal->info.uid, row.uid)) return {Error::not_permitted};
+  if (!may_signal(signal->info, user, session)) return {Error::not_permitted};
   return {};
 }
 
@@ -97,10 +98,10 @@ bool dispatch_request(Core& core, Pid target, const request::Any& request, Retur
     if (resident->dying && !concerns_the_dying(*resident, request)) {
       RARE("request for a dying process");
       const auto* signal = std::get_if<request::Signal>(&request);
-      if (signal != nullptr && signal->info.signal == SIGKILL &&
-          may_control(signal->info.uid, resident->job().uid))
+      if (signal != nullptr && signal->info.signal == SIGKILL && resident->takes(signal->info))
         core.exits.hurry(*resident);
-      core.courier.answer(back, answer_for_ended(request, row_of(core, *resident)));
+      core.courier.answer(
+          back, answer_for_ended(request, row_of(core, *resident), resident->user_ids(), resident->pv.sid));
     } else {
       serve(core, *resident, request, back);
     }
@@ -108,7 +109,10 @@ bool dispatch_request(Core& core, Pid target, const request::Any& request, Retur
   }
   const auto* entry = core.children.find(target);
   if (entry == nullptr || !entry->child.is_zombie()) return false;
-  core.courier.answer(back, answer_for_ended(request, row_of(core, *entry->parent, entry->child)));
+  const Resident& parent = *entry->parent;
+  const Child& zombie = entry->child;
+  core.courier.answer(
+      back, answer_for_ended(request, row_of(core, parent, zombie), parent.user_ids_of(zombie), zombie.sid));
   return true;
 }
 

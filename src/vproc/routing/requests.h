@@ -20,7 +20,8 @@ struct Report {
   bool has_execed = false;
   std::uint64_t regrouped_by = 0;
   Usage usage;
-  Marks group_marks;  // While it changes group: its parent may fork into the new one.
+  Marks group_marks;            // While it changes group: its parent may fork into the new one.
+  std::optional<UserIds> user;  // At its exit, if they are not the job's.
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.

@@ -45,7 +45,7 @@ void Signals::kill(RequestId id, const Kill& request, std::function<void(Result<
   const auto& [target, info, interrupt, begun_in] = request;
   if (info.signal > max_signal || target.kind >= Scope::Kind::cluster) return done(fail(Error::invalid));
   if (target == Scope::of(init_pid)) {  // As on Linux, init has no default actions.
-    return done(info.uid == root_uid ? Result<>() : fail(Error::not_permitted));
+    return done(may_signal(info, UserIds::of(root_uid), Sid{}) ? Result<>() : fail(Error::not_permitted));
   }
   if (target.id.is_bare() && info.signal != 0) {
     return core_.resolver.resolve(target,
@@ -64,7 +64,7 @@ void Signals::kill(RequestId id, const Kill& request, std::function<void(Result<
 }
 
 std::optional<Error> Signals::receive(Resident& target, const request::Signal& signal) {
-  if (!target.takes_signals_from(signal.info.uid)) return Error::not_permitted;
+  if (!target.takes(signal.info)) return Error::not_permitted;
   if (!is_signal(signal.info.signal)) return std::nullopt;
   if (target.more && target.more->marks.covers(signal.id)) {
     RARE("repeated signal is dropped");

@@ -33,7 +33,7 @@ ProcessRow row_of(const Core& core, const Resident& process) {
                  pv.sid.number,
                  pv.job.number,
                  core.roster.here(),
-                 process.real_user(),
+                 process.user_ids().real,
                  state_of(process),
                  process.pproc->command(),
                  why_it_stays(core, process),
@@ -49,9 +49,15 @@ ProcessRow row_of(const Core& core, const Resident& process) {
 ProcessRow row_of(const Core& core, const Resident& parent, const Child& zombie) {
   const Incarnation ended_at = zombie.where.at;
   const bool in_service = core.roster.is_alive(ended_at) && !core.roster.is_draining(ended_at.node);
-  return {zombie.pid,         parent.pv.pid.number, zombie.pgid.number,
-          zombie.sid.number,  parent.pv.job.number, in_service ? ended_at.node : core.roster.here(),
-          parent.real_user(), RunState::zombie,     "<defunct>"};
+  return {zombie.pid,
+          parent.pv.pid.number,
+          zombie.pgid.number,
+          zombie.sid.number,
+          parent.pv.job.number,
+          in_service ? ended_at.node : core.roster.here(),
+          parent.user_ids_of(zombie).real,
+          RunState::zombie,
+          "<defunct>"};
 }
 
 }  // namespace vproc

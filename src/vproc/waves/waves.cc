@@ -109,11 +109,11 @@ void Waves::apply(Active& active) {
   // Now, since the claim of a member that has been sent away goes when it lands.
   active.findings.anchored =
       wave.purpose == Wave::Purpose::anchor && core_.claims.holds({wave.scope.id, Role::anchor});
-  const bool owns_job = may_control(wave.info.uid, presence->job->uid);
-  if (presence->members() != 0) note_member(active, owns_job);
-  if (wave.purpose == Wave::Purpose::probe && !owns_job) {  // Some members may have changed their user.
-    for (const Resident* member : presence->residents)
-      note_member(active, member->takes_signals_from(wave.info.uid));
+  const bool owns_job = may_signal(wave.info, UserIds::of(presence->job->uid), Sid{});
+  if (presence->job->uid == root_uid && !may_signal_anybody(wave.info)) {
+    note_each_member(active, *presence);
+  } else if (presence->members() != 0) {
+    note_member(active, owns_job);
   }
   if (wave.purpose == Wave::Purpose::probe || wave.purpose == Wave::Purpose::join) return;
   const bool had = presence->marks.covers(wave.id, wave.begun_in);
@@ -153,6 +153,23 @@ bool Waves::note_member(Active& active, bool permitted) {
   return permitted;
 }
 
+// The members of root's job, and its zombies, may each have user IDs of their own.
+void Waves::note_each_member(Active& active, const Presence& presence) {
+  const Wave& wave = active.wave;
+  if (presence.members() != 0) note_member(active, false);
+  for (const Resident* member : presence.residents) note_member(active, member->takes(wave.info));
+  const Presence* job = core_.presences.find(Scope::of(presence.job->id));
+  if (presence.zombies == 0 || job == nullptr) return;
+  for (const Resident* parent : job->residents) {
+    if (!parent->children) continue;
+    for (const auto& entry : parent->children->entries()) {
+      const Child& child = entry.child;
+      if (child.is_zombie() && wave.scope.includes(child.pid, child.pgid, child.sid, parent->pv.job))
+        note_member(active, may_signal(wave.info, parent->user_ids_of(child), child.sid));
+    }
+  }
+}
+
 void Waves::note_standing(Active& active, const Resident& member) {
   if (active.wave.purpose != Wave::Purpose::anchor) return;
   active.findings.anchored |= member.claims_as(Role::anchor);
@@ -169,7 +186,7 @@ void Waves::on_standing(const Resident& process) {
 void Waves::reach(Active& active, Resident& member, bool had, bool may_refuse) {
   const Wave& wave = active.wave;
   note_standing(active, member);
-  const bool permitted = note_member(active, member.takes_signals_from(wave.info.uid));
+  const bool permitted = note_member(active, member.takes(wave.info));
   if (!permitted || had || wave.purpose != Wave::Purpose::signal) return;
   SignalInfo info = wave.info;
   info.is_for_group = true;
@@ -209,7 +226,7 @@ void Waves::on_zombie(const Resident& parent, const Child& child) {
   for (const std::uint64_t order : index_.near(child.pid, child.pgid, child.sid, parent.pv.job)) {
     Active& active = active_.at(order);
     if (!active.wave.scope.includes(child.pid, child.pgid, child.sid, parent.pv.job)) continue;
-    note_member(active, parent.takes_signals_from(active.wave.info.uid));
+    note_member(active, may_signal(active.wave.info, parent.user_ids_of(child), child.sid));
     if (active.wave.purpose == Wave::Purpose::list)
       active.findings.rows.push_back(row_of(core_, parent, child));
   }

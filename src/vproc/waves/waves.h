@@ -85,6 +85,7 @@ class Waves {
   void reach(Active& active, Resident& member, bool had, bool may_refuse);
   static void note_standing(Active& active, const Resident& member);
   static bool note_member(Active& active, bool permitted);
+  void note_each_member(Active& active, const Presence& presence);
   Active* find(RequestId id);
   ScopeIndex::Orders near(const Resident& process) const;
   void on(Incarnation from, const Learn& news);
