@@ -74,16 +74,6 @@ class Neighbours(ClusterTest):
         self.assertUnharmed()
         self.cluster.must("kill", "-s", "KILL", "--job", bomb.job, user=ALICE, node=LIMITED)
 
-    def test_children_are_not_placed_where_their_user_has_no_room(self):
-        def nodes_of_children():
-            script = "for i in $(seq 60); do whereami & wait; done"
-            return self.cluster.must("run", "--place", "random", "-c", script, user=ALICE, node=1).split()
-        bomb = self.attack("(while :; do sleep 1000 & done) & wait $!; read line")
-        bomb.expect("Cannot fork: your jobs hold all the memory")
-        self.assertLessEqual(nodes_of_children().count(str(LIMITED)), 2)
-        self.cluster.must("kill", "-s", "KILL", "--job", bomb.job, user=ALICE, node=LIMITED)
-        eventually(lambda: nodes_of_children().count(str(LIMITED)) > 2, "children to be placed there again")
-
     def test_a_storm_of_group_signals(self):
         storm = self.attack("trap '' USR1; for i in $(seq 20000); do { sleep 1; while :; do kill -USR1 0; done; } & done;"
                             "sleep 2; echo ready; read line")
@@ -128,3 +118,24 @@ class Neighbours(ClusterTest):
             return b"your clients hold more than 64 MiB" in heard
         eventually(is_told, "a client to be cut off")
         self.assertUnharmed()
+
+
+class Placement(ClusterTest):
+    nodes = 2
+
+    def test_children_are_not_placed_where_their_user_has_no_room(self):
+        def placed_on_2():
+            script = "for i in $(seq 60); do whereami & wait; done"
+            return self.cluster.must("run", "--place", "random", "-c", script, node=1).split().count("2")
+        config = raw_client.config_of(self.cluster, 2)
+        config.write_text("user_memory_mib = 16\n" + config.read_text())
+        self.cluster.admin("restart", 2)
+        self.cluster.await_all_up()
+        self.cluster.must("balance", "off")
+        # 16 MiB hold 8,192 processes at most.
+        filler = self.job("for batch in $(seq 200); do for i in $(seq 200); do sleep 1000 & done; kill -0 0; done; echo ready; wait",
+                          "--place", "random", node=1)
+        filler.expect("ready")
+        self.assertEqual(placed_on_2(), 0)
+        self.cluster.must("kill", "-s", "KILL", "--job", filler.job, node=1)
+        eventually(placed_on_2, "children to be placed there again")
