@@ -22,7 +22,13 @@ void Faults::spread(int count, Duration span) {
     if (timing <= 1) at = random_.between(Duration::zero(), span);
     if (timing == 2) at += random_.any_scale(100ms);
     if (timing == 3) at += random_.between(3500ms, 5s);
-    later(at, [this] { random_.percent(60) ? aim_at_random() : strike(cluster_.any_node()); });
+    later(at, [this] {
+      if (random_.percent(60)) {
+        aim_at_random();
+      } else {
+        strike(cluster_.any_node());
+      }
+    });
   }
 }
 
@@ -42,7 +48,10 @@ void Faults::watch(const Sent& sent) {
   int hits = 0;
   if (std::ranges::find(names_, sent.name) == names_.end()) {
     names_.push_back(sent.name);
-    if (ambushes_ > 0 && random_.percent(50)) --ambushes_, ++hits;
+    if (ambushes_ > 0 && random_.percent(50)) {
+      --ambushes_;
+      ++hits;
+    }
   }
   for (Aim& aim : aims_) aim.countdown -= aim.name.empty() || aim.name == sent.name ? 1 : 0;
   hits += static_cast<int>(std::erase_if(aims_, [](const Aim& aim) { return aim.countdown <= 0; }));
@@ -65,8 +74,9 @@ void Faults::strike(NodeId victim) {
   switch (random_.pick(mix_)) {
     case Kind::crash:
       cluster_.crash(victim);
-      return later(span,
-                   [this, victim] { cluster_.has_crashed(victim) ? cluster_.restart(victim) : void(); });
+      return later(span, [this, victim] {
+        if (cluster_.has_crashed(victim)) cluster_.restart(victim);
+      });
     case Kind::pause: cluster_.pause(victim); return later(span, [this, victim] { cluster_.resume(victim); });
     case Kind::isolate: {
       const int directions = random_.between(1, 4);  // Out, in, or (twice as often) both.
@@ -140,7 +150,11 @@ void Faults::stop() {
   const Weather& usual = cluster_.options().weather;
   cluster_.network().set_weather({.latency = usual.latency, .jitter = usual.jitter});
   for (const NodeId node : cluster_.nodes()) {
-    cluster_.has_crashed(node) ? cluster_.restart(node) : cluster_.resume(node);
+    if (cluster_.has_crashed(node)) {
+      cluster_.restart(node);
+    } else {
+      cluster_.resume(node);
+    }
   }
 }
 

@@ -81,11 +81,17 @@ class Stage {
     if (first == "given") return;
     if (first == "client:") return call_from_outside(words);
     if (first.ends_with(':')) return cast_.cue(first.substr(0, first.size() - 1), words.rest());
-    if (first == "rest") return sabotaged_ ? testbed_.run_for(cluster_.random().any_scale(8s, 10)) : settle();
+    if (first == "rest") {
+      if (sabotaged_) return testbed_.run_for(cluster_.random().any_scale(8s, 10));
+      return settle();
+    }
     if (first == "run") return testbed_.run_for(words.number() * 1ms);
     if (first == "count") return sent_.clear();
     if (first == "report") return report(words.rest());
-    if (first == "expect") return sabotaged_ ? void() : expect(words);
+    if (first == "expect") {
+      if (!sabotaged_) expect(words);
+      return;
+    }
     if (first == "job") {
       const std::string name(words.next());
       return cast_.start_job(name, words.skip("on") ? cast_.take_node(words) : no_node);

@@ -32,7 +32,9 @@ concept Map = requires {
 };
 template <class T>
 concept Collection = requires(T& items) {
-  items.clear(), items.begin(), items.size();
+  items.clear();
+  items.begin();
+  items.size();
 };
 template <class T>
 concept Array = requires(T& items) {
@@ -112,7 +114,10 @@ class Reader {
   bool ok() const { return ok_; }
   std::string_view rest() const { return in_; }
   // Marks the input as damaged. Every later read gives zeros.
-  void reject() { ok_ = false, in_ = {}; }
+  void reject() {
+    ok_ = false;
+    in_ = {};
+  }
 
   std::uint64_t varint() {
     std::uint64_t value = 0;

@@ -158,7 +158,13 @@ void Foreground::on_answer(const Answer<Status>& answer) {
 
 void Foreground::on_failure(const client::Failure& failure) {
   if (failure.error == Error::unavailable && (attached_once_ || refusals_ < max_refusals)) {
-    return change_node([this] { job_ ? send_attach() : send_start(); });
+    return change_node([this] {
+      if (job_) {
+        send_attach();
+      } else {
+        send_start();
+      }
+    });
   }
   if (failure.error == Error::outcome_unknown && start_ && job_) {
     return send_attach();

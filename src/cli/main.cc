@@ -72,11 +72,20 @@ int run(const Command& command, std::vector<std::string> arguments) {
 }
 
 int dispatch(std::vector<std::string> words) {
-  if (words.empty()) return print_overview(stderr), usage_error;
+  if (words.empty()) {
+    print_overview(stderr);
+    return usage_error;
+  }
   if (words.size() == 2 && words[0] == "help") words = {words[1], "--help"};
   const std::string& name = words.front();
-  if (name == "help" || name == "--help" || name == "-h") return print_overview(stdout), success;
-  if (name == "--version") return fmt::print("vp {}\n", VPROC_VERSION), success;
+  if (name == "help" || name == "--help" || name == "-h") {
+    print_overview(stdout);
+    return success;
+  }
+  if (name == "--version") {
+    fmt::print("vp {}\n", VPROC_VERSION);
+    return success;
+  }
 
   const auto found = std::ranges::find(Command::all(), name, &Command::name);
   if (found == Command::all().end()) {

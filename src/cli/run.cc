@@ -65,7 +65,10 @@ std::optional<Invocation> invocation_of(std::string& name) {
   const fs::file_status file = fs::status(name, error);
   const bool has_slash = name.find('/') != std::string::npos;
   if (!has_slash && !fs::is_regular_file(file)) return program;
-  if (!fs::exists(file)) return warn(fmt::format("{}: {}", name, error.message())), std::nullopt;
+  if (!fs::exists(file)) {
+    warn(fmt::format("{}: {}", name, error.message()));
+    return std::nullopt;
+  }
   if (fs::is_directory(file)) return program;  // Which fails as it would in a shell.
 
   std::ifstream source(name, std::ios::binary);

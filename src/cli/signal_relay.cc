@@ -188,8 +188,10 @@ void SignalRelay::stop_self() {
 
   // SIGTSTP is what a shell expects to see. If our own group is orphaned it does nothing, and no CONT comes.
   sigset_t stop, resume;
-  sigemptyset(&stop), sigaddset(&stop, SIGTSTP);
-  sigemptyset(&resume), sigaddset(&resume, SIGCONT);
+  sigemptyset(&stop);
+  sigaddset(&stop, SIGTSTP);
+  sigemptyset(&resume);
+  sigaddset(&resume, SIGCONT);
   std::raise(SIGTSTP);
   sigprocmask(SIG_UNBLOCK, &stop, nullptr);
   sigprocmask(SIG_BLOCK, &stop, nullptr);

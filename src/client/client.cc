@@ -54,7 +54,8 @@ void Client::handle(std::string_view frame) {
   if (!answer) return fail_all(damaged().value());
   if (answer->kind == AnswerFrame::Kind::failure) {
     Failure why = decode<Failure>(answer->body).value_or(damaged().value());
-    return answer->call == no_call ? fail_all(why) : finish(answer->call, tl::unexpected(std::move(why)));
+    if (answer->call == no_call) return fail_all(why);
+    return finish(answer->call, tl::unexpected(std::move(why)));
   }
   if (answer->kind == AnswerFrame::Kind::reply) return finish(answer->call, answer->body);
 

@@ -247,7 +247,11 @@ void Daemon::wait() {
       if (!cancelled) alarm_at_.reset();
     });
   }
-  !mailboxes_ || mailboxes_->doze() ? loop_.run_one() : loop_.poll_one();
+  if (!mailboxes_ || mailboxes_->doze()) {
+    loop_.run_one();
+  } else {
+    loop_.poll_one();
+  }
   if (mailboxes_) mailboxes_->wake();
 }
 

@@ -266,7 +266,13 @@ void JobService::interrupt(Session& session, InterruptJob request, const ClientC
   const RequestId id{request_named(caller.uid, request.id.caller, request.job.number).caller,
                      request.id.sequence};
   interrupts_.interrupt({id, request.job, caller.uid, request.signal, request.grace},
-                        [call](Result<> result) { result ? call.reply() : call.fail(result.error()); });
+                        [call](Result<> result) {
+                          if (result) {
+                            call.reply();
+                          } else {
+                            call.fail(result.error());
+                          }
+                        });
 }
 
 void JobService::explain_job(Session&, ExplainJob request, const ClientCall<ExplainJob>& call) {

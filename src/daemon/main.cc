@@ -53,9 +53,14 @@ void operator delete(void* object) noexcept {
   SmallObjects* const heap = SmallObjects::for_new;
   if (heap == nullptr || !heap->owns(object)) {
     SpareBuffers* const spares = SpareBuffers::for_new_here;
-    return spares != nullptr ? spares->give(object) : std::free(object);
+    if (spares != nullptr) return spares->give(object);
+    return std::free(object);
   }
-  heap == SmallObjects::for_new_here ? heap->release(object) : heap->release_later(object);
+  if (heap == SmallObjects::for_new_here) {
+    heap->release(object);
+  } else {
+    heap->release_later(object);
+  }
 }
 
 void operator delete(void* object, std::size_t /*size*/) noexcept { operator delete(object); }

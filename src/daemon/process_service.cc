@@ -93,7 +93,13 @@ void kill(Kernel& kernel, const Caller& caller, const SendSignal& request,
   const SignalInfo info{.signal = request.signal, .uid = caller.uid};
   kernel.kill(owned_by(caller, request.id),
               {.target = request.target, .info = info, .begun_in = request.begun_in},
-              [call](Result<> result) { result ? call.reply() : call.fail(result.error()); });
+              [call](Result<> result) {
+                if (result) {
+                  call.reply();
+                } else {
+                  call.fail(result.error());
+                }
+              });
 }
 
 void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const ClientCall<Migrate>& call) {
@@ -101,7 +107,11 @@ void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const
   kernel.migrate(
       caller.uid, request.pid, request.to,
       [call](MoveResult result) {
-        result ? call.reply() : call.fail(result.error().error, result.error().reason);
+        if (result) {
+          call.reply();
+        } else {
+          call.fail(result.error().error, result.error().reason);
+        }
       },
       request.force);
 }

@@ -40,7 +40,11 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
   void call(const Request& request, std::function<void(Outcome)> done) {
     done_ = std::move(done);
     session_.call(request);
-    socket_.is_open() ? write() : resolve();
+    if (socket_.is_open()) {
+      write();
+    } else {
+      resolve();
+    }
   }
 
   // Returns the callback of the call that this cuts short, if any.
@@ -58,7 +62,11 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
   auto then(Step step) {
     return [self = shared_from_this(), step](error_code error, const auto&... results) {
       if (self->closed_) return;
-      error ? self->fail(error.message()) : step(results...);
+      if (error) {
+        self->fail(error.message());
+      } else {
+        step(results...);
+      }
     };
   }
 
@@ -85,7 +93,11 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
                           ::fcntl(socket_.native_handle(), F_SETFD, FD_CLOEXEC);
                           error_code not_tcp;
                           socket_.set_option(asio::ip::tcp::no_delay(true), not_tcp);
-                          endpoint_.kind == Endpoint::Kind::https ? shake_hands() : converse();
+                          if (endpoint_.kind == Endpoint::Kind::https) {
+                            shake_hands();
+                          } else {
+                            converse();
+                          }
                         }));
   }
 
@@ -111,8 +123,11 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
       write();
       report();
     });
-    tls_ ? asio::async_write(*tls_, asio::buffer(output_), written)
-         : asio::async_write(socket_, asio::buffer(output_), written);
+    if (tls_) {
+      asio::async_write(*tls_, asio::buffer(output_), written);
+    } else {
+      asio::async_write(socket_, asio::buffer(output_), written);
+    }
   }
 
   void read() {
@@ -123,8 +138,11 @@ class Connection::Line : public std::enable_shared_from_this<Line> {
       read();
       report();
     });
-    tls_ ? tls_->async_read_some(asio::buffer(input_), heard)
-         : socket_.async_read_some(asio::buffer(input_), heard);
+    if (tls_) {
+      tls_->async_read_some(asio::buffer(input_), heard);
+    } else {
+      socket_.async_read_some(asio::buffer(input_), heard);
+    }
   }
 
   void report() {
@@ -184,7 +202,11 @@ tl::expected<std::shared_ptr<asio::ssl::context>, std::string> load_credentials(
   const auto complaint = [&](const std::string& file) {
     return tl::unexpected(fmt::format("cannot use '{}' for etcd: {}", file, error.message()));
   };
-  ca.empty() ? tls->set_default_verify_paths(error) : tls->load_verify_file(ca, error);
+  if (ca.empty()) {
+    tls->set_default_verify_paths(error);
+  } else {
+    tls->load_verify_file(ca, error);
+  }
   if (error) return complaint(ca);
   if (certificate.empty()) return tls;
   if (tls->use_certificate_chain_file(certificate, error)) return complaint(certificate);

@@ -147,7 +147,11 @@ class EtcdStore final : public Store {
     const std::function<void()> answer = [done = std::move(call->done), body = std::move(body),
                                           repeated = call->attempts.size() > 1] { done(body, repeated); };
     calls_.erase(call);
-    options_.deliver ? options_.deliver(answer) : answer();
+    if (options_.deliver) {
+      options_.deliver(answer);
+    } else {
+      answer();
+    }
   }
 
   std::unique_ptr<Connection> connect(std::size_t member) {

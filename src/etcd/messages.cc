@@ -33,7 +33,11 @@ void add_comparison(pbf_builder<TxnRequest>& request, const std::string& key,
   pbf_builder<Compare> equality(request, TxnRequest::compare);
   equality.add_enum(Compare::target, value ? compare_value : compare_creation);
   equality.add_bytes(Compare::key, key);
-  value ? equality.add_bytes(Compare::value, *value) : equality.add_int64(Compare::create_revision, 0);
+  if (value) {
+    equality.add_bytes(Compare::value, *value);
+  } else {
+    equality.add_int64(Compare::create_revision, 0);
+  }
 }
 
 void add_write(pbf_builder<TxnRequest>& request, const std::string& key,

@@ -77,7 +77,10 @@ ssize_t Descriptor::transfer(Direction direction, char* bytes, std::size_t size)
     has_nowait_ = false;
   }
   if (!is_storage() && (fcntl(fd_, F_GETFL) & O_NONBLOCK) == 0) {
-    if (!probe(direction)) return errno = EAGAIN, -1;
+    if (!probe(direction)) {
+      errno = EAGAIN;
+      return -1;
+    }
     if (!in) size = std::min<std::size_t>(size, PIPE_BUF);  // All the room that POLLOUT promises.
   }
   const ssize_t count = in ? ::read(fd_, bytes, size) : ::write(fd_, bytes, size);

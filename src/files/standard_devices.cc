@@ -103,7 +103,9 @@ void StandardDevices::set_modes(const TerminalModes& modes, bool discard_input) 
   termios next{};
   if (tcgetattr(state_->terminal(), &next) != 0) return;
   if (!state_->original) state_->original = next;
-  next.c_iflag = modes.input, next.c_oflag = modes.output, next.c_cflag = modes.control,
+  next.c_iflag = modes.input;
+  next.c_oflag = modes.output;
+  next.c_cflag = modes.control;
   next.c_lflag = modes.local;
   std::ranges::copy(modes.characters, next.c_cc);
   state_->wanted = next;

@@ -88,7 +88,13 @@ void Ledger::Parts::on_view_change() {
 }
 
 void Ledger::Parts::recover(const Barrier::Done& done) {
-  scribe.await_filing([this, done] { keeper ? keeper->recover(done) : done(); });
+  scribe.await_filing([this, done] {
+    if (keeper) {
+      keeper->recover(done);
+    } else {
+      done();
+    }
+  });
 }
 
 void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {

@@ -55,7 +55,10 @@ class PacketQueue {
     drop(count, offset);
   }
 
-  void shrink_to_fit() { bytes_.shrink_to_fit(), entries_.shrink_to_fit(); }
+  void shrink_to_fit() {
+    bytes_.shrink_to_fit();
+    entries_.shrink_to_fit();
+  }
 
   bool empty() const { return entries_.empty(); }
   std::size_t bytes() const { return bytes_.size() + entries_.size() * sizeof(Entry); }

@@ -87,36 +87,41 @@ void Membership::Agent::receive(std::string_view bytes) {
   const auto correct_sender = [&] {
     if (view < context.charter.number) context.send(from, Notice{});
   };
-  std::visit(
-      Overloaded{[&](const Join& join) { coordinator ? coordinator->on(join, from) : correct_sender(); },
-                 [&](const Invitation& invitation) {
-                   if (lease || wishes.leaving || invitation.nonce != nonce_) return;
-                   expect_coordinators();
-                   context.send(from, application(true));
-                 },
-                 [&](const Heartbeat& heartbeat) {
-                   if (!coordinator || !coordinator->on(heartbeat, from)) correct_sender();
-                 },
-                 [&](Acknowledgement& ack) {
-                   if (!lease || ack.since != lease->since()) return;
-                   if (ack.lease > 0s) expect_coordinators();
-                   if (coordinator) coordinator->on(ack, from.node);
-                   lease->on(std::move(ack), from.node);
-                 },
-                 [&](const Votes& votes) {
-                   if (coordinator) coordinator->on(votes, view, from.node);
-                 },
-                 [](const Notice&) {}, [&](const Fetch& fetch) { chronicle_.on(fetch, view, from); },
-                 [&](Piece& piece) { chronicle_.on(std::move(piece), view, from); },
-                 [&](const Obituary& obituary) {
-                   if (coordinator) coordinator->on(obituary, from.node);
-                 },
-                 [&](const Complaint& complaint) { path_check_.on(complaint, from); },
-                 [&](const Probe& probe) { path_check_.on(probe, from); },
-                 [&](const ProbeAnswer& answer) { path_check_.on(answer, from.node); },
-                 [&](const ProbeRequest& request) { path_check_.on(request, from); },
-                 [&](const ProbeReport& report) { path_check_.on(report, from.node); }},
-      datagram->body);
+  std::visit(Overloaded{[&](const Join& join) {
+                          if (coordinator) {
+                            coordinator->on(join, from);
+                          } else {
+                            correct_sender();
+                          }
+                        },
+                        [&](const Invitation& invitation) {
+                          if (lease || wishes.leaving || invitation.nonce != nonce_) return;
+                          expect_coordinators();
+                          context.send(from, application(true));
+                        },
+                        [&](const Heartbeat& heartbeat) {
+                          if (!coordinator || !coordinator->on(heartbeat, from)) correct_sender();
+                        },
+                        [&](Acknowledgement& ack) {
+                          if (!lease || ack.since != lease->since()) return;
+                          if (ack.lease > 0s) expect_coordinators();
+                          if (coordinator) coordinator->on(ack, from.node);
+                          lease->on(std::move(ack), from.node);
+                        },
+                        [&](const Votes& votes) {
+                          if (coordinator) coordinator->on(votes, view, from.node);
+                        },
+                        [](const Notice&) {}, [&](const Fetch& fetch) { chronicle_.on(fetch, view, from); },
+                        [&](Piece& piece) { chronicle_.on(std::move(piece), view, from); },
+                        [&](const Obituary& obituary) {
+                          if (coordinator) coordinator->on(obituary, from.node);
+                        },
+                        [&](const Complaint& complaint) { path_check_.on(complaint, from); },
+                        [&](const Probe& probe) { path_check_.on(probe, from); },
+                        [&](const ProbeAnswer& answer) { path_check_.on(answer, from.node); },
+                        [&](const ProbeRequest& request) { path_check_.on(request, from); },
+                        [&](const ProbeReport& report) { path_check_.on(report, from.node); }},
+             datagram->body);
   if (!std::holds_alternative<Piece>(datagram->body)) chronicle_.learn_of(view, from);
 }
 

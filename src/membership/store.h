@@ -46,7 +46,11 @@ class Store {
   virtual void read_page(Range range, std::function<void(Result<Page>)> done) = 0;
   void read(std::string prefix, std::function<void(Result<Entries>)> done) {
     read_page({std::move(prefix)}, [done = std::move(done)](Result<Page> page) {
-      page ? done(std::move(page->entries)) : done(fail(page.error()));
+      if (page) {
+        done(std::move(page->entries));
+      } else {
+        done(fail(page.error()));
+      }
     });
   }
   // Makes all the writes if all that is expected holds, and says whether it did. After an error they may

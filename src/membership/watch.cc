@@ -116,7 +116,10 @@ void Watch::survey_loads() {
   });
   std::size_t room = count / 8 + 1;
   for (const auto& [node, load] : light_) {
-    if (room > 0 && load.is_well_above(mean)) crowded.set(number_of(node)), --room;
+    if (room > 0 && load.is_well_above(mean)) {
+      crowded.set(number_of(node));
+      --room;
+    }
     shedding += load.shedding ? 1 : 0;
   }
   survey_ = {.mean = mean, .crowded = PackedNodes(crowded), .shedding = shedding};

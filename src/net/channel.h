@@ -27,7 +27,10 @@ class Channel {
   void queue(std::string_view frame);
   // Writes what the socket will take. False if the channel is broken; frames may still be left to read.
   bool flush();
-  bool send(std::string_view frame) { return queue(frame), flush(); }
+  bool send(std::string_view frame) {
+    queue(frame);
+    return flush();
+  }
   bool wants_write() const { return !broken_ && (written_ < wire_.size() || !plain_.empty()); }
   bool is_shaking_hands() const;
   std::size_t unsent() const;

@@ -20,7 +20,13 @@ void Connection::close() {
   ::shutdown(channel_.fd(), SHUT_RDWR);
 }
 
-void Connection::flush() { is_costly() ? update_interest() : write(); }
+void Connection::flush() {
+  if (is_costly()) {
+    update_interest();
+  } else {
+    write();
+  }
+}
 
 void Connection::write() {
   if (owner_ == nullptr) return;

@@ -37,7 +37,10 @@ class ByteQueue {
   }
 
   void write(Writer& out) const { out(view()); }
-  void read(Reader& in) { in(bytes_), head_ = 0; }
+  void read(Reader& in) {
+    in(bytes_);
+    head_ = 0;
+  }
 
  private:
   std::string bytes_;

@@ -14,7 +14,8 @@ TEST(Drain, SpreadsEverythingOverTheOpenNodesWithNobodyAsking) {
   Farm farm(5);
   farm.configure({.enabled = false});
   farm.add(1, 900, {.pinned = true});
-  set_draining(farm, 1), set_draining(farm, 2);
+  set_draining(farm, 1);
+  set_draining(farm, 2);
   EXPECT_FALSE(farm[1].drain.progress().is_complete());
   farm.run_for(1s);
   EXPECT_EQ(farm[1].count() + farm[2].count(), 0U);
@@ -26,7 +27,8 @@ TEST(Drain, IsNotCompleteUntilEveryNodeKnows) {
   Farm farm(3);
   farm.view.members[0].draining = true;
   ++farm.view.number;
-  farm[1].roster.install(farm.view), farm[2].roster.install(farm.view);
+  farm[1].roster.install(farm.view);
+  farm[2].roster.install(farm.view);
   farm.run_for(5s);
   EXPECT_FALSE(farm[1].drain.progress().is_complete());
 }
@@ -47,7 +49,10 @@ TEST(Drain, WaitsForEachDutyInTurn) {
   Farm farm(3);
   bool first_done = false, second_asked = false;
   farm[1].drain.add_duty([&] { return DrainProgress{first_done ? "" : "the first"}; });
-  farm[1].drain.add_duty([&] { return second_asked = true, DrainProgress{}; });
+  farm[1].drain.add_duty([&] {
+    second_asked = true;
+    return DrainProgress{};
+  });
   set_draining(farm, 1);
   farm.run_for(1s);
   EXPECT_EQ(farm[1].drain.progress().waiting_for, "the first");

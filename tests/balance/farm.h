@@ -101,10 +101,12 @@ class Farm {
   void beat() {
     LoadHints hints;
     for (const auto& site : sites) {
-      hints.mean.processes += site->load.processes, hints.mean.busy += site->load.busy;
+      hints.mean.processes += site->load.processes;
+      hints.mean.busy += site->load.busy;
       hints.shedding += site->load.shedding ? 1 : 0;
     }
-    hints.mean.processes /= sites.size(), hints.mean.busy /= sites.size();
+    hints.mean.processes /= sites.size();
+    hints.mean.busy /= sites.size();
     std::vector<PeerLoad> light;
     for (const auto& site : sites) {
       const Load& load = site->load;

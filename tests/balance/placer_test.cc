@@ -157,7 +157,9 @@ class Shots {
     Layout layout;
     const auto fork = [&](NodeId from, const Birth& birth) {
       const NodeId to = sites_[number_of(from) - 1]->placer.place(PlacePolicy::automatic, birth);
-      ++layout.counts[to], ++layout.processes, layout.away += to != from;
+      ++layout.counts[to];
+      ++layout.processes;
+      layout.away += to != from;
       layout.links.emplace(from, to);
       return to;
     };

@@ -7,7 +7,9 @@ constexpr NodeId n1{1}, n2{2}, n3{3}, n4{4};
 
 TEST_F(LinksTest, EveryMessageArrivesOnceAndInOrderOverABadNetwork) {
   start({.piece_size = 50, .window = 2000});
-  loss = 20, repeats = 20, jitter = 40;
+  loss = 20;
+  repeats = 20;
+  jitter = 40;
   std::map<std::pair<NodeId, NodeId>, Texts> sent;
   for (int i = 0; i < 2000; ++i) {
     const auto from = static_cast<NodeId>(1 + random() % 4);

@@ -69,7 +69,10 @@ TEST_F(MailboxesTest, ASleepingReaderGetsEveryPacketOfManyWriters) {
   while (count < std::size_t{writers} * each) {
     ASSERT_TRUE(!inbox->doze() || context.run_one_for(60s) == 1) << "no bell after " << count << " packets";
     inbox->wake();
-    inbox->receive([&](std::string_view packet) { ++count, distinct.emplace(packet); });
+    inbox->receive([&](std::string_view packet) {
+      ++count;
+      distinct.emplace(packet);
+    });
   }
   EXPECT_EQ(distinct.size(), count);
   for (const pid_t child : children) EXPECT_EQ(::waitpid(child, nullptr, 0), child);

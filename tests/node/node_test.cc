@@ -24,7 +24,10 @@ class NodeTest : public testing::Test {
   NodeTest() {
     trio.run(100, 100ms);
     trio.has_lease = [this](NodeId id) { return id != n1 || leased; };
-    trio.tamper = [this](std::string packet) { return ++packets, packet; };
+    trio.tamper = [this](std::string packet) {
+      ++packets;
+      return packet;
+    };
     for (Node* node : {&one, &two})
       node->post().on<Knock>([this](Incarnation, Knock knock) { knocks += knock.times; });
   }

@@ -7,7 +7,10 @@
 
 int main(int count, char** arguments) {
   using namespace vproc;
-  if (count != 3) return std::cerr << "usage: simulated-vsh SEED SCRIPT\n", 2;
+  if (count != 3) {
+    std::cerr << "usage: simulated-vsh SEED SCRIPT\n";
+    return 2;
+  }
   std::ostringstream script;
   script << std::ifstream(arguments[2]).rdbuf();
 

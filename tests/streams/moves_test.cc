@@ -24,7 +24,8 @@ void expect_output(const std::string& script, const std::string& wanted) {
     ShellCluster farm(options);
     run_shuffled(farm, script, 0);
     EXPECT_EQ(farm.devices.output, wanted);
-    ++runs, moves += farm.moves();
+    ++runs;
+    moves += farm.moves();
     runs_with_moves += farm.moves() > 0 ? 1 : 0;
   });
   EXPECT_GT(moves, runs) << "the script ends too soon to be moved";

@@ -129,7 +129,8 @@ TEST_F(Races, AReaderToldToWaitByAFormerHomeAsksTheNewOne) {
   Stream on_two = copy_to(2, in);
   const Stream on_three = copy_to(3, in), writer = copy_to(4, out);
   deliver();
-  in.reset(), out.reset();
+  in.reset();
+  out.reset();
 
   held = {{1, 3}};
   const auto read = ask(3, on_three, Read{9});

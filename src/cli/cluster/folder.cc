@@ -66,7 +66,11 @@ bool await_end(pid_t pid, Duration patience) {
 
 // In the child. Returns only on failure.
 void become(Server server, const Folder& folder, const Fd& locks, std::vector<std::string> command) {
-  server.is_node() ? ::setpgid(0, 0) : ::setsid();
+  if (server.is_node()) {
+    ::setpgid(0, 0);
+  } else {
+    ::setsid();
+  }
   // A node that writes to many others should finish before any of them takes its processor.
   const sched_param no_priority{};
   if (server.is_node()) ::sched_setscheduler(0, SCHED_BATCH, &no_priority);

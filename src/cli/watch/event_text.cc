@@ -52,11 +52,15 @@ std::string sentence_for(const observe::Event& event) {
 nlohmann::ordered_json json_of(const observe::Event& event) {
   nlohmann::ordered_json json{
       {"time", time_now()}, {"event", name_of(event.kind)}, {"node", number_of(event.node)}};
-  if (event.pid != 0) json["pid"] = event.pid, json["job"] = event.job;
+  if (event.pid != 0) {
+    json["pid"] = event.pid;
+    json["job"] = event.job;
+  }
   if (event.kind == moved) json["from"] = number_of(event.from);
   if (event.kind == lost || event.kind == leader_ended) {
     const Status status = event.kind == lost ? Status::node_failure() : event.status;
-    json["status"] = status.shell_code(), json["reason"] = status.reason();
+    json["status"] = status.shell_code();
+    json["reason"] = status.reason();
   }
   json["text"] = sentence_for(event);
   return json;

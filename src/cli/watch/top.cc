@@ -22,15 +22,25 @@ class Screen {
  public:
   Screen() {
     initscr();
-    cbreak(), noecho(), curs_set(0), nodelay(stdscr, true), keypad(stdscr, true);
-    start_color(), use_default_colors();
-    init_pair(good, COLOR_GREEN, -1), init_pair(warning, COLOR_YELLOW, -1);
-    init_pair(bad, COLOR_RED, -1), init_pair(notice, COLOR_MAGENTA, -1);
+    cbreak();
+    noecho();
+    curs_set(0);
+    nodelay(stdscr, true);
+    keypad(stdscr, true);
+    start_color();
+    use_default_colors();
+    init_pair(good, COLOR_GREEN, -1);
+    init_pair(warning, COLOR_YELLOW, -1);
+    init_pair(bad, COLOR_RED, -1);
+    init_pair(notice, COLOR_MAGENTA, -1);
   }
   Screen(const Screen&) = delete;
   ~Screen() { endwin(); }
 
-  void begin() { erase(), row_ = 0; }
+  void begin() {
+    erase();
+    row_ = 0;
+  }
   int rows_left() const { return LINES - row_; }
   void put(int column, std::string_view text, Colour colour, attr_t style = A_NORMAL) const {
     if (rows_left() <= 0 || column >= COLS) return;
@@ -148,7 +158,10 @@ class Top {
   bool take_keys() {
     for (int key = getch(); key != ERR; key = getch()) {
       if (key == 'q') return false;
-      if (key == 'n' || key == 'j') lists_nodes_ = key == 'n', skipped_ = 0;
+      if (key == 'n' || key == 'j') {
+        lists_nodes_ = key == 'n';
+        skipped_ = 0;
+      }
       if (key == 'm') shows_map_ = !shows_map_;
       const std::size_t rows = lists_nodes_ ? farm_.nodes.size() : farm_.jobs.size();
       const std::size_t step = key == KEY_NPAGE || key == KEY_PPAGE ? 10 : 1;
@@ -176,7 +189,11 @@ class Top {
                              Bytes{farm_.room().memory}.text(), needs.queued));
     if (!trouble_.empty()) screen_.line(trouble_, bad);
     if (shows_map_) draw_map(screen_, farm_.nodes);
-    lists_nodes_ ? draw_nodes(screen_, farm_, skipped_) : draw_jobs(screen_, farm_.jobs, skipped_);
+    if (lists_nodes_) {
+      draw_nodes(screen_, farm_, skipped_);
+    } else {
+      draw_jobs(screen_, farm_.jobs, skipped_);
+    }
     refresh();
   }
 

@@ -43,7 +43,11 @@ bool Archive::note_stored(const JobRecord& record) {
 // Another coordinator is writing, so leave it to go on.
 void Archive::on(const Stored& stored) {
   for (const JobRecord& record : stored.records) note_stored(record);
-  changed_.empty() ? write_timer_.cancel() : write_timer_.set(deference_);
+  if (changed_.empty()) {
+    write_timer_.cancel();
+  } else {
+    write_timer_.set(deference_);
+  }
 }
 
 // Only the first coordinator deletes records, so only it can tell one that was lost from one that has
@@ -60,7 +64,11 @@ void Archive::load(std::optional<Store::Bookmark> from) {
                            lifetime_.guard([this](const Result<Store::Page>& page) {
                              if (!page) return retry(retry_delay);
                              take(page->entries);
-                             page->next ? load(page->next) : finish_loading();
+                             if (page->next) {
+                               load(page->next);
+                             } else {
+                               finish_loading();
+                             }
                            }));
 }
 

@@ -98,11 +98,18 @@ void Thread::on_boundary(Stop::Kind kind) {
   if (call_) return call_->on_stop(kind);
   const Registers registers = tracee.registers();
   const bool is_entry = registers.call() != Registers::no_call && registers.result() == -ENOSYS;
-  is_entry ? on_trap(false) : resume();
+  if (is_entry) {
+    on_trap(false);
+  } else {
+    resume();
+  }
 }
 
 void Thread::on_trap(bool is_asked) {
-  if (call_) return is_asked ? tracee.answer({}) : tracee.resume_to_call_boundary();  // We are running it.
+  if (call_) {  // The trap is of a call that the agent itself is making.
+    if (is_asked) return tracee.answer({});
+    return tracee.resume_to_call_boundary();
+  }
   call_.emplace(process_, *this, tracee.registers(), is_asked);
   if (!process_.is_held()) {
     wants_trap = false;
@@ -177,7 +184,11 @@ void Thread::resume(int signal) {
     tracee.set_blocked(~SignalMask{0});
   }
   if (process_.is_held()) tracee.interrupt();
-  is_wound_back() || progress.written != 0 ? tracee.resume_to_call_boundary(signal) : tracee.resume(signal);
+  if (is_wound_back() || progress.written != 0) {
+    tracee.resume_to_call_boundary(signal);
+  } else {
+    tracee.resume(signal);
+  }
 }
 
 }  // namespace vproc::native

@@ -150,7 +150,11 @@ void guard_direct(Rules& rules, int fd) {
 void trap_streams(Rules& rules, const Traps& traps) {
   rules.ask(stream_questions, {{0, SCMP_CMP_GE, traps.direct.size(), 0}});
   for (int fd = 0; fd < std::ssize(traps.direct); ++fd) {
-    traps.direct.at(fd) ? guard_direct(rules, fd) : rules.ask(stream_questions, {int_is(0, fd)});
+    if (traps.direct.at(fd)) {
+      guard_direct(rules, fd);
+    } else {
+      rules.ask(stream_questions, {int_is(0, fd)});
+    }
   }
   rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
               SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});

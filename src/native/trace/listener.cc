@@ -42,7 +42,11 @@ void Listeners::listen(const std::shared_ptr<Listener>& listener) {
     const auto open = listener.lock();
     pollfd state{.fd = open->fd(), .events = POLLIN};
     while (poll(&state, 1, 0) == 1 && (state.revents & POLLIN) != 0) hear(open);
-    (state.revents & POLLHUP) != 0 ? void(all_.erase(open)) : listen(open);
+    if ((state.revents & POLLHUP) != 0) {
+      all_.erase(open);
+    } else {
+      listen(open);
+    }
   };
   listener->descriptor.async_wait(listener->descriptor.wait_read, lifetime_.guard(on_readable));
 }

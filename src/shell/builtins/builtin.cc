@@ -36,7 +36,10 @@ char Invocation::next_option(std::string_view letters) {
   if (unread_letters.empty()) {
     if (operands.empty() || operands.front().size() < 2 || operands.front().view().front() != '-') return 0;
     unread_letters = take_operand().substr(1);
-    if (unread_letters == "-") return unread_letters = {}, 0;
+    if (unread_letters == "-") {
+      unread_letters = {};
+      return 0;
+    }
   }
   process.effort.add(1);
   const char letter = unread_letters.front();

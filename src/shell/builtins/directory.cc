@@ -104,7 +104,10 @@ Outcome cd(Invocation& call) {
 
 Outcome pwd(Invocation& call) {
   const std::string& directory = call.process.state.settings->directory;
-  if (!wants_physical(call)) return call.out = directory + '\n', 0;
+  if (!wants_physical(call)) {
+    call.out = directory + '\n';
+    return 0;
+  }
   const Answer& resolved = resolve(call.process, directory);
   if (resolved.error != 0) throw ShellError{std::string(describe_errno(resolved.error)), 1};
   call.out = resolved.data + '\n';

@@ -95,7 +95,10 @@ class Printer {
     };
     Conversion conversion{std::string(take_span("#-+ 0"))};
     conversion.width = take_size();
-    if (format.starts_with('.')) format.remove_prefix(1), conversion.precision = take_size();
+    if (format.starts_with('.')) {
+      format.remove_prefix(1);
+      conversion.precision = take_size();
+    }
     if (format.empty()) raise_error("missing format character");
     const char letter = format.front();
     format.remove_prefix(1);

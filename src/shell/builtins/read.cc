@@ -27,7 +27,10 @@ class Line {
     while (next_ < end_ && !is_separator(next_)) ++next_;
     const std::string_view result = std::string_view(text_).substr(start, next_ - start);
     skip_blanks();
-    if (next_ < end_ && is_separator(next_)) ++next_, skip_blanks();
+    if (next_ < end_ && is_separator(next_)) {
+      ++next_;
+      skip_blanks();
+    }
     return result;
   }
 

@@ -140,8 +140,10 @@ Outcome ulimit(Invocation& call) {
   if (call.operands.size() > (all ? 0 : 1)) raise_error("too many arguments");
   for (const Resource& resource : resources) {
     if (!all && resource.letter != chosen) continue;
-    if (!call.operands.empty())
-      return set_limit(call.process, resource, call.operands.front(), which != 'H', which != 'S'), 0;
+    if (!call.operands.empty()) {
+      set_limit(call.process, resource, call.operands.front(), which != 'H', which != 'S');
+      return 0;
+    }
     const ResourceLimit limit = limit_of(call.process, resource);
     const std::uint64_t value = which == 'H' ? limit.hard : limit.soft;
     if (all) call.out += fmt::format("{:<20} ", resource.title);

@@ -170,7 +170,10 @@ Outcome kill(Invocation& call) {
   Progress& progress = process.scratch().progress;
   if (progress.done >= call.operands.size()) return progress.status;
   const std::string_view operand = call.operands[progress.done];
-  if (operand.starts_with('%')) return resolve_job(call, progress.done), Outcome::Kind::again;
+  if (operand.starts_with('%')) {
+    resolve_job(call, progress.done);
+    return Outcome::Kind::again;
+  }
   if (call.operands.size() - progress.done > 1) {
     const auto pids = leading_pids(process, call.operands.subspan(progress.done));
     if (pids.size() > 1) return kill_each(call, pids, signal);

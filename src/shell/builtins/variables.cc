@@ -75,7 +75,10 @@ Outcome unset(Invocation& call) {
 
 Outcome set(Invocation& call) {
   State& state = call.process.state;
-  if (call.operands.empty()) return list_variables(call, &Variable::is_set, ""), 0;
+  if (call.operands.empty()) {
+    list_variables(call, &Variable::is_set, "");
+    return 0;
+  }
   Options options = state.options;
   std::span<const Text> rest =
       call.operands.subspan(parse_options(call.operands, options, [&](char letter, bool on) {

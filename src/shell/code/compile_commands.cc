@@ -246,7 +246,10 @@ void Compiler::compound(const ast::Command& node, Flags flags) {
           [&](const ast::Pipeline&) { run_forked(ForkSite::Kind::foreground, node); },
           [&](const ast::Subshell& subshell) { run_forked(ForkSite::Kind::foreground, *subshell.body); },
           [&](const ast::Background& job) { run_forked(ForkSite::Kind::background, *job.body); },
-          [&](const ast::Not& negation) { command(*negation.body, tested), emit(Op::negate); },
+          [&](const ast::Not& negation) {
+            command(*negation.body, tested);
+            emit(Op::negate);
+          },
           [&](const ast::AndOr& chain) { and_or(chain, flags); },
           [&](const ast::If& clause) { if_clause(clause, flags); },
           [&](const ast::Case& clause) { case_clause(clause, flags); },

@@ -136,7 +136,10 @@ class FormulaParser {
     for (const Binary* next = peek_binary(); next != nullptr && next->level >= lowest_level;
          next = peek_binary()) {
       rest_.remove_prefix(next->symbol.size());
-      const auto right = [&] { binary(next->level + 1, depth + 1), emit(next->op); };
+      const auto right = [&] {
+        binary(next->level + 1, depth + 1);
+        emit(next->op);
+      };
       switch (next->level) {
         case or_level: choose([&] { emit(Op::number, 1); }, right); break;
         case and_level: choose(right, [&] { emit(Op::number, 0); }); break;
@@ -149,7 +152,11 @@ class FormulaParser {
     if (depth > max_nesting) fail("nested too deeply");
     for (const auto& [symbol, op] :
          {std::pair{'-', Op::negate}, {'~', Op::complement}, {'!', Op::logical_not}}) {
-      if (accept(symbol)) return unary(depth + 1), void(emit(op));
+      if (accept(symbol)) {
+        unary(depth + 1);
+        emit(op);
+        return;
+      }
     }
     if (accept('+')) return unary(depth + 1);
     if (accept('(')) {
@@ -243,7 +250,10 @@ std::optional<std::int64_t> parse_integer(std::string_view text) {
   const bool negative = text.starts_with('-');
   if (negative || text.starts_with('+')) text.remove_prefix(1);
   int base = text.starts_with('0') ? 8 : 10;
-  if (text.starts_with("0x") || text.starts_with("0X")) base = 16, text.remove_prefix(2);
+  if (text.starts_with("0x") || text.starts_with("0X")) {
+    base = 16;
+    text.remove_prefix(2);
+  }
   std::uint64_t magnitude = std::numeric_limits<std::uint64_t>::max();  // What is left of it on overflow.
   if (text.empty() || std::from_chars(text.begin(), text.end(), magnitude, base).ptr != text.end()) return {};
   const std::uint64_t limit = std::numeric_limits<std::int64_t>::max();

@@ -155,7 +155,10 @@ Flow call_command(Process& process, const Instruction& instruction) {
     for (const Text& word : scratch.words) bytes += word.size();
     process.check_size(bytes);
     process.burn(bytes + scratch.words.size() * sizeof(Text));
-    if (process.has(Option::xtrace)) return trace(process, join(scratch.words)), Flow::again;
+    if (process.has(Option::xtrace)) {
+      trace(process, join(scratch.words));
+      return Flow::again;
+    }
   }
   const Flow flow = dispatch(process, instruction);
   if (flow == Flow::next) clear_command(process);

@@ -96,7 +96,10 @@ void break_loops(Process& process, int count, bool then_continue) {
   State& state = process.state;
   std::size_t kept = 0, at = state.frames.size();
   for (; at > 0 && count > 0 && !std::holds_alternative<FunctionCall>(state.frames[at - 1]); --at) {
-    if (std::holds_alternative<Loop>(state.frames[at - 1])) kept = at, --count;
+    if (std::holds_alternative<Loop>(state.frames[at - 1])) {
+      kept = at;
+      --count;
+    }
   }
   if (kept == 0 && at == 0 && state.forked_in_loop) return exit_shell(process, 0);
   if (kept == 0) return void(++state.at.next);

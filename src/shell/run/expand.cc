@@ -211,7 +211,10 @@ void close_word(Process& process) {
 Flow close_fields(Process& process) {
   OpenWords& open = process.scratch().open;
   if (open.in_field) end_field(process);
-  if (!process.scratch().globbing.fields.empty()) return expand_pathnames(process), Flow::again;
+  if (!process.scratch().globbing.fields.empty()) {
+    expand_pathnames(process);
+    return Flow::again;
+  }
   open.after_blank = false;
   open.marks.clear();
   return Flow::next;

@@ -70,7 +70,10 @@ Flow end_input(Process& process, Input& input) {
   if (input.kind == Input::Kind::standard_input && process.is_interactive()) {
     const bool stays = process.has(Option::ignoreeof) && process.state.terminal != nullptr;
     process.write(2, stays ? "\nUse \"exit\" to leave the shell.\n" : "\n");
-    if (stays) return forget_typed_text(input), Flow::again;
+    if (stays) {
+      forget_typed_text(input);
+      return Flow::again;
+    }
   }
   if (!input.has_run) process.state.status = 0;
   pop_frame(process);
@@ -89,7 +92,11 @@ void run_next_command(Process& process, Input& input) {
     }
     input.offset += compiled.length;
     input.line = compiled.next_line;
-    if (unread(input).empty()) input.text = {}, input.offset = 0, input.awaited = {};
+    if (unread(input).empty()) {
+      input.text = {};
+      input.offset = 0;
+      input.awaited = {};
+    }
     if (compiled.code->is_empty() || (process.has(Option::noexec) && !process.is_interactive())) return;
     input.has_run = true;
     process.state.at = {compiled.code};

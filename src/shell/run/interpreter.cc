@@ -29,7 +29,10 @@ Flow jump_if(bool condition, Process& process, const Instruction& instruction) {
 Flow check(Process& process, const Instruction& instruction) {
   State& state = process.state;
   process.scratch().substitution_status = 0;
-  if (process.has_signal()) return start_trap(process), Flow::again;
+  if (process.has_signal()) {
+    start_trap(process);
+    return Flow::again;
+  }
   if (state.status == 0 || !process.has(Option::errexit) || state.tested ||
       instruction.has(Instruction::tested)) {
     return Flow::next;
@@ -119,8 +122,14 @@ Flow execute(Process& process, const Code& code, const Instruction& i) {
     case Op::append: assign(process, code.parameters[i.a], i); break;
     case Op::redirect: return jump_if(!try_redirect(process, i), process, i);
     case Op::open_scope: push_frame(process, Scope{i.has(Instruction::scoped)}); break;
-    case Op::close_scope: top_frame<Scope>(state), pop_frame(process); break;
-    case Op::keep_scope: top_frame<Scope>(state), state.frames.pop_back(); break;
+    case Op::close_scope:
+      top_frame<Scope>(state);
+      pop_frame(process);
+      break;
+    case Op::keep_scope:
+      top_frame<Scope>(state);
+      state.frames.pop_back();
+      break;
     case Op::call: return call_command(process, i);
 
     case Op::check: return check(process, i);
@@ -139,7 +148,10 @@ Flow execute(Process& process, const Code& code, const Instruction& i) {
     case Op::open_loop: open_loop(process, i); break;
     case Op::next_item: return jump_if(!next_item(process, code.parameters[i.a]), process, i);
     case Op::repeat: return repeat(process, i);
-    case Op::close_loop: state.status = top_frame<Loop>(state).status, pop_frame(process); break;
+    case Op::close_loop:
+      state.status = top_frame<Loop>(state).status;
+      pop_frame(process);
+      break;
   }
   return Flow::next;
 }

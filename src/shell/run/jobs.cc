@@ -169,7 +169,10 @@ State subshell_state(Process& process, const Needs& needs) {
 }
 
 Flow fork_site(Process& process, const ForkSite& site, bool tested) {
-  if (process.has_signal()) return start_trap(process), Flow::again;
+  if (process.has_signal()) {
+    start_trap(process);
+    return Flow::again;
+  }
   State& state = process.state;
   ShellJob job{.command = site.command, .pipefail = process.has(Option::pipefail)};
   fork_stages(process, site, tested, job);

@@ -65,7 +65,10 @@ class Process {
     if (asked_ == scratch().answers.size()) remember(perform(make));
     return scratch().answers[asked_++];
   }
-  void forget_answers() { scratch().answers.clear(), asked_ = 0; }
+  void forget_answers() {
+    scratch().answers.clear();
+    asked_ = 0;
+  }
   std::string absolute(std::string_view path) const;
   // The same, for a call that is about to start. Throws Suspended while the shell goes to the path's machine.
   std::string reach(std::string_view path);

@@ -164,7 +164,10 @@ Flow run_setsid(Process& process, std::size_t first) {
   if (command == scratch.words.end()) throw ShellError{"setsid: no command specified", 1};
 
   if (forks) {
-    if (process.has_signal()) return start_trap(process), Flow::again;
+    if (process.has_signal()) {
+      start_trap(process);
+      return Flow::again;
+    }
     std::vector<Text> plain{*start};
     plain.insert(plain.end(), command, scratch.words.end());
     process.state.options.set(Option::monitor, false);
@@ -217,10 +220,16 @@ OrErrno<std::string> search(Process& process, std::string_view name, std::string
 
 Flow run_program(Process& process, std::size_t first, std::string_view path) {
   // A question in flight must have its answer before the scratch is set aside.
-  if (process.has_signal() && !process.scratch().io) return start_trap(process), Flow::again;
+  if (process.has_signal() && !process.scratch().io) {
+    start_trap(process);
+    return Flow::again;
+  }
   const Words words = Words(process.scratch().words).subspan(first);
   std::unique_ptr<Pproc> child = load_program(process, words, path);
-  if (process.has_signal()) return start_trap(process), Flow::again;
+  if (process.has_signal()) {
+    start_trap(process);
+    return Flow::again;
+  }
   const bool is_real = child->kind() == HostKind::native;
   Vproc& forked = fork_program(process, std::move(child),
                                process.has(Option::monitor) ? join(words, max_listed_command) : "");
@@ -232,7 +241,10 @@ Flow exec_program(Process& process, std::size_t first, std::string_view path) {
   const Words words = Words(process.scratch().words).subspan(first);
   if (words.front() == "setsid") return run_setsid(process, first);
   std::unique_ptr<Pproc> replacement = load_program(process, words, path);
-  if (process.has_signal()) return start_trap(process), Flow::again;
+  if (process.has_signal()) {
+    start_trap(process);
+    return Flow::again;
+  }
   if (process.is_interactive()) reset_dispositions(process, process.self);
   refresh_ties(process);
   if (replacement->kind() == HostKind::native) note_program(process, process.self, words.subspan(1), false);

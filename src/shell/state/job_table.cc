@@ -67,7 +67,10 @@ void JobTable::record(std::uint32_t pid, Status status) {
   if (after == before) return;
   job->changed = after != State::running;
   if (before == State::stopped) --stopped_;
-  if (after == State::stopped) ++stopped_, job->recency = ++clock_;
+  if (after == State::stopped) {
+    ++stopped_;
+    job->recency = ++clock_;
+  }
   if (after != State::done) return;
   --unfinished_;
   if (done_.size() > 2 * jobs_.size())

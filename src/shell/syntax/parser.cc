@@ -112,7 +112,10 @@ ast::CommandPtr Parser::and_or() {
 
 ast::CommandPtr Parser::pipeline() {
   ast::CommandPtr negation = at("!") ? start_command() : nullptr;
-  if (negation != nullptr) advance(), expand_aliases(true);
+  if (negation != nullptr) {
+    advance();
+    expand_aliases(true);
+  }
   ast::CommandPtr result = start_command();
   auto& stages = result->is.emplace<ast::Pipeline>().stages;
   stages.push_back(command());

@@ -37,7 +37,10 @@ int Scanner::take_raw() {
 
 int Scanner::peek() {
   int c = peek_raw();
-  for (; c == '\\' && peek_raw(1) == '\n'; c = peek_raw()) take_raw(), take_raw();
+  for (; c == '\\' && peek_raw(1) == '\n'; c = peek_raw()) {
+    take_raw();
+    take_raw();
+  }
   return c;
 }
 

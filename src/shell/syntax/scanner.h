@@ -34,7 +34,10 @@ class Scanner {
   int take_raw();
   // The same, but a backslash and a newline vanish.
   int peek();
-  int take() { return peek(), take_raw(); }
+  int take() {
+    peek();
+    return take_raw();
+  }
   bool take_if(char wanted) { return peek() == wanted && take_raw() == wanted; }
 
   // Both strings must outlive the scanner.

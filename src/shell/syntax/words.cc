@@ -176,7 +176,10 @@ ast::Substitution Parser::substitution() {
   Token enclosing = std::move(token_);
   const std::size_t enclosing_end = previous_end_;
   std::vector<HereDocument> postponed = std::exchange(here_documents_, {});
-  ast::CommandPtr commands = awaiting(")", [&] { return advance(), list(false); });
+  ast::CommandPtr commands = awaiting(")", [&] {
+    advance();
+    return list(false);
+  });
   if (!at(")")) unexpected(")");
   here_documents_.insert(here_documents_.begin(), postponed.begin(), postponed.end());
   previous_end_ = enclosing_end;

@@ -28,12 +28,14 @@ void Call::accept(Answer answer, Waiters& waiters) {
   if (answer.is_wait()) {
     waiters.add(*this);
     if (answer.background) return move_to(Stage::background);
-    return task.may_wait ? move_to(Stage::blocked) : end(result.count == 0 ? EAGAIN : 0);
+    if (task.may_wait) return move_to(Stage::blocked);
+    return end(result.count == 0 ? EAGAIN : 0);
   }
   if (answer.error != 0) return end(answer.error);
   if (const auto* write = operation<Write>()) {
     result.count += std::min<std::uint64_t>(answer.count, write->data.size() - result.count);
-    return result.count < write->data.size() ? move_to(Stage::ready) : end(0);
+    if (result.count < write->data.size()) return move_to(Stage::ready);
+    return end(0);
   }
   if (const auto* read = operation<Read>(); read != nullptr && answer.data.size() > read->limit)
     return end(EIO);

@@ -111,10 +111,17 @@ bool Calls::step(const std::shared_ptr<Call>& call, Vproc& self) {
   switch (task.stage) {
     case Stage::ready:
       task.stage = Stage::in_flight;
-      std::holds_alternative<Operation>(task.what) ? ask_home(call, self) : ask_files(call, self);
+      if (std::holds_alternative<Operation>(task.what)) {
+        ask_home(call, self);
+      } else {
+        ask_files(call, self);
+      }
       return true;
     case Stage::blocked:
-      if (task.interrupted) return call->end(EINTR), true;
+      if (task.interrupted) {
+        call->end(EINTR);
+        return true;
+      }
       if (call->is_linked()) return false;
       task.stage = Stage::ready;
       return true;
@@ -152,8 +159,14 @@ bool Calls::step_in_background(Call& call, Vproc& self) {
   const int signal = call.operation<Read>() != nullptr ? SIGTTIN : SIGTTOU;
   Stage& stage = call.task.stage;
   if (stage == Stage::background) {
-    if (!call.is_linked()) return stage = Stage::ready, true;
-    if (signal == SIGTTIN && ignores(self, signal)) return call.end(EIO), true;
+    if (!call.is_linked()) {
+      stage = Stage::ready;
+      return true;
+    }
+    if (signal == SIGTTIN && ignores(self, signal)) {
+      call.end(EIO);
+      return true;
+    }
     self.ask_if_orphaned();
     stage = Stage::inquiring;
     return true;
@@ -168,8 +181,14 @@ bool Calls::step_in_background(Call& call, Vproc& self) {
     self.wake();
     return false;
   }
-  if (!call.is_linked()) return stage = Stage::ready, true;
-  if (answer->orphaned) return call.end(EIO), true;
+  if (!call.is_linked()) {
+    stage = Stage::ready;
+    return true;
+  }
+  if (answer->orphaned) {
+    call.end(EIO);
+    return true;
+  }
   self.kill(Scope::of(self.pgid()), signal);
   stage = Stage::signalling;
   return true;
@@ -211,7 +230,10 @@ void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& o
 
 bool Calls::open_without_files(Call& call, const PathOperation& open, const Vproc& self) {
   if (open.path == "/dev/tty") {
-    if (!is_in_terminal_session(self)) return call.end(ENXIO), true;
+    if (!is_in_terminal_session(self)) {
+      call.end(ENXIO);
+      return true;
+    }
     check_opened(call, descriptions_.client(Channel::terminal, true), GetTerminal{});
     return true;
   }

@@ -36,8 +36,11 @@ ClientRoutes::ClientRoutes(Roster& roster, Timers& timers, Post& post, const Str
     const auto route = find(message.job);
     if (route == nullptr) return;
     route->pause = {};
-    message.reply ? answer(*route, message.reply->ticket, std::move(message.reply->answer))
-                  : route->waiters.wake_all();
+    if (message.reply) {
+      answer(*route, message.reply->ticket, std::move(message.reply->answer));
+    } else {
+      route->waiters.wake_all();
+    }
     tidy(*route);
   });
   post.on<ClientNotHere>([this](Incarnation from, ClientNotHere message) {
@@ -96,7 +99,11 @@ void ClientRoutes::open(Route& route, OpenRequest request) {
   if (!route.place) return;
   const bool is_stale = route.place->state == State::attached ? !roster_.is_up(route.place->node)
                                                               : timers_.now() - route.learned > absence_life;
-  is_stale ? lose(route) : send(route, ticket);
+  if (is_stale) {
+    lose(route);
+  } else {
+    send(route, ticket);
+  }
 }
 
 void ClientRoutes::send(Route& route, Ticket ticket) {
@@ -183,7 +190,10 @@ void ClientRoutes::locate(Route& route) {
 }
 
 void ClientRoutes::settle_at(Route& route, ClientPlace place) {
-  if (place.state != State::attached) place.node = no_node, route.pause = {};
+  if (place.state != State::attached) {
+    place.node = no_node;
+    route.pause = {};
+  }
   route.place = place;
   route.learned = timers_.now();
   route.timer.set(route_life);

@@ -165,7 +165,11 @@ void Holdings::claim(Holding& holding) {
 }
 
 void Holdings::send_release(const End& end, Incarnation home) {
-  home == roster_.self() ? homes_.release(home, end) : post_.send(home, Release{end});
+  if (home == roster_.self()) {
+    homes_.release(home, end);
+  } else {
+    post_.send(home, Release{end});
+  }
 }
 
 KernelHooks::Confirm Holdings::watch(const std::function<void()>& action) {
@@ -188,7 +192,11 @@ void Holdings::confirm(const std::vector<Ticket>& tickets, std::function<void()>
   const auto answered = after_all(tickets.size() + 1, std::move(done));
   for (const Ticket ticket : tickets) {
     const auto hold = holds_.find(ticket);
-    hold == holds_.end() ? answered() : hold->second.on_answer.push_back(answered);
+    if (hold == holds_.end()) {
+      answered();
+    } else {
+      hold->second.on_answer.push_back(answered);
+    }
   }
   answered();
 }
