@@ -5,7 +5,7 @@ function(vproc_library name)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(vproc_${name} STATIC ${sources})
   target_include_directories(vproc_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
-  target_link_libraries(vproc_${name} PUBLIC ${arg_USES})
+  target_link_libraries(vproc_${name} PUBLIC hardening ${arg_USES})
 endfunction()
 
 # vproc_program(NAME SOURCES files... USES targets...): build/bin/NAME.

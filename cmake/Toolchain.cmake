@@ -21,6 +21,15 @@ if(VPROC_SANITIZE)
   add_link_options(-fsanitize=${VPROC_SANITIZE})
 endif()
 
+# Hardening, as Debian builds its own packages. The programs that tests trace are built without it.
+add_library(hardening INTERFACE)
+target_compile_options(hardening INTERFACE -fstack-protector-strong -fstack-clash-protection)
+target_link_options(hardening INTERFACE LINKER:-z,relro,-z,now,-z,noexecstack)
+if(NOT VPROC_SANITIZE)
+  # The sanitizers check the same calls themselves, and these checks need the optimizer.
+  target_compile_definitions(hardening INTERFACE $<$<CONFIG:Release>:_FORTIFY_SOURCE=2>)
+endif()
+
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
