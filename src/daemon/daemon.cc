@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <random>
 
-#include "daemon/life.h"
 #include "daemon/need_program.h"
+#include "daemon/services.h"
 #include "daemon/socket_line.h"
 #include "daemon/spare_buffers.h"
 #include "daemon/turn_record.h"
@@ -60,7 +60,7 @@ Daemon::Daemon(Config config, Resources resources)
       credentials_(resources.credentials),
       stop_signals_(loop_, SIGTERM, SIGINT),
       poller_(loop_, timers_),
-      weather_(timers_, std::move(resources.faults), config_.node),
+      fault_injector_(timers_, std::move(resources.faults), config_.node),
       datagrams_(poller_, std::move(resources.udp), credentials_,
                  {.received = [this](std::string_view payload) { membership_->receive(payload); },
                   .rejected = [this](std::string_view why) { warn_rarely("ignored a datagram", why); }}),
@@ -83,7 +83,7 @@ net::Outcome<> Daemon::join(bool replace_coordinators) {
   etcd.own_member =
       find_etcd_member(etcd.endpoints, {config_.machine, address.substr(0, address.rfind(':'))});
   const bool is_beside_store = etcd.own_member.has_value();
-  etcd.is_cut = [this] { return weather_.is_cut_from(net::Faults::store); };
+  etcd.is_cut = [this] { return fault_injector_.is_cut_from(net::Faults::store); };
   etcd.log = [](std::string_view line) { spdlog::warn("{}", line); };
   etcd.deliver = [this](const std::function<void()>& answer) {
     timers_.set_now(net::now());
@@ -118,7 +118,7 @@ net::PeerHooks Daemon::peer_hooks() {
       .packet = std::bind_front(&Daemon::receive, this),
       .lost =
           [this](NodeId node) {
-            if (life_) life_->node().connection_lost(node);
+            if (services_) services_->node().connection_lost(node);
           },
       .refused = [this](NodeId node,
                         auto why) { warn_rarely(fmt::format("cannot call node {}", number_of(node)), why); }};
@@ -127,8 +127,8 @@ net::PeerHooks Daemon::peer_hooks() {
 // Whether our connection to `node` is the one that its machine and ours share. A job may run for hours, and
 // its Ctrl-C should not begin with handshakes.
 bool Daemon::joins_machines(NodeId node) const {
-  if (!life_) return false;
-  const Roster& roster = life_->node().roster();
+  if (!services_) return false;
+  const Roster& roster = services_->node().roster();
   if (!roster.is_up(node) || Grid().is_used(roster)) return false;
   return !roster.machines().are_together(roster.here(), node) &&
          way_by_gateways(roster, node, {}).is_direct();
@@ -144,17 +144,17 @@ MembershipHooks Daemon::membership_hooks() {
   MembershipHooks hooks;
   hooks.send = [this](NodeId to, const std::string& address, std::string_view datagram) {
     if (turn_watch_.must_be_silent(timers_.now())) return;
-    weather_.carry(to, datagram,
-                   [this, address](std::string_view bytes) { datagrams_.send(address, bytes); });
+    fault_injector_.carry(to, datagram,
+                          [this, address](std::string_view bytes) { datagrams_.send(address, bytes); });
   };
   hooks.admitted = std::bind_front(&Daemon::begin_life, this);
   hooks.view_changed = std::bind_front(&Daemon::install, this);
   hooks.expelled = std::bind_front(&Daemon::end_life, this);
   hooks.lease_extended = [this] {
-    if (life_) life_->extend_lease(membership_->lease_end());
+    if (services_) services_->extend_lease(membership_->lease_end());
   };
   hooks.suspects_changed = [this](const NodeSet& suspects) {
-    if (life_) life_->node().roster().set_suspects(suspects);
+    if (services_) services_->node().roster().set_suspects(suspects);
   };
   hooks.load = [this] { return heartbeat(); };
   hooks.log = [](std::string_view line) { spdlog::info("{}", line); };
@@ -168,15 +168,17 @@ MembershipHooks Daemon::membership_hooks() {
 DataPathHooks Daemon::data_path_hooks() {
   DataPathHooks hooks;
   hooks.send = [this](NodeId to, std::string_view probe) {
-    weather_.carry_data(to, wrap_path_probe(probe),
-                        [this, to](std::string_view packet) { peers_.send(to, packet); });
+    fault_injector_.carry_data(to, wrap_path_probe(probe),
+                               [this, to](std::string_view packet) { peers_.send(to, packet); });
   };
-  hooks.is_blocked = [this](NodeId node) { return weather_.is_broken(node) || peers_.is_blocked(node); };
+  hooks.is_blocked = [this](NodeId node) {
+    return fault_injector_.is_broken(node) || peers_.is_blocked(node);
+  };
   hooks.disconnect = [this](NodeId node) {
     peers_.disconnect_if([node](NodeId other) { return other == node; });
   };
   hooks.stalls = [this](Duration least) {
-    return life_ ? life_->node().links().stalls(net::now(), least) : std::vector<Stall>();
+    return services_ ? services_->node().links().stalls(net::now(), least) : std::vector<Stall>();
   };
   return hooks;
 }
@@ -196,7 +198,7 @@ void Daemon::transmit(NodeId to, std::string_view packet) {
 }
 
 std::optional<Incarnation> Daemon::with_mailbox(NodeId node) const {
-  const Member* member = mailboxes_ && life_ ? life_->node().roster().find(node) : nullptr;
+  const Member* member = mailboxes_ && services_ ? services_->node().roster().find(node) : nullptr;
   if (member == nullptr || !mailboxes_->reaches({node, member->since})) return std::nullopt;
   return Incarnation{node, member->since};
 }
@@ -204,7 +206,7 @@ std::optional<Incarnation> Daemon::with_mailbox(NodeId node) const {
 void Daemon::receive(std::string_view packet) {
   // Probes are answered outside the node's turn, however much work is queued for it.
   if (const auto probe = unwrap_path_probe(packet)) return membership_->receive(*probe);
-  if (life_) return life_->node().receive(packet);
+  if (services_) return services_->node().receive(packet);
   if (early_packets_.bytes() < most_early_bytes) early_packets_.push(no_node, packet);
 }
 
@@ -216,14 +218,14 @@ void Daemon::step() {
   timers_.set_now(net::now());
   timers_.fire_due();
   if (mailboxes_) mailboxes_->receive([this](std::string_view packet) { receive(packet); });
-  if (life_ && is_due(life_->node().next_deadline())) {
+  if (services_ && is_due(services_->node().next_deadline())) {
     const Instant began = net::now();
     spell_began_ = began;
     turn_watch_.begin_turn(began);
-    life_->node().turn(began);
+    services_->node().turn(began);
     const Instant ended = net::now();
     turn_watch_.end_turn(ended);
-    record_turn(life_->node().post().recorder(), began, ended);
+    record_turn(services_->node().post().recorder(), began, ended);
   }
   if (mailboxes_) mailboxes_->flush();
   peers_.flush();
@@ -232,7 +234,7 @@ void Daemon::step() {
 void Daemon::wait() {
   const Instant deadline =
       std::min(timers_.next_deadline().value_or(Instant::max()),
-               (life_ ? life_->node().next_deadline() : std::nullopt).value_or(Instant::max()));
+               (services_ ? services_->node().next_deadline() : std::nullopt).value_or(Instant::max()));
   const Instant now = net::now();
   if (deadline <= now) {
     for (int handlers = 0; handlers < 16 && loop_.poll_one() != 0 && net::now() < now + longest_spell;)
@@ -259,19 +261,19 @@ bool Daemon::has_lease() const { return net::now() < membership_->lease_end(); }
 
 Load Daemon::heartbeat() {
   if (SpareBuffers::for_new_here != nullptr) SpareBuffers::for_new_here->sweep();
-  if (!life_) return {};
-  const Kernel& kernel = life_->node().kernel();
+  if (!services_) return {};
+  const Kernel& kernel = services_->node().kernel();
   if (trimmer_.observe(kernel.resident_count(), Trimmer::pages_touched(), kernel.has_work()))
-    life_->node().shrink_to_fit(Trimmer::trim);
-  return life_->node().heartbeat(membership_->load_hints());
+    services_->node().shrink_to_fit(Trimmer::trim);
+  return services_->node().heartbeat(membership_->load_hints());
 }
 
 void Daemon::begin_life(Incarnation self) {
   NodeDriver driver{.has_lease = [this] { return has_lease(); },
                     .transmit =
                         [this](NodeId to, std::string_view packet) {
-                          weather_.carry_data(to, packet,
-                                              [this, to](std::string_view bytes) { transmit(to, bytes); });
+                          fault_injector_.carry_data(
+                              to, packet, [this, to](std::string_view bytes) { transmit(to, bytes); });
                         }};
   driver.spell_ends = [this] {
     const Instant now = net::now();
@@ -287,18 +289,18 @@ void Daemon::begin_life(Incarnation self) {
   driver.share_memory = !config_.always_tls;
   driver.on_record = [this](NodeId node) { return membership_->on_record(node); };
   driver.links.reaches = [this](NodeId node) {
-    return !weather_.is_broken(node) && (with_mailbox(node) || peers_.reaches(node));
+    return !fault_injector_.is_broken(node) && (with_mailbox(node) || peers_.reaches(node));
   };
   driver.links.is_blocked = [this](NodeId node) { return !with_mailbox(node) && peers_.is_blocked(node); };
   driver.links.is_connected = [this](NodeId node) { return with_mailbox(node) || peers_.is_connected(node); };
   driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
-  life_ = std::make_unique<Life>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
-                                 config_, watcher_.lifeline());
-  turn_watch_.watch(life_->node(), net::now);
-  life_->extend_lease(membership_->lease_end());
+  services_ = std::make_unique<Services>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
+                                         config_, watcher_.lifeline());
+  turn_watch_.watch(services_->node(), net::now);
+  services_->extend_lease(membership_->lease_end());
   if (mailboxes_) mailboxes_->serve(self.since);
   std::exchange(early_packets_, {}).drain([this](NodeId, std::string_view packet) {
-    life_->node().receive(packet);
+    services_->node().receive(packet);
     return true;
   });
 }
@@ -312,11 +314,11 @@ void Daemon::install(const View& view) {
   }
   peers_.disconnect_if([&](NodeId node) { return gone.test(number_of(node)); });
   view_ = view;
-  life_->node().install(view);
+  services_->node().install(view);
 }
 
 void Daemon::end_life() {
-  life_.reset();
+  services_.reset();
   view_ = {};
   peers_.disconnect_if([](NodeId) { return true; });
 }
@@ -329,9 +331,9 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, net::Id
   };
   if (phase_ != Phase::serving) return refuse("is stopping");
   if (membership_->is_cut_off()) return refuse("has no data path to the other nodes; see its log");
-  if (!life_ || !life_->is_ready()) return refuse("has not joined the cluster yet");
+  if (!services_ || !services_->is_ready()) return refuse("has not joined the cluster yet");
   if (!has_lease()) return refuse("is out of touch with the cluster");
-  if (life_->sessions().count() >= most_clients) return refuse("has too many clients");
+  if (services_->sessions().count() >= most_clients) return refuse("has too many clients");
 
   const std::size_t serving = std::ranges::count_if(view_.members, &Member::is_open);
   net::Welcome welcome{config_.node, {serving, view_.coordinators.size()}};
@@ -341,7 +343,7 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, net::Id
     for (const Member& member : view_.members) welcome.passport->addresses[member.node] = member.address;
   }
   connection->send(encode(net::Reception(std::move(welcome))));
-  open_session(life_->sessions(), std::move(connection), std::move(identity));
+  open_session(services_->sessions(), std::move(connection), std::move(identity));
 }
 
 void Daemon::await_signal() {
@@ -367,7 +369,8 @@ void Daemon::continue_stopping() {
   }
   const bool has_heir = std::ranges::any_of(
       view_.members, [&](const Member& member) { return member.node != config_.node && member.is_open(); });
-  if (life_ && timers_.now() < drain_ends_ && !(has_heir ? life_->is_dispensable() : life_->is_flushed()))
+  if (services_ && timers_.now() < drain_ends_ &&
+      !(has_heir ? services_->is_dispensable() : services_->is_flushed()))
     return stop_timer_.set(50ms);
   phase_ = Phase::leaving;
   stop_timer_.set(2s);  // With nobody to take our leave, we are found dead like any other.

@@ -8,9 +8,9 @@
 
 #include <spdlog/spdlog.h>
 #include "daemon/config.h"
+#include "daemon/fault_injector.h"
 #include "daemon/trimmer.h"
 #include "daemon/turn_watch.h"
-#include "daemon/weather.h"
 #include "link/packet.h"
 #include "membership/membership.h"
 #include "net/datagrams.h"
@@ -21,7 +21,7 @@
 
 namespace vproc {
 
-class Life;
+class Services;
 
 class Daemon {
  public:
@@ -69,7 +69,7 @@ class Daemon {
 
   Timers timers_;  // They run with or without a lease, unlike the node's.
   net::Poller poller_;
-  Weather weather_;
+  FaultInjector fault_injector_;
   net::Datagrams datagrams_;
   net::Peers peers_;
   std::unique_ptr<net::Mailboxes> mailboxes_;  // Null if every packet goes by socket.
@@ -78,8 +78,8 @@ class Daemon {
   std::unique_ptr<Store> store_;
   std::unique_ptr<Membership> membership_;
 
-  std::unique_ptr<Life> life_;  // Null between incarnations.
-  PacketQueue early_packets_;   // From peers that learn of our admission before we do.
+  std::unique_ptr<Services> services_;  // Null between incarnations.
+  PacketQueue early_packets_;           // From peers that learn of our admission before we do.
   View view_;
   Trimmer trimmer_;
   TurnWatch turn_watch_{[](std::string_view line) { spdlog::warn("{}", line); }};

@@ -82,7 +82,7 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
       host_(std::move(host)),
       interrupts_(node_.roster(), node_.timers(), node_.kernel(), ledger),
       stalls_(node_.roster(), node_.timers(), node_.post()),
-      seats_(sessions, ledger, streams, interrupts_, scratch),
+      clients_(sessions, ledger, streams, interrupts_, scratch),
       send_off_(node_.roster(), node_.kernel(), [this] { return node_.balance().placer().next_peer(); }),
       reruns_(node_.roster(), node_.timers(), node_.kernel(), ledger,
               std::bind_front(&JobService::run_again, this)),
@@ -110,7 +110,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
       request.label.size() > JobRecord::max_name) {
     return call.fail(Error::invalid);
   }
-  if (seats_.is_seated(session)) return call.fail(Error::invalid, std::string(one_job));
+  if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
   const auto here = number_of(node_.roster().here());
   if (node_.roster().is_draining(node_.roster().here()))
     return call.fail(Error::unavailable, fmt::format("node {} is draining", here));
@@ -128,8 +128,8 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
     return;
   }
   const JobRecord record =
-      open(*job, JobSeats::taker(session, request.client), [this, id = job->id] { begin(id); });
-  seats_.seat(session, record, call.as<AttachJob>());
+      open(*job, AttachedClients::attacher(session, request.client), [this, id = job->id] { begin(id); });
+  clients_.attach(session, record, call.as<AttachJob>());
 }
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.
@@ -183,7 +183,7 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   return job;
 }
 
-JobRecord JobService::open(const JobRecord& job, std::optional<SeatTaker> client,
+JobRecord JobService::open(const JobRecord& job, std::optional<Attacher> client,
                            std::function<void()> prepared) {
   const JobRecord owner{.id = job.id, .uid = job.uid, .scratch = job.scratch};
   return ledger_.open(job, client,
@@ -250,9 +250,9 @@ void JobService::attach(Session& session, AttachJob request, const ClientCall<At
     if (!call.is_open()) return;  // And `session` may be gone.
     if (!job) return fail_to_find(call, job.error());
     if (!session.caller().may_control(job->uid)) return call.fail(Error::not_permitted);
-    if (job->ended) return JobSeats::tell_end(*job, call);
-    if (seats_.is_seated(session)) return call.fail(Error::invalid, std::string(one_job));
-    seats_.take_over(session, request.client, *job, call);
+    if (job->ended) return AttachedClients::tell_end(*job, call);
+    if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
+    clients_.take_over(session, request.client, *job, call);
   });
 }
 

@@ -1,7 +1,7 @@
 // Serves the requests that start, rejoin, interrupt, await and list jobs.
 #pragma once
 
-#include "daemon/job_seats.h"
+#include "daemon/attached_clients.h"
 #include "daemon/job_start.h"
 #include "jobs/progress_collector.h"
 #include "jobs/progress_reporter.h"
@@ -19,7 +19,7 @@ class JobService {
 
   // False while stopping this node would leave a job without its client, or cut its grace short.
   bool is_idle() const {
-    return !seats_.is_needed() && interrupts_.graces_running() == 0 && reporter_.is_flushed();
+    return !clients_.is_needed() && interrupts_.graces_running() == 0 && reporter_.is_flushed();
   }
   std::size_t progress_entries() const { return reporter_.size() + collector_.size(); }
   Stalls& stalls() { return stalls_; }
@@ -33,7 +33,7 @@ class JobService {
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
   tl::expected<JobRecord, client::Failure> create(const Caller& caller, client::StartJob request,
                                                   bool is_from_afar);
-  JobRecord open(const JobRecord& job, std::optional<SeatTaker> client, std::function<void()> prepared);
+  JobRecord open(const JobRecord& job, std::optional<Attacher> client, std::function<void()> prepared);
   tl::expected<JobId, Reruns::Refusal> run_again(const JobRecord& ended);
   void begin(JobId job);
   void begin_detached(const client::Attached& job, PlacePolicy place,
@@ -63,7 +63,7 @@ class JobService {
   const HostFacts host_;
   Interrupts interrupts_;
   Stalls stalls_;
-  JobSeats seats_;
+  AttachedClients clients_;
   SendOff send_off_;
   Reruns reruns_;
   progress::Reporter reporter_;

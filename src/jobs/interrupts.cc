@@ -34,7 +34,7 @@ struct Interrupts::Grace {
 
 Interrupts::Interrupts(const Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger)
     : roster_(roster), timers_(timers), kernel_(kernel), ledger_(ledger) {
-  ledger.on_doomed([this](const JobRecord& job) { start_grace({job.id, root_uid}, *job.doom); });
+  ledger.on_kill_owed([this](const JobRecord& job) { start_grace({job.id, root_uid}, *job.kill_after); });
 }
 
 Interrupts::~Interrupts() = default;
@@ -51,9 +51,10 @@ void Interrupts::interrupt(const Order& order, std::function<void(Result<>)> del
 }
 
 // Invariant: if this node dies, the record says what is left to do. Until the signal is delivered it names a
-// lost client, so the job is hung up again; from then on it has a doom. Detaching lets the job's traps write.
+// lost client, so the job is hung up again; from then on it has a `kill_after`. Detaching lets the job's
+// traps write.
 void Interrupts::hang_up(JobRecord job) {
-  job.doom = job.doom.value_or(job.grace);
+  job.kill_after = job.kill_after.value_or(job.grace);
   interrupt({request_named(std::string_view("hang up"), job.id), job.id, root_uid, SIGHUP, job.grace},
             [this, job](Result<>) { ledger_.attach(job, std::nullopt); });
 }
@@ -65,13 +66,13 @@ void Interrupts::start_grace(Target target, Duration length) {
   grace->timer.set(std::min(length, slice));
 }
 
-void Interrupts::record_doom(Target target, Duration grace) {
+void Interrupts::record_kill_after(Target target, Duration grace) {
   ledger_.get(target.job, ledger_patience, [=, this](Result<JobRecord> record) {
     if (!record && is_retryable(record.error()) && graces_.contains(target))
-      return record_doom(target, grace);
-    if (!record || record->ended || record->doom) return;
+      return record_kill_after(target, grace);
+    if (!record || record->ended || record->kill_after) return;
     if (target.as != root_uid && target.as != record->uid) return;  // A recorded grace is resumed as root.
-    record->doom = std::chrono::ceil<WallTime>(grace);
+    record->kill_after = std::chrono::ceil<WallTime>(grace);
     ledger_.amend(*record);
   });
 }
@@ -88,7 +89,7 @@ void Interrupts::on_roll(Grace& grace, Result<> answer) {
     return;
   }
   // No sooner, so that the end of a job that stops at once does not queue behind this in the store.
-  if (!std::exchange(grace.is_recorded, true)) record_doom(target, grace.left);
+  if (!std::exchange(grace.is_recorded, true)) record_kill_after(target, grace.left);
 
   if (timers_.now() - grace.roll_began >= slow_roll && grace.refunds++ < max_refunds) {
     RARE("a silent node stops the grace");

@@ -19,7 +19,7 @@ class Interrupts {
     Duration grace;
   };
 
-  // Takes Ledger::on_doomed.
+  // Takes Ledger::on_kill_owed.
   Interrupts(const Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger);
   ~Interrupts();
 
@@ -43,7 +43,7 @@ class Interrupts {
   };
 
   void start_grace(Target target, Duration length);
-  void record_doom(Target target, Duration grace);
+  void record_kill_after(Target target, Duration grace);
   void take_roll(Grace& grace);
   void on_roll(Grace& grace, Result<> answer);
   void signal(Target target, int signal, std::function<void(Result<>)> done);

@@ -20,7 +20,7 @@ void JobRecord::merge(const JobRecord& other) {
   if (plan.empty()) plan = other.plan;
   progress.merge(other.progress);
   client = std::max(client, other.client);
-  if (other.doom) doom = std::min(*other.doom, doom.value_or(*other.doom));
+  if (other.kill_after) kill_after = std::min(*other.kill_after, kill_after.value_or(*other.kill_after));
   notices.merge(other.notices);
   if (!scratch) scratch = other.scratch;
   if (!status) status = other.status;

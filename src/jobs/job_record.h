@@ -18,7 +18,7 @@ using WallTime = std::chrono::milliseconds;  // Since 1970. For people to read, 
 
 // Where a job's client is. A later attachment supersedes an earlier one. Two nodes may give theirs the same
 // sequence number, and the rest then decides.
-struct ClientSeat {
+struct ClientAttachment {
   std::uint32_t sequence = 0;  // From 1.
   Incarnation node;            // no_node if the job is detached.
   std::uint64_t session = 0;   // Tells apart that node's clients.
@@ -27,10 +27,10 @@ struct ClientSeat {
 
   bool is_detached() const { return node.node == no_node; }
   bool is_stopped() const { return toggles % 2 == 1; }
-  bool supersedes(const ClientSeat& other) const {
+  bool supersedes(const ClientAttachment& other) const {
     return std::tie(sequence, node, session) > std::tie(other.sequence, other.node, other.session);
   }
-  auto operator<=>(const ClientSeat&) const = default;
+  auto operator<=>(const ClientAttachment&) const = default;
 };
 
 // A job's TMPDIR, and the rights with which to remove it.
@@ -38,7 +38,7 @@ struct JobScratch {
   std::string path;
   std::uint32_t gid = 0;
   std::vector<std::uint32_t> groups;
-  Incarnation keeper;  // Removes it, while it lives.
+  Incarnation remover;  // Removes it, while it lives.
   bool operator==(const JobScratch&) const = default;
 };
 
@@ -50,10 +50,10 @@ struct JobRecord {
   WallTime started{};
   WallTime grace{2000};     // From an interrupt or a hangup to SIGKILL.
   bool background = false;  // Started with no client, so the loss of a later one does not hang it up.
-  ClientSeat client;
-  std::optional<Status> status;   // The first process's. Others may outlive it.
-  std::optional<WallTime> ended;  // Once no process is left. Implies `status`.
-  std::optional<WallTime> doom;   // The length of a grace that has begun, and so must end in SIGKILL.
+  ClientAttachment client;
+  std::optional<Status> status;        // The first process's. Others may outlive it.
+  std::optional<WallTime> ended;       // Once no process is left. Implies `status`.
+  std::optional<WallTime> kill_after;  // The length of a grace that has begun, and so must end in SIGKILL.
   Notices notices;
   std::string output;  // The file that it goes to, for a job that was started detached.
   std::optional<JobScratch> scratch;
@@ -68,7 +68,7 @@ struct JobRecord {
 
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 128 << 10;
   bool is_owed_rerun() const {
-    return retries > 0 && status == Status::node_failure() && !doom && !successor;
+    return retries > 0 && status == Status::node_failure() && !kill_after && !successor;
   }
   // False while only news of the job has arrived, ahead of the record of its start.
   bool is_opened() const { return client.sequence != 0; }

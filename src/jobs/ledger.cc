@@ -1,11 +1,11 @@
 #include "jobs/ledger.h"
 
 #include "base/callbacks.h"
-#include "jobs/ledger/coroner.h"
-#include "jobs/ledger/inquirer.h"
-#include "jobs/ledger/keeper.h"
+#include "jobs/ledger/lost_jobs.h"
 #include "jobs/ledger/notice_board.h"
 #include "jobs/ledger/orphan_watch.h"
+#include "jobs/ledger/query_sender.h"
+#include "jobs/ledger/record_server.h"
 
 namespace vproc {
 
@@ -15,9 +15,9 @@ struct Ledger::Parts {
   explicit Parts(Context given);
 
   template <class M>
-  void route_to_keeper() {
+  void route_to_record_server() {
     context.on<M>([this](NodeId from, const M& message) {
-      if (keeper) keeper->on(from, message);
+      if (record_server) record_server->on(from, message);
     });
   }
   void on_view_change();
@@ -26,71 +26,72 @@ struct Ledger::Parts {
   Ticket ask_about_job(Question question, std::optional<Duration> patience, Answer done);
 
   Context context;
-  Scribe scribe{context};
-  Flush flush{context, scribe};
-  NoticeBoard notice_board{context, scribe};
-  Inquirer inquirer{context};
-  Shelf shelf{context, [this](JobId job) { keeper->note_expiry(job); }};
-  OrphanWatch orphan_watch{context, scribe, shelf};
-  std::optional<Keeper> keeper;
-  std::optional<Coroner> coroner;
-  Coroner::Listeners listeners;
+  Submitter submitter{context};
+  Flush flush{context, submitter};
+  NoticeBoard notice_board{context, submitter};
+  QuerySender query_sender{context};
+  RecordTable record_table{context, [this](JobId job) { record_server->note_expiry(job); }};
+  OrphanWatch orphan_watch{context, submitter, record_table};
+  std::optional<RecordServer> record_server;
+  std::optional<LostJobs> lost_jobs;
+  LostJobs::Listeners listeners;
 };
 
 Ledger::Parts::Parts(Context given) : context(std::move(given)) {
   context.on<Submit>([this](NodeId from, const Submit& submit) {
-    if (keeper) keeper->on(from, submit);
-    if (coroner && submit.record.status == Status::node_failure()) coroner->consider_rerun(submit.record.id);
+    if (record_server) record_server->on(from, submit);
+    if (lost_jobs && submit.record.status == Status::node_failure())
+      lost_jobs->consider_rerun(submit.record.id);
   });
-  route_to_keeper<Stored>();
-  route_to_keeper<Question>();
-  route_to_keeper<Withdraw>();
+  route_to_record_server<Stored>();
+  route_to_record_server<Question>();
+  route_to_record_server<Withdraw>();
   context.on<SeekClient>([this](NodeId from, const SeekClient& sought) {
     const auto& has_client = context.options.has_client;
     context.post.send(from, ClientSought{sought.view, sought.job, sought.client,
                                          has_client && has_client(sought.client.session)});
   });
   context.on<ClientSought>([this](NodeId, const ClientSought& answer) {
-    if (coroner) coroner->on(answer);
+    if (lost_jobs) lost_jobs->on(answer);
   });
   context.roster.on_change([this](const ViewChange&) { on_view_change(); });
   context.barrier.add_participant([this](const Barrier::Done& done) { recover(done); });
   context.barrier.on_settled([this] {
-    shelf.on_settled();
-    if (keeper) keeper->respond();
-    if (coroner) coroner->on_settled();
+    record_table.on_settled();
+    if (record_server) record_server->respond();
+    if (lost_jobs) lost_jobs->on_settled();
   });
   add_listener(context.kernel.hooks().leader_exited,
                [this](const LeaderExit& exit) { on_leader_exit(exit); });
 }
 
 void Ledger::Parts::on_view_change() {
-  scribe.resubmit();
+  submitter.resubmit();
   // What the store may lack goes to all of this view's coordinators: its sender may have died, after
   // reaching only us, and someone may have been told of it.
-  for (const auto& [job, entry] : shelf.entries()) {
-    if (!entry.is_stored()) scribe.submit(entry.record());
+  for (const auto& [job, entry] : record_table.entries()) {
+    if (!entry.is_stored()) submitter.submit(entry.record());
   }
-  inquirer.ask_again();
+  query_sender.ask_again();
   orphan_watch.on_view_change();
 
   const std::vector<NodeId>& coordinators = context.coordinators();
-  const auto seat = std::ranges::find(coordinators, context.roster.here());
-  keeper.reset();
-  if (seat == coordinators.end()) {
-    coroner.reset();
-    return shelf.clear();
+  const auto place = std::ranges::find(coordinators, context.roster.here());
+  record_server.reset();
+  if (place == coordinators.end()) {
+    lost_jobs.reset();
+    return record_table.clear();
   }
-  keeper.emplace(context, shelf, seat - coordinators.begin());
-  if (seat != coordinators.begin()) return coroner.reset();
-  if (!coroner) coroner.emplace(context, shelf, scribe, flush, listeners);
-  coroner->on_view_change();
+  record_server.emplace(context, record_table, place - coordinators.begin());
+  if (place != coordinators.begin()) return lost_jobs.reset();
+  if (!lost_jobs) lost_jobs.emplace(context, record_table, submitter, flush, listeners);
+  lost_jobs->on_view_change();
 }
 
 void Ledger::Parts::recover(const Barrier::Done& done) {
-  scribe.await_filing([this, done] {
-    if (keeper) {
-      keeper->recover(done);
+  submitter.await_filing([this, done] {
+    if (record_server) {
+      record_server->recover(done);
     } else {
       done();
     }
@@ -99,17 +100,17 @@ void Ledger::Parts::recover(const Barrier::Done& done) {
 
 void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {
   const auto report_end = [this, exit] {
-    scribe.submit({.id = exit.job, .status = exit.status, .ended = context.options.wall_clock()});
+    submitter.submit({.id = exit.job, .status = exit.status, .ended = context.options.wall_clock()});
   };
   if (exit.job_ended) return report_end();
   orphan_watch.expect_orphans(exit.job);
-  scribe.submit({.id = exit.job, .status = exit.status});
+  submitter.submit({.id = exit.job, .status = exit.status});
   context.kernel.await_job_end(exit.job, true, report_end);
 }
 
 Ledger::Ticket Ledger::Parts::ask_about_job(Question question, std::optional<Duration> patience,
                                             Answer done) {
-  return inquirer.ask(question, patience, [done = std::move(done)](Result<JobPage> page) {
+  return query_sender.ask(question, patience, [done = std::move(done)](Result<JobPage> page) {
     if (!page) return done(fail(page.error()));
     // Of two jobs with one number, the later is meant.
     done(std::ranges::max(page->records, {}, &JobRecord::started));
@@ -123,26 +124,26 @@ Ledger::Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Ker
 
 Ledger::~Ledger() = default;
 
-JobRecord Ledger::open(JobRecord job, std::optional<SeatTaker> client, std::function<void()> done) {
+JobRecord Ledger::open(JobRecord job, std::optional<Attacher> client, std::function<void()> done) {
   job.command.resize(std::min(job.command.size(), JobRecord::max_command));
   job.started = parts_->context.options.wall_clock();
   job.background = !client;
   return attach(std::move(job), client, std::move(done));
 }
 
-JobRecord Ledger::attach(JobRecord known, std::optional<SeatTaker> client, std::function<void()> done) {
+JobRecord Ledger::attach(JobRecord known, std::optional<Attacher> client, std::function<void()> done) {
   known.client = {known.client.sequence + 1};
   if (client) {
     known.client.node = parts_->context.roster.self();
     known.client.session = client->session;
     if (client->is_local) known.client.machine = parts_->context.roster.machine();
   }
-  parts_->scribe.submit(known, std::move(done));
+  parts_->submitter.submit(known, std::move(done));
   return known;
 }
 
 void Ledger::amend(const JobRecord& record, std::function<void()> stored) {
-  parts_->scribe.submit(record, std::move(stored));
+  parts_->submitter.submit(record, std::move(stored));
 }
 
 Ledger::Ticket Ledger::get(JobId job, Duration patience, Answer done) {
@@ -150,16 +151,16 @@ Ledger::Ticket Ledger::get(JobId job, Duration patience, Answer done) {
 }
 
 Ledger::Ticket Ledger::list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done) {
-  return parts_->inquirer.ask({.kind = Question::Kind::list, .job = from}, patience, std::move(done));
+  return parts_->query_sender.ask({.kind = Question::Kind::list, .job = from}, patience, std::move(done));
 }
 
 Ledger::Ticket Ledger::await_end(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::end, .job = job}, std::nullopt, std::move(done));
 }
 
-Ledger::Ticket Ledger::await_client(JobId job, const ClientSeat& seat, Answer done) {
-  return parts_->ask_about_job({.kind = Question::Kind::client, .job = job, .after = seat}, std::nullopt,
-                               std::move(done));
+Ledger::Ticket Ledger::await_client(JobId job, const ClientAttachment& attachment, Answer done) {
+  return parts_->ask_about_job({.kind = Question::Kind::client, .job = job, .after = attachment},
+                               std::nullopt, std::move(done));
 }
 
 Ledger::Ticket Ledger::await_news(const JobRecord& known, Answer done) {
@@ -180,14 +181,14 @@ Ledger::Ticket Ledger::await_rerun(JobId job, Answer done) {
 
 const LedgerOptions& Ledger::options() const { return parts_->context.options; }
 
-void Ledger::cancel(Ticket ticket) { parts_->inquirer.cancel(ticket); }
+void Ledger::cancel(Ticket ticket) { parts_->query_sender.cancel(ticket); }
 
 void Ledger::on_abandoned(std::function<void(const JobRecord&)> listener) {
   parts_->listeners.abandoned = std::move(listener);
 }
 
-void Ledger::on_doomed(std::function<void(const JobRecord&)> listener) {
-  parts_->listeners.doomed = std::move(listener);
+void Ledger::on_kill_owed(std::function<void(const JobRecord&)> listener) {
+  parts_->listeners.kill_owed = std::move(listener);
 }
 
 void Ledger::on_rerun_owed(std::function<void(const JobRecord&)> listener) {
@@ -195,19 +196,19 @@ void Ledger::on_rerun_owed(std::function<void(const JobRecord&)> listener) {
 }
 
 bool Ledger::is_flushed() const {
-  return parts_->scribe.size() == 0 && std::ranges::all_of(parts_->shelf.entries(), [](const auto& entry) {
-           return entry.second.is_stored();
-         });
+  return parts_->submitter.size() == 0 &&
+         std::ranges::all_of(parts_->record_table.entries(),
+                             [](const auto& entry) { return entry.second.is_stored(); });
 }
 
 std::map<std::string, std::size_t> Ledger::census() const {
-  return {{"ledger.submissions", parts_->scribe.size()},
+  return {{"ledger.submissions", parts_->submitter.size()},
           {"ledger.notices", parts_->notice_board.size()},
           {"ledger.orphans", parts_->orphan_watch.size()},
-          {"ledger.questions", parts_->inquirer.size()},
-          {"ledger.records", parts_->shelf.entries().size()},
-          {"ledger.waiting", parts_->keeper ? parts_->keeper->size() : 0},
-          {"ledger.inquests", parts_->coroner ? parts_->coroner->size() : 0}};
+          {"ledger.questions", parts_->query_sender.size()},
+          {"ledger.records", parts_->record_table.entries().size()},
+          {"ledger.waiting", parts_->record_server ? parts_->record_server->size() : 0},
+          {"ledger.inquests", parts_->lost_jobs ? parts_->lost_jobs->size() : 0}};
 }
 
 }  // namespace vproc

@@ -18,7 +18,7 @@ struct JobPage {
 };
 
 // A client of this node, as the ledger is told of it.
-struct SeatTaker {
+struct Attacher {
   std::uint64_t session = 0;
   bool is_local = false;  // It is on this machine.
 };
@@ -53,10 +53,10 @@ class Ledger {
   // Lists a job and reserves its ID: call it in the same turn as Kernel::start_job. `client` is
   // empty for a detached job. Once `done` is called, the record is in the store.
   // Questions from this node need not wait for that.
-  JobRecord open(JobRecord job, std::optional<SeatTaker> client, std::function<void()> done);
+  JobRecord open(JobRecord job, std::optional<Attacher> client, std::function<void()> done);
   // Says that the job's client is now this one of ours, or with none that the job is detached.
   // `known` is a recent record, from `get`. Gives the new one; `done` is called once that is in the store.
-  JobRecord attach(JobRecord known, std::optional<SeatTaker> client, std::function<void()> done = nullptr);
+  JobRecord attach(JobRecord known, std::optional<Attacher> client, std::function<void()> done = nullptr);
   // Merges in a record that came from this class, and has since been added to.
   void amend(const JobRecord& record, std::function<void()> stored = nullptr);
 
@@ -67,8 +67,9 @@ class Ledger {
   // Answers once no process of the job is left. The status is final: every later answer has the same.
   // Ask early, so that the answer is already on its way when the job ends.
   Ticket await_end(JobId job, Answer done);
-  // Answers once the job has an attachment that supersedes `seat`, or has ended. With {}, that is at once.
-  Ticket await_client(JobId job, const ClientSeat& seat, Answer done);
+  // Answers once the job has an attachment that supersedes `attachment`, or has ended. With {}, that is at
+  // once.
+  Ticket await_client(JobId job, const ClientAttachment& attachment, Answer done);
   // The same, or once the job has more prompt notices than `known` has.
   Ticket await_news(const JobRecord& known, Answer done);
   // Answers once the first process has a status, though others may outlive it.
@@ -80,9 +81,9 @@ class Ledger {
   // Called on one coordinator when a job's client was lost with its node and has not come back, and again
   // on another if that one dies before the job ends. The listener hangs the job up.
   void on_abandoned(std::function<void(const JobRecord&)> listener);
-  // Called on one coordinator after each change of view, for each unfinished job with a `doom`: the node that
-  // kept its grace may be gone.
-  void on_doomed(std::function<void(const JobRecord&)> listener);
+  // Called on one coordinator after each change of view, for each unfinished job with a `kill_after`: the
+  // node that kept its grace may be gone.
+  void on_kill_owed(std::function<void(const JobRecord&)> listener);
 
   // Called on one coordinator, with the plan, when a job is owed a rerun, and again after each change of view
   // while it is. The listener may give it a successor only in the view of that call, so it never has two.

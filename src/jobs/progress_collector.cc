@@ -84,9 +84,9 @@ Collector::Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
 
 std::optional<std::size_t> Collector::rank() const {
   const std::vector<NodeId>& coordinators = roster_.view().coordinators;
-  const auto seat = std::ranges::find(coordinators, roster_.here());
-  if (seat == coordinators.end()) return std::nullopt;
-  return seat - coordinators.begin();
+  const auto place = std::ranges::find(coordinators, roster_.here());
+  if (place == coordinators.end()) return std::nullopt;
+  return place - coordinators.begin();
 }
 
 void Collector::on(Incarnation from, const Report& report) {
@@ -158,9 +158,9 @@ Summary Collector::summarize(const Entry& entry, bool with_failures) {
 
 // The others step in for the first coordinator only where that matters: after a loss, and at the end.
 void Collector::save_within(Entry& entry, Duration delay) const {
-  const std::optional<std::size_t> seat = rank();
-  if (!seat || (*seat != 0 && !entry.has_ended && !entry.has_unsaved_loss)) return;
-  entry.saving->set_within(delay + static_cast<int>(*seat) * deference);
+  const std::optional<std::size_t> place = rank();
+  if (!place || (*place != 0 && !entry.has_ended && !entry.has_unsaved_loss)) return;
+  entry.saving->set_within(delay + static_cast<int>(*place) * deference);
 }
 
 void Collector::save(JobId job) {

@@ -75,7 +75,7 @@ void ScratchFolders::adopt_from(JobId first, std::set<JobId> listed) {
   ledger_.list(first, list_patience, [this, first, listed = std::move(listed)](Result<JobPage> page) mutable {
     if (!page) return adopt_from(first, std::move(listed));
     for (const JobRecord& job : page->records) {
-      if (!job.scratch || roster_.is_alive(job.scratch->keeper)) continue;
+      if (!job.scratch || roster_.is_alive(job.scratch->remover)) continue;
       listed.insert(job.id);
       if (!adopted_.insert(job.id).second) continue;
       ledger_.await_end(job.id, [this, job](const Result<JobRecord>&) {

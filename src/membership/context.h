@@ -20,7 +20,7 @@ class Context {
   const MembershipHooks hooks;
   Timers& timers;
   Store& store;
-  Charter charter;  // Only the Chronicle changes it.
+  Charter charter;  // Only the CharterSync changes it.
 
   NodeId here() const { return options.node; }
   Instant now() const { return timers.now(); }

@@ -12,11 +12,11 @@ constexpr Duration store_check_interval = 2s;
 
 }  // namespace
 
-Coordinator::Coordinator(Context& context, Chronicle& chronicle)
+Coordinator::Coordinator(Context& context, CharterSync& charter_sync)
     : context_(context),
-      chronicle_(chronicle),
+      charter_sync_(charter_sync),
       watch_(context),
-      mandate_(context, chronicle),
+      mandate_(context, charter_sync),
       last_tick_(context.now()),
       ticker_(context.timers, [this] { tick(); }) {}
 
@@ -91,7 +91,7 @@ void Coordinator::tick() {
   // succeeds.
   if (context_.now() - std::max(view_seen_, store_checked_) >= store_check_interval) {
     store_checked_ = context_.now();
-    chronicle_.read_store();
+    charter_sync_.read_store();
     look_for_stores_leader();
   }
   std::erase_if(applicants_, [&](const auto& entry) { return !is_admissible(entry.first, entry.second); });
@@ -105,13 +105,13 @@ void Coordinator::look_for_stores_leader() {
 }
 
 void Coordinator::propose() {
-  if (chronicle_.is_committing()) return;
+  if (charter_sync_.is_committing()) return;
   std::optional<Charter> next = next_charter();
   if (!next) return wanted_since_.reset();
   if (!wanted_since_) wanted_since_ = context_.now();
   if (context_.now() - *wanted_since_ < deference()) return;
   if (next->term != term_) mandate_.note_attempt_to_end_term();
-  chronicle_.commit(std::move(*next));
+  charter_sync_.commit(std::move(*next));
 }
 
 // Any coordinator may commit, but each gives those ahead of it time to, so that they seldom collide.

@@ -11,7 +11,7 @@ namespace vproc::membership {
 // votes and commits an earlier daemon left in flight, with no need for a disk.
 class Coordinator {
  public:
-  Coordinator(Context& context, Chronicle& chronicle);
+  Coordinator(Context& context, CharterSync& charter_sync);
 
   void on_new_charter();
   void on(const Join& join, const Peer& from);
@@ -46,7 +46,7 @@ class Coordinator {
   Duration deference() const;
 
   Context& context_;
-  Chronicle& chronicle_;
+  CharterSync& charter_sync_;
   Watch watch_;
   Mandate mandate_;
   std::map<NodeId, NodeSet> ballots_;  // Every coordinator's votes in this view.

@@ -39,7 +39,7 @@ void Mandate::renew() {
   context_.store.commit(std::move(proof), lifetime_.guard([this, asked](Result<bool> made) {
     asking_store_ = false;
     if (!made) return;
-    if (!*made) return chronicle_.read_store();
+    if (!*made) return charter_sync_.read_store();
     RARE("a mandate was proved by the store");
     proved_ = std::max(proved_, std::optional(asked));
   }));

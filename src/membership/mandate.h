@@ -8,13 +8,13 @@
 #pragma once
 
 #include "base/lifetime.h"
-#include "membership/chronicle.h"
+#include "membership/charter_sync.h"
 
 namespace vproc::membership {
 
 class Mandate {
  public:
-  Mandate(Context& context, Chronicle& chronicle) : context_(context), chronicle_(chronicle) {}
+  Mandate(Context& context, CharterSync& charter_sync) : context_(context), charter_sync_(charter_sync) {}
 
   Duration remaining() const;
   // False from an attempt to end the term until the next view, which shows whether it succeeded.
@@ -33,7 +33,7 @@ class Mandate {
   void count_words();
 
   Context& context_;
-  Chronicle& chronicle_;
+  CharterSync& charter_sync_;
   std::optional<Instant> proved_;
   std::map<NodeId, Word> words_;
   ViewNumber unsteady_in_ = 0;

@@ -33,7 +33,7 @@ class Membership::Agent {
   Agent(MembershipOptions options, Timers& timers, Store& store, MembershipHooks hooks)
       : context(std::move(options), timers, store, std::move(hooks),
                 [this](std::string_view datagram) { receive(datagram); }),
-        chronicle_(context, [this] { follow_charter(); }),
+        charter_sync_(context, [this] { follow_charter(); }),
         path_check_(
             context, [this] { return lease ? lease->suspects() : NodeSet(); },
             [this] { follow_path_check(); }),
@@ -67,7 +67,7 @@ class Membership::Agent {
   void look_for_coordinators();
   void expect_coordinators();
 
-  Chronicle chronicle_;
+  CharterSync charter_sync_;
   PathCheck path_check_;
   std::uint64_t nonce_;
   bool may_replace_coordinators_;
@@ -87,47 +87,48 @@ void Membership::Agent::receive(std::string_view bytes) {
   const auto correct_sender = [&] {
     if (view < context.charter.number) context.send(from, Notice{});
   };
-  std::visit(Overloaded{[&](const Join& join) {
-                          if (coordinator) {
-                            coordinator->on(join, from);
-                          } else {
-                            correct_sender();
-                          }
-                        },
-                        [&](const Invitation& invitation) {
-                          if (lease || wishes.leaving || invitation.nonce != nonce_) return;
-                          expect_coordinators();
-                          context.send(from, application(true));
-                        },
-                        [&](const Heartbeat& heartbeat) {
-                          if (!coordinator || !coordinator->on(heartbeat, from)) correct_sender();
-                        },
-                        [&](Acknowledgement& ack) {
-                          if (!lease || ack.since != lease->since()) return;
-                          if (ack.lease > 0s) expect_coordinators();
-                          if (coordinator) coordinator->on(ack, from.node);
-                          lease->on(std::move(ack), from.node);
-                        },
-                        [&](const Votes& votes) {
-                          if (coordinator) coordinator->on(votes, view, from.node);
-                        },
-                        [](const Notice&) {}, [&](const Fetch& fetch) { chronicle_.on(fetch, view, from); },
-                        [&](Piece& piece) { chronicle_.on(std::move(piece), view, from); },
-                        [&](const Obituary& obituary) {
-                          if (coordinator) coordinator->on(obituary, from.node);
-                        },
-                        [&](const Complaint& complaint) { path_check_.on(complaint, from); },
-                        [&](const Probe& probe) { path_check_.on(probe, from); },
-                        [&](const ProbeAnswer& answer) { path_check_.on(answer, from.node); },
-                        [&](const ProbeRequest& request) { path_check_.on(request, from); },
-                        [&](const ProbeReport& report) { path_check_.on(report, from.node); }},
-             datagram->body);
-  if (!std::holds_alternative<Piece>(datagram->body)) chronicle_.learn_of(view, from);
+  std::visit(
+      Overloaded{[&](const Join& join) {
+                   if (coordinator) {
+                     coordinator->on(join, from);
+                   } else {
+                     correct_sender();
+                   }
+                 },
+                 [&](const Invitation& invitation) {
+                   if (lease || wishes.leaving || invitation.nonce != nonce_) return;
+                   expect_coordinators();
+                   context.send(from, application(true));
+                 },
+                 [&](const Heartbeat& heartbeat) {
+                   if (!coordinator || !coordinator->on(heartbeat, from)) correct_sender();
+                 },
+                 [&](Acknowledgement& ack) {
+                   if (!lease || ack.since != lease->since()) return;
+                   if (ack.lease > 0s) expect_coordinators();
+                   if (coordinator) coordinator->on(ack, from.node);
+                   lease->on(std::move(ack), from.node);
+                 },
+                 [&](const Votes& votes) {
+                   if (coordinator) coordinator->on(votes, view, from.node);
+                 },
+                 [](const Notice&) {}, [&](const Fetch& fetch) { charter_sync_.on(fetch, view, from); },
+                 [&](Piece& piece) { charter_sync_.on(std::move(piece), view, from); },
+                 [&](const Obituary& obituary) {
+                   if (coordinator) coordinator->on(obituary, from.node);
+                 },
+                 [&](const Complaint& complaint) { path_check_.on(complaint, from); },
+                 [&](const Probe& probe) { path_check_.on(probe, from); },
+                 [&](const ProbeAnswer& answer) { path_check_.on(answer, from.node); },
+                 [&](const ProbeRequest& request) { path_check_.on(request, from); },
+                 [&](const ProbeReport& report) { path_check_.on(report, from.node); }},
+      datagram->body);
+  if (!std::holds_alternative<Piece>(datagram->body)) charter_sync_.learn_of(view, from);
 }
 
 void Membership::Agent::catch_up(ViewNumber view, NodeId peer) {
   if (const Enrolment* known = context.charter.find_alive(peer))
-    chronicle_.learn_of(view, {peer, known->member.address});
+    charter_sync_.learn_of(view, {peer, known->member.address});
 }
 
 void Membership::Agent::follow_charter() {
@@ -151,7 +152,7 @@ void Membership::Agent::follow_charter() {
   if (!charter.is_coordinator(context.here())) {
     coordinator.reset();
   } else {
-    if (!coordinator) coordinator.emplace(context, chronicle_);
+    if (!coordinator) coordinator.emplace(context, charter_sync_);
     coordinator->on_new_charter();
   }
   lease->on_new_charter();
@@ -195,7 +196,7 @@ void Membership::Agent::join() {
   if (wishes.leaving) return;
   const Duration interval = context.timing().heartbeat;
   join_timer_.set(context.jittered(interval * 9 / 10, interval / 5));
-  if (!chronicle_.is_loaded()) return chronicle_.read_store();
+  if (!charter_sync_.is_loaded()) return charter_sync_.read_store();
 
   const Charter& charter = context.charter;
   const Enrolment* old = charter.find_alive(context.here());
@@ -226,7 +227,7 @@ Join Membership::Agent::application(bool invited) const {
 
 // Founds the cluster, or takes back the seat of the coordinator that last ran at this address.
 void Membership::Agent::admit_self() {
-  if (chronicle_.is_committing()) return;
+  if (charter_sync_.is_committing()) return;
   const MembershipOptions& options = context.options;
   Charter next = context.charter.successor();
   if (next.number == 1) next.cluster = context.random();
@@ -236,13 +237,13 @@ void Membership::Agent::admit_self() {
   next.admit(member, nonce_, options.lease).is_beside_store = options.is_beside_store;
   if (!next.is_coordinator(options.node)) next.appoint({options.node});
   next.choose_lease();
-  chronicle_.commit(std::move(next));
+  charter_sync_.commit(std::move(next));
 }
 
 // Every coordinator that we know of may have been replaced and stopped. Then only the store can tell.
 void Membership::Agent::look_for_coordinators() {
   RARE("a node turned to the store for its coordinators");
-  chronicle_.read_store();
+  charter_sync_.read_store();
   expect_coordinators();
 }
 

@@ -303,21 +303,21 @@ TEST_F(LedgerTest, OnlyAJobWhoseClientIsLostAndDoesNotComeBackIsAbandoned) {
   const JobId found = start(others[0], {.leader_lives = 1h});
   const JobId detached = start(others[0], {.leader_lives = 1h}, std::nullopt);
   for (const JobId job : {lost, found, detached}) move(others[0], job, others[1]);
-  const ClientSeat first = get(others[1], found).value().client;
-  std::optional<ClientSeat> seat;
+  const ClientAttachment first = get(others[1], found).value().client;
+  std::optional<ClientAttachment> attachment;
   at(others[1], [&](Office& office) {
-    office.ledger.await_client(found, first, [&](Result<JobRecord> record) { seat = record->client; });
+    office.ledger.await_client(found, first, [&](Result<JobRecord> record) { attachment = record->client; });
   });
   cluster->crash(others[0]);
   cluster->run_for(8s);
-  EXPECT_FALSE(seat);
+  EXPECT_FALSE(attachment);
   const JobRecord known = get(others[2], found).value();
   const auto attach = [&](Office& office, auto done) {
-    done(office.ledger.attach(known, SeatTaker{5}).client);
+    done(office.ledger.attach(known, Attacher{5}).client);
   };
-  const auto attached = await<ClientSeat>(others[2], attach);
+  const auto attached = await<ClientAttachment>(others[2], attach);
   cluster->run_for(30s);
-  EXPECT_EQ(seat, attached);
+  EXPECT_EQ(attachment, attached);
   cluster->run_for(70s);
   EXPECT_TRUE(abandoned.empty());
   cluster->run_for(12s);

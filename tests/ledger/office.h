@@ -69,7 +69,7 @@ class Office : public Host {
     if (!leader) return fail(leader.error());
     onlooker(plan.code, Step::ran);
     const JobId job = (*leader)->job().id;
-    const auto client = session ? std::optional(SeatTaker{*session}) : std::nullopt;
+    const auto client = session ? std::optional(Attacher{*session}) : std::nullopt;
     ledger.open({.id = job, .uid = Uid{7}, .command = "nap"}, client,
                 [job, listed = std::move(listed)] { listed(job); });
     return job;

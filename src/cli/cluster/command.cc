@@ -14,7 +14,7 @@
 #include "cli/cluster/network.h"
 #include "cli/cluster/plan.h"
 #include "cli/guard/guard.h"
-#include "cli/guard/testimony.h"
+#include "cli/guard/saved_log_end.h"
 #include "net/dialer.h"
 #include "room/need.h"
 #include "ties/places.h"
@@ -272,7 +272,7 @@ const Command cluster(
       add("etcd", "Run an etcd member in the foreground, as soon as its vote can lose no data",
           on_member<guard::become_etcd>);
       add("vouch", "Start a waiting etcd member, on your word that no member's disk is an old copy",
-          on_member<guard::Testimony::vouch>);
+          on_member<guard::SavedLogEnd::vouch>);
       add("credentials", "Make the secret that a cluster's daemons share", credentials);
       add("ticket", "Save your proof of identity, to use the cluster from a machine with no node", ticket);
       app.require_subcommand(1);

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "cli/cluster/plan.h"
-#include "cli/guard/testimony.h"
+#include "cli/guard/saved_log_end.h"
 #include "cli/report.h"
 #include "cli/table.h"
 #include "net/dialer.h"
@@ -238,7 +238,7 @@ Outcome<> stop_all(const Folder& folder, bool keep) {
   }
   for (const Server server : folder.planned()) {
     if (server.is_node()) continue;
-    folder.member(server).map([](const guard::Member& member) { guard::Testimony(member).discard(); });
+    folder.member(server).map([](const guard::Member& member) { guard::SavedLogEnd(member).discard(); });
   }
   if (!keep) folder.remove();
   return {};

@@ -11,8 +11,8 @@
 #include <thread>
 
 #include "cli/guard/roll_call.h"
+#include "cli/guard/saved_log_end.h"
 #include "cli/guard/seat.h"
-#include "cli/guard/testimony.h"
 #include "cli/report.h"
 #include "etcd/connection.h"
 
@@ -41,14 +41,14 @@ void explain_wait(const Member& member, bool has_data) {
                         member.name));
 }
 
-Outcome<> await_others(const Member& member, const Testimony& testimony) {
+Outcome<> await_others(const Member& member, const SavedLogEnd& saved_log_end) {
   const etcd::LogEnd log = etcd::read_log_end(member.data);
   // A learner cannot vote, so it must be the one that stays out.
   const etcd::LogPosition position = member.is_joining() ? etcd::LogPosition{} : log.position;
   const auto roll = RollCall::open(member, position);
   if (!roll) return net::failure(roll.error());
   const Instant began = net::now();
-  for (bool explained = false; !testimony.take();) {
+  for (bool explained = false; !saved_log_end.take();) {
     bool others_may_run = true;
     for (const std::string& other : member.others) {
       const auto theirs = RollCall::ask(member, other);
@@ -76,7 +76,7 @@ bool keeps_another_waiting(const Member& member) {
 }
 
 // In the child. A service manager signals it together with etcd, which it has to outlive.
-[[noreturn]] void witness(const Member& member, const Testimony& testimony, const net::Fd& etcd) {
+[[noreturn]] void witness(const Member& member, const SavedLogEnd& saved_log_end, const net::Fd& etcd) {
   for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGPIPE}) ::signal(signal, SIG_IGN);
   pollfd ended{etcd.get(), POLLIN};
   while (::poll(&ended, 1, member.is_joining() ? 100 : -1) <= 0) {
@@ -88,7 +88,7 @@ bool keeps_another_waiting(const Member& member) {
       ::syscall(SYS_pidfd_send_signal, etcd.get(), SIGKILL, nullptr, 0);
     }
   }
-  testimony.give();
+  saved_log_end.give();
   ::_exit(cli::success);
 }
 
@@ -96,17 +96,17 @@ bool keeps_another_waiting(const Member& member) {
 
 Outcome<> become_etcd(const Member& member) {
   ::mkdir(member.data.c_str(), 0700);
-  const Testimony testimony(member);
+  const SavedLogEnd saved_log_end(member);
   remove_sockets(member);
-  if (!member.others.empty() && !testimony.take()) {
-    if (auto proved = await_others(member, testimony); !proved) return proved;
+  if (!member.others.empty() && !saved_log_end.take()) {
+    if (auto proved = await_others(member, saved_log_end); !proved) return proved;
     remove_sockets(member);
   }
   const auto config = member.is_joining() ? member.joining_config() : member.config;
   const net::Fd self(static_cast<int>(::syscall(SYS_pidfd_open, ::getpid(), 0)));
   const pid_t child = self ? ::fork() : -1;
   if (child < 0) return net::system_failure("cannot start a witness");
-  if (child == 0) witness(member, testimony, self);
+  if (child == 0) witness(member, saved_log_end, self);
   ::execlp("etcd", "etcd", "--config-file", config.c_str(), nullptr);
   return errno == ENOENT ? net::failure("etcd is not on PATH; install the package etcd-server")
                          : net::system_failure("cannot start etcd");

@@ -15,9 +15,10 @@ std::string key_of(JobId job) { return fmt::format("{}{}.{}", folder, job.number
 
 }  // namespace
 
-Archive::Archive(Context& context, Shelf& shelf, std::size_t rank, std::function<void()> progressed)
+Archive::Archive(Context& context, RecordTable& record_table, std::size_t rank,
+                 std::function<void()> progressed)
     : context_(context),
-      shelf_(shelf),
+      record_table_(record_table),
       deference_(static_cast<int>(rank) * retry_delay),
       progressed_(std::move(progressed)),
       write_timer_(context.timers, [this] { write(); }),
@@ -35,8 +36,8 @@ void Archive::note_expiry(JobId job) {
 }
 
 bool Archive::note_stored(const JobRecord& record) {
-  const bool is_news = shelf_.merge_stored(record);
-  if (shelf_.entries().at(record.id).is_stored()) changed_.erase(record.id);
+  const bool is_news = record_table_.merge_stored(record);
+  if (record_table_.entries().at(record.id).is_stored()) changed_.erase(record.id);
   return is_news;
 }
 
@@ -55,7 +56,7 @@ void Archive::on(const Stored& stored) {
 void Archive::begin_loading() {
   last_write_.reset();
   if (deference_ != 0s) return;
-  for (const auto& [job, entry] : shelf_.entries()) unseen_.insert(unseen_.end(), job);
+  for (const auto& [job, entry] : record_table_.entries()) unseen_.insert(unseen_.end(), job);
 }
 
 void Archive::load(std::optional<Store::Bookmark> from) {
@@ -79,14 +80,14 @@ void Archive::take(const Store::Entries& entries) {
       last_write_ = value;
     } else if (const auto record = decode<JobRecord>(value)) {
       if (note_stored(*record) && loaded_) news.records.push_back(*record);  // A write that seemed to fail.
-      if (shelf_.entries().at(record->id).stored == *record) unseen_.erase(record->id);
+      if (record_table_.entries().at(record->id).stored == *record) unseen_.erase(record->id);
     }
   }
   if (!news.records.empty()) context_.tell_coordinators(news);
 }
 
 void Archive::finish_loading() {
-  for (const auto& [job, entry] : shelf_.entries()) {
+  for (const auto& [job, entry] : record_table_.entries()) {
     if (!entry.is_stored()) note_change(job);
   }
   changed_.merge(std::exchange(unseen_, {}));  // In case the store has gone back.
@@ -107,7 +108,7 @@ void Archive::write() {
   while (!changed_.empty() && transaction.writes.size() < Store::max_writes && bytes < enough_bytes) {
     const JobId job = changed_.extract(changed_.begin()).value();
     Store::Entry& write = transaction.writes.emplace_back(Store::Entry{key_of(job), std::nullopt});
-    if (const auto found = shelf_.entries().find(job); found != shelf_.entries().end()) {
+    if (const auto found = record_table_.entries().find(job); found != record_table_.entries().end()) {
       write.value = encode(stored.records.emplace_back(found->second.record()));
       bytes += write.value->size();
     }

@@ -9,14 +9,14 @@
 #include <set>
 
 #include "base/lifetime.h"
-#include "jobs/ledger/shelf.h"
+#include "jobs/ledger/record_table.h"
 
 namespace vproc::ledger {
 
 class Archive {
  public:
   // `progressed` is called after each load and each write.
-  Archive(Context& context, Shelf& shelf, std::size_t rank, std::function<void()> progressed);
+  Archive(Context& context, RecordTable& record_table, std::size_t rank, std::function<void()> progressed);
 
   bool is_loaded() const { return loaded_; }
   void note_change(JobId job);
@@ -33,7 +33,7 @@ class Archive {
   bool note_stored(const JobRecord& record);
 
   Context& context_;
-  Shelf& shelf_;
+  RecordTable& record_table_;
   const Duration deference_;
   std::function<void()> progressed_;
   bool loaded_ = false;

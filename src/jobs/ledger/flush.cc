@@ -12,13 +12,13 @@ struct Flush::Up {
   bool from_root;
 };
 
-Flush::Flush(Context& context, Scribe& scribe) : context_(context), scribe_(scribe) {
+Flush::Flush(Context& context, Submitter& submitter) : context_(context), submitter_(submitter) {
   context.on<Down>([this](NodeId from, Down down) {
     asker_ = from;
     const std::vector<NodeId> children = context_.barrier.children();
     for (const NodeId child : children) context_.post.send(child, down);
     awaited_ = children.size() + 1;
-    scribe_.await_filing([this] { count_down(); });
+    submitter_.await_filing([this] { count_down(); });
   });
   context.on<Up>([this](NodeId, Up up) {
     if (!up.from_root) return count_down();

@@ -2,13 +2,13 @@
 // barrier's tree, whose connections a view change has just warmed.
 #pragma once
 
-#include "jobs/ledger/scribe.h"
+#include "jobs/ledger/submitter.h"
 
 namespace vproc::ledger {
 
 class Flush {
  public:
-  Flush(Context& context, Scribe& scribe);
+  Flush(Context& context, Submitter& submitter);
 
   // Only the first coordinator starts one, and one at a time. A view change abandons it.
   void start(std::function<void()> done);
@@ -19,7 +19,7 @@ class Flush {
   void count_down();
 
   Context& context_;
-  Scribe& scribe_;
+  Submitter& submitter_;
   std::function<void()> done_;
   NodeId asker_{};
   std::size_t awaited_ = 0;

@@ -8,7 +8,7 @@ Notice killed_with(NodeId node) {
   return {.text = "some of the job's processes were killed by node failure", .nodes = {node}};
 }
 
-NoticeBoard::NoticeBoard(Context& context, Scribe& scribe) : scribe_(scribe) {
+NoticeBoard::NoticeBoard(Context& context, Submitter& submitter) : submitter_(submitter) {
   Kernel& kernel = context.kernel;
   kernel.hooks().noticed = std::bind_front(&NoticeBoard::submit, this);
   kernel.hooks().perhaps_lost = [&kernel](JobId job, NodeId node) {
@@ -26,7 +26,7 @@ void NoticeBoard::submit(JobId job, const Notice& notice, std::function<void()> 
   if (waiters.size() > 1) return;
   JobRecord news{.id = job};
   news.notices.add(notice);
-  scribe_.submit(std::move(news), [this, key] {
+  submitter_.submit(std::move(news), [this, key] {
     const auto entry = unstored_.extract(key);
     for (const auto& waiter : entry.mapped()) waiter();
   });

@@ -1,7 +1,7 @@
 // Puts this node's notices on their jobs' records.
 #pragma once
 
-#include "jobs/ledger/scribe.h"
+#include "jobs/ledger/submitter.h"
 
 namespace vproc::ledger {
 
@@ -9,7 +9,7 @@ class NoticeBoard {
  public:
   // Takes KernelHooks::noticed and perhaps_lost, and adds a notice for each process that KernelHooks::lost
   // names.
-  NoticeBoard(Context& context, Scribe& scribe);
+  NoticeBoard(Context& context, Submitter& submitter);
 
   std::size_t size() const { return unstored_.size(); }
 
@@ -18,7 +18,7 @@ class NoticeBoard {
 
   void submit(JobId job, const Notice& notice, std::function<void()> stored);
 
-  Scribe& scribe_;
+  Submitter& submitter_;
   // Many processes may give rise to one notice at once, and it is submitted once for them all.
   std::map<Key, std::vector<std::function<void()>>> unstored_;
 };

@@ -21,8 +21,11 @@ struct OrphanWatch::Noted {
   std::uint64_t telling;
 };
 
-OrphanWatch::OrphanWatch(Context& context, Scribe& scribe, const Shelf& shelf)
-    : context_(context), scribe_(scribe), shelf_(shelf), timer_(context.timers, [this] { tell(here_); }) {
+OrphanWatch::OrphanWatch(Context& context, Submitter& submitter, const RecordTable& record_table)
+    : context_(context),
+      submitter_(submitter),
+      record_table_(record_table),
+      timer_(context.timers, [this] { tell(here_); }) {
   context.kernel.hooks().orphans_changed = std::bind_front(&OrphanWatch::note, this);
   context.kernel.hooks().await_orphans_known = std::bind_front(&OrphanWatch::await_known, this);
   context.post.on<Orphans>([this](Incarnation from, Orphans&& news) {
@@ -85,12 +88,12 @@ void OrphanWatch::on_view_change() {
   for (const auto& entry : elsewhere_) {
     if (!is_dead(entry)) continue;
     for (const JobId job : entry.second) {
-      const Shelf::Entry* listed = shelf_.find(job);
+      const RecordTable::Entry* listed = record_table_.find(job);
       if (listed == nullptr || listed->record().ended) continue;
       RARE("orphans are killed by node failure");
       JobRecord news{.id = job};
       news.notices.add(killed_with(entry.first.node));
-      scribe_.submit(std::move(news));
+      submitter_.submit(std::move(news));
     }
   }
   std::erase_if(elsewhere_, is_dead);

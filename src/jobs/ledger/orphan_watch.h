@@ -7,15 +7,15 @@
 
 #include <set>
 
-#include "jobs/ledger/scribe.h"
-#include "jobs/ledger/shelf.h"
+#include "jobs/ledger/record_table.h"
+#include "jobs/ledger/submitter.h"
 
 namespace vproc::ledger {
 
 class OrphanWatch {
  public:
   // Takes KernelHooks::orphans_changed and await_orphans_known.
-  OrphanWatch(Context& context, Scribe& scribe, const Shelf& shelf);
+  OrphanWatch(Context& context, Submitter& submitter, const RecordTable& record_table);
 
   void on_view_change();
   // Ahead of the status of a leader that leaves children: they may be here, and not know yet that they are
@@ -33,8 +33,8 @@ class OrphanWatch {
   void release_waiters();
 
   Context& context_;
-  Scribe& scribe_;
-  const Shelf& shelf_;
+  Submitter& submitter_;
+  const RecordTable& record_table_;
   std::set<JobId> here_;
   std::set<NodeId> told_;  // Those that were last told of some.
   std::uint64_t last_telling_ = 0;

@@ -79,7 +79,7 @@ struct Question {
   Ledger::Ticket ticket;
   Kind kind;
   JobId job;  // Or where a list begins.
-  ClientSeat after;
+  ClientAttachment after;
   std::optional<std::uint32_t> prompt_notices;  // With `client`: also answer once it has more than this many.
 };
 struct Reply {
@@ -99,18 +99,18 @@ struct Withdraw {
   Ledger::Ticket ticket;
 };
 
-// From the coroner, to a node on the machine of a client whose own node has died.
+// From the first coordinator, to a node on the machine of a client whose own node has died.
 struct SeekClient {
   static constexpr std::string_view name = "SeekClient";
   ViewNumber view;
   JobId job;
-  ClientSeat client;
+  ClientAttachment client;
 };
 struct ClientSought {
   static constexpr std::string_view name = "ClientSought";
   ViewNumber view;
   JobId job;
-  ClientSeat client;
+  ClientAttachment client;
   bool exists = false;
 };
 

@@ -9,9 +9,9 @@
 
 namespace vproc {
 
-class Weather {
+class FaultInjector {
  public:
-  Weather(Timers& timers, std::shared_ptr<net::Faults> faults, NodeId self);
+  FaultInjector(Timers& timers, std::shared_ptr<net::Faults> faults, NodeId self);
 
   bool is_cut_from(NodeId node) const { return ours_ != nullptr && ours_->cut.test(number_of(node)); }
   // Whether TCP would fail on this link, which it does if either way is cut.

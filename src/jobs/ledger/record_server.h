@@ -5,11 +5,11 @@
 
 namespace vproc::ledger {
 
-class Keeper {
+class RecordServer {
  public:
-  Keeper(Context& context, Shelf& shelf, std::size_t rank);
+  RecordServer(Context& context, RecordTable& record_table, std::size_t rank);
 
-  // Calls `done` once the shelf holds all that the store does, with the IDs reserved.
+  // Calls `done` once the record table holds all that the store does, with the IDs reserved.
   void recover(std::function<void()> done);
   void note_expiry(JobId job) { archive_.note_expiry(job); }
   // Sends every acknowledgement and reply that is due.
@@ -20,10 +20,10 @@ class Keeper {
   void on(NodeId from, const Question& question);
   void on(NodeId from, const Withdraw& withdraw) { askers_.erase({from, withdraw.ticket}); }
 
-  std::size_t size() const { return askers_.size() + submitters_.size(); }
+  std::size_t size() const { return askers_.size() + receipts_.size(); }
 
  private:
-  struct Submitter {
+  struct Receipt {
     NodeId node;
     std::uint64_t submission;
     JobId job;
@@ -35,15 +35,15 @@ class Keeper {
   };
 
   void answer_askers();
-  bool acknowledge(const Submitter& submitter);
+  bool acknowledge(const Receipt& receipt);
   bool answer(NodeId node, Asker& asker);
-  bool answer_from(const Shelf::Entry& entry, NodeId node, Asker& asker);
+  bool answer_from(const RecordTable::Entry& entry, NodeId node, Asker& asker);
 
   Context& context_;
-  Shelf& shelf_;
+  RecordTable& record_table_;
   Archive archive_;
   std::function<void()> recovered_;
-  std::vector<Submitter> submitters_;
+  std::vector<Receipt> receipts_;
   std::map<std::pair<NodeId, Ledger::Ticket>, Asker> askers_;
   Lifetime lifetime_;
 };

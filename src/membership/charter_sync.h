@@ -6,10 +6,10 @@
 
 namespace vproc::membership {
 
-class Chronicle {
+class CharterSync {
  public:
   // `advanced` is called after each change of the charter, and never from inside a public call but `on`.
-  Chronicle(Context& context, std::function<void()> advanced);
+  CharterSync(Context& context, std::function<void()> advanced);
 
   // False until the store has been read once.
   bool is_loaded() const { return loaded_; }

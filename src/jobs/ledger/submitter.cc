@@ -1,20 +1,20 @@
-#include "jobs/ledger/scribe.h"
+#include "jobs/ledger/submitter.h"
 
 namespace vproc::ledger {
 
-Scribe::Scribe(Context& context) : context_(context) {
+Submitter::Submitter(Context& context) : context_(context) {
   context.on<Heard>([this](NodeId from, Heard heard) { on_heard(from, heard.submission, false); });
   context.on<Held>([this](NodeId from, Held held) { on_heard(from, held.submission, true); });
   context.on<Filed>([this](NodeId from, Filed filed) { on_filed(from, filed.submission); });
 }
 
-void Scribe::submit(JobRecord record, std::function<void()> on_safe) {
+void Submitter::submit(JobRecord record, std::function<void()> on_safe) {
   context_.tell_coordinators(Submit{context_.view(), ++last_submission_, record});
   if (record.is_opened()) context_.kernel.reserve(record.id);
   pending_[last_submission_] = {std::move(record), std::move(on_safe)};
 }
 
-void Scribe::resubmit() {
+void Submitter::resubmit() {
   on_filed_ = nullptr;
   for (auto& [submission, pending] : pending_) {
     pending.heard = pending.held = pending.filed = {};
@@ -22,13 +22,13 @@ void Scribe::resubmit() {
   }
 }
 
-void Scribe::await_filing(std::function<void()> done) {
+void Submitter::await_filing(std::function<void()> done) {
   awaited_ = last_submission_;
   on_filed_ = std::move(done);
   check_filing();
 }
 
-void Scribe::on_heard(NodeId from, std::uint64_t submission, bool is_stored) {
+void Submitter::on_heard(NodeId from, std::uint64_t submission, bool is_stored) {
   const auto found = pending_.find(submission);
   if (found == pending_.end()) return;
   Pending& pending = found->second;
@@ -39,7 +39,7 @@ void Scribe::on_heard(NodeId from, std::uint64_t submission, bool is_stored) {
   on_safe();
 }
 
-void Scribe::on_filed(NodeId from, std::uint64_t submission) {
+void Submitter::on_filed(NodeId from, std::uint64_t submission) {
   const auto found = pending_.find(submission);
   if (found == pending_.end()) return;
   if (!context_.is_everyone(found->second.filed.set(number_of(from)))) return;
@@ -48,7 +48,7 @@ void Scribe::on_filed(NodeId from, std::uint64_t submission) {
   check_filing();
 }
 
-void Scribe::check_filing() {
+void Submitter::check_filing() {
   if (on_filed_ && (pending_.empty() || pending_.begin()->first > awaited_))
     std::exchange(on_filed_, nullptr)();
 }

@@ -8,12 +8,12 @@
 
 namespace vproc::ledger {
 
-class Inquirer {
+class QuerySender {
  public:
   // A question about one job gets one record.
   using Done = std::function<void(Result<JobPage>)>;
 
-  explicit Inquirer(Context& context);
+  explicit QuerySender(Context& context);
 
   Ledger::Ticket ask(Question question, std::optional<Duration> patience, Done done);
   void ask_again();

@@ -1,4 +1,4 @@
-#include "cli/guard/testimony.h"
+#include "cli/guard/saved_log_end.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -45,26 +45,26 @@ bool was_last_written(const std::filesystem::path& file) {
 
 }  // namespace
 
-Testimony::Testimony(const Member& member) : member_(member), memory_(open_memory(member)) {
+SavedLogEnd::SavedLogEnd(const Member& member) : member_(member), memory_(open_memory(member)) {
   ::flock(memory_.get(), LOCK_EX);
   data_ = net::Fd(::open(member.data.c_str(), O_PATH | O_CLOEXEC));
 }
 
-bool Testimony::take() const {
+bool SavedLogEnd::take() const {
   std::array<char, 128> text{};
   if (::pread(memory_.get(), text.data(), text.size() - 1, 0) <= 0 || ::ftruncate(memory_.get(), 0) != 0)
     return false;
   return !member_.is_joining() && text.data() == describe(etcd::read_log_end(member_.data));
 }
 
-void Testimony::give() const {
+void SavedLogEnd::give() const {
   const etcd::LogEnd end = etcd::read_log_end(fmt::format("/proc/self/fd/{}", data_.get()));
   if (was_last_written(end.file)) write(memory_, end);
 }
 
-void Testimony::discard() const { ::shm_unlink(name_for(member_).c_str()); }
+void SavedLogEnd::discard() const { ::shm_unlink(name_for(member_).c_str()); }
 
-Outcome<> Testimony::vouch(const Member& member) {
+Outcome<> SavedLogEnd::vouch(const Member& member) {
   const etcd::LogEnd end = etcd::read_log_end(member.data);
   if (end.member == 0) return net::failure(fmt::format("{} has no data to vouch for", member.name));
   member.end_joining();

@@ -1,12 +1,12 @@
-#include "jobs/ledger/inquirer.h"
+#include "jobs/ledger/query_sender.h"
 
 namespace vproc::ledger {
 
-Inquirer::Inquirer(Context& context) : context_(context) {
+QuerySender::QuerySender(Context& context) : context_(context) {
   context.on<Reply>([this](NodeId from, const Reply& reply) { on_reply(from, reply); });
 }
 
-Ledger::Ticket Inquirer::ask(Question question, std::optional<Duration> patience, Done done) {
+Ledger::Ticket QuerySender::ask(Question question, std::optional<Duration> patience, Done done) {
   const Ledger::Ticket ticket{++last_ticket_};
   question.view = context_.view();
   question.ticket = ticket;
@@ -21,7 +21,7 @@ Ledger::Ticket Inquirer::ask(Question question, std::optional<Duration> patience
   return ticket;
 }
 
-void Inquirer::ask_again() {
+void QuerySender::ask_again() {
   for (auto& [ticket, inquiry] : open_) {
     inquiry.question.view = context_.view();
     inquiry.answered = inquiry.denied = inquiry.heard_more = {};
@@ -31,11 +31,11 @@ void Inquirer::ask_again() {
   }
 }
 
-void Inquirer::cancel(Ledger::Ticket ticket) {
+void QuerySender::cancel(Ledger::Ticket ticket) {
   if (open_.erase(ticket) != 0) context_.tell_coordinators(Withdraw{context_.view(), ticket}, Urgency::lazy);
 }
 
-bool Inquirer::is_settled(const Inquiry& inquiry) const {
+bool QuerySender::is_settled(const Inquiry& inquiry) const {
   // Each coordinator expires records by itself, so a job may be known to a minority for good.
   if (context_.is_everyone(inquiry.answered | inquiry.denied)) return true;
   switch (inquiry.question.kind) {
@@ -49,7 +49,7 @@ bool Inquirer::is_settled(const Inquiry& inquiry) const {
   return false;
 }
 
-void Inquirer::on_reply(NodeId from, const Reply& reply) {
+void QuerySender::on_reply(NodeId from, const Reply& reply) {
   const auto found = open_.find(reply.ticket);
   if (found == open_.end()) return;
   Inquiry& inquiry = found->second;
@@ -71,7 +71,7 @@ void Inquirer::on_reply(NodeId from, const Reply& reply) {
   finish(reply.ticket, std::move(page));
 }
 
-void Inquirer::finish(Ledger::Ticket ticket, Result<JobPage> answer) {
+void QuerySender::finish(Ledger::Ticket ticket, Result<JobPage> answer) {
   const Done done = std::move(open_.at(ticket).done);
   cancel(ticket);
   done(std::move(answer));

@@ -1,4 +1,4 @@
-#include "daemon/job_seats.h"
+#include "daemon/attached_clients.h"
 
 #include <algorithm>
 
@@ -23,8 +23,8 @@ std::uint64_t number_of(ClientToken client) { return static_cast<std::uint64_t>(
 
 }  // namespace
 
-struct JobSeats::Seat {
-  ~Seat() {
+struct AttachedClients::Client {
+  ~Client() {
     for (const Ledger::Ticket question : questions) ledger.cancel(question);
   }
 
@@ -38,20 +38,20 @@ struct JobSeats::Seat {
   bool is_left_behind = false;  // A drain waits for it no longer.
 };
 
-// A seat whose client has gone without a word.
-struct JobSeats::Vacancy {
+// An attachment whose client has gone without a word.
+struct AttachedClients::Vacancy {
   JobRecord job;
   bool fell_silent = false;
   std::unique_ptr<Timer> timer;
 };
 
-JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
-                   ScratchFolders& scratch)
+AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
+                                 ScratchFolders& scratch)
     : node_(sessions.node()), ledger_(ledger), streams_(streams), interrupts_(interrupts), scratch_(scratch) {
   sessions.on<client::StreamFrame>(
       [this](Session& session, client::StreamFrame frame, const auto&) {
-        const auto seat = seats_.find(&session);
-        if (seat == seats_.end() || seat->second->streams->receive(frame.bytes)) return;
+        const auto attachment = attachments_.find(&session);
+        if (attachment == attachments_.end() || attachment->second->streams->receive(frame.bytes)) return;
         session.dismiss({Error::invalid, "the node got a damaged stream frame"});
       },
       Sessions::notices_only);
@@ -64,31 +64,31 @@ JobSeats::JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interru
   node_.roster().on_change([this](const ViewChange&) {
     send_away_if_draining();
     if (node_.roster().last_loss() != node_.roster().view().number) return;
-    for (const auto& [session, seat] : seats_) watch_first_process(*seat);
+    for (const auto& [session, attachment] : attachments_) watch_first_process(*attachment);
   });
 }
 
-JobSeats::~JobSeats() = default;
+AttachedClients::~AttachedClients() = default;
 
-void JobSeats::tell_end(const JobRecord& job, const JobCall& call) {
+void AttachedClients::tell_end(const JobRecord& job, const JobCall& call) {
   if (!job.notices.all().empty()) call.send(job.notices);
   call.reply(*job.status);
 }
 
-bool JobSeats::is_needed() const {
-  return !vacancies_.empty() || std::ranges::any_of(seats_, [](const auto& entry) {
+bool AttachedClients::is_needed() const {
+  return !vacancies_.empty() || std::ranges::any_of(attachments_, [](const auto& entry) {
     return !entry.second->job.client.is_stopped() && !entry.second->is_left_behind;
   });
 }
 
-SeatTaker JobSeats::taker(const Session& session, ClientToken client) {
+Attacher AttachedClients::attacher(const Session& session, ClientToken client) {
   return {number_of(client), !session.is_remote()};
 }
 
-// Invariant: a seat that the ledger does not name is turned out. The job's processes ask the ledger where
-// their client is, so one that stayed would wait for ever while they wrote to a line that it has left.
-void JobSeats::seat(const Session& session, const JobRecord& job, const JobCall& call) {
-  Seat& taken = *(seats_[&session] = std::unique_ptr<Seat>(new Seat{ledger_, job, call}));
+// Invariant: an attachment that the ledger does not name is turned out. The job's processes ask the ledger
+// where their client is, so one that stayed would wait for ever while they wrote to a line that it has left.
+void AttachedClients::attach(const Session& session, const JobRecord& job, const JobCall& call) {
+  Client& taken = *(attachments_[&session] = std::unique_ptr<Client>(new Client{ledger_, job, call}));
   call.send(client::Attached{job.id, job.grace, job.output});
   call.on_abandoned([this, &session] { vacate(session); });
   taken.streams =
@@ -99,66 +99,70 @@ void JobSeats::seat(const Session& session, const JobRecord& job, const JobCall&
     } else {
       call.fail(ended.error());
     }
-    seats_.erase(&session);
+    attachments_.erase(&session);
   }));
   await_news(session, job);
 }
 
-void JobSeats::await_news(const Session& session, const JobRecord& known) {
+void AttachedClients::await_news(const Session& session, const JobRecord& known) {
   const auto on_news = [this, &session, ours = known.client](Result<JobRecord> later) {
     if (!later || later->ended) return;
     if (later->client.supersedes(ours)) return turn_out(session, ClientToken{later->client.session});
-    seats_.at(&session)->call.send(later->notices);
+    attachments_.at(&session)->call.send(later->notices);
     later->client = ours;
     await_news(session, *later);
   };
-  seats_.at(&session)->questions.push_back(ledger_.await_news(known, on_news));
+  attachments_.at(&session)->questions.push_back(ledger_.await_news(known, on_news));
 }
 
-void JobSeats::take_over(const Session& session, ClientToken client, const JobRecord& job,
-                         const JobCall& call) {
-  const auto last = std::ranges::find(seats_, job.id, [](const auto& entry) { return entry.second->job.id; });
-  if (last != seats_.end()) turn_out(*last->first, client);
-  seat(session, ledger_.attach(job, taker(session, client)), call);
-  watch_first_process(*seats_.at(&session));
+void AttachedClients::take_over(const Session& session, ClientToken client, const JobRecord& job,
+                                const JobCall& call) {
+  const auto last =
+      std::ranges::find(attachments_, job.id, [](const auto& entry) { return entry.second->job.id; });
+  if (last != attachments_.end()) turn_out(*last->first, client);
+  attach(session, ledger_.attach(job, attacher(session, client)), call);
+  watch_first_process(*attachments_.at(&session));
   send_away_if_draining();
 }
 
 // Not asked until a node may have died, so that a job that meets no failure pays nothing for it.
-void JobSeats::watch_first_process(Seat& seat) {
-  if (std::exchange(seat.is_watching_first_process, true)) return;
-  seat.questions.push_back(ledger_.await_status(seat.job.id, [call = seat.call](Result<JobRecord> job) {
-    if (job && !job->ended && job->status == Status::node_failure()) call.send(client::FirstProcessLost{});
-  }));
+void AttachedClients::watch_first_process(Client& attachment) {
+  if (std::exchange(attachment.is_watching_first_process, true)) return;
+  attachment.questions.push_back(
+      ledger_.await_status(attachment.job.id, [call = attachment.call](Result<JobRecord> job) {
+        if (job && !job->ended && job->status == Status::node_failure())
+          call.send(client::FirstProcessLost{});
+      }));
 }
 
-void JobSeats::note_stop(const Session& session, bool stopped, const ClientCall<client::ClientStops>& call) {
-  const auto seat = seats_.find(&session);
-  if (seat == seats_.end()) return call.fail(Error::unavailable, "this connection has no job");
-  record_stop(*seat->second, stopped, [call] { call.reply(); });
+void AttachedClients::note_stop(const Session& session, bool stopped,
+                                const ClientCall<client::ClientStops>& call) {
+  const auto attachment = attachments_.find(&session);
+  if (attachment == attachments_.end()) return call.fail(Error::unavailable, "this connection has no job");
+  record_stop(*attachment->second, stopped, [call] { call.reply(); });
 }
 
-void JobSeats::record_stop(Seat& seat, bool stopped, std::function<void()> stored) {
-  if (seat.job.client.is_stopped() != stopped) ++seat.job.client.toggles;
-  ledger_.amend(seat.job, std::move(stored));
+void AttachedClients::record_stop(Client& attachment, bool stopped, std::function<void()> stored) {
+  if (attachment.job.client.is_stopped() != stopped) ++attachment.job.client.toggles;
+  ledger_.amend(attachment.job, std::move(stored));
 }
 
 // A client's earlier request may have lain in a paused node, and overtaken its latest. It then tries again.
-void JobSeats::turn_out(const Session& session, ClientToken successor) {
-  const auto seat = std::move(seats_.extract(&session).mapped());
-  if (number_of(successor) == seat->job.client.session || successor == ClientToken{})
-    return seat->call.fail(Error::unavailable);
-  seat->call.fail(Error::refused, "another client has attached to the job");
+void AttachedClients::turn_out(const Session& session, ClientToken successor) {
+  const auto attachment = std::move(attachments_.extract(&session).mapped());
+  if (number_of(successor) == attachment->job.client.session || successor == ClientToken{})
+    return attachment->call.fail(Error::unavailable);
+  attachment->call.fail(Error::refused, "another client has attached to the job");
 }
 
-void JobSeats::detach(const Session& session, const ClientCall<client::DetachJob>& call) {
-  const auto seat = seats_.find(&session);
-  if (seat == seats_.end()) return call.fail(Error::invalid, "this connection has no job");
-  ledger_.get(seat->second->job.id, ledger_patience,
-              [this, &session, call, ours = seat->second->job](Result<JobRecord> job) {
+void AttachedClients::detach(const Session& session, const ClientCall<client::DetachJob>& call) {
+  const auto attachment = attachments_.find(&session);
+  if (attachment == attachments_.end()) return call.fail(Error::invalid, "this connection has no job");
+  ledger_.get(attachment->second->job.id, ledger_patience,
+              [this, &session, call, ours = attachment->second->job](Result<JobRecord> job) {
                 if (!job) return call.fail(job.error());
                 if (!call.is_open() || job->ended) return call.reply(*job);
-                seats_.erase(&session);
+                attachments_.erase(&session);
                 job->merge(ours);
                 ledger_.attach(*job, std::nullopt, [this, call, job] {
                   // While the store stalled, the job's status may have been waiting too.
@@ -169,21 +173,22 @@ void JobSeats::detach(const Session& session, const ClientCall<client::DetachJob
               });
 }
 
-void JobSeats::vacate(const Session& session) {
-  const auto seat = seats_.extract(&session);
-  if (!seat) return;
-  const auto vacancy = vacancies_.insert(vacancies_.end(), {seat.mapped()->job, session.was_given_up()});
+void AttachedClients::vacate(const Session& session) {
+  const auto attachment = attachments_.extract(&session);
+  if (!attachment) return;
+  const auto vacancy =
+      vacancies_.insert(vacancies_.end(), {attachment.mapped()->job, session.was_given_up()});
   vacancy->timer = std::make_unique<Timer>(node_.timers(), [this, vacancy] { review(vacancy); });
   vacancy->timer->set(comeback_window);
 }
 
 // The store may not have our own attachment yet, so an earlier one is no sign that the client is elsewhere.
-void JobSeats::review(std::list<Vacancy>::iterator vacancy) {
+void AttachedClients::review(std::list<Vacancy>::iterator vacancy) {
   ledger_.get(vacancy->job.id, ledger_patience, [this, vacancy](Result<JobRecord> job) {
     if (!job && is_retryable(job.error())) return review(vacancy);
     const JobRecord& ours = vacancy->job;
     const bool retaken =
-        std::ranges::any_of(seats_, [&](const auto& entry) { return entry.second->job.id == ours.id; });
+        std::ranges::any_of(attachments_, [&](const auto& entry) { return entry.second->job.id == ours.id; });
     if (job && !job->ended && !retaken && !job->client.supersedes(ours.client))
       abandon(ours, vacancy->fell_silent ? machine_was_silent : "");
     vacancies_.erase(vacancy);
@@ -191,7 +196,7 @@ void JobSeats::review(std::list<Vacancy>::iterator vacancy) {
 }
 
 // A client that has not exited may yet come back, and must then learn why its job has ended.
-void JobSeats::abandon(JobRecord job, std::string_view why) {
+void AttachedClients::abandon(JobRecord job, std::string_view why) {
   if (job.background) {
     ledger_.attach(job, std::nullopt);
     return;
@@ -203,7 +208,7 @@ void JobSeats::abandon(JobRecord job, std::string_view why) {
   interrupts_.hang_up(job);
 }
 
-void JobSeats::locate_client(JobId job, std::function<void(ClientPlace)> done) {
+void AttachedClients::locate_client(JobId job, std::function<void(ClientPlace)> done) {
   ledger_.await_client(job, {}, [done = std::move(done)](Result<JobRecord> record) {
     if (!record || record->ended) return done({ClientPlace::State::gone});
     if (record->client.is_detached()) return done({ClientPlace::State::detached});
@@ -211,22 +216,23 @@ void JobSeats::locate_client(JobId job, std::function<void(ClientPlace)> done) {
   });
 }
 
-void JobSeats::send_away_if_draining() {
+void AttachedClients::send_away_if_draining() {
   if (!node_.roster().is_draining(node_.roster().here())) return;
-  for (const auto& [session, seat] : seats_) {
-    if (seat->sent_away != nullptr) continue;
-    seat->call.send(client::Draining{});
-    seat->sent_away = std::make_unique<Timer>(
-        node_.timers(), std::bind_front(&JobSeats::leave_behind, this, std::cref(*session), std::ref(*seat)));
-    seat->sent_away->set(leaving_patience);
+  for (const auto& [session, attachment] : attachments_) {
+    if (attachment->sent_away != nullptr) continue;
+    attachment->call.send(client::Draining{});
+    attachment->sent_away = std::make_unique<Timer>(
+        node_.timers(),
+        std::bind_front(&AttachedClients::leave_behind, this, std::cref(*session), std::ref(*attachment)));
+    attachment->sent_away->set(leaving_patience);
   }
 }
 
 // If this node is stopped now, the coordinators give the client the time that its record earns it. One whose
 // machine answers has been stopped without the chance to say so.
-void JobSeats::leave_behind(const Session& session, Seat& seat) {
-  seat.is_left_behind = true;
-  if (session.silence() == Duration::zero()) record_stop(seat, true, nullptr);
+void AttachedClients::leave_behind(const Session& session, Client& attachment) {
+  attachment.is_left_behind = true;
+  if (session.silence() == Duration::zero()) record_stop(attachment, true, nullptr);
 }
 
 }  // namespace vproc

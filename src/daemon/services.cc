@@ -1,4 +1,4 @@
-#include "daemon/life.h"
+#include "daemon/services.h"
 
 #include <unistd.h>
 
@@ -9,8 +9,8 @@
 
 namespace vproc {
 
-Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-           Store& store, std::uint64_t seed, const Config& config, int lifeline)
+Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
+                   Store& store, std::uint64_t seed, const Config& config, int lifeline)
     : agents_(loop, std::bind_front(&Node::submit, &node_), config.user_limits.in_agents, lifeline),
       files_(loop, std::bind_front(&Node::submit, &node_), agents_),
       node_(self, {.kernel = {.user_memory = config.user_limits.memory, .seed = seed}}, std::move(driver)),
@@ -57,14 +57,14 @@ Life::Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, M
   node_.kernel().add_host(HostKind::shell, shell_);
 }
 
-Life::~Life() { node_.kernel().destroy_pprocs(); }
+Services::~Services() { node_.kernel().destroy_pprocs(); }
 
-void Life::extend_lease(Instant end) {
+void Services::extend_lease(Instant end) {
   agent_reports_.look_for_stalls(std::chrono::steady_clock::now());
   agents_.renew_lease(end.time_since_epoch());
 }
 
-bool Life::is_dispensable() {
+bool Services::is_dispensable() {
   return node_.kernel().resident_count() == 0 && node_.balance().drain().has_settled();
 }
 

@@ -5,9 +5,9 @@
 
 namespace vproc::ledger {
 
-class Scribe {
+class Submitter {
  public:
-  explicit Scribe(Context& context);
+  explicit Submitter(Context& context);
 
   // The job's ID stays reserved here until the coordinators have reserved it.
   void submit(JobRecord record, std::function<void()> on_safe = nullptr);

@@ -1,8 +1,8 @@
-#include "daemon/weather.h"
+#include "daemon/fault_injector.h"
 
 namespace vproc {
 
-Weather::Weather(Timers& timers, std::shared_ptr<net::Faults> faults, NodeId self)
+FaultInjector::FaultInjector(Timers& timers, std::shared_ptr<net::Faults> faults, NodeId self)
     : timers_(timers),
       self_(self),
       faults_(std::move(faults)),
@@ -10,13 +10,13 @@ Weather::Weather(Timers& timers, std::shared_ptr<net::Faults> faults, NodeId sel
       random_(number_of(self)),
       timer_(timers, [this] { release(); }) {}
 
-void Weather::delay(std::function<void()> send) {
+void FaultInjector::delay(std::function<void()> send) {
   const Duration delay = 1ms * ours_->delay_ms;
   delayed_.emplace_back(timers_.now() + delay, std::move(send));
   timer_.set_within(delay);
 }
 
-void Weather::release() {
+void FaultInjector::release() {
   for (; !delayed_.empty() && delayed_.front().first <= timers_.now(); delayed_.pop_front())
     delayed_.front().second();
   if (!delayed_.empty()) timer_.set(delayed_.front().first - timers_.now());

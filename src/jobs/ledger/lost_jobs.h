@@ -6,18 +6,19 @@
 
 #include "base/lifetime.h"
 #include "jobs/ledger/flush.h"
-#include "jobs/ledger/shelf.h"
+#include "jobs/ledger/record_table.h"
 
 namespace vproc::ledger {
 
-class Coroner {
+class LostJobs {
  public:
   struct Listeners {
-    std::function<void(const JobRecord&)> abandoned = [](const JobRecord&) {}, doomed = abandoned,
+    std::function<void(const JobRecord&)> abandoned = [](const JobRecord&) {}, kill_owed = abandoned,
                                           rerun_owed = abandoned;
   };
 
-  Coroner(Context& context, const Shelf& shelf, Scribe& scribe, Flush& flush, const Listeners& listeners);
+  LostJobs(Context& context, const RecordTable& record_table, Submitter& submitter, Flush& flush,
+           const Listeners& listeners);
 
   void on_view_change();
   // A death always brings a view, so the jobs unfinished at its settling are all that it can have hurt.
@@ -32,14 +33,14 @@ class Coroner {
  private:
   enum class Finding : std::uint8_t { leaderless, empty };
   struct LostClient {
-    ClientSeat seat;
+    ClientAttachment attachment;
     std::optional<Timer> window, search;
   };
 
   const JobRecord* find_unfinished(JobId job) const;
   void watch(const JobRecord& record);
   void look_for_leader(JobId job);
-  Duration window_for(const ClientSeat& client) const;
+  Duration window_for(const ClientAttachment& client) const;
   Duration search_period() const;
   void await_client(const JobRecord& record);
   void seek_client(JobId job);
@@ -48,8 +49,8 @@ class Coroner {
   void close_inquest();
 
   Context& context_;
-  const Shelf& shelf_;
-  Scribe& scribe_;
+  const RecordTable& record_table_;
+  Submitter& submitter_;
   Flush& flush_;
   const Listeners& listeners_;
   std::set<JobId> watched_;           // Until no process is left,

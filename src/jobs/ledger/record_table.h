@@ -5,7 +5,7 @@
 
 namespace vproc::ledger {
 
-class Shelf {
+class RecordTable {
  public:
   struct Entry {
     JobRecord stored;  // What the store is known to hold. Nobody is told more, since the rest could be lost.
@@ -18,7 +18,7 @@ class Shelf {
   };
 
   // `expired` is told of each record that is dropped.
-  Shelf(Context& context, std::function<void(JobId)> expired);
+  RecordTable(Context& context, std::function<void(JobId)> expired);
 
   void merge(const JobRecord& record);
   bool merge_stored(const JobRecord& record);  // True if we did not know that the store had it.

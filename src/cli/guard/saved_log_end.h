@@ -9,11 +9,11 @@
 
 namespace vproc::guard {
 
-class Testimony {
+class SavedLogEnd {
  public:
   // Waits for whoever is to give it, and then keeps others waiting, in this process and its forks.
   // If the memory cannot be used, there is never any.
-  explicit Testimony(const Member& member);
+  explicit SavedLogEnd(const Member& member);
 
   // Whether there was any, and it is true of the disk.
   bool take() const;

@@ -1,4 +1,4 @@
-#include "jobs/ledger/coroner.h"
+#include "jobs/ledger/lost_jobs.h"
 
 #include "base/invariant.h"
 
@@ -12,34 +12,35 @@ constexpr Duration longest_search_period = 10s;
 
 }  // namespace
 
-Coroner::Coroner(Context& context, const Shelf& shelf, Scribe& scribe, Flush& flush,
-                 const Listeners& listeners)
+LostJobs::LostJobs(Context& context, const RecordTable& record_table, Submitter& submitter, Flush& flush,
+                   const Listeners& listeners)
     : context_(context),
-      shelf_(shelf),
-      scribe_(scribe),
+      record_table_(record_table),
+      submitter_(submitter),
       flush_(flush),
       listeners_(listeners),
       inquest_timer_(context.timers, [this] { open_inquest(); }) {}
 
-const JobRecord* Coroner::find_unfinished(JobId job) const {
-  const auto found = shelf_.entries().find(job);
-  return found == shelf_.entries().end() || found->second.record().ended ? nullptr : &found->second.record();
+const JobRecord* LostJobs::find_unfinished(JobId job) const {
+  const auto found = record_table_.entries().find(job);
+  return found == record_table_.entries().end() || found->second.record().ended ? nullptr
+                                                                                : &found->second.record();
 }
 
-void Coroner::on_view_change() {
+void LostJobs::on_view_change() {
   for (const auto& [job, finding] : std::exchange(inquest_, {})) {
     if (finding == Finding::empty) empty_.insert(job);
   }
 }
 
-void Coroner::on_settled() {
-  for (const auto& [job, entry] : shelf_.entries()) {
+void LostJobs::on_settled() {
+  for (const auto& [job, entry] : record_table_.entries()) {
     const JobRecord& record = entry.record();
     if (record.is_owed_rerun()) listeners_.rerun_owed(record);
     if (record.ended) continue;
     watch(record);
     if (!record.status) look_for_leader(job);
-    if (record.doom) listeners_.doomed(record);
+    if (record.kill_after) listeners_.kill_owed(record);
     if (!record.client.is_detached() && !record.background && !context_.roster.is_alive(record.client.node)) {
       await_client(record);
     }
@@ -47,14 +48,14 @@ void Coroner::on_settled() {
   if (!empty_.empty() || !leaderless_.empty()) inquest_timer_.set_within(inquest_delay);
 }
 
-// Until the view has settled, a successor that the last coroner gave it may still be on its way.
-void Coroner::consider_rerun(JobId job) const {
-  const Shelf::Entry* entry = shelf_.find(job);
+// Until the view has settled, a successor that the last first coordinator gave it may still be on its way.
+void LostJobs::consider_rerun(JobId job) const {
+  const RecordTable::Entry* entry = record_table_.find(job);
   if (entry != nullptr && entry->record().is_owed_rerun() && context_.barrier.is_settled())
     listeners_.rerun_owed(entry->record());
 }
 
-void Coroner::watch(const JobRecord& record) {
+void LostJobs::watch(const JobRecord& record) {
   const JobId job = record.id;
   if (empty_.contains(job) || !watched_.insert(job).second) return;
   context_.kernel.await_job_end(job, record.status.has_value(), lifetime_.guard([this, job] {
@@ -66,7 +67,7 @@ void Coroner::watch(const JobRecord& record) {
 }
 
 // So that its user hears of the loss at once, and not only when the job's other processes have ended.
-void Coroner::look_for_leader(JobId job) {
+void LostJobs::look_for_leader(JobId job) {
   context_.kernel.list(Scope::of(leader_of(job)), leader_patience, /*partial=*/false,
                        lifetime_.guard([this, job](const Result<Listing>& found) {
                          if (!found || !found->rows.empty()) return;
@@ -75,18 +76,18 @@ void Coroner::look_for_leader(JobId job) {
                        }));
 }
 
-Duration Coroner::window_for(const ClientSeat& client) const {
+Duration LostJobs::window_for(const ClientAttachment& client) const {
   return client.is_stopped() ? context_.options.stopped_window : context_.options.silent_window;
 }
 
-Duration Coroner::search_period() const {
+Duration LostJobs::search_period() const {
   return std::min(longest_search_period, context_.options.silent_window / 2);
 }
 
-void Coroner::await_client(const JobRecord& record) {
+void LostJobs::await_client(const JobRecord& record) {
   LostClient& lost = lost_clients_[record.id];
-  if (lost.seat == record.client) return;
-  lost.seat = record.client;
+  if (lost.attachment == record.client) return;
+  lost.attachment = record.client;
   lost.window.emplace(context_.timers, [this, job = record.id] { give_up_client(job); });
   lost.window->set(window_for(record.client));
   lost.search.emplace(context_.timers, [this, job = record.id] { seek_client(job); });
@@ -95,39 +96,40 @@ void Coroner::await_client(const JobRecord& record) {
 
 // A client that SIGSTOP has stopped cannot come back, and could not say so. Only its machine can tell it from
 // one that has exited.
-void Coroner::seek_client(JobId job) {
+void LostJobs::seek_client(JobId job) {
   LostClient& lost = lost_clients_.at(job);
   const JobRecord* latest = find_unfinished(job);
-  if (latest == nullptr || latest->client != lost.seat) return;
+  if (latest == nullptr || latest->client != lost.attachment) return;
   lost.search->set(search_period());
   const auto& members = context_.roster.view().members;
   const auto neighbour = std::ranges::find_if(members, [&](const Member& member) {
-    return member.machine == lost.seat.machine && !context_.roster.is_suspect(member.node);
+    return member.machine == lost.attachment.machine && !context_.roster.is_suspect(member.node);
   });
   if (neighbour != members.end())
-    context_.post.send(neighbour->node, SeekClient{context_.view(), job, lost.seat});
+    context_.post.send(neighbour->node, SeekClient{context_.view(), job, lost.attachment});
 }
 
-void Coroner::on(const ClientSought& answer) {
+void LostJobs::on(const ClientSought& answer) {
   const auto lost = lost_clients_.find(answer.job);
-  if (lost == lost_clients_.end() || lost->second.seat != answer.client || !lost->second.window->is_set())
+  if (lost == lost_clients_.end() || lost->second.attachment != answer.client ||
+      !lost->second.window->is_set())
     return;
   if (!answer.exists) return give_up_client(answer.job);
   lost->second.window->set(window_for(answer.client));
 }
 
-void Coroner::give_up_client(JobId job) {
+void LostJobs::give_up_client(JobId job) {
   LostClient& lost = lost_clients_.at(job);
   lost.window->cancel();
   lost.search->cancel();
   const JobRecord* latest = find_unfinished(job);
-  if (latest != nullptr && latest->client == lost.seat) listeners_.abandoned(*latest);
+  if (latest != nullptr && latest->client == lost.attachment) listeners_.abandoned(*latest);
 }
 
 // Invariant: a job is put down to node failure only when no status for it exists anywhere. The settled view
 // has brought us all that dead nodes passed on. But a leader may just have ended on a live node, with its
 // status still on the way, so we wait to hear from every one of those.
-void Coroner::open_inquest() {
+void LostJobs::open_inquest() {
   if (!context_.barrier.is_settled() || !inquest_.empty()) return;
   for (const JobId job : std::exchange(leaderless_, {})) inquest_[job] = Finding::leaderless;
   for (const JobId job : std::exchange(empty_, {})) inquest_[job] = Finding::empty;
@@ -136,14 +138,14 @@ void Coroner::open_inquest() {
   flush_.start(lifetime_.guard([this] { close_inquest(); }));
 }
 
-void Coroner::close_inquest() {
+void LostJobs::close_inquest() {
   for (const auto& [job, finding] : std::exchange(inquest_, {})) {
     const JobRecord* record = find_unfinished(job);
     if (record == nullptr) continue;
     if (!record->status) RARE("a job was put down to node failure");
     JobRecord verdict{.id = job, .status = record->status.value_or(Status::node_failure())};
     if (finding == Finding::empty) verdict.ended = context_.options.wall_clock();
-    scribe_.submit(std::move(verdict));
+    submitter_.submit(std::move(verdict));
   }
   open_inquest();
 }

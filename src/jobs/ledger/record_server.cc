@@ -1,4 +1,4 @@
-#include "jobs/ledger/keeper.h"
+#include "jobs/ledger/record_server.h"
 
 namespace vproc::ledger {
 namespace {
@@ -13,65 +13,67 @@ bool settles(const JobRecord& record, const Question& question) {
 
 }  // namespace
 
-Keeper::Keeper(Context& context, Shelf& shelf, std::size_t rank)
-    : context_(context), shelf_(shelf), archive_(context, shelf, rank, [this] { respond(); }) {}
+RecordServer::RecordServer(Context& context, RecordTable& record_table, std::size_t rank)
+    : context_(context),
+      record_table_(record_table),
+      archive_(context, record_table, rank, [this] { respond(); }) {}
 
-void Keeper::recover(std::function<void()> done) {
+void RecordServer::recover(std::function<void()> done) {
   recovered_ = std::move(done);
   respond();
 }
 
-void Keeper::on(NodeId from, const Submit& submit) {
-  shelf_.merge(submit.record);
-  if (!shelf_.entries().at(submit.record.id).is_stored()) archive_.note_change(submit.record.id);
-  const Submitter submitter{from, submit.submission, submit.record.id};
-  if (acknowledge(submitter)) return;
-  submitters_.push_back(submitter);
+void RecordServer::on(NodeId from, const Submit& submit) {
+  record_table_.merge(submit.record);
+  if (!record_table_.entries().at(submit.record.id).is_stored()) archive_.note_change(submit.record.id);
+  const Receipt receipt{from, submit.submission, submit.record.id};
+  if (acknowledge(receipt)) return;
+  receipts_.push_back(receipt);
   context_.post.send(from, Heard{context_.view(), submit.submission});
   if (submit.record.ended) answer_askers();
 }
 
-void Keeper::on(NodeId from, const Stored& stored) {
+void RecordServer::on(NodeId from, const Stored& stored) {
   if (from == context_.roster.here()) return;
   archive_.on(stored);
   respond();
 }
 
-void Keeper::on(NodeId from, const Question& question) {
+void RecordServer::on(NodeId from, const Question& question) {
   Asker asker{question};
   if (!answer(from, asker)) askers_[{from, question.ticket}] = asker;
 }
 
-void Keeper::respond() {
-  std::erase_if(submitters_, [this](const Submitter& submitter) { return acknowledge(submitter); });
+void RecordServer::respond() {
+  std::erase_if(receipts_, [this](const Receipt& receipt) { return acknowledge(receipt); });
   answer_askers();
   if (recovered_ && archive_.is_loaded()) context_.kernel.await_claims(std::exchange(recovered_, nullptr));
 }
 
-void Keeper::answer_askers() {
+void RecordServer::answer_askers() {
   for (auto each = askers_.begin(); each != askers_.end();) {
     each = answer(each->first.first, each->second) ? askers_.erase(each) : std::next(each);
   }
 }
 
-bool Keeper::acknowledge(const Submitter& submitter) {
-  const auto found = shelf_.entries().find(submitter.job);
-  if (found != shelf_.entries().end() && !found->second.is_stored()) return false;
-  context_.post.send(submitter.node, Held{context_.view(), submitter.submission});
-  context_.kernel.await_claims(lifetime_.guard([this, submitter] {
-    context_.post.send(submitter.node, Filed{context_.view(), submitter.submission}, Urgency::lazy);
+bool RecordServer::acknowledge(const Receipt& receipt) {
+  const auto found = record_table_.entries().find(receipt.job);
+  if (found != record_table_.entries().end() && !found->second.is_stored()) return false;
+  context_.post.send(receipt.node, Held{context_.view(), receipt.submission});
+  context_.kernel.await_claims(lifetime_.guard([this, receipt] {
+    context_.post.send(receipt.node, Filed{context_.view(), receipt.submission}, Urgency::lazy);
   }));
   return true;
 }
 
 // What we hold is true at any time. That we hold nothing more is true only once the view has settled.
-bool Keeper::answer(NodeId node, Asker& asker) {
+bool RecordServer::answer(NodeId node, Asker& asker) {
   const Question& question = asker.question;
   Reply reply{context_.view(), question.ticket, {}};
   if (question.kind == Question::Kind::list) {
     if (!context_.barrier.is_settled()) return false;
-    reply.page = shelf_.list(question.job);
-  } else if (const Shelf::Entry* entry = shelf_.find(question.job)) {
+    reply.page = record_table_.list(question.job);
+  } else if (const RecordTable::Entry* entry = record_table_.find(question.job)) {
     return answer_from(*entry, node, asker);
   } else {
     if (context_.barrier.is_settled() && !std::exchange(asker.denied, true)) context_.post.send(node, reply);
@@ -81,7 +83,7 @@ bool Keeper::answer(NodeId node, Asker& asker) {
   return true;
 }
 
-bool Keeper::answer_from(const Shelf::Entry& entry, NodeId node, Asker& asker) {
+bool RecordServer::answer_from(const RecordTable::Entry& entry, NodeId node, Asker& asker) {
   const Question& question = asker.question;
   const JobRecord& stored = entry.stored;
   if (!stored.is_opened()) return false;

@@ -1,20 +1,20 @@
-#include "jobs/ledger/shelf.h"
+#include "jobs/ledger/record_table.h"
 
 #include <algorithm>
 
 namespace vproc::ledger {
 
-Shelf::Shelf(Context& context, std::function<void(JobId)> expired)
+RecordTable::RecordTable(Context& context, std::function<void(JobId)> expired)
     : context_(context), expired_(std::move(expired)), expiry_(context.timers, [this] { expire(); }) {}
 
-Shelf::Entry& Shelf::enter(const JobRecord& record) {
+RecordTable::Entry& RecordTable::enter(const JobRecord& record) {
   const auto [found, fresh] = entries_.try_emplace(record.id, Entry{{.id = record.id}});
   if (fresh) context_.kernel.reserve(record.id);
   if (record.ended) expiry_.set_within(1s);
   return found->second;
 }
 
-void Shelf::merge(const JobRecord& record) {
+void RecordTable::merge(const JobRecord& record) {
   Entry& entry = enter(record);
   JobRecord known = entry.record();
   known.merge(record);
@@ -22,7 +22,7 @@ void Shelf::merge(const JobRecord& record) {
   if (record.ended) entry.ended_at = context_.timers.now();
 }
 
-bool Shelf::merge_stored(const JobRecord& record) {
+bool RecordTable::merge_stored(const JobRecord& record) {
   Entry& entry = enter(record);
   const JobRecord before = entry.stored;
   entry.stored.merge(record);
@@ -38,16 +38,16 @@ bool Shelf::merge_stored(const JobRecord& record) {
   return entry.stored != before;
 }
 
-void Shelf::clear() {
+void RecordTable::clear() {
   for (const auto& [job, entry] : std::exchange(entries_, {})) handed_over_.push_back(job);
   expiry_.cancel();
 }
 
-void Shelf::on_settled() {
+void RecordTable::on_settled() {
   for (const JobId job : std::exchange(handed_over_, {})) context_.kernel.unreserve(job);
 }
 
-const Shelf::Entry* Shelf::find(JobId job) const {
+const RecordTable::Entry* RecordTable::find(JobId job) const {
   const Entry* latest = nullptr;
   for (auto each = entries_.lower_bound(job); each != entries_.end() && job.matches(each->first); ++each) {
     const JobRecord& record = each->second.record();
@@ -57,7 +57,7 @@ const Shelf::Entry* Shelf::find(JobId job) const {
   return latest;
 }
 
-JobPage Shelf::list(JobId from) const {
+JobPage RecordTable::list(JobId from) const {
   // Three coordinators each send the asker a page, so each sends a third of what may be held at once.
   const std::size_t page_size = (context_.options.page_size + 2) / 3;
   JobPage page;
@@ -74,7 +74,7 @@ JobPage Shelf::list(JobId from) const {
 }
 
 // Every coordinator applies the same rule by itself, so expiry needs no message.
-void Shelf::expire() {
+void RecordTable::expire() {
   std::vector<std::pair<Instant, JobId>> finished;
   for (const auto& [job, entry] : entries_) {
     if (entry.ended_at) finished.emplace_back(*entry.ended_at, job);

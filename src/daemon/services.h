@@ -23,11 +23,11 @@
 
 namespace vproc {
 
-class Life {
+class Services {
  public:
-  Life(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
-       Store& store, std::uint64_t seed, const Config& config, int lifeline);
-  ~Life();
+  Services(boost::asio::io_context& loop, Incarnation self, NodeDriver driver, Membership& membership,
+           Store& store, std::uint64_t seed, const Config& config, int lifeline);
+  ~Services();
 
   Node& node() { return node_; }
   Sessions& sessions() { return clients_.sessions(); }

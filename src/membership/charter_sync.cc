@@ -1,4 +1,4 @@
-#include "membership/chronicle.h"
+#include "membership/charter_sync.h"
 
 #include "base/invariant.h"
 #include "membership/view_fence.h"
@@ -13,11 +13,11 @@ constexpr ViewNumber leap = 5000;
 
 }  // namespace
 
-Chronicle::Chronicle(Context& context, std::function<void()> advanced)
+CharterSync::CharterSync(Context& context, std::function<void()> advanced)
     : context_(context), advanced_(std::move(advanced)) {}
 
 // The record is large, and a thousand nodes may be asking, so look at its number first.
-void Chronicle::read_store() {
+void CharterSync::read_store() {
   if (std::exchange(reading_, true)) return;
   if (context_.charter.number == 0) return read_record();
   const Store::Entry fence = view_fence(context_.charter.number);
@@ -28,14 +28,14 @@ void Chronicle::read_store() {
   }));
 }
 
-void Chronicle::read_record() {
+void CharterSync::read_record() {
   context_.store.read(record_key, lifetime_.guard([this](const Result<Store::Entries>& entries) {
     reading_ = false;
     if (entries) take_record(*entries);
   }));
 }
 
-void Chronicle::take_record(const Store::Entries& entries) {
+void CharterSync::take_record(const Store::Entries& entries) {
   const auto found = entries.find(record_key);
   std::optional<Charter> stored = found == entries.end() ? Charter{} : decode<Charter>(found->second);
   if (!stored || !stored->is_well_formed()) {
@@ -51,7 +51,7 @@ void Chronicle::take_record(const Store::Entries& entries) {
 // A store that has gone back would let a restarted coordinator make other views under the numbers of those
 // that were lost. Putting ours back is no cure, since it may not be the last. So the store gets a record that
 // no running daemon can use. If it was only our read that was old, the fence refuses this.
-void Chronicle::disown(ViewNumber stored) {
+void CharterSync::disown(ViewNumber stored) {
   Charter fresh = context_.charter;
   fresh.cluster = context_.random();
   fresh.number += leap;
@@ -63,7 +63,7 @@ void Chronicle::disown(ViewNumber stored) {
   }));
 }
 
-void Chronicle::commit(Charter next) {
+void CharterSync::commit(Charter next) {
   INVARIANT(!committing_ && next.number == context_.charter.number + 1, "view {} is out of turn",
             next.number);
   committing_ = true;
@@ -83,7 +83,7 @@ void Chronicle::commit(Charter next) {
 }
 
 // The dead are told too: it is how a node that is only deaf, or leaving, learns soonest.
-void Chronicle::announce() {
+void CharterSync::announce() {
   const Charter& charter = context_.charter;
   const std::vector<Piece> pieces = pieces_since(charter.number - 1);
   const Body news = pieces.size() == 1 ? Body(pieces.front()) : Notice{};
@@ -94,12 +94,12 @@ void Chronicle::announce() {
   }
 }
 
-void Chronicle::adopt(Charter charter) {
+void CharterSync::adopt(Charter charter) {
   context_.charter = std::move(charter);
   advanced_();
 }
 
-void Chronicle::learn_of(ViewNumber number, const Peer& peer) {
+void CharterSync::learn_of(ViewNumber number, const Peer& peer) {
   const ViewNumber ours = context_.charter.number;
   if (number <= ours || (fetched_from_ == ours && context_.now() < fetch_again_)) return;
   fetched_from_ = ours;
@@ -107,12 +107,12 @@ void Chronicle::learn_of(ViewNumber number, const Peer& peer) {
   context_.send(peer, Fetch{});
 }
 
-void Chronicle::on(const Fetch&, ViewNumber base, const Peer& from) {
+void CharterSync::on(const Fetch&, ViewNumber base, const Peer& from) {
   if (base >= context_.charter.number) return;
   for (Piece& piece : pieces_since(base)) context_.send(from, std::move(piece));
 }
 
-void Chronicle::on(Piece piece, ViewNumber number, const Peer& from) {
+void CharterSync::on(Piece piece, ViewNumber number, const Peer& from) {
   if (number <= context_.charter.number || piece.index >= piece.count) return;
   if (piece.base > context_.charter.number) return learn_of(number, from);
   if (piece.base != assembly_.base || number != assembly_.number) assembly_ = {piece.base, number, {}};
@@ -127,7 +127,7 @@ void Chronicle::on(Piece piece, ViewNumber number, const Peer& from) {
   if (charter.is_well_formed()) adopt(std::move(charter));
 }
 
-std::vector<Piece> Chronicle::pieces_since(ViewNumber base) const {
+std::vector<Piece> CharterSync::pieces_since(ViewNumber base) const {
   const std::string bytes = encode(context_.charter.changes_since(base));
   const auto count = static_cast<std::uint16_t>((bytes.size() + piece_size - 1) / piece_size);
   std::vector<Piece> pieces;

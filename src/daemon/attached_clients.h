@@ -1,5 +1,5 @@
-// The jobs whose clients are at this node. A seat carries a job's streams, tells its client of the job's end,
-// and hangs the job up if the client vanishes.
+// The jobs whose clients are at this node. An attachment carries a job's streams, tells its client of the
+// job's end, and hangs the job up if the client vanishes.
 #pragma once
 
 #include <list>
@@ -14,38 +14,38 @@
 
 namespace vproc {
 
-class JobSeats {
+class AttachedClients {
  public:
   using JobCall = ClientCall<client::AttachJob>;
 
   // Also serves StreamFrame, ClientStops and DetachJob, and takes StreamHooks::locate_client and
   // Ledger::on_abandoned.
-  JobSeats(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
-           ScratchFolders& scratch);
-  ~JobSeats();
+  AttachedClients(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
+                  ScratchFolders& scratch);
+  ~AttachedClients();
 
   static void tell_end(const JobRecord& job, const JobCall& call);
 
-  bool is_seated(const Session& session) const { return seats_.contains(&session); }
+  bool is_attached(const Session& session) const { return attachments_.contains(&session); }
   // Whether a client, or a hang-up, depends on this node. A client that is stopped or out of reach finds
   // another when it can.
   bool is_needed() const;
 
-  static SeatTaker taker(const Session& session, client::ClientToken client);
+  static Attacher attacher(const Session& session, client::ClientToken client);
   // For a job that was opened, or attached, in this turn, with this session's client.
-  void seat(const Session& session, const JobRecord& job, const JobCall& call);
+  void attach(const Session& session, const JobRecord& job, const JobCall& call);
   // Takes an unfinished job over from its last client.
   void take_over(const Session& session, client::ClientToken client, const JobRecord& job,
                  const JobCall& call);
 
  private:
-  struct Seat;
+  struct Client;
   struct Vacancy;
 
   void await_news(const Session& session, const JobRecord& known);
   void note_stop(const Session& session, bool stopped, const ClientCall<client::ClientStops>& call);
-  void record_stop(Seat& seat, bool stopped, std::function<void()> stored);
-  void watch_first_process(Seat& seat);
+  void record_stop(Client& attachment, bool stopped, std::function<void()> stored);
+  void watch_first_process(Client& attachment);
   void turn_out(const Session& session, client::ClientToken successor);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
   void vacate(const Session& session);
@@ -53,14 +53,14 @@ class JobSeats {
   void abandon(JobRecord job, std::string_view why);
   void locate_client(JobId job, std::function<void(ClientPlace)> done);
   void send_away_if_draining();
-  void leave_behind(const Session& session, Seat& seat);
+  void leave_behind(const Session& session, Client& attachment);
 
   Node& node_;
   Ledger& ledger_;
   Streams& streams_;
   Interrupts& interrupts_;
   ScratchFolders& scratch_;
-  std::map<const Session*, std::unique_ptr<Seat>> seats_;
+  std::map<const Session*, std::unique_ptr<Client>> attachments_;
   std::list<Vacancy> vacancies_;
 };
 
