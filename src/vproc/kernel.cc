@@ -6,20 +6,7 @@ namespace vproc {
 
 Kernel::Kernel(Roster& roster, Timers& timers, Post& post, Barrier& barrier, const KernelOptions& options)
     : core_(new Core{roster, timers, post, barrier, options}) {
-  Core& core = *core_;
-  core.tracker.on_claimed = [&core](const Claim& claim, NodeId node) {
-    core.reviews.on_claimed(claim);
-    if (claim.role != Role::job) return;
-    const JobId job = job_led_by(claim.id);
-    core.job_ends.on_joined(job, node);
-    core.job_sizes.on_joined(job, node);
-  };
-  core.tracker.on_emptied = [&core](const Claim& claim) {
-    core.reviews.on_emptied(claim);
-    if (claim.role != Role::job) return;
-    core.job_ends.on_emptied(job_led_by(claim.id));
-    core.job_sizes.on_emptied(job_led_by(claim.id));
-  };
+  core_->connect();
 }
 
 Kernel::~Kernel() { destroy_pprocs(); }
@@ -35,7 +22,7 @@ KernelHooks& Kernel::hooks() { return core_->hooks; }
 void Kernel::add_host(HostKind kind, Host& host) { core_->hosts[kind] = &host; }
 
 bool Kernel::run(std::size_t slices) {
-  const bool was_brief = core_->scheduler.run(slices);
+  const bool was_brief = core_->scheduler.run(slices, core_->slices);
   core_->exits.send_reports();
   return was_brief;
 }
@@ -47,7 +34,7 @@ bool Kernel::has_work() const { return core_->scheduler.has_work() || core_->new
 bool Kernel::is_ready() const { return core_->tracker.can_allocate(); }
 
 Result<Vproc*> Kernel::start_job(Job job, std::unique_ptr<Pproc> leader) {
-  return core_->children.start_job(std::move(job), std::move(leader));
+  return core_->forks.start_job(std::move(job), std::move(leader));
 }
 
 bool Kernel::is_fresh_leader(const Vproc& process) {
@@ -57,24 +44,21 @@ bool Kernel::is_fresh_leader(const Vproc& process) {
          !resident.children;
 }
 
-void Kernel::hold_back(JobId job) {
-  Resident& leader = *core_->residents.find(leader_of(job));
-  leader.held_back = leader.held_here = true;
-}
+void Kernel::hold_back(JobId job) { core_->residents.find(leader_of(job))->state.hold_back(leader_of(job)); }
 
 void Kernel::let_move(JobId job) {
-  if (Resident* leader = core_->residents.find(leader_of(job))) leader->held_here = false;
+  if (Resident* leader = core_->residents.find(leader_of(job))) leader->state.let_move();
 }
 
 void Kernel::cancel_start(JobId job, Status status) {
-  if (Resident* leader = core_->residents.find(leader_of(job))) leader->exit(status);
+  if (Resident* leader = core_->residents.find(leader_of(job))) core_->exits.begin(*leader, status);
 }
 
 void Kernel::let_go(JobId job) {
   Resident* leader = core_->residents.find(leader_of(job));
   if (leader == nullptr) return;
-  leader->held_back = leader->held_here = false;
-  leader->wake();
+  leader->state.let_run();
+  core_->scheduler.wake(*leader);
 }
 
 void Kernel::reserve(JobId job) { core_->claims.hold({leader_of(job), Role::listed}); }
@@ -89,10 +73,8 @@ void Kernel::await_job_end(JobId job, bool leader_gone, std::function<void()> do
   core_->job_ends.await(job, leader_gone, std::move(done));
 }
 
-// Invariant: a job ends by its leader's word only if no process was marked as having left something behind,
-// and otherwise only when no node claims it.
 void Kernel::add_notice(JobId job, const Notice& notice, std::function<void()> stored) {
-  core_->exits.add_notice(job, notice, std::move(stored));
+  core_->job_notices.add(job, notice, std::move(stored));
 }
 
 void Kernel::resolve(Scope scope, std::function<void(Pid, ViewNumber)> done) {
@@ -101,7 +83,7 @@ void Kernel::resolve(Scope scope, std::function<void(Pid, ViewNumber)> done) {
 }
 
 void Kernel::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
-  core_->signals.kill(id, request, std::move(done));
+  core_->kills.kill(id, request, std::move(done));
 }
 
 void Kernel::migrate(Uid caller, Pid pid, NodeId to, std::function<void(MoveResult)> done, bool force) {
@@ -117,12 +99,12 @@ void Kernel::bequeath(Pid parent, Bequest bequest, std::function<void(Result<Nod
   const auto answered = [done = std::move(done)](const request::Answer& answer, NodeId from) {
     done(answer.error ? fail(*answer.error) : Result<NodeId>(from));
   };
-  core_->courier.send(parent, std::move(bequest), answered, core_->parents.node_of(parent));
+  core_->courier.send(parent, std::move(bequest), answered, core_->parent_links.node_of(parent));
 }
 
 void Kernel::list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done) {
   if (scope.kind != Scope::Kind::process)
-    return core_->sweeps.list(scope, patience, partial, std::move(done));
+    return core_->wave_sender.list(scope, patience, partial, std::move(done));
 
   struct Query {
     std::function<void(Result<Listing>)> done;  // Empty once it has been called.
@@ -166,11 +148,11 @@ std::optional<NextSignal> Kernel::next_signal(const Vproc& resident) {
 Vproc* Kernel::find(Pid resident) const { return core_->residents.find(resident); }
 
 const Ties* Kernel::ties_of(const Vproc& resident) {
-  const auto& more = static_cast<const Resident&>(resident).more;
-  return more ? &more->ties : nullptr;
+  const auto& extras = static_cast<const Resident&>(resident).extras;
+  return extras ? &extras->ties : nullptr;
 }
 
-Ties& Kernel::change_ties(Vproc& resident) { return static_cast<Resident&>(resident).extras().ties; }
+Ties& Kernel::change_ties(Vproc& resident) { return static_cast<Resident&>(resident).ensure_extras().ties; }
 
 bool Kernel::is_stopped(const Vproc& resident) {
   return static_cast<const Resident&>(resident).pv.stopped_by != 0;
@@ -178,11 +160,11 @@ bool Kernel::is_stopped(const Vproc& resident) {
 
 const Tenancy* Kernel::tenancy_of(const Vproc& resident) {
   const auto& process = static_cast<const Resident&>(resident);
-  return process.is_tenant() ? &*process.more->tenancy : nullptr;
+  return process.is_tenant() ? &*process.extras->tenancy : nullptr;
 }
 
 void Kernel::set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy) {
-  static_cast<Resident&>(resident).extras().tenancy = std::move(tenancy);
+  static_cast<Resident&>(resident).ensure_extras().tenancy = std::move(tenancy);
 }
 
 bool Kernel::is_interrupted(const Vproc& resident) {
@@ -235,32 +217,33 @@ void Kernel::shrink_to_fit() {
 bool Kernel::is_dispensable() const {
   const Core& core = *core_;
   return core.residents.size() + core.arrivals.size() + core.departures.size() + core.courier.errands() +
-             core.resolver.size() + core.sweeps.size() ==
+             core.resolver.size() + core.wave_sender.size() ==
          0;
 }
 
 std::map<std::string, std::size_t> Kernel::census() const {
   const Core& core = *core_;
-  std::size_t marks = core.waves.marks();
+  std::size_t marks = core.active_waves.marks();
   for (const auto& [scope, presence] : core.presences.all()) marks += presence->marks.size();
   return {{"arrivals", core.arrivals.size()},
           {"large images", core.large_images.size()},
-          {"children", core.children.size()},
+          {"children", core.child_tables.size() + core.children.size() + core.orphans.size()},
           {"claims", core.claims.size()},
           {"debts", core.debts.size() + core.kept_jobs.size()},
           {"departures", core.departures.size()},
-          {"echoes", core.echoes.size()},
+          {"wave trees", core.wave_tree.size()},
           {"errands", core.courier.errands()},
           {"exits", core.exits.size()},
           {"groups", core.groups.size()},
           {"hints", core.courier.hints()},
+          {"in flight", core.in_flight.size()},
           {"job_ends", core.job_ends.size()},
           {"job_sizes", core.job_sizes.size()},
           {"marks", marks},
           {"moves", core.moves.size()},
           {"newborns", core.newborns.size()},
           {"orphaned_groups", core.orphaned_groups.size()},
-          {"parents", core.parents.size()},
+          {"parents", core.parent_links.size()},
           {"presences", core.presences.all().size()},
           {"records", core.tracker.size()},
           {"residents", core.residents.size()},
@@ -268,8 +251,8 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"reviews", core.reviews.size()},
           {"roll_calls", core.roll_calls.size()},
           {"stops", core.stops.size()},
-          {"sweeps", core.sweeps.size()},
-          {"waves", core.waves.active()}};
+          {"waves sent", core.wave_sender.size()},
+          {"waves", core.active_waves.active()}};
 }
 
 }  // namespace vproc

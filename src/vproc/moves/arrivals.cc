@@ -2,7 +2,6 @@
 
 #include "base/callbacks.h"
 #include "base/invariant.h"
-#include "vproc/core.h"
 
 namespace vproc {
 namespace {
@@ -18,56 +17,73 @@ class Unreadable final : public Pproc {
 
 }  // namespace
 
-Arrivals::Arrivals(Core& core) : core_(core), timer_(core.timers, [this] { prepare_all(); }) {
-  Post& post = core.post;
+Arrivals::Arrivals(const Roster& roster, Timers& timers, Post& post, const KernelOptions& options,
+                   const KernelHooks& hooks, const Hosts& hosts, Claims& claims, Users& users,
+                   const Presences& presences, Scheduler& scheduler, Residents& residents, const Debts& debts,
+                   Parents& parents, Exits& exits, ActiveWaves& active_waves, Children& children,
+                   LargeImages& large_images, FullNodes& full_nodes)
+    : roster_(roster),
+      post_(post),
+      options_(options),
+      hooks_(hooks),
+      hosts_(hosts),
+      claims_(claims),
+      users_(users),
+      presences_(presences),
+      scheduler_(scheduler),
+      residents_(residents),
+      debts_(debts),
+      parents_(parents),
+      exits_(exits),
+      active_waves_(active_waves),
+      children_(children),
+      large_images_(large_images),
+      full_nodes_(full_nodes),
+      timer_(timers, [this] { prepare_all(); }) {
   post.on<move::Propose>([this](Incarnation from, const move::Propose& proposal) {
-    core_.post.send(from, move::Verdict{proposal.pid, proposal.attempt, refusal()});
+    post_.send(from, move::Reply{proposal.pid, proposal.attempt, refusal()});
   });
   post.on<move::Image>([this](Incarnation from, const move::Image& image) { on(from, image); });
   post.on<move::Abort>([this](Incarnation from, const move::Abort& abort) {
     arriving_.erase({from, abort.attempt});
   });
   post.on<move::Commit>([this](Incarnation from, move::Commit&& commit) { on(from, std::move(commit)); });
-  core.roster.on_change([this](const ViewChange&) {
-    absl::erase_if(arriving_, [&](const auto& entry) { return !core_.roster.is_alive(entry.first.first); });
-  });
 }
 
 std::optional<std::string> Arrivals::refusal() const {
-  const NodeId here = core_.roster.here();
-  if (core_.roster.is_draining(here)) return fmt::format("node {} is draining", number_of(here));
-  if (core_.residents.size() >= core_.options.max_residents)
-    return fmt::format("node {} is full", number_of(here));
+  const NodeId here = roster_.here();
+  if (roster_.is_draining(here)) return fmt::format("node {} is draining", number_of(here));
+  if (residents_.size() >= options_.max_residents) return fmt::format("node {} is full", number_of(here));
   return std::nullopt;
 }
 
 std::unique_ptr<Pproc> Arrivals::restore(HostKind kind, Reader& image, NodeId from,
                                          KernelHooks::Confirm& holdings) {
-  const auto host = core_.hosts.find(kind);
+  const auto host = hosts_.find(kind);
   std::unique_ptr<Pproc> pproc;
   const auto read = [&] { pproc = host->second->restore(image, from); };
-  if (host != core_.hosts.end() && image.ok()) holdings = core_.hooks.watch_holdings(std::ref(read));
+  if (host != hosts_.end() && image.ok()) holdings = hooks_.watch_holdings(std::ref(read));
   if (pproc == nullptr) image.reject();
   return image.ok() ? std::move(pproc) : nullptr;
 }
 
 void Arrivals::on(Incarnation from, const move::Image& message) {
-  const std::string sent_ahead = core_.large_images.take(from, message.sent_ahead);
+  const std::string sent_ahead = large_images_.take(from, message.sent_ahead);
   Reader image(message.sent_ahead != 0 ? sent_ahead : message.image);
   if (message.follows_outline) return complete(from, message, image);
-  move::Verdict refused{message.pv.pid, message.attempt, refusal()};
-  if (const auto error = core_.users.refusal(core_.users.of(message.job.uid), core_.residents.size())) {
-    refused.refusal = fmt::format("on node {}, {}", number_of(core_.roster.here()), describe(*error));
-    return core_.post.send(from, refused);
+  move::Reply refused{message.pv.pid, message.attempt, refusal()};
+  if (const auto error = users_.refusal(users_.of(message.job.uid), residents_.size())) {
+    refused.refusal = fmt::format("on node {}, {}", number_of(roster_.here()), describe(*error));
+    return post_.send(from, refused);
   }
-  const Scheduler::Stopwatch stopwatch(core_.scheduler, message.job);
+  const Scheduler::Stopwatch stopwatch(scheduler_, message.job);
   KernelHooks::Confirm holdings;
   std::unique_ptr<Pproc> pproc = restore(message.host, image, from.node, holdings);
   if (pproc == nullptr) refused.refusal = "the destination cannot read its image";
-  if (refused.refusal) return core_.post.send(from, refused);
+  if (refused.refusal) return post_.send(from, refused);
 
-  auto copy = std::make_unique<Resident>(core_, message.pv, std::make_shared<const Job>(message.job));
-  copy->residency = Residency::arriving;
+  auto copy = residents_.make(message.pv, std::make_shared<const Job>(message.job));
+
   copy->pproc = std::move(pproc);
   copy->pproc->bind(*copy);
   arriving_[{from, message.attempt}] = {std::move(copy), std::move(holdings)};
@@ -79,16 +95,16 @@ void Arrivals::on(Incarnation from, const move::Image& message) {
 void Arrivals::complete(Incarnation from, const move::Image& message, Reader& rest) {
   const auto arriving = arriving_.find({from, message.attempt});
   if (arriving == arriving_.end()) return;
-  const Scheduler::Stopwatch stopwatch(core_.scheduler, message.job);
+  const Scheduler::Stopwatch stopwatch(scheduler_, message.job);
   Resident& copy = *arriving->second.copy;
   copy.pv = message.pv;
   std::optional<std::string> refused = refusal();
   const auto read = [&] {
     if (!copy.pproc->complete(rest, from.node)) refused = "the destination cannot read its image";
   };
-  if (!refused) arriving->second.holdings = core_.hooks.watch_holdings(std::ref(read));
+  if (!refused) arriving->second.holdings = hooks_.watch_holdings(std::ref(read));
   if (!refused) return prepare_all();
-  core_.post.send(from, move::Verdict{message.pv.pid, message.attempt, refused});
+  post_.send(from, move::Reply{message.pv.pid, message.attempt, refused});
   arriving_.erase(arriving);
 }
 
@@ -101,7 +117,7 @@ void Arrivals::prepare_all() {
     if (state.state == Pproc::Freeze::State::not_yet) return false;
     const auto refused =
         state.state == Pproc::Freeze::State::frozen ? std::nullopt : std::optional(state.reason);
-    core_.post.send(key.first, move::Verdict{copy.pv.pid, key.second, refused});
+    post_.send(key.first, move::Reply{copy.pv.pid, key.second, refused});
     if (refused) arriving_.erase(arriving);
     return true;
   });
@@ -112,7 +128,7 @@ std::unique_ptr<Resident> Arrivals::copy_for(Incarnation from, const move::Commi
                                              KernelHooks::Confirm& holdings) {
   const auto job = commit.jobs.find(parcel.pv.job);
   if (job == commit.jobs.end() || job->second.id != job->first) return nullptr;
-  if (core_.residents.find(Pid{parcel.pv.pid.number}) != nullptr) return nullptr;
+  if (residents_.find(Pid{parcel.pv.pid.number}) != nullptr) return nullptr;
   if (commit.attempt != 0) {
     auto prepared = arriving_.extract({from, commit.attempt});
     if (!prepared) return nullptr;
@@ -120,14 +136,13 @@ std::unique_ptr<Resident> Arrivals::copy_for(Incarnation from, const move::Commi
     prepared.mapped().copy->pv = parcel.pv;
     return std::move(prepared.mapped().copy);
   }
-  const Presence* known = core_.presences.find(Scope::of(parcel.pv.job));
-  auto copy = std::make_unique<Resident>(
-      core_, parcel.pv, known != nullptr ? known->job : std::make_shared<const Job>(job->second));
-  copy->residency = Residency::arriving;
+  const Presence* known = presences_.find(Scope::of(parcel.pv.job));
+  auto copy =
+      residents_.make(parcel.pv, known != nullptr ? known->job : std::make_shared<const Job>(job->second));
+
   copy->pproc = restore(parcel.host, images, from.node, holdings);
   if (copy->pproc == nullptr) {
     copy->pproc = std::make_unique<Unreadable>();
-    copy->dying = Status::killed(SIGKILL);
   }
   copy->pproc->bind(*copy);
   return copy;
@@ -135,11 +150,11 @@ std::unique_ptr<Resident> Arrivals::copy_for(Incarnation from, const move::Commi
 
 void Arrivals::on(Incarnation from, move::Commit&& commit) {
   const bool placement = commit.attempt == 0;
-  const std::string sent_ahead = core_.large_images.take(from, commit.sent_ahead);
+  const std::string sent_ahead = large_images_.take(from, commit.sent_ahead);
   if (commit.sent_ahead != 0) commit.images = sent_ahead;
   std::optional<Scheduler::Stopwatch> stopwatch;
   if (commit.images.size() > User::small_image && commit.jobs.size() == 1) {
-    stopwatch.emplace(core_.scheduler, commit.jobs.begin()->second);
+    stopwatch.emplace(scheduler_, commit.jobs.begin()->second);
   }
   Reader images(commit.images);
   NodeSet origins;
@@ -149,39 +164,40 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     std::unique_ptr<Resident> copy = copy_for(from, commit, parcel, images, holdings);
     if (holdings) unconfirmed.push_back(std::move(holdings));
     if (copy == nullptr) continue;  // No correct peer sends such a thing.
-    Resident& process = core_.residents.admit(std::move(copy), parcel.parent);
+    Resident& process = residents_.admit(std::move(copy), parcel.parent);
+    if (dynamic_cast<const Unreadable*>(process.pproc.get()) != nullptr)
+      exits_.begin(process, Status::killed(SIGKILL));
     unpack(process, parcel, commit);
     origins |= origins_to_confirm(process, from.node);
-    if (process.is_orphan()) unconfirmed.push_back(core_.hooks.await_orphans_known);
-    if (!placement || process.pv.changes != 0) core_.parents.report(process);
+    if (process.is_orphan()) unconfirmed.push_back(hooks_.await_orphans_known);
+    if (!placement || process.pv.changes != 0) parents_.report(process);
     if (!placement) {
-      core_.parents.announce(process);
-      if (core_.hooks.moved && !commit.is_for_start) core_.hooks.moved(process, from.node);
-    } else if (core_.parents.is_in_doubt(process.pv.parent.pid)) {
+      parents_.announce(process);
+      if (hooks_.moved && !commit.is_for_start) hooks_.moved(process, from.node);
+    } else if (parents_.is_in_doubt(process.pv.parent.pid)) {
       RARE("child is placed across a view change");
-      core_.parents.check_alive(process.pv.parent.pid);
+      parents_.check_alive(process.pv.parent.pid);
     }
   }
   if (placement) {
-    for (const auto& [id, job] : commit.jobs) core_.full_nodes.on_placed(from.node, job.uid);
+    for (const auto& [id, job] : commit.jobs) full_nodes_.on_placed(from.node, job.uid);
   }
   // Only now: had they gone into the presences first, an arrival would look as if it had had our waves.
   for (const auto& [scope, marks] : commit.marks) {
-    if (Presence* presence = core_.presences.find(scope)) presence->marks.merge(marks);
-    core_.waves.age_marks_later();
+    if (Presence* presence = presences_.find(scope)) presence->marks.merge(marks);
+    active_waves_.age_marks_later();
   }
 
-  const auto confirmed = after_all(unconfirmed.size() + 1, [this, from, ticket = commit.ticket] {
-    core_.post.send(from, move::Landed{ticket});
-  });
+  const auto confirmed = after_all(
+      unconfirmed.size() + 1, [this, from, token = commit.token] { post_.send(from, move::Landed{token}); });
   for (const auto& confirm : unconfirmed) confirm(confirmed);
-  core_.claims.confirm(origins, confirmed);
+  claims_.confirm(origins, confirmed);
 }
 
 // Our claim on a PID that the source itself tracks needs no confirmation: it gets there ahead of Landed.
 // A place in a node set always does, since the confirmation is what brings us the active waves.
 NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) const {
-  NodeSet origins = core_.presences.unconfirmed_origins(process.presence);
+  NodeSet origins = presences_.unconfirmed_origins(process.presence);
   if (process.group_roles != 0) origins.set(number_of(process.pv.pgid.origin()));
   const auto note = [&](Pid pid) {
     if (pid.origin() != source) origins.set(number_of(pid.origin()));
@@ -190,31 +206,35 @@ NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) con
   if (!process.children) return origins;
   for (const auto& entry : process.children->entries()) {
     note(entry.child.pid);
-    origins |= core_.presences.unconfirmed_origins(std::array{entry.group, entry.session});
+    origins |= presences_.unconfirmed_origins(std::array{entry.group, entry.session});
   }
   return origins;
 }
 
 void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit) {
-  core_.debts.adopt(process, parcel.backlog);
-  if (parcel.more) {
-    process.extras() = std::move(*parcel.more);
-    if (process.is_tenant() && core_.hooks.room != nullptr) core_.hooks.room->on_entered(process);
-    core_.waves.age_marks_later();
-    if (process.has_ties() && core_.hooks.ties != nullptr) core_.hooks.ties->watch();
+  debts_.adopt(process, parcel.backlog);
+  if (parcel.extras) {
+    process.ensure_extras() = std::move(*parcel.extras);
+    if (process.is_tenant() && hooks_.room != nullptr) hooks_.room->on_entered(process);
+    active_waves_.age_marks_later();
+    if (process.has_ties() && hooks_.ties != nullptr) hooks_.ties->watch();
   }
   for (const SignalInfo& info : parcel.signals) {
     if (!process.signals) process.signals = std::make_unique<PendingSignals>(process.memory());
     if (is_signal(info.signal)) process.signals->push(info);
   }
   static const Marks none;
-  core_.waves.on_arrival(process, [&](Scope scope) -> const Marks& {
+  active_waves_.on_arrival(process, [&](Scope scope) -> const Marks& {
     const auto marks = commit.marks.find(scope);
     return marks == commit.marks.end() ? none : marks->second;
   });
   if (!parcel.children.empty()) process.child_table().usage = std::move(parcel.children_usage);
-  core_.children.adopt(process, parcel.children);
-  core_.calls.restart_if_lost(process);
+  children_.adopt(process, parcel.children);
+  arrived(process);
+}
+
+void Arrivals::on_view() {
+  absl::erase_if(arriving_, [&](const auto& entry) { return !roster_.is_alive(entry.first.first); });
 }
 
 }  // namespace vproc

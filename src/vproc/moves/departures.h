@@ -6,39 +6,60 @@
 
 #include <absl/container/btree_map.h>
 
+#include "link/barrier.h"
+#include "link/post.h"
+#include "link/roster.h"
+#include "vproc/kernel.h"
 #include "vproc/moves/messages.h"
+#include "vproc/process/child_tables.h"
+#include "vproc/process/debts.h"
+#include "vproc/process/in_flight.h"
+#include "vproc/process/kept_jobs.h"
 #include "vproc/process/resident.h"
+#include "vproc/process/residents.h"
+#include "vproc/reports/parents.h"
 
 namespace vproc {
 
 class Departures {
  public:
-  explicit Departures(Core& core);
+  Departures(const Roster& roster, Post& post, Barrier& barrier, const KernelHooks& hooks,
+             Residents& residents, ChildTables& child_tables, InFlight& in_flight, const Debts& debts,
+             KeptJobs& kept_jobs, const Parents& parents);
 
   // `landed` also runs if the destination dies first: the process had moved, and shares its fate.
   void send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,
             std::function<void()> landed);
 
-  std::uint64_t last_ticket() const { return last_ticket_; }
-  bool in_flight(Scope scope, bool with_zombies, std::uint64_t up_to_ticket) const;
   std::size_t size() const { return departures_.size(); }
   void destroy_pprocs() { departures_.clear(); }
+
+  void on_settled();
 
  private:
   struct Departure {
     Incarnation to;
     std::vector<std::unique_ptr<Resident>> copies;
     std::function<void()> landed;
+    std::vector<InFlight::Token> tokens;
   };
 
   move::Parcel pack(const Resident& process, move::Commit& commit) const;
   void report_lost_orphans(const Departure& departure) const;
-  void end(std::uint64_t ticket);
+  void end(std::uint64_t token);
   void check_draining();
 
-  Core& core_;
+  const Roster& roster_;
+  Post& post_;
+  const KernelHooks& hooks_;
+  Residents& residents_;
+  ChildTables& child_tables_;
+  InFlight& in_flight_;
+  const Debts& debts_;
+  KeptJobs& kept_jobs_;
+  const Parents& parents_;
   absl::btree_map<std::uint64_t, Departure> departures_;
-  std::uint64_t last_ticket_ = 0;
+  std::uint64_t last_token_ = 0;
   std::function<void()> on_none_for_draining_;
 };
 

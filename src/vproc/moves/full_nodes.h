@@ -10,24 +10,29 @@
 
 #include "base/timers.h"
 #include "link/post.h"
+#include "vproc/process/residents.h"
+#include "vproc/process/users.h"
 
 namespace vproc {
 
 class FullNodes {
  public:
-  // `is_full_here` says whether a user may have no more processes on this node.
-  FullNodes(Roster& roster, Timers& timers, Post& post, std::function<bool(Uid)> is_full_here);
+  FullNodes(Timers& timers, Post& post, Users& users, const Residents& residents);
 
   // At the destination, once children of `user` have arrived.
   void on_placed(NodeId source, Uid user);
   // At the source.
   bool is_full(NodeId node, Uid user) const { return full_.contains({node, user}); }
 
+  void on_view(const ViewChange& change);
+
  private:
+  bool is_full_here(Uid user) const;
   void announce_room();
 
   Post& post_;
-  std::function<bool(Uid)> is_full_here_;
+  Users& users_;
+  const Residents& residents_;
   std::set<std::pair<NodeId, Uid>> full_;  // What other nodes have told us.
   std::set<std::pair<NodeId, Uid>> told_;  // What we have told them.
   Timer review_;

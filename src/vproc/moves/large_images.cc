@@ -25,7 +25,8 @@ struct LargeImages::Cancel {
   Number number;
 };
 
-LargeImages::LargeImages(Roster& roster, Post& post, std::size_t window) : post_(post), window_(window) {
+LargeImages::LargeImages(const Roster& roster, Post& post, std::size_t window)
+    : roster_(roster), post_(post), window_(window) {
   INVARIANT(window >= pieces_per_window, "a piece of an image must hold something");
   post.on<Piece>([this](Incarnation from, const Piece& piece) {
     std::string& image = arrived_[{from, piece.number}];
@@ -40,10 +41,6 @@ LargeImages::LargeImages(Roster& roster, Post& post, std::size_t window) : post_
     fill_window(from);
   });
   post.on<Cancel>([this](Incarnation from, const Cancel& order) { arrived_.erase({from, order.number}); });
-  roster.on_change([this, &roster](const ViewChange&) {
-    std::erase_if(lines_, [&](const auto& entry) { return !roster.is_alive(entry.first); });
-    std::erase_if(arrived_, [&](const auto& entry) { return !roster.is_alive(entry.first.first); });
-  });
 }
 
 // Images wait only while the window is full, and a large one outlasts a window. So none ends in this call.
@@ -85,6 +82,11 @@ void LargeImages::cancel(Incarnation to, Number number) {
 std::string LargeImages::take(Incarnation from, Number number) {
   auto entry = arrived_.extract({from, number});
   return entry ? std::move(entry.mapped()) : std::string();
+}
+
+void LargeImages::on_view() {
+  std::erase_if(lines_, [&](const auto& entry) { return !roster_.is_alive(entry.first); });
+  std::erase_if(arrived_, [&](const auto& entry) { return !roster_.is_alive(entry.first.first); });
 }
 
 }  // namespace vproc

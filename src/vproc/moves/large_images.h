@@ -19,7 +19,7 @@ class LargeImages {
   using Number = std::uint64_t;  // Given by the sender. 0 is none.
 
   // `window` is how many bytes may be under way to one peer. A longer image is large.
-  LargeImages(Roster& roster, Post& post, std::size_t window);
+  LargeImages(const Roster& roster, Post& post, std::size_t window);
 
   bool is_large(std::string_view image) const { return image.size() > window_; }
 
@@ -33,6 +33,8 @@ class LargeImages {
   std::string take(Incarnation from, Number number);
 
   std::size_t size() const { return lines_.size() + arrived_.size(); }
+
+  void on_view();
 
  private:
   struct Piece;
@@ -52,6 +54,7 @@ class LargeImages {
 
   void fill_window(Incarnation to);
 
+  const Roster& roster_;
   Post& post_;
   std::size_t window_;
   Number last_number_ = 0;

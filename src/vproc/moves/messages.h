@@ -1,7 +1,7 @@
-// A move, in order: Propose, Verdict, Image, Verdict, Commit, Landed. Until Commit the source may send Abort
+// A move, in order: Propose, Reply, Image, Reply, Commit, Landed. Until Commit the source may send Abort
 // instead. Placement is a Commit alone, of many newborn children and their images. Large images go ahead of
 // the message that uses them, which then has only their number. A process whose memory is copied ahead has
-// two Images, an outline and the rest, and the outline gets no Verdict unless it is refused.
+// two Images, an outline and the rest, and the outline gets no Reply unless it is refused.
 #pragma once
 
 #include <string_view>
@@ -30,7 +30,7 @@ struct Image {
   bool follows_outline = false;
 };
 
-struct Verdict {
+struct Reply {
   static constexpr std::string_view name = "MoveVerdict";
   Pid pid;
   Attempt attempt;
@@ -47,7 +47,7 @@ struct Parcel {
   Pvproc pv;
   Sighting parent;
   HostKind host;
-  std::optional<PvprocExtras> more;
+  std::optional<PvprocExtras> extras;
   std::vector<SignalInfo> signals;
   std::vector<Child> children;
   absl::btree_map<std::uint32_t, Usage> children_usage;
@@ -56,7 +56,7 @@ struct Parcel {
 
 struct Commit {
   static constexpr std::string_view name = "CommitMove";
-  std::uint64_t ticket;
+  std::uint64_t token;
   Attempt attempt;  // 0 for placement.
   absl::btree_map<JobId, Job> jobs;
   absl::btree_map<Scope, Marks> marks;  // Of every group, session and job that the parcels name.
@@ -68,7 +68,7 @@ struct Commit {
 
 struct Landed {
   static constexpr std::string_view name = "Landed";
-  std::uint64_t ticket;
+  std::uint64_t token;
 };
 
 }  // namespace vproc::move

@@ -1,7 +1,7 @@
 #include "vproc/moves/moves.h"
 
 #include "base/invariant.h"
-#include "vproc/core.h"
+#include "vproc/moves/pins.h"
 
 namespace vproc {
 namespace {
@@ -23,25 +23,42 @@ bool is_in_its_grace(const Resident& process) {
 }
 
 bool is_waiting_to_go_to(const Resident& process, NodeId node) {
-  if (!process.more || !process.more->call) return false;
-  const auto* move = std::get_if<Call::Migrate>(&process.more->call->what);
+  if (!process.extras || !process.extras->call) return false;
+  const auto* move = std::get_if<Call::Migrate>(&process.extras->call->what);
   return move != nullptr && move->process == process.pv.pid && move->to == node;
 }
 
 }  // namespace
 
-Moves::Moves(Core& core)
-    : core_(core),
-      turns_(core.post, core.roster, core.timers),
-      watch_(core.timers, [this] { give_up_on_silent_nodes(); }) {
-  core.post.on<move::Verdict>([this](Incarnation, const move::Verdict& verdict) { on(verdict); });
-  core.roster.on_change([this](const ViewChange&) { give_up_on_silent_nodes(); });
+Moves::Moves(const Roster& roster, Timers& timers, Post& post, const KernelHooks& hooks, Claims& claims,
+             const Presences& presences, Scheduler& scheduler, const ParentLinks& parent_links,
+             const Residents& residents, const InFlight& in_flight, Debts& debts, Courier& courier,
+             Parents& parents, const ActiveWaves& active_waves, LargeImages& large_images,
+             Departures& departures)
+    : roster_(roster),
+      post_(post),
+      hooks_(hooks),
+      claims_(claims),
+      presences_(presences),
+      scheduler_(scheduler),
+      parent_links_(parent_links),
+      residents_(residents),
+      in_flight_(in_flight),
+      debts_(debts),
+      courier_(courier),
+      parents_(parents),
+      active_waves_(active_waves),
+      large_images_(large_images),
+      departures_(departures),
+      queue_(post, roster, timers),
+      watch_(timers, [this] { give_up_on_silent_nodes(); }) {
+  post.on<move::Reply>([this](Incarnation, const move::Reply& reply) { on(reply); });
 }
 
 std::optional<request::Answer> Moves::objection(const Resident& process, const request::Move& request) const {
   if (!may_control(request.caller, process.job().uid)) return request::Answer{Error::not_permitted};
-  if (request.to == core_.roster.here()) return request::Answer{};
-  const Member* member = core_.roster.find(request.to);
+  if (request.to == roster_.here()) return request::Answer{};
+  const Member* member = roster_.find(request.to);
   if (member == nullptr) return about_node(Error::no_such_node, request.to, "is not up");
   if (request.since != 0 && request.since != member->since)
     return about_node(Error::unavailable, request.to, "has started again");
@@ -55,45 +72,43 @@ std::optional<request::Answer> Moves::objection(const Resident& process, const r
 
 void Moves::begin(Resident& process, const request::Move& request, ReturnAddress back) {
   const Pvproc& pv = process.pv;
-  const bool is_busy = moves_.contains(pv.pid) || process.residency != Residency::settled;
+  const bool is_busy = moves_.contains(pv.pid) || !process.state.is(Stage::settled);
   const auto answer = objection(process, request);
-  if (is_busy || (!answer && !turns_.is_next(pv.pid, back))) {
+  if (is_busy || (!answer && !queue_.is_next(pv.pid, back))) {
     RARE("move waits its turn");
     if (may_control(request.caller, process.job().uid))
-      turns_.join(pv.pid, back, is_waiting_to_go_to(process, request.to));
-    return core_.courier.bounce(back);
+      queue_.join(pv.pid, back, is_waiting_to_go_to(process, request.to));
+    return courier_.bounce(back);
   }
-  turns_.leave(pv.pid, back);
-  if (answer) return core_.courier.answer(back, *answer);
-  if (core_.roster.is_suspect(request.to) || is_in_its_grace(process)) return core_.courier.bounce(back);
+  queue_.leave(pv.pid, back);
+  if (answer) return courier_.answer(back, *answer);
+  if (roster_.is_suspect(request.to) || is_in_its_grace(process)) return courier_.bounce(back);
   if (would_leave_its_room(process, request.purpose)) return move_with_need(process, request, back);
 
   const move::Attempt attempt = ++last_attempt_;
-  moves_[pv.pid] = {back, core_.roster.incarnation_of(request.to), attempt};
+  process.moving_to = roster_.incarnation_of(request.to);
+  moves_[pv.pid] = {back, process.moving_to, attempt};
   watch_.set_within(watch_interval);
   const auto consented = [this, pid = pv.pid, attempt] { consent(pid, attempt); };
-  const bool heeds_ties =
-      core_.hooks.ties != nullptr && !request.force && !core_.roster.is_on_this_machine(request.to);
+  const bool heeds_ties = hooks_.ties != nullptr && !request.force && !roster_.is_on_this_machine(request.to);
   const bool checks_ties = heeds_ties && process.has_ties();
   moves_[pv.pid].heeds_ties = heeds_ties;
   moves_[pv.pid].purpose = request.purpose;
   if (checks_ties) ++moves_[pv.pid].consents_left;
-  core_.post.send(request.to, move::Propose{pv.pid, attempt});
-  core_.parents.report(process, consented);
-  core_.claims.confirm(unconfirmed_origins(process), consented);
-  if (checks_ties)
-    core_.hooks.ties->check(process, unless_tied(pv.pid, [consented](Resident&) { consented(); }));
+  post_.send(request.to, move::Propose{pv.pid, attempt});
+  parents_.report(process, consented);
+  claims_.confirm(unconfirmed_origins(process), consented);
+  if (checks_ties) hooks_.ties->check(process, unless_tied(pv.pid, [consented](Resident&) { consented(); }));
 }
 
 void Moves::move_with_need(Resident& tenant, const request::Move& request, ReturnAddress back) {
-  if (request.purpose != MovePurpose::asked || core_.hooks.room == nullptr)
-    return core_.courier.answer(back, {Error::refused, "it has been granted room"});
-  core_.hooks.room->move(tenant, request.to, request.force,
-                         [this, back](const std::optional<MoveResult>& result) {
-                           if (!result) return core_.courier.bounce(back);
-                           if (*result) return core_.courier.answer(back, {});
-                           core_.courier.answer(back, {result->error().error, result->error().reason});
-                         });
+  if (request.purpose != MovePurpose::asked || hooks_.room == nullptr)
+    return courier_.answer(back, {Error::refused, "it has been granted room"});
+  hooks_.room->move(tenant, request.to, request.force, [this, back](const std::optional<MoveResult>& result) {
+    if (!result) return courier_.bounce(back);
+    if (*result) return courier_.answer(back, {});
+    courier_.answer(back, {result->error().error, result->error().reason});
+  });
 }
 
 TieKeeper::Verdict Moves::unless_tied(Pid pid, std::function<void(Resident&)> go_on) {
@@ -103,28 +118,29 @@ TieKeeper::Verdict Moves::unless_tied(Pid pid, std::function<void(Resident&)> go
     if (reason.empty()) return go_on(*process);
     RARE("tied process stays");
     abandon(*process,
-            {Error::refused, fmt::format("it is tied to machine {}: {}", core_.roster.machine(), reason)});
+            {Error::refused, fmt::format("it is tied to machine {}: {}", roster_.machine(), reason)});
   };
 }
 
 NodeSet Moves::unconfirmed_origins(const Resident& process) const {
-  NodeSet origins = core_.presences.unconfirmed_origins(process.presence);
+  NodeSet origins = presences_.unconfirmed_origins(process.presence);
   if (!process.children) return origins;
   for (const auto& entry : process.children->entries()) {
-    origins |= core_.presences.unconfirmed_origins(std::array{entry.group});
+    origins |= presences_.unconfirmed_origins(std::array{entry.group});
   }
   return origins;
 }
 
 Resident* Moves::moving(Pid pid, move::Attempt attempt) const {
   const auto move = moves_.find(pid);
-  return move != moves_.end() && move->second.attempt == attempt ? core_.residents.find(pid) : nullptr;
+  return move != moves_.end() && move->second.attempt == attempt ? residents_.find(pid) : nullptr;
 }
 
 void Moves::consent(Pid pid, move::Attempt attempt) {
   Resident* process = moving(pid, attempt);
   if (process == nullptr || --moves_.at(pid).consents_left != 0) return;
-  if (process->is_pinned() || process->must_wait_to_be_saved()) return postpone(*process);
+  if (is_pinned(*process, in_flight_, active_waves_) || process->must_wait_to_be_saved())
+    return postpone(*process);
   freeze(*process);
 }
 
@@ -132,48 +148,47 @@ void Moves::freeze(Resident& process) {
   Move& move = moves_.at(process.pv.pid);
   // It may have been granted room since the move began.
   if (would_leave_its_room(process, move.purpose)) return postpone(process);
-  move.stage = Move::Stage::freezing;
-  process.residency = Residency::frozen;
+  move.step = Move::Step::freezing;
+  process.state.become(Stage::frozen, process.pv.pid);
   advance(process);
 }
 
 void Moves::advance(Resident& process) {
   Move& move = moves_.at(process.pv.pid);
-  if (move.stage != Move::Stage::freezing) return;
-  if (core_.debts.holds_up(process, Debts::IfStalled::pass)) return;
-  if (core_.debts.forbids_move(process, core_.roster.is_draining(core_.roster.here())))
-    return postpone(process);
+  if (move.step != Move::Step::freezing) return;
+  if (debts_.holds_up(process, Debts::IfStalled::pass)) return;
+  if (debts_.forbids_move(process, roster_.is_draining(roster_.here()))) return postpone(process);
   const Pproc::Freeze freeze = process.pproc->freeze(move.to.node);
-  if (freeze.state == Pproc::Freeze::State::not_yet || process.residency != Residency::frozen) return;
+  if (freeze.state == Pproc::Freeze::State::not_yet || !process.state.is(Stage::frozen)) return;
   if (freeze.state == Pproc::Freeze::State::refused) return refuse(process, freeze.reason);
   if (freeze.state == Pproc::Freeze::State::outlined && move.purpose != MovePurpose::trial)
     return copy_ahead(process);
   if (!move.heeds_ties || !process.has_ties()) return send_image(process);
-  move.stage = Move::Stage::releasing;
-  core_.hooks.ties->release(process, unless_tied(process.pv.pid, std::bind_front(&Moves::send_image, this)));
+  move.step = Move::Step::releasing;
+  hooks_.ties->release(process, unless_tied(process.pv.pid, std::bind_front(&Moves::send_image, this)));
 }
 
 void Moves::send_image(Resident& process) {
   Move& move = moves_.at(process.pv.pid);
   if (move.purpose == MovePurpose::trial) return abandon(process, {});
   const NodeId to = move.to.node;
-  if (move.stage != Move::Stage::copying) move.stage = Move::Stage::preparing;
-  const Scheduler::Stopwatch stopwatch(core_.scheduler, process.job());
+  if (move.step != Move::Step::copying) move.step = Move::Step::preparing;
+  const Scheduler::Stopwatch stopwatch(scheduler_, process.job());
   std::string image;
   Writer out(image);
   process.pproc->save(out, to);
   move.image = process.charge_for_image(image.size());
-  if (!core_.large_images.is_large(image)) return post_image(process, image);
+  if (!large_images_.is_large(image)) return post_image(process, image);
   // The process outlasts the sending, since `undo` cancels that.
-  move.sent_ahead = core_.large_images.send(
-      move.to, std::move(image), [this, &process](LargeImages::Number) { post_image(process, {}); });
+  move.sent_ahead = large_images_.send(move.to, std::move(image),
+                                       [this, &process](LargeImages::Number) { post_image(process, {}); });
 }
 
 void Moves::post_image(const Resident& process, std::string_view image) {
   Move& move = moves_.at(process.pv.pid);
-  core_.post.send(move.to.node, move::Image{move.attempt, process.pv, process.job(), process.pproc->kind(),
-                                            image, std::exchange(move.sent_ahead, 0), move.has_outline});
-  if (move.stage != Move::Stage::copying) return;
+  post_.send(move.to.node, move::Image{move.attempt, process.pv, process.job(), process.pproc->kind(), image,
+                                       std::exchange(move.sent_ahead, 0), move.has_outline});
+  if (move.step != Move::Step::copying) return;
   move.has_outline = true;
   move.image = {};
 }
@@ -181,14 +196,14 @@ void Moves::post_image(const Resident& process, std::string_view image) {
 void Moves::copy_ahead(Resident& process) {
   RARE("memory is copied ahead");
   Move& move = moves_.at(process.pv.pid);
-  move.stage = Move::Stage::copying;
+  move.step = Move::Step::copying;
   send_image(process);
-  process.residency = Residency::settled;
+  process.state.become(Stage::settled, process.pv.pid);
   process.pproc->copy_ahead(std::bind_front(&Moves::on_copying, this, process.pv.pid, move.attempt));
-  process.wake();
+  scheduler_.wake(process);
   // The freeze may have shown ties that were not known, and the copy would be in vain.
   if (move.heeds_ties && process.has_ties())
-    core_.hooks.ties->check(process, unless_tied(process.pv.pid, [](Resident&) {}));
+    hooks_.ties->check(process, unless_tied(process.pv.pid, [](Resident&) {}));
 }
 
 void Moves::on_copying(Pid pid, move::Attempt attempt, Pproc::Copying how) {
@@ -199,7 +214,7 @@ void Moves::on_copying(Pid pid, move::Attempt attempt, Pproc::Copying how) {
     return abandon(*process, {Error::unavailable, "the copying of its memory has stalled"});
   moves_.at(pid).has_caught_up = true;
   // A child may have changed group since the move began.
-  core_.claims.confirm(unconfirmed_origins(*process), [this, pid, attempt] {
+  claims_.confirm(unconfirmed_origins(*process), [this, pid, attempt] {
     if (Resident* still = moving(pid, attempt)) freeze_after_copy(*still);
   });
 }
@@ -208,35 +223,42 @@ void Moves::on_copying(Pid pid, move::Attempt attempt, Pproc::Copying how) {
 // watch.
 void Moves::freeze_after_copy(Resident& process) {
   const Move& move = moves_.at(process.pv.pid);
-  if (move.stage != Move::Stage::copying || !move.has_outline) return;
-  if (process.is_pinned() || process.must_wait_to_be_saved() || core_.roster.is_suspect(move.to.node)) return;
+  if (move.step != Move::Step::copying || !move.has_outline) return;
+  if (is_pinned(process, in_flight_, active_waves_) || process.must_wait_to_be_saved() ||
+      roster_.is_suspect(move.to.node))
+    return;
   freeze(process);
 }
 
 void Moves::on_exec(Resident& process) {
   const auto move = moves_.find(process.pv.pid);
   if (move == moves_.end()) return;
-  if (move->second.stage == Move::Stage::copying || move->second.has_outline) postpone(process);
+  if (move->second.step == Move::Step::copying || move->second.has_outline) postpone(process);
 }
 
-void Moves::on(const move::Verdict& verdict) {
-  Resident* process = moving(verdict.pid, verdict.attempt);
+void Moves::on(const move::Reply& reply) {
+  Resident* process = moving(reply.pid, reply.attempt);
   if (process == nullptr) return;
-  if (verdict.refusal) return refuse(*process, *verdict.refusal);
-  const Move::Stage stage = moves_.at(process->pv.pid).stage;
-  if (stage == Move::Stage::asking) return consent(process->pv.pid, verdict.attempt);
-  if (stage != Move::Stage::preparing) return;
+  if (reply.refusal) return refuse(*process, *reply.refusal);
+  const Move::Step step = moves_.at(process->pv.pid).step;
+  if (step == Move::Step::asking) return consent(process->pv.pid, reply.attempt);
+  if (step != Move::Step::preparing) return;
   // A child may have changed group since the move began.
-  process->is_pinned() || unconfirmed_origins(*process).any() ? postpone(*process) : commit(*process);
+  if (is_pinned(*process, in_flight_, active_waves_) || unconfirmed_origins(*process).any()) {
+    postpone(*process);
+  } else {
+    commit(*process);
+  }
 }
 
 void Moves::commit(Resident& process) {
   const Move move = std::move(moves_.extract(process.pv.pid).mapped());
-  core_.courier.remember(process.pv.pid, move.to.node);
-  const bool is_for_start = process.held_back || process.pproc->is_being_placed();
-  turns_.hand_over(process.pv.pid, move.to);
-  core_.departures.send(move.to, {.attempt = move.attempt, .is_for_start = is_for_start}, {&process},
-                        [this, back = move.back] { core_.courier.answer(back, {}); });
+  courier_.remember(process.pv.pid, move.to.node);
+  const bool is_for_start =
+      process.state.hold() != ProcessState::Hold::none || process.pproc->is_being_placed();
+  queue_.hand_over(process.pv.pid, move.to);
+  departures_.send(move.to, {.attempt = move.attempt, .is_for_start = is_for_start}, {&process},
+                   [this, back = move.back] { courier_.answer(back, {}); });
 }
 
 std::optional<ReturnAddress> Moves::undo(Resident& process) {
@@ -244,20 +266,21 @@ std::optional<ReturnAddress> Moves::undo(Resident& process) {
   const auto entry = moves_.extract(process.pv.pid);
   if (!entry) return std::nullopt;
   const Move& move = entry.mapped();
-  if (move.stage != Move::Stage::asking) {
+  process.moving_to = {};
+  if (move.step != Move::Step::asking) {
     RARE("frozen process is thawed");
-    process.residency = Residency::settled;
+    if (process.state.is(Stage::frozen)) process.state.become(Stage::settled, process.pv.pid);
     process.pproc->thaw();
-    process.wake();
-    if (move.sent_ahead != 0) core_.large_images.cancel(move.to, move.sent_ahead);
-    core_.post.send(move.to, move::Abort{move.attempt});
+    scheduler_.wake(process);
+    if (move.sent_ahead != 0) large_images_.cancel(move.to, move.sent_ahead);
+    post_.send(move.to, move::Abort{move.attempt});
   }
-  if (!process.dying) core_.parents.report(process);
+  if (!process.state.has_died()) parents_.report(process);
   return move.back;
 }
 
 void Moves::abandon(Resident& process, const request::Answer& answer) {
-  if (const auto back = undo(process)) core_.courier.answer(*back, answer);
+  if (const auto back = undo(process)) courier_.answer(*back, answer);
 }
 
 void Moves::refuse(Resident& process, const std::string& reason) {
@@ -266,35 +289,30 @@ void Moves::refuse(Resident& process, const std::string& reason) {
 }
 
 void Moves::postpone(Resident& process) {
-  if (const auto back = undo(process)) core_.courier.bounce(*back);
-}
-
-Incarnation Moves::destination_of(const Resident& process) const {
-  const auto move = moves_.find(process.pv.pid);
-  return move == moves_.end() ? Incarnation{} : move->second.to;
+  if (const auto back = undo(process)) courier_.bounce(*back);
 }
 
 // The process runs on, rather than wait frozen for a silent node. But load alone can make a node a suspect,
 // and must fail no call, so the move is tried again until that node speaks or has its verdict.
 void Moves::give_up_on_silent_nodes() {
-  const Roster& roster = core_.roster;
+  const Roster& roster = roster_;
   std::vector<std::pair<Resident*, NodeId>> stuck;
   std::vector<std::pair<Pid, move::Attempt>> copied;
   for (const auto& [pid, move] : moves_) {
-    Resident* process = core_.residents.find(pid);
-    const NodeId parent_node = core_.parents.node_of(process->pv.parent.pid);
-    if (move.stage == Move::Stage::copying && roster.is_alive(move.to)) {
+    Resident* process = residents_.find(pid);
+    const NodeId parent_node = parent_links_.node_of(process->pv.parent.pid);
+    if (move.step == Move::Step::copying && roster.is_alive(move.to)) {
       if (move.has_caught_up) copied.emplace_back(pid, move.attempt);
     } else if (!roster.is_alive(move.to) || roster.is_suspect(move.to.node)) {
       stuck.emplace_back(process, move.to.node);
-    } else if (move.stage == Move::Stage::asking && roster.is_up(parent_node) &&
+    } else if (move.step == Move::Step::asking && roster.is_up(parent_node) &&
                roster.is_suspect(parent_node)) {
       stuck.emplace_back(process, parent_node);
     }
   }
   for (const auto& [process, node] : stuck) {
     RARE("move gives up on a silent node");
-    if (roster.is_alive(destination_of(*process))) {
+    if (roster.is_alive(process->moving_to)) {
       postpone(*process);
     } else {
       abandon(*process, about_node(Error::unavailable, node, "is not answering"));
@@ -303,5 +321,7 @@ void Moves::give_up_on_silent_nodes() {
   for (const auto& [pid, attempt] : copied) on_copying(pid, attempt, Pproc::Copying::caught_up);
   if (!moves_.empty()) watch_.set(watch_interval);
 }
+
+void Moves::on_view() { give_up_on_silent_nodes(); }
 
 }  // namespace vproc

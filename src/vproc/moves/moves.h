@@ -8,16 +8,34 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/timers.h"
+#include "link/post.h"
+#include "link/roster.h"
+#include "vproc/kernel.h"
+#include "vproc/moves/departures.h"
+#include "vproc/moves/large_images.h"
 #include "vproc/moves/messages.h"
-#include "vproc/moves/turns.h"
+#include "vproc/moves/move_queue.h"
+#include "vproc/process/debts.h"
+#include "vproc/process/in_flight.h"
+#include "vproc/process/parent_links.h"
+#include "vproc/process/presences.h"
 #include "vproc/process/resident.h"
+#include "vproc/process/residents.h"
+#include "vproc/process/scheduler.h"
+#include "vproc/reports/parents.h"
 #include "vproc/routing/courier.h"
+#include "vproc/tracking/claims.h"
+#include "vproc/waves/active_waves.h"
 
 namespace vproc {
 
 class Moves {
  public:
-  explicit Moves(Core& core);
+  Moves(const Roster& roster, Timers& timers, Post& post, const KernelHooks& hooks, Claims& claims,
+        const Presences& presences, Scheduler& scheduler, const ParentLinks& parent_links,
+        const Residents& residents, const InFlight& in_flight, Debts& debts, Courier& courier,
+        Parents& parents, const ActiveWaves& active_waves, LargeImages& large_images, Departures& departures);
 
   void begin(Resident& process, const request::Move& request, ReturnAddress back);
   // The pproc may have finished freezing.
@@ -28,16 +46,17 @@ class Moves {
   // Its pproc is about to be replaced, so what has been copied ahead is of no use.
   void on_exec(Resident& process);
 
-  Incarnation destination_of(const Resident& process) const;
   std::size_t size() const { return moves_.size(); }
+
+  void on_view();
 
  private:
   struct Move {
-    enum class Stage : std::uint8_t { asking, copying, freezing, releasing, preparing };
+    enum class Step : std::uint8_t { asking, copying, freezing, releasing, preparing };
     ReturnAddress back;
     Incarnation to;
     move::Attempt attempt;
-    Stage stage = Stage::asking;
+    Step step = Step::asking;
     int consents_left = 3;
     Charge image;
     LargeImages::Number sent_ahead = 0;
@@ -58,17 +77,31 @@ class Moves {
   void copy_ahead(Resident& process);
   void on_copying(Pid pid, move::Attempt attempt, Pproc::Copying how);
   void freeze_after_copy(Resident& process);
-  void on(const move::Verdict& verdict);
+  void on(const move::Reply& reply);
   void post_image(const Resident& process, std::string_view image);
   void commit(Resident& process);
   void refuse(Resident& process, const std::string& reason);
   std::optional<ReturnAddress> undo(Resident& process);
   void give_up_on_silent_nodes();
 
-  Core& core_;
+  const Roster& roster_;
+  Post& post_;
+  const KernelHooks& hooks_;
+  Claims& claims_;
+  const Presences& presences_;
+  Scheduler& scheduler_;
+  const ParentLinks& parent_links_;
+  const Residents& residents_;
+  const InFlight& in_flight_;
+  Debts& debts_;
+  Courier& courier_;
+  Parents& parents_;
+  const ActiveWaves& active_waves_;
+  LargeImages& large_images_;
+  Departures& departures_;
   absl::btree_map<Pid, Move> moves_;
   move::Attempt last_attempt_ = 0;
-  Turns turns_;
+  MoveQueue queue_;
   Timer watch_;
 };
 

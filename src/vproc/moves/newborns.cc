@@ -1,21 +1,38 @@
 #include "vproc/moves/newborns.h"
 
 #include "base/invariant.h"
-#include "vproc/core.h"
+#include "vproc/moves/pins.h"
 #include "vproc/routing/relays.h"
 
 namespace vproc {
 
-Newborns::Newborns(Core& core)
-    : core_(core),
-      retry_(core.timers, [this] { has_news_ = true; }),
-      watch_(core.timers, [this] { give_up_on_silent_nodes(); }) {}
+Newborns::Newborns(const Roster& roster, Timers& timers, const KernelHooks& hooks, const Tracker& tracker,
+                   Claims& claims, const Presences& presences, Scheduler& scheduler,
+                   const Residents& residents, const ChildTables& child_tables, const InFlight& in_flight,
+                   Debts& debts, const ActiveWaves& active_waves, LargeImages& large_images,
+                   const FullNodes& full_nodes, Departures& departures)
+    : roster_(roster),
+      hooks_(hooks),
+      tracker_(tracker),
+      claims_(claims),
+      presences_(presences),
+      scheduler_(scheduler),
+      residents_(residents),
+      child_tables_(child_tables),
+      in_flight_(in_flight),
+      debts_(debts),
+      active_waves_(active_waves),
+      large_images_(large_images),
+      full_nodes_(full_nodes),
+      departures_(departures),
+      retry_(timers, [this] { has_news_ = true; }),
+      watch_(timers, [this] { give_up_on_silent_nodes(); }) {}
 
 void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& options) {
-  const bool may_choose = core_.hooks.place && parent.job().place != PlacePolicy::here;
-  if (options.node == no_node && !may_choose) return;
-  child.residency = Residency::newborn;
-  core_.scheduler.forget(child);
+  const bool may_choose = hooks_.place && parent.job().place != PlacePolicy::here;
+  if ((options.node == no_node && !may_choose) || child.state.has_died()) return;
+  child.state.become(Stage::newborn, child.pv.pid);
+  scheduler_.forget(child);
   const Birth birth{parent.pv.pid, options.group == ForkOptions::Group::lead,
                     static_cast<std::uint32_t>(parent.children->entries().size()), parent.pv.share};
   waiting_.push_back({child.pv.pid, birth, options.node});
@@ -36,7 +53,7 @@ void Newborns::send() {
     Resident* child = find_newborn(newborn.pid);
     if (child == nullptr) continue;
     // Waves must find this node before it sends members on, or they could outrun one hop after another.
-    const NodeSet unconfirmed = core_.presences.unconfirmed_origins(child->presence);
+    const NodeSet unconfirmed = presences_.unconfirmed_origins(child->presence);
     if (unconfirmed.any() && !is_hopeless(unconfirmed)) {
       awaited |= unconfirmed;
       unsent.push_back(newborn);
@@ -49,9 +66,9 @@ void Newborns::send() {
       batches[to].emplace_back(child, newborn.birth);
       ++placed;
     } else {
-      if (to != core_.roster.here()) RARE("child starts beside its parent after all");
-      child->residency = Residency::settled;
-      child->wake();
+      if (to != roster_.here()) RARE("child starts beside its parent after all");
+      child->state.become(Stage::settled, child->pv.pid);
+      scheduler_.wake(*child);
     }
   }
   has_news_ |= next != waiting_.end();
@@ -62,10 +79,10 @@ void Newborns::send() {
 }
 
 bool Newborns::awaits_release(Resident& child, Newborn& newborn) {
-  if (core_.hooks.ties == nullptr) return false;
+  if (hooks_.ties == nullptr) return false;
   if (newborn.is_tied == nullptr) {
     newborn.is_tied = std::make_shared<std::optional<bool>>();
-    core_.hooks.ties->release(child, [this, is_tied = newborn.is_tied](const std::string& reason) {
+    hooks_.ties->release(child, [this, is_tied = newborn.is_tied](const std::string& reason) {
       *is_tied = !reason.empty();
       has_news_ = true;
     });
@@ -75,15 +92,15 @@ bool Newborns::awaits_release(Resident& child, Newborn& newborn) {
 
 // Siblings mostly have one debt between them.
 bool Newborns::awaits_debt(Resident& child) {
-  if (core_.debts.is_safe(child)) return false;
+  if (debts_.is_safe(child)) return false;
   const Debt debt = child.debt;
-  if (core_.debts.backlogs().standing(child.pv.job, debt) == Backlogs::Standing::stalled) {
+  if (debts_.backlogs().standing(child.pv.job, debt) == Backlogs::Standing::stalled) {
     retry_.set_within(100ms);
-    return core_.debts.forbids_move(child, core_.roster.is_draining(core_.roster.here()));
+    return debts_.forbids_move(child, roster_.is_draining(roster_.here()));
   }
   if (awaited_debts_.contains(debt)) return true;
   awaited_debts_.insert(debt);
-  core_.debts.after(child.pv.job, debt, Debts::IfStalled::pass, [this, debt] {
+  debts_.after(child.pv.job, debt, Debts::IfStalled::pass, [this, debt] {
     awaited_debts_.erase(debt);
     has_news_ = true;
   });
@@ -92,12 +109,12 @@ bool Newborns::awaits_debt(Resident& child) {
 
 NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
   Birth& birth = newborn.birth;
-  if (const Resident* parent = core_.residents.find(birth.parent); parent != nullptr && parent->children) {
+  if (const Resident* parent = residents_.find(birth.parent); parent != nullptr && parent->children) {
     birth.family = std::max(birth.family, static_cast<std::uint32_t>(parent->children->entries().size()));
   }
   child.pv.share = static_cast<std::uint16_t>(birth.parent_share / birth.family);
-  const NodeId wanted = newborn.to != no_node ? newborn.to : core_.hooks.place(child, birth);
-  const Roster& roster = core_.roster;
+  const NodeId wanted = newborn.to != no_node ? newborn.to : hooks_.place(child, birth);
+  const Roster& roster = roster_;
   const bool is_tied = newborn.is_tied != nullptr && newborn.is_tied->value_or(true);
   if (!is_tied || roster.is_on_this_machine(wanted)) return wanted;
   RARE("tied child stays on its machine");
@@ -107,20 +124,21 @@ NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
 
 // Its parent's table must record both ends, and can do so without a message only while it is here.
 bool Newborns::can_leave(const Resident& child, NodeId to) const {
-  const Member* member = core_.roster.find(to);
-  if (to == core_.roster.here() || member == nullptr || !member->is_open() || child.is_pinned()) return false;
-  if (core_.full_nodes.is_full(to, child.job().uid)) return false;
-  return child.pv.parent.pid == init_pid || core_.children.find(child.pv.pid) != nullptr;
+  const Member* member = roster_.find(to);
+  if (to == roster_.here() || member == nullptr || !member->is_open() ||
+      is_pinned(child, in_flight_, active_waves_))
+    return false;
+  if (full_nodes_.is_full(to, child.job().uid)) return false;
+  return child.pv.parent.pid == init_pid || child_tables_.find(child.pv.pid) != nullptr;
 }
 
 bool Newborns::is_hopeless(const NodeSet& origins) const {
-  return std::ranges::any_of(nodes_in(origins), [&](NodeId origin) {
-    return core_.roster.is_suspect(core_.tracker.tracker_of(origin));
-  });
+  return std::ranges::any_of(nodes_in(origins),
+                             [&](NodeId origin) { return roster_.is_suspect(tracker_.tracker_of(origin)); });
 }
 
 void Newborns::send(NodeId to, const Batch& batch) {
-  const Incarnation destination = core_.roster.incarnation_of(to);
+  const Incarnation destination = roster_.incarnation_of(to);
   std::string images;
   Writer out(images);
   std::vector<Resident*> saved;
@@ -139,7 +157,7 @@ void Newborns::send(NodeId to, const Batch& batch) {
     if (charge.has_account()) charges.push_back(std::move(charge));
   }
   if (saved.empty()) return;
-  if (!core_.large_images.is_large(images))
+  if (!large_images_.is_large(images))
     return depart(destination, {.images = images}, saved, std::move(charges));
 
   Shipment shipment{destination, {}, std::move(charges)};
@@ -148,7 +166,7 @@ void Newborns::send(NodeId to, const Batch& batch) {
     if (next < saved.size() && saved[next] == child) shipment.children.push_back({child->pv.pid, birth, to});
   }
   const auto number =
-      core_.large_images.send(destination, std::move(images), std::bind_front(&Newborns::conclude, this));
+      large_images_.send(destination, std::move(images), std::bind_front(&Newborns::conclude, this));
   shipments_.emplace(number, std::move(shipment));
   watch_.set_within(watch_interval);
 }
@@ -156,7 +174,7 @@ void Newborns::send(NodeId to, const Batch& batch) {
 void Newborns::depart(Incarnation to, move::Commit commit, const std::vector<Resident*>& children,
                       std::vector<Charge> charges) {
   for (Resident* child : children) {
-    if (auto* entry = core_.children.find(child->pv.pid)) {
+    if (auto* entry = child_tables_.find(child->pv.pid)) {
       entry->child.where.moving_to = to;
       entry->child.version = ++child->pv.report_version;  // Outdates any report made before it first ran.
     }
@@ -165,7 +183,7 @@ void Newborns::depart(Incarnation to, move::Commit commit, const std::vector<Res
   if (!charges.empty()) {
     landed = [this, held = std::make_shared<std::vector<Charge>>(std::move(charges))] { has_news_ = true; };
   }
-  core_.departures.send(to, std::move(commit), children, std::move(landed));
+  departures_.send(to, std::move(commit), children, std::move(landed));
 }
 
 // The images of a batch can only be read together, so either all of its children leave, or none.
@@ -175,7 +193,7 @@ void Newborns::conclude(LargeImages::Number number) {
   for (const Newborn& newborn : shipment.children) {
     Resident* child = find_newborn(newborn.pid);
     INVARIANT(child != nullptr, "a child has gone while its image was being sent ahead");
-    if (!can_leave(*child, shipment.to.node) || core_.presences.unconfirmed_origins(child->presence).any()) {
+    if (!can_leave(*child, shipment.to.node) || presences_.unconfirmed_origins(child->presence).any()) {
       return recall(number, shipment.to.node);
     }
     children.push_back(child);
@@ -187,9 +205,9 @@ void Newborns::conclude(LargeImages::Number number) {
 void Newborns::recall(LargeImages::Number number, NodeId next_choice) {
   RARE("children are recalled while their images are sent ahead");
   const Shipment shipment = std::move(shipments_.extract(number).mapped());
-  core_.large_images.cancel(shipment.to, number);
+  large_images_.cancel(shipment.to, number);
   for (const Newborn& newborn : shipment.children) {
-    find_newborn(newborn.pid)->pproc->thaw();
+    residents_.find(newborn.pid)->pproc->thaw();
     waiting_.push_back({newborn.pid, newborn.birth, next_choice});
   }
   has_news_ = true;
@@ -206,16 +224,15 @@ void Newborns::keep(const Resident& child) {
 void Newborns::give_up_on_silent_nodes() {
   std::vector<LargeImages::Number> stuck;
   for (const auto& [number, shipment] : shipments_) {
-    if (!core_.roster.is_alive(shipment.to) || core_.roster.is_suspect(shipment.to.node))
-      stuck.push_back(number);
+    if (!roster_.is_alive(shipment.to) || roster_.is_suspect(shipment.to.node)) stuck.push_back(number);
   }
-  for (const LargeImages::Number number : stuck) recall(number, core_.roster.here());
+  for (const LargeImages::Number number : stuck) recall(number, roster_.here());
   if (!shipments_.empty()) watch_.set(watch_interval);
 }
 
 Resident* Newborns::find_newborn(Pid pid) const {
-  Resident* child = core_.residents.find(pid);
-  return child != nullptr && child->residency == Residency::newborn ? child : nullptr;
+  Resident* child = residents_.find(pid);
+  return child != nullptr && child->state.is(Stage::newborn) ? child : nullptr;
 }
 
 void Newborns::await_confirmation(const NodeSet& origins) {
@@ -223,7 +240,7 @@ void Newborns::await_confirmation(const NodeSet& origins) {
   const NodeSet fresh = origins & ~confirming_;
   if (fresh.none()) return;
   confirming_ |= fresh;
-  core_.claims.confirm(fresh, [this, fresh] {
+  claims_.confirm(fresh, [this, fresh] {
     confirming_ &= ~fresh;
     has_news_ = true;
   });

@@ -6,14 +6,33 @@
 
 #include <absl/container/btree_set.h>
 
+#include "base/timers.h"
+#include "link/roster.h"
+#include "vproc/kernel.h"
+#include "vproc/moves/departures.h"
+#include "vproc/moves/full_nodes.h"
+#include "vproc/moves/large_images.h"
 #include "vproc/moves/messages.h"
+#include "vproc/process/child_tables.h"
+#include "vproc/process/debts.h"
+#include "vproc/process/in_flight.h"
+#include "vproc/process/presences.h"
 #include "vproc/process/resident.h"
+#include "vproc/process/residents.h"
+#include "vproc/process/scheduler.h"
+#include "vproc/tracking/claims.h"
+#include "vproc/tracking/tracker.h"
+#include "vproc/waves/active_waves.h"
 
 namespace vproc {
 
 class Newborns {
  public:
-  explicit Newborns(Core& core);
+  Newborns(const Roster& roster, Timers& timers, const KernelHooks& hooks, const Tracker& tracker,
+           Claims& claims, const Presences& presences, Scheduler& scheduler, const Residents& residents,
+           const ChildTables& child_tables, const InFlight& in_flight, Debts& debts,
+           const ActiveWaves& active_waves, LargeImages& large_images, const FullNodes& full_nodes,
+           Departures& departures);
 
   void add(Resident& child, const Resident& parent, const ForkOptions& options);
   void send();
@@ -59,7 +78,20 @@ class Newborns {
   Resident* find_newborn(Pid pid) const;
   void await_confirmation(const NodeSet& origins);
 
-  Core& core_;
+  const Roster& roster_;
+  const KernelHooks& hooks_;
+  const Tracker& tracker_;
+  Claims& claims_;
+  const Presences& presences_;
+  Scheduler& scheduler_;
+  const Residents& residents_;
+  const ChildTables& child_tables_;
+  const InFlight& in_flight_;
+  Debts& debts_;
+  const ActiveWaves& active_waves_;
+  LargeImages& large_images_;
+  const FullNodes& full_nodes_;
+  Departures& departures_;
   std::vector<Newborn> waiting_;
   std::map<LargeImages::Number, Shipment> shipments_;
   bool has_news_ = false;  // Since `send` last looked at them.

@@ -29,7 +29,7 @@ struct Child {
   bool is_zombie() const { return news && news->is_final(); }
 };
 
-// Each step takes constant time. To find an entry by its number, ask Children.
+// Each step takes constant time. To find an entry by its number, ask ChildTables.
 class ChildTable {
  public:
   struct Entry {

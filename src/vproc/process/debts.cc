@@ -4,12 +4,7 @@ namespace vproc {
 
 using Standing = Backlogs::Standing;
 
-Debts::Debts(Roster& roster, const KernelHooks& hooks, std::function<void(Pid)> wake)
-    : hooks_(hooks), wake_(std::move(wake)) {
-  roster.on_change([this](const ViewChange&) {  // A drain may have begun.
-    for (const auto& [pid, debt] : awaited_) wake_(pid);
-  });
-}
+Debts::Debts(const KernelHooks& hooks, Residents& residents) : hooks_(hooks), residents_(residents) {}
 
 bool Debts::settle(Resident& process) const {
   if (backlogs().standing(process.pv.job, process.debt) == Standing::safe) process.debt = 0;
@@ -28,7 +23,7 @@ bool Debts::await(Resident& process, IfStalled if_stalled) {
   awaited_.insert(key);
   backlogs().await(process.pv.job, process.debt, [this, key] {
     awaited_.erase(key);
-    wake_(key.first);
+    residents_.wake(key.first);
   });
   return true;
 }
@@ -45,6 +40,11 @@ std::string Debts::copy(Resident& process) const {
 void Debts::adopt(Resident& process, std::string_view copy) const {
   if (copy.empty() || hooks_.backlogs == nullptr) return;
   process.add_debt(backlogs().adopt(process.pv.job, copy, process.pv.pid));
+}
+
+void Debts::on_view() {
+  // A drain may have begun.
+  for (const auto& [pid, debt] : awaited_) residents_.wake(pid);
 }
 
 }  // namespace vproc

@@ -8,6 +8,7 @@
 
 #include "vproc/kernel.h"
 #include "vproc/process/resident.h"
+#include "vproc/process/residents.h"
 
 namespace vproc {
 
@@ -15,11 +16,12 @@ class Debts {
  public:
   // What to do when the client is silent.
   enum class IfStalled : std::uint8_t { wait, pass };
-  // `wake` is given a process that `holds_up` has held up, when it is worth asking again.
-  Debts(Roster& roster, const KernelHooks& hooks, std::function<void(Pid)> wake);
+
+  Debts(const KernelHooks& hooks, Residents& residents);
 
   bool is_safe(Resident& process) const { return process.debt == 0 || settle(process); }
   bool is_safe(JobId job, Debt debt) const { return may_go_on(job, debt, IfStalled::wait); }
+  // If so, the process is woken when it is worth asking again.
   bool holds_up(Resident& process, IfStalled if_stalled) {
     return process.debt != 0 && await(process, if_stalled);
   }
@@ -39,13 +41,15 @@ class Debts {
 
   std::size_t size() const { return awaited_.size(); }
 
+  void on_view();
+
  private:
   bool settle(Resident& process) const;
   bool await(Resident& process, IfStalled if_stalled);
   bool may_go_on(JobId job, Debt debt, IfStalled if_stalled) const;
 
   const KernelHooks& hooks_;
-  std::function<void(Pid)> wake_;
+  Residents& residents_;
   absl::btree_set<std::pair<Pid, Debt>> awaited_;
 };
 

@@ -1,23 +1,14 @@
 #include "vproc/process/kept_jobs.h"
 
 #include "base/invariant.h"
-#include "vproc/core.h"
 
 namespace vproc {
 
-KeptJobs::KeptJobs(Core& core) : core_(core) {
-  core.roster.on_change([this](const ViewChange& change) {
-    std::vector<JobId> all;
-    for (auto& [job, kept] : jobs_) {
-      kept.has_lost_carrier |= (kept.carriers & change.died).any();
-      all.push_back(job);
-    }
-    for (const JobId job : all) review(job);  // A drain may have begun.
-  });
-}
+KeptJobs::KeptJobs(const Roster& roster, Presences& presences, Debts& debts, JobNotices& job_notices)
+    : roster_(roster), presences_(presences), debts_(debts), job_notices_(job_notices) {}
 
 void KeptJobs::keep(Resident& process, NodeId carrier) {
-  if (core_.debts.is_safe(process)) return;
+  if (debts_.is_safe(process)) return;
   Kept& kept = jobs_[process.pv.job];
   if (kept.presence == nullptr) kept.presence = &Presences::retain(*process.presence[Resident::in_job]);
   kept.debt = std::max(kept.debt, process.debt);
@@ -37,14 +28,14 @@ void KeptJobs::review(JobId job) {
   const auto found = jobs_.find(job);
   if (found == jobs_.end()) return;
   Kept& kept = found->second;
-  Backlogs& backlogs = core_.debts.backlogs();
+  Backlogs& backlogs = debts_.backlogs();
   const Backlogs::Standing standing = backlogs.standing(job, kept.debt);
-  const bool passes = standing == Backlogs::Standing::stalled &&
-                      (kept.is_killed || core_.roster.is_draining(core_.roster.here()));
+  const bool passes =
+      standing == Backlogs::Standing::stalled && (kept.is_killed || roster_.is_draining(roster_.here()));
   if (standing == Backlogs::Standing::safe || passes) {
     const Kept ended = jobs_.extract(found).mapped();
-    if (passes && (ended.is_killed || ended.has_lost_carrier)) core_.exits.note_doubt(job);
-    return core_.presences.release(*ended.presence);
+    if (passes && (ended.is_killed || ended.has_lost_carrier)) job_notices_.note_doubt(job);
+    return presences_.release(*ended.presence);
   }
   if (kept.awaited == kept.debt) return;
   kept.awaited = kept.debt;
@@ -53,6 +44,29 @@ void KeptJobs::review(JobId job) {
     if (still_kept == jobs_.end() || still_kept->second.awaited != debt) return;
     still_kept->second.awaited = 0;
     review(job);
+  });
+}
+
+void KeptJobs::on_view(const ViewChange& change) {
+  std::vector<JobId> all;
+  for (auto& [job, kept] : jobs_) {
+    kept.has_lost_carrier |= (kept.carriers & change.died).any();
+    all.push_back(job);
+  }
+  for (const JobId job : all) review(job);  // A drain may have begun.
+}
+
+// For output that no living process answers for. A job with an orphan ends only when no node has a part in
+// it.
+void KeptJobs::keep_until_safe(Resident& process) {
+  if (debts_.is_safe(process)) return;
+  process.pv.left_orphans = true;
+  Presence& presence = Presences::retain(*process.presence[Resident::in_job]);
+  const JobId job = process.pv.job;
+  const Debt debt = std::exchange(process.debt, 0);
+  debts_.after(job, debt, Debts::IfStalled::pass, [this, &presence, job, debt] {
+    if (!debts_.is_safe(job, debt)) job_notices_.note_doubt(job);
+    presences_.release(presence);
   });
 }
 

@@ -6,19 +6,27 @@
 
 #include <absl/container/btree_map.h>
 
+#include "link/roster.h"
+#include "vproc/process/debts.h"
+#include "vproc/process/job_notices.h"
+#include "vproc/process/presences.h"
 #include "vproc/process/resident.h"
 
 namespace vproc {
 
 class KeptJobs {
  public:
-  explicit KeptJobs(Core& core);
+  KeptJobs(const Roster& roster, Presences& presences, Debts& debts, JobNotices& job_notices);
 
   // The debt of `process` has been copied to `carrier`.
   void keep(Resident& process, NodeId carrier);
+  // The process has ended, and its debt has found nobody to carry it.
+  void keep_until_safe(Resident& process);
   void on_job_killed(JobId job);
 
   std::size_t size() const { return jobs_.size(); }
+
+  void on_view(const ViewChange& change);
 
  private:
   struct Kept {
@@ -30,7 +38,10 @@ class KeptJobs {
 
   void review(JobId job);
 
-  Core& core_;
+  const Roster& roster_;
+  Presences& presences_;
+  Debts& debts_;
+  JobNotices& job_notices_;
   absl::btree_map<JobId, Kept> jobs_;
 };
 

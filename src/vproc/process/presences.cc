@@ -1,16 +1,23 @@
 #include "vproc/process/presences.h"
 
 #include "base/invariant.h"
-#include "vproc/core.h"
 
 namespace vproc {
 namespace {
 
 Claim claim_for(Scope scope) { return {scope.id, role_of(scope.kind)}; }
 
+// The node of a job that is ending stays only for a listing.
+bool is_needed_by_wave(const Presence& presence) {
+  return (presence.closing ? presence.listings : presence.waves) != 0;
+}
+
 }  // namespace
 
-Presences::Presences(Core& core) : core_(core), timer_(core.timers, [this] { leave_idle(); }) {}
+Presences::Presences(Timers& timers, Post& post, Claims& claims, Users& users)
+    : timers_(timers), post_(post), claims_(claims), users_(users), timer_(timers, [this] {
+        leave_idle();
+      }) {}
 
 Presence* Presences::find(Scope scope) const {
   const auto found = presences_.find(scope);
@@ -36,12 +43,12 @@ Presence& Presences::acquire(Scope scope, const std::shared_ptr<const Job>& job,
   presence.job = job;
   presence.session = session;
   if (scope.kind == Scope::Kind::job) {
-    presence.user = &core_.users.of(job->uid);
+    presence.user = &users_.of(job->uid);
     presence.memory = new MemoryAccount(presence.user->memory);
   }
-  core_.waves.mark_active(presence);
-  core_.claims.hold(claim_for(scope));
-  presence.ticket = core_.claims.ticket(scope.id.origin());
+  created(presence);
+  claims_.hold(claim_for(scope));
+  presence.claim_sequence = claims_.sequence(scope.id.origin());
   return retain(presence);
 }
 
@@ -53,7 +60,7 @@ Presence& Presences::retain(Presence& presence) {
 void Presences::release(Presence& presence) {
   INVARIANT(presence.references > 0, "presence {} released twice", presence.scope.id.number);
   if (--presence.references != 0) return;
-  presence.idle_since = core_.timers.now();
+  presence.idle_since = timers_.now();
   if (idle_.empty() || idle_.back() != presence.scope) idle_.push_back(presence.scope);
   timer_.set_within(presence.closing ? 0ms : linger);
 }
@@ -62,7 +69,7 @@ void Presences::close(JobId job) {
   Presence* presence = find(Scope::of(job));
   if (presence == nullptr) return;
   presence->closing = true;
-  core_.post.hurry();  // Other nodes cannot leave before they have our lazy acknowledgements.
+  post_.hurry();  // Other nodes cannot leave before they have our lazy acknowledgements.
   timer_.set_within(0ms);
 }
 
@@ -70,7 +77,7 @@ NodeSet Presences::unconfirmed_origins(std::span<Presence* const> presences) con
   NodeSet origins;
   for (const Presence* presence : presences) {
     const NodeId origin = presence->scope.id.origin();
-    if (!core_.claims.is_confirmed(origin, presence->ticket)) origins.set(number_of(origin));
+    if (!claims_.is_confirmed(origin, presence->claim_sequence)) origins.set(number_of(origin));
   }
   return origins;
 }
@@ -82,16 +89,16 @@ void Presences::leave_idle() {
   for (const Scope scope : candidates) {
     const Presence* presence = find(scope);
     if (presence == nullptr || presence->references != 0) continue;
-    const bool expired = presence->closing || core_.timers.now() - presence->idle_since >= linger;
-    if (!expired || core_.waves.needs(*presence)) {
+    const bool expired = presence->closing || timers_.now() - presence->idle_since >= linger;
+    if (!expired || is_needed_by_wave(*presence)) {
       idle_.push_back(scope);
       timer_.set_within(presence->closing ? Post::lazy_delay : linger);
       continue;
     }
     const Urgency urgency = presence->closing ? Urgency::prompt : Urgency::lazy;
-    core_.waves.on_leaving(*presence);
+    leaving(*presence);
     presences_.erase(scope);
-    core_.claims.release(claim_for(scope), urgency);
+    claims_.release(claim_for(scope), urgency);
   }
 }
 

@@ -4,14 +4,14 @@
 #include <optional>
 #include <variant>
 
+#include "vproc/process/marks.h"
 #include "vproc/tenancy.h"
 #include "vproc/vproc.h"
-#include "vproc/waves/marks.h"
 
 namespace vproc {
 
 // What a child knows of its parent.
-struct Kin {
+struct ParentInfo {
   Pid pid = init_pid;
   Pgid pgid;
   Sid sid;
@@ -61,14 +61,17 @@ struct Call {
   Incarnation runs_at;  // If that is not alive, the caller's node starts the call again.
 };
 
+// Ends a call, wherever its caller is by then.
+using Finisher = std::function<void(const Vproc::CallResult&)>;
+
 struct Pvproc {
   Pid pid;
   Pgid pgid;
   Sid sid;
   JobId job;
-  Kin parent;
-  std::uint32_t kin_version = 0;     // Of what its children know of it.
-  std::uint32_t report_version = 0;  // Of what its parent knows of it.
+  ParentInfo parent;
+  std::uint32_t version_as_parent = 0;  // Of what its children know of it.
+  std::uint32_t report_version = 0;     // Of what its parent knows of it.
 
   SignalMask caught = 0, ignored = 0, in_background = 0, blocked = 0;
   bool no_stop_signals = false, no_zombies = false;
@@ -80,7 +83,7 @@ struct Pvproc {
 
   std::uint8_t stopped_by = 0;     // The signal, or 0 while it runs.
   bool owed_hang_up = false;       // Should its group be orphaned before it is continued.
-  bool is_witness = false;         // It has been relied on as its group's anchor.
+  bool is_relied_on = false;       // It has been relied on as its group's anchor.
   std::uint32_t changes = 0;       // How often it has stopped or continued.
   bool left_orphans = false;       // Some descendant, or a notice, may have been left behind.
   std::uint64_t calls = 0;         // The sequence number of its last call.

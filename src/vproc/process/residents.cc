@@ -1,7 +1,6 @@
 #include "vproc/process/residents.h"
 
 #include "base/invariant.h"
-#include "vproc/core.h"
 
 namespace vproc {
 namespace {
@@ -10,14 +9,29 @@ constexpr std::array circles = {Resident::in_group, Resident::in_session, Reside
 
 }  // namespace
 
+Residents::Residents(const Roster& roster, const KernelHooks& hooks, Claims& claims, Presences& presences,
+                     Scheduler& scheduler, JobSizes& job_sizes, ParentLinks& parent_links,
+                     GroupRoles& group_roles)
+    : roster_(roster),
+      hooks_(hooks),
+      claims_(claims),
+      presences_(presences),
+      scheduler_(scheduler),
+      job_sizes_(job_sizes),
+      parent_links_(parent_links),
+      group_roles_(group_roles) {}
+
 Resident* Residents::find(Pid pid) const {
   const auto found = table_.find(pid.number);
   return found != table_.end() && pid.matches(found->second->pv.pid) ? found->second.get() : nullptr;
 }
 
+void Residents::wake(Pid pid) {
+  if (Resident* resident = find(pid)) scheduler_.wake(*resident);
+}
+
 Resident& Residents::start(const Pvproc& pv, std::shared_ptr<const Job> job, std::unique_ptr<Pproc> pproc) {
-  Resident& process = admit(std::make_unique<Resident>(core_, pv, std::move(job)),
-                            {core_.roster.here(), core_.roster.view().number});
+  Resident& process = admit(make(pv, std::move(job)), {roster_.here(), roster_.view().number});
   process.pproc = std::move(pproc);
   process.pproc->bind(process);
   return process;
@@ -28,45 +42,47 @@ Resident& Residents::admit(std::unique_ptr<Resident> resident, Sighting parent) 
   const Pvproc& pv = process.pv;
   const bool fresh = table_.emplace(pv.pid.number, std::move(resident)).second;
   INVARIANT(fresh, "PID {} is in use twice", pv.pid.number);
-  core_.claims.hold({pv.pid, Role::host});
-  Presence& job = core_.presences.acquire(Scope::of(pv.job), process.shared_job);
+  claims_.hold({pv.pid, Role::host});
+  Presence& job = presences_.acquire(Scope::of(pv.job), process.shared_job);
   process.shared_job = job.job;
-  process.presence = {&core_.presences.acquire(Scope::of(pv.pgid), job.job, pv.sid),
-                      &core_.presences.acquire(Scope::of(pv.sid), job.job), &job};
+  process.presence = {&presences_.acquire(Scope::of(pv.pgid), job.job, pv.sid),
+                      &presences_.acquire(Scope::of(pv.sid), job.job), &job};
   for (const auto circle : circles) enlist(process, circle);
   ++job.user->processes;
   job.memory->add(Users::bytes_per_process);
-  core_.parents.link(process, parent);
-  core_.orphaned_groups.update_claims(process);
-  core_.job_sizes.changed(job);
-  process.residency = Residency::settled;
-  process.wake();
+  parent_links_.link(process, parent);
+  group_roles_.update(process);
+  job_sizes_.changed(job);
+  process.state.become(Stage::settled, process.pv.pid);
+  scheduler_.wake(process);
   return process;
 }
 
 std::unique_ptr<Resident> Residents::withdraw(Resident& resident) {
-  if (resident.is_tenant() && core_.hooks.room != nullptr)
-    core_.hooks.room->on_left(resident, resident.dying);
-  core_.scheduler.remove(resident);
+  if (resident.is_tenant() && hooks_.room != nullptr) hooks_.room->on_left(resident, resident.state.death());
+  scheduler_.remove(resident);
   for (const auto circle : circles) delist(resident, circle);
-  core_.parents.unlink(resident);
+  parent_links_.unlink(resident);
   Presence& job = *resident.presence[Resident::in_job];
   --job.user->processes;
   job.memory->remove(Users::bytes_per_process);
-  core_.job_sizes.changed(job);
-  resident.residency = Residency::departed;
+  job_sizes_.changed(job);
+  resident.state.become(resident.state.has_died() ? Stage::ended : Stage::departed, resident.pv.pid);
   return std::move(table_.extract(resident.pv.pid.number).mapped());
 }
 
 void Residents::let_go(Resident& withdrawn, bool reaped) {
-  core_.orphaned_groups.drop_claims(withdrawn);
+  group_roles_.drop(withdrawn);
   const Claim claim{withdrawn.pv.pid, Role::host};
-  reaped ? core_.claims.release_reaped(claim) : core_.claims.release(claim);
-  for (Presence* presence : withdrawn.presence) core_.presences.release(*presence);
+  if (reaped) {
+    claims_.release_reaped(claim);
+  } else {
+    claims_.release(claim);
+  }
+  for (Presence* presence : withdrawn.presence) presences_.release(*presence);
 }
 
 void Residents::transfer(Resident& resident, Resident::Circle circle, Presence& to) {
-  core_.stops.on_leaving(resident, resident.presence[circle]->scope);
   delist(resident, circle);
   resident.presence[circle] = &to;
   enlist(resident, circle);
@@ -95,7 +111,7 @@ std::vector<Resident*> Residents::in_order() const {
 
 void Residents::destroy_pprocs() {
   for (Resident* resident : in_order()) {
-    resident->residency = Residency::departed;
+    resident->state.disown();
     resident->next_pproc.reset();
     resident->pproc.reset();
   }

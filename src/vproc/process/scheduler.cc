@@ -1,7 +1,5 @@
 #include "vproc/process/scheduler.h"
 
-#include "vproc/core.h"
-
 namespace vproc {
 namespace {
 
@@ -37,11 +35,12 @@ void debit(Duration& credit, Duration time) { credit = std::max(credit - time, -
 
 }  // namespace
 
-Scheduler::Scheduler(Core& core) : core_(core), rest_(core.timers, [this] { end_rest(); }) {}
+Scheduler::Scheduler(Timers& timers, const KernelHooks& hooks, Users& users)
+    : timers_(timers), hooks_(hooks), users_(users), rest_(timers, [this] { end_rest(); }) {}
 
 void Scheduler::wake(Resident& resident) {
-  if (resident.residency == Residency::arriving) return core_.arrivals.wake();
-  if (resident.residency == Residency::departed || resident.is_linked()) return;
+  if (resident.state.is(Stage::arriving)) return arriving_copy_woken();
+  if (!resident.state.is_resident() || resident.is_linked()) return;
   Presence& job = *resident.presence[Resident::in_job];
   job.runnable.push_back(resident);
   ++runnable_;
@@ -50,11 +49,7 @@ void Scheduler::wake(Resident& resident) {
 
 void Scheduler::enqueue(Presence& job) {
   job.user->runnable.push_back(job);
-  if (!job.user->is_linked()) users_.push_back(*job.user);
-}
-
-void Scheduler::wake(Pid pid) {
-  if (Resident* resident = core_.residents.find(pid)) wake(*resident);
+  if (!job.user->is_linked()) runnable_users_.push_back(*job.user);
 }
 
 void Scheduler::forget(Resident& resident) {
@@ -71,16 +66,14 @@ void Scheduler::remove(Resident& resident) {
   ever_busy_.erase(resident.pv.pid);
 }
 
-std::vector<Vproc*> Scheduler::running() const {
+std::vector<Vproc*> Scheduler::running() {
   std::vector<Vproc*> all;
-  const auto add = [&](const Queue<Presence>& jobs) {
-    for (const Presence& job : jobs) {
-      for (const Runnable& queued : job.runnable) {
-        all.push_back(core_.residents.find(static_cast<const Resident&>(queued).pv.pid));
-      }
+  const auto add = [&](Queue<Presence>& jobs) {
+    for (Presence& job : jobs) {
+      for (Runnable& queued : job.runnable) all.push_back(&static_cast<Resident&>(queued));
     }
   };
-  for (const User& user : users_) add(user.runnable);
+  for (User& user : runnable_users_) add(user.runnable);
   add(resting_);
   for (const auto& [pid, resident] : ever_busy_) {
     if (!resident->is_linked() && resident->pproc->is_busy()) all.push_back(resident);
@@ -88,12 +81,12 @@ std::vector<Vproc*> Scheduler::running() const {
   return all;
 }
 
-bool Scheduler::run(std::size_t slices) {
-  if (users_.empty()) return true;
+bool Scheduler::run(std::size_t slices, Runner& runner) {
+  if (runnable_users_.empty()) return true;
   slice_began_ = now();
   const Instant end = slice_began_ + longest_run;
-  for (; slices > 0 && !users_.empty() && !core_.newborns.is_bursting(); --slices) {
-    User& user = next_with_credit(users_);
+  for (; slices > 0 && !runnable_users_.empty() && !runner.must_end_turn(); --slices) {
+    User& user = next_with_credit(runnable_users_);
     Presence& job = next_with_credit(user.runnable);  // A presence lingers after its last member.
     if (rest_.is_set() && slice_began_ < job.takes_long_steps_until) {
       job.unlink();
@@ -104,28 +97,25 @@ bool Scheduler::run(std::size_t slices) {
     auto& resident = static_cast<Resident&>(job.runnable.front());
     const Pid pid = resident.pv.pid;
     forget(resident);
-    step(resident);
+    runner.step(resident);
     const Instant slice_ended = now();
-    const Duration time = core_.hooks.clock ? slice_ended - slice_began_ : quantum;
+    const Duration time = hooks_.clock ? slice_ended - slice_began_ : quantum;
     slice_began_ = slice_ended;
     debit(job.credit, time);
     charge(user, *job.job, time);
     keep_turn(user.runnable, job);
-    keep_turn(users_, user);
-    if (time > longest_run) rest_after(job, pid, time);
+    keep_turn(runnable_users_, user);
+    if (time > longest_run && runner.takes_long_steps(pid)) rest_after(job, time);
     if (slice_ended > end) return false;
   }
   return true;
 }
 
-void Scheduler::rest_after(Presence& job, Pid process, Duration slice) {
-  const Resident* resident = core_.residents.find(process);
-  if (resident == nullptr || !resident->pproc || !resident->pproc->takes_long_steps()) return;
+void Scheduler::rest_after(Presence& job, Duration slice) {
   const Instant ended = now();
   job.takes_long_steps_until = ended + lately;
   if (rest_.is_set()) return;  // Or a stream of new jobs could keep the resting ones from ever running.
-  const Duration turn_so_far =
-      std::max<Duration>(ended - core_.timers.now(), 0s);  // Timers count from its start.
+  const Duration turn_so_far = std::max<Duration>(ended - timers_.now(), 0s);  // Timers count from its start.
   rest_.set(turn_so_far + std::min(slice, longest_rest));
 }
 
@@ -139,50 +129,16 @@ void Scheduler::end_rest() {
 
 bool Scheduler::is_slice_over() const { return now() > slice_began_ + longest_slice; }
 
-Instant Scheduler::now() const { return core_.hooks.clock ? core_.hooks.clock() : Instant{}; }
+Instant Scheduler::now() const { return hooks_.clock ? hooks_.clock() : Instant{}; }
 
 void Scheduler::charge(User& user, const Job& job, Duration time) const {
   debit(user.credit, time);
-  if (time > KernelHooks::stall && core_.hooks.stalled) core_.hooks.stalled(job, time);
+  if (time > KernelHooks::stall && hooks_.stalled) hooks_.stalled(job, time);
 }
 
 Scheduler::Stopwatch::~Stopwatch() {
   const Duration time = scheduler_.now() - began_;
-  if (time > quantum) scheduler_.charge(scheduler_.core_.users.of(payer_), job_, time);
-}
-
-void Scheduler::step(Resident& resident) {
-  swap_pproc(resident);
-  core_.signals.take_default_actions(resident);
-  if (resident.dying) return core_.exits.finish(resident);
-  if (resident.residency == Residency::frozen) return core_.moves.advance(resident);
-  if (resident.residency != Residency::settled || resident.held_back) return;
-
-  const bool held = resident.must_yield();
-  if (std::exchange(resident.pproc_stopped, held) != held) {
-    held ? resident.pproc->stop() : resident.pproc->resume();
-  }
-  if (held) return;
-  // A real program can act where we cannot hold it back, so it does not start while it has a debt.
-  if (resident.debt != 0 && !resident.can_bear_debt() &&
-      core_.debts.holds_up(resident, Debts::IfStalled::wait))
-    return;
-  core_.children.tell_withheld(resident);
-
-  resident.pproc->run();
-  swap_pproc(resident);
-  if (resident.pproc->is_busy()) ever_busy_[resident.pv.pid] = &resident;
-  // Its handlers may have returned, which lets a default action that waited for them go ahead.
-  core_.signals.take_default_actions(resident);
-  if (resident.dying) core_.exits.finish(resident);
-}
-
-void Scheduler::swap_pproc(Resident& resident) {
-  if (!resident.next_pproc) return;
-  core_.moves.on_exec(resident);
-  resident.pproc = std::move(resident.next_pproc);
-  resident.pproc_stopped = false;
-  resident.pproc->bind(resident);
+  if (time > quantum) scheduler_.charge(scheduler_.users_.of(payer_), job_, time);
 }
 
 }  // namespace vproc

@@ -7,7 +7,9 @@
 // for as long again, and the others have the node to themselves.
 #pragma once
 
+#include "base/event.h"
 #include "base/timers.h"
+#include "vproc/kernel.h"
 #include "vproc/process/resident.h"
 #include "vproc/process/users.h"
 
@@ -15,14 +17,25 @@ namespace vproc {
 
 class Scheduler {
  public:
-  explicit Scheduler(Core& core);
+  // What a slice is, which only the top of the core knows.
+  class Runner {
+   public:
+    virtual void step(Resident& process) = 0;  // It may destroy the process.
+    virtual bool must_end_turn() const = 0;
+    virtual bool takes_long_steps(Pid process) const = 0;  // False if it has gone.
+
+   protected:
+    ~Runner() = default;
+  };
+
+  Scheduler(Timers& timers, const KernelHooks& hooks, Users& users);
 
   void wake(Resident& resident);
-  void wake(Pid pid);  // If it is here.
   void forget(Resident& resident);
   void remove(Resident& resident);  // It is leaving this node.
-  bool run(std::size_t slices);     // False if it stopped because they took too long.
-  bool is_slice_over() const;       // By the clock.
+  void note_busy(Resident& resident) { ever_busy_[resident.pv.pid] = &resident; }
+  bool run(std::size_t slices, Runner& runner);  // False if it stopped because they took too long.
+  bool is_slice_over() const;                    // By the clock.
 
   // Charges a user, for as long as this object lives, with the time of work on a job outside its slices.
   class Stopwatch {
@@ -39,21 +52,23 @@ class Scheduler {
     Instant began_;
   };
 
-  bool has_work() const { return !users_.empty(); }
+  bool has_work() const { return !runnable_users_.empty(); }
   std::size_t runnable() const { return runnable_; }
-  std::vector<Vproc*> running() const;
+  std::vector<Vproc*> running();
+
+  Event<> arriving_copy_woken;  // A copy that is not yet ours may have finished preparing.
 
  private:
   Instant now() const;
   void charge(User& user, const Job& job, Duration time) const;
   void enqueue(Presence& job);
-  void rest_after(Presence& job, Pid process, Duration slice);
+  void rest_after(Presence& job, Duration slice);
   void end_rest();
-  void step(Resident& resident);
-  void swap_pproc(Resident& resident);
 
-  Core& core_;
-  Queue<User> users_;
+  Timers& timers_;
+  const KernelHooks& hooks_;
+  Users& users_;
+  Queue<User> runnable_users_;
   Queue<Presence> resting_;
   Timer rest_;  // Set during a rest.
   Instant slice_began_{};

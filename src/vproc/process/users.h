@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/memory_account.h"
-#include "vproc/process/presences.h"
+#include "vproc/process/presence.h"
 
 namespace vproc {
 

@@ -4,34 +4,45 @@
 // keeps its old group until its parent knows of the new one. It does not move in between.
 #pragma once
 
-#include "vproc/process/calls.h"
+#include "base/timers.h"
+#include "link/roster.h"
+#include "vproc/process/child_tables.h"
+#include "vproc/process/group_roles.h"
+#include "vproc/process/in_flight.h"
+#include "vproc/process/presences.h"
+#include "vproc/process/residents.h"
+#include "vproc/relatives/children.h"
+#include "vproc/reports/orphaned_groups.h"
+#include "vproc/reports/parents.h"
 #include "vproc/routing/courier.h"
+#include "vproc/signals/stops.h"
+#include "vproc/tracking/claims.h"
+#include "vproc/waves/active_waves.h"
+#include "vproc/waves/wave_sender.h"
 
 namespace vproc {
 
 class Groups {
  public:
-  explicit Groups(Core& core);
+  Groups(const Roster& roster, Timers& timers, Claims& claims, Presences& presences, GroupRoles& group_roles,
+         Residents& residents, ChildTables& child_tables, InFlight& in_flight, Courier& courier,
+         OrphanedGroups& orphaned_groups, Parents& parents, Stops& stops, ActiveWaves& active_waves,
+         WaveSender& wave_sender, Children& children);
 
-  void setpgid(Resident& process, std::uint32_t pgid, Calls::Finisher done);
-  void setsid(Resident& process, Calls::Finisher done);
+  void setpgid(Resident& process, std::uint32_t pgid, Finisher done);
+  void setsid(Resident& process, Finisher done);
   void on_forked_into_group(Resident& child);
   void on_request(Resident& child, const request::SetGroup& request, ReturnAddress back);
   // The parent's node does it all, since the zombie is only an entry in its table.
-  void set_zombies_group(Resident& parent, Pid zombie, std::uint32_t pgid, std::uint64_t call,
-                         Calls::Finisher done);
+  void set_zombies_group(Resident& parent, Pid zombie, std::uint32_t pgid, std::uint64_t call, Finisher done);
 
-  // Whether a newcomer's parent has yet to take its place in the group's node set. It may fork into the group
-  // with the marks that it was sent, so no signal that those lack may end before then.
-  std::uint64_t last_ticket() const { return last_ticket_; }
-  bool in_flight(Scope scope, std::uint64_t up_to_ticket) const;
-  std::size_t size() const { return waiting_.size() + awaiting_empty_.size() + unreported_.size(); }
+  std::size_t size() const { return waiting_.size() + awaiting_empty_.size(); }
 
  private:
   // One call under way. The process may die at any step, so each step looks it up again.
   struct Change {
     Pid pid;
-    Calls::Finisher done;
+    Finisher done;
     Presence* group = nullptr;
     Presence* session = nullptr;
     std::uint64_t parents_call = 0;  // If it is its parent that asks.
@@ -48,14 +59,27 @@ class Groups {
   void join_distant(Change change, std::uint32_t pgid);
   void catch_up_and_enter(Change change, bool must_exist);
   void enter(Resident& process, Change& change);
+  void transfer(Resident& process, Resident::Circle circle, Presence& to);
   void end(const Change& change, std::optional<Error> error);
 
-  Core& core_;
+  const Roster& roster_;
+  Claims& claims_;
+  Presences& presences_;
+  GroupRoles& group_roles_;
+  Residents& residents_;
+  ChildTables& child_tables_;
+  InFlight& in_flight_;
+  Courier& courier_;
+  OrphanedGroups& orphaned_groups_;
+  Parents& parents_;
+  Stops& stops_;
+  ActiveWaves& active_waves_;
+  WaveSender& wave_sender_;
+  Children& children_;
   // A process's own call, behind its parent's.
   absl::btree_map<Pid, std::function<void(Resident&)>> waiting_;
   std::vector<Change> awaiting_empty_;
-  absl::btree_map<std::uint64_t, Pgid> unreported_;
-  std::uint64_t last_ticket_ = 0;
+
   Timer retry_;
 };
 

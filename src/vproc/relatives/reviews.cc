@@ -1,28 +1,27 @@
 #include "vproc/relatives/reviews.h"
 
 #include "base/invariant.h"
-#include "vproc/core.h"
 
 namespace vproc {
 
-Reviews::Reviews(Core& core) : core_(core) {
-  core.post.on<review::Ask>([this](Incarnation from, const review::Ask& question) {
-    core_.tracker.when_settled(question.view, [this, from, question] { on({from, question}); });
+Reviews::Reviews(const Roster& roster, Timers& timers, Post& post, const Barrier& barrier, Tracker& tracker,
+                 const ActiveWaves& active_waves, WaveSender& wave_sender)
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      barrier_(barrier),
+      tracker_(tracker),
+      active_waves_(active_waves),
+      wave_sender_(wave_sender) {
+  post.on<review::Ask>([this](Incarnation from, const review::Ask& question) {
+    tracker_.when_settled(question.view, [this, from, question] { on({from, question}); });
   });
-  core.post.on<review::Vouched>([this](Incarnation, const review::Vouched& reply) { on(reply); });
-  core.post.on<review::Noted>([this](Incarnation, const review::Noted& reply) { on(reply); });
-  core.roster.on_change([this](const ViewChange&) {
-    reviews_.clear();
-    absl::erase_if(with_stopped_, [&](Pgid group) { return !is_claimed(group, Role::stopped); });
-  });
-  // A witness, its parent, or the tracker that was to review its group may have died.
-  core.barrier.on_settled([this] {
-    for (const Pgid group : with_stopped_) begin(group, {});
-  });
+  post.on<review::Vouched>([this](Incarnation, const review::Vouched& reply) { on(reply); });
+  post.on<review::Noted>([this](Incarnation, const review::Noted& reply) { on(reply); });
 }
 
 bool Reviews::is_claimed(Pgid group, Role role) const {
-  return core_.tracker.resolve(leader_of(group), role).has_value();
+  return tracker_.resolve(leader_of(group), role).has_value();
 }
 
 void Reviews::on_claimed(const Claim& claim) {
@@ -31,7 +30,7 @@ void Reviews::on_claimed(const Claim& claim) {
   if (claim.role == Role::stopped) {
     with_stopped_.insert(group);
   } else if (is_claimed(group, Role::stranded) && is_claimed(group, Role::anchor)) {
-    if (core_.barrier.is_settled()) begin(group, {});
+    if (barrier_.is_settled()) begin(group, {});
   }
 }
 
@@ -49,11 +48,11 @@ void Reviews::on(const Asker& asker) {
   if (question.reason == review::Reason::question || with_stopped_.contains(question.group) ||
       reviews_.contains(question.group))
     return begin(question.group, {asker});
-  core_.post.send(from, review::Answer{question.ticket, question.view, false});
+  post_.send(from, review::Answer{question.token, question.view, false});
 }
 
 void Reviews::begin(Pgid group, std::vector<Asker> askers) {
-  const auto [entry, fresh] = reviews_.try_emplace(group, core_.timers, [this, group] { look(group); });
+  const auto [entry, fresh] = reviews_.try_emplace(group, timers_, [this, group] { look(group); });
   Review& review = entry->second;
   const bool has_looked = !fresh && (review.retries != 0 || !review.retry.is_set());
   for (const auto& [from, question] : askers)
@@ -66,17 +65,17 @@ void Reviews::begin(Pgid group, std::vector<Asker> askers) {
 void Reviews::look(Pgid group) {
   Review& review = reviews_.at(group);
   if (review.anchored || review.had_anchor) return announce_anchor(group);
-  const ViewNumber view = core_.roster.view().number;
-  std::vector<NodeId> nodes = core_.tracker.holders(leader_of(group), Role::anchor);
+  const ViewNumber view = roster_.view().number;
+  std::vector<NodeId> nodes = tracker_.holders(leader_of(group), Role::anchor);
   if (!nodes.empty()) {
     const auto suspects =
-        std::ranges::stable_partition(nodes, [&](NodeId n) { return !core_.roster.is_suspect(n); });
+        std::ranges::stable_partition(nodes, [&](NodeId n) { return !roster_.is_suspect(n); });
     if (suspects.size() != nodes.size()) nodes.erase(suspects.begin(), suspects.end());
-    return core_.post.send(nodes[review.retries % nodes.size()], review::Vouch{group, view});
+    return post_.send(nodes[review.retries % nodes.size()], review::Vouch{group, view});
   }
-  review.met_hang_up = core_.waves.is_hanging_up(group);
-  core_.sweeps.seek_anchor(group, [this, group, view](const Findings& findings) {
-    if (view != core_.roster.view().number) return;
+  review.met_hang_up = active_waves_.is_hanging_up(group);
+  wave_sender_.seek_anchor(group, [this, group, view](const Findings& findings) {
+    if (view != roster_.view().number) return;
     if (findings.anchored) {
       RARE("group has an anchor that its tracker has not heard of");
       return look(group);
@@ -87,8 +86,8 @@ void Reviews::look(Pgid group) {
       return retry(looking);
     }
     RARE("orphaned group with a stopped member is hung up");
-    core_.sweeps.hang_up(group, [this, group, view] {
-      if (view == core_.roster.view().number) end(group, true);
+    wave_sender_.hang_up(group, [this, group, view] {
+      if (view == roster_.view().number) end(group, true);
     });
   });
 }
@@ -105,14 +104,18 @@ void Reviews::on(const review::Vouched& reply) {
   // If the anchor is new, a member may have been told "orphaned" so lately that its claim has yet to come.
   const bool may_be_new = std::ranges::any_of(
       review->askers, [](const Asker& a) { return a.second.reason != review::Reason::question; });
-  may_be_new || is_claimed(group, Role::stranded) ? announce_anchor(group) : end(group, false);
+  if (may_be_new || is_claimed(group, Role::stranded)) {
+    announce_anchor(group);
+  } else {
+    end(group, false);
+  }
 }
 
 void Reviews::announce_anchor(Pgid group) {
-  const std::vector<NodeId> nodes = core_.tracker.holders(leader_of(group), Role::stopped);
+  const std::vector<NodeId> nodes = tracker_.holders(leader_of(group), Role::stopped);
   if (nodes.empty()) return on_announced(group);
   reviews_.at(group).unnoted = nodes.size();
-  for (const NodeId node : nodes) core_.post.send(node, review::Anchored{group, core_.roster.view().number});
+  for (const NodeId node : nodes) post_.send(node, review::Anchored{group, roster_.view().number});
 }
 
 void Reviews::on(const review::Noted& reply) {
@@ -127,12 +130,16 @@ void Reviews::on(const review::Noted& reply) {
 void Reviews::on_announced(Pgid group) {
   Review& review = reviews_.at(group);
   review.had_anchor = false;
-  review.anchored ? end(group, false) : look(group);
+  if (review.anchored) {
+    end(group, false);
+  } else {
+    look(group);
+  }
 }
 
 Reviews::Review* Reviews::find(Pgid group, ViewNumber view) {
   const auto review = reviews_.find(group);
-  return view == core_.roster.view().number && review != reviews_.end() ? &review->second : nullptr;
+  return view == roster_.view().number && review != reviews_.end() ? &review->second : nullptr;
 }
 
 // The claims of a member that is moving stay at its source until it has landed, so we pause between tries.
@@ -142,8 +149,18 @@ void Reviews::end(Pgid group, bool orphaned) {
   const auto ended = reviews_.extract(group);
   Review& review = ended.mapped();
   for (const auto& [from, question] : review.askers)
-    core_.post.send(from, review::Answer{question.ticket, question.view, orphaned});
+    post_.send(from, review::Answer{question.token, question.view, orphaned});
   if (review.again) begin(group, std::move(review.latecomers));
+}
+
+void Reviews::on_view() {
+  reviews_.clear();
+  absl::erase_if(with_stopped_, [&](Pgid group) { return !is_claimed(group, Role::stopped); });
+}
+
+// An anchor that was relied on, its parent, or the tracker that was to review its group may have died.
+void Reviews::on_settled() {
+  for (const Pgid group : with_stopped_) begin(group, {});
 }
 
 }  // namespace vproc

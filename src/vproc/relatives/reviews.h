@@ -9,64 +9,30 @@
 
 #include <map>
 
+#include "base/timers.h"
+#include "link/barrier.h"
 #include "link/post.h"
+#include "link/roster.h"
+#include "vproc/reports/review_messages.h"
 #include "vproc/tracking/claim.h"
+#include "vproc/tracking/tracker.h"
+#include "vproc/waves/active_waves.h"
+#include "vproc/waves/wave_sender.h"
 
 namespace vproc {
 
-struct Core;
-
-namespace review {
-
-enum class Reason : std::uint8_t {
-  change,    // The anchors have changed, which matters only if a member is stopped.
-  birth,     // So too, and there surely was an anchor when this was sent.
-  question,  // The answer is wanted.
-};
-struct Ask {
-  static constexpr std::string_view name = "AskIfOrphaned";
-  std::uint64_t ticket;
-  ViewNumber view;
-  Pgid group;
-  Reason reason;
-};
-struct Answer {
-  static constexpr std::string_view name = "IsOrphaned";
-  std::uint64_t ticket;
-  ViewNumber view;
-  bool orphaned;
-};
-struct Vouch {
-  static constexpr std::string_view name = "Vouch";
-  Pgid group;
-  ViewNumber view;
-};
-struct Vouched {
-  static constexpr std::string_view name = "Vouched";
-  Vouch request;
-  bool holds;
-};
-// For members that stopped while the group was orphaned: they are owed a hang-up after all.
-struct Anchored {
-  static constexpr std::string_view name = "GroupIsAnchored";
-  Pgid group;
-  ViewNumber view;
-};
-struct Noted {
-  static constexpr std::string_view name = "AnchorNoted";
-  Anchored news;
-};
-
-}  // namespace review
-
 class Reviews {
  public:
-  explicit Reviews(Core& core);
+  Reviews(const Roster& roster, Timers& timers, Post& post, const Barrier& barrier, Tracker& tracker,
+          const ActiveWaves& active_waves, WaveSender& wave_sender);
 
   void on_claimed(const Claim& claim);
   void on_emptied(const Claim& claim);
   void on_hang_up(Pgid group);  // Its wave has reached this node.
   std::size_t size() const { return reviews_.size() + with_stopped_.size(); }
+
+  void on_view();
+  void on_settled();
 
  private:
   using Asker = std::pair<Incarnation, review::Ask>;
@@ -95,7 +61,13 @@ class Reviews {
   static void retry(Review& review);
   void end(Pgid group, bool orphaned);
 
-  Core& core_;
+  const Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  const Barrier& barrier_;
+  Tracker& tracker_;
+  const ActiveWaves& active_waves_;
+  WaveSender& wave_sender_;
   std::map<Pgid, Review> reviews_;  // Of this view, which is settled.
   absl::btree_set<Pgid> with_stopped_;
 };

@@ -1,8 +1,6 @@
 #include "vproc/routing/courier.h"
 
 #include "base/invariant.h"
-#include "vproc/core.h"
-#include "vproc/routing/dispatch.h"
 
 namespace vproc {
 namespace {
@@ -22,7 +20,7 @@ bool may_repeat(const request::Any& request) {
 // there is nothing to find, and hundreds of nodes would be looking.
 bool worth_seeking(const request::Any& request, bool has_lead) {
   if (std::holds_alternative<request::Reparent>(request) ||
-      std::holds_alternative<request::AskKin>(request)) {
+      std::holds_alternative<request::AskParent>(request)) {
     return false;
   }
   return !has_lead || std::holds_alternative<request::Signal>(request);
@@ -61,18 +59,27 @@ struct Courier::Located {
   std::vector<NodeId> nodes;  // None: there is no such process.
 };
 
-Courier::Courier(Core& core)
-    : core_(core),
-      retry_timer_(core.timers, [this] { retry_due(); }),
-      forget_timer_(core.timers, [this] { hints_ = {}; }) {
-  Post& post = core.post;
-  post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from, ask); });
+Courier::Courier(const Roster& roster, Timers& timers, Post& post, Tracker& tracker,
+                 const ParentLinks& parent_links, const Residents& residents, const ChildTables& child_tables,
+                 Seeker& seeker)
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      tracker_(tracker),
+      parent_links_(parent_links),
+      residents_(residents),
+      child_tables_(child_tables),
+      seeker_(seeker),
+      retry_timer_(timers, [this] { retry_due(); }),
+      forget_timer_(timers, [this] { hints_ = {}; }) {
+  post.on<Ask>([this](Incarnation from, const Ask& ask) {
+    request_arrived(ask.target, ask.request, {from, ask.token});
+  });
   post.on<Answered>(
       [this](Incarnation from, const Answered& reply) { finish(reply.token, reply.answer, from.node); });
   post.on<NotHere>([this](Incarnation from, const NotHere& reply) { on(from, reply); });
   post.on<Locate>([this](Incarnation from, const Locate& query) { on(from, query); });
   post.on<Located>([this](Incarnation, const Located& reply) { on(reply); });
-  core.roster.on_change([this](const ViewChange& change) { on(change); });
 }
 
 void Courier::send(Pid target, request::Any request, Done done, NodeId hint, Bearing bearing) {
@@ -81,17 +88,21 @@ void Courier::send(Pid target, request::Any request, Done done, NodeId hint, Bea
       errands_
           .emplace_hint(errands_.end(), token, Errand{target, std::move(request), std::move(done), bearing})
           ->second;
-  if (!core_.roster.is_up(hint)) hint = hint_for(target);
-  core_.roster.is_up(hint) ? dispatch(token, errand, hint) : locate(token, errand);
+  if (!roster_.is_up(hint)) hint = hint_for(target);
+  if (roster_.is_up(hint)) {
+    dispatch(token, errand, hint);
+  } else {
+    locate(token, errand);
+  }
 }
 
 NodeId Courier::hint_for(Pid target) const {
-  if (core_.residents.find(target) != nullptr) return core_.roster.here();
-  auto* entry = core_.children.find(target);
-  if (entry != nullptr && entry->child.is_zombie()) return core_.roster.here();
+  if (residents_.find(target) != nullptr) return roster_.here();
+  auto* entry = child_tables_.find(target);
+  if (entry != nullptr && entry->child.is_zombie()) return roster_.here();
   if (entry != nullptr && !entry->child.where.is_moving()) return entry->child.where.at.node;
   if (const auto hint = hints_.find(target.number); hint != hints_.end()) return hint->second;
-  return entry != nullptr ? entry->child.where.likeliest() : core_.parents.node_of(target);
+  return entry != nullptr ? entry->child.where.likeliest() : parent_links_.node_of(target);
 }
 
 void Courier::remember(Pid process, NodeId node) {
@@ -106,28 +117,27 @@ void Courier::dispatch(std::uint64_t token, Errand& errand, NodeId node) {
     RARE("request goes round a silent node");
   }
   errand.asked.push_back(node);
-  core_.post.send(node, Ask{token, errand.target, errand.request}, Urgency::prompt, errand.bearing);
+  post_.send(node, Ask{token, errand.target, errand.request}, Urgency::prompt, errand.bearing);
   // A child's node is told where the parent is, so silence there is far more often load than a stale hint.
   const bool is_report = request::is_from_child(errand.request);
   retry_in(errand, doubled(is_report ? 3 * patience : patience, errand.silences));
 }
 
 void Courier::locate(std::uint64_t token, Errand& errand) {
-  const NodeId tracker = core_.tracker.tracker_of(errand.target.origin());
+  const NodeId tracker = tracker_.tracker_of(errand.target.origin());
   errand.locating = true;
-  core_.post.send(tracker, Locate{token, errand.target, core_.roster.view().number}, Urgency::prompt,
-                  Bearing::none());
-  const bool hopeless = core_.roster.is_suspect(tracker) && errand.silences == 0;
+  post_.send(tracker, Locate{token, errand.target, roster_.view().number}, Urgency::prompt, Bearing::none());
+  const bool hopeless = roster_.is_suspect(tracker) && errand.silences == 0;
   retry_in(errand, hopeless ? 0ms : doubled(patience, errand.silences));
 }
 
 void Courier::retry_in(Errand& errand, Duration delay) {
-  errand.retry_at = core_.timers.now() + delay;
+  errand.retry_at = timers_.now() + delay;
   retry_timer_.set_within(delay);
 }
 
 void Courier::retry_due() {
-  const Instant now = core_.timers.now();
+  const Instant now = timers_.now();
   for (auto& [token, errand] : errands_) {
     if (errand.retry_at > now) {
       retry_timer_.set_within(std::max<Duration>(errand.retry_at - now, 2ms));
@@ -135,13 +145,13 @@ void Courier::retry_due() {
       locate(token, errand);
       if (!errand.asked.empty()) ++errand.silences;
     } else {
-      if (worth_seeking(errand.request, !errand.asked.empty())) core_.seeker.seek(Scope::of(errand.target));
+      if (worth_seeking(errand.request, !errand.asked.empty())) seeker_.seek(Scope::of(errand.target));
       retry_in(errand, doubled(patience, errand.silences++));
     }
   }
 }
 
-void Courier::found(const std::vector<Scope>& scopes, NodeId node) {
+void Courier::on_found(const std::vector<Scope>& scopes, NodeId node) {
   absl::flat_hash_map<std::uint32_t, Pid> processes;
   for (const Scope scope : scopes) {
     if (scope.kind == Scope::Kind::process) processes[scope.id.number] = scope.id;
@@ -159,23 +169,17 @@ void Courier::finish(std::uint64_t token, const request::Answer& answer, NodeId 
   if (found == errands_.end()) return;
   const Errand errand = std::move(found->second);
   errands_.erase(found);
-  if (!answer.error && from != core_.roster.here() &&
-      std::holds_alternative<request::Signal>(errand.request)) {
+  if (!answer.error && from != roster_.here() && std::holds_alternative<request::Signal>(errand.request)) {
     remember(errand.target, from);
   }
   errand.done(answer, from);
 }
 
 void Courier::answer(ReturnAddress to, const request::Answer& answer, Urgency urgency, Bearing bearing) {
-  core_.post.send(to.asker, Answered{to.token, answer}, urgency, bearing);
+  post_.send(to.asker, Answered{to.token, answer}, urgency, bearing);
 }
 
-void Courier::bounce(ReturnAddress to, NodeId hint) { core_.post.send(to.asker, NotHere{to.token, hint}); }
-
-void Courier::on(Incarnation from, const Ask& ask) {
-  const ReturnAddress back{from, ask.token};
-  if (!dispatch_request(core_, ask.target, ask.request, back)) bounce(back, hint_for(ask.target));
-}
+void Courier::bounce(ReturnAddress to, NodeId hint) { post_.send(to.asker, NotHere{to.token, hint}); }
 
 void Courier::on(Incarnation from, const NotHere& reply) {
   const auto found = errands_.find(reply.token);
@@ -184,7 +188,7 @@ void Courier::on(Incarnation from, const NotHere& reply) {
   errand.asked.erase(std::remove(errand.asked.begin(), errand.asked.end(), from.node), errand.asked.end());
   hints_.erase(errand.target.number);
   // Hints can lead in a circle while a process or a status is in flight, so every few we stop to ask.
-  if (++errand.bounces % eager_bounces != 0 && reply.hint != from.node && core_.roster.is_up(reply.hint)) {
+  if (++errand.bounces % eager_bounces != 0 && reply.hint != from.node && roster_.is_up(reply.hint)) {
     return dispatch(reply.token, errand, reply.hint);
   }
   if (errand.locating) return retry_in(errand, patience / 10);
@@ -194,8 +198,8 @@ void Courier::on(Incarnation from, const NotHere& reply) {
 }
 
 void Courier::on(Incarnation from, const Locate& query) {
-  core_.tracker.locate(Scope::of(query.target), query.view, [=, this](Tracker::Location found) {
-    core_.post.send(from, Located{query.token, found.id, std::move(found.nodes)});
+  tracker_.locate(Scope::of(query.target), query.view, [=, this](Tracker::Location found) {
+    post_.send(from, Located{query.token, found.id, std::move(found.nodes)});
   });
 }
 
@@ -211,11 +215,11 @@ void Courier::on(const Located& reply) {
   }
   errand.target = reply.target;
   const NodeId node = reply.nodes[(errand.bounces / eager_bounces + errand.silences) % reply.nodes.size()];
-  if (core_.roster.is_up(node)) dispatch(reply.token, errand, node);
+  if (roster_.is_up(node)) dispatch(reply.token, errand, node);
 }
 
 // The tracker may have changed, and drops the questions that it had put off.
-void Courier::on(const ViewChange& change) {
+void Courier::on_view(const ViewChange& change) {
   for (auto& [token, errand] : errands_) {
     auto& asked = errand.asked;
     const auto* const dead =

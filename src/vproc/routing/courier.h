@@ -9,12 +9,18 @@
 
 #include <functional>
 
+#include "base/event.h"
+#include "base/timers.h"
 #include "link/post.h"
+#include "link/roster.h"
+#include "vproc/process/child_tables.h"
+#include "vproc/process/parent_links.h"
+#include "vproc/process/residents.h"
 #include "vproc/routing/requests.h"
+#include "vproc/routing/seeker.h"
+#include "vproc/tracking/tracker.h"
 
 namespace vproc {
-
-struct Core;
 
 // The way back to whoever asked. Exactly one of Courier::answer and Courier::bounce must follow.
 struct ReturnAddress {
@@ -26,7 +32,8 @@ class Courier {
  public:
   using Done = std::function<void(const request::Answer& answer, NodeId from)>;
 
-  explicit Courier(Core& core);
+  Courier(const Roster& roster, Timers& timers, Post& post, Tracker& tracker, const ParentLinks& parent_links,
+          const Residents& residents, const ChildTables& child_tables, Seeker& seeker);
 
   // `done` never runs inside this call.
   void send(Pid target, request::Any request, Done done, NodeId hint = no_node, Bearing bearing = {});
@@ -36,10 +43,16 @@ class Courier {
   // "Not here", or with no hint also "not now". The asker tries again.
   void bounce(ReturnAddress to, NodeId hint = no_node);
 
+  NodeId hint_for(Pid target) const;
   void remember(Pid process, NodeId node);
-  void found(const std::vector<Scope>& scopes, NodeId node);
+  void on_found(const std::vector<Scope>& scopes, NodeId node);
   std::size_t errands() const { return errands_.size(); }
   std::size_t hints() const { return hints_.size(); }
+
+  void on_view(const ViewChange& change);
+
+  // A request has come for that process, which may not be here.
+  Event<Pid, const request::Any&, ReturnAddress> request_arrived;
 
  private:
   struct Ask;
@@ -59,19 +72,23 @@ class Courier {
     bool locating = false;
   };
 
-  NodeId hint_for(Pid target) const;
   void dispatch(std::uint64_t token, Errand& errand, NodeId node);
   void locate(std::uint64_t token, Errand& errand);
   void retry_in(Errand& errand, Duration delay);
   void retry_due();
   void finish(std::uint64_t token, const request::Answer& answer, NodeId from);
-  void on(Incarnation from, const Ask& ask);
   void on(Incarnation from, const NotHere& reply);
   void on(Incarnation from, const Locate& query);
   void on(const Located& reply);
-  void on(const ViewChange& change);
 
-  Core& core_;
+  const Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  Tracker& tracker_;
+  const ParentLinks& parent_links_;
+  const Residents& residents_;
+  const ChildTables& child_tables_;
+  Seeker& seeker_;
   absl::btree_map<std::uint64_t, Errand> errands_;
   std::uint64_t next_token_ = 0;
   absl::flat_hash_map<std::uint32_t, NodeId> hints_;

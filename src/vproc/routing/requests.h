@@ -38,7 +38,7 @@ struct Signal {
 
 // The parent has changed group or session, or with init's PID, has exited.
 struct Reparent {
-  Kin parent;
+  ParentInfo parent;
 };
 
 struct Move {
@@ -59,7 +59,7 @@ struct SetGroup {
 struct Inspect {};
 
 // A child asks whether its parent is still alive.
-struct AskKin {};
+struct AskParent {};
 
 struct CallReturns {
   std::uint64_t call = 0;
@@ -67,7 +67,7 @@ struct CallReturns {
 };
 
 using Any =
-    std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskKin, CallReturns, Exited, Bequest>;
+    std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskParent, CallReturns, Exited, Bequest>;
 
 inline bool is_from_child(const Any& request) {
   return std::holds_alternative<Report>(request) || std::holds_alternative<Exited>(request);
@@ -75,8 +75,8 @@ inline bool is_from_child(const Any& request) {
 
 struct Answer {
   std::optional<Error> error;
-  // A move's reason, the answer to Inspect, or the answer to AskKin and to a living child's Report.
-  std::variant<std::monostate, std::string, ProcessRow, Kin> detail;
+  // A move's reason, the answer to Inspect, or the answer to AskParent and to a living child's Report.
+  std::variant<std::monostate, std::string, ProcessRow, ParentInfo> detail;
 };
 
 }  // namespace vproc::request

@@ -9,8 +9,15 @@
 #include <functional>
 #include <optional>
 
+#include "base/timers.h"
 #include "link/post.h"
+#include "link/roster.h"
+#include "vproc/process/child_tables.h"
+#include "vproc/process/presences.h"
+#include "vproc/process/residents.h"
+#include "vproc/routing/courier.h"
 #include "vproc/routing/seeker.h"
+#include "vproc/tracking/tracker.h"
 
 namespace vproc {
 
@@ -19,12 +26,15 @@ class Resolver {
   // The owner at some moment during the call. If there was none, its birth is `never_born`.
   using Done = std::function<void(Pid owner)>;
 
-  explicit Resolver(Core& core);
+  Resolver(const Roster& roster, Timers& timers, Post& post, Tracker& tracker, const Presences& presences,
+           const Residents& residents, const ChildTables& child_tables, Seeker& seeker, Courier& courier);
 
   // Never gives up. A whole ID, or one that this node has a stake in, is answered inside the call.
   void resolve(Scope scope, Done done);
-  void found(const std::vector<Scope>& scopes, NodeId node, Seeker::Broadcast broadcast);
+  void on_found(const std::vector<Scope>& scopes, NodeId node, Seeker::Broadcast broadcast);
   std::size_t size() const { return questions_.size(); }
+
+  void on_view();
 
  private:
   struct WhoHas;
@@ -42,7 +52,15 @@ class Resolver {
   void on(const Owner& answer);
   void seek_due();
 
-  Core& core_;
+  const Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  Tracker& tracker_;
+  const Presences& presences_;
+  const Residents& residents_;
+  const ChildTables& child_tables_;
+  Seeker& seeker_;
+  Courier& courier_;
   absl::btree_map<std::uint64_t, Question> questions_;
   std::uint64_t last_token_ = 0;
   Timer seek_timer_;

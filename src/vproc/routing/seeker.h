@@ -3,22 +3,32 @@
 
 #include <absl/container/btree_set.h>
 
+#include "base/event.h"
+#include "base/timers.h"
 #include "link/post.h"
+#include "link/roster.h"
+#include "vproc/kernel.h"
+#include "vproc/process/child_tables.h"
+#include "vproc/process/presences.h"
+#include "vproc/process/residents.h"
+#include "vproc/tracking/tracker.h"
 #include "vproc/types.h"
 
 namespace vproc {
-
-struct Core;
 
 class Seeker {
  public:
   using Broadcast = std::uint64_t;  // Counts this node's.
 
-  explicit Seeker(Core& core);
+  Seeker(const Roster& roster, Timers& timers, Post& post, const KernelOptions& options,
+         const Tracker& tracker, const Presences& presences, const Residents& residents,
+         const ChildTables& child_tables);
 
-  // Seeks made close together share one broadcast. The courier and the resolver hear what is found.
+  // Seeks made close together share one broadcast.
   void seek(Scope scope);
   Broadcast last_broadcast() const { return last_broadcast_; }
+
+  Event<const std::vector<Scope>&, NodeId, Broadcast> found;  // That node has those, says this broadcast.
 
  private:
   struct Seek;
@@ -26,7 +36,14 @@ class Seeker {
   void broadcast();
   void on(const Seek& seek);
 
-  Core& core_;
+  const Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  const KernelOptions& options_;
+  const Tracker& tracker_;
+  const Presences& presences_;
+  const Residents& residents_;
+  const ChildTables& child_tables_;
   absl::btree_set<Scope> wanted_;
   Broadcast last_broadcast_ = 0;
   Timer timer_;

@@ -1,7 +1,6 @@
 #include "vproc/signals/signals.h"
 
 #include "base/invariant.h"
-#include "vproc/core.h"
 
 namespace vproc {
 namespace {
@@ -26,62 +25,28 @@ int as_delivered(const Resident& target, int signal, bool interrupt) {
 
 }  // namespace
 
-Signals::Signals(Core& core)
-    : core_(core),
-      lanes_(core.timers, core.presences, core.users,
-             [&core](RequestId id, const Kill& request, SignalLanes::Done done) {
-               core.sweeps.signal(id, request, std::move(done));
-             }),
-      timer_(core.timers, [this] {
+Signals::Signals(Timers& timers, const KernelOptions& options, const KernelHooks& hooks, Scheduler& scheduler,
+                 const Residents& residents, Exits& exits, Stops& stops)
+    : options_(options),
+      hooks_(hooks),
+      scheduler_(scheduler),
+      residents_(residents),
+      exits_(exits),
+      stops_(stops),
+      timer_(timers, [this] {
         for (const Pid pid : std::exchange(waiting_for_handlers_, {})) {
-          Resident* process = core_.residents.find(pid);
+          Resident* process = residents_.find(pid);
           if (process == nullptr || !process->signals) continue;
-          if (process->residency == Residency::settled) ++process->signals->ticks_waited;
-          process->wake();
+          if (!process->state.is_leaving()) ++process->signals->ticks_waited;
+          scheduler_.wake(*process);
         }
       }) {}
-
-void Signals::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
-  const auto& [target, info, interrupt, begun_in] = request;
-  if (info.signal > max_signal || target.kind >= Scope::Kind::cluster) return done(fail(Error::invalid));
-  if (target == Scope::of(init_pid)) {  // As on Linux, init has no default actions.
-    return done(may_signal(info, UserIds::of(root_uid), Sid{}) ? Result<>() : fail(Error::not_permitted));
-  }
-  if (target.id.is_bare() && info.signal != 0) {
-    return core_.resolver.resolve(target,
-                                  [this, id, request = request, done = std::move(done)](Pid owner) mutable {
-                                    request.target.id = owner;
-                                    kill(id, request, std::move(done));
-                                  });
-  }
-  // Even if it has no member now: the tracker may remember how an earlier attempt at this call ended.
-  if (target.kind != Scope::Kind::process) return lanes_.add(id, request, std::move(done));
-  if (target.id.birth == never_born) return done(fail(Error::no_such_process));
-  core_.courier.send(target.id, request::Signal{id, info, interrupt},
-                     [done = std::move(done)](const request::Answer& answer, NodeId) {
-                       done(answer.error ? fail(*answer.error) : Result<>());
-                     });
-}
-
-std::optional<Error> Signals::receive(Resident& target, const request::Signal& signal) {
-  if (!target.takes(signal.info)) return Error::not_permitted;
-  if (!is_signal(signal.info.signal)) return std::nullopt;
-  if (target.more && target.more->marks.covers(signal.id)) {
-    RARE("repeated signal is dropped");
-    return std::nullopt;
-  }
-  if (!has_room(target, signal.info.signal, signal.interrupt)) return Error::queue_full;
-  deliver(target, signal.info, signal.interrupt);
-  target.extras().marks.add(signal.id);
-  core_.waves.age_marks_later();
-  return std::nullopt;
-}
 
 bool Signals::has_room(const Resident& target, int signal, bool interrupt) const {
   if (!target.signals) return true;
   const std::size_t queued = target.signals->all().size();
   const bool is_paid_for = queued < PendingSignals::uncharged || !target.memory().is_full();
-  if (queued < core_.options.signal_queue && is_paid_for) return true;
+  if (queued < options_.signal_queue && is_paid_for) return true;
   signal = as_delivered(target, signal, interrupt);
   if ((bit_of(signal) & (uncatchable | bit_of(SIGCONT))) != 0 || would_ignore(target.pv, signal)) return true;
   RARE("signal queue is full");
@@ -90,25 +55,25 @@ bool Signals::has_room(const Resident& target, int signal, bool interrupt) const
 
 void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   info.signal = static_cast<std::uint8_t>(as_delivered(target, info.signal, interrupt));
-  if (info.sender != 0 && !info.child) core_.waves.on_signal_from_process();
-  if (core_.hooks.signalled) core_.hooks.signalled(target, info);
-  if (target.dying && info.signal == SIGKILL) core_.exits.hurry(target);
+  if (info.sender != 0 && !info.child) signalled_by_process();
+  if (hooks_.signalled) hooks_.signalled(target, info);
+  if (target.state.has_died() && info.signal == SIGKILL) exits_.hurry(target);
   if (info.signal == SIGKILL) {
     target.has_had_sigkill = true;
-    target.wake();  // It may be dying already, and waiting for a silent client.
+    scheduler_.wake(target);  // It may be dying already, and waiting for a silent client.
   }
-  if (target.dying) return;
+  if (target.state.has_died()) return;
 
   if (target.signals && default_action(info.signal) == DefaultAction::stop)
     target.signals->discard(bit_of(SIGCONT));
   if (info.signal == SIGKILL) {
-    core_.exits.begin(target, Status::killed(SIGKILL));
+    exits_.begin(target, Status::killed(SIGKILL));
   } else if (info.signal == SIGSTOP) {
-    core_.stops.begin(target, SIGSTOP, info.anchor == target.pv.pid);
+    stops_.begin(target, SIGSTOP, info.anchor == target.pv.pid);
   } else {
-    if (info.signal == SIGCONT || interrupt) core_.stops.resume(target);
+    if (info.signal == SIGCONT || interrupt) stops_.resume(target);
     // Ctrl-C does not wait for a move: the process takes it here, and whoever asked for the move asks again.
-    if (enqueue(target, info) && interrupt) core_.moves.postpone(target);
+    if (enqueue(target, info) && interrupt) interrupted(target);
   }
 }
 
@@ -121,20 +86,25 @@ bool Signals::enqueue(Resident& target, const SignalInfo& info) {
     const bool fatal = (pv.caught & bit) == 0 && default_action(info.signal) == DefaultAction::terminate;
     if (fatal && pv.stopped_by == 0 && target.unblocked_pending() == 0 &&
         !target.pproc->is_handling_signals()) {
-      core_.exits.begin(target, Status::killed(info.signal));
+      exits_.begin(target, Status::killed(info.signal));
       return false;
     }
   }
   if (!target.signals) target.signals = std::make_unique<PendingSignals>(target.memory());
   target.signals->push(info);
-  target.wake();
+  scheduler_.wake(target);
   return true;
 }
 
 void Signals::raise(Resident& target, const SignalInfo& info) {
-  if (!is_signal(info.signal) || target.residency >= Residency::arriving) return;
+  if (!is_signal(info.signal) || !target.state.is_resident()) return;
   if (has_room(target, info.signal)) deliver(target, info);
   take_default_actions(target);
+}
+
+void Signals::on_parent_ended(Resident& child, Pid parent) {
+  if (child.extras && child.extras->parent_death_signal != 0)
+    deliver(child, {child.extras->parent_death_signal, parent.number, child.job().uid});
 }
 
 void Signals::set_disposition(Resident& process, int signal, Disposition disposition) {
@@ -146,7 +116,7 @@ void Signals::set_disposition(Resident& process, int signal, Disposition disposi
   assign(process.pv.in_background, disposition == Disposition::ignored_in_background);
   if ((process.pending() & bit) == 0) return;
   if (would_ignore(process.pv, signal)) process.signals->discard(bit);
-  process.wake();
+  scheduler_.wake(process);
 }
 
 void Signals::set_blocked(Resident& process, SignalMask mask) {
@@ -157,7 +127,7 @@ void Signals::set_blocked(Resident& process, SignalMask mask) {
     if ((unblocked & bit_of(signal)) != 0 && would_ignore(process.pv, signal))
       process.signals->discard(bit_of(signal));
   }
-  process.wake();
+  scheduler_.wake(process);
 }
 
 void Signals::take_default_actions(Resident& process) {
@@ -173,9 +143,9 @@ void Signals::take_default_actions(Resident& process) {
     } else if (must_wait_for_handlers(process)) {
       return;
     } else if (default_action(signal) == DefaultAction::stop) {
-      core_.stops.begin(process, signal);
+      stops_.begin(process, signal);
     } else {
-      core_.exits.begin(process, Status::killed(signal));
+      exits_.begin(process, Status::killed(signal));
     }
   }
 }

@@ -3,36 +3,46 @@
 
 #include <absl/container/btree_set.h>
 
+#include "base/event.h"
+#include "base/timers.h"
+#include "vproc/kernel.h"
 #include "vproc/process/resident.h"
-#include "vproc/routing/courier.h"
-#include "vproc/signals/signal_lanes.h"
+#include "vproc/process/residents.h"
+#include "vproc/process/scheduler.h"
+#include "vproc/reports/exits.h"
+#include "vproc/signals/stops.h"
 
 namespace vproc {
 
 class Signals {
  public:
-  explicit Signals(Core& core);
+  Signals(Timers& timers, const KernelOptions& options, const KernelHooks& hooks, Scheduler& scheduler,
+          const Residents& residents, Exits& exits, Stops& stops);
 
-  // To a process, group, session or job, wherever its members are.
-  void kill(RequestId id, const Kill& request, std::function<void(Result<>)> done);
-
-  // A signal addressed to this process alone. A repeat succeeds and does nothing.
-  std::optional<Error> receive(Resident& target, const request::Signal& signal);
   // Whether its queue can take the signal. Ask only if the sender can be told that it cannot.
   bool has_room(const Resident& target, int signal, bool interrupt = false) const;
   void deliver(Resident& target, SignalInfo info, bool interrupt = false);
   void raise(Resident& target, const SignalInfo& info);
+  void on_parent_ended(Resident& child, Pid parent);  // See Vproc::set_parent_death_signal.
 
   void set_disposition(Resident& process, int signal, Disposition disposition);
   void set_blocked(Resident& process, SignalMask mask);
   void take_default_actions(Resident& process);
 
+  Event<> signalled_by_process;  // A signal that a process sent has reached one here.
+  Event<Resident&> interrupted;  // Ctrl-C, or the like, is in its queue.
+
  private:
   bool enqueue(Resident& target, const SignalInfo& info);
   bool must_wait_for_handlers(Resident& process);
 
-  Core& core_;
-  SignalLanes lanes_;
+  const KernelOptions& options_;
+  const KernelHooks& hooks_;
+  Scheduler& scheduler_;
+  const Residents& residents_;
+  Exits& exits_;
+  Stops& stops_;
+
   absl::btree_set<Pid> waiting_for_handlers_;
   Timer timer_;
 };

@@ -1,7 +1,6 @@
 #include "vproc/signals/stops.h"
 
 #include "base/invariant.h"
-#include "vproc/core.h"
 
 namespace vproc {
 namespace {
@@ -10,9 +9,25 @@ constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of
 
 }  // namespace
 
+Stops::Stops(Scheduler& scheduler, GroupRoles& group_roles, const Residents& residents, InFlight& in_flight,
+             Debts& debts, OrphanedGroups& orphaned_groups, Parents& parents)
+    : scheduler_(scheduler),
+      group_roles_(group_roles),
+      residents_(residents),
+      in_flight_(in_flight),
+      debts_(debts),
+      orphaned_groups_(orphaned_groups),
+      parents_(parents) {}
+
+Stops::Change& Stops::change_of(Pid pid) {
+  const auto [entry, is_new] = changes_.try_emplace(pid);
+  if (is_new) entry->second.token = in_flight_.begin_stop(pid);
+  return entry->second;
+}
+
 void Stops::begin(Resident& process, int signal, bool as_anchor) {
-  if (process.pv.stopped_by != 0 || process.dying) return;
-  Change& change = changes_[process.pv.pid];
+  if (process.pv.stopped_by != 0 || process.state.has_died()) return;
+  Change& change = change_of(process.pv.pid);
   // Its parent lived to send the signal, and we to get it. Only our own change of group could have come
   // first.
   const Pvproc& pv = process.pv;
@@ -20,25 +35,28 @@ void Stops::begin(Resident& process, int signal, bool as_anchor) {
   change.sent_while_anchored |= as_anchor && (process.claims_as(Role::anchor) || lost_parent);
   if (std::exchange(change.unconditional, signal == SIGSTOP)) return;
   process.asking_to_stop = true;
-  process.wake();
-  core_.orphaned_groups.update_claims(process);
+  scheduler_.wake(process);
+  group_roles_.update(process);
   ask(process);
 }
 
 void Stops::ask(Resident& process) {
   const Pvproc& pv = process.pv;
   changes_.at(pv.pid).question = ++last_question_;
-  core_.orphaned_groups.ask(pv.pgid, [this, pid = pv.pid, group = pv.pgid, question = last_question_](
-                                         bool orphaned) { decide(pid, group, question, orphaned); });
+  orphaned_groups_.ask(pv.pgid, [this, pid = pv.pid, group = pv.pgid, question = last_question_](
+                                    bool orphaned) { decide(pid, group, question, orphaned); });
 }
 
 void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
   const auto stop = changes_.find(pid);
   if (stop == changes_.end() || stop->second.question != question) return;
-  Resident* process = core_.residents.find(pid);
-  if (process == nullptr || process->dying) return drop_question(pid);
+  Resident* process = residents_.find(pid);
+  if (process == nullptr || process->state.has_died()) return drop_question(pid);
   Pvproc& pv = process->pv;
-  if (pv.pgid != group) return stop->second.sent_while_anchored = false, ask(*process);
+  if (pv.pgid != group) {
+    stop->second.sent_while_anchored = false;
+    return ask(*process);
+  }
 
   if (stop->second.unconditional) {
     pv.stopped_by = SIGSTOP;
@@ -51,17 +69,17 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
   const bool is_overdue = orphaned && stop->second.sent_while_anchored;
   pv.owed_hang_up = pv.stopped_by != 0 && (!orphaned || is_overdue);
   process->asking_to_stop = false;
-  process->wake();
-  core_.orphaned_groups.update_claims(*process);
+  scheduler_.wake(*process);
+  group_roles_.update(*process);
   if (is_overdue) {
     RARE("a failure orphans a group as it is being stopped");
-    core_.orphaned_groups.ask(group, [](bool) {});
+    orphaned_groups_.ask(group, [](bool) {});
   }
   if (pv.stopped_by != 0) {
     ++pv.changes;
-    core_.debts.after(pv.job, process->debt, Debts::IfStalled::pass, [this, pid] {
-      Resident* stopped = core_.residents.find(pid);
-      if (stopped != nullptr && !stopped->dying) core_.parents.report(*stopped);
+    debts_.after(pv.job, process->debt, Debts::IfStalled::pass, [this, pid] {
+      Resident* stopped = residents_.find(pid);
+      if (stopped != nullptr && !stopped->state.has_died()) parents_.report(*stopped);
     });
   }
   drop_question(pid);
@@ -77,19 +95,20 @@ void Stops::resume(Resident& process) {
   if (std::exchange(process.asking_to_stop, false)) drop_question(pid);  // The tracker may be slow.
   const bool was_stopped = std::exchange(process.pv.stopped_by, 0) != 0;
   process.pv.owed_hang_up = false;
-  process.wake();
-  core_.orphaned_groups.update_claims(process);
+  scheduler_.wake(process);
+  group_roles_.update(process);
   if (!was_stopped) return;
   ++process.pv.changes;
-  ++changes_[process.pv.pid].reports;
-  core_.parents.report(process, [this, pid] {
+  ++change_of(process.pv.pid).reports;
+  parents_.report(process, [this, pid] {
     --changes_.at(pid).reports;
     end_if_done(pid);
   });
 }
 
 void Stops::on_leaving(const Resident& process, Scope scope) {
-  if (is_changing(process.pv.pid)) changes_.at(process.pv.pid).left.push_back(scope);
+  const auto change = changes_.find(process.pv.pid);
+  if (change != changes_.end()) in_flight_.add_scope(change->second.token, scope);
 }
 
 void Stops::drop_question(Pid pid) {
@@ -103,20 +122,14 @@ void Stops::drop_question(Pid pid) {
 void Stops::end_if_done(Pid pid) {
   if (const Change& change = changes_.at(pid); change.question != 0 || change.reports != 0) return;
   const auto ended = changes_.extract(pid);
+  in_flight_.end(ended.mapped().token);
   for (const auto& done : ended.mapped().waiters) done();
-  core_.echoes.on_landing();
 }
 
 void Stops::once_changed(Pid pid, std::function<void()> done) {
-  is_changing(pid) ? changes_.at(pid).waiters.push_back(std::move(done)) : done();
-}
-
-bool Stops::has_changes(Scope scope) const {
-  return std::ranges::any_of(changes_, [&](const auto& entry) {
-    const auto& [pid, change] = entry;
-    const Resident* process = core_.residents.find(pid);
-    return process != nullptr && (process->is_in(scope) || std::ranges::count(change.left, scope) != 0);
-  });
+  const auto change = changes_.find(pid);
+  if (change == changes_.end()) return done();
+  change->second.waiters.push_back(std::move(done));
 }
 
 }  // namespace vproc

@@ -8,23 +8,29 @@
 
 #include <absl/container/btree_map.h>
 
+#include "vproc/process/debts.h"
+#include "vproc/process/group_roles.h"
+#include "vproc/process/in_flight.h"
 #include "vproc/process/resident.h"
+#include "vproc/process/residents.h"
+#include "vproc/process/scheduler.h"
+#include "vproc/reports/orphaned_groups.h"
+#include "vproc/reports/parents.h"
 
 namespace vproc {
 
 class Stops {
  public:
-  explicit Stops(Core& core) : core_(core) {}
+  Stops(Scheduler& scheduler, GroupRoles& group_roles, const Residents& residents, InFlight& in_flight,
+        Debts& debts, OrphanedGroups& orphaned_groups, Parents& parents);
 
   // With SIGSTOP, or with a terminal stop, which stays in its queue meanwhile. `as_anchor`: see SignalInfo.
   void begin(Resident& process, int signal, bool as_anchor = false);
   void resume(Resident& process);
-  void on_leaving(const Resident& process, Scope scope);
+  void on_leaving(const Resident& process, Scope scope);  // Its group or session.
 
   // A change is under way until a stop has been decided, or the parent has heard that one is over.
   static bool is_awaited(int signal) { return signal == SIGSTOP || signal == SIGCONT; }
-  bool is_changing(Pid pid) const { return changes_.contains(pid); }
-  bool has_changes(Scope scope) const;
   void once_changed(Pid pid, std::function<void()> done);  // `done` may run at once.
   std::size_t size() const { return changes_.size(); }
 
@@ -33,17 +39,24 @@ class Stops {
     std::uint64_t question = 0;  // The one whose answer counts, if a stop is being decided.
     bool unconditional = false;
     bool sent_while_anchored = false;
-    std::vector<Scope> left;  // Groups and sessions whose signals it may have had meanwhile.
-    unsigned reports = 0;     // Unacknowledged, that it has been continued.
+    InFlight::Token token;
+    unsigned reports = 0;  // Unacknowledged, that it has been continued.
     std::vector<std::function<void()>> waiters;
   };
 
+  Change& change_of(Pid pid);  // Begins one if there is none.
   void ask(Resident& process);
   void decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned);
   void drop_question(Pid pid);
   void end_if_done(Pid pid);
 
-  Core& core_;
+  Scheduler& scheduler_;
+  GroupRoles& group_roles_;
+  const Residents& residents_;
+  InFlight& in_flight_;
+  Debts& debts_;
+  OrphanedGroups& orphaned_groups_;
+  Parents& parents_;
   absl::btree_map<Pid, Change> changes_;
   std::uint64_t last_question_ = 0;
 };

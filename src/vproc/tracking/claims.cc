@@ -10,7 +10,7 @@ namespace vproc {
 struct Claims::Confirm {
   static constexpr std::string_view name = "ConfirmClaims";
   NodeId origin;
-  Ticket ticket;
+  Sequence sequence;
   ViewNumber view;
 };
 struct Claims::Confirmed {
@@ -18,17 +18,17 @@ struct Claims::Confirmed {
   Confirm request;
 };
 
-Claims::Claims(Roster& roster, Post& post, Barrier& barrier, Tracker& tracker)
+Claims::Claims(const Roster& roster, Post& post, Barrier& barrier, Tracker& tracker)
     : roster_(roster), post_(post), tracker_(tracker) {
   post.on<Confirm>([this](Incarnation from, const Confirm& request) {
     // A tracker whose term began after the request has dropped the claims. The claimant will repeat them.
     if (request.view >= tracker_.term_of(request.origin)) post_.send(from, Confirmed{request});
   });
   post.on<Confirmed>([this](Incarnation, const Confirmed& reply) {
-    const auto& [origin, ticket, view] = reply.request;
-    if (view >= tracker_.term_of(origin)) on_confirmed(origin, ticket);
+    const auto& [origin, sequence, view] = reply.request;
+    if (view >= tracker_.term_of(origin)) on_confirmed(origin, sequence);
   });
-  roster.on_change([this](const ViewChange&) { reclaim(); });
+
   barrier.add_participant([this](Barrier::Done done) { confirm(NodeSet().set(), std::move(done)); });
 }
 
@@ -61,13 +61,13 @@ void Claims::tell(const Claim& claim, ClaimChange::Op op, Urgency urgency) {
   post_.send(tracker_.tracker_of(origin), change, urgency, Bearing::none());
 }
 
-Claims::Ticket Claims::ticket(NodeId origin) const {
+Claims::Sequence Claims::sequence(NodeId origin) const {
   const auto account = accounts_.find(origin);
   return account == accounts_.end() ? 0 : account->second.claimed;
 }
 
-bool Claims::is_confirmed(NodeId origin, Ticket ticket) const {
-  return ticket == 0 || accounts_.at(origin).confirmed >= ticket;
+bool Claims::is_confirmed(NodeId origin, Sequence sequence) const {
+  return sequence == 0 || accounts_.at(origin).confirmed >= sequence;
 }
 
 void Claims::confirm(const NodeSet& origins, std::function<void()> done) {
@@ -91,12 +91,12 @@ void Claims::ask(NodeId origin, Account& account) {
              Urgency::prompt, Bearing::none());
 }
 
-void Claims::on_confirmed(NodeId origin, Ticket ticket) {
+void Claims::on_confirmed(NodeId origin, Sequence sequence) {
   const auto found = accounts_.find(origin);
-  if (found == accounts_.end() || ticket > found->second.asked) return;
+  if (found == accounts_.end() || sequence > found->second.asked) return;
   Account& account = found->second;
-  account.confirmed = std::max(account.confirmed, ticket);
-  const auto rest = std::ranges::find_if(account.waiters, [&](const auto& w) { return w.first > ticket; });
+  account.confirmed = std::max(account.confirmed, sequence);
+  const auto rest = std::ranges::find_if(account.waiters, [&](const auto& w) { return w.first > sequence; });
   const std::vector ready(account.waiters.begin(), rest);
   account.waiters.erase(account.waiters.begin(), rest);
   for (const auto& [unused, waiter] : ready) {
@@ -105,7 +105,7 @@ void Claims::on_confirmed(NodeId origin, Ticket ticket) {
 }
 
 // Repeats our claims to each tracker whose term has begun since the last view that we saw.
-void Claims::reclaim() {
+void Claims::on_view() {
   const ViewNumber seen = std::exchange(last_view_, roster_.view().number);
   NodeSet moved;
   for (const auto& [origin, account] : accounts_) moved[number_of(origin)] = tracker_.term_of(origin) > seen;

@@ -16,7 +16,7 @@ namespace vproc {
 
 class Claims {
  public:
-  Claims(Roster& roster, Post& post, Barrier& barrier, Tracker& tracker);
+  Claims(const Roster& roster, Post& post, Barrier& barrier, Tracker& tracker);
 
   // Counted: the tracker hears of the first hold and the last release.
   void hold(const Claim& claim);
@@ -25,12 +25,14 @@ class Claims {
   bool holds(const Claim& claim) const { return counts_.contains(claim); }
 
   // Stands for all claims made so far on IDs of this origin.
-  using Ticket = std::uint64_t;
-  Ticket ticket(NodeId origin) const;
-  bool is_confirmed(NodeId origin, Ticket ticket) const;
+  using Sequence = std::uint64_t;
+  Sequence sequence(NodeId origin) const;
+  bool is_confirmed(NodeId origin, Sequence sequence) const;
   // Calls `done`, perhaps at once, when the trackers of these origins have all the claims made so far.
   void confirm(const NodeSet& origins, std::function<void()> done);
   void confirm(NodeId origin, std::function<void()> done);
+
+  void on_view();
 
   std::size_t size() const { return counts_.size(); }
   void shrink_to_fit() { counts_.rehash(0); }
@@ -44,17 +46,16 @@ class Claims {
   };
   // Our dealings with one origin's tracker.
   struct Account {
-    Ticket claimed = 0, asked = 0, confirmed = 0;
-    std::vector<std::pair<Ticket, std::shared_ptr<Waiter>>> waiters;
+    Sequence claimed = 0, asked = 0, confirmed = 0;
+    std::vector<std::pair<Sequence, std::shared_ptr<Waiter>>> waiters;
   };
 
   bool count_down(const Claim& claim);  // True at the last release.
   void tell(const Claim& claim, ClaimChange::Op op, Urgency urgency);
   void ask(NodeId origin, Account& account);
-  void on_confirmed(NodeId origin, Ticket ticket);
-  void reclaim();
+  void on_confirmed(NodeId origin, Sequence sequence);
 
-  Roster& roster_;
+  const Roster& roster_;
   Post& post_;
   Tracker& tracker_;
   absl::flat_hash_map<Claim, std::uint32_t, ClaimHash> counts_;

@@ -17,7 +17,7 @@ std::uint64_t mix(std::uint64_t x) {
 
 }  // namespace
 
-Tracker::Tracker(Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials)
+Tracker::Tracker(const Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials)
     : roster_(roster),
       barrier_(barrier),
       serials_(serials),
@@ -31,8 +31,6 @@ Tracker::Tracker(Roster& roster, Post& post, Barrier& barrier, std::uint32_t ser
     }
     apply(from.node, change);
   });
-  roster.on_change([this](const ViewChange& change) { on_view(change); });
-  barrier.on_settled([this] { on_settled(); });
 }
 
 NodeId Tracker::tracker_of(NodeId origin) const {
@@ -99,7 +97,7 @@ void Tracker::apply(NodeId from, const ClaimChange& change) {
     auto& holders = record.holders;
     auto* const place = std::lower_bound(holders.begin(), holders.end(), holder);
     if (place == holders.end() || *place != holder) holders.insert(place, holder);
-    if (role > Role::parent) on_claimed(change.claim, from);
+    if (role > Role::parent) claimed(change.claim, from);
     return;
   }
 
@@ -110,13 +108,13 @@ void Tracker::apply(NodeId from, const ClaimChange& change) {
   auto* const place = std::lower_bound(record.holders.begin(), record.holders.end(), holder);
   if (place == record.holders.end() || *place != holder) return;
   record.holders.erase(place);
-  const bool emptied = role > Role::parent && !record.has(role);
+  const bool was_last = role > Role::parent && !record.has(role);
   if (record.holders.empty() && record.is_counted) {
     --given_to_[record.user];
     --given_;
   }
   if (record.holders.empty()) records_.erase(found);
-  if (emptied) on_emptied(change.claim);
+  if (was_last) emptied(change.claim);
 }
 
 std::optional<Pid> Tracker::resolve(Pid id, Role role) const {
@@ -171,7 +169,9 @@ void Tracker::on_view(const ViewChange& change) {
   for (auto& [id, record] : records_) {
     bool touched = false;
     for (Holder& holder : record.holders) {
-      if (change.has_died(holder.node)) holder.node = no_node, touched = true;
+      if (!change.has_died(holder.node)) continue;
+      holder.node = no_node;
+      touched = true;
     }
     if (touched) std::ranges::sort(record.holders);
     has_dead_holders_ |= touched;

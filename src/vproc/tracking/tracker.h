@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/event.h"
 #include "link/barrier.h"
 #include "vproc/tracking/claim.h"
 
@@ -18,7 +19,7 @@ namespace vproc {
 
 class Tracker {
  public:
-  Tracker(Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials);
+  Tracker(const Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials);
 
   // The origin itself while it is up, and otherwise a surrogate.
   NodeId tracker_of(NodeId origin) const;
@@ -47,11 +48,13 @@ class Tracker {
   // Runs `answer` once this view is settled, if it is `view`. An asker asks again in each new view.
   void when_settled(ViewNumber view, std::function<void()> answer);
 
-  // Called when a node makes a claim in a collective role, and when the last such claim goes.
-  std::function<void(const Claim&, NodeId)> on_claimed;
-  std::function<void(const Claim&)> on_emptied;
+  Event<const Claim&, NodeId> claimed;  // A node has made a claim on a group, session or job.
+  Event<const Claim&> emptied;          // The last claim in such a role has gone.
 
   std::size_t size() const { return records_.size() + deferred_.size(); }
+
+  void on_view(const ViewChange& change);
+  void on_settled();
 
  private:
   struct Holder {
@@ -69,10 +72,8 @@ class Tracker {
 
   std::optional<Location> find(Scope scope) const;
   NodeId choose_surrogate(NodeId origin) const;
-  void on_view(const ViewChange& change);
-  void on_settled();
 
-  Roster& roster_;
+  const Roster& roster_;
   Barrier& barrier_;
   absl::btree_map<Pid, Record> records_;
   mutable absl::flat_hash_map<NodeId, NodeId> surrogates_;  // For this view.

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "vproc/waves/marks.h"
+#include "vproc/process/marks.h"
 
 namespace vproc {
 
@@ -21,18 +21,22 @@ struct Wave {
   bool then_continue = false;  // SIGCONT follows, in the same step, so that no failure can part the two.
 };
 
-struct Outcome {
+struct WaveOutcome {
   bool reached = false;  // Some member...
   bool denied = false;   // ...belongs to another user...
   bool full = false;     // ...or had no room for the signal.
 
   bool is_known() const { return reached || denied; }
-  void merge(const Outcome& other) { reached |= other.reached, denied |= other.denied, full |= other.full; }
+  void merge(const WaveOutcome& other) {
+    reached |= other.reached;
+    denied |= other.denied;
+    full |= other.full;
+  }
 };
 
 // What a wave met on one node or many. Merging the same findings twice does no harm.
 struct Findings {
-  Outcome outcome;
+  WaveOutcome outcome;
   std::optional<Sid> session;  // join: the group's session,
   Marks marks;                 // the signals that are over for it,
   bool held = false;           // and whether anything, member or not, has had a stake in it meanwhile.

@@ -1,0 +1,138 @@
+#include "vproc/calls/dispatcher.h"
+
+#include "base/callbacks.h"
+#include "base/invariant.h"
+#include "base/wait_group.h"
+
+namespace vproc {
+namespace {
+
+// As on Linux, a process that has ended can be signalled and looked at until it is waited for.
+request::Answer answer_for_ended(const request::Any& request, const ProcessRow& row, const UserIds& user,
+                                 Sid session) {
+  if (std::holds_alternative<request::Inspect>(request)) return {std::nullopt, row};
+  const auto* signal = std::get_if<request::Signal>(&request);
+  if (signal == nullptr) return {Error::no_such_process};
+  if (!may_signal(signal->info, user, session)) return {Error::not_permitted};
+  return {};
+}
+
+// A dying parent still takes reports, so that a child that dies with it is not counted as an orphan, and is
+// still their parent until it has finished, for which it may need its call's result. A dying child may still
+// be its group's anchor.
+bool concerns_the_dying(const Resident& process, const request::Any& request) {
+  if (std::holds_alternative<request::AskParent>(request) ||
+      std::holds_alternative<request::CallReturns>(request))
+    return !process.state.has_finished();
+  return request::is_from_child(request) || std::holds_alternative<request::Reparent>(request) ||
+         std::holds_alternative<request::Inspect>(request);
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(const Roster& roster, const KernelHooks& hooks, const Residents& residents,
+                       const ChildTables& child_tables, const Rows& rows, Courier& courier,
+                       OrphanedGroups& orphaned_groups, Parents& parents, Exits& exits, Stops& stops,
+                       Children& children, Groups& groups, Moves& moves, Kills& kills, Calls& calls)
+    : roster_(roster),
+      hooks_(hooks),
+      residents_(residents),
+      child_tables_(child_tables),
+      rows_(rows),
+      courier_(courier),
+      orphaned_groups_(orphaned_groups),
+      parents_(parents),
+      exits_(exits),
+      stops_(stops),
+      children_(children),
+      groups_(groups),
+      moves_(moves),
+      kills_(kills),
+      calls_(calls) {}
+
+void Dispatcher::dispatch(Pid target, const request::Any& request, ReturnAddress back) {
+  if (Resident* resident = residents_.find(target)) {
+    if (resident->state.has_died() && !concerns_the_dying(*resident, request)) {
+      RARE("request for a dying process");
+      const auto* signal = std::get_if<request::Signal>(&request);
+      if (signal != nullptr && signal->info.signal == SIGKILL && resident->takes(signal->info))
+        exits_.hurry(*resident);
+      courier_.answer(back,
+                      answer_for_ended(request, rows_.of(*resident), resident->user_ids(), resident->pv.sid));
+    } else {
+      serve(*resident, request, back);
+    }
+    return;
+  }
+  const auto* entry = child_tables_.find(target);
+  if (entry == nullptr || !entry->child.is_zombie()) return courier_.bounce(back, courier_.hint_for(target));
+  const Resident& parent = *entry->parent;
+  const Child& zombie = entry->child;
+  courier_.answer(
+      back, answer_for_ended(request, rows_.of(parent, zombie), parent.user_ids_of(zombie), zombie.sid));
+}
+
+void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddress back) {
+  const auto answer = [&](const request::Answer& reply) { courier_.answer(back, reply); };
+  std::visit(Overloaded{
+                 [&](const request::Report& report) { children_.on_report(target, report, back); },
+                 [&](const request::Exited& exited) { children_.on_exits(target, exited, back); },
+                 [&](const request::Signal& signal) {
+                   const auto error = kills_.receive(target, signal);
+                   if (error || !Stops::is_awaited(signal.info.signal)) return answer({error});
+                   stops_.once_changed(target.pv.pid, [this, back] { courier_.answer(back, {}); });
+                 },
+                 [&](const request::Reparent& news) { reparent(target, news.parent, back); },
+                 [&](const request::Move& move) { moves_.begin(target, move, back); },
+                 [&](const request::SetGroup& change) { groups_.on_request(target, change, back); },
+                 [&](const Bequest& bequest) {
+                   inherit(target, bequest);
+                   answer({});
+                 },
+                 [&](const request::Inspect&) { inspect(target, back); },
+                 [&](const request::AskParent&) {
+                   answer({std::nullopt, target.as_parent()});
+                 },
+                 [&](const request::CallReturns& returned) {
+                   calls_.on_return(target, returned);
+                   courier_.answer(back, {}, Urgency::lazy);
+                 },
+             },
+             request);
+}
+
+void Dispatcher::inspect(const Resident& target, ReturnAddress back) {
+  ProcessRow row = rows_.of(target);
+  if (!parents_.is_in_doubt(target.ppid())) return courier_.answer(back, {std::nullopt, row});
+  parents_.check_alive(target.ppid(), [this, back, row](bool alive) mutable {
+    if (!alive) row.ppid = init_pid.number;
+    courier_.answer(back, {std::nullopt, row});
+  });
+}
+
+void Dispatcher::reparent(Resident& child, const ParentInfo& parent, ReturnAddress back) {
+  parents_.learn(child, parent);
+  const WaitGroup told([this, back] { courier_.answer(back, {}); });
+  // Until it has this answer, a parent that has ended would report the child's loss.
+  if (child.is_orphan() && !child.state.has_died()) hooks_.await_orphans_known(told.add());
+  orphaned_groups_.follow_up(child, told.add());
+  told.close();
+}
+
+// A move that has already been cleared of ties must start over.
+void Dispatcher::inherit(Resident& parent, const Bequest& bequest) {
+  if (parent.state.is(Stage::frozen)) moves_.postpone(parent);
+  Ties& ties = parent.ensure_extras().ties;
+  std::erase(ties.awaited, bequest.child);
+  if (bequest.machine == roster_.machine()) {
+    for (const auto& [thing, bond] : bequest.things)
+      ties.add(thing, {bond.use, bond.whole, parent.pv.pid}, parent.memory());
+    if (hooks_.ties != nullptr) hooks_.ties->watch();
+    return;
+  }
+  const auto* entry = child_tables_.find(bequest.child);
+  if (bequest.asks_to_stay && entry != nullptr && !entry->child.is_zombie())
+    ties.awaited.push_back(bequest.child);
+}
+
+}  // namespace vproc

@@ -1,0 +1,97 @@
+#include "vproc/calls/forks.h"
+
+namespace vproc {
+
+Forks::Forks(const Roster& roster, const KernelHooks& hooks, Tracker& tracker, Users& users,
+             const Presences& presences, Residents& residents, ChildTables& child_tables, Groups& groups,
+             Newborns& newborns)
+    : roster_(roster),
+      hooks_(hooks),
+      tracker_(tracker),
+      users_(users),
+      presences_(presences),
+      residents_(residents),
+      child_tables_(child_tables),
+      groups_(groups),
+      newborns_(newborns) {}
+
+Result<Vproc*> Forks::start_job(Job job, std::unique_ptr<Pproc> leader) {
+  if (const auto refusal = users_.refusal(users_.of(job.uid), residents_.size())) return fail(*refusal);
+  const Result<Pid> pid = tracker_.allocate(job.uid);
+  if (!pid) return fail(pid.error());
+  job.id = job_led_by(*pid);
+  const Pvproc pv{.pid = *pid, .pgid = group_led_by(*pid), .sid = session_led_by(*pid), .job = job.id};
+  return &residents_.start(pv, std::make_shared<const Job>(std::move(job)), std::move(leader));
+}
+
+Result<Pgid> Forks::group_for(Resident& parent, Pid child, const ForkOptions& options) const {
+  if (options.group == ForkOptions::Group::inherit) return parent.pv.pgid;
+  if (options.group == ForkOptions::Group::lead) return group_led_by(child);
+  // Until this node is known to be in a child's new group, waves may miss it, and the child's call has not
+  // returned.
+  const auto fits = [&](const Entry& other) {
+    return other.child.pgid.number == options.join && other.child.sid == parent.pv.sid &&
+           (!other.regrouped || presences_.unconfirmed_origins(std::array{other.group}).none());
+  };
+  if (const Entry* leader = child_tables_.entry_of(parent, options.join); leader != nullptr && fits(*leader))
+    return leader->child.pgid;
+  for (const auto& entry : parent.child_table().entries()) {
+    if (fits(entry)) return entry.child.pgid;
+  }
+  return fail(Error::not_permitted);
+}
+
+Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const ForkOptions& options) {
+  if (!caller.state.is_resident()) return fail(Error::interrupted);
+  Resident* parent = options.as_sibling ? residents_.find(caller.ppid()) : &caller;
+  if (parent == nullptr && caller.ppid() != init_pid) return fail(Error::refused);
+  if (options.as_sibling && parent != nullptr && parent->state.has_finished())
+    parent = nullptr;  // It has left all to init.
+  const Presence& job = *caller.presence[Resident::in_job];
+  if (job.full || job.members() >= caller.job().max_processes) return fail(Error::limit_reached);
+  if (const auto refusal = users_.refusal(*job.user, residents_.size())) return fail(*refusal);
+  const Result<Pid> pid = tracker_.allocate(caller.job().uid);
+  if (!tracker_.can_allocate()) awaiting_pids_.insert(caller.pv.pid);
+  if (!pid) return fail(pid.error());
+  const Result<Pgid> pgid = group_for(caller, *pid, options);
+  if (!pgid) return fail(pgid.error());
+
+  const Pvproc& from = caller.pv;
+  const Pvproc pv{.pid = *pid,
+                  .pgid = *pgid,
+                  .sid = from.sid,
+                  .job = from.job,
+                  .parent = parent != nullptr ? parent->as_parent() : ParentInfo{},
+                  .caught = from.caught,
+                  .ignored = from.ignored,
+                  .in_background = from.in_background,
+                  .blocked = from.blocked,
+                  .no_stop_signals = from.no_stop_signals,
+                  .no_zombies = from.no_zombies,
+                  .share = from.share,
+                  .uses_job_control = from.uses_job_control};
+  if (parent != nullptr) {
+    child_tables_.enter(*parent, {pv.pid, pv.pgid, pv.sid, {roster_.self()}});
+  } else {
+    caller.pv.left_orphans = true;
+  }
+  Resident& child = residents_.start(pv, caller.shared_job, std::move(pproc));
+  if (caller.extras && caller.extras->user) child.ensure_extras().user = caller.extras->user;
+  if (caller.extras && (caller.has_ties() || caller.extras->ties.home != no_node))
+    child.ensure_extras().ties = caller.extras->ties.for_child(child.memory());
+  child.debt = caller.debt;
+  if (options.group == ForkOptions::Group::join || options.as_sibling) groups_.on_forked_into_group(child);
+  if (caller.is_tenant() && hooks_.room != nullptr) {
+    child.ensure_extras().tenancy = {caller.extras->tenancy->hold, caller.extras->tenancy->loans};
+    hooks_.room->on_entered(child);
+  } else if (options.place) {
+    newborns_.add(child, caller, options);
+  }
+  return &child;
+}
+
+void Forks::on_settled() {
+  for (const Pid pid : std::exchange(awaiting_pids_, {})) residents_.wake(pid);
+}
+
+}  // namespace vproc

@@ -1,0 +1,69 @@
+#include "vproc/calls/job_ends.h"
+
+namespace vproc {
+
+struct JobEnds::Watch {
+  static constexpr std::string_view name = "WatchJobEnd";
+  JobId job;
+  bool leader_gone;
+  ViewNumber view;
+};
+struct JobEnds::Closing {
+  static constexpr std::string_view name = "JobClosing";
+  JobId job;
+};
+struct JobEnds::Ended {
+  static constexpr std::string_view name = "JobNodesGone";
+  JobId job;
+};
+
+JobEnds::JobEnds(const Roster& roster, Post& post, Tracker& tracker, Presences& presences)
+    : roster_(roster), post_(post), tracker_(tracker), presences_(presences) {
+  post.on<Watch>([this](Incarnation from, const Watch& request) {
+    tracker_.when_settled(request.view, [this, from, request] { on(from, request); });
+  });
+  post.on<Closing>([this](Incarnation, const Closing& news) { presences_.close(news.job); });
+  post.on<Ended>([this](Incarnation, const Ended& news) {
+    const auto waiters = awaited_.extract(news.job);
+    if (!waiters) return;
+    for (const auto& done : waiters.mapped().all) done();
+  });
+}
+
+void JobEnds::await(JobId job, bool leader_gone, std::function<void()> done) {
+  auto& waiters = awaited_[job];
+  if (waiters.all.empty() || (leader_gone && !waiters.leader_gone)) send_watch(job, leader_gone);
+  waiters.leader_gone |= leader_gone;
+  waiters.all.push_back(std::move(done));
+}
+
+void JobEnds::send_watch(JobId job, bool leader_gone) {
+  post_.send(tracker_.tracker_of(job.origin()), Watch{job, leader_gone, roster_.view().number});
+}
+
+void JobEnds::on(Incarnation from, const Watch& request) {
+  const std::vector<NodeId> nodes = tracker_.holders(leader_of(request.job), Role::job);
+  if (nodes.empty()) return post_.send(from, Ended{request.job});
+  auto& watchers = watched_[request.job];
+  watchers.all.push_back(from);
+  if (!request.leader_gone || std::exchange(watchers.leader_gone, true)) return;
+  for (const NodeId node : nodes) post_.send(node, Closing{request.job}, Urgency::prompt, Bearing::none());
+}
+
+void JobEnds::on_joined(JobId job, NodeId node) {
+  const auto watchers = watched_.find(job);
+  if (watchers != watched_.end() && watchers->second.leader_gone) post_.send(node, Closing{job});
+}
+
+void JobEnds::on_emptied(JobId job) {
+  const auto watchers = watched_.extract(job);
+  if (!watchers) return;
+  for (const Incarnation watcher : watchers.mapped().all) post_.send(watcher, Ended{job});
+}
+
+void JobEnds::on_view() {
+  watched_.clear();
+  for (const auto& [job, waiters] : awaited_) send_watch(job, waiters.leader_gone);
+}
+
+}  // namespace vproc

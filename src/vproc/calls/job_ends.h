@@ -1,0 +1,51 @@
+// Waiting for the last process of a job, when its leader's exit did not prove that it was the last.
+// The job has ended when its tracker, in a settled view, has no node left in its set.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <vector>
+
+#include "link/post.h"
+#include "link/roster.h"
+#include "vproc/process/presences.h"
+#include "vproc/tracking/tracker.h"
+
+namespace vproc {
+
+template <class Waiter>
+struct JobWaiters {
+  bool leader_gone = false;
+  std::vector<Waiter> all;
+};
+
+class JobEnds {
+ public:
+  JobEnds(const Roster& roster, Post& post, Tracker& tracker, Presences& presences);
+
+  void await(JobId job, bool leader_gone, std::function<void()> done);
+
+  // At the tracker.
+  void on_joined(JobId job, NodeId node);
+  void on_emptied(JobId job);
+  std::size_t size() const { return awaited_.size() + watched_.size(); }
+
+  void on_view();
+
+ private:
+  struct Watch;
+  struct Closing;
+  struct Ended;
+  void send_watch(JobId job, bool leader_gone);
+  void on(Incarnation from, const Watch& request);
+
+  const Roster& roster_;
+  Post& post_;
+  Tracker& tracker_;
+  Presences& presences_;
+  absl::btree_map<JobId, JobWaiters<std::function<void()>>> awaited_;
+  absl::btree_map<JobId, JobWaiters<Incarnation>> watched_;  // At the tracker, for this view.
+};
+
+}  // namespace vproc

@@ -1,0 +1,54 @@
+#include "vproc/calls/kills.h"
+
+#include "base/invariant.h"
+
+namespace vproc {
+
+Kills::Kills(Timers& timers, Users& users, const Presences& presences, Courier& courier, Resolver& resolver,
+             Signals& signals, ActiveWaves& active_waves, WaveSender& wave_sender)
+    : courier_(courier),
+      resolver_(resolver),
+      signals_(signals),
+      active_waves_(active_waves),
+      wave_sender_(wave_sender),
+      lanes_(timers, presences, users, [this](RequestId id, const Kill& request, SignalLanes::Done done) {
+        wave_sender_.signal(id, request, std::move(done));
+      }) {}
+
+void Kills::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
+  const auto& [target, info, interrupt, begun_in] = request;
+  if (info.signal > max_signal || target.kind >= Scope::Kind::cluster) return done(fail(Error::invalid));
+  if (target == Scope::of(init_pid)) {  // As on Linux, init has no default actions.
+    return done(may_signal(info, UserIds::of(root_uid), Sid{}) ? Result<>() : fail(Error::not_permitted));
+  }
+  if (target.id.is_bare() && info.signal != 0) {
+    return resolver_.resolve(target,
+                             [this, id, request = request, done = std::move(done)](Pid owner) mutable {
+                               request.target.id = owner;
+                               kill(id, request, std::move(done));
+                             });
+  }
+  // Even if it has no member now: the tracker may remember how an earlier attempt at this call ended.
+  if (target.kind != Scope::Kind::process) return lanes_.add(id, request, std::move(done));
+  if (target.id.birth == never_born) return done(fail(Error::no_such_process));
+  courier_.send(target.id, request::Signal{id, info, interrupt},
+                [done = std::move(done)](const request::Answer& answer, NodeId) {
+                  done(answer.error ? fail(*answer.error) : Result<>());
+                });
+}
+
+std::optional<Error> Kills::receive(Resident& target, const request::Signal& signal) {
+  if (!target.takes(signal.info)) return Error::not_permitted;
+  if (!is_signal(signal.info.signal)) return std::nullopt;
+  if (target.extras && target.extras->marks.covers(signal.id)) {
+    RARE("repeated signal is dropped");
+    return std::nullopt;
+  }
+  if (!signals_.has_room(target, signal.info.signal, signal.interrupt)) return Error::queue_full;
+  signals_.deliver(target, signal.info, signal.interrupt);
+  target.ensure_extras().marks.add(signal.id);
+  active_waves_.age_marks_later();
+  return std::nullopt;
+}
+
+}  // namespace vproc

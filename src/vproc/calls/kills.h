@@ -1,0 +1,35 @@
+// Both ends of a kill. One that names a process goes by the Courier, and any other as a wave.
+#pragma once
+
+#include "base/timers.h"
+#include "vproc/calls/signal_lanes.h"
+#include "vproc/process/presences.h"
+#include "vproc/process/users.h"
+#include "vproc/routing/courier.h"
+#include "vproc/routing/resolver.h"
+#include "vproc/signals/signals.h"
+#include "vproc/waves/active_waves.h"
+#include "vproc/waves/wave_sender.h"
+
+namespace vproc {
+
+class Kills {
+ public:
+  Kills(Timers& timers, Users& users, const Presences& presences, Courier& courier, Resolver& resolver,
+        Signals& signals, ActiveWaves& active_waves, WaveSender& wave_sender);
+
+  // To a process, group, session or job, wherever its members are.
+  void kill(RequestId id, const Kill& request, std::function<void(Result<>)> done);
+  // A signal addressed to this process alone. A repeat succeeds and does nothing.
+  std::optional<Error> receive(Resident& target, const request::Signal& signal);
+
+ private:
+  Courier& courier_;
+  Resolver& resolver_;
+  Signals& signals_;
+  ActiveWaves& active_waves_;
+  WaveSender& wave_sender_;
+  SignalLanes lanes_;
+};
+
+}  // namespace vproc

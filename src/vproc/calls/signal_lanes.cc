@@ -1,0 +1,74 @@
+#include "vproc/calls/signal_lanes.h"
+
+namespace vproc {
+namespace {
+
+// A wave weighs its members on this node, which stand for those on any other, and something for itself.
+constexpr std::size_t full_weight = 1 << 16, weight_of_wave = 128;
+constexpr std::size_t bytes_per_call = 512, always_may_wait = 1024;
+constexpr Duration patience = 100ms;  // Healthy nodes end some wave of a full lane far sooner.
+
+}  // namespace
+
+SignalLanes::Lane::Lane(SignalLanes& lanes)
+    : stuck(lanes.timers_, [this, &lanes] {
+        weight = 0;
+        ++epoch;
+        lanes.advance(*this);
+      }) {}
+
+void SignalLanes::add(RequestId id, const Kill& request, Done done) {
+  Kind kind = request.interrupt ? Kind::interrupt : Kind::ordinary;
+  if (request.info.signal == SIGKILL) kind = Kind::kill;
+  Lane& lane = lanes_.try_emplace({request.info.uid, kind}, *this).first->second;
+  if (lane.waiting.empty() && lane.weight < full_weight) return start(lane, id, request, std::move(done));
+  const MemoryAccount::Ptr& memory = users_.of(request.info.uid).memory;
+  if (lane.calls_waiting >= always_may_wait && memory->is_full()) return done(fail(Error::out_of_memory));
+  std::list<Waiting>& for_target = lane.waiting[request.target];
+  if (for_target.empty()) lane.targets.push_back(request.target);
+  for_target.push_back({id, request, std::move(done), Charge(memory, bytes_per_call)});
+  ++lane.calls_waiting;
+  lane.stuck.set_within(patience);
+}
+
+void SignalLanes::start(Lane& lane, RequestId id, const Kill& request, Done done) {
+  const Presence* here = presences_.find_populated(request.target);
+  const std::size_t weight = weight_of_wave + (here != nullptr ? here->members() : 0);
+  lane.weight += weight;
+  send_(id, request, [this, &lane, weight, epoch = lane.epoch, done = std::move(done)](Result<> result) {
+    if (epoch == lane.epoch) lane.weight -= weight;
+    done(result);
+    advance(lane);
+  });
+}
+
+SignalLanes::Waiting SignalLanes::Lane::take_next() {
+  const auto for_target = waiting.find(targets.front());
+  targets.pop_front();
+  Waiting next = std::move(for_target->second.front());
+  for_target->second.pop_front();
+  --calls_waiting;
+  if (for_target->second.empty()) {
+    waiting.erase(for_target);
+  } else {
+    targets.push_back(for_target->first);
+  }
+  return next;
+}
+
+void SignalLanes::advance(Lane& lane) {
+  if (lane.is_advancing) return;  // A call that ends at once must not deepen the stack.
+  lane.is_advancing = true;
+  while (!lane.waiting.empty() && lane.weight < full_weight) {
+    Waiting next = lane.take_next();
+    start(lane, next.id, next.request, std::move(next.done));
+  }
+  lane.is_advancing = false;
+  if (lane.waiting.empty()) {
+    lane.stuck.cancel();
+  } else {
+    lane.stuck.set(patience);
+  }
+}
+
+}  // namespace vproc

@@ -1,0 +1,217 @@
+#include "vproc/reports/exits.h"
+
+#include "base/invariant.h"
+#include "base/wait_group.h"
+
+namespace vproc {
+namespace {
+
+bool may_leave_things(const Resident& process) {
+  return process.extras && process.extras->ties.things() != nullptr;
+}
+
+}  // namespace
+
+Exits::Exits(const Roster& roster, const KernelHooks& hooks, Claims& claims, const Presences& presences,
+             Scheduler& scheduler, const ParentLinks& parent_links, GroupRoles& group_roles,
+             Residents& residents, InFlight& in_flight, Debts& debts, JobNotices& job_notices,
+             KeptJobs& kept_jobs, Courier& courier, OrphanedGroups& orphaned_groups, const Parents& parents,
+             Orphans& orphans)
+    : roster_(roster),
+      hooks_(hooks),
+      claims_(claims),
+      presences_(presences),
+      scheduler_(scheduler),
+      parent_links_(parent_links),
+      group_roles_(group_roles),
+      residents_(residents),
+      in_flight_(in_flight),
+      debts_(debts),
+      job_notices_(job_notices),
+      kept_jobs_(kept_jobs),
+      courier_(courier),
+      orphaned_groups_(orphaned_groups),
+      parents_(parents),
+      orphans_(orphans) {}
+
+void Exits::begin(Resident& process, Status status) {
+  if (process.state.has_died() || !process.state.is_resident()) return;
+  const Stage before = process.state.stage();
+  process.state.die(status, process.pv.pid);
+  died(process, before);
+  scheduler_.wake(process);
+}
+
+void Exits::finish(Resident& process) {
+  if (process.state.has_finished()) return resume(process);
+  // Its exit may orphan the group that it is stopping, which is owed a hang-up only if the stop came first.
+  if (process.children && process.is_sending_stop()) {
+    RARE("exit waits for its stop to be decided");
+    return;
+  }
+  if (awaits_debt(process)) return;
+  const auto closes = hooks_.watch_holdings([&] {
+    if (process.pproc->finish()) process.state.become(Stage::finished, process.pv.pid);
+  });
+  if (!process.state.has_finished()) return;
+  if (process.debt != 0) leave_debt(process);
+  if (!may_leave_things(process) || hooks_.ties == nullptr) return conclude(process, closes);
+  const Pid pid = process.pv.pid;
+  bequeathing_[pid] = {closes, process.state.death() == Status::killed(SIGKILL)};
+  hooks_.ties->bequeath(process, [this, pid] {
+    if (Resident* waiting = residents_.find(pid)) hurry(*waiting);
+  });
+  resume(process);
+}
+
+void Exits::hurry(Resident& process) {
+  const auto waiting = bequeathing_.find(process.pv.pid);
+  if (waiting == bequeathing_.end()) return;
+  waiting->second.may_go = true;
+  scheduler_.wake(process);
+}
+
+void Exits::resume(Resident& process) {
+  const auto waiting = bequeathing_.find(process.pv.pid);
+  if (waiting == bequeathing_.end() || !waiting->second.may_go) return;
+  conclude(process, bequeathing_.extract(waiting).mapped().closes);
+}
+
+void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
+  group_roles_.drop(process);
+  if (!process.children && !process.pv.is_relied_on) {
+    announce(process);
+    return leave(process, closes);
+  }
+  const WaitGroup told([this, &process, closes] { leave(process, closes); });
+  orphans_.orphan_all(process, told.add());
+  orphaned_groups_.follow_up(process, told.add());
+  announce(process);
+  told.close();
+}
+
+// A drain cannot move a process that is dying, and does not wait for a silent client.
+bool Exits::awaits_debt(Resident& process) {
+  if (process.debt == 0 || can_leave_debt(process)) return false;
+  const bool passes =
+      process.has_had_sigkill || (process.state.has_died() && roster_.is_draining(roster_.here()));
+  return debts_.holds_up(process, passes ? Debts::IfStalled::pass : Debts::IfStalled::wait);
+}
+
+// Only if its parent is all that will hear of its end. So the last line of a job is safe before its status is
+// told.
+bool Exits::can_leave_debt(Resident& process) const {
+  const Pvproc& pv = process.pv;
+  if (debts_.is_safe(process) || pv.parent.pid == init_pid || pv.is_relied_on ||
+      pv.pid == leader_of(pv.sid) || may_leave_things(process))
+    return false;
+  const auto is_alive = [](const ChildTable::Entry& entry) { return !entry.child.is_zombie(); };
+  if (process.children && std::ranges::any_of(process.children->entries(), is_alive)) return false;
+  Backlogs& backlogs = debts_.backlogs();
+  if (process.has_had_sigkill && backlogs.standing(pv.job, process.debt) == Backlogs::Standing::stalled)
+    return false;
+  const Resident* parent = residents_.find(pv.parent.pid);
+  if (parent != nullptr)
+    return !parent->state.is_leaving() && !parent->state.has_finished() && parent->can_bear_debt();
+  return backlogs.can_carry(pv.job, process.debt, pv.pid, pv.parent.pid);
+}
+
+// What is left of the debt afterwards goes with the report.
+void Exits::leave_debt(Resident& process) {
+  const Pvproc& pv = process.pv;
+  if (!can_leave_debt(process)) {
+    if (!debts_.is_safe(process)) job_notices_.note_doubt(pv.job);
+    process.debt = 0;
+    return;
+  }
+  debts_.backlogs().bequeath(pv.job, pv.pid, pv.parent.pid);
+  if (Resident* parent = residents_.find(pv.parent.pid)) parent->add_debt(std::exchange(process.debt, 0));
+}
+
+// A job's status does not wait for the leader's children to hear: it could be lost with this node meanwhile.
+void Exits::announce(const Resident& process) {
+  const Pvproc& pv = process.pv;
+  if (pv.pid == leader_of(pv.job)) {
+    if (hooks_.leader_exited)
+      hooks_.leader_exited({pv.job, *process.state.death(), !pv.left_orphans, process.job().uid});
+  } else if (pv.pid == leader_of(pv.sid) && hooks_.session_leader_exited) {
+    hooks_.session_leader_exited(pv.sid);
+  }
+}
+
+void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
+  const Pvproc& pv = process.pv;
+  const NodeId parent_node = parent_links_.node_of(pv.parent.pid);
+  std::unique_ptr<Resident> ended = residents_.withdraw(process);
+  process.next_pproc.reset();
+  process.pproc.reset();
+  if (pv.parent.pid == init_pid) return residents_.let_go(process, true);
+
+  request::Report report = parents_.describe(process);
+  report.status = *process.state.death();
+  report.left_orphans = pv.left_orphans;
+  report.has_execed = pv.has_execed;
+  report.regrouped_by = pv.regrouped_by;
+  if (process.extras) {
+    report.usage = process.extras->usage;
+    report.user = process.extras->user;
+  }
+  const InFlight::Token token = in_flight_.begin_exit(process);
+  Unsent unsent{pv.parent.pid, parent_node, token, std::move(report), &process};
+  reporting_.emplace_hint(reporting_.end(), token.order, std::move(ended));
+  if (!closes) return unsent_.push_back(std::move(unsent));
+  // If it has only just arrived, its source holds its descriptors too, until the landing that these bring.
+  const NodeSet origins = presences_.unconfirmed_origins(process.presence);
+  closes([=, this] { claims_.confirm(origins, [=, this] { unsent_.push_back(unsent); }); });
+}
+
+void Exits::send_reports() {
+  if (unsent_.empty()) return;
+  std::vector<Unsent> ready = std::exchange(unsent_, {});
+  if (!std::ranges::is_sorted(ready, {}, &Unsent::parent))
+    std::ranges::stable_sort(ready, {}, &Unsent::parent);
+  for (auto first = ready.begin(), last = first; first != ready.end(); first = last) {
+    while (last != ready.end() && last->parent == first->parent) ++last;
+    send({first, last});
+  }
+}
+
+void Exits::send(std::span<Unsent> siblings) {
+  request::Exited exited;
+  exited.reports.reserve(siblings.size());
+  Tokens tokens;
+  Resident* deepest_in_debt = siblings.front().process;
+  for (Unsent& each : siblings) {
+    if (each.process->debt > deepest_in_debt->debt) deepest_in_debt = each.process;
+    exited.reports.push_back(std::move(each.report));
+    tokens.push_back(each.token);
+  }
+  exited.output = debts_.copy(*deepest_in_debt);
+  const Unsent& last = siblings.back();
+  const auto acknowledged = [this, tokens](const request::Answer& answer, NodeId parent_node) {
+    on_acknowledged(tokens, answer.error ? no_node : parent_node);
+  };
+  courier_.send(last.parent, std::move(exited), acknowledged, last.parent_node,
+                Bearing::of(last.process->pv.job));
+}
+
+// `parent_node` is no_node if the parent has gone.
+void Exits::on_acknowledged(const Tokens& tokens, NodeId parent_node) {
+  if (parent_node == no_node) RARE("exit finds no parent");
+  for (const InFlight::Token token : tokens) {
+    Resident& ended = *reporting_.at(token.order);
+    if (parent_node == no_node) kept_jobs_.keep_until_safe(ended);
+    if (ended.debt != 0) kept_jobs_.keep(ended, parent_node);
+    residents_.let_go(ended);
+  }
+  for (const InFlight::Token token : tokens) {
+    in_flight_.end(token);
+    reporting_.erase(token.order);
+  }
+}
+
+bool Exits::is_reporting(Pid pid) const {
+  return std::ranges::any_of(reporting_, [&](const auto& entry) { return entry.second->pv.pid == pid; });
+}
+
+}  // namespace vproc

@@ -1,0 +1,159 @@
+#include "vproc/reports/parents.h"
+
+#include "base/invariant.h"
+#include "vproc/routing/relays.h"
+
+namespace vproc {
+namespace {
+
+constexpr std::size_t checks_at_a_time = 32;
+constexpr Duration check_interval = 250ms;
+
+}  // namespace
+
+struct Parents::ParentMoved {
+  static constexpr std::string_view name = "ParentMoved";
+  Pid parent;
+};
+
+Parents::Parents(const Roster& roster, Timers& timers, Post& post, const Presences& presences,
+                 ParentLinks& parent_links, GroupRoles& group_roles, const Residents& residents,
+                 Courier& courier, OrphanedGroups& orphaned_groups)
+    : roster_(roster),
+      post_(post),
+      presences_(presences),
+      parent_links_(parent_links),
+      group_roles_(group_roles),
+      residents_(residents),
+      courier_(courier),
+      orphaned_groups_(orphaned_groups),
+      timer_(timers, [this] { check_some(); }) {
+  post.on<ParentMoved>(
+      [this](Incarnation from, const ParentMoved& news) { parent_links_.saw(news.parent, {from.node}); });
+  post.on<review::Vouch>([this](Incarnation from, const review::Vouch& request) { vouch(from, request); });
+}
+
+Sighting Parents::last_seen(Pid parent) const {
+  if (residents_.find(parent) != nullptr) return {roster_.here(), roster_.view().number};
+  return parent_links_.sighting_of(parent);
+}
+
+bool Parents::is_in_doubt(Pid parent) const {
+  return parent != init_pid && last_seen(parent).view < roster_.last_loss();
+}
+
+request::Report Parents::describe(Resident& child) const {
+  Pvproc& pv = child.pv;
+  const Status state = pv.stopped_by != 0 ? Status::stopped(pv.stopped_by) : Status::continued();
+  request::Report report{
+      pv.pid, ++pv.report_version, pv.pgid, pv.sid, {roster_.self(), child.moving_to}, pv.changes, state};
+  if (child.changing_group) report.group_marks = child.presence[Resident::in_group]->marks;
+  return report;
+}
+
+void Parents::report(Resident& child, std::function<void()> done) {
+  const Pid parent = child.pv.parent.pid;
+  if (parent == init_pid) {
+    if (done) done();
+    return;
+  }
+  courier_.send(parent, describe(child),
+                [this, parent, pid = child.pv.pid, view = roster_.view().number, done = std::move(done)](
+                    const request::Answer& answer, NodeId from) {
+                  const ParentInfo* info = std::get_if<ParentInfo>(&answer.detail);
+                  if (info != nullptr) parent_links_.saw(parent, {from, view});
+                  if (Resident* process = residents_.find(pid))
+                    learn(*process, info != nullptr ? *info : ParentInfo{});
+                  if (done) done();
+                });
+}
+
+void Parents::learn(Resident& child, const ParentInfo& parent) {
+  ParentInfo& known = child.pv.parent;
+  if (parent.pid == init_pid) {
+    if (known.pid != init_pid) parent_links_.give_to_init(child);
+  } else if (parent.pid != known.pid || parent.version <= known.version) {
+    return;
+  }
+  const Pid former = std::exchange(known, parent).pid;
+  if (former != known.pid) parent_ended(child, former);
+  const bool was_anchor = child.claims_as(Role::anchor);
+  group_roles_.update(child);
+  // The parent may have died before it could tell us.
+  if (child.claims_as(Role::anchor) != was_anchor) orphaned_groups_.follow_up(child, [] {});
+}
+
+void Parents::announce(const Resident& parent) {
+  if (!parent.children) return;
+  std::vector<NodeId> nodes;
+  for (const auto& entry : parent.children->entries()) {
+    if (!entry.child.is_zombie()) nodes.push_back(entry.child.where.likeliest());
+  }
+  for (const NodeId node : nodes_in(set_of(nodes))) post_.send(node, ParentMoved{parent.pv.pid});
+}
+
+void Parents::check_alive(Pid parent, std::function<void(bool)> done) {
+  if (parent == init_pid || residents_.find(parent) != nullptr) return done(parent != init_pid);
+  const auto heard = [this, parent, view = roster_.view().number, done = std::move(done)](
+                         const request::Answer& answer, NodeId from) {
+    const ParentInfo* info = std::get_if<ParentInfo>(&answer.detail);
+    if (info != nullptr) parent_links_.saw(parent, {from, view});
+    if (parent_links_.contains(parent) && (info == nullptr || info->version != 0))
+      tell_children(parent, info != nullptr ? *info : ParentInfo{});
+    done(info != nullptr);
+  };
+  courier_.send(parent, request::AskParent{}, heard);
+}
+
+void Parents::tell_children(Pid parent, const ParentInfo& news) {
+  if (news.pid == init_pid) RARE("children find that their parent is gone");
+  for (Resident* child : parent_links_.children_of(parent)) learn(*child, news);
+}
+
+// Parents last seen on a dead node are asked after at once. A hint can be stale, and a parent's last word to
+// its children may have died with its node, so all the others are asked too, but a few at a time.
+void Parents::on_view(const ViewChange& change) {
+  if (roster_.last_loss() != roster_.view().number) return;
+  unchecked_ = parent_links_.parents();
+  std::erase_if(unchecked_, [&](Pid parent) {
+    const bool likely_dead = change.has_died(parent_links_.node_of(parent));
+    if (likely_dead) check_alive(parent);
+    return likely_dead;
+  });
+  if (!unchecked_.empty()) timer_.set_within(check_interval);
+}
+
+void Parents::check_some() {
+  for (std::size_t i = 0; i < checks_at_a_time && !unchecked_.empty(); ++i) {
+    if (parent_links_.contains(unchecked_.back())) check_alive(unchecked_.back());
+    unchecked_.pop_back();
+  }
+  if (!unchecked_.empty()) timer_.set(check_interval);
+}
+
+// A group's tracker asks whether some member here is an anchor. What a child knows of its parent may be old,
+// so the parent is asked.
+void Parents::vouch(Incarnation tracker, const review::Vouch& request) {
+  const auto reply = [this, tracker, request](bool holds) {
+    post_.send(tracker, review::Vouched{request, holds});
+  };
+  const Presence* group = presences_.find(Scope::of(request.group));
+  if (group == nullptr) return reply(false);
+  const auto anchor =
+      std::ranges::find_if(group->residents, [](auto* m) { return m->claims_as(Role::anchor); });
+  if (anchor == group->residents.end()) return reply(false);
+
+  const auto heard = [this, reply, before = (*anchor)->pv](const request::Answer& answer, NodeId) {
+    Resident* child = residents_.find(before.pid);
+    if (child == nullptr) return reply(false);
+    const ParentInfo* parent = std::get_if<ParentInfo>(&answer.detail);
+    learn(*child, parent != nullptr ? *parent : ParentInfo{});
+    const bool holds =
+        child->claims_as(Role::anchor) && child->pv.version_as_parent == before.version_as_parent;
+    child->pv.is_relied_on |= holds;
+    reply(holds);
+  };
+  courier_.send((*anchor)->pv.parent.pid, request::AskParent{}, heard);
+}
+
+}  // namespace vproc

@@ -1,0 +1,435 @@
+#include "vproc/waves/active_waves.h"
+
+#include "base/invariant.h"
+
+namespace vproc {
+namespace {
+
+void count(Presence* presence, const Wave& wave, int change) {
+  if (presence == nullptr) return;
+  presence->waves += change;
+  if (wave.purpose == Wave::Purpose::list) presence->listings += change;
+}
+
+}  // namespace
+
+struct ActiveWaves::Learn {
+  static constexpr std::string_view name = "Wave";
+  Wave wave;
+  bool crosses_jobs;
+};
+// Sent only to the first teller, so that retiring a wave costs a message a node, not a message a link.
+struct ActiveWaves::Subscribe {
+  static constexpr std::string_view name = "SubscribeToWave";
+  RequestId id;
+};
+struct ActiveWaves::Retire {
+  static constexpr std::string_view name = "RetireWave";
+  RequestId id;
+  WaveOutcome outcome;
+};
+
+struct ActiveWaves::KeepOutcome {
+  static constexpr std::string_view name = "BequeathOutcome";
+  RequestId id;
+  WaveOutcome outcome;
+};
+
+ActiveWaves::ActiveWaves(const Roster& roster, Timers& timers, Post& post, const Tracker& tracker,
+                         const Claims& claims, const Presences& presences, Scheduler& scheduler,
+                         const Residents& residents, KeptJobs& kept_jobs, const Rows& rows,
+                         const Parents& parents, Signals& signals)
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      tracker_(tracker),
+      claims_(claims),
+      presences_(presences),
+      scheduler_(scheduler),
+      residents_(residents),
+      kept_jobs_(kept_jobs),
+      rows_(rows),
+      parents_(parents),
+      signals_(signals),
+      ageing_(timers, [this] { age_marks(); }) {
+  post.on<Learn>([this](Incarnation from, const Learn& news) { on(from, news); });
+  post.on<Subscribe>([this](Incarnation from, const Subscribe& request) {
+    const auto outcome = retired(request.id);
+    if (outcome) {
+      tell_retired(from.node, request.id, *outcome);
+    } else {
+      subscribe(request.id, from.node);
+    }
+  });
+  post.on<Retire>([this](Incarnation from, const Retire& news) { retire(news.id, news.outcome, from.node); });
+  post.on<KeepOutcome>([this](Incarnation, const KeepOutcome& news) {
+    if (Active* active = find(news.id)) active->findings.outcome.merge(news.outcome);
+  });
+}
+
+ActiveWaves::Active* ActiveWaves::find(RequestId id) {
+  const auto order = order_of_.find(id);
+  return order == order_of_.end() ? nullptr : &active_.at(order->second);
+}
+
+ScopeIndex::Orders ActiveWaves::near(const Resident& process) const {
+  const Pvproc& pv = process.pv;
+  return index_.near(pv.pid, pv.pgid, pv.sid, pv.job);
+}
+
+void ActiveWaves::on(Incarnation from, const Learn& news) {
+  Active* active = find(news.wave.id);
+  if (active == nullptr) {
+    activate(news.wave);
+    if ((active = find(news.wave.id)) == nullptr) return;
+    post_.send(from, Subscribe{news.wave.id}, Urgency::lazy, Bearing::none());
+  }
+  if (news.crosses_jobs) let_cross_jobs(*active);
+  if (news.crosses_jobs == active->crosses_jobs) {
+    listener_at(from.node);
+    active->told.set(number_of(from.node));
+  }
+}
+
+void ActiveWaves::activate(const Wave& wave) {
+  if (order_of_.contains(wave.id)) return;
+  if (retired(wave.id)) {
+    RARE("late copy of a retired wave");
+    return;
+  }
+  const bool signals = wave.purpose == Wave::Purpose::signal;
+  if (signals ? !is_signal(wave.info.signal) : wave.view != roster_.view().number) return;
+  if (active_.empty()) post_.set_preface([this](NodeId peer, Bearing bearing) { tell(peer, bearing); });
+  if (signals && wave.info.sender != 0) on_signal_from_process();
+  if (wave.then_continue) hang_up_arrived(group_led_by(wave.scope.id));
+  order_of_[wave.id] = ++last_order_;
+  index_.add(wave, last_order_);
+  count(presences_.find(wave.scope), wave, +1);
+  age_marks_later();
+  apply(active_.emplace_hint(active_.end(), last_order_, Active{wave, timers_.now()})->second);
+}
+
+void ActiveWaves::apply(Active& active) {
+  const Wave& wave = active.wave;
+  Presence* presence = presences_.find(wave.scope);
+  if (wave.purpose == Wave::Purpose::list) {
+    // A zombie may be in a group that its parent is not in, but never in another job.
+    const Presence* job = presence != nullptr ? presences_.find(Scope::of(presence->job->id)) : nullptr;
+    if (job == nullptr && !wave.scope.id.is_bare()) return;
+    for (const Resident* process : job != nullptr ? job->residents : residents_.in_order())
+      list(active, *process);
+    return;
+  }
+  if (presence == nullptr) return;
+  // Now, since the claim of a member that has been sent away goes when it lands.
+  active.findings.anchored =
+      wave.purpose == Wave::Purpose::anchor && claims_.holds({wave.scope.id, Role::anchor});
+  const bool owns_job = may_signal(wave.info, UserIds::of(presence->job->uid), Sid{});
+  if (presence->job->uid == root_uid && !may_signal_anybody(wave.info)) {
+    note_each_member(active, *presence);
+  } else if (presence->members() != 0) {
+    note_member(active, owns_job);
+  }
+  if (wave.purpose == Wave::Purpose::probe || wave.purpose == Wave::Purpose::join) return;
+  const bool had = presence->marks.covers(wave.id, wave.begun_in);
+  if (wave.purpose == Wave::Purpose::signal) presence->marks.add(wave.id);
+  if (wave.purpose == Wave::Purpose::signal && wave.info.signal == SIGKILL && owns_job &&
+      wave.scope.kind == Scope::Kind::job)
+    kept_jobs_.on_job_killed(presence->job->id);
+  // A full queue may refuse only where the sender will hear of it: on a node that is in the node set and has
+  // yet to answer. A member that the wave meets anywhere else takes one signal too many.
+  const bool will_be_visited = claims_.is_confirmed(wave.scope.id.origin(), presence->claim_sequence);
+  const Scheduler::Stopwatch stopwatch(scheduler_, *presence->job, wave.info.uid);
+  for (Resident* member : presence->residents) reach(active, *member, had, will_be_visited);
+}
+
+void ActiveWaves::list(Active& active, const Resident& process) {
+  std::vector<ProcessRow>& rows = active.findings.rows;
+  const Scope scope = active.wave.scope;
+  if (process.is_in(scope)) {
+    rows.push_back(rows_.of(process));
+    if (parents_.is_in_doubt(process.ppid()))
+      active.findings.doubts.push_back({process.pid(), process.ppid()});
+  }
+  if (!process.children) return;
+  for (const auto& entry : process.children->entries()) {
+    const Child& child = entry.child;
+    if (child.is_zombie() && scope.includes(child.pid, child.pgid, child.sid, process.pv.job)) {
+      rows.push_back(rows_.of(process, child));
+    }
+  }
+}
+
+bool ActiveWaves::note_member(Active& active, bool permitted) {
+  if (permitted) {
+    active.findings.outcome.reached = true;
+  } else {
+    active.findings.outcome.denied = true;
+  }
+  return permitted;
+}
+
+// The members of root's job, and its zombies, may each have user IDs of their own.
+void ActiveWaves::note_each_member(Active& active, const Presence& presence) {
+  const Wave& wave = active.wave;
+  if (presence.members() != 0) note_member(active, false);
+  for (const Resident* member : presence.residents) note_member(active, member->takes(wave.info));
+  const Presence* job = presences_.find(Scope::of(presence.job->id));
+  if (presence.zombies == 0 || job == nullptr) return;
+  for (const Resident* parent : job->residents) {
+    if (!parent->children) continue;
+    for (const auto& entry : parent->children->entries()) {
+      const Child& child = entry.child;
+      if (child.is_zombie() && wave.scope.includes(child.pid, child.pgid, child.sid, parent->pv.job))
+        note_member(active, may_signal(wave.info, parent->user_ids_of(child), child.sid));
+    }
+  }
+}
+
+void ActiveWaves::note_standing(Active& active, const Resident& member) {
+  if (active.wave.purpose != Wave::Purpose::anchor) return;
+  active.findings.anchored |= member.claims_as(Role::anchor);
+  active.findings.owed_hang_up |= member.pv.owed_hang_up && !member.state.has_died();
+}
+
+void ActiveWaves::on_standing(const Resident& process) {
+  if (process.group_roles == 0) return;
+  for (const std::uint64_t order : near(process)) {
+    if (Active& active = active_.at(order); process.is_in(active.wave.scope)) note_standing(active, process);
+  }
+}
+
+void ActiveWaves::reach(Active& active, Resident& member, bool had, bool may_refuse) {
+  const Wave& wave = active.wave;
+  note_standing(active, member);
+  const bool permitted = note_member(active, member.takes(wave.info));
+  if (!permitted || had || wave.purpose != Wave::Purpose::signal) return;
+  SignalInfo info = wave.info;
+  info.is_for_group = true;
+  if (wave.then_continue) {  // No sender would hear of a refusal.
+    signals_.deliver(member, info);
+    signals_.deliver(member, {.signal = SIGCONT, .is_for_group = true});
+  } else if (may_refuse && !signals_.has_room(member, wave.info.signal, wave.interrupt)) {
+    active.findings.outcome.full = true;
+  } else {
+    if (wave.interrupt && wave.scope.kind == Scope::Kind::job)
+      member.presence[Resident::in_job]->is_interrupted = true;
+    signals_.deliver(member, info, wave.interrupt);
+  }
+}
+
+bool ActiveWaves::may_have_refused(const Resident& process) const {
+  return std::ranges::any_of(near(process), [&](std::uint64_t order) {
+    const Active& active = active_.at(order);
+    return active.findings.outcome.full && process.is_in(active.wave.scope);
+  });
+}
+
+void ActiveWaves::on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had) {
+  for (const std::uint64_t order : near(process)) {
+    Active& active = active_.at(order);
+    if (active.wave.purpose == Wave::Purpose::list) {
+      list(active, process);
+    } else if (process.is_in(active.wave.scope)) {
+      const bool covered = had(active.wave.scope).covers(active.wave.id, active.wave.begun_in);
+      if (!covered) RARE("wave reaches a member on arrival");
+      reach(active, process, covered, false);
+    }
+  }
+}
+
+void ActiveWaves::on_zombie(const Resident& parent, const Child& child) {
+  for (const std::uint64_t order : index_.near(child.pid, child.pgid, child.sid, parent.pv.job)) {
+    Active& active = active_.at(order);
+    if (!active.wave.scope.includes(child.pid, child.pgid, child.sid, parent.pv.job)) continue;
+    note_member(active, may_signal(active.wave.info, parent.user_ids_of(child), child.sid));
+    if (active.wave.purpose == Wave::Purpose::list) active.findings.rows.push_back(rows_.of(parent, child));
+  }
+}
+
+void ActiveWaves::mark_active(Presence& presence) const {
+  for (const std::uint64_t order : index_.near(presence.scope)) {
+    const Wave& wave = active_.at(order).wave;
+    if (wave.purpose == Wave::Purpose::signal && wave.scope == presence.scope) presence.marks.add(wave.id);
+  }
+}
+
+void ActiveWaves::on_created(Presence& presence) const {
+  mark_active(presence);
+  for (const std::uint64_t order : index_.near(presence.scope)) {
+    if (const Wave& wave = active_.at(order).wave; wave.scope == presence.scope) count(&presence, wave, +1);
+  }
+}
+
+void ActiveWaves::on_leaving(const Presence& presence) {
+  for (const std::uint64_t order : index_.near(presence.scope)) {
+    const Active& active = active_.at(order);
+    if (active.wave.scope != presence.scope || !active.findings.outcome.is_known()) continue;
+    const NodeId tracker = tracker_.tracker_of(presence.scope.id.origin());
+    post_.send(tracker, KeepOutcome{active.wave.id, active.findings.outcome});
+  }
+}
+
+Findings ActiveWaves::findings(RequestId id, bool with_rows) const {
+  const auto order = order_of_.find(id);
+  if (order == order_of_.end()) return {retired(id).value_or(WaveOutcome{})};
+  const Active& active = active_.at(order->second);
+  Findings findings{.outcome = active.findings.outcome,
+                    .anchored = active.findings.anchored,
+                    .owed_hang_up = active.findings.owed_hang_up};
+  if (with_rows) {
+    findings.rows = active.findings.rows;
+    findings.doubts = active.findings.doubts;
+  }
+  const Presence* group = presences_.find(active.wave.scope);
+  if (active.wave.purpose != Wave::Purpose::join || group == nullptr) return findings;
+  findings.held = group->references != 0 || group->idle_since >= active.since;
+  if (findings.outcome.reached) {
+    findings.session = group->session;
+    findings.marks = group->marks;
+  }
+  return findings;
+}
+
+// A new incarnation has been told nothing.
+ActiveWaves::Listener& ActiveWaves::listener_at(NodeId peer) {
+  if (listeners_.size() <= number_of(peer)) listeners_.resize(number_of(peer) + 1);
+  Listener& listener = listeners_[number_of(peer)];
+  if (const ViewNumber since = roster_.find(peer)->since; listener.since != since) {
+    listener = {since};
+    for (auto& [order, active] : active_) active.told.reset(number_of(peer));
+  }
+  return listener;
+}
+
+void ActiveWaves::tell(NodeId peer, Bearing bearing) {
+  Listener& listener = listener_at(peer);
+  const std::uint64_t told = !listener.bearing.only || listener.bearing == bearing ? listener.up_to : 0;
+  if (told == last_order_) return;
+  listener.bearing = bearing;
+  listener.up_to = last_order_;
+  for (auto next = active_.upper_bound(told); next != active_.end(); ++next) {
+    Active& active = next->second;
+    const Scope scope = active.wave.scope;
+    const bool foreign = bearing.only && scope.kind == Scope::Kind::job && scope != Scope::of(*bearing.only);
+    if (active.told.test(number_of(peer)) || (foreign && !active.crosses_jobs)) continue;
+    active.told.set(number_of(peer));
+    post_.send(peer, Learn{active.wave, active.crosses_jobs}, Urgency::lazy, Bearing::none());
+  }
+}
+
+void ActiveWaves::on_signal_from_process() {
+  for (auto next = active_.upper_bound(std::exchange(crossed_up_to_, last_order_)); next != active_.end();
+       ++next) {
+    let_cross_jobs(next->second);
+  }
+}
+
+void ActiveWaves::let_cross_jobs(Active& active) {
+  const Wave& wave = active.wave;
+  if (wave.scope.kind != Scope::Kind::job || wave.purpose != Wave::Purpose::signal) return;
+  if (std::exchange(active.crosses_jobs, true)) return;
+  RARE("a job's wave may have touched another job");
+  active.told.reset();
+  for (Listener& listener : listeners_) listener.up_to = 0;
+}
+
+void ActiveWaves::subscribe(RequestId id, NodeId node) {
+  Active* active = find(id);
+  if (active != nullptr && node != roster_.here()) active->subscribers.push_back(node);
+}
+
+void ActiveWaves::retire(RequestId id, WaveOutcome outcome, NodeId teller) {
+  // The mark below will stand for the caller's earlier waves too, so none of them may stay active.
+  for (;;) {
+    const auto earliest = order_of_.lower_bound({id.caller, 0});
+    if (earliest == order_of_.end() || earliest->first >= id) break;
+    retire(earliest->first, {.reached = true});
+  }
+  std::uint8_t lifetime = Marks::lifetime;
+  std::uint32_t target = 0;
+  if (const auto order = order_of_.find(id); order != order_of_.end()) {
+    const Active& active = active_.at(order->second);
+    if (active.wave.purpose != Wave::Purpose::signal) lifetime = 2;  // A late copy would only look.
+    if (id.sequence == 1) target = active.wave.scope.id.number;      // Its mark stands for no earlier wave.
+    for (const NodeId node : active.subscribers) {
+      if (node != teller) tell_retired(node, id, outcome);
+    }
+    forget(id);
+  }
+  Retired& mark = retired_[id.caller];
+  if (mark.sequence < id.sequence) {
+    mark = {id.sequence, outcome, lifetime};
+    if (lifetime == Marks::lifetime) signallers_.emplace(target, id.caller);
+  }
+  age_marks_later();
+}
+
+void ActiveWaves::tell_retired(NodeId node, RequestId id, WaveOutcome outcome) {
+  post_.send(node, Retire{id, outcome}, Urgency::lazy, Bearing::none());
+}
+
+std::optional<WaveOutcome> ActiveWaves::retired(RequestId id) const {
+  const auto mark = retired_.find(id.caller);
+  if (mark == retired_.end() || mark->second.sequence < id.sequence) return std::nullopt;
+  return mark->second.sequence == id.sequence ? mark->second.outcome : WaveOutcome{.reached = true};
+}
+
+bool ActiveWaves::is_hanging_up(Pgid group) const {
+  return std::ranges::any_of(index_.near(Scope::of(group)), [&](std::uint64_t order) {
+    const Wave& wave = active_.at(order).wave;
+    return wave.then_continue && wave.scope == Scope::of(group);
+  });
+}
+
+Marks ActiveWaves::retired_signals(std::uint32_t number) const {
+  Marks marks;
+  for (const std::uint32_t target : {0U, number}) {
+    for (auto at = signallers_.lower_bound({target, 0}); at != signallers_.end() && at->first == target; ++at)
+      marks.add({at->second, retired_.at(at->second).sequence});
+  }
+  return marks;
+}
+
+void ActiveWaves::forget(RequestId id) {
+  const auto active = active_.find(order_of_.extract(id).mapped());
+  const Wave& wave = active->second.wave;
+  index_.remove(wave, active->first);
+  count(presences_.find(wave.scope), wave, -1);
+  active_.erase(active);
+  if (active_.empty()) post_.set_preface(nullptr);
+}
+
+// Whoever was seeing a wave through, or would have told us of its end, may be dead. Its tracker then does
+// both.
+void ActiveWaves::on_view(const ViewChange& change) {
+  std::vector<Wave> waves;
+  for (const auto& [order, active] : active_) waves.push_back(active.wave);
+  for (const Wave& wave : waves) {
+    if (wave.purpose != Wave::Purpose::signal) forget(wave.id);
+  }
+  if (change.died.none()) return;
+  for (const Wave& wave : waves) {
+    if (wave.purpose != Wave::Purpose::signal) continue;
+    post_.send(tracker_.tracker_of(wave.scope.id.origin()), AdoptWave{wave});
+  }
+}
+
+void ActiveWaves::age_marks() {
+  std::size_t left = active_.size();
+  absl::erase_if(retired_, [](auto& mark) { return --mark.second.ticks_left == 0; });
+  absl::erase_if(signallers_, [this](const auto& entry) { return !retired_.contains(entry.second); });
+  for (const auto& [scope, presence] : presences_.all()) {
+    presence->marks.age();
+    mark_active(*presence);
+    left += presence->marks.size();
+  }
+  for (Resident* process : residents_.in_order()) {
+    if (!process->extras) continue;
+    process->extras->marks.age();
+    left += process->extras->marks.size();
+  }
+  if (left + retired_.size() != 0) age_marks_later();
+}
+
+}  // namespace vproc

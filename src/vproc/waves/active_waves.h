@@ -1,0 +1,146 @@
+// The waves that are active on this node.
+//
+// A node applies a wave as soon as it learns of it, and to every member that arrives without it until the
+// wave is retired. It tells a peer of its active waves before it tells that peer anything else. So no effect
+// of a signal (an exit, an end of file, another signal, a move) can overtake the signal itself.
+//
+// A job's own traffic leaves out other jobs' waves, until a signal between processes may have linked them.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include "base/event.h"
+#include "base/timers.h"
+#include "link/post.h"
+#include "link/roster.h"
+#include "vproc/process/kept_jobs.h"
+#include "vproc/process/presences.h"
+#include "vproc/process/resident.h"
+#include "vproc/process/residents.h"
+#include "vproc/process/rows.h"
+#include "vproc/process/scheduler.h"
+#include "vproc/reports/parents.h"
+#include "vproc/signals/signals.h"
+#include "vproc/tracking/claims.h"
+#include "vproc/tracking/tracker.h"
+#include "vproc/waves/scope_index.h"
+#include "vproc/waves/wave.h"
+
+namespace vproc {
+
+// Asks a wave's tracker to see it through, since its sender may have died.
+struct AdoptWave {
+  static constexpr std::string_view name = "AdoptWave";
+  Wave wave;
+};
+
+class ActiveWaves {
+ public:
+  ActiveWaves(const Roster& roster, Timers& timers, Post& post, const Tracker& tracker, const Claims& claims,
+              const Presences& presences, Scheduler& scheduler, const Residents& residents,
+              KeptJobs& kept_jobs, const Rows& rows, const Parents& parents, Signals& signals);
+
+  // Does nothing if it is active already, or has been retired.
+  void activate(const Wave& wave);
+  // Makes sure that `node` hears of its retirement.
+  void subscribe(RequestId id, NodeId node);
+  // Every member has had it. The news goes, at leisure, to the nodes that first learnt of the wave from us.
+  void retire(RequestId id, WaveOutcome outcome, NodeId teller = no_node);
+  void tell_retired(NodeId node, RequestId id, WaveOutcome outcome);
+  std::optional<WaveOutcome> retired(RequestId id) const;
+  // Those that may have been for the group or session that has this number.
+  Marks retired_signals(std::uint32_t number) const;
+  bool is_hanging_up(Pgid group) const;
+  // Rows are large, so they are given only once asked for.
+  Findings findings(RequestId id, bool with_rows) const;
+
+  // A new presence has no members, so it has had every active wave.
+  void on_created(Presence& presence) const;
+  // The node of a job that is ending leaves without waiting for its waves, and the tracker keeps the proof
+  // that it had members.
+  void on_leaving(const Presence& presence);
+  // If so it must not leave: it could outlive this node, which alone can tell the sender of the refusal.
+  bool may_have_refused(const Resident& process) const;
+  // `had` gives the marks that its group, session or job had at its source.
+  void on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had);
+  void on_zombie(const Resident& parent, const Child& child);
+  // It may have become an anchor, or have stopped, since a wave that looks for those came by.
+  void on_standing(const Resident& process);
+
+  // A process has signalled something here. It may be of any job, and may be acting on any wave.
+  void on_signal_from_process();
+
+  void age_marks_later() { ageing_.set_within(Marks::tick); }
+  std::size_t active() const { return active_.size(); }
+  std::size_t marks() const { return retired_.size(); }
+
+  void on_view(const ViewChange& change);
+
+  Event<Pgid> hang_up_arrived;  // The wave that hangs up that orphaned group has reached this node.
+
+ private:
+  struct Learn;
+  struct Subscribe;
+  struct Retire;
+
+  struct KeepOutcome;
+  struct Active {
+    Wave wave;
+    Instant since;
+    bool crosses_jobs = false;  // Its effects may have reached another job.
+    NodeSet told;
+    std::vector<NodeId> subscribers;
+    Findings findings;
+  };
+  struct Listener {
+    ViewNumber since = 0;     // Others may write to a new incarnation before we hear of the view.
+    Bearing bearing;          // It has been told all that bears on this...
+    std::uint64_t up_to = 0;  // ...up to this wave.
+  };
+  struct Retired {
+    std::uint64_t sequence = 0;
+    WaveOutcome outcome;
+    std::uint8_t ticks_left = 0;
+  };
+
+  void mark_active(Presence& presence) const;
+  void apply(Active& active);
+  void list(Active& active, const Resident& process);
+  void reach(Active& active, Resident& member, bool had, bool may_refuse);
+  static void note_standing(Active& active, const Resident& member);
+  static bool note_member(Active& active, bool permitted);
+  void note_each_member(Active& active, const Presence& presence);
+  Active* find(RequestId id);
+  ScopeIndex::Orders near(const Resident& process) const;
+  void on(Incarnation from, const Learn& news);
+  Listener& listener_at(NodeId peer);
+  void tell(NodeId peer, Bearing bearing);
+  void let_cross_jobs(Active& active);
+  void forget(RequestId id);
+  void age_marks();
+
+  const Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  const Tracker& tracker_;
+  const Claims& claims_;
+  const Presences& presences_;
+  Scheduler& scheduler_;
+  const Residents& residents_;
+  KeptJobs& kept_jobs_;
+  const Rows& rows_;
+  const Parents& parents_;
+  Signals& signals_;
+  absl::btree_map<std::uint64_t, Active> active_;  // In the order learnt, which is the order told.
+  absl::btree_map<RequestId, std::uint64_t> order_of_;
+  ScopeIndex index_;
+  std::uint64_t last_order_ = 0, crossed_up_to_ = 0;
+  std::vector<Listener> listeners_;                  // By node.
+  absl::btree_map<std::uint64_t, Retired> retired_;  // By caller.
+  // Those of them that may have sent a signal, each under the number of its target, or 0 if that may be any.
+  absl::btree_set<std::pair<std::uint32_t, std::uint64_t>> signallers_;
+  Timer ageing_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,87 @@
+// Sees a wave through, on the node that was asked for it.
+//
+// Each round asks the tracker for the node set and visits those nodes. The tracker takes the wave as it
+// answers, so a node that joins later learns of it with the confirmation of its claim. A round counts only
+// if it begins and ends in one settled view; repeating one delivers nothing twice.
+#pragma once
+
+#include <map>
+
+#include "base/timers.h"
+#include "link/barrier.h"
+#include "link/post.h"
+#include "link/roster.h"
+#include "vproc/process/presences.h"
+#include "vproc/reports/parents.h"
+#include "vproc/tracking/tracker.h"
+#include "vproc/waves/active_waves.h"
+#include "vproc/waves/wave_tree.h"
+
+namespace vproc {
+
+class WaveSender {
+ public:
+  WaveSender(const Roster& roster, Timers& timers, Post& post, const Barrier& barrier, Tracker& tracker,
+             const Presences& presences, Parents& parents, ActiveWaves& active_waves, WaveTree& wave_tree);
+
+  void signal(RequestId id, const Kill& request, std::function<void(Result<>)> done);
+  // Whether the group has members, and what a process that joins it needs to know.
+  void probe_group(Pgid group, std::function<void(Pgid resolved, const Findings&)> done);
+  // Whether some member keeps the group from being orphaned, and whether one is owed a hang-up.
+  void seek_anchor(Pgid group, std::function<void(const Findings&)> done);
+  void hang_up(Pgid group, std::function<void()> done);
+  void list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done);
+
+  // For signals that the cluster itself sends.
+  RequestId fresh_id();
+  std::size_t size() const { return sendings_.size(); }
+
+  void on_view();
+
+ private:
+  struct AskNodes;
+  struct Nodes;
+  using Round = WaveTree::Round;
+  struct Sending {
+    Sending(Timers& timers, std::function<void()> on_slow) : slow(timers, std::move(on_slow)) {}
+    Wave wave;
+    std::function<void(Sending&)> done;
+    Round round = Round::deliver;
+    bool flushed_again = false;
+    std::uint64_t question = 0;  // Which AskNodes we are waiting on, if any.
+    WaveTree::Token pass = 0, flood = 0;
+    NodeSet targets, trackers;
+    Findings findings;
+    Timer slow;
+    std::unique_ptr<Timer> deadline;
+    std::vector<NodeId> gaps;
+  };
+  using Key = std::uint64_t;
+
+  Key start(const Wave& wave, std::function<void(Sending&)> done);
+  void adopt(NodeId asker, const Wave& wave);
+  void restart(Key key, Sending& sending);
+  void ask_nodes(Key key, Sending& sending);
+  void on(Incarnation from, const AskNodes& question);
+  void on(const Nodes& answer);
+  void end_round(Key key, Sending& sending);
+  void settle_doubts(Key key, Sending& sending);
+  void flood(Key key, Sending& sending);
+  void glance(Key key, Sending& sending);
+  void finish(Key key);
+  WaveTree::Progress gather(Key key, std::function<void(Sending&)> on_complete);
+
+  const Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  const Barrier& barrier_;
+  Tracker& tracker_;
+  const Presences& presences_;
+  Parents& parents_;
+  ActiveWaves& active_waves_;
+  WaveTree& wave_tree_;
+  std::map<Key, Sending> sendings_;
+  std::uint64_t last_number_ = 0;
+};
+
+}  // namespace vproc

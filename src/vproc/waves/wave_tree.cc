@@ -1,0 +1,123 @@
+#include "vproc/waves/wave_tree.h"
+
+#include "base/invariant.h"
+#include "vproc/routing/relays.h"
+
+namespace vproc {
+namespace {
+
+Bearing bearing_of(Scope scope) {
+  return scope.kind == Scope::Kind::job ? Bearing::of(job_led_by(scope.id)) : Bearing{};
+}
+
+InFlight::Awaited awaited_in(WaveTree::Round round, Scope scope) {
+  using enum WaveTree::Round;
+  return {.scope = scope,
+          .departures = round != collect,
+          .zombies = round == flush,
+          .joins = round == deliver,
+          .fates = round != deliver,
+          .stops = round == linger};
+}
+
+}  // namespace
+
+struct WaveTree::Visited {
+  static constexpr std::string_view name = "Visited";
+  Token token;
+  std::vector<NodeId> nodes;
+  Findings findings;
+};
+
+WaveTree::WaveTree(const Roster& roster, Timers& timers, Post& post, const KernelOptions& options,
+                   InFlight& in_flight, const ActiveWaves& active_waves)
+    : roster_(roster),
+      timers_(timers),
+      post_(post),
+      options_(options),
+      in_flight_(in_flight),
+      active_waves_(active_waves) {
+  // The wave itself has come just ahead of this, as the preface.
+  post.on<Visit>([this](Incarnation from, const Visit& visit) {
+    if (visit.view != roster_.view().number) return;
+    if (!visit.relay_to.empty()) return relay(from, visit);
+    in_flight_.await(awaited_in(visit.round, visit.scope), [this, from, visit] { answer(from, visit); });
+  });
+  post.on<Visited>([this](Incarnation, Visited&& reply) { on(std::move(reply)); });
+}
+
+WaveTree::Pass& WaveTree::open(Visit visit, const NodeSet& targets, Progress progress) {
+  visit.token = ++last_token_;
+  visit.relay_to.clear();
+  return passes_[last_token_] = {std::move(visit), targets, std::move(progress)};
+}
+
+WaveTree::Token WaveTree::start(const Wave& wave, Round round, const NodeSet& targets, Duration reroute_after,
+                                Progress progress) {
+  // After Ctrl-C the user is waiting for the exits, which these answers should not hold up.
+  const Urgency urgency = wave.interrupt ? Urgency::lazy : Urgency::prompt;
+  Pass& pass =
+      open({0, wave.id, wave.scope, round, roster_.view().number, urgency}, targets, std::move(progress));
+  Visit visit = pass.visit;
+  bool relayed = false;
+  // A relay could let the search for an anchor overtake what the tracker has told a node before.
+  const std::size_t fanout = wave.purpose == Wave::Purpose::anchor ? targets.size() : options_.fanout;
+  for (Branch& branch : branches_for(roster_, targets, fanout, options_.most_machines)) {
+    if (branch.nodes == std::vector{branch.via}) branch.nodes.clear();
+    relayed |= !branch.nodes.empty();
+    visit.relay_to = std::move(branch.nodes);
+    post_.send(branch.via, visit, Urgency::prompt, bearing_of(visit.scope));
+  }
+  if (relayed) {
+    pass.reroute = std::make_unique<Timer>(timers_, [this, token = visit.token] {
+      RARE("wave goes round a slow relay");
+      visit_directly(passes_.at(token));
+    });
+    pass.reroute->set(reroute_after);
+  }
+  return visit.token;
+}
+
+void WaveTree::visit_directly(const Pass& pass) {
+  for (const NodeId node : nodes_in(pass.pending))
+    post_.send(node, pass.visit, Urgency::prompt, bearing_of(pass.visit.scope));
+}
+
+void WaveTree::relay(Incarnation asker, const Visit& visit) {
+  const auto reply = std::make_shared<Visited>(Visited{visit.token, visit.relay_to});
+  visit_directly(
+      open(visit, set_of(visit.relay_to),
+           [this, asker, reply, bearing = bearing_of(visit.scope)](Findings&& findings, bool complete) {
+             reply->findings.merge(std::move(findings));
+             if (complete) post_.send(asker, *reply, Urgency::prompt, bearing);
+           }));
+}
+
+void WaveTree::answer(Incarnation asker, const Visit& visit) {
+  const bool with_rows = visit.round == Round::collect;
+  post_.send(asker, Visited{visit.token, {roster_.here()}, active_waves_.findings(visit.wave, with_rows)},
+             visit.urgency, bearing_of(visit.scope));
+}
+
+void WaveTree::on(Visited&& reply) {
+  const auto found = passes_.find(reply.token);
+  if (found == passes_.end()) return;
+  Pass& pass = found->second;
+  pass.pending &= ~set_of(reply.nodes);
+  const bool complete = pass.pending.none();
+  const Progress progress = pass.progress;  // It may start or cancel passes.
+  if (complete) passes_.erase(found);
+  progress(std::move(reply.findings), complete);
+}
+
+NodeSet WaveTree::unanswered(Token token) const {
+  const auto found = passes_.find(token);
+  return found == passes_.end() ? NodeSet() : found->second.pending;
+}
+
+void WaveTree::on_view() {
+  passes_.clear();
+  in_flight_.cancel_waits();
+}
+
+}  // namespace vproc

@@ -1,0 +1,81 @@
+// Takes a wave to a set of nodes and brings back their findings, through relays and round slow ones.
+//
+// Invariant: a node answers only when the members that it had already sent away have landed. Otherwise a
+// member could leave before the wave came, and arrive after the wave was retired.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <functional>
+#include <memory>
+
+#include "base/timers.h"
+#include "link/post.h"
+#include "link/roster.h"
+#include "vproc/kernel.h"
+#include "vproc/process/in_flight.h"
+#include "vproc/waves/active_waves.h"
+#include "vproc/waves/wave.h"
+
+namespace vproc {
+
+class WaveTree {
+ public:
+  enum class Round : std::uint8_t {
+    deliver,  // Wait for members in flight.
+    flush,    // And for zombies in flight: afterwards, every member has been seen by some node.
+    collect,  // Wait only for children in doubt, and bring back the rows.
+    linger,   // After SIGSTOP or SIGCONT: wait until it has taken effect. See Stops.
+  };
+  using Token = std::uint64_t;
+  using Progress = std::function<void(Findings&& findings, bool complete)>;
+
+  WaveTree(const Roster& roster, Timers& timers, Post& post, const KernelOptions& options,
+           InFlight& in_flight, const ActiveWaves& active_waves);
+
+  // `targets` must not be empty. Every pass ends silently at a view change.
+  Token start(const Wave& wave, Round round, const NodeSet& targets, Duration reroute_after,
+              Progress progress);
+  void cancel(Token token) { passes_.erase(token); }
+  NodeSet unanswered(Token token) const;
+
+  std::size_t size() const { return passes_.size(); }
+
+  void on_view();
+
+ private:
+  struct Visit {
+    static constexpr std::string_view name = "Visit";
+    Token token;
+    RequestId wave;
+    Scope scope;
+    Round round;
+    ViewNumber view;
+    Urgency urgency;               // Of the answer.
+    std::vector<NodeId> relay_to;  // None: the receiver answers for itself.
+  };
+  struct Visited;
+  struct Pass {
+    Visit visit;
+    NodeSet pending;
+    Progress progress;
+    std::unique_ptr<Timer> reroute;
+  };
+
+  Pass& open(Visit visit, const NodeSet& targets, Progress progress);
+  void visit_directly(const Pass& pass);
+  void relay(Incarnation asker, const Visit& visit);
+  void answer(Incarnation asker, const Visit& visit);
+  void on(Visited&& reply);
+
+  const Roster& roster_;
+  Timers& timers_;
+  Post& post_;
+  const KernelOptions& options_;
+  InFlight& in_flight_;
+  const ActiveWaves& active_waves_;
+  absl::btree_map<Token, Pass> passes_;
+  Token last_token_ = 0;
+};
+
+}  // namespace vproc
