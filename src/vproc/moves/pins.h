@@ -6,10 +6,8 @@
 
 namespace vproc {
 
-// Each of these keeps state on this node that does not travel, and is soon over.
-inline bool is_pinned(const Resident& process, const InFlight& in_flight, const ActiveWaves& waves) {
-  return process.changing_group || process.state.hold() == ProcessState::Hold::from_running_and_moving ||
-         process.next_pproc != nullptr || in_flight.pins(process.pv.pid) || waves.may_have_refused(process);
-}
+// It must while something about it is under way whose state is on this node, and does not travel. Each such
+// thing is soon over.
+bool is_pinned(const Resident& process, const InFlight& in_flight, const ActiveWaves& waves);
 
 }  // namespace vproc

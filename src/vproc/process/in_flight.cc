@@ -18,6 +18,20 @@ bool is_or_may_fork_in(const Resident& process, Scope scope) {
 InFlight::InFlight(Timers& timers, const Presences& presences, const Residents& residents)
     : presences_(presences), residents_(residents), waker_(timers, [this] { wake_waiters(); }) {}
 
+InFlight::Token InFlight::begin_departure(const Resident& copy) {
+  return begin(Kind::departure, {.withdrawn = &copy});
+}
+
+InFlight::Token InFlight::begin_exit(const Resident& ended) {
+  return begin(Kind::exit, {.withdrawn = &ended});
+}
+
+InFlight::Token InFlight::begin_join(Pgid group) { return begin(Kind::join, {.scopes = {Scope::of(group)}}); }
+
+InFlight::Token InFlight::begin_fate(Pid parent) { return begin(Kind::fate, {.pinned = parent}); }
+
+InFlight::Token InFlight::begin_stop(Pid process) { return begin(Kind::stop, {.pinned = process}); }
+
 InFlight::Token InFlight::begin(Kind kind, Item item) {
   INVARIANT(item.withdrawn == nullptr || !item.withdrawn->state.is_resident(),
             "process {} is handed over, but is still a member here", item.withdrawn->pv.pid.number);

@@ -45,11 +45,11 @@ class InFlight {
   InFlight(Timers& timers, const Presences& presences, const Residents& residents);
 
   // The first two take a process that has been withdrawn. It must outlast its entry here.
-  Token begin_departure(const Resident& copy) { return begin(Kind::departure, {.withdrawn = &copy}); }
-  Token begin_exit(const Resident& ended) { return begin(Kind::exit, {.withdrawn = &ended}); }
-  Token begin_join(Pgid group) { return begin(Kind::join, {.scopes = {Scope::of(group)}}); }
-  Token begin_fate(Pid parent) { return begin(Kind::fate, {.pinned = parent}); }
-  Token begin_stop(Pid process) { return begin(Kind::stop, {.pinned = process}); }
+  Token begin_departure(const Resident& copy);
+  Token begin_exit(const Resident& ended);
+  Token begin_join(Pgid group);
+  Token begin_fate(Pid parent);
+  Token begin_stop(Pid process);
   // The process of a stop is leaving a group or a session, whose signal may be what it is acting on.
   void add_scope(Token stop, Scope left);
   void end(Token token);

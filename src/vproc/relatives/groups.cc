@@ -100,7 +100,7 @@ void Groups::join(Resident& process, Change change, std::uint32_t pgid) {
 }
 
 void Groups::join_distant(Change change, std::uint32_t pgid) {
-  wave_sender_.probe_group(Pgid{pgid}, [this, change](Pgid group, const Findings& findings) {
+  wave_sender_.probe_group(Pgid{pgid}, [this, change](Pgid group, bool, const JoinFindings& findings) {
     proceed(change, [&](Resident& process, Change& joining) {
       if (findings.session != process.pv.sid) return end(joining, Error::not_permitted);
       RARE("process joins a group that has no member on its node");
@@ -116,7 +116,7 @@ void Groups::join_distant(Change change, std::uint32_t pgid) {
 void Groups::catch_up_and_enter(Change change, bool must_exist) {
   once_confirmed(std::move(change), [this, must_exist](Resident&, Change& confirmed) {
     const Pgid group = group_led_by(confirmed.group->scope.id);
-    wave_sender_.probe_group(group, [this, must_exist, confirmed](Pgid, const Findings& findings) {
+    wave_sender_.probe_group(group, [this, must_exist, confirmed](Pgid, bool, const JoinFindings& findings) {
       proceed(confirmed, [&](Resident& process, Change& ready) {
         if (must_exist && findings.session != process.pv.sid) return end(ready, Error::not_permitted);
         ready.group->marks.merge(findings.marks);
@@ -146,15 +146,16 @@ void Groups::setsid(Resident& process, Finisher done) {
 // a parent that could still fork into it, is no member but holds the group, so we wait to see which it is.
 // A newcomer takes its hold while a member has one, so a group that nothing holds stays empty.
 void Groups::await_empty_group(const Change& change) {
-  wave_sender_.probe_group(group_led_by(change.pid), [this, change](Pgid, const Findings& findings) {
-    proceed(change, [&](Resident& leader, Change& founding) {
-      if (findings.outcome.reached) return end(founding, Error::not_permitted);
-      if (!findings.held) return found_session(leader, founding);
-      RARE("setsid waits for a group that is empty, but held");
-      awaiting_empty_.push_back(founding);
-      retry_.set_within(retry_interval);
-    });
-  });
+  wave_sender_.probe_group(group_led_by(change.pid),
+                           [this, change](Pgid, bool has_members, const JoinFindings& findings) {
+                             proceed(change, [&](Resident& leader, Change& founding) {
+                               if (has_members) return end(founding, Error::not_permitted);
+                               if (!findings.held) return found_session(leader, founding);
+                               RARE("setsid waits for a group that is empty, but held");
+                               awaiting_empty_.push_back(founding);
+                               retry_.set_within(retry_interval);
+                             });
+                           });
 }
 
 void Groups::found_session(Resident& leader, Change& change) {

@@ -74,7 +74,7 @@ void Reviews::look(Pgid group) {
     return post_.send(nodes[review.retries % nodes.size()], review::Vouch{group, view});
   }
   review.met_hang_up = active_waves_.is_hanging_up(group);
-  wave_sender_.seek_anchor(group, [this, group, view](const Findings& findings) {
+  wave_sender_.seek_anchor(group, [this, group, view](const AnchorFindings& findings) {
     if (view != roster_.view().number) return;
     if (findings.anchored) {
       RARE("group has an anchor that its tracker has not heard of");

@@ -8,7 +8,11 @@ namespace {
 void count(Presence* presence, const Wave& wave, int change) {
   if (presence == nullptr) return;
   presence->waves += change;
-  if (wave.purpose == Wave::Purpose::list) presence->listings += change;
+  if (wave.is<purpose::List>()) presence->listings += change;
+}
+
+bool owns_job(const SignalInfo& sender, const Presence& presence) {
+  return may_signal(sender, UserIds::of(presence.job->uid), Sid{});
 }
 
 }  // namespace
@@ -97,11 +101,11 @@ void ActiveWaves::activate(const Wave& wave) {
     RARE("late copy of a retired wave");
     return;
   }
-  const bool signals = wave.purpose == Wave::Purpose::signal;
-  if (signals ? !is_signal(wave.info.signal) : wave.view != roster_.view().number) return;
+  const bool signals = wave.is<purpose::Signal>();
+  if (signals ? !is_signal(wave.signal()->info.signal) : wave.view != roster_.view().number) return;
   if (active_.empty()) post_.set_preface([this](NodeId peer, Bearing bearing) { tell(peer, bearing); });
-  if (signals && wave.info.sender != 0) on_signal_from_process();
-  if (wave.then_continue) hang_up_arrived(group_led_by(wave.scope.id));
+  if (signals && wave.sender().sender != 0) on_signal_from_process();
+  if (wave.is_hang_up()) hang_up_arrived(group_led_by(wave.scope.id));
   order_of_[wave.id] = ++last_order_;
   index_.add(wave, last_order_);
   count(presences_.find(wave.scope), wave, +1);
@@ -112,44 +116,79 @@ void ActiveWaves::activate(const Wave& wave) {
 void ActiveWaves::apply(Active& active) {
   const Wave& wave = active.wave;
   Presence* presence = presences_.find(wave.scope);
-  if (wave.purpose == Wave::Purpose::list) {
-    // A zombie may be in a group that its parent is not in, but never in another job.
-    const Presence* job = presence != nullptr ? presences_.find(Scope::of(presence->job->id)) : nullptr;
-    if (job == nullptr && !wave.scope.id.is_bare()) return;
-    for (const Resident* process : job != nullptr ? job->residents : residents_.in_order())
-      list(active, *process);
-    return;
-  }
+  if (wave.is<purpose::List>()) return list_members(active, presence);
   if (presence == nullptr) return;
-  // Now, since the claim of a member that has been sent away goes when it lands.
-  active.findings.anchored =
-      wave.purpose == Wave::Purpose::anchor && claims_.holds({wave.scope.id, Role::anchor});
-  const bool owns_job = may_signal(wave.info, UserIds::of(presence->job->uid), Sid{});
-  if (presence->job->uid == root_uid && !may_signal_anybody(wave.info)) {
+  if (presence->job->uid == root_uid && !may_signal_anybody(wave.sender())) {
     note_each_member(active, *presence);
   } else if (presence->members() != 0) {
-    note_member(active, owns_job);
+    note_member(active, owns_job(wave.sender(), *presence));
   }
-  if (wave.purpose == Wave::Purpose::probe || wave.purpose == Wave::Purpose::join) return;
-  const bool had = presence->marks.covers(wave.id, wave.begun_in);
-  if (wave.purpose == Wave::Purpose::signal) presence->marks.add(wave.id);
-  if (wave.purpose == Wave::Purpose::signal && wave.info.signal == SIGKILL && owns_job &&
-      wave.scope.kind == Scope::Kind::job)
-    kept_jobs_.on_job_killed(presence->job->id);
+  if (wave.is<purpose::Signal>()) signal_members(active, *presence);
+  if (wave.is<purpose::SeekAnchor>()) seek_anchor(active, *presence);
+}
+
+void ActiveWaves::signal_members(Active& active, Presence& presence) {
+  const Wave& wave = active.wave;
+  const SignalInfo& info = wave.signal()->info;
+  const bool have_had_it = presence.marks.covers(wave.id, wave.signal()->begun_in);
+  presence.marks.add(wave.id);
+  if (info.signal == SIGKILL && wave.scope.kind == Scope::Kind::job && owns_job(info, presence))
+    kept_jobs_.on_job_killed(presence.job->id);
   // A full queue may refuse only where the sender will hear of it: on a node that is in the node set and has
   // yet to answer. A member that the wave meets anywhere else takes one signal too many.
-  const bool will_be_visited = claims_.is_confirmed(wave.scope.id.origin(), presence->claim_sequence);
-  const Scheduler::Stopwatch stopwatch(scheduler_, *presence->job, wave.info.uid);
-  for (Resident* member : presence->residents) reach(active, *member, had, will_be_visited);
+  const bool will_be_visited = claims_.is_confirmed(wave.scope.id.origin(), presence.claim_sequence);
+  const Scheduler::Stopwatch stopwatch(scheduler_, *presence.job, info.uid);
+  for (Resident* member : presence.residents) {
+    const bool permitted = note_member(active, member->takes(info));
+    if (permitted && !have_had_it) signal(active, *member, will_be_visited);
+  }
+}
+
+void ActiveWaves::signal(Active& active, Resident& member, bool may_refuse) {
+  const purpose::Signal& sent = *active.wave.signal();
+  SignalInfo info = sent.info;
+  info.is_for_group = true;
+  if (sent.is_hang_up) {  // No sender would hear of a refusal.
+    signals_.deliver(member, info);
+    signals_.deliver(member, {.signal = SIGCONT, .is_for_group = true});
+  } else if (may_refuse && !signals_.has_room(member, info.signal, sent.interrupt)) {
+    active.findings.outcome.full = true;
+  } else {
+    if (sent.interrupt && active.wave.scope.kind == Scope::Kind::job)
+      member.presence[Resident::in_job]->is_interrupted = true;
+    signals_.deliver(member, info, sent.interrupt);
+  }
+}
+
+void ActiveWaves::seek_anchor(Active& active, const Presence& group) {
+  // This counts an anchor that has been sent away, whose claim stays until it lands.
+  active.findings.as<AnchorFindings>().anchored = claims_.holds({group.scope.id, Role::anchor});
+  const Scheduler::Stopwatch stopwatch(scheduler_, *group.job, root_uid);
+  for (const Resident* member : group.residents) note_standing(active, *member);
+}
+
+void ActiveWaves::note_standing(Active& active, const Resident& member) {
+  if (!active.wave.is<purpose::SeekAnchor>()) return;
+  auto& found = active.findings.as<AnchorFindings>();
+  found.anchored |= member.claims_as(Role::anchor);
+  found.owed_hang_up |= member.pv.owed_hang_up && !member.state.has_died();
+}
+
+// A zombie may be in a group that its parent is not in, but never in another job.
+void ActiveWaves::list_members(Active& active, const Presence* presence) {
+  const Presence* job = presence != nullptr ? presences_.find(Scope::of(presence->job->id)) : nullptr;
+  if (job == nullptr && !active.wave.scope.id.is_bare()) return;
+  for (const Resident* process : job != nullptr ? job->residents : residents_.in_order())
+    list(active, *process);
 }
 
 void ActiveWaves::list(Active& active, const Resident& process) {
-  std::vector<ProcessRow>& rows = active.findings.rows;
+  std::vector<ProcessRow>& rows = active.findings.as<ListFindings>().rows;
   const Scope scope = active.wave.scope;
   if (process.is_in(scope)) {
     rows.push_back(rows_.of(process));
     if (parents_.is_in_doubt(process.ppid()))
-      active.findings.doubts.push_back({process.pid(), process.ppid()});
+      active.findings.as<ListFindings>().doubts.push_back({process.pid(), process.ppid()});
   }
   if (!process.children) return;
   for (const auto& entry : process.children->entries()) {
@@ -173,7 +212,7 @@ bool ActiveWaves::note_member(Active& active, bool permitted) {
 void ActiveWaves::note_each_member(Active& active, const Presence& presence) {
   const Wave& wave = active.wave;
   if (presence.members() != 0) note_member(active, false);
-  for (const Resident* member : presence.residents) note_member(active, member->takes(wave.info));
+  for (const Resident* member : presence.residents) note_member(active, member->takes(wave.sender()));
   const Presence* job = presences_.find(Scope::of(presence.job->id));
   if (presence.zombies == 0 || job == nullptr) return;
   for (const Resident* parent : job->residents) {
@@ -181,40 +220,15 @@ void ActiveWaves::note_each_member(Active& active, const Presence& presence) {
     for (const auto& entry : parent->children->entries()) {
       const Child& child = entry.child;
       if (child.is_zombie() && wave.scope.includes(child.pid, child.pgid, child.sid, parent->pv.job))
-        note_member(active, may_signal(wave.info, parent->user_ids_of(child), child.sid));
+        note_member(active, may_signal(wave.sender(), parent->user_ids_of(child), child.sid));
     }
   }
-}
-
-void ActiveWaves::note_standing(Active& active, const Resident& member) {
-  if (active.wave.purpose != Wave::Purpose::anchor) return;
-  active.findings.anchored |= member.claims_as(Role::anchor);
-  active.findings.owed_hang_up |= member.pv.owed_hang_up && !member.state.has_died();
 }
 
 void ActiveWaves::on_standing(const Resident& process) {
   if (process.group_roles == 0) return;
   for (const std::uint64_t order : near(process)) {
     if (Active& active = active_.at(order); process.is_in(active.wave.scope)) note_standing(active, process);
-  }
-}
-
-void ActiveWaves::reach(Active& active, Resident& member, bool had, bool may_refuse) {
-  const Wave& wave = active.wave;
-  note_standing(active, member);
-  const bool permitted = note_member(active, member.takes(wave.info));
-  if (!permitted || had || wave.purpose != Wave::Purpose::signal) return;
-  SignalInfo info = wave.info;
-  info.is_for_group = true;
-  if (wave.then_continue) {  // No sender would hear of a refusal.
-    signals_.deliver(member, info);
-    signals_.deliver(member, {.signal = SIGCONT, .is_for_group = true});
-  } else if (may_refuse && !signals_.has_room(member, wave.info.signal, wave.interrupt)) {
-    active.findings.outcome.full = true;
-  } else {
-    if (wave.interrupt && wave.scope.kind == Scope::Kind::job)
-      member.presence[Resident::in_job]->is_interrupted = true;
-    signals_.deliver(member, info, wave.interrupt);
   }
 }
 
@@ -228,12 +242,16 @@ bool ActiveWaves::may_have_refused(const Resident& process) const {
 void ActiveWaves::on_arrival(Resident& process, const std::function<const Marks&(Scope)>& had) {
   for (const std::uint64_t order : near(process)) {
     Active& active = active_.at(order);
-    if (active.wave.purpose == Wave::Purpose::list) {
+    const Wave& wave = active.wave;
+    if (wave.is<purpose::List>()) {
       list(active, process);
-    } else if (process.is_in(active.wave.scope)) {
-      const bool covered = had(active.wave.scope).covers(active.wave.id, active.wave.begun_in);
-      if (!covered) RARE("wave reaches a member on arrival");
-      reach(active, process, covered, false);
+    } else if (process.is_in(wave.scope)) {
+      note_standing(active, process);
+      const bool permitted = note_member(active, process.takes(wave.sender()));
+      if (!permitted || !wave.is<purpose::Signal>()) continue;
+      if (had(wave.scope).covers(wave.id, wave.signal()->begun_in)) continue;
+      RARE("wave reaches a member on arrival");
+      signal(active, process, false);
     }
   }
 }
@@ -242,15 +260,16 @@ void ActiveWaves::on_zombie(const Resident& parent, const Child& child) {
   for (const std::uint64_t order : index_.near(child.pid, child.pgid, child.sid, parent.pv.job)) {
     Active& active = active_.at(order);
     if (!active.wave.scope.includes(child.pid, child.pgid, child.sid, parent.pv.job)) continue;
-    note_member(active, may_signal(active.wave.info, parent.user_ids_of(child), child.sid));
-    if (active.wave.purpose == Wave::Purpose::list) active.findings.rows.push_back(rows_.of(parent, child));
+    note_member(active, may_signal(active.wave.sender(), parent.user_ids_of(child), child.sid));
+    if (active.wave.is<purpose::List>())
+      active.findings.as<ListFindings>().rows.push_back(rows_.of(parent, child));
   }
 }
 
 void ActiveWaves::mark_active(Presence& presence) const {
   for (const std::uint64_t order : index_.near(presence.scope)) {
     const Wave& wave = active_.at(order).wave;
-    if (wave.purpose == Wave::Purpose::signal && wave.scope == presence.scope) presence.marks.add(wave.id);
+    if (wave.is<purpose::Signal>() && wave.scope == presence.scope) presence.marks.add(wave.id);
   }
 }
 
@@ -274,21 +293,17 @@ Findings ActiveWaves::findings(RequestId id, bool with_rows) const {
   const auto order = order_of_.find(id);
   if (order == order_of_.end()) return {retired(id).value_or(WaveOutcome{})};
   const Active& active = active_.at(order->second);
-  Findings findings{.outcome = active.findings.outcome,
-                    .anchored = active.findings.anchored,
-                    .owed_hang_up = active.findings.owed_hang_up};
-  if (with_rows) {
-    findings.rows = active.findings.rows;
-    findings.doubts = active.findings.doubts;
-  }
+  if (active.wave.is<purpose::Join>()) return {active.findings.outcome, findings_for_joiner(active)};
+  if (active.wave.is<purpose::List>() && !with_rows) return {active.findings.outcome};
+  return active.findings;
+}
+
+JoinFindings ActiveWaves::findings_for_joiner(const Active& active) const {
   const Presence* group = presences_.find(active.wave.scope);
-  if (active.wave.purpose != Wave::Purpose::join || group == nullptr) return findings;
-  findings.held = group->references != 0 || group->idle_since >= active.since;
-  if (findings.outcome.reached) {
-    findings.session = group->session;
-    findings.marks = group->marks;
-  }
-  return findings;
+  if (group == nullptr) return {};
+  const bool held = group->references != 0 || group->idle_since >= active.since;
+  if (!active.findings.outcome.reached) return {.held = held};
+  return {group->session, group->marks, held};
 }
 
 // A new incarnation has been told nothing.
@@ -327,7 +342,7 @@ void ActiveWaves::on_signal_from_process() {
 
 void ActiveWaves::let_cross_jobs(Active& active) {
   const Wave& wave = active.wave;
-  if (wave.scope.kind != Scope::Kind::job || wave.purpose != Wave::Purpose::signal) return;
+  if (wave.scope.kind != Scope::Kind::job || !wave.is<purpose::Signal>()) return;
   if (std::exchange(active.crosses_jobs, true)) return;
   RARE("a job's wave may have touched another job");
   active.told.reset();
@@ -350,8 +365,8 @@ void ActiveWaves::retire(RequestId id, WaveOutcome outcome, NodeId teller) {
   std::uint32_t target = 0;
   if (const auto order = order_of_.find(id); order != order_of_.end()) {
     const Active& active = active_.at(order->second);
-    if (active.wave.purpose != Wave::Purpose::signal) lifetime = 2;  // A late copy would only look.
-    if (id.sequence == 1) target = active.wave.scope.id.number;      // Its mark stands for no earlier wave.
+    if (!active.wave.is<purpose::Signal>()) lifetime = 2;        // A late copy would only look.
+    if (id.sequence == 1) target = active.wave.scope.id.number;  // Its mark stands for no earlier wave.
     for (const NodeId node : active.subscribers) {
       if (node != teller) tell_retired(node, id, outcome);
     }
@@ -378,7 +393,7 @@ std::optional<WaveOutcome> ActiveWaves::retired(RequestId id) const {
 bool ActiveWaves::is_hanging_up(Pgid group) const {
   return std::ranges::any_of(index_.near(Scope::of(group)), [&](std::uint64_t order) {
     const Wave& wave = active_.at(order).wave;
-    return wave.then_continue && wave.scope == Scope::of(group);
+    return wave.is_hang_up() && wave.scope == Scope::of(group);
   });
 }
 
@@ -406,11 +421,11 @@ void ActiveWaves::on_view(const ViewChange& change) {
   std::vector<Wave> waves;
   for (const auto& [order, active] : active_) waves.push_back(active.wave);
   for (const Wave& wave : waves) {
-    if (wave.purpose != Wave::Purpose::signal) forget(wave.id);
+    if (!wave.is<purpose::Signal>()) forget(wave.id);
   }
   if (change.died.none()) return;
   for (const Wave& wave : waves) {
-    if (wave.purpose != Wave::Purpose::signal) continue;
+    if (!wave.is<purpose::Signal>()) continue;
     post_.send(tracker_.tracker_of(wave.scope.id.origin()), AdoptWave{wave});
   }
 }

@@ -24,6 +24,7 @@
 #include "vproc/signals/signals.h"
 #include "vproc/tracking/claims.h"
 #include "vproc/tracking/tracker.h"
+#include "vproc/waves/findings.h"
 #include "vproc/waves/scope_index.h"
 #include "vproc/waves/wave.h"
 
@@ -106,8 +107,12 @@ class ActiveWaves {
 
   void mark_active(Presence& presence) const;
   void apply(Active& active);
+  void signal_members(Active& active, Presence& presence);
+  void seek_anchor(Active& active, const Presence& group);
+  void list_members(Active& active, const Presence* presence);
   void list(Active& active, const Resident& process);
-  void reach(Active& active, Resident& member, bool had, bool may_refuse);
+  void signal(Active& active, Resident& member, bool may_refuse);
+  JoinFindings findings_for_joiner(const Active& active) const;
   static void note_standing(Active& active, const Resident& member);
   static bool note_member(Active& active, bool permitted);
   void note_each_member(Active& active, const Presence& presence);

@@ -31,7 +31,7 @@ class ScopeIndex {
   static Key key_of(Scope scope) { return {scope.kind, scope.id.number}; }
   // A listing concerns every process, since any may hold a zombie that is in its scope.
   static Key key_of(const Wave& wave) {
-    const bool is_wide = wave.purpose == Wave::Purpose::list || wave.scope.kind >= Scope::Kind::cluster;
+    const bool is_wide = wave.is<purpose::List>() || wave.scope.kind >= Scope::Kind::cluster;
     return is_wide ? everywhere : key_of(wave.scope);
   }
 

@@ -18,6 +18,12 @@ Result<> result_of(const WaveOutcome& outcome) {
   return fail(outcome.denied ? Error::not_permitted : Error::no_such_process);
 }
 
+// Whether the wave has met what it was looking for. A listing never has: it wants every member.
+bool has_proof(const Wave& wave, Findings& findings) {
+  if (wave.is<purpose::SeekAnchor>()) return findings.as<AnchorFindings>().anchored;
+  return !wave.is<purpose::List>() && findings.outcome.is_known();
+}
+
 // A process that moved or exited meanwhile was seen more than once.
 std::vector<ProcessRow> once_each(std::vector<ProcessRow> rows) {
   std::ranges::stable_sort(rows, {}, [](const ProcessRow& row) { return row.pid.number; });
@@ -85,32 +91,35 @@ RequestId WaveSender::fresh_id() {
 }
 
 void WaveSender::signal(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
-  const auto purpose = request.info.signal == 0 ? Wave::Purpose::probe : Wave::Purpose::signal;
-  if (const auto outcome = active_waves_.retired(id); outcome && purpose == Wave::Purpose::signal) {
-    RARE("repeated wave is answered from memory");
-    return done(result_of(*outcome));
+  Wave wave{id, request.target, purpose::Probe{request.info}};
+  if (request.info.signal != 0) {
+    if (const auto outcome = active_waves_.retired(id)) {
+      RARE("repeated wave is answered from memory");
+      return done(result_of(*outcome));
+    }
+    wave.purpose = purpose::Signal{request.info, request.interrupt, request.begun_in};
   }
-  start({id, request.target, purpose, request.info, request.interrupt, request.begun_in},
-        [done = std::move(done)](Sending& sending) { done(result_of(sending.findings.outcome)); });
+  start(wave, [done = std::move(done)](Sending& sending) { done(result_of(sending.findings.outcome)); });
 }
 
-void WaveSender::probe_group(Pgid group, std::function<void(Pgid, const Findings&)> done) {
-  start({{}, Scope::of(group), Wave::Purpose::join}, [this, done = std::move(done)](Sending& sending) {
-    Findings& findings = sending.findings;
+void WaveSender::probe_group(Pgid group, std::function<void(Pgid, bool, const JoinFindings&)> done) {
+  start({{}, Scope::of(group), purpose::Join{}}, [this, done = std::move(done)](Sending& sending) {
+    auto& findings = sending.findings.as<JoinFindings>();
+    const bool has_members = sending.findings.outcome.reached;
     // We ignore a wave that we know to be over, so the tracker cannot have told us of it as an active one.
     findings.marks.merge(active_waves_.retired_signals(sending.wave.scope.id.number));
-    if (!findings.outcome.reached) findings.marks.found_in(sending.wave.view);
-    done(group_led_by(sending.wave.scope.id), findings);
+    if (!has_members) findings.marks.found_in(sending.wave.view);
+    done(group_led_by(sending.wave.scope.id), has_members, findings);
   });
 }
 
-void WaveSender::seek_anchor(Pgid group, std::function<void(const Findings&)> done) {
-  start({{}, Scope::of(group), Wave::Purpose::anchor},
-        [done = std::move(done)](Sending& sending) { done(sending.findings); });
+void WaveSender::seek_anchor(Pgid group, std::function<void(const AnchorFindings&)> done) {
+  start({{}, Scope::of(group), purpose::SeekAnchor{}},
+        [done = std::move(done)](Sending& sending) { done(sending.findings.as<AnchorFindings>()); });
 }
 
 void WaveSender::hang_up(Pgid group, std::function<void()> done) {
-  start({.id = fresh_id(), .scope = Scope::of(group), .info = {SIGHUP}, .then_continue = true},
+  start({fresh_id(), Scope::of(group), purpose::Signal{.info = {SIGHUP}, .is_hang_up = true}},
         [done = std::move(done)](Sending&) { done(); });
 }
 
@@ -120,7 +129,7 @@ void WaveSender::adopt(NodeId asker, const Wave& wave) {
     return active_waves_.tell_retired(asker, wave.id, *outcome);
   active_waves_.activate(wave);
   active_waves_.subscribe(wave.id, asker);
-  if (wave.purpose != Wave::Purpose::signal) return;
+  if (!wave.is<purpose::Signal>()) return;
   if (std::ranges::any_of(sendings_, [&](const auto& sending) { return sending.second.wave.id == wave.id; }))
     return;
   RARE("tracker adopts a wave");
@@ -129,13 +138,12 @@ void WaveSender::adopt(NodeId asker, const Wave& wave) {
 
 void WaveSender::list(Scope scope, Duration patience, bool partial,
                       std::function<void(Result<Listing>)> done) {
-  const Key key =
-      start({{}, scope, Wave::Purpose::list}, [partial, done = std::move(done)](Sending& sending) {
-        if (!sending.gaps.empty() && !partial) return done(fail(Error::unavailable));
-        std::vector<ProcessRow>& rows = sending.findings.rows;
-        done(Listing{sending.gaps.empty() ? std::move(rows) : once_each(std::move(rows)),
-                     std::move(sending.gaps)});
-      });
+  const Key key = start({{}, scope, purpose::List{}}, [partial, done = std::move(done)](Sending& sending) {
+    if (!sending.gaps.empty() && !partial) return done(fail(Error::unavailable));
+    std::vector<ProcessRow>& rows = sending.findings.as<ListFindings>().rows;
+    done(Listing{sending.gaps.empty() ? std::move(rows) : once_each(std::move(rows)),
+                 std::move(sending.gaps)});
+  });
   Sending& sending = sendings_.at(key);
   sending.deadline = std::make_unique<Timer>(timers_, [this, key, &sending, partial] {
     const bool glanced = !sending.gaps.empty();
@@ -157,7 +165,8 @@ WaveSender::Key WaveSender::start(const Wave& wave, std::function<void(Sending&)
   Sending& sending =
       sendings_.try_emplace(key, timers_, [this, key] { flood(key, sendings_.at(key)); }).first->second;
   sending.wave = wave;
-  if (wave.begun_in == 0) sending.wave.begun_in = roster_.view().number;
+  auto* const signal = std::get_if<purpose::Signal>(&sending.wave.purpose);
+  if (signal != nullptr && signal->begun_in == 0) signal->begun_in = roster_.view().number;
   sending.done = std::move(done);
   if (const Presence* known = presences_.find_populated(wave.scope)) sending.wave.scope = known->scope;
   restart(key, sending);
@@ -165,18 +174,17 @@ WaveSender::Key WaveSender::start(const Wave& wave, std::function<void(Sending&)
 }
 
 void WaveSender::restart(Key key, Sending& sending) {
-  const Wave::Purpose purpose = sending.wave.purpose;
-  if (purpose != Wave::Purpose::signal) {
+  if (!sending.wave.is<purpose::Signal>()) {
     sending.wave.id = fresh_id();
     sending.findings = {};
     sending.targets.reset();
   }
   sending.wave.view = roster_.view().number;
-  sending.round = purpose == Wave::Purpose::list ? Round::flush : Round::deliver;
+  sending.round = sending.wave.is<purpose::List>() ? Round::flush : Round::deliver;
   sending.flushed_again = false;
   sending.flood = 0;
   ask_nodes(key, sending);
-  if (purpose != Wave::Purpose::signal) return;
+  if (!sending.wave.is<purpose::Signal>()) return;
   const bool hopeless = roster_.is_suspect(tracker_.tracker_of(sending.wave.scope.id.origin()));
   sending.slow.set(hopeless ? 0ms : signal_patience);
 }
@@ -201,12 +209,12 @@ void WaveSender::on(Incarnation from, const AskNodes& question) {
     answer.id = wave.scope.id = *id;
     answer.nodes = tracker_.holders(*id, role_of(wave.scope.kind));
     active_waves_.activate(wave);
-  } else if (wave.purpose == Wave::Purpose::signal) {
+  } else if (wave.is<purpose::Signal>()) {
     // Now, so that whoever founds the group next hears that this signal is over.
     active_waves_.retire(wave.id, active_waves_.findings(wave.id, false).outcome);
   }
   answer.outcome = active_waves_.findings(wave.id, false).outcome;
-  if (wave.purpose == Wave::Purpose::join) answer.over = active_waves_.retired_signals(wave.scope.id.number);
+  if (wave.is<purpose::Join>()) answer.over = active_waves_.retired_signals(wave.scope.id.number);
   post_.send(from, answer);
 }
 
@@ -217,8 +225,11 @@ void WaveSender::on(const Nodes& answer) {
   sending.question = 0;
   sending.slow.cancel();
   sending.wave.scope.id = answer.id;
-  sending.findings.marks.merge(answer.over);
-  if (sending.wave.purpose != Wave::Purpose::join) sending.findings.outcome.merge(answer.outcome);
+  if (sending.wave.is<purpose::Join>()) {
+    sending.findings.as<JoinFindings>().marks.merge(answer.over);
+  } else {
+    sending.findings.outcome.merge(answer.outcome);
+  }
   // A member may have gone to a node that the flush did not visit, and exited before that node heard of us.
   if (sending.round == Round::collect && (set_of(answer.nodes) & ~sending.targets).any() &&
       !std::exchange(sending.flushed_again, true)) {
@@ -230,8 +241,7 @@ void WaveSender::on(const Nodes& answer) {
   if (sending.targets.none()) return finish(answer.key);
 
   active_waves_.activate(sending.wave);
-  const Duration patience =
-      sending.wave.purpose == Wave::Purpose::signal ? signal_patience : looking_patience;
+  const Duration patience = sending.wave.is<purpose::Signal>() ? signal_patience : looking_patience;
   sending.pass = wave_tree_.start(
       sending.wave, sending.round, sending.targets, patience,
       gather(answer.key, [this, key = answer.key](Sending& ended) { end_round(key, ended); }));
@@ -248,16 +258,13 @@ WaveTree::Progress WaveSender::gather(Key key, std::function<void(Sending&)> on_
 // One round proves that every member was reached, but not that there were none: a member can slip from a
 // node that has yet to answer to one that has. Absence, and a full list, take a flush and then a collection.
 void WaveSender::end_round(Key key, Sending& sending) {
-  const Wave::Purpose purpose = sending.wave.purpose;
-  const bool known = purpose == Wave::Purpose::anchor
-                         ? sending.findings.anchored
-                         : purpose != Wave::Purpose::list && sending.findings.outcome.is_known();
+  const bool known = has_proof(sending.wave, sending.findings);
   if (!known && sending.round != Round::collect) {
     sending.round = sending.round == Round::deliver ? Round::flush : Round::collect;
-  } else if (Stops::is_awaited(sending.wave.info.signal) && sending.findings.outcome.reached &&
+  } else if (Stops::is_awaited(sending.wave.sender().signal) && sending.findings.outcome.reached &&
              sending.round != Round::linger) {
     sending.round = Round::linger;
-  } else if (purpose == Wave::Purpose::list) {
+  } else if (sending.wave.is<purpose::List>()) {
     return settle_doubts(key, sending);
   } else {
     return finish(key);
@@ -268,9 +275,10 @@ void WaveSender::end_round(Key key, Sending& sending) {
 // A lost process is reported before its children hear of it. So a parent that is in doubt, and is not itself
 // listed, is asked after.
 void WaveSender::settle_doubts(Key key, Sending& sending) {
-  std::vector<ProcessRow>& rows = sending.findings.rows = once_each(std::move(sending.findings.rows));
+  std::vector<ProcessRow>& rows = sending.findings.as<ListFindings>().rows;
+  rows = once_each(std::move(rows));
   absl::btree_map<Pid, std::vector<Pid>> families;
-  for (const auto& [child, parent] : std::exchange(sending.findings.doubts, {})) {
+  for (const auto& [child, parent] : std::exchange(sending.findings.as<ListFindings>().doubts, {})) {
     if (find_living(rows, parent) == nullptr) families[parent].push_back(child);
   }
   const auto current = [this, key, question = sending.question = ++last_number_]() -> Sending* {
@@ -283,7 +291,7 @@ void WaveSender::settle_doubts(Key key, Sending& sending) {
   for (const auto& [parent, children] : families) {
     parents_.check_alive(parent, [current, one_less, children = children](bool alive) {
       if (Sending* listing = current(); listing != nullptr && !alive)
-        give_to_init(listing->findings.rows, children);
+        give_to_init(listing->findings.as<ListFindings>().rows, children);
       one_less();
     });
   }

@@ -26,9 +26,10 @@ class WaveSender {
 
   void signal(RequestId id, const Kill& request, std::function<void(Result<>)> done);
   // Whether the group has members, and what a process that joins it needs to know.
-  void probe_group(Pgid group, std::function<void(Pgid resolved, const Findings&)> done);
+  void probe_group(Pgid group,
+                   std::function<void(Pgid resolved, bool has_members, const JoinFindings&)> done);
   // Whether some member keeps the group from being orphaned, and whether one is owed a hang-up.
-  void seek_anchor(Pgid group, std::function<void(const Findings&)> done);
+  void seek_anchor(Pgid group, std::function<void(const AnchorFindings&)> done);
   void hang_up(Pgid group, std::function<void()> done);
   void list(Scope scope, Duration patience, bool partial, std::function<void(Result<Listing>)> done);
 

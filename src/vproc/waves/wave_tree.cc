@@ -55,13 +55,14 @@ WaveTree::Pass& WaveTree::open(Visit visit, const NodeSet& targets, Progress pro
 WaveTree::Token WaveTree::start(const Wave& wave, Round round, const NodeSet& targets, Duration reroute_after,
                                 Progress progress) {
   // After Ctrl-C the user is waiting for the exits, which these answers should not hold up.
-  const Urgency urgency = wave.interrupt ? Urgency::lazy : Urgency::prompt;
+  const Urgency urgency =
+      wave.signal() != nullptr && wave.signal()->interrupt ? Urgency::lazy : Urgency::prompt;
   Pass& pass =
       open({0, wave.id, wave.scope, round, roster_.view().number, urgency}, targets, std::move(progress));
   Visit visit = pass.visit;
   bool relayed = false;
   // A relay could let the search for an anchor overtake what the tracker has told a node before.
-  const std::size_t fanout = wave.purpose == Wave::Purpose::anchor ? targets.size() : options_.fanout;
+  const std::size_t fanout = wave.is<purpose::SeekAnchor>() ? targets.size() : options_.fanout;
   for (Branch& branch : branches_for(roster_, targets, fanout, options_.most_machines)) {
     if (branch.nodes == std::vector{branch.via}) branch.nodes.clear();
     relayed |= !branch.nodes.empty();

@@ -15,6 +15,7 @@
 #include "vproc/kernel.h"
 #include "vproc/process/in_flight.h"
 #include "vproc/waves/active_waves.h"
+#include "vproc/waves/findings.h"
 #include "vproc/waves/wave.h"
 
 namespace vproc {

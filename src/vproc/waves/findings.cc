@@ -1,0 +1,37 @@
+#include "vproc/waves/findings.h"
+
+#include <algorithm>
+#include "base/callbacks.h"
+
+namespace vproc {
+
+void WaveOutcome::merge(const WaveOutcome& other) {
+  reached |= other.reached;
+  denied |= other.denied;
+  full |= other.full;
+}
+
+void JoinFindings::merge(JoinFindings&& other) {
+  if (other.session) session = other.session;
+  marks.merge(other.marks);
+  held |= other.held;
+}
+
+void AnchorFindings::merge(AnchorFindings&& other) {
+  anchored |= other.anchored;
+  owed_hang_up |= other.owed_hang_up;
+}
+
+void ListFindings::merge(ListFindings&& other) {
+  std::ranges::move(other.rows, std::back_inserter(rows));
+  std::ranges::copy(other.doubts, std::back_inserter(doubts));
+}
+
+void Findings::merge(Findings&& other) {
+  outcome.merge(other.outcome);
+  std::visit(Overloaded{[](std::monostate&) {},
+                        [this]<class Details>(Details& found) { as<Details>().merge(std::move(found)); }},
+             other.details);
+}
+
+}  // namespace vproc

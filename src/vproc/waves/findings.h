@@ -1,0 +1,59 @@
+// What a wave met on one node or many. Merging the same findings twice does no harm.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+#include "vproc/process/marks.h"
+
+namespace vproc {
+
+// What every wave finds, and all that a Signal or a Probe does.
+struct WaveOutcome {
+  bool reached = false;  // It met a member that the sender may signal.
+  bool denied = false;   // It met a member that the sender may not signal.
+  bool full = false;     // A member had no room for the signal.
+
+  bool is_known() const { return reached || denied; }
+  void merge(const WaveOutcome& other);
+};
+
+struct JoinFindings {
+  std::optional<Sid> session;  // The group's, if it has a member.
+  Marks marks;                 // The signals that are over for the group.
+  bool held = false;           // Something, member or not, has had a stake in the group during the wave.
+
+  void merge(JoinFindings&& other);
+};
+
+struct AnchorFindings {
+  bool anchored = false;      // Some member keeps the group from being orphaned.
+  bool owed_hang_up = false;  // Some stopped member is owed a hang-up if none does.
+
+  void merge(AnchorFindings&& other);
+};
+
+struct ListFindings {
+  struct Doubt {
+    Pid child, parent;
+  };
+  std::vector<ProcessRow> rows;
+  std::vector<Doubt> doubts;  // Rows whose parent may have been lost with its node.
+
+  void merge(ListFindings&& other);
+};
+
+struct Findings {
+  WaveOutcome outcome;
+  std::variant<std::monostate, JoinFindings, AnchorFindings, ListFindings> details;
+
+  // The details that the wave's purpose calls for. They begin empty.
+  template <class Details>
+  Details& as() {
+    if (!std::holds_alternative<Details>(details)) details.emplace<Details>();
+    return std::get<Details>(details);
+  }
+  void merge(Findings&& other);
+};
+
+}  // namespace vproc
