@@ -3,6 +3,7 @@
 #pragma once
 
 #include "agent/channel.h"
+#include "agent/prompt_calls.h"
 #include "agent/workers.h"
 #include "base/timers.h"
 #include "vproc/types.h"
@@ -27,6 +28,7 @@ class Agent {
   const Job& job() const { return job_; }
   Channel& channel() { return *channel_; }
   Workers& workers() { return workers_; }
+  PromptCalls& prompt_calls() { return prompt_calls_; }
 
   // Whether a spawner watches over this process's group, in which all its programs must then stay.
   bool is_fenced() const { return static_cast<bool>(spawner_); }
@@ -64,6 +66,7 @@ class Agent {
   void (*helper_)(os::Fd agent);
   std::shared_ptr<Channel> channel_;
   Workers workers_;
+  PromptCalls prompt_calls_{loop_};
   bool has_keeper_ = false;
   bool has_had_helper_ = false;
   std::function<void(os::Fd)> serve_proc_;

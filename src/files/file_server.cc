@@ -1,5 +1,6 @@
 #include "files/file_server.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "base/callbacks.h"
@@ -14,6 +15,13 @@ agent::Workers::Lane lane_of(std::string_view path) {
 }
 
 }  // namespace
+
+// A named pipe may be on a file server, which is not to be asked.
+agent::PromptCalls::Lock pipe_lock(int fd) {
+  struct statx found {};
+  statx(fd, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &found);
+  return found.stx_ino;
+}
 
 FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
   agent::Channel& channel = agent.channel();
@@ -114,8 +122,8 @@ void FileServer::serve_waiting(int fd) {
     file.waiting.pop_front();
     if (const auto* last = std::get_if<CloseRequest>(&next)) return close(last->id, fd);
     auto& request = std::get<FileRequest>(next);
-    if (S_ISFIFO(file.descriptor->type())) {  // A pipe never keeps us waiting, so it is not worth a thread.
-      answer(request.id, perform(request.operation, *file.descriptor));
+    if (S_ISFIFO(file.descriptor->type())) {
+      serve_pipe(file.descriptor, std::move(request));
       continue;
     }
     file.is_busy = true;
@@ -140,11 +148,22 @@ void FileServer::serve_waiting(int fd) {
   }
 }
 
+// The calls on all pipes take effect in the order in which they came, unless a pipe is stuck.
+void FileServer::serve_pipe(const std::shared_ptr<Descriptor>& pipe, FileRequest request) {
+  const auto result = std::make_shared<OrErrno<std::string>>();
+  agent_.prompt_calls().run(
+      pipe_lock(pipe->fd()),
+      [=, operation = std::move(request.operation)] { *result = perform(operation, *pipe); },
+      [this, result, id = request.id] { answer(id, *result); });
+}
+
 void FileServer::close(CallId id, int fd) {
   Served file = std::move(files_.extract(fd).mapped());
   file.watches = {};
-  if (S_ISFIFO(file.descriptor->type())) return answer(id, "");
-  close_on_thread(std::move(file.descriptor), file.lane, [this, id] { answer(id, ""); });
+  const auto done = [this, id] { answer(id, ""); };
+  if (!S_ISFIFO(file.descriptor->type())) return close_on_thread(std::move(file.descriptor), file.lane, done);
+  agent_.prompt_calls().run(
+      pipe_lock(fd), [pipe = file.descriptor] { pipe->close(); }, done);
 }
 
 void FileServer::close_on_thread(std::shared_ptr<Descriptor> descriptor, agent::Workers::Lane lane,

@@ -13,6 +13,8 @@
 
 namespace vproc::files {
 
+agent::PromptCalls::Lock pipe_lock(int fd);
+
 class FileServer {
  public:
   explicit FileServer(agent::Agent& agent);
@@ -43,6 +45,7 @@ class FileServer {
   template <class Request>
   void enqueue(Request request);
   void serve_waiting(int fd);
+  void serve_pipe(const std::shared_ptr<Descriptor>& pipe, FileRequest request);
   void close(CallId id, int fd);
   void close_on_thread(std::shared_ptr<Descriptor> descriptor, agent::Workers::Lane lane,
                        std::function<void()> done);

@@ -231,6 +231,19 @@ class Capture {
     for (Held& held : held_) held.is_shared = true;
   }
 
+  // kcmp would wait for the other's execve, so here it shares every description of a file that it has open.
+  // No other process can begin an execve while we are looking, since that call is trapped.
+  void compare_with_executing(pid_t other) {
+    const auto inodes = services_.agent.prompt_calls().attempt(other, [other] {
+      std::set<procfs::Inode> open;
+      for (const int fd : procfs::numbers_in(other, "fd")) {
+        if (const auto inode = procfs::inode_behind(other, fd)) open.insert(*inode);
+      }
+      return open;
+    });
+    for (Held& held : held_) held.is_shared |= !inodes || inodes->contains(held.inode);
+  }
+
   bool is_settled() const {
     return std::ranges::none_of(held_, std::bind_front(&Capture::may_be_private, this));
   }
@@ -240,7 +253,13 @@ class Capture {
     for (const auto& [self, other] : services_.processes) {
       if (is_settled()) break;
       if (other == &process_ || !other->is_running()) continue;
-      compare_with(other->threads().back()->tracee.tid());
+      if (other->may_be_executing() && other->threads().size() == 1) {
+        compare_with_executing(other->real_pid());
+      } else if (other->may_be_executing()) {  // Its other threads may still be renumbering descriptors.
+        for (Held& held : held_) held.is_shared = true;
+      } else {
+        compare_with(other->threads().back()->tracee.tid());
+      }
     }
     for (Held& held : held_) held.is_shared |= held.stream != nullptr || pipe_homes_.contains(held.inode);
   }
@@ -383,7 +402,15 @@ class Capture {
   }
 
   RealFd reopen_pipe(const Held& held, int access) const {
-    return RealFd::reopen_pipe_of(pid_, held.fd(), access, static_cast<uid_t>(process_.self().job().uid));
+    const auto reopen = [pid = pid_, fd = held.fd(), access, user = process_.self().job().uid] {
+      RealFd pipe = RealFd::reopen_pipe_of(pid, fd, access, static_cast<uid_t>(user));
+      return std::pair(std::move(pipe), errno);
+    };
+    auto opened = services_.agent.prompt_calls().attempt(held.inode.number, reopen);
+    if (!opened)
+      throw Refusal(fmt::format("it shares {} with a process that waits for a file server", held.name));
+    errno = opened->second;
+    return std::move(opened->first);
   }
 
   std::string link_to(const Held& held) const { return procfs::path(pid_, fmt::format("fd/{}", held.fd())); }

@@ -53,10 +53,15 @@ std::optional<Source> lend(Services& services, const Stream& stream, int flags) 
   if (real < 0) return std::nullopt;
   const bool is_ours_alone =
       services.streams.type_of(stream) == S_IFIFO && (fcntl(real, F_GETFL) & O_NONBLOCK) != 0;
-  RealFd own = is_ours_alone ? RealFd::reopen(real, access_mode(*stream) | O_NONBLOCK) : RealFd();
-  if (!own) return LentFd{real};
-  fcntl(own.get(), F_SETFL, flags);
-  return own;
+  if (!is_ours_alone) return LentFd{real};
+  const auto reopen = [real, access = access_mode(*stream)] {
+    return RealFd::reopen(real, access | O_NONBLOCK);
+  };
+  std::optional<RealFd> own = services.agent.prompt_calls().attempt(files::pipe_lock(real), reopen);
+  if (!own) return std::nullopt;  // The pipe is stuck, and is used as if it were on another node.
+  if (!*own) return LentFd{real};
+  fcntl(own->get(), F_SETFL, flags);
+  return std::move(*own);
 }
 
 }  // namespace

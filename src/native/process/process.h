@@ -126,6 +126,7 @@ class Process final : public Pproc {
   bool is_running() const { return !threads_.empty(); }
   bool is_starting() const { return startup_ != nullptr; }
   bool is_in_hand() const { return !startup_ && std::ranges::all_of(threads_, &Thread::is_in_hand); }
+  bool may_be_executing() const { return std::ranges::any_of(threads_, &Thread::may_be_executing); }
   pid_t real_pid() const { return threads_.front()->tracee.tid(); }
   // What getpid gives. A tool that lists processes must find itself in /proc, or `pgrep -f` would match
   // itself.

@@ -17,8 +17,7 @@ bool writes_to(pid_t pid, const procfs::Inode& pipe) {
 
 // As the pipe has which make gives to all its children but one.
 bool has_input_ended(const Process& process) {
-  const RealFd pipe = RealFd::reopen_pipe_of(process.real_pid(), STDIN_FILENO, O_RDONLY,
-                                             static_cast<uid_t>(process.self().job().uid));
+  const RealFd pipe = RealFd::borrow(process.real_pid(), STDIN_FILENO);
   pollfd state{.fd = pipe.get(), .events = POLLIN};
   return poll(&state, 1, 0) != 0 && state.revents == POLLHUP;
 }

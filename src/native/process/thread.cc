@@ -27,6 +27,7 @@ Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
              [this](const Stop& stop) {
                if (stop.kind == Stop::Kind::ended) return process_.on_thread_ended(*this, stop);
                if (stop.kind == Stop::Kind::exiting) return RobustList(tracee, this->id).show_to_kernel();
+               may_be_executing = false;
                unhandled_ = stop;  // The core may be called only while it is running the process.
                process_.self().wake();
              }),

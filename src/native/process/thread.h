@@ -51,6 +51,9 @@ class Thread {
   // It is wound back in the same way, since only a trapped call can be run and then looked at, or since its
   // call blocks signals that its own mask would let in meanwhile.
   bool wants_trap = false;
+  // From its call of execve to its next stop. Many kernels close the descriptors that do not survive under a
+  // lock which a look at the process needs too, and a close may wait for a file server.
+  bool may_be_executing = false;
   bool is_wound_back() const { return unanswered || wants_trap; }
 
   // A new thread has the arguments of its parent's rewritten clone, and may have been told its real ID.

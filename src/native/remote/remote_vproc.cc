@@ -211,6 +211,7 @@ void RemoteVproc::send_footprint() {
 
 void RemoteVproc::send_obstacle() {
   if (process_->is_starting() || process_->is_freezing()) return;  // It may hold descriptors of ours.
+  if (process_->may_be_executing()) return;
   std::string why = obstacle_among_descriptors(*process_);
   if (why.empty()) why = process_->seats.why_here();
   if (why == sent_obstacle_) return;
