@@ -56,6 +56,12 @@ bool holds_lock(int fd) {
   return false;
 }
 
+std::uint64_t offset_of_next_write(int fd) {
+  struct stat status {};
+  if ((fcntl(fd, F_GETFL) & O_APPEND) != 0 && fstat(fd, &status) == 0) return status.st_size;
+  return std::max<off_t>(lseek(fd, 0, SEEK_CUR), 0);
+}
+
 // The fence's SIGSTOP interrupts calls on some file systems.
 template <class Call>
 auto uninterrupted(Call call) {
@@ -177,7 +183,13 @@ OrErrno<std::string> HomeOf::perform() const {
 OrErrno<std::string> Read::perform(Descriptor& file) const { return file.read(limit, until); }
 
 OrErrno<std::size_t> Write::perform(Descriptor& file) const {
-  const auto count = file.write(data);
+  std::string_view allowed = data;
+  if (size_limit && S_ISREG(file.type()) && !data.empty()) {
+    const std::uint64_t start = offset_of_next_write(file.fd());
+    if (start >= *size_limit) return tl::unexpected(EFBIG);
+    allowed = allowed.substr(0, *size_limit - start);
+  }
+  const auto count = file.write(allowed);
   if (!count || !file.may_be_remote()) return count;
   return uninterrupted([&] { return file.flush(); }).map([&] { return *count; });
 }

@@ -54,6 +54,7 @@ struct Read {
 };
 struct Write {
   std::string data;
+  std::optional<std::uint64_t> size_limit;
   OrErrno<std::size_t> perform(Descriptor& file) const;
 };
 struct Seek {

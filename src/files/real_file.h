@@ -15,6 +15,10 @@ class RealFile : public File {
   void write(std::string data, FileCallback<std::size_t> done) final {
     ask(Write{std::move(data)}, decoding(std::move(done)));
   }
+  void write_within(std::optional<std::uint64_t> size_limit, std::string data,
+                    FileCallback<std::size_t> done) final {
+    ask(Write{std::move(data), size_limit}, decoding(std::move(done)));
+  }
   void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) final {
     ask(Seek{offset, whence}, decoding(std::move(done)));
   }

@@ -49,6 +49,11 @@ class File {
   // Nothing read means the end of the file.
   virtual void read(std::size_t limit, Until until, FileCallback<std::string> done) = 0;
   virtual void write(std::string data, FileCallback<std::size_t> done) = 0;
+  // As a process whose RLIMIT_FSIZE is `size_limit` would, but with no signal.
+  virtual void write_within(std::optional<std::uint64_t> /*size_limit*/, std::string data,
+                            FileCallback<std::size_t> done) {
+    write(std::move(data), std::move(done));
+  }
   virtual void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) = 0;
   virtual void lock(int /*how*/, FileCallback<void> done) { done(tl::unexpected(ENOLCK)); }  // flock
   // EAGAIN if a read or write would give that now. Otherwise, whether the other end is closed.

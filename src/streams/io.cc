@@ -45,7 +45,9 @@ Io::Io(Task task, Stream stream) : call_(std::make_shared<Call>()) {
 Io Io::read(Stream stream, std::size_t limit, Until until) {
   return Io({Read{static_cast<std::uint32_t>(std::min(limit, chunk_size)), until}}, std::move(stream));
 }
-Io Io::write(Stream stream, std::string data) { return Io({Write{std::move(data)}}, std::move(stream)); }
+Io Io::write(Stream stream, std::string data, std::optional<std::uint64_t> size_limit) {
+  return Io({Write{std::move(data), size_limit}}, std::move(stream));
+}
 Io Io::await(Stream stream, Direction direction) { return Io({Await{direction}}, std::move(stream)); }
 Io Io::seek(Stream stream, std::int64_t offset, int whence) {
   return Io({Seek{offset, whence}}, std::move(stream));

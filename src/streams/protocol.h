@@ -29,6 +29,7 @@ struct Read {
 };
 struct Write {
   std::string data;
+  std::optional<std::uint64_t> size_limit;  // The writer's RLIMIT_FSIZE.
 };
 struct Await {
   Direction direction = Direction::in;

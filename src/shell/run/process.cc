@@ -1,6 +1,7 @@
 #include "shell/run/process.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 
 #include <climits>
 #include <cstring>
@@ -9,6 +10,12 @@
 
 namespace vproc::shell {
 namespace {
+
+std::optional<std::uint64_t> file_size_limit(const Settings& settings) {
+  const auto limit = std::ranges::find(settings.limits, RLIMIT_FSIZE, &ResourceLimit::resource);
+  if (limit == settings.limits.end() || limit->soft == RLIM_INFINITY) return std::nullopt;
+  return limit->soft;
+}
 
 constexpr std::size_t max_spare_bytes = 1 << 16;
 constexpr std::size_t max_answers = 4096;
@@ -75,7 +82,8 @@ std::string_view Process::value_of(const Name& name, std::string_view if_unset) 
 void Process::write(int descriptor, std::string text, std::string_view builtin) {
   if (text.empty()) return;
   burn(text.size());
-  scratch().effects.push_back({Io::write(state.descriptors.get(descriptor), std::move(text)), Text(builtin)});
+  Io io = Io::write(state.descriptors.get(descriptor), std::move(text), file_size_limit(*state.settings));
+  scratch().effects.push_back({std::move(io), Text(builtin)});
 }
 
 std::uint32_t Process::line() const {

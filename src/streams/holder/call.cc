@@ -18,7 +18,8 @@ void Waiters::wake_all() {
 bool Waiters::empty() const { return calls_.empty(); }
 
 Operation Call::next_request() const {
-  if (const auto* write = operation<Write>()) return Write{write->data.substr(result.count, chunk_size)};
+  if (const auto* write = operation<Write>())
+    return Write{write->data.substr(result.count, chunk_size), write->size_limit};
   return std::get<Operation>(task.what);
 }
 

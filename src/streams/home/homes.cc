@@ -214,11 +214,12 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   std::visit(
       Overloaded{[&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
                  [&](Write& op) {
-                   file.write(std::move(op.data), [=](const OrErrno<std::size_t>& count) {
-                     if (const auto still_open = weak.lock())
-                       still_open->open->copies.written += count.value_or(0);
-                     done(count);
-                   });
+                   file.write_within(op.size_limit, std::move(op.data),
+                                     [=](const OrErrno<std::size_t>& count) {
+                                       if (const auto still_open = weak.lock())
+                                         still_open->open->copies.written += count.value_or(0);
+                                       done(count);
+                                     });
                  },
                  [&](Await& op) { file.check(op.direction, done); },
                  [&](Seek& op) { file.seek(op.offset, op.whence, done); },
