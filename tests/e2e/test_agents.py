@@ -116,6 +116,25 @@ class Agents(OnNode, ClusterTest):
         done = self.cluster.vp("run", "-c", script, user=ALICE, node=1, preexec_fn=confine)
         self.assertRan(done, 2, "77\n19\n77\n99\n1234\n", "not permitted")
 
+    def test_a_slightly_nice_caller_has_nicer_programs_however_often_they_go_through_a_shell(self):
+        def nice(by):
+            script = "nice; dash -c 'vsh -c \"dash -c nice\"'"
+            env = {"PATH": f"{Path(VP).parent}:{os.environ['PATH']}"}
+            return self.cluster.must("run", "-c", script, env=env, preexec_fn=lambda: os.nice(by)).split()
+        for by in (0, 3):
+            self.assertEqual(nice(by), [str(min(os.nice(0) + by + 10, 19))] * 2)
+
+    def test_the_limit_on_the_size_of_files_binds_a_shells_own_writes_on_any_node(self):
+        def confine():
+            resource.setrlimit(resource.RLIMIT_FSIZE, (1024, 1024))
+        script = """exec 3>opened-on-1; migrate 2
+            (printf %2000s x >&3); echo $?; (ulimit -f 1; echo more >>opened-on-1); echo $?
+            (ulimit -f 1; trap '' XFSZ; printf %600s x >lowered); echo $?
+            printf %5000s x | wc -c"""
+        done = self.cluster.vp("run", "-c", script, user=ALICE, node=1, preexec_fn=confine)
+        self.assertRan(done, 0, "153\n153\n1\n5000\n", "File too large")
+        self.assertEqual([(self.cluster.files / name).stat().st_size for name in ("opened-on-1", "lowered")], [1024, 512])
+
     def test_root_without_capabilities_gains_none(self):
         for confinement in (["setpriv", "--bounding-set=-all", "--inh-caps=-all"], ["unshare", "--map-root-user"]):
             with self.subTest(confinement):

@@ -1,5 +1,6 @@
 """A job's real programs share one agent on a node, and what befalls one of them, or it, gives no wrong answer."""
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
@@ -20,6 +21,15 @@ signal.sigwait([signal.SIGUSR1])
 os.write(1, pages[4 << 20:(4 << 20) + 5])
 """
 
+STUCK_IN_EXEC = """
+import os, signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT), b"line")
+print("opened", os.getpid(), os.path.realpath("/proc/self/ns").split("/")[-2], flush=True)
+signal.sigwait([signal.SIGUSR1])
+os.execv("/bin/echo", ["echo", "executed"])
+"""
+
 STUCK_IN_CLOSE = """
 import os, signal, sys
 signal.signal(signal.SIGINT, signal.SIG_DFL)
@@ -33,6 +43,7 @@ LISTENER = """
 import os, signal
 signal.signal(signal.SIGUSR1, lambda *_: os.write(1, b"heard\\n"))
 signal.signal(signal.SIGINT, lambda *_: (os.write(1, b"cleaned up\\n"), os._exit(0)))
+os.open(__file__, os.O_RDONLY)
 os.write(1, b"listening %d\\n" % os.getpid())
 while True:
     signal.pause()
@@ -136,7 +147,28 @@ def field_of(real_pid, name):
         return next(line.split()[1] for line in status if line.startswith(name))
 
 
+def stat_or_nothing(task):
+    try:
+        return (task / "stat").read_text()
+    except OSError:
+        return ""
+
+
 class Agent(ProgramTest):
+    @needs_root
+    def test_a_program_that_its_user_may_not_read_fails_at_once_and_says_why(self):
+        shutil.copy("/bin/echo", self.cluster.files / "closed")
+        (self.cluster.files / "closed").chmod(0o711)
+        for command in (["-c", "./closed ran"], ["dash", "-c", "./closed ran; exit $?"]):
+            self.assertRan(self.cluster.vp("run", *command, user=NOBODY), 126, "", "may be executed but not read")
+        self.assertRan(self.cluster.vp("run", "dash", "-c", "./closed ran; exit $?"), 0, "ran\n")
+
+    @needs_root
+    def test_a_program_that_would_close_its_memory_is_told_that_it_cannot(self):
+        close = "import ctypes; print(ctypes.CDLL(None).prctl(4, 0, 0, 0, 0))"
+        self.assertRan(self.cluster.vp("run", PYTHON, "-c", close, user=NOBODY), 0, "-1\n", "PR_SET_DUMPABLE")
+        self.assertRan(self.cluster.vp("run", PYTHON, "-c", close), 0, "0\n", r"\A\Z")
+
     @needs_root
     def test_the_right_to_signal_follows_a_change_of_user(self):
         done = self.cluster.vp("run", "-c", '"$0" -c "$1"; true', PYTHON, CHANGED_USER)
@@ -170,14 +202,14 @@ print("real", os.path.realpath("/proc/self/ns").split("/")[-2]); os.read(0, 1); 
 class StalledMount(RigTest):
     machines, rig_options = 1, {"nodes_each": 3, "nfs": True}
 
-    def beside_a_listener(self, source, *arguments):
+    def beside_a_listener(self, source, *arguments, then=""):
         """Starts a job with two programs on one node, and gives it and the PID of the one that listens."""
         (self.rig.plain / "stuck.py").write_text(source)
         (self.rig.plain / "listener.py").write_text(LISTENER)
         client = self.job(f"""trap : INT; migrate 2
             (trap - INT; exec {PYTHON} listener.py) &
             read -r line
-            (trap - INT; exec {PYTHON} stuck.py {" ".join(map(str, arguments))} 2>&1) & stuck=$!
+            (trap - INT; exec {PYTHON} stuck.py {" ".join(map(str, arguments))} 2>&1) {then} & stuck=$!
             until wait $stuck || [ "$WAIT_REASON" ]; do :; done; reason=$WAIT_REASON; wait; echo $reason""",
                           "--place", "here", "--grace", 30, node=1, env={"PWD": str(self.rig.plain)})
         listener = int(client.expect(r"listening (\d+)\n")[1])
@@ -192,9 +224,42 @@ class StalledMount(RigTest):
         self.rig.stall()
         self.cluster.must("kill", "-s", "USR1", stuck)
         eventually(lambda: Path(f"/proc/{real_pid}/syscall").read_text().startswith("1 "), "the write to begin")
+        self.assertHears(client, listener)
+        return client
+
+    def assertHears(self, client, listener):
         self.cluster.must("kill", "-s", "USR1", listener)
         self.assertEqual(client.line(), "heard")
-        return client
+
+    def test_a_program_that_waits_for_a_page_in_a_write_to_a_shells_pipe_holds_up_no_other(self):
+        reader = """| { trap 'echo reading; read -r line; echo "$line"; exit' USR2
+            read -r line; echo "$line"; echo "reader $VPID"; while :; do sleep 0.05; done; }"""
+        scene = self.rig.files / "scene-in-a-pipe"
+        scene.write_bytes(bytes(4 << 20) + b"text\n" + bytes(4 << 20))
+        client, listener = self.beside_a_listener(STUCK_ON_PAGE, scene, 1, then=reader)
+        stuck, real_pid, reader = client.expect(r"mapped (\d+) (\d+)\nreader (\d+)\n").groups()
+        self.rig.stall()
+        self.cluster.must("kill", "-s", "USR1", stuck)
+        eventually(lambda: Path(f"/proc/{real_pid}/wchan").read_text().startswith(("folio", "request", "fuse", "wait_on")),
+                   "the write to wait for its page")
+        self.cluster.must("kill", "-s", "USR2", reader)
+        self.assertEqual(client.line(), "reading")
+        tasks = Path(f"/proc/{field_of(real_pid, 'TracerPid')}/task")
+        eventually(lambda: any(") D " in stat_or_nothing(task) for task in tasks.iterdir()), "the read to wait for the pipe")
+        self.assertHears(client, listener)
+        self.rig.unstall()
+        self.assertEqual(client.line(), "text")
+
+    def test_a_program_whose_exec_waits_for_a_close_keeps_no_other_from_moving(self):
+        client, listener = self.beside_a_listener(STUCK_IN_EXEC, self.rig.files / "exec-log")
+        stuck, real_pid = client.expect(r"opened (\d+) (\d+)\n").groups()
+        self.rig.stall()
+        self.cluster.must("kill", "-s", "USR1", stuck)
+        eventually(lambda: Path(f"/proc/{real_pid}/wchan").read_text() == "request_wait_answer", "the exec to wait")
+        self.cluster.must("migrate", listener, 3)
+        self.assertHears(client, listener)
+        self.rig.unstall()
+        self.assertEqual(client.line(), "executed")
 
     def test_a_program_that_waits_for_a_page_holds_up_no_other_and_yields_to_ctrl_c(self):
         client = self.stall_on_a_page(threads=1)

@@ -181,6 +181,10 @@ Task prctl(Syscall& call) {
     case PR_GET_PDEATHSIG: co_return call.answer_with(call.arg(1), call.process.accounts.parent_death_signal);
     case PR_SET_CHILD_SUBREAPER:
       co_return call.refuse(EINVAL, "cannot adopt orphans (PR_SET_CHILD_SUBREAPER): they all go to init");
+    case PR_SET_DUMPABLE:
+      co_return call.refuse(EPERM,
+                            "cannot close its memory to its user's other processes (PR_SET_DUMPABLE): only a "
+                            "job of root's can, so keep secrets outside the job");
     default: co_await add_own_filter(call);
   }
 }

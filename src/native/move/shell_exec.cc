@@ -92,7 +92,7 @@ bool become_shell(Process& process) {
                      .directory = std::move(setting.directory),
                      .umask = setting.umask,
                      .limits = std::move(setting.limits),
-                     .niceness = setting.niceness,
+                     .niceness = std::max(setting.niceness - process.services().added_niceness(), 0),
                      .descriptors = std::move(descriptors)},
                     setting.ignored, signals_pending_in(process));
   return true;

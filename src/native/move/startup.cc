@@ -1,14 +1,13 @@
 #include "native/move/startup.h"
 
+#include <sys/resource.h>
+
 #include <fstream>
 
 #include "native/move/restore.h"
 
 namespace vproc::native {
 namespace {
-
-// So that programs which saturate every core cannot hold up the daemon's heartbeats.
-constexpr int fenced_niceness = 10;
 
 SignalMask ignored_by(const Vproc& self) {
   SignalMask ignored = 0;
@@ -71,7 +70,9 @@ Task Startup::bring_up() {
     spawned_.reset();
     leader.mark_parked();
     if (char byte = 0; !leader.tracee.read_at_once(leader.tracee.registers().rsp, {&byte, 1})) {
-      throw Refusal("its memory may not be read: it must be a program that its user can read");
+      throw Refusal(
+          "a program that may be executed but not read cannot run in a job: give its user the right to read "
+          "it");
     }
     if (blueprint_->local_program && blueprint_->local_program != local_program_of(process_))
       throw Refusal(fmt::format("{} is a different file there", blueprint_->setting.path));
@@ -105,12 +106,12 @@ Task Startup::furnish(Injector& injector) {
 SpawnRequest Startup::prepare_request() {
   Services& services = process_.services();
   const Vproc& self = process_.self();
-  Setting& setting = blueprint_->setting;
-  if (services.agent.is_fenced()) setting.niceness = std::max(setting.niceness, fenced_niceness);
+  const Setting& setting = blueprint_->setting;
   SpawnRequest request{.setting = setting};
   request.traps.has_listener = services.agent.is_fenced() && Listeners::are_supported();
   request.traps.making = services.places.has_value();
   if (blueprint_->stage == Blueprint::Stage::unstarted) {
+    request.setting.niceness = std::min(setting.niceness + services.added_niceness(), PRIO_MAX - 1);
     request.setting.ignored = ignored_by(self);
     process_.signals().maybe_ignored = request.setting.ignored;
     request.setting.blocked = self.blocked();

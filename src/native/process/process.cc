@@ -18,6 +18,15 @@ constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
 constexpr int cannot_execute = 126;
 constexpr Pproc::Freeze::State not_yet = Pproc::Freeze::State::not_yet;
 
+// The kernel closes the memory of a program that its user may not read, even to its tracer.
+std::string_view objection_to_program(const Tracee& tracee) {
+  const Registers registers = tracee.registers();
+  if (!registers.is_64_bit()) return "is a 32-bit program, and those cannot run in a job";
+  if (char byte = 0; geteuid() != 0 && !tracee.read_at_once(registers.rsp, {&byte, 1}) && errno == EPERM)
+    return "may be executed but not read, so it cannot run in a job: give its user the right to read it";
+  return {};
+}
+
 }  // namespace
 
 Process::Process(Services& services, std::unique_ptr<Blueprint> blueprint)
@@ -101,8 +110,8 @@ void Process::complain(std::string_view predicate) {
 
 // A program that has just been executed, and has not begun.
 void Process::check_program() {
-  if (!threads_.front()->tracee.registers().is_64_bit()) {
-    complain("is a 32-bit program, and those cannot run in a job");
+  if (const std::string_view objection = objection_to_program(threads_.front()->tracee); !objection.empty()) {
+    complain(objection);
     is_killed_ = true;
     kill_real();
     return self_->exit(Status::exited(cannot_execute));
@@ -147,7 +156,8 @@ void Process::stop() {
 
 void Process::look_around() {
   const auto& places = services_->places;
-  if (places && is_running() && !startup_ && !departure_) self_->note(surroundings_of(*this, *places));
+  if (!places || !is_running() || startup_ || departure_ || may_be_executing()) return;
+  self_->note(surroundings_of(*this, *places));
 }
 
 void Process::hold_threads() {

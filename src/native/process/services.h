@@ -29,6 +29,9 @@ struct Services {
 
   // Made for the first program. Throws std::runtime_error.
   Tracer& tracer();
+  // A program is this much nicer than its job asks, so that programs which saturate every core cannot hold up
+  // the daemon's heartbeats. Jobs thus keep the order, and the ratios, that their own niceness gives them.
+  int added_niceness() const { return agent.is_fenced() ? 10 : 0; }
   void listen_to(RealFd listener);  // Throws Refusal.
 
   RemoteVproc& add_child();

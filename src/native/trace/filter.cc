@@ -114,7 +114,7 @@ void trap_processes(Rules& rules) {
   rules.deny(ENOSYS, {SYS_clone3, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_kcmp, SYS_io_uring_setup});
   if (geteuid() == 0) rules.trap({SYS_setuid, SYS_setreuid, SYS_setresuid});
   // Only root could still see the process's memory and descriptors.
-  if (geteuid() != 0) rules.deny(EPERM, {SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
+  if (geteuid() != 0) rules.trap({SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
 }
 
 // For the mutexes that name their owner, and the locks that a file's home must know of.
