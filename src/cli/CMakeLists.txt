@@ -5,7 +5,6 @@ find_package(nlohmann_json REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
 vproc_program(vp SOURCES ${sources} USES vproc_client vproc_etcd vproc_files vproc_obituary vproc_ties
               CLI11::CLI11 nlohmann_json::nlohmann_json)
-target_compile_definitions(vp PRIVATE VPROC_VERSION="${PROJECT_VERSION}")
 
 # Whoever runs vp waits while each shared library is loaded, and again while it is unmapped. Only the C library
 # and OpenSSL are worth that, for their security updates. journal/fixed-tail.md has the figures.

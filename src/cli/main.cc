@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "cli/command.h"
+#include "net/version.h"
 
 namespace vproc::cli {
 
@@ -83,7 +84,7 @@ int dispatch(std::vector<std::string> words) {
     return success;
   }
   if (name == "--version") {
-    fmt::print("vp {}\n", VPROC_VERSION);
+    fmt::print("vp {}\n", net::release);
     return success;
   }
 

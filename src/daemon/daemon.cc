@@ -100,7 +100,8 @@ net::Outcome<> Daemon::join(bool replace_coordinators) {
                                   .lease = config_.lease,
                                   .takes_work = config_.takes_work,
                                   .capacity = config_.capacity,
-                                  .is_beside_store = is_beside_store};
+                                  .is_beside_store = is_beside_store,
+                                  .protocol = net::wire_version};
   membership_ = std::make_unique<Membership>(options, timers_, *store_, membership_hooks());
   return net::Directory(config_.folder)
       .announce(config_.node, options.address)
@@ -184,8 +185,8 @@ DataPathHooks Daemon::data_path_hooks() {
 }
 
 void Daemon::run() {
-  spdlog::info("node {} of machine {} listens at {}", number_of(config_.node), config_.machine,
-               config_.address.text());
+  spdlog::info("vpd {}: node {} of machine {} listens at {}", net::release, number_of(config_.node),
+               config_.machine, config_.address.text());
   await_signal();
   for (step(); phase_ != Phase::stopped; step()) wait();
   net::Directory(config_.folder).withdraw(config_.node);

@@ -13,6 +13,7 @@
 #include "daemon/log.h"
 #include "daemon/small_objects.h"
 #include "daemon/spare_buffers.h"
+#include "net/version.h"
 #include "obituary/watcher.h"
 
 namespace {
@@ -77,6 +78,8 @@ int main(int argc, char** argv) {
     CLI::App app("One node of a vproc cluster. SIGTERM makes it move its processes away and leave.", "vpd");
     app.add_option("-c,--config", path, "A TOML file with node, address, credentials and [etcd] endpoints")
         ->required();
+    app.set_version_flag("--version",
+                         fmt::format("vpd {} (protocol {})", vproc::net::release, vproc::net::wire_version));
     app.add_flag("--replace-coordinators", replace_coordinators,
                  "Take over from the coordinators on record, which must all have stopped for good");
     try {

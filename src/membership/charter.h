@@ -22,6 +22,9 @@ struct Enrolment {
 };
 
 struct Charter {
+  // MembershipOptions's, of the node that wrote it. First in every version, so that a mismatch can be
+  // explained.
+  std::uint32_t protocol = 0;
   std::uint64_t cluster = 0;  // Random. Keeps daemons that outlived a wiped store away from its new users.
   ViewNumber number = 0;
   ViewNumber term = 0;  // The view that last changed the coordinators.

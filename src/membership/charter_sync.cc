@@ -35,8 +35,24 @@ void CharterSync::read_record() {
   }));
 }
 
+// A coordinator takes its place back through the store alone. Without this check, one that cannot understand
+// the others would be counted in their majority.
+bool CharterSync::may_use(std::string_view record) {
+  const auto theirs = Reader(record).take<std::uint32_t>();
+  const MembershipOptions& options = context_.options;
+  if (theirs == options.protocol || options.replace_coordinators) return true;
+  if (std::exchange(refused_protocol_, theirs) != theirs) {
+    context_.log(
+        "cannot join: the cluster speaks protocol {}, and this build speaks {}. Install the cluster's build "
+        "here; or stop every node, upgrade them all, and start one with --replace-coordinators",
+        theirs, options.protocol);
+  }
+  return false;
+}
+
 void CharterSync::take_record(const Store::Entries& entries) {
   const auto found = entries.find(record_key);
+  if (found != entries.end() && !may_use(found->second)) return;
   std::optional<Charter> stored = found == entries.end() ? Charter{} : decode<Charter>(found->second);
   if (!stored || !stored->is_well_formed()) {
     return context_.log("the store's {} is damaged, or was written by another version", record_key);
@@ -67,6 +83,7 @@ void CharterSync::commit(Charter next) {
   INVARIANT(!committing_ && next.number == context_.charter.number + 1, "view {} is out of turn",
             next.number);
   committing_ = true;
+  next.protocol = context_.options.protocol;
   Store::Transaction swap{.expected = {view_fence(context_.charter.number)},
                           .writes = {view_fence(next.number), {record_key, encode(next)}}};
   context_.store.commit(std::move(swap), lifetime_.guard([this, next = std::move(next)](Result<bool> made) {

@@ -31,6 +31,7 @@ class CharterSync {
   };
 
   void read_record();
+  bool may_use(std::string_view record);
   void take_record(const Store::Entries& entries);
   void disown(ViewNumber stored);
   void announce();
@@ -42,6 +43,7 @@ class CharterSync {
   bool loaded_ = false;
   bool reading_ = false;
   bool committing_ = false;
+  std::optional<std::uint32_t> refused_protocol_;  // Logged once.
   Assembly assembly_;
   ViewNumber fetched_from_ = 0;  // Our view when we last fetched,
   Instant fetch_again_{};        // and when to give up on that.

@@ -109,6 +109,9 @@ struct MembershipOptions {
   bool takes_work = true;
   Capacity capacity;
   bool is_beside_store = false;  // A member of the store runs on its machine.
+  // The version of the messages between nodes. A node joins a cluster of another only to replace its
+  // coordinators.
+  std::uint32_t protocol = 0;
 };
 
 // The way that packets go between nodes, which may fail while datagrams pass.

@@ -9,11 +9,10 @@
 #include <variant>
 
 #include "net/credentials.h"
+#include "net/version.h"
 
 namespace vproc::net {
 
-// Rises whenever a message between nodes, or one of those below, changes.
-inline constexpr std::uint32_t wire_version = 4;
 // A client's greeting and its answer have not changed since this version.
 inline constexpr std::uint32_t oldest_client_greeting = 3;
 

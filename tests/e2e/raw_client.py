@@ -12,7 +12,7 @@ def constant(header, name):
     return int(re.search(rf"{name} = (\d+)", (ROOT / "src" / header).read_text())[1])
 
 
-WIRE_VERSION = constant("net/greeting.h", "wire_version")
+WIRE_VERSION = constant("net/version.cc", "wire_version")
 PROTOCOL_VERSION = constant("client/protocol.h", "protocol_version")
 
 
