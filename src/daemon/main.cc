@@ -35,8 +35,8 @@ int give_up(int status, std::string_view why) {
 
 }  // namespace
 
-// A sanitizer must see each object by itself.
-#ifndef VPROC_SANITIZED
+// A sanitizer must see each object by itself. VPROC_PLAIN_HEAP is for measuring what our own heap is worth.
+#if !defined(VPROC_SANITIZED) && !defined(VPROC_PLAIN_HEAP)
 using vproc::SmallObjects;
 using vproc::SpareBuffers;
 

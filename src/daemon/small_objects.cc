@@ -3,12 +3,15 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <cstdio>
+#include <cstdlib>
 #include <new>
 #include <utility>
 
 namespace vproc {
 
 SmallObjects::SmallObjects(std::size_t capacity) {
+  arc4random_buf(&secret_, sizeof secret_);
   const std::size_t size = capacity + capacity / page_size * sizeof(Page);
   void* mapped =
       mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
@@ -40,14 +43,16 @@ bool SmallObjects::make_room(std::size_t grains) {
   std::byte* const memory = memory_of(page);
   const std::size_t size = grains * grain;
   for (std::size_t end = page_size / size * size; end != 0; end -= size) {
-    page.free = new (memory + end - size) FreeCell{page.free};
+    std::byte* const cell = memory + end - size;
+    page.free = new (cell) FreeCell{page.free, seal_of(cell)};
   }
   with_room_[grains].push_front(page);
   return true;
 }
 
 void SmallObjects::release_later(void* object) {
-  auto* cell = new (object) FreeCell{deferred_.load()};
+  auto* cell = static_cast<FreeCell*>(object);  // Its seal is left as it is, for `release` to see.
+  cell->next = deferred_.load();
   while (!deferred_.compare_exchange_weak(cell->next, cell)) {
   }
 }
@@ -56,6 +61,11 @@ void SmallObjects::release_deferred() {
   if (deferred_.load() == nullptr) return;
   for (FreeCell* cell = deferred_.exchange(nullptr); cell != nullptr;)
     release(std::exchange(cell, cell->next));
+}
+
+void SmallObjects::stop_at_second_release() {
+  std::fputs("vpd: an object was freed twice\n", stderr);  // Nothing that allocates can be trusted now.
+  std::abort();
 }
 
 void SmallObjects::trim() {

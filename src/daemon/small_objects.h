@@ -9,6 +9,7 @@
 #include <boost/intrusive/list.hpp>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 
 namespace vproc {
 
@@ -43,7 +44,9 @@ class SmallObjects {
 
   struct FreeCell {
     FreeCell* next;
+    std::uintptr_t seal;  // Its `seal_of` while it is in a page's list, so that a second release shows.
   };
+  static_assert(sizeof(FreeCell) <= grain);
   // Kept apart from its page, so that an empty page need not be touched.
   struct Page : boost::intrusive::list_base_hook<boost::intrusive::link_mode<boost::intrusive::normal_link>> {
     FreeCell* free = nullptr;  // Null if it is full.
@@ -57,9 +60,12 @@ class SmallObjects {
     return reinterpret_cast<std::uintptr_t>(object) - reinterpret_cast<std::uintptr_t>(memory_);
   }
   std::byte* memory_of(const Page& page) const { return memory_ + (&page - pages_) * page_size; }
+  std::uintptr_t seal_of(const void* cell) const { return reinterpret_cast<std::uintptr_t>(cell) ^ secret_; }
   bool make_room(std::size_t grains);
   void release_deferred();
+  [[noreturn]] static void stop_at_second_release();
 
+  std::uintptr_t secret_ = 0;  // Keeps a script from spelling a seal in a string of its own.
   std::size_t capacity_ = 0;
   std::byte* memory_ = nullptr;
   Page* pages_ = nullptr;
@@ -78,6 +84,7 @@ inline void* SmallObjects::allocate(std::size_t size) {
   Page& page = pages.front();
   FreeCell* cell = page.free;
   page.free = cell->next;
+  cell->seal = 0;
   ++page.used;
   if (page.free == nullptr) pages.pop_front();
   return cell;
@@ -85,9 +92,13 @@ inline void* SmallObjects::allocate(std::size_t size) {
 
 inline void SmallObjects::release(void* object) {
   Page& page = pages_[offset_of(object) / page_size];
+  std::uintptr_t seal = 0;
+  std::memcpy(&seal, static_cast<const std::byte*>(object) + offsetof(FreeCell, seal), sizeof seal);
+  if (page.used == 0 || seal == seal_of(object)) [[unlikely]]
+    stop_at_second_release();
   Pages& pages = with_room_[page.grains];
   if (page.free == nullptr) pages.push_back(page);
-  page.free = new (object) FreeCell{page.free};
+  page.free = new (object) FreeCell{page.free, seal_of(object)};
   // The page in use stays, or an object that comes and goes would have one divided up each time.
   if (--page.used != 0 || &page == &pages.front()) return;
   pages.erase(pages.iterator_to(page));

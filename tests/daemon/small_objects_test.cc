@@ -75,6 +75,14 @@ TEST(SmallObjects, WhatAnotherThreadReleasesIsUsedAgainForAnySize) {
   EXPECT_EQ(fill(heap, 512).size() * 512 + fill(heap, 64).size() * 64, 64 * page);
 }
 
+TEST(SmallObjects, StopsTheProcessWhenAnObjectIsReleasedTwice) {
+  SmallObjects heap(page);
+  const std::vector<void*> objects = fill(heap, 8);
+  heap.release(objects[0]);
+  heap.release(objects[1]);
+  EXPECT_DEATH(heap.release(objects[0]), "freed twice");
+}
+
 TEST(SmallObjects, LeavesToMallocWhatIsLargeAndEverythingIfItHasNoAddresses) {
   EXPECT_EQ(SmallObjects(page).allocate(SmallObjects::largest + 1), nullptr);
   SmallObjects refused(std::size_t{1} << 62);
