@@ -120,7 +120,7 @@ class ClientStreams::Home {
   Credit credit() {
     if (queued_ >= capacity && !was_full_) flush();
     const bool has_failed = std::ranges::any_of(errors_, [](int error) { return error != 0; });
-    if (has_failed || queued_ >= capacity) return {};
+    if (has_failed || queued_ >= capacity) return {.is_closed = has_failed};
     const std::size_t share =
         std::clamp<std::size_t>(all_credit / askers_.size(), standing_credit, chunk_size);
     return {static_cast<std::uint32_t>(share), foreground_ && (devices_.modes().local & TOSTOP) == 0};

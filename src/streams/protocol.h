@@ -21,11 +21,14 @@ using Ticket = std::uint64_t;  // Numbers a node's requests, upward.
 inline constexpr int lost_stream = -1;   // No node can carry on for that home.
 inline constexpr int damaged_file = -2;  // The file's lock has gone with it, or bytes that it had accepted.
 inline constexpr int lost_answer = -3;   // The pipe had left it, but it may have served this request before.
+// For a Deliver that has reached a node ahead of the stretch before it. It is to be sent again.
+inline constexpr int out_of_turn = -4;
 
 struct Read {
   std::uint32_t limit = 0;
   Until until = Until::any;
-  std::uint32_t loan = 0;  // For a client: it may lend up to this much of what follows.
+  std::uint32_t loan = 0;       // The home may lend up to this much of what follows.
+  bool may_share_loan = false;  // Even if other nodes hold the end too.
 };
 struct Write {
   std::string data;
@@ -55,7 +58,9 @@ struct SetWindow {
   WindowSize window;
 };
 struct HangUp {};
-struct Keep {  // For a client: another node may repeat this request of ours, at any time.
+// For a client: another node may repeat this request of ours, at any time. For a node: it stands for a
+// request whose caller has gone, and only fetches the answer, which may have a loan to be ended.
+struct Keep {
   Ticket ticket = 0;
 };
 
@@ -68,7 +73,10 @@ struct RequestName {
 // What a node may write behind before its client has said anything.
 inline constexpr std::uint32_t standing_credit = 4 << 10;
 
-// Calls on a client's streams that have already returned.
+// The most that a pipe lets its writers be ahead of its readers.
+inline constexpr std::uint32_t largest_window = 1 << 20;
+
+// Calls on one stream, or on a client's, that have already returned.
 struct Deferred {
   RequestName name;  // Numbered upward by the node where they were made. Other nodes may pass them on.
   Channel channel = Channel::output;
@@ -76,7 +84,7 @@ struct Deferred {
   std::uint64_t bytes_read = 0;  // Of that node's loan.
   bool ends_loan = false;
 };
-struct Deliver {              // For a client: a stretch of the sender's backlog.
+struct Deliver {              // A stretch of the sender's backlog.
   std::uint64_t follows = 0;  // Unless 0, the `last` of the stretch before it, which is not yet acknowledged.
   std::uint64_t last = 0;
   std::vector<Deferred> calls;
@@ -84,6 +92,7 @@ struct Deliver {              // For a client: a stretch of the sender's backlog
 struct Credit {
   std::uint32_t bytes = 0;      // How much may be written behind and not yet be acknowledged.
   bool frees_terminal = false;  // Job control is on, and would let any process write.
+  bool is_closed = false;  // A write of the client's has failed, so there will never be any credit again.
 };
 
 using Operation = std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
@@ -97,10 +106,10 @@ struct Answer {
   std::string data;
   std::optional<TerminalState> terminal;
   bool background = false;  // The caller may not use the terminal now.
-  // From a client only.
   std::optional<Credit> credit;
   std::string loan;
-  std::optional<Incarnation> borrower;  // Why a read must wait.
+  bool is_loan_exclusive = false;       // From a node: see Account::Loan.
+  std::optional<Incarnation> borrower;  // From a client: why a read must wait.
 
   bool is_wait() const { return error == EAGAIN || background; }
 };
@@ -146,6 +155,8 @@ struct Request {
   Operation operation;
   Ticket oldest = 0;  // This node has the answer to each request on the stream before that one.
   bool is_repeat = false;
+  std::uint32_t credit =
+      0;  // For a pipe's write end: how far the node would like to be ahead of the readers.
 };
 struct Reply {
   static constexpr std::string_view name = "StreamReply";
@@ -169,6 +180,15 @@ struct Release {
   static constexpr std::string_view name = "ReleaseStream";
   End end;
   Ticket ticket = 0;  // Unless 0, it is answered with Held.
+};
+// The pipe has lost its last reader, so no more may be written behind.
+struct RecallCredit {
+  static constexpr std::string_view name = "RecallStreamCredit";
+  StreamId stream;
+};
+struct CreditReturned {
+  static constexpr std::string_view name = "StreamCreditReturned";
+  StreamId stream;
 };
 // From a former home, for a Request or a Hold that it has not acted on.
 struct Redirect {

@@ -21,26 +21,29 @@ struct Streams::Parts {
         arbiter(roster, post, barrier),
         recovery(roster, post, barrier, homes, files),
         gateway(roster, timers, post, barrier),
-        holdings(roster, post, barrier, homes),
+        holdings(roster, timers, post, barrier, homes),
         clients(roster, timers, post, hooks),
-        queues(roster, timers, post, clients,
+        queues(roster, timers, post, clients, holdings,
                {.has_processes = [&core](JobId job) { return core.has_processes(job); },
                 .output_lost =
                     [&core](JobId job) {
                       core.add_notice(job, {"some of the job's output was lost, as its client had gone"});
                     },
-                .awaited = [this](JobId job) { loans.end(job); },
+                .awaited = [this](JobId job) { loans.end(job, nullptr); },
                 .moved = std::bind_front(&LastWords::note_move, &last_words)}),
         last_words(roster, post, barrier, queues),
         loans(timers, queues),
-        deferral(core, homes, queues, loans),
+        deferral(core, homes, holdings, queues, loans),
         descriptions(homes, holdings),
         calls(timers, files, descriptions, holdings, clients, deferral,
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }) {
     homes.backlogs = &queues;
     homes.debt_of_programs = std::bind_front(&Queues::debt_of_programs, &queues);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
-    clients.on_loan(std::bind_front(&Loans::accept, &loans));
+    clients.on_loan([this](JobId job, std::string_view bytes) { loans.accept(job, nullptr, bytes, false); });
+    holdings.on_loan([this](JobId job, const Loans::Source& source, const Answer& answer) {
+      loans.accept(job, source, answer.loan, answer.is_loan_exclusive);
+    });
     homes.jobs_with_programs = [&core] {
       absl::btree_set<JobId> jobs;
       for (Vproc* resident : core.residents()) {
@@ -74,6 +77,9 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
     : parts_(std::make_unique<Parts>(roster, timers, post, barrier, kernel, files)) {
   kernel.hooks().watch_holdings = std::bind_front(&Holdings::watch, &parts_->holdings);
   kernel.hooks().backlogs = &parts_->queues;
+  kernel.hooks().last_debt = [&parts = *parts_](const Vproc& leaving) {
+    return parts.loans.end_all_read_by(leaving.job().id, leaving.pid());
+  };
 }
 
 // Closes that are waiting for a backlog go with it, and must not start to wait again.
@@ -140,23 +146,37 @@ std::vector<int> Streams::kernel_descriptors(JobId job) const {
 }
 
 bool Streams::prepare_for_program(JobId job, std::span<const Stream> streams) {
-  parts_->homes.read_ahead().put_back_all(job);
+  parts_->deferral.forget_file_contents(job);
   return std::ranges::all_of(streams, [this](const Stream& stream) {
     return stream == nullptr || parts_->descriptions.has_exact_offset(*stream);
   });
 }
 
 bool Streams::write_behind(const Vproc& writer, const Stream& stream, std::string_view data) {
-  if (stream == nullptr || stream->kind() != Description::Kind::client || stream->is_terminal() ||
-      !stream->is_writable())
-    return false;
-  parts_->queues.add_programs_output(writer.job().id, writer.pid(), *as_plain(*stream)->fields.channel, data);
+  if (stream == nullptr || stream->is_terminal() || !stream->is_writable()) return false;
+  const JobId job = writer.job().id;
+  if (stream->kind() == Description::Kind::pipe) {
+    parts_->queues.add_programs_output(job, writer.pid(), std::static_pointer_cast<Holding>(stream),
+                                       Channel::output, data);
+    return true;
+  }
+  if (stream->kind() != Description::Kind::client) return false;
+  parts_->queues.add_programs_output(job, writer.pid(), nullptr, *as_plain(*stream)->fields.channel, data);
   return true;
 }
 
 Debt Streams::debt_of_programs(JobId job) const { return parts_->queues.debt_of_programs(job); }
 
 std::uint32_t Streams::credit_for_programs(JobId job) { return parts_->queues.watch_credit(job); }
+
+std::uint32_t Streams::credit_for_programs(JobId job, const Stream& stream) {
+  if (stream == nullptr || !stream->is_writable()) return 0;
+  if (stream->kind() == Description::Kind::client) return credit_for_programs(job);
+  if (stream->kind() != Description::Kind::pipe) return 0;
+  auto& holding = static_cast<Holding&>(*stream);
+  holding.window = largest_window;
+  return parts_->holdings.credit_left(holding);
+}
 
 std::uint32_t Streams::type_of(const Stream& stream) const {
   return stream == nullptr ? 0 : Descriptions::type_of(*stream);

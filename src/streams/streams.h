@@ -61,12 +61,15 @@ class Streams {
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
   // Call before a real program starts with `streams`. If false, call again in a moment: they were read ahead.
   bool prepare_for_program(JobId job, std::span<const Stream> streams);
-  // Output that a real program has written behind. False unless `stream` leads to the client, and is no
-  // terminal.
+  // Output that a real program has written behind. It is taken with or without credit. False unless
+  // `stream` is a pipe, or leads to the client and is no terminal.
   bool write_behind(const Vproc& writer, const Stream& stream, std::string_view data);
   // The place of the last such output in the job's backlog, or 0. Its host must hold back whatever follows.
   Debt debt_of_programs(JobId job) const;
-  std::uint32_t credit_for_programs(JobId job);
+  std::uint32_t credit_for_programs(JobId job);  // The client's.
+  // For a pipe, how much more may be written behind now. From the first such question on, each answer from
+  // its home brings credit that lasts 50 ms: with none, make an Io::await or an ordinary write.
+  std::uint32_t credit_for_programs(JobId job, const Stream& stream);
   // The S_IFMT bits: a pipe or a client's stream is S_IFIFO, a terminal S_IFCHR.
   std::uint32_t type_of(const Stream& stream) const;
   // The path by which a file or FIFO was opened, if that is known.

@@ -35,8 +35,8 @@ class Backlogs {
   virtual bool can_carry(JobId job, Debt debt, Pid child, Pid parent) const = 0;
   virtual void bequeath(JobId job, Pid child,
                         Pid parent) = 0;  // The parent answers for its output from now on.
-  // The backlog up to `debt`, for `adopt` on another node. This node keeps it too, and the client drops
-  // repeats.
+  // The backlog up to `debt`, for `adopt` on another node. This node keeps it too, and homes drop
+  // repeats. With no debt it is empty, unless this node knows that the client's output has closed.
   virtual std::string copy(JobId job, Debt debt) = 0;
   virtual Debt adopt(JobId job, std::string_view copy, Pid owner) = 0;
   // A process has moved with a copy of a debt that is not safe.

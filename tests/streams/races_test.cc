@@ -23,7 +23,7 @@ struct Part {
   Handover handover{roster, timers, post, barrier, homes, no_files(), nullptr};
   Arbiter arbiter{roster, post, barrier};
   Recovery recovery{roster, post, barrier, homes, no_files()};
-  Holdings holdings{roster, post, barrier, homes};
+  Holdings holdings{roster, timers, post, barrier, homes};
   Descriptions descriptions{homes, holdings};
 };
 

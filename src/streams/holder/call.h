@@ -67,6 +67,7 @@ struct Call : WaiterHook {
 
   Task task;
   Stream stream;
+  JobId job;
   IoResult result;
   std::function<void()> wake;
   bool is_polled = false;  // Right now, so there is nobody to wake.

@@ -96,6 +96,7 @@ void Calls::give_up_calls() {
 
 bool Calls::advance(const std::shared_ptr<Call>& call, Vproc& self) {
   call->wake = [&self] { self.wake(); };
+  call->job = self.job().id;
   call->is_polled = true;
   while (step(call, self)) {
   }
@@ -137,6 +138,7 @@ void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
   if (deferral_.intercept(*call, self)) return;
   const Plain* plain = as_plain(*call->stream);
   if (plain == nullptr) {
+    deferral_.prepare_for_home(*call, self);
     if (call->task.opening) asking_for_writers_.push_back(call);
     return holdings_.ask(
         call, call->task.opening ? retry_soon(*call) : static_cast<Holding&>(*call->stream).waiters);

@@ -111,7 +111,7 @@ void ClientRoutes::send(Route& route, Ticket ticket) {
   const auto call = open.call.lock();
   // A call that was given up is asked about only for its answer, which may have a loan for this node to end.
   Operation operation = call != nullptr  ? call->next_request()
-                        : open.last != 0 ? Operation(listener_->delivery(route.job, open.after, open.last))
+                        : open.last != 0 ? Operation(keeper_->delivery(route.job, open.after, open.last))
                                          : Keep{open.keeps};
   if (route.place->state != State::attached)
     return answer(route, ticket, answer_without_client(route.place->state, operation));
@@ -137,9 +137,9 @@ void ClientRoutes::answer(Route& route, Ticket ticket, Answer answer) {
   }
   const OpenRequest request = std::move(route.requests.extract(found).mapped());
   route.to_keep.erase(request.keeps);
-  if (answer.credit) listener_->on_credit(route.job, *answer.credit);
+  if (answer.credit) keeper_->on_credit(route.job, *answer.credit);
   if (!answer.loan.empty()) loan_(route.job, answer.loan);
-  if (request.last != 0) listener_->on_delivered(route.job, request.last, answer.error);
+  if (request.last != 0) keeper_->on_delivered(route.job, request.last, answer.error);
   const bool has_borrower_died = answer.borrower && !roster_.is_alive(*answer.borrower);
   if (answer.borrower) route.borrower = answer.borrower;
   const auto call = request.call.lock();
@@ -162,7 +162,7 @@ void ClientRoutes::stall_backlog(const Route& route, Ticket up_to, bool is_stran
   for (const auto& [ticket, request] : route.requests) {
     if (ticket <= up_to) last = std::max(last, request.last);
   }
-  if (last != 0) listener_->on_stalled(route.job, last, is_stranded);
+  if (last != 0) keeper_->on_stalled(route.job, last, is_stranded);
 }
 
 // Those that wait ask again, which finds the client; if none does, nobody need look for it.

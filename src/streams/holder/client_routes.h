@@ -9,27 +9,15 @@
 
 #include "link/post.h"
 #include "streams/attachment.h"
+#include "streams/holder/backlog_keeper.h"
 #include "streams/holder/call.h"
-#include "vproc/backlogs.h"
 
 namespace vproc::streams {
 
 class ClientRoutes {
  public:
-  // The keeper of the backlogs.
-  class Listener {
-   public:
-    virtual Deliver delivery(JobId job, Debt after, Debt last) = 0;
-    virtual void on_delivered(JobId job, Debt last, int error) = 0;
-    virtual void on_stalled(JobId job, Debt last, bool is_stranded) = 0;
-    virtual void on_credit(JobId job, const Credit& credit) = 0;
-
-   protected:
-    ~Listener() = default;
-  };
-
   ClientRoutes(Roster& roster, Timers& timers, Post& post, const StreamHooks& hooks);
-  void set_listener(Listener& listener) { listener_ = &listener; }
+  void set_keeper(BacklogKeeper& keeper) { keeper_ = &keeper; }
   void on_loan(std::function<void(JobId, std::string_view bytes)> handler) { loan_ = std::move(handler); }
 
   // Sends a stretch of the job's backlog, and again if need be.
@@ -79,7 +67,7 @@ class ClientRoutes {
   Timers& timers_;
   Post& post_;
   const StreamHooks& hooks_;
-  Listener* listener_ = nullptr;
+  BacklogKeeper* keeper_ = nullptr;
   std::function<void(JobId, std::string_view)> loan_;
   absl::btree_map<JobId, std::shared_ptr<Route>> routes_;
   Ticket next_ticket_ = 1;

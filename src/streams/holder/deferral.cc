@@ -24,15 +24,20 @@ bool Deferral::intercept(Call& call, Vproc& self) {
   if (const auto* on_path = std::get_if<PathOperation>(&call.task.what)) {
     const bool needs_no_file = call.stream != nullptr || on_path->path == "/dev/null";
     if (needs_no_file || only_looks(*on_path)) return false;
-    homes_.read_ahead().put_back_all(self.job().id);
+    forget_file_contents(self.job().id);
     return wait_for_debt(call, self);
   }
   if (const Plain* plain = as_plain(*call.stream))
     return defer(call, self, *plain) || wait_for_debt(call, self);
-  if (call.stream->kind() == Description::Kind::file && call.operation<Write>() != nullptr)
-    homes_.read_ahead().put_back_all(self.job().id);
-  return !pass_debt_through(call, self, static_cast<const Holding&>(*call.stream)) &&
-         wait_for_debt(call, self);
+  const auto holding = std::static_pointer_cast<Holding>(call.stream);
+  if (holding->reference.is_file && call.operation<Write>() != nullptr) forget_file_contents(self.job().id);
+  if (defer(call, self, holding)) return true;
+  return !pass_debt_through(call, self, *holding) && wait_for_debt(call, self);
+}
+
+void Deferral::forget_file_contents(JobId job) {
+  homes_.read_ahead().put_back_all(job);
+  loans_.end_all_of_files(job);
 }
 
 // Only a shell's calls, since a real program can act on other processes in ways that we do not see.
@@ -44,20 +49,45 @@ bool Deferral::defer(Call& call, Vproc& self, const Plain& stream) {
     const std::string_view rest = std::string_view(write->data).substr(call.result.count);
     const bool is_terminal_shared = stream.is_terminal() && kernel_.uses_job_control(self);
     if (!may_defer || !queues_.has_credit(job, rest.size(), is_terminal_shared)) return false;
-    kernel_.add_debt(self, queues_.add_output(job, self.pid(), channel, rest));
+    kernel_.add_debt(self, queues_.add_output(job, self.pid(), nullptr, channel, rest));
     call.result.count = write->data.size();
     call.end(0);
     return true;
   }
-  if (channel != Channel::input || !loans_.has_loan(job)) return false;
-  const auto* read = call.operation<Read>();
-  if (read == nullptr || !may_defer) {
-    loans_.end(job);
-    return false;
+  if (channel != Channel::input || !loans_.has_loan(job, nullptr)) return false;
+  if (may_defer && read_from_loan(call, self, nullptr)) return true;
+  loans_.end(job, nullptr);
+  return false;
+}
+
+// A call joins a backlog that has no other target, or a loop that used two would put thousands of round trips
+// in it. A read of what only this node can read adds nothing to the backlog, so a real program may make it
+// too.
+bool Deferral::defer(Call& call, Vproc& self, const std::shared_ptr<Holding>& holding) {
+  const JobId job = self.job().id;
+  const auto may_join_backlog = [&] { return is_shell(self) && queues_.is_only_for(job, holding); };
+  if (const auto* write = call.operation<Write>()) {
+    const std::string_view rest = std::string_view(write->data).substr(call.result.count);
+    if (rest.size() > holdings_.credit_left(*holding) || !may_join_backlog()) return false;
+    if (homes_.is_here(holding->reference.address)) return false;
+    kernel_.add_debt(self, queues_.add_output(job, self.pid(), holding, Channel::output, rest));
+    call.result.count = write->data.size();
+    call.end(0);
+    return true;
   }
-  call.result.data = loans_.take(job, *read);
-  kernel_.add_debt(self, queues_.add_reading(job, self.pid(), call.result.data.size()));
-  if (loans_.is_used_up(job)) loans_.end(job);
+  if (!loans_.has_loan(job, holding)) return false;
+  if ((!loans_.is_shared(job, holding) || may_join_backlog()) && read_from_loan(call, self, holding))
+    return true;
+  loans_.end(job, holding);
+  return false;
+}
+
+bool Deferral::read_from_loan(Call& call, Vproc& self, const Loans::Source& source) {
+  const auto* read = call.operation<Read>();
+  if (read == nullptr) return false;
+  Loans::Taken taken = loans_.take(self.job().id, source, self.pid(), *read);
+  call.result.data = std::move(taken.data);
+  if (is_shell(self)) kernel_.add_debt(self, taken.debt);
   call.end(0);
   return true;
 }
@@ -89,12 +119,27 @@ bool Deferral::wait_for_debt(Call& call, Vproc& self) {
   return true;
 }
 
+// A node asks for credit or a loan only when its calls come in quick succession.
+void Deferral::prepare_for_home(Call& call, Vproc& self) {
+  const auto holding = std::static_pointer_cast<Holding>(call.stream);
+  const Reference& reference = holding->reference;
+  if (homes_.is_here(reference.address)) return;
+  if (auto* read = std::get_if<Read>(&std::get<Operation>(call.task.what))) {
+    const bool is_small = read->until == Until::newline || read->limit <= chunk_size / 4;
+    read->loan = is_small && !reference.writable ? loans_.appetite(self.job().id, holding) : 0;
+    read->may_share_loan = is_shell(self);
+  } else if (!reference.is_file && reference.writable && is_shell(self) &&
+             holdings_.was_just_answered(*holding)) {
+    holding->window = std::max<std::uint32_t>(holding->window, chunk_size);
+  }
+}
+
 void Deferral::prepare_for_client(Call& call, Vproc& self) {
   const JobId job = self.job().id;
   queues_.flush(job);
   auto* read = std::get_if<Read>(&std::get<Operation>(call.task.what));
   if (read != nullptr && read->until == Until::newline && is_shell(self) && !call.stream->is_terminal())
-    read->loan = loans_.appetite(job);
+    read->loan = loans_.appetite(job, nullptr);
   if (call.operation<SetForeground>() != nullptr) kernel_.note_job_control(self);
 }
 

@@ -116,9 +116,11 @@ int Descriptions::kernel_descriptor(JobId job, const Description& stream) const 
   const End& end = reference_of(stream).end;
   const auto home = homes_.find(end.stream);
   if (home == nullptr || !home->is_serving() || home->moved_from || !has_exact_offset(stream)) return -1;
+  if (home->open && home->account.loan) return -1;
   if (const KernelPipe* pipe = home->in_kernel.get()) {
     if (pipe->job != job || pipe->fetching == KernelPipe::Fetching::everything) return -1;
-    return end.side == Direction::out || pipe->has_real_reader ? pipe->descriptor(end.side) : -1;
+    const bool is_real = end.side == Direction::in ? pipe->has_real_reader : pipe->has_real_writer;
+    return is_real ? pipe->descriptor(end.side) : -1;
   }
   const int fd = home->open && home->open->job.id == job ? home->open->file->kernel_descriptor() : -1;
   if (fd >= 0) homes_.deputies().note_lent(home);
@@ -127,7 +129,7 @@ int Descriptions::kernel_descriptor(JobId job, const Description& stream) const 
 
 bool Descriptions::has_exact_offset(const Description& stream) const {
   const auto home = as_plain(stream) == nullptr ? homes_.find(reference_of(stream).end.stream) : nullptr;
-  return home == nullptr || !home->open || ReadAhead::is_exact(*home);
+  return home == nullptr || !home->open || (ReadAhead::is_exact(*home) && !home->open->is_fetching);
 }
 
 void Descriptions::save(Writer& image, const Stream& stream) {

@@ -7,6 +7,13 @@
 #include "streams/home/arbiter.h"
 
 namespace vproc::streams {
+namespace {
+
+// Credit must not outlive its use: a pipe in the kernel can lose its last reader with no word to its home.
+constexpr Duration credit_life = 50ms;
+constexpr Duration count_patience = 250ms;
+
+}  // namespace
 
 Holding::Holding(Holdings& holdings, const Reference& to)
     : Description(to.is_file ? Kind::file : Kind::pipe, to.readable, to.writable, false),
@@ -22,14 +29,20 @@ Holding::~Holding() {
   if (may_close || !owner->put_off_close(*this)) owner->close(reference);
 }
 
-Holdings::Holdings(Roster& roster, Post& post, Barrier& barrier, Homes& homes)
-    : roster_(roster), post_(post), homes_(homes) {
+Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes)
+    : roster_(roster), timers_(timers), post_(post), homes_(homes), count_timer_(timers, [this] {
+        stall_counts();
+      }) {
   homes.on_local_reply([this](Reply reply) { on_reply(std::move(reply)); });
   post.on<Reply>([this](Incarnation, Reply reply) { on_reply(std::move(reply)); });
   post.on<Held>([this](Incarnation, Held message) { drop_hold(message.ticket); });
   post.on<Redirect>([this](Incarnation, Redirect message) { on_redirect(message); });
   post.on<Ready>([this](Incarnation, Ready message) {
     if (Holding* holding = find(message.end)) holding->waiters.wake_all();
+  });
+  post.on<RecallCredit>([this](Incarnation from, RecallCredit message) {
+    if (Holding* holding = find({message.stream, Direction::out})) holding->is_recalled = true;
+    post_.send(from, CreditReturned{message.stream});
   });
   post.on<Rehomed>([this](Incarnation, Rehomed message) {
     if (Holding* holding = find(message.end)) return readdress(*holding, message.address);
@@ -125,10 +138,13 @@ void Holdings::close_after(Debt debt, std::shared_ptr<Holding> holding, std::sha
 // Whoever has waited for a pipe's last reader, and then writes, must get SIGPIPE.
 void Holdings::close(const Reference& reference) {
   const Incarnation home = reference.address.home;
-  const bool is_remote_reader = reference.type == S_IFIFO && reference.readable && home != roster_.self();
-  if (!watched_ || !is_remote_reader || !roster_.is_alive(home)) return send_release(reference.end, home);
+  const bool is_reader = reference.type == S_IFIFO && reference.readable;
+  if (!watched_ || !is_reader || !roster_.is_alive(home)) return send_release(reference.end, home);
+  const auto pipe = home == roster_.self() ? homes_.find(reference.end.stream) : nullptr;
+  if (pipe != nullptr && pipe->account.creditors.empty()) return send_release(reference.end, home);
   const Ticket ticket = watched_->emplace_back(next_ticket_++);
   holds_[ticket] = {reference.end, home};
+  if (home == roster_.self()) return homes_.release(home, {reference.end, ticket});
   post_.send(home, Release{reference.end, ticket});
 }
 
@@ -165,11 +181,8 @@ void Holdings::claim(Holding& holding) {
 }
 
 void Holdings::send_release(const End& end, Incarnation home) {
-  if (home == roster_.self()) {
-    homes_.release(home, end);
-  } else {
-    post_.send(home, Release{end});
-  }
+  if (home == roster_.self()) return homes_.release(home, {end});
+  post_.send(home, Release{end});
 }
 
 KernelHooks::Confirm Holdings::watch(const std::function<void()>& action) {
@@ -210,11 +223,45 @@ void Holdings::drop_hold(Ticket ticket) {
 void Holdings::ask(const std::shared_ptr<Call>& call, Waiters& waiters) {
   auto holding = std::static_pointer_cast<Holding>(call->stream);
   if (holding->reference.failure != 0) return call->end(holding->reference.failure);
+  open({call, std::move(holding), &waiters, call->job});
+}
+
+void Holdings::deliver(JobId job, std::shared_ptr<Holding> holding, Debt after, Debt last) {
+  if (holding->reference.failure != 0) return keeper_->on_delivered(job, last, 0);
+  if (holding->reference.is_file) count_timer_.set_within(count_patience);
+  open({.holding = std::move(holding), .waiters = nullptr, .job = job, .after = after, .last = last});
+}
+
+void Holdings::open(OpenRequest request) {
   const Ticket ticket = next_ticket_++;
-  const Incarnation home = holding->reference.address.home;
-  holding->unanswered.insert(ticket);
-  requests_.emplace(ticket, OpenRequest{call, std::move(holding), &waiters});
+  const Incarnation home = request.holding->reference.address.home;
+  request.holding->unanswered.insert(ticket);
+  requests_.emplace(ticket, std::move(request));
   if (roster_.is_alive(home)) send_request(ticket);
+}
+
+// A count of what was read from a file waits for a file system, which must not hold up SIGKILL.
+void Holdings::stall_counts() {
+  std::vector<std::pair<JobId, Debt>> overdue;
+  for (const auto& [ticket, request] : requests_) {
+    if (request.last == 0 || !request.holding->reference.is_file) continue;
+    if (ticket < overdue_) {
+      overdue.emplace_back(request.job, request.last);
+    } else {
+      count_timer_.set_within(count_patience);
+    }
+  }
+  overdue_ = next_ticket_;
+  for (const auto& [job, last] : overdue) keeper_->on_stalled(job, last, true);
+}
+
+bool Holdings::was_just_answered(const Holding& holding) const {
+  return holding.last_answer && timers_.now() - *holding.last_answer <= credit_life;
+}
+
+std::size_t Holdings::credit_left(const Holding& holding) const {
+  if (holding.is_recalled || holding.reference.failure != 0 || !was_just_answered(holding)) return 0;
+  return holding.credit - std::min<std::size_t>(holding.credit, holding.written_behind);
 }
 
 bool Holdings::is_with_dead_home(const OpenRequest& open) const {
@@ -226,10 +273,16 @@ void Holdings::send_request(Ticket ticket) {
   const Reference& reference = open.holding->reference;
   const Incarnation home = reference.address.home;
   const auto call = open.call.lock();
-  if (call == nullptr) return on_reply({ticket});
   open.is_repeat |= is_with_dead_home(open);
-  Request request{ticket, reference.end.stream, call->next_request(), *open.holding->unanswered.begin(),
-                  open.is_repeat};
+  Request request{ticket,         reference.end.stream, Keep{}, *open.holding->unanswered.begin(),
+                  open.is_repeat, open.holding->window};
+  if (open.last != 0) {
+    request.operation = keeper_->delivery(open.job, open.after, open.last);
+  } else if (call != nullptr) {
+    request.operation = call->next_request();
+  } else if (!open.is_repeat) {
+    return on_reply({ticket});
+  }
   open.home = home;
   if (home == roster_.self()) return homes_.serve(home, std::move(request));
   post_.send(home, request);
@@ -243,13 +296,38 @@ std::optional<Holdings::OpenRequest> Holdings::take_request(Ticket ticket) {
 }
 
 void Holdings::on_reply(Reply reply) {
+  const auto found = requests_.find(reply.ticket);
+  if (found == requests_.end()) return;
+  if (found->second.last != 0 && reply.answer.error == out_of_turn) return on_overtaking(reply.ticket);
   const auto open = take_request(reply.ticket);
-  const auto call = open ? open->call.lock() : nullptr;
+  Holding& holding = *open->holding;
+  holding.last_answer = timers_.now();
+  holding.credit = reply.answer.credit.value_or(Credit{}).bytes;
+  if (!reply.answer.loan.empty()) loan_(open->job, open->holding, reply.answer);
+  if (open->last != 0) {
+    // Whoever can still read a lost stream is killed, so it is for nobody to say that its output is missing.
+    if (reply.answer.error != 0) on_lost({holding.reference.end, reply.answer.error});
+    keeper_->on_delivered(open->job, open->last, 0);
+    return resume_requests(holding);
+  }
+  const auto call = open->call.lock();
   if (call == nullptr) return;
   // News of a later home can overtake this one's last reply, and that home knows of no waiters.
   if (reply.answer.is_wait() && open->home != open->holding->reference.address.home)
     return call->move_to(Call::Stage::ready);
   call->accept(std::move(reply.answer), *open->waiters);
+}
+
+// A stretch has reached a new home ahead of one that went to the old. It is sent again once that is answered.
+void Holdings::on_overtaking(Ticket ticket) {
+  RARE("streams: a stretch of a backlog overtakes one that was redirected");
+  OpenRequest& open = requests_.at(ticket);
+  open.home = {};
+  Holding& holding = *open.holding;
+  const auto is_earlier_stretch = [&](Ticket other) {
+    return other < ticket && requests_.at(other).last != 0;
+  };
+  if (std::ranges::none_of(holding.unanswered, is_earlier_stretch)) resume_requests(holding);
 }
 
 void Holdings::on_redirect(const Redirect& redirect) {

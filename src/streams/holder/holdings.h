@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include "streams/holder/backlog_keeper.h"
 #include "streams/holder/call.h"
 #include "streams/home/homes.h"
 #include "vproc/kernel.h"
@@ -35,15 +36,26 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
   Ticket hold = 0;
   bool may_close = false;  // Its close has waited for the backlog, and no process has had it since.
   absl::btree_set<Ticket> unanswered;
+
+  // For a pipe's write end.
+  std::uint32_t window = 0;  // The credit that this node asks for. 0 until it writes often.
+  std::uint32_t credit = 0;
+  bool is_recalled = false;
+  std::size_t written_behind = 0;  // And not yet acknowledged.
+  std::optional<Instant> last_answer;
 };
 
 class Holdings {
  public:
-  Holdings(Roster& roster, Post& post, Barrier& barrier, Homes& homes);
+  Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes);
   ~Holdings();
 
   // Gives the end of a job's backlog, which a close must not overtake.
   std::function<Debt(JobId)> end_of_backlog = [](JobId) { return Debt{}; };
+
+  void set_keeper(BacklogKeeper& keeper) { keeper_ = &keeper; }
+  using OnLoan = std::function<void(JobId, std::shared_ptr<Holding>, const Answer&)>;
+  void on_loan(OnLoan handler) { loan_ = std::move(handler); }
 
   // For an end that has just been made here, and so already counts this node.
   Stream add(Reference reference);
@@ -55,6 +67,11 @@ class Holdings {
 
   // `call` is on a Holding. If it is told to wait, it joins `waiters`.
   void ask(const std::shared_ptr<Call>& call, Waiters& waiters);
+  // Sends a stretch of the job's backlog, and again if need be.
+  void deliver(JobId job, std::shared_ptr<Holding> holding, Debt after, Debt last);
+  // How much more may be written behind now.
+  std::size_t credit_left(const Holding& holding) const;
+  bool was_just_answered(const Holding& holding) const;
 
   std::size_t size() const { return holdings_.size(); }
   std::size_t unanswered() const { return requests_.size() + holds_.size(); }
@@ -65,8 +82,10 @@ class Holdings {
     std::weak_ptr<Call> call;
     std::shared_ptr<Holding> holding;  // The home must outlast the request, even if the call does not.
     Waiters* waiters;
-    Incarnation home;        // None while it waits for a successor to a dead or former one.
-    bool is_repeat = false;  // A home that has died may have served it.
+    JobId job;
+    Debt after = 0, last = 0;  // Unless `last` is 0, it has no call, and is a Deliver.
+    Incarnation home;          // None while it waits for a successor to a dead or former one.
+    bool is_repeat = false;    // A home that has died may have served it.
   };
   struct OpenHold {  // Or a claim, or a release that an exit waits for.
     End end;
@@ -92,7 +111,10 @@ class Holdings {
   void on_redirect(const Redirect& redirect);
   void readdress(Holding& holding, const Address& address);
   bool is_with_dead_home(const OpenRequest& open) const;
+  void open(OpenRequest request);
   void send_request(Ticket ticket);
+  void on_overtaking(Ticket ticket);
+  void stall_counts();
   std::optional<OpenRequest> take_request(Ticket ticket);
   void claim(Holding& holding);
   void send_claim(Ticket ticket, const Holding& holding);
@@ -101,14 +123,19 @@ class Holdings {
   void on_view_change();
 
   Roster& roster_;
+  Timers& timers_;
   Post& post_;
   Homes& homes_;
+  BacklogKeeper* keeper_ = nullptr;
+  OnLoan loan_;
   absl::btree_map<End, Holding*> holdings_;
   Ticket next_ticket_ = 1;
   absl::btree_map<Ticket, OpenRequest> requests_;
   absl::btree_map<Ticket, OpenHold> holds_;
   std::optional<std::vector<Ticket>> watched_;  // The holds that the action under way relies on.
   std::vector<std::shared_ptr<LateClose>> watched_closes_;
+  Ticket overdue_ = 0;  // When the timer next rings, the requests before this one have taken too long.
+  Timer count_timer_;
 };
 
 }  // namespace vproc::streams

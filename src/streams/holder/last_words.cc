@@ -1,10 +1,11 @@
 #include "streams/holder/last_words.h"
 
 #include "base/invariant.h"
+#include "streams/holder/queues.h"
 
 namespace vproc::streams {
 
-LastWords::LastWords(Roster& roster, Post& post, Barrier& barrier, Backlogs& backlogs)
+LastWords::LastWords(Roster& roster, Post& post, Barrier& barrier, Queues& backlogs)
     : roster_(roster), post_(post), backlogs_(backlogs) {
   barrier.add_participant([this](Barrier::Done done) {
     on_all_kept_ = std::move(done);
@@ -49,8 +50,7 @@ void LastWords::give_to_gateways() {
     if (roster_.is_alive(key.second)) continue;
     RARE("streams: a process dies after it moved with output that its client lacks");
     if (moved.since == 0) moved.since = view;
-    const KeepLastWords message{name_of(key), view,
-                                *decode<std::vector<Deferred>>(backlogs_.copy(key.first, moved.debt))};
+    const KeepLastWords message{name_of(key), view, backlogs_.calls_on_client(key.first, moved.debt)};
     for (const Member& member : roster_.view().members) post_.send(member.node, message);
     unacknowledged_ += roster_.view().members.size();
   }

@@ -13,6 +13,8 @@
 
 namespace vproc::streams {
 
+class Queues;
+
 struct LastWordsName {
   JobId job;
   ViewNumber since = 0;  // Those of a later view may tell of the death of those of an earlier one.
@@ -36,7 +38,7 @@ struct ForgetLastWords {
 
 class LastWords {
  public:
-  LastWords(Roster& roster, Post& post, Barrier& barrier, Backlogs& backlogs);
+  LastWords(Roster& roster, Post& post, Barrier& barrier, Queues& backlogs);
 
   void note_move(JobId job, Debt debt, Incarnation destination);
   std::size_t size() const { return moves_.size(); }
@@ -55,7 +57,7 @@ class LastWords {
 
   Roster& roster_;
   Post& post_;
-  Backlogs& backlogs_;
+  Queues& backlogs_;
   absl::btree_map<Key, Moved> moves_;
   std::size_t unacknowledged_ = 0;
   Barrier::Done on_all_kept_;

@@ -7,59 +7,89 @@ namespace {
 
 constexpr Duration loan_life = 10ms;
 constexpr std::size_t least_loan = 2 << 10;
+constexpr std::uint32_t reads_in_a_fast = 64;
 
 }  // namespace
 
 Loans::Loans(Timers& timers, Queues& queues)
     : timers_(timers), queues_(queues), timer_(timers, [this] { expire(); }) {}
 
-bool Loans::has_loan(JobId job) const {
-  const auto reader = readers_.find(job);
-  return reader != readers_.end() && reader->second.has_loan;
+Loans::Key Loans::key_of(JobId job, const Source& source) {
+  return {job, source != nullptr ? source->reference.end.stream : StreamId{}};
 }
 
-bool Loans::is_used_up(JobId job) const { return readers_.at(job).bytes.empty(); }
-
-std::string Loans::take(JobId job, const Read& read) {
-  Reader& reader = readers_.at(job);
-  std::string data = reader.bytes.take(read.limit, read.until);
-  reader.taken += data.size();
-  return data;
+const Loans::Reader* Loans::find(JobId job, const Source& source) const {
+  const auto reader = readers_.find(key_of(job, source));
+  return reader != readers_.end() && reader->second.has_loan ? &reader->second : nullptr;
 }
 
-std::uint32_t Loans::appetite(JobId job) {
-  const auto [reader, is_first] = readers_.try_emplace(job);
-  if (!reader->second.has_loan) reader->second.since = timers_.now();
+Loans::Taken Loans::take(JobId job, const Source& source, Pid reader, const Read& read) {
+  Reader& loan = readers_.at(key_of(job, source));
+  Taken taken{loan.bytes.take(read.limit, read.until)};
+  loan.taken += taken.data.size();
+  if (source != nullptr) loan.takers.insert(reader);
+  if (!loan.is_exclusive) taken.debt = queues_.add_reading(job, reader, source, taken.data.size());
+  if (!loan.bytes.empty()) return taken;
+  const Debt ended = end(job, source);
+  if (source != nullptr) taken.debt = ended;  // Its next read would only be told to wait.
+  return taken;
+}
+
+std::uint32_t Loans::appetite(JobId job, const Source& source) {
+  const auto [found, is_first] = readers_.try_emplace(key_of(job, source));
+  Reader& reader = found->second;
+  if (!reader.has_loan) reader.since = timers_.now();
   timer_.set_within(loan_life);
-  return is_first ? 0 : std::clamp(8 * reader->second.taken, least_loan, chunk_size);
+  if (reader.fasting != 0) {
+    --reader.fasting;
+    return 0;
+  }
+  return is_first ? 0 : std::clamp(8 * reader.taken, least_loan, chunk_size);
 }
 
-void Loans::accept(JobId job, std::string_view bytes) {
-  Reader& reader = readers_[job] = {.has_loan = true, .since = timers_.now()};
+void Loans::accept(JobId job, const Source& source, std::string_view bytes, bool is_exclusive) {
+  Reader& reader = readers_[key_of(job, source)];
+  reader = {.has_loan = true, .source = source, .is_exclusive = is_exclusive, .since = timers_.now()};
   reader.bytes.push(bytes);
   timer_.set_within(loan_life);
 }
 
-void Loans::end(JobId job) {
-  if (!has_loan(job)) return;
-  Reader& reader = readers_.at(job);
-  reader = {.taken = reader.taken, .since = timers_.now()};
-  queues_.end_loan(job);
+Debt Loans::end(const Key& key) {
+  const auto found = readers_.find(key);
+  if (found == readers_.end() || !found->second.has_loan) return 0;
+  const Reader ended = std::move(found->second);
+  const bool was_useless = ended.source != nullptr && ended.taken == 0;
+  found->second = {
+      .taken = ended.taken, .fasting = was_useless ? reads_in_a_fast : 0, .since = timers_.now()};
+  return queues_.end_loan(key.first, ended.source, ended.is_exclusive ? ended.taken : 0);
+}
+
+Debt Loans::end_all(JobId job, const std::function<bool(const Reader&)>& is_due) {
+  Debt debt = 0;
+  for (auto each = readers_.lower_bound({job, {}}); each != readers_.end() && each->first.first == job;
+       ++each) {
+    if (each->second.source != nullptr && is_due(each->second)) debt = end(each->first);
+  }
+  return debt;
+}
+
+Debt Loans::end_all_read_by(JobId job, Pid reader) {
+  return end_all(job, [reader](const Reader& loan) { return loan.takers.contains(reader); });
+}
+
+void Loans::end_all_of_files(JobId job) {
+  end_all(job, [](const Reader& loan) { return loan.source->reference.is_file; });
 }
 
 void Loans::expire() {
-  std::vector<JobId> due;
-  for (const auto& [job, reader] : readers_) {
+  std::vector<Key> due;
+  for (const auto& [key, reader] : readers_) {
     const Duration left = reader.since + loan_life - timers_.now();
-    if (left <= 0ns) due.push_back(job);
+    if (left <= 0ns) due.push_back(key);
     timer_.set_within(left > 0ns ? left : loan_life);
   }
-  for (const JobId job : due) {
-    if (has_loan(job)) {
-      end(job);
-    } else {
-      readers_.erase(job);
-    }
+  for (const Key& key : due) {
+    if (end(key) == 0) readers_.erase(key);
   }
 }
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::size_t most_carried = 2 * standing_credit;
 constexpr std::size_t entry_cost = 16;  // Counted against credit, so that tiny entries are bounded too.
+constexpr std::size_t longest_stretch = 4 * chunk_size;
 constexpr Duration grant_life = 50ms;
 constexpr Duration idle_interval = 1s;
 
@@ -22,18 +23,29 @@ struct Queues::Flush {
   JobId job;
 };
 
-Queues::Queues(Roster& roster, Timers& timers, Post& post, ClientRoutes& routes, Hooks hooks)
+struct Queues::Copy {
+  std::vector<std::pair<std::optional<Reference>, Deferred>> entries;
+  bool is_output_closed = false;
+};
+
+Queues::Queues(Roster& roster, Timers& timers, Post& post, ClientRoutes& routes, Holdings& holdings,
+               Hooks hooks)
     : roster_(roster),
       timers_(timers),
       post_(post),
       routes_(routes),
+      holdings_(holdings),
       hooks_(std::move(hooks)),
       idle_timer_(timers, [this] { forget_idle(); }) {
-  routes.set_listener(*this);
+  routes.set_keeper(*this);
+  holdings.set_keeper(*this);
   post.on<Flush>([this](Incarnation, Flush message) {
     if (const auto queue = queues_.find(message.job); queue != queues_.end())
       queue->second->is_flush_due = false;
     flush(message.job);
+    const auto queue = queues_.find(message.job);
+    if (queue == queues_.end() || !is_dammed(*queue->second)) return;
+    for (const auto& changed : take_waiters(*queue->second, queue->second->stalled, last_place_)) changed();
   });
 }
 
@@ -49,34 +61,65 @@ bool Queues::has_credit(JobId job, std::size_t size, bool is_terminal_shared) co
   return queue->bytes - queue->carried_bytes + size <= queue->credit;
 }
 
-Queues::Entry& Queues::append(JobId job, Queue& queue, Pid owner, Deferred call) {
-  queue.bytes += cost_of(call);
-  if (!queue.is_flush_due) post_.send(roster_.here(), Flush{job});
-  queue.is_flush_due = true;
-  return queue.entries.emplace_back(Entry{++last_place_, owner, std::move(call)});
+bool Queues::is_only_for(JobId job, const Target& target) const {
+  const Queue* queue = find(job);
+  if (queue == nullptr || queue->entries.empty()) return true;
+  return queue->on_streams == queue->entries.size() && queue->entries.front().target == target &&
+         queue->entries.back().target == target;
 }
 
-// The client applies an entry in one step, so one process's reads and writes may share one in any order.
-Queues::Entry& Queues::open_entry(JobId job, Pid owner, std::optional<Channel> channel) {
+Queues::Queue& Queues::queue_for(JobId job) {
   std::unique_ptr<Queue>& queue = queues_[job];
   if (queue == nullptr) queue = std::make_unique<Queue>();
-  Entry* last = queue->entries.empty() ? nullptr : &queue->entries.back();
-  if (last != nullptr && last->place > queue->sealed && last->owner == owner && !last->call.ends_loan &&
-      (!channel || last->call.output.empty() || last->call.channel == channel))
-    return *last;
-  return append(job, *queue, owner, {.name = {roster_.self(), last_place_ + 1}});
+  return *queue;
 }
 
-Debt Queues::add_output(JobId job, Pid writer, Channel channel, std::string_view bytes) {
-  Entry& entry = open_entry(job, writer, channel);
+// Whether the first entry has stalled, and others cannot even be sent until it is gone.
+bool Queues::is_dammed(const Queue& queue) {
+  return queue.on_streams != 0 && queue.entries.front().place <= queue.stalled;
+}
+
+void Queues::flush_soon(JobId job, Queue& queue) {
+  if (!queue.is_flush_due) post_.send(roster_.here(), Flush{job});
+  queue.is_flush_due = true;
+}
+
+Queues::Entry& Queues::append(JobId job, Queue& queue, Pid owner, Target target, Deferred call) {
+  if (target == nullptr) {
+    queue.bytes += cost_of(call);
+  } else {
+    ++queue.on_streams;
+    target->written_behind += call.output.size();
+  }
+  flush_soon(job, queue);
+  return queue.entries.emplace_back(Entry{++last_place_, owner, std::move(call), std::move(target)});
+}
+
+// A home applies an entry in one step, so one process's reads and writes may share one in any order.
+Queues::Entry& Queues::open_entry(JobId job, Pid owner, const Target& target,
+                                  std::optional<Channel> channel) {
+  Queue& queue = queue_for(job);
+  Entry* last = queue.entries.empty() ? nullptr : &queue.entries.back();
+  if (last != nullptr && last->place > queue.sealed && last->owner == owner && last->target == target &&
+      !last->call.ends_loan && last->call.output.size() < chunk_size &&
+      (!channel || last->call.output.empty() || last->call.channel == channel))
+    return *last;
+  return append(job, queue, owner, target, {.name = {roster_.self(), last_place_ + 1}});
+}
+
+Debt Queues::add_output(JobId job, Pid writer, const Target& target, Channel channel,
+                        std::string_view bytes) {
+  Entry& entry = open_entry(job, writer, target, channel);
   entry.call.channel = channel;
   entry.call.output += bytes;
-  queues_.at(job)->bytes += bytes.size();
+  std::size_t& unacknowledged = target != nullptr ? target->written_behind : queues_.at(job)->bytes;
+  unacknowledged += bytes.size();
   return entry.place;
 }
 
-void Queues::add_programs_output(JobId job, Pid writer, Channel channel, std::string_view bytes) {
-  const Debt debt = add_output(job, writer, channel, bytes);
+void Queues::add_programs_output(JobId job, Pid writer, const Target& target, Channel channel,
+                                 std::string_view bytes) {
+  const Debt debt = add_output(job, writer, target, channel, bytes);
   queues_.at(job)->of_programs = debt;
 }
 
@@ -86,34 +129,50 @@ Debt Queues::debt_of_programs(JobId job) const {
 }
 
 std::uint32_t Queues::watch_credit(JobId job) {
-  std::unique_ptr<Queue>& queue = queues_[job];
-  if (queue == nullptr) queue = std::make_unique<Queue>();
-  queue->busy_until = timers_.now() + grant_life;
+  Queue& queue = queue_for(job);
+  queue.busy_until = timers_.now() + grant_life;
   idle_timer_.set_within(idle_interval);
-  return queue->credit;
+  return queue.credit;
 }
 
-Debt Queues::add_reading(JobId job, Pid reader, std::uint64_t count) {
-  Entry& entry = open_entry(job, reader, std::nullopt);
+Debt Queues::add_reading(JobId job, Pid reader, const Target& target, std::uint64_t count) {
+  Entry& entry = open_entry(job, reader, target, std::nullopt);
   entry.call.bytes_read += count;
   return entry.place;
 }
 
-void Queues::end_loan(JobId job) { open_entry(job, {}, std::nullopt).call.ends_loan = true; }
+Debt Queues::end_loan(JobId job, const Target& target, std::uint64_t untold) {
+  Entry& entry = open_entry(job, {}, target, std::nullopt);
+  entry.call.bytes_read += untold;
+  entry.call.ends_loan = true;
+  return entry.place;
+}
 
 Debt Queues::end_of(JobId job) const {
   const Queue* queue = find(job);
   return queue == nullptr || queue->entries.empty() ? 0 : queue->entries.back().place;
 }
 
+// A home on this node answers at once, which may change the queue or end it.
 void Queues::flush(JobId job) {
-  const Debt last = end_of(job);
-  if (last == 0) return;
-  Queue& queue = *queues_.at(job);
-  const Debt after = queue.sent;
-  if (after >= last) return;
-  queue.sent = queue.sealed = last;
-  routes_.deliver(job, after, last);
+  while (end_of(job) != 0) {
+    Queue& queue = *queues_.at(job);
+    const Target target = queue.entries.front().target;
+    const Debt after = queue.sent;
+    auto entry = std::ranges::upper_bound(queue.entries, after, {}, &Entry::place);
+    std::size_t size = 0;
+    for (; entry != queue.entries.end() && entry->target == target && size < longest_stretch; ++entry) {
+      size += cost_of(entry->call);
+      queue.sent = entry->place;
+    }
+    if (queue.sent == after) return;
+    queue.sealed = std::max(queue.sealed, queue.sent);
+    if (target == nullptr) {
+      routes_.deliver(job, after, queue.sent);
+    } else {
+      holdings_.deliver(job, target, after, queue.sent);
+    }
+  }
 }
 
 Deliver Queues::delivery(JobId job, Debt after, Debt last) {
@@ -131,12 +190,16 @@ Backlogs::Standing Queues::standing(JobId job, Debt debt) const {
   const Queue* queue = find(job);
   if (queue == nullptr || queue->entries.empty() || debt < queue->entries.front().place)
     return Standing::safe;
-  return debt <= queue->stalled ? Standing::stalled : Standing::pending;
+  return debt <= queue->stalled || is_dammed(*queue) ? Standing::stalled : Standing::pending;
 }
 
 bool Queues::is_stranded(JobId job) const {
   const Queue* queue = find(job);
-  return queue != nullptr && queue->is_stranded;
+  if (queue == nullptr) return false;
+  const auto is_held_back = [&](const Entry& entry) {
+    return entry.place > queue->sent && entry.target == nullptr;
+  };
+  return queue->is_stranded || (is_dammed(*queue) && std::ranges::any_of(queue->entries, is_held_back));
 }
 
 void Queues::await(JobId job, Debt debt, std::function<void()> changed) {
@@ -159,34 +222,44 @@ void Queues::on_delivered(JobId job, Debt last, int error) {
   if (queue.bytes >= standing_credit / 2) queue.busy_until = timers_.now() + grant_life;
   queue.is_stranded = false;
   bool had_output = false;
+  std::vector<Target> done_with;  // A close asks about the backlog, so it must wait until that is in order.
   for (; !queue.entries.empty() && queue.entries.front().place <= last; queue.entries.pop_front()) {
     const Deferred& call = queue.entries.front().call;
+    if (Target& target = queue.entries.front().target) {
+      --queue.on_streams;
+      target->written_behind -= call.output.size();
+      done_with.push_back(std::move(target));
+      continue;
+    }
     had_output |= !call.output.empty();
     queue.bytes -= cost_of(call);
     if (call.name.node != roster_.self()) queue.carried_bytes -= cost_of(call);
   }
+  if (!queue.entries.empty() && queue.entries.front().place > queue.sent) flush_soon(job, queue);
   const auto due = take_waiters(queue, 0, last);
   if (error != 0 && had_output) hooks_.output_lost(job);
   tidy(job);
+  done_with.clear();
   for (const auto& changed : due) changed();
 }
 
 void Queues::on_stalled(JobId job, Debt last, bool is_stranded) {
-  if (standing(job, last) != Standing::safe) queues_.at(job)->is_stranded = is_stranded;
-  if (standing(job, last) != Standing::pending) return;
-  RARE("streams: a backlog stalls");
+  if (standing(job, last) == Standing::safe) return;
   Queue& queue = *queues_.at(job);
-  const auto due = take_waiters(queue, queue.stalled, last);
-  queue.stalled = last;
+  queue.is_stranded = is_stranded;
+  if (last <= queue.stalled) return;
+  RARE("streams: a backlog stalls");
+  const Debt before = std::exchange(queue.stalled, last);
+  const auto due = take_waiters(queue, before, is_dammed(queue) ? last_place_ : last);
   for (const auto& changed : due) changed();
 }
 
 void Queues::on_credit(JobId job, const Credit& credit) {
   if (credit.bytes != 0 && !credit.frees_terminal && !queues_.contains(job)) return;
-  std::unique_ptr<Queue>& queue = queues_[job];
-  if (queue == nullptr) queue = std::make_unique<Queue>();
-  queue->credit = std::min<std::uint32_t>(credit.bytes, chunk_size);
-  queue->terminal_free_until = credit.frees_terminal ? timers_.now() + grant_life : Instant{};
+  Queue& queue = queue_for(job);
+  queue.is_output_closed |= credit.is_closed;
+  queue.credit = queue.is_output_closed ? 0 : std::min<std::uint32_t>(credit.bytes, chunk_size);
+  queue.terminal_free_until = credit.frees_terminal ? timers_.now() + grant_life : Instant{};
   tidy(job);
 }
 
@@ -222,7 +295,7 @@ bool Queues::can_carry(JobId job, Debt debt, Pid child, Pid parent) const {
   for (const Entry& entry : find(job)->entries) {
     if (entry.place > debt) break;
     size += cost_of(entry.call);
-    const bool is_output = entry.call.bytes_read == 0 && !entry.call.ends_loan;
+    const bool is_output = entry.target == nullptr && entry.call.bytes_read == 0 && !entry.call.ends_loan;
     if (size > most_carried || !is_output || (entry.owner != child && entry.owner != parent)) return false;
   }
   return true;
@@ -235,27 +308,49 @@ void Queues::bequeath(JobId job, Pid child, Pid parent) {
   }
 }
 
-std::string Queues::copy(JobId job, Debt debt) {
+std::vector<Deferred> Queues::calls_on_client(JobId job, Debt debt) {
   Queue& queue = *queues_.at(job);
   queue.sealed = std::max(queue.sealed, debt);
-  return encode(delivery(job, 0, debt).calls);
+  std::vector<Deferred> calls;
+  for (const Entry& entry : queue.entries) {
+    if (entry.place <= debt && entry.target == nullptr) calls.push_back(entry.call);
+  }
+  return calls;
 }
 
-Debt Queues::adopt(JobId job, std::string_view copy, Pid owner) {
-  auto calls = decode<std::vector<Deferred>>(copy);
-  if (!calls || calls->empty()) return 0;
-  std::unique_ptr<Queue>& queue = queues_[job];
-  if (queue == nullptr) queue = std::make_unique<Queue>();
-  for (Deferred& call : *calls) {
-    if (call.name.node == roster_.self()) continue;
-    Ticket& last = queue->adopted[call.name.node];
+// A process that knows the client's output to be closed must not find credit on another node, and nor must
+// those that it tells.
+std::string Queues::copy(JobId job, Debt debt) {
+  const auto found = queues_.find(job);
+  if (found == queues_.end() || (debt == 0 && !found->second->is_output_closed)) return {};
+  Queue& queue = *found->second;
+  queue.sealed = std::max(queue.sealed, debt);
+  Copy copy{.is_output_closed = queue.is_output_closed};
+  for (const Entry& entry : queue.entries) {
+    if (entry.place > debt) break;
+    copy.entries.emplace_back(entry.target ? std::optional(entry.target->reference) : std::nullopt,
+                              entry.call);
+  }
+  return encode(copy);
+}
+
+Debt Queues::adopt(JobId job, std::string_view bytes, Pid owner) {
+  auto copy = decode<Copy>(bytes);
+  if (!copy) return 0;
+  if (copy->is_output_closed) on_credit(job, {.is_closed = true});
+  if (copy->entries.empty()) return 0;
+  Queue& queue = queue_for(job);
+  for (auto& [reference, call] : copy->entries) {
+    if (call.name.node == roster_.self() || (reference && reference->end.side > Direction::out)) continue;
+    Ticket& last = queue.adopted[call.name.node];
     if (call.name.ticket <= last) continue;
     last = call.name.ticket;
-    queue->carried_bytes += cost_of(call);
-    append(job, *queue, owner, std::move(call));
+    if (!reference) queue.carried_bytes += cost_of(call);
+    Target target = reference ? std::static_pointer_cast<Holding>(holdings_.share(*reference)) : nullptr;
+    append(job, queue, owner, std::move(target), std::move(call));
   }
   const Debt debt = end_of(job);
-  queue->sealed = std::max(queue->sealed, debt);
+  queue.sealed = std::max(queue.sealed, debt);
   tidy(job);
   return debt;
 }

@@ -1,7 +1,8 @@
-// Each job's backlog on this node: output that its client has yet to acknowledge, and counts of lent input
-// that was read.
+// Each job's backlog on this node: output that has yet to be acknowledged, and counts of lent input that was
+// read. An entry's *target* is the end of a pipe or file; a null one is the job's client.
 //
-// Invariant: entries reach the client in order, and stay here until it has acknowledged them.
+// Invariant: entries take effect in order, and stay here until they are acknowledged. So one is sent only
+// when all before it that have another target are gone.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -9,34 +10,39 @@
 #include <deque>
 
 #include "streams/holder/client_routes.h"
-#include "vproc/backlogs.h"
+#include "streams/holder/holdings.h"
 
 namespace vproc::streams {
 
-class Queues final : public Backlogs, private ClientRoutes::Listener {
+class Queues final : public Backlogs, private BacklogKeeper {
  public:
+  using Target = std::shared_ptr<Holding>;
   struct Hooks {
     std::function<bool(JobId)> has_processes;  // On this node.
     std::function<void(JobId)> output_lost;    // Its client has gone.
     std::function<void(JobId)> awaited;        // Something is about to wait for the job's backlog.
     std::function<void(JobId, Debt, Incarnation)> moved;
   };
-  Queues(Roster& roster, Timers& timers, Post& post, ClientRoutes& routes, Hooks hooks);
+  Queues(Roster& roster, Timers& timers, Post& post, ClientRoutes& routes, Holdings& holdings, Hooks hooks);
 
-  // Whether `size` more bytes may be written behind. `is_terminal_shared` if job control could forbid the
-  // write.
+  // Whether `size` more bytes may be written behind to the client. `is_terminal_shared` if job control could
+  // forbid the write.
   bool has_credit(JobId job, std::size_t size, bool is_terminal_shared) const;
-  // Each gives the debt of the process that made the call.
-  Debt add_output(JobId job, Pid writer, Channel channel, std::string_view bytes);
-  Debt add_reading(JobId job, Pid reader, std::uint64_t count);
-  void add_programs_output(JobId job, Pid writer, Channel channel, std::string_view bytes);
+  // Whether an entry for `target` would be sent at once. Entries that change target cost a round trip each.
+  bool is_only_for(JobId job, const Target& target) const;
+  // Each gives the debt of the process that made the call. `channel` matters only to the client.
+  Debt add_output(JobId job, Pid writer, const Target& target, Channel channel, std::string_view bytes);
+  Debt add_reading(JobId job, Pid reader, const Target& target, std::uint64_t count);
+  Debt end_loan(JobId job, const Target& target, std::uint64_t untold);
+  void add_programs_output(JobId job, Pid writer, const Target& target, Channel channel,
+                           std::string_view bytes);
   Debt debt_of_programs(JobId job) const;  // Of all the job's real programs here. 0 if it is safe.
   // The client's latest credit. For a while, the credit that comes with any answer is then remembered.
   std::uint32_t watch_credit(JobId job);
-  void end_loan(JobId job);
   Debt end_of(JobId job) const;
   // Sends what is new, so that a request made next comes after it.
   void flush(JobId job);
+  std::vector<Deferred> calls_on_client(JobId job, Debt debt);  // Like `copy`.
 
   Standing standing(JobId job, Debt debt) const override;
   bool is_stranded(JobId job) const override;
@@ -44,7 +50,7 @@ class Queues final : public Backlogs, private ClientRoutes::Listener {
   bool can_carry(JobId job, Debt debt, Pid child, Pid parent) const override;
   void bequeath(JobId job, Pid child, Pid parent) override;
   std::string copy(JobId job, Debt debt) override;
-  Debt adopt(JobId job, std::string_view copy, Pid owner) override;
+  Debt adopt(JobId job, std::string_view bytes, Pid owner) override;
   void note_move(JobId job, Debt debt, Incarnation to) override { hooks_.moved(job, debt, to); }
 
   std::size_t size() const { return queues_.size(); }
@@ -55,14 +61,18 @@ class Queues final : public Backlogs, private ClientRoutes::Listener {
     Debt place = 0;
     Pid owner;  // Its writer, or once that has ended, the nearest ancestor that has not.
     Deferred call;
+    Target target;
   };
+  struct Copy;
   struct Queue {
     std::deque<Entry> entries;
-    std::size_t bytes = 0;
+    std::size_t on_streams = 0;              // Entries that have a target.
+    std::size_t bytes = 0;                   // Of the others.
     std::size_t carried_bytes = 0;           // Of those. They were written under other nodes' credit.
     Debt sent = 0, sealed = 0, stalled = 0;  // An entry that has been sent or copied must not grow.
     Debt of_programs = 0;
     bool is_flush_due = false;
+    bool is_output_closed = false;  // The client can write no more.
     bool is_stranded = false;
     absl::btree_map<Incarnation, Ticket> adopted;  // The last of each other node's calls that came here.
     std::uint32_t credit = standing_credit;
@@ -71,8 +81,11 @@ class Queues final : public Backlogs, private ClientRoutes::Listener {
   };
 
   const Queue* find(JobId job) const;
-  Entry& open_entry(JobId job, Pid owner, std::optional<Channel> channel);
-  Entry& append(JobId job, Queue& queue, Pid owner, Deferred call);
+  Queue& queue_for(JobId job);
+  Entry& open_entry(JobId job, Pid owner, const Target& target, std::optional<Channel> channel);
+  Entry& append(JobId job, Queue& queue, Pid owner, Target target, Deferred call);
+  static bool is_dammed(const Queue& queue);
+  void flush_soon(JobId job, Queue& queue);
   static std::vector<std::function<void()>> take_waiters(Queue& queue, Debt after, Debt up_to);
   void tidy(JobId job);
   void forget_idle();
@@ -86,6 +99,7 @@ class Queues final : public Backlogs, private ClientRoutes::Listener {
   Timers& timers_;
   Post& post_;
   ClientRoutes& routes_;
+  Holdings& holdings_;
   Hooks hooks_;
   absl::btree_map<JobId, std::unique_ptr<Queue>> queues_;
   Debt last_place_ = 0;

@@ -22,6 +22,7 @@ struct Deputies::Update {
   Job job;
   FileRecord record;  // With only the answers that the deputy lacks.
   std::vector<RequestName> oldest;
+  Account account;
 };
 struct Deputies::Updated {
   static constexpr std::string_view name = "FileRecordUpdated";
@@ -102,7 +103,8 @@ void Deputies::refresh(const std::shared_ptr<Home>& home) {
   if (!home->has_regular_file()) return;
   RecordCopies& copies = home->open->copies;
   copies.is_outdated = copies.is_measuring;
-  if (copies.deputies.empty() || copies.is_measuring) return;
+  // While a block is being fetched the offset is not the true one. That call's own record comes next.
+  if (copies.deputies.empty() || copies.is_measuring || home->open->is_fetching) return;
   copies.is_measuring = true;
   home->open->file->locate([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
     if (const auto still_open = weak.lock()) on_measured(still_open, still_open->open->unless_locked(place));
@@ -122,7 +124,7 @@ void Deputies::on_measured(const std::shared_ptr<Home>& home, const OrErrno<File
   Answers news;
   std::vector<RequestName> oldest;
   for (RecordCopies::Waiter& waiter : copies.unrecorded) {
-    if (!place && !only_prevents_reopening(place.error())) waiter.answer = {.error = place.error()};
+    if (!place && !only_prevents_reopening(place.error())) waiter.answer.error = place.error();
     if (waiter.call) record.begun.erase(*waiter.call);
     if (waiter.call && waiter.call->node != roster_.self()) {
       record.forget_before(oldest.emplace_back(RequestName{waiter.call->node, waiter.oldest}));
@@ -158,7 +160,8 @@ void Deputies::send_record(Home& home, const Answers& news, const std::vector<Re
                           record.is_lent, deputy.has_all_answers ? news : record.answers,
                           record.begun,   record.has_other_writers};
     deputy.has_all_answers = true;
-    post_.send(deputy.node, Update{home.id, home.moves, copies.version, home.open->job, part, oldest},
+    post_.send(deputy.node,
+               Update{home.id, home.moves, copies.version, home.open->job, part, oldest, home.account},
                Urgency::prompt, Bearing::of(home.open->job.id));
     if (record.is_lent) lent_timer_.set_within(lent_interval);
   }
@@ -225,7 +228,7 @@ void Deputies::on_update(Incarnation from, Update update) {
   Copy& copy = copies_[update.id];
   if (update.moves < copy.moves) return;
   if (update.moves == copy.moves) update.record.answers.merge(copy.record.answers);
-  copy = {from, update.moves, std::move(update.job), std::move(update.record)};
+  copy = {from, update.moves, std::move(update.job), std::move(update.record), std::move(update.account)};
   for (const RequestName& oldest : update.oldest) copy.record.forget_before(oldest);
 }
 

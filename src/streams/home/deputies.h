@@ -30,6 +30,7 @@ class Deputies {
     std::uint32_t moves = 0;
     Job job;
     FileRecord record;
+    Account account;
   };
   absl::btree_map<StreamId, Copy> take_copies_of_dead_homes();
 

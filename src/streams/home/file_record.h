@@ -10,7 +10,7 @@
 #include <functional>
 #include <vector>
 
-#include "streams/protocol.h"
+#include "streams/home/account.h"
 
 namespace vproc::streams {
 

@@ -27,6 +27,7 @@ struct Handover::Adopt {
   std::variant<ByteQueue, File> contents;
   LastServed served;
   std::optional<Uid> payer;
+  Account account;
 };
 struct Handover::Adopted {
   static constexpr std::string_view name = "StreamAdopted";
@@ -75,7 +76,7 @@ bool Handover::can_move(const Home& home) const {
   if (home.in_kernel && holds_up(home.in_kernel->job, homes_.debt_of_programs(home.in_kernel->job)))
     return false;
   return barrier_.is_settled() && home.is_serving() && !home.awaits_ruling && !home.moved_from &&
-         !holds_up(home.debtor, home.debt);
+         home.unanswered_closes.empty() && !holds_up(home.debtor, home.debt);
 }
 
 // Real programs use a kernel pipe, or the kernel's own offset in a file, and are not counted as holders once
@@ -144,8 +145,8 @@ void Handover::send_offer(Home& home, const OrErrno<FilePlace>& place) {
   const Incarnation to = *home.moving_to;
   sent_[home.id] = to;
   if (!place) return conclude(to, {home.id, place.error()});
-  Adopt offer{home.id,    roster_.view().number, home.moves + 1,     home.holders,
-              home.bytes, home.served,           home.charge.payer()};
+  Adopt offer{home.id,    roster_.view().number, home.moves + 1,      home.holders,
+              home.bytes, home.served,           home.charge.payer(), home.account};
   if (home.open) offer.contents = Adopt::File{home.open->job, *place, home.open->record.answers};
   post_.send(to, offer);
 }
@@ -154,8 +155,11 @@ void Handover::adopt(Incarnation from, Adopt offer) {
   if (!roster_.is_open(roster_.here()) || offer.view != roster_.view().number ||
       homes_.find(offer.id) != nullptr)
     return post_.send(from, Adopted{offer.id, EAGAIN});
-  auto home = std::make_shared<Home>(
-      Home{.id = offer.id, .moves = offer.moves, .holders = std::move(offer.holders), .moved_from = from});
+  auto home = std::make_shared<Home>(Home{.id = offer.id,
+                                          .moves = offer.moves,
+                                          .holders = std::move(offer.holders),
+                                          .account = std::move(offer.account),
+                                          .moved_from = from});
   const auto accept = [this, home, from] {
     homes_.arrive(home);
     post_.send(from, Adopted{home->id});

@@ -63,6 +63,11 @@ struct Home {
   // answer to one of the latter may have been lost with that home.
   LastServed served, served_elsewhere;
 
+  Account account;
+  bool is_contended = false;  // A reader has had to wait for a loan.
+  bool is_recalling = false;
+  std::vector<RequestName> unanswered_closes;  // Until all credit is back.
+
   // While the home is moving, messages about it wait here, to be handled by whichever node has it then.
   std::optional<Incarnation> moving_to;
   std::vector<std::function<void()>> deferred;
@@ -86,6 +91,11 @@ struct Home {
     return !open && !holders.in.empty() && !holders.in.contains(node);
   }
   bool is_closed(Direction side) const { return holders[side].empty(); }
+  bool is_broken() const {  // For a pipe: it is known that nobody can ever read it.
+    if (in_kernel && in_kernel->has_real_reader) return in_kernel->is_broken;
+    return is_closed(Direction::in);
+  }
+  std::size_t size() const { return bytes.size() + (in_kernel ? in_kernel->inflow.size() : 0); }
   bool is_held_by(Incarnation node) const { return holders.in.contains(node) || holders.out.contains(node); }
 };
 

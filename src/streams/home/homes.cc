@@ -44,9 +44,12 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
       forward_timer_(timers, [this] { age_forwards(); }) {
   post.on<Request>([this](Incarnation from, Request request) { serve(from, std::move(request)); });
   post.on<Hold>([this](Incarnation from, Hold message) { hold(from, message); });
-  post.on<Release>([this](Incarnation from, Release message) {
-    release(from, message.end);
-    if (message.ticket != 0) post_.send(from, Held{message.ticket});
+  post.on<Release>([this](Incarnation from, Release message) { release(from, message); });
+  post.on<CreditReturned>([this](Incarnation from, CreditReturned message) {
+    const auto pipe = find(message.stream);
+    if (pipe == nullptr) return;
+    pipe->account.creditors.erase(from);
+    recall_credit(*pipe);
   });
   barrier.on_settled([this] {
     for (const auto& [id, home] : Table(homes_)) drop_dead_holders(*home);
@@ -65,8 +68,16 @@ Home& Homes::add() {
   return *homes_.emplace(home->id, home).first->second;
 }
 
-void Homes::remove(const Home& home) {
-  buffered_ -= home.bytes.size();
+void Homes::give_up(Home& home, int error) {
+  for (const Direction side : both_sides) {
+    for (const Incarnation node : home.holders[side]) post_.send(node, Lost{{home.id, side}, error});
+  }
+  remove(home);
+}
+
+void Homes::remove(Home& home) {
+  buffered_ -= home.size();
+  for (const RequestName& close : home.unanswered_closes) post_.send(close.node, Held{close.ticket});
   deputies_.dismiss(home);
   homes_.erase(StreamId(home.id));
 }
@@ -97,24 +108,48 @@ void Homes::serve(Incarnation from, Request request) {
   if (home->in_kernel && home->in_kernel->fetching != KernelPipe::Fetching::nothing)
     return home->in_kernel->deferred.push_back([=, this] { serve(from, request); });
   if (!roster_.is_alive(from)) return;  // It died while this was deferred, and may have been reported dead.
-  if (from != roster_.self() && is_in_debt(*home)) return await_debt(home, from, request);
+  const auto* delivery = std::get_if<Deliver>(&request.operation);
+  if (delivery != nullptr && home->account.has_gap_before(from, *delivery))
+    return reply(from, request.ticket, {.error = out_of_turn});
+  if (delivery == nullptr && from != roster_.self() && is_in_debt(*home))
+    return await_debt(home, from, request);
   if (home->open) return perform_on_file(home, from, std::move(request));
+  if (delivery != nullptr) return deliver_to_pipe(*home, from, request);
+  serve_pipe(home, from, std::move(request));
+}
 
-  const auto earlier = home->served_elsewhere.find(from);
-  if (request.is_repeat && earlier != home->served_elsewhere.end() && request.ticket <= earlier->second)
-    return reply(from, request.ticket, {.error = lost_answer});
+void Homes::serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Request request) {
+  const auto earlier = pipe->served_elsewhere.find(from);
+  if (request.is_repeat && earlier != pipe->served_elsewhere.end() && request.ticket <= earlier->second) {
+    std::optional<Account::Loan>& loan = pipe->account.loan;
+    if (loan && loan->read == RequestName{from, request.ticket}) loan.reset();
+    reply(from, request.ticket, {.error = lost_answer});
+    return wake_for_pipe(*pipe);
+  }
   const Direction side = side_of(request.operation);
-  if (home->watchers[side].woken == from) home->watchers[side].woken.reset();
-  if (home->in_kernel && (side == Direction::out || home->bytes.empty()))
-    return perform_in_kernel(home, from, std::move(request));
-  const std::size_t before = home->bytes.size();
-  Answer answer = perform_on_pipe(*home, request.operation);
-  buffered_ += home->bytes.size() - before;
-  answer_for_pipe(*home, from, request, std::move(answer));
+  if (pipe->watchers[side].woken == from) pipe->watchers[side].woken.reset();
+  if (side == Direction::in && waits_for_loan(*pipe, from, request)) return;
+  if (pipe->in_kernel && (side == Direction::out || pipe->bytes.empty()))
+    return perform_in_kernel(pipe, from, std::move(request));
+  const std::size_t before = pipe->bytes.size();
+  Answer answer = perform_on_pipe(*pipe, request.operation);
+  buffered_ += pipe->bytes.size() - before;
+  answer_for_pipe(*pipe, from, request, std::move(answer));
+}
+
+bool Homes::waits_for_loan(Home& home, Incarnation from, const Request& request) {
+  if (!home.account.loan || std::holds_alternative<Deliver>(request.operation)) return false;
+  home.is_contended |= from != home.account.loan->read.node;
+  add_watcher(home, Direction::in, from);
+  reply(from, request.ticket, {.error = EAGAIN});
+  return true;
 }
 
 void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, Answer answer) {
-  pipe.charge.set(bytes_per_pipe + pipe.bytes.size());
+  pipe.charge.set(bytes_per_pipe + pipe.size());
+  if (answer.error == EPIPE && pipe.in_kernel) pipe.in_kernel->is_broken = true;
+  answer.credit = give_credit(pipe, to, request.credit);
+  lend_from_pipe(pipe, to, request, answer);
   if (answer.is_wait()) add_watcher(pipe, side_of(request.operation), to);
   if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation))
     pipe.served[to] = std::max(pipe.served[to], request.ticket);
@@ -124,7 +159,8 @@ void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, 
 
 bool Homes::is_read_only_here(const Home& home) const {
   const auto is_here = [this](Incarnation node) { return node == roster_.self(); };
-  if (!home.is_serving() || home.moved_from || !std::ranges::all_of(home.holders.in, is_here)) return false;
+  if (!home.is_serving() || home.moved_from || home.account.loan) return false;
+  if (!std::ranges::all_of(home.holders.in, is_here)) return false;
   if (home.open)
     return home.has_regular_file() && !home.open->record.is_lent && home.open->copies.deputies.empty();
   return !home.in_kernel || !home.in_kernel->has_real_reader;
@@ -192,6 +228,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
     RARE("streams: a file's new home answers a repeated request");
     return reply(from, request.ticket, answer->second);
   }
+  if (waits_for_loan(*home, from, request)) return;
   const auto weak = std::weak_ptr(home);
   if (std::holds_alternative<Write>(request.operation) && !home->open->copies.deputies.empty()) {
     if (!deputies_.may_begin(*home, name, [=, this] { serve(from, request); })) return;
@@ -200,16 +237,19 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
     if (const auto still_open = weak.lock())
       answer_from_file(*still_open, side, from, name.ticket, std::move(answer));
   };
-  const auto done = [=, this, oldest = request.oldest]<class T>(OrErrno<T> result) {
+  const auto record = [=, this, oldest = request.oldest](Answer answer) {
     if (const auto still_open = weak.lock())
-      deputies_.await_record(still_open, {name, oldest, answer_for(std::move(result)), give});
+      deputies_.await_record(still_open, {name, oldest, std::move(answer), give});
   };
+  const auto done = [record]<class T>(OrErrno<T> result) { record(answer_for(std::move(result))); };
   const auto* read = std::get_if<Read>(&request.operation);
   if (read == nullptr || read->until != Until::newline || !is_read_only_here(*home)) {
     read_ahead_.put_back(*home);
   } else if (read_ahead_.read(home, *read, done, std::bind_front(&Homes::resume, this))) {
     return;
   }
+  if (read != nullptr && may_lend(*home, from, *read) && !std::exchange(home->is_contended, false))
+    return read_and_lend(home, name, *read, record);
   File& file = *home->open->file;
   std::visit(
       Overloaded{[&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
@@ -221,6 +261,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
                                        done(count);
                                      });
                  },
+                 [&](Deliver& op) { deliver_to_file(home, from, op, record); },
                  [&](Await& op) { file.check(op.direction, done); },
                  [&](Seek& op) { file.seek(op.offset, op.whence, done); },
                  [&](Lock& op) {
@@ -267,16 +308,18 @@ void Homes::wake_all(Home& home, Direction side) {
 bool Homes::is_ready_or_watched(const Home& pipe, Direction side) {
   if (!pipe.in_kernel)
     return side == Direction::in ? !pipe.bytes.empty() : pipe.bytes.size() + PIPE_BUF <= pipe_capacity(pipe);
+  if (side == Direction::out && !pipe.in_kernel->inflow.empty()) return false;
   return (side == Direction::in && !pipe.bytes.empty()) || seems_ready_in_kernel(pipe, side);
 }
 
 // Waking hundreds of nodes for room that one will take makes them all send their data again. So many
 // watchers take turns, each passing the turn on when it asks. One that never does costs `turn_patience`.
 void Homes::wake_for_pipe(Home& pipe, bool everyone) {
+  if (pipe.in_kernel) pour(pipe);
   for (const Direction side : both_sides) {
     Watchers& watchers = pipe.watchers[side];
     if (everyone) watchers.woken.reset();
-    if (watchers.queue.empty()) continue;
+    if (watchers.queue.empty() || (side == Direction::in && pipe.account.loan)) continue;
     const bool is_over = !pipe.in_kernel && pipe.is_closed(opposite(side));
     if (!is_over && !is_ready_or_watched(pipe, side)) continue;
     if (is_over || everyone || watchers.queue.size() <= few_watchers) {
@@ -307,20 +350,28 @@ void Homes::hold(Incarnation from, const Hold& message) {
   post_.send(from, Held{message.ticket});
 }
 
-void Homes::release(Incarnation from, const End& end) {
+void Homes::release(Incarnation from, const Release& message) {
+  const End& end = message.end;
   const auto home = find(end.stream);
-  if (home == nullptr) return;  // If it has moved, Rehomed will make the holder say so again.
-  if (home->moving_to) return home->deferred.push_back([=, this] { release(from, end); });
+  if (home == nullptr) {  // If it has moved, Rehomed will make the holder say so again.
+    if (message.ticket != 0) post_.send(from, Held{message.ticket});
+    return;
+  }
+  if (home->moving_to) return home->deferred.push_back([=, this] { release(from, message); });
   home->holders[end.side].erase(from);
+  if (end.side == Direction::out) home->account.creditors.erase(from);
+  if (message.ticket != 0) home->unanswered_closes.push_back({from, message.ticket});
   std::erase(home->watchers[end.side].queue, from);
   after_release(*home);
 }
 
 void Homes::after_release(Home& home) {
-  for (const Direction side : both_sides) {
-    if (home.in_kernel && home.is_closed(side)) home.in_kernel->ends[side].reset();
-  }
-  if (home.is_closed(Direction::in) && home.is_closed(Direction::out)) {
+  recall_credit(home);
+  if (home.in_kernel && home.is_broken()) buffered_ -= std::exchange(home.in_kernel->inflow, {}).size();
+  const bool has_inflow = home.in_kernel && !home.in_kernel->inflow.empty();
+  if (home.in_kernel && home.is_closed(Direction::in)) home.in_kernel->ends.in.reset();
+  if (home.in_kernel && home.is_closed(Direction::out) && !has_inflow) home.in_kernel->ends.out.reset();
+  if (home.is_closed(Direction::in) && home.is_closed(Direction::out) && !has_inflow) {
     remove(home);
   } else if (!home.open) {
     wake_for_pipe(home);
@@ -330,13 +381,14 @@ void Homes::after_release(Home& home) {
 
 // Only in a settled view: until then a dead holder stands for the processes that it had sent away.
 void Homes::drop_dead_holders(Home& home) {
-  if (!barrier_.is_settled() || home.moving_to || home.awaits_ruling) return;
+  if (!barrier_.is_settled() || home.moving_to || home.awaits_ruling || !homes_.contains(home.id)) return;
   std::size_t dropped = 0;
   for (const Direction side : both_sides) {
     dropped += absl::erase_if(home.holders[side], [&](Incarnation node) { return !roster_.is_alive(node); });
   }
-  if (dropped == 0) return;
+  if (!end_loan_of_dead_borrower(home) || dropped == 0) return;
   RARE("streams: a dead node's holdings are dropped");
+  absl::erase_if(home.account.creditors, [this](Incarnation node) { return !roster_.is_alive(node); });
   after_release(home);
 }
 

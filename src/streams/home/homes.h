@@ -30,6 +30,7 @@ class Homes {
   bool is_used_only_here(const Home& home) const;
   Backlogs::Standing debt_standing(const Home& home) const;
   bool is_in_debt(const Home& home) const { return debt_standing(home) != Backlogs::Standing::safe; }
+  bool is_here(const Address& address) const { return address.home == roster_.self(); }
   ReadAhead& read_ahead() { return read_ahead_; }
   Deputies& deputies() { return deputies_; }
 
@@ -51,7 +52,7 @@ class Homes {
 
   void serve(Incarnation from, Request request);
   void hold(Incarnation from, const Hold& message);
-  void release(Incarnation from, const End& end);
+  void release(Incarnation from, const Release& message);
 
   using Table = absl::btree_map<StreamId, std::shared_ptr<Home>>;
   const Table& all() const { return homes_; }
@@ -63,7 +64,8 @@ class Homes {
   void depart(Home& home, const Address& address);
   void resume(Home& home);
   void announce(const Home& home, const Address& address);
-  void remove(const Home& home);
+  void remove(Home& home);
+  void give_up(Home& home, int error);  // Removes it, and tells its holders why.
   void drop_dead_holders(Home& home);
   // A process that was moving when a home left still has the old address, and must find someone here.
   bool is_lingering() const;
@@ -73,6 +75,8 @@ class Homes {
   static constexpr std::size_t bytes_per_pipe = 1024;  // Its records, at its home and at its holders.
 
   Home& add();
+  void serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Request request);
+  bool waits_for_loan(Home& home, Incarnation from, const Request& request);
   void reply(Incarnation to, Ticket ticket, Answer answer);
   bool redirect(Incarnation to, Ticket ticket, const StreamId& id);
   std::size_t pipe_capacity(const Home& pipe) const;
@@ -82,6 +86,7 @@ class Homes {
   void give_after_programs(const std::shared_ptr<Home>& pipe, Direction side, Answer answer,
                            const std::function<void(Answer)>& give);
   Answer unless_too_early(Home& pipe, Direction side, Debt debt, Answer answer);
+  void pour(Home& pipe);
   void stop_fetching(Home& pipe, bool has_everything);
   void empty_kernel_pipe(const std::shared_ptr<Home>& pipe);
   bool seems_ready_in_kernel(const Home& pipe, Direction side);
@@ -94,6 +99,19 @@ class Homes {
   void after_release(Home& home);
   void age_forwards();
   void await_debt(const std::shared_ptr<Home>& home, Incarnation from, const Request& request);
+
+  // behind.cc
+  void deliver_to_pipe(Home& pipe, Incarnation from, const Request& request);
+  void deliver_to_file(const std::shared_ptr<Home>& home, Incarnation from, const Deliver& delivery,
+                       const std::function<void(Answer)>& give);
+  std::optional<Credit> give_credit(Home& pipe, Incarnation to, std::uint32_t wanted);
+  void recall_credit(Home& pipe);
+  bool may_lend(const Home& home, Incarnation to, const Read& read) const;
+  static void lend(Home& home, const RequestName& name, std::string_view bytes, Answer& answer);
+  void lend_from_pipe(Home& pipe, Incarnation to, const Request& request, Answer& answer);
+  void read_and_lend(const std::shared_ptr<Home>& home, const RequestName& name, const Read& read,
+                     const std::function<void(Answer)>& give);
+  bool end_loan_of_dead_borrower(Home& home);
 
   Roster& roster_;
   Post& post_;

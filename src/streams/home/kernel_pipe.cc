@@ -55,19 +55,23 @@ Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_
 
 void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
   const auto pipe = find(end.stream);
-  if (pipe == nullptr || pipe->moving_to || pipe->moved_from || is_in_debt(*pipe)) return;
+  if (pipe == nullptr || pipe->moving_to || pipe->moved_from || pipe->account.loan || is_in_debt(*pipe))
+    return;
   if (!pipe->in_kernel) {
     if (pipe->bytes.size() > PIPE_BUF) return;  // All that any kernel pipe is sure to take.
     auto [in, out] = make();
     if (out == nullptr) return;
     if (!pipe->bytes.empty()) out->write(std::string(pipe->bytes.view()), [](const OrErrno<std::size_t>&) {});
     buffered_ -= std::exchange(pipe->bytes, {}).size();
-    pipe->in_kernel = std::make_unique<KernelPipe>(KernelPipe{job, {std::move(in), std::move(out)}, false});
+    pipe->in_kernel =
+        std::make_unique<KernelPipe>(KernelPipe{job, {std::move(in), std::move(out)}, false, false});
     after_release(*pipe);
   }
   KernelPipe& rest = *pipe->in_kernel;
   rest.has_real_reader |=
       end.side == Direction::in && pipe->bytes.empty() && rest.fetching == Fetching::nothing;
+  rest.has_real_writer |=
+      end.side == Direction::out && rest.inflow.empty() && pipe->account.creditors.empty();
 }
 
 void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation from, Request request) {
@@ -75,13 +79,16 @@ void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation fro
   const Direction side = side_of(request.operation);
   const std::shared_ptr<File> end = rest.ends[side];
   if (end == nullptr) return answer_for_pipe(*pipe, from, request, {.error = EBADF});
+  if (side == Direction::out && !rest.inflow.empty())
+    return answer_for_pipe(*pipe, from, request, {.error = EAGAIN});
   const Debt debt = debt_of_programs(rest.job);
   if (debt != 0 && backlogs->standing(rest.job, debt) == Backlogs::Standing::stalled) {
     pipe->add_debt(rest.job, debt);
     return await_debt(pipe, from, request);
   }
   const auto* read = std::get_if<Read>(&request.operation);
-  const bool reads_ahead = read != nullptr && read->until == Until::newline && !rest.has_real_reader;
+  const bool reads_ahead =
+      read != nullptr && (read->until == Until::newline || read->loan != 0) && !rest.has_real_reader;
   if (reads_ahead) rest.fetching = Fetching::ahead;
   ++rest.calls;
 
@@ -140,13 +147,43 @@ Answer Homes::unless_too_early(Home& pipe, Direction side, Debt debt, Answer ans
   return {.error = EAGAIN};
 }
 
+// Moves the inflow into the kernel as that has room.
+void Homes::pour(Home& pipe) {
+  KernelPipe& rest = *pipe.in_kernel;
+  if (rest.inflow.empty() || rest.is_pouring || rest.fetching == Fetching::everything) return;
+  if (rest.ends.out == nullptr || !seems_ready_in_kernel(pipe, Direction::out)) return;
+  rest.is_pouring = true;
+  ++rest.calls;
+  const auto poured = [this, weak = std::weak_ptr(find(pipe.id))](const OrErrno<std::size_t>& count) {
+    const auto home = weak.lock();
+    if (home == nullptr) return;
+    KernelPipe& kernel = *home->in_kernel;
+    kernel.is_pouring = false;
+    --kernel.calls;
+    const bool is_full = !count && count.error() == EAGAIN;
+    if (is_full && kernel.readiness.out == Readiness::likely) kernel.readiness.out = Readiness::unlikely;
+    kernel.is_broken |= !count && !is_full;
+    const std::size_t gone =
+        kernel.is_broken ? kernel.inflow.size() : std::min(count.value_or(0), kernel.inflow.size());
+    kernel.inflow.drop(gone);
+    buffered_ -= gone;
+    home->charge.set(bytes_per_pipe + home->size());
+    if (kernel.fetching == Fetching::everything && kernel.calls == 0) return empty_kernel_pipe(home);
+    after_release(*home);
+  };
+  rest.ends.out->write(std::string(rest.inflow.view().substr(0, chunk_size)), poured);
+}
+
 void Homes::stop_fetching(Home& pipe, bool has_everything) {
   pipe.in_kernel->fetching = Fetching::nothing;
   const auto deferred = std::exchange(pipe.in_kernel->deferred, {});
   if (has_everything) {
+    pipe.bytes.push(pipe.in_kernel->inflow.view());
     pipe.in_kernel.reset();
     wake_for_pipe(pipe, true);
     if (pipe.is_stray_at(roster_.self())) stray_pipe_(pipe.id);
+  } else {
+    pour(pipe);
   }
   for (const auto& handle : deferred) handle();
 }

@@ -22,6 +22,11 @@ struct KernelPipe {
   BySide<std::shared_ptr<File>> ends;
   // Until there may be one, the home can read ahead, and so spare a shell's `read` a call for each byte.
   bool has_real_reader = true;
+  // Until there may be one, nothing can overtake the inflow, so the home can give credit.
+  bool has_real_writer = true;
+  ByteQueue inflow;  // What was written behind, and the kernel has had no room for.
+  bool is_pouring = false;
+  bool is_broken = false;  // The kernel has said that there is no reader.
 
   BySide<Readiness> readiness{};
   std::size_t calls = 0;  // That have not been answered.

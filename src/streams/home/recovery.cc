@@ -25,7 +25,8 @@ Recovery::Recovery(Roster& roster, Post& post, Barrier& barrier, Homes& homes, F
 void Recovery::stand_as_candidate() {
   for (auto& [id, copy] : homes_.deputies().take_copies_of_dead_homes()) {
     if (homes_.find(id) != nullptr) continue;
-    auto heir = std::make_shared<Home>(Home{.id = id, .moves = copy.moves + 1, .is_heir = true});
+    auto heir = std::make_shared<Home>(
+        Home{.id = id, .moves = copy.moves + 1, .account = std::move(copy.account), .is_heir = true});
     heir->open = std::make_unique<OpenFile>(OpenFile{
         .job = std::move(copy.job), .path = copy.record.place.path, .record = std::move(copy.record)});
     heir->holders.in.insert(unknown_holder);
@@ -51,7 +52,7 @@ void Recovery::report_if_noted() {
 void Recovery::on_ruling(const Ruling& ruling) {
   const auto home = homes_.find(ruling.id);
   if (home == nullptr || !home->awaits_ruling) return;
-  if (home->is_heir && !ruling.is_chosen) return give_up(*home, lost_stream);
+  if (home->is_heir && !ruling.is_chosen) return homes_.give_up(*home, lost_stream);
   for (const auto& [node, claim] : ruling.claims) {
     if (!home->is_closed(claim.end.side)) home->holders[claim.end.side].insert(node);
   }
@@ -81,17 +82,12 @@ void Recovery::inherit(const std::shared_ptr<Home>& home, const Ruling& ruling) 
                      lifetime_.guard([this, weak = std::weak_ptr(home)](OrErrno<Inheritance> inherited) {
                        const auto still_open = weak.lock();
                        if (still_open == nullptr) return;
-                       if (!inherited) return give_up(*still_open, inherited.error());
+                       if (!inherited) return homes_.give_up(*still_open, inherited.error());
                        still_open->open->file = std::move(inherited->file);
                        still_open->open->record.answers.merge(inherited->answers);
                        still_open->open->record.is_lent = false;
                        homes_.resume(*still_open);
                      }));
-}
-
-void Recovery::give_up(Home& home, int error) {
-  for (const Incarnation node : home.holders.in) post_.send(node, Lost{{home.id}, error});
-  homes_.remove(home);
 }
 
 }  // namespace vproc::streams

@@ -17,7 +17,6 @@ class Recovery {
   void report_if_noted();
   void on_ruling(const Ruling& ruling);
   void inherit(const std::shared_ptr<Home>& home, const Ruling& ruling);
-  void give_up(Home& home, int error);
 
   Roster& roster_;
   Post& post_;

@@ -34,7 +34,8 @@ void Debts::after(JobId job, Debt debt, IfStalled if_stalled, std::function<void
 }
 
 std::string Debts::copy(Resident& process) const {
-  return is_safe(process) ? std::string() : backlogs().copy(process.pv.job, process.debt);
+  if (hooks_.backlogs == nullptr) return {};
+  return backlogs().copy(process.pv.job, is_safe(process) ? 0 : process.debt);
 }
 
 void Debts::adopt(Resident& process, std::string_view copy) const {

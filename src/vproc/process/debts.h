@@ -25,6 +25,9 @@ class Debts {
   bool holds_up(Resident& process, IfStalled if_stalled) {
     return process.debt != 0 && await(process, if_stalled);
   }
+  void add_last_debt(Resident& leaving) const {
+    if (hooks_.last_debt) leaving.add_debt(hooks_.last_debt(leaving));
+  }
   // Calls `then`, perhaps at once, when `debt` no longer holds things up.
   void after(JobId job, Debt debt, IfStalled if_stalled, std::function<void()> then);
 
@@ -35,7 +38,7 @@ class Debts {
   }
 
   Backlogs& backlogs() const { return *hooks_.backlogs; }  // There are some if anyone has a debt.
-  // What a process must take along to another node. Empty if its debt is safe.
+  // What a process must take along to another node. Empty if there is nothing.
   std::string copy(Resident& process) const;
   void adopt(Resident& process, std::string_view copy) const;
 

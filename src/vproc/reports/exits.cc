@@ -92,6 +92,7 @@ void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
 
 // A drain cannot move a process that is dying, and does not wait for a silent client.
 bool Exits::awaits_debt(Resident& process) {
+  debts_.add_last_debt(process);
   if (process.debt == 0 || can_leave_debt(process)) return false;
   const bool passes =
       process.has_had_sigkill || (process.state.has_died() && roster_.is_draining(roster_.here()));

@@ -1,0 +1,29 @@
+#include "streams/home/account.h"
+
+#include <algorithm>
+
+namespace vproc::streams {
+
+bool Account::has_gap_before(Incarnation from, const Deliver& delivery) const {
+  const auto known = delivered.find(from);
+  return delivery.follows > (known == delivered.end() ? 0 : known->second);
+}
+
+Account::Effect Account::enter(Incarnation from, const Deliver& delivery) {
+  Effect effect;
+  delivered[from] = std::max(delivered[from], delivery.last);
+  for (const Deferred& call : delivery.calls) {
+    Ticket& last = last_deferred[call.name.node];
+    if (call.name.ticket <= last) continue;
+    last = call.name.ticket;
+    if (!call.output.empty()) effect.output.emplace_back(call.output);
+    if (!loan || loan->read.node != call.name.node) continue;
+    const std::uint64_t count = std::min(call.bytes_read, loan->left);
+    loan->left -= count;
+    effect.bytes_read += count;
+    if (call.ends_loan) loan.reset();
+  }
+  return effect;
+}
+
+}  // namespace vproc::streams

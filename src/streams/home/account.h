@@ -1,0 +1,39 @@
+// What the home of a pipe or file knows of its holders' backlogs. It goes wherever the home goes.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <optional>
+
+#include "streams/protocol.h"
+
+namespace vproc::streams {
+
+struct Account {
+  // Bytes that follow the stream's position, and that one node may read without asking. Nobody else reads.
+  struct Loan {
+    RequestName read;        // The request that it was given with.
+    std::uint64_t left = 0;  // What the borrower has not said that it read.
+    bool is_exclusive =
+        false;  // No other node held the end, so the borrower tells its count only at the end.
+  };
+
+  absl::btree_map<Incarnation, std::uint64_t>
+      delivered;  // How far each node's backlog has come, with no gap.
+  absl::btree_map<Incarnation, Ticket>
+      last_deferred;                       // Of the calls made on each, by whichever node they came.
+  absl::btree_set<Incarnation> creditors;  // The nodes that may be writing behind.
+  std::optional<Loan> loan;
+
+  // What a stretch of a backlog does to the stream.
+  struct Effect {
+    std::vector<std::string_view> output;
+    std::uint64_t bytes_read = 0;
+  };
+  bool has_gap_before(Incarnation from, const Deliver& delivery) const;
+  // Takes note of the calls that have not come before, and gives their effect.
+  Effect enter(Incarnation from, const Deliver& delivery);
+};
+
+}  // namespace vproc::streams

@@ -1,0 +1,154 @@
+// The part of Homes that gives credit and loans, and takes the calls that were made on them.
+//
+// Invariant: a stretch of a backlog is never refused for want of room. It would hold up the rest of that
+// backlog, which may have the output of this very pipe's reader.
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/invariant.h"
+#include "streams/home/homes.h"
+
+namespace vproc::streams {
+namespace {
+
+std::string_view part_to_lend(std::string_view following, const Read& read) {
+  const std::string_view part = following.substr(0, std::min<std::size_t>(read.loan, chunk_size));
+  return read.until == Until::newline ? part.substr(0, part.rfind('\n') + 1) : part;
+}
+
+}  // namespace
+
+void Homes::deliver_to_pipe(Home& pipe, Incarnation from, const Request& request) {
+  const auto& delivery = std::get<Deliver>(request.operation);
+  const bool was_lent = pipe.account.loan.has_value();
+  const Account::Effect effect = pipe.account.enter(from, delivery);
+  const std::size_t count = std::min<std::size_t>(effect.bytes_read, pipe.bytes.size());
+  pipe.bytes.drop(count);
+  buffered_ -= count;
+  // The writes returned before the last reader closed, or they would have had no credit.
+  if (!pipe.is_broken()) {
+    ByteQueue& queue = pipe.in_kernel ? pipe.in_kernel->inflow : pipe.bytes;
+    for (const std::string_view output : effect.output) {
+      queue.push(output);
+      buffered_ += output.size();
+    }
+  }
+  pipe.charge.set(bytes_per_pipe + pipe.size());
+  reply(from, request.ticket, {.credit = give_credit(pipe, from, request.credit)});
+  if (was_lent && !pipe.account.loan) wake_all(pipe, Direction::in);
+  wake_for_pipe(pipe);
+}
+
+// A real program that has the kernel's own write end could overtake the inflow, or tear a write in it.
+std::optional<Credit> Homes::give_credit(Home& pipe, Incarnation to, std::uint32_t wanted) {
+  if (wanted == 0) return std::nullopt;
+  const bool has_real_writer = pipe.in_kernel && pipe.in_kernel->has_real_writer;
+  if (has_real_writer || pipe.is_broken() || pipe_capacity(pipe) < chunk_size ||
+      debt_standing(pipe) == Backlogs::Standing::stalled)
+    return Credit{};
+  const std::size_t window = std::min(wanted, largest_window);
+  if (pipe.size() >= window) return Credit{};
+  pipe.account.creditors.insert(to);
+  return Credit{static_cast<std::uint32_t>((window - pipe.size()) / pipe.account.creditors.size())};
+}
+
+// Whoever has waited for a pipe's last reader, and then writes, must get SIGPIPE. So that reader's close is
+// not acknowledged while any node may still write behind.
+void Homes::recall_credit(Home& pipe) {
+  if (pipe.account.creditors.empty() || !pipe.is_broken()) {
+    for (const RequestName& close : std::exchange(pipe.unanswered_closes, {}))
+      post_.send(close.node, Held{close.ticket});
+  } else if (!pipe.is_recalling) {
+    RARE("streams: a pipe's credit is recalled");
+    pipe.is_recalling = true;
+    for (const Incarnation node : pipe.account.creditors) post_.send(node, RecallCredit{pipe.id});
+  }
+}
+
+// A real program cannot be made to wait for the count of each read, so it borrows only what is its node's
+// alone.
+bool Homes::may_lend(const Home& home, Incarnation to, const Read& read) const {
+  const bool is_exclusive = home.holders.in.size() == 1;
+  if (read.loan == 0 || to == roster_.self() || home.account.loan || !(is_exclusive || read.may_share_loan))
+    return false;
+  if (!home.open) return !home.in_kernel || !home.in_kernel->has_real_reader;
+  const OpenFile& open = *home.open;
+  return home.has_regular_file() && !open.record.is_lent && !open.is_locked && open.record.error != EBUSY;
+}
+
+void Homes::lend(Home& home, const RequestName& name, std::string_view bytes, Answer& answer) {
+  if (bytes.empty()) return;
+  RARE("streams: a home lends");
+  answer.loan = bytes;
+  answer.is_loan_exclusive = home.holders.in.size() == 1;
+  home.account.loan = {name, bytes.size(), answer.is_loan_exclusive};
+}
+
+// Other nodes that are waiting to read get their turn before anybody borrows again.
+void Homes::lend_from_pipe(Home& pipe, Incarnation to, const Request& request, Answer& answer) {
+  const auto* read = std::get_if<Read>(&request.operation);
+  if (read == nullptr || answer.data.empty() || !may_lend(pipe, to, *read)) return;
+  if (std::exchange(pipe.is_contended, false)) return;
+  lend(pipe, {to, request.ticket}, part_to_lend(pipe.bytes.view(), *read), answer);
+}
+
+// The block is read and put back at once, so the file's offset and its record are always the true ones.
+void Homes::read_and_lend(const std::shared_ptr<Home>& home, const RequestName& name, const Read& read,
+                          const std::function<void(Answer)>& give) {
+  home->open->is_fetching = true;
+  const auto fetched = [=, this, weak = std::weak_ptr(home)](const OrErrno<std::string>& block) {
+    const auto file = weak.lock();
+    if (file == nullptr) return;
+    ByteQueue following;
+    following.push(block.value_or(""));
+    Answer answer =
+        answer_for(block.map([&](const auto&) { return following.take(read.limit, read.until); }));
+    const auto size = static_cast<std::int64_t>(following.size());
+    file->open->file->seek(-size, SEEK_CUR, [=, this](const OrErrno<std::uint64_t>& offset) mutable {
+      const auto still_open = weak.lock();
+      if (still_open == nullptr) return;
+      if (!offset) answer = {.error = offset.error()};
+      if (offset && still_open->is_held_by(name.node) && may_lend(*still_open, name.node, read))
+        lend(*still_open, name, part_to_lend(following.view(), read), answer);
+      still_open->open->is_fetching = false;
+      give(std::move(answer));
+      resume(*still_open);
+    });
+  };
+  const std::size_t size = std::min<std::size_t>(std::size_t{read.limit} + read.loan, chunk_size);
+  home->open->file->read(size, Until::any, fetched);
+}
+
+// The account changes only once the offset has, so that every record of the file has both or neither.
+void Homes::deliver_to_file(const std::shared_ptr<Home>& home, Incarnation from, const Deliver& delivery,
+                            const std::function<void(Answer)>& give) {
+  const auto count = static_cast<std::int64_t>(Account(home->account).enter(from, delivery).bytes_read);
+  home->open->is_fetching = true;
+  home->open->file->seek(count, SEEK_CUR, [=, this, weak = std::weak_ptr(home)](const auto& offset) {
+    const auto file = weak.lock();
+    if (file == nullptr) return;
+    if (!offset) return give_up(*file, lost_stream);
+    file->account.enter(from, delivery);
+    file->open->is_fetching = false;
+    give({});
+    if (!file->account.loan) wake_all(*file, Direction::in);
+    resume(*file);
+  });
+}
+
+// The next reader goes on from the borrower's last count. But a borrower that was alone has not been giving
+// any, and a node that got the end from it since then cannot know where to go on. False if that has ended
+// the stream.
+bool Homes::end_loan_of_dead_borrower(Home& home) {
+  if (!home.account.loan || roster_.is_alive(home.account.loan->read.node)) return true;
+  const bool was_exclusive = std::exchange(home.account.loan, std::nullopt)->is_exclusive;
+  if (was_exclusive && !home.is_closed(Direction::in)) {
+    give_up(home, lost_stream);
+    return false;
+  }
+  RARE("streams: a borrower dies");
+  wake_all(home, Direction::in);
+  return true;
+}
+
+}  // namespace vproc::streams
