@@ -18,7 +18,8 @@ class WhatTies(TiesTest):
             "made .*/disk/a": ("open('../plain/disk/a', 'w').close()", "os.remove('../plain/disk/a')"),
             "made /tmp/b": ("os.symlink('/tmp', 'link'); open('link/b', 'w').close()", "os.remove('link/b')"),
             "working directory is /run": ("here = os.getcwd(); os.chdir('/' + 'run')", "os.chdir(here)"),
-            "has /tmp/c .deleted. open": ("f = open('/tmp/c', 'w'); os.remove('/tmp/c')", "f.close()"),
+            "has /tmp/c .deleted. open": ("f = open('/tmp/c', 'w'); os.remove('/tmp/c'); r, w = os.pipe()\n"
+                                          "if not os.fork(): os.close(w); os.read(r, 1); os._exit(0)", "os.close(w); os.wait()"),
             "FIFO .*/files/fifo": ("os.mkfifo('fifo')", "os.remove('fifo')"),
             "socket .*/files/sock": ("s = socket.socket(socket.AF_UNIX); s.bind('sock'); s.close()", "os.remove('sock')"),
             "System V message queue": ("c = ctypes.CDLL(None); q = c.msgget(0, 0o600)", "c.msgctl(q, 0, 0)"),

@@ -25,6 +25,20 @@ for line in sys.stdin:
     worker.join()
     print(echo, digest.hexdigest())
 """
+# `share` forks a child that has all that the caller has, or only a mapping, for as long as the caller lives.
+HOLDER = """
+import atexit, ctypes, fcntl, mmap, os, select, socket, sys
+c, name = ctypes.CDLL(None), b"/vproc-test-%d" % int.from_bytes(os.urandom(6), "big")
+def share(only=None):
+    ready, lifeline = os.pipe(), os.pipe()
+    if os.fork() == 0:
+        os.dup2(lifeline[0], 0)
+        os.closerange(3 if only else ready[0], 99)
+        os.read(0, 1)
+        os._exit(0)
+    os.close(ready[1])
+    os.read(ready[0], 1)
+"""
 
 
 class Moves(ProgramTest):
@@ -77,6 +91,30 @@ class Moves(ProgramTest):
         client = self.launch(self.program("state"))
         self.move(client.pid, 10)
         self.assertEndsWell(client)
+
+    def test_the_descriptors_of_an_event_loop_travel(self):
+        for ballast, user in ((0, None), (32, NOBODY if os.geteuid() == 0 else None)):  # The second is copied ahead.
+            client = self.launch(self.program("event_files"), ballast, user=user)
+            self.move(client.pid, 5)
+            self.assertEndsWell(client)
+
+    def test_timers_lose_no_expiry_and_repeat_none(self):
+        client = self.launch(self.program("timers"))
+        self.move(client.pid, MOVES)
+        self.assertEndsWell(client)
+
+    def test_files_without_names_travel(self):
+        for ballast, user in ((0, None), (32, NOBODY if os.geteuid() == 0 else None)):
+            client = self.launch(self.program("nameless"), ballast, user=user)
+            self.move(client.pid, 3)
+            self.assertEndsWell(client)
+
+    def test_timeout_still_ends_its_command(self):
+        client = self.launch("sh", "-c", "echo $$; exec timeout 2 sleep 600")
+        nodes = self.other_nodes(client.pid)
+        while (moved := self.cluster.vp("migrate", "-", input=f"{client.pid} {next(nodes)}\n").stdout).endswith(" ok\n"):
+            pass
+        self.assertEqual((moved.split()[-1], client.status()), ("gone", 124))
 
     def test_a_stopped_program_stays_stopped(self):
         client = self.launch(self.program("state"))
@@ -225,15 +263,23 @@ print("ok" if hashlib.md5(heap).digest() == before else "changed")""")
 
     def test_what_cannot_move_is_refused_with_the_reason_and_runs_on(self):
         for reason, holding in {
-            "a socket": "socket.socketpair()",
-            "shared memory": "mmap.mmap(-1, 4096)",
+            "a socket": "socket.socket()",
+            "a socket .* another process": "socket.socketpair(); share(); held[1].close()",
+            "descriptors on their way": "socket.socketpair(); socket.send_fds(held[0], [b'x'], [os.eventfd(0)])",
+            "shared memory": "mmap.mmap(-1, 4096); share()",
+            "shared memory .*/dev/shm/sem": "c.sem_open(name, os.O_CREAT, 0o600, 0); atexit.register(c.sem_unlink, name)",
+            "memfd:shared": "os.memfd_create('shared'); share()",
+            "memfd:mapped": "os.memfd_create('mapped'); os.write(held, b'x'); m = mmap.mmap(held, 1); share(m); m.close()",
+            "inotify": "c.inotify_init()",
             "a lock on .*/locked": "open('locked', 'w'); fcntl.flock(held, fcntl.LOCK_EX)",
             "the device /dev/ptmx": "os.openpty()",
-            "eventpoll": "select.epoll()",
+            "shares anon_inode:.eventpoll": "select.epoll(); share()",
+            "one-shot": "select.epoll(); r, w = os.pipe(); os.write(w, b'x');"
+                        "held.register(r, select.EPOLLIN | select.EPOLLONESHOT); held.poll(); os.read(r, 1)",
             **({"its user or group": f"os.setgid({NOBODY})"} if os.geteuid() == 0 else {}),
         }.items():
             with self.subTest(reason):
-                client = self.launch(PYTHON, "-uc", "import fcntl, mmap, os, select, socket, sys\n"
+                client = self.launch(PYTHON, "-uc", HOLDER +
                                      f"held = {holding}\nprint(os.getpid()); sys.stdin.read(); print('ok')")
                 node = next(self.other_nodes(client.pid))
                 self.assertRan(self.cluster.vp("migrate", client.pid, node), 1, stderr=reason)

@@ -96,7 +96,7 @@ Task handle(Syscall& call) {
     case SYS_timer_delete: return delete_timer(call);
     case SYS_semtimedop: return semtimedop(call);
     case SYS_rt_sigsuspend: return let_run();  // It was wound back.
-    case SYS_timer_create: return with_cpu_clock(call);
+    case SYS_timer_create: return create_timer(call);
     case SYS_nanosleep:
     case SYS_clock_nanosleep: return sleep(call);
     case SYS_poll:

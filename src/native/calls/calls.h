@@ -49,6 +49,7 @@ Task signalfd(Syscall& call);
 Task sigreturn(Syscall& call);
 
 // timers.cc
+Task create_timer(Syscall& call);
 Task set_timer(Syscall& call);
 Task get_timer(Syscall& call);
 Task delete_timer(Syscall& call);

@@ -29,13 +29,18 @@ bool carries_proxy(const Syscall& call) {
   return false;
 }
 
+// A pair that has moved with its process was made again by the agent.
+pid_t known_peer(const Syscall& call, pid_t real) {
+  return real == getpid() ? static_cast<pid_t>(call.self.pid().number) : known_pid(call, real);
+}
+
 // The peer of a socket pair is the process that made it, which may have ended.
 bool leads_to_stranger(const Syscall& call) {
   const RealFd socket = RealFd::borrow(call.process.real_pid(), call.int_arg(0));
   ucred peer{};
   socklen_t size = sizeof peer;
   if (getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0 || peer.pid == 0) return false;
-  return known_pid(call, peer.pid) == 0 && procfs::status(peer.pid).state != 'X';
+  return known_peer(call, peer.pid) == 0 && procfs::status(peer.pid).state != 'X';
 }
 
 }  // namespace
@@ -45,7 +50,7 @@ Task peer_credentials(Syscall& call) {
   const auto size = call.tracee.load<socklen_t>(call.arg(4));
   const auto real = call.tracee.load<pid_t>(call.arg(3));
   if (call.result() == 0 && real && size >= sizeof(pid_t))
-    call.tracee.store(call.arg(3), known_pid(call, *real));
+    call.tracee.store(call.arg(3), known_peer(call, *real));
 }
 
 // A proxy works only for a program whose reads and writes we trap. Any other would wait on it for ever.

@@ -18,6 +18,9 @@ struct TimerSetting {
   std::int64_t interval_seconds = 0, interval_fraction = 0, first_seconds = 0, first_fraction = 0;
 };
 
+// The ID of the clock of a thread's processor time.
+int clock_of_thread(pid_t tid) { return ~tid * 8 + 6; }
+
 Duration unit_of(int timer) { return timer == alarm_clock ? Duration(1us) : Duration(1ns); }
 
 TimerSetting every(Duration interval, int timer) {
@@ -58,6 +61,25 @@ void hide_slowness(const Syscall& call, int timer, Address report) {
 }
 
 }  // namespace
+
+// The kernel must be given the real ID of a thread that is to be signalled. It would not say later whose
+// clock "the caller's" was, so it is told that too.
+Task create_timer(Syscall& call) {
+  auto event = call.arg(1) != 0 ? call.tracee.load<sigevent>(call.arg(1)) : std::nullopt;
+  if (event && (event->sigev_notify & SIGEV_THREAD_ID) != 0) {
+    const Thread* thread = call.process.find_thread(event->_sigev_un._tid);
+    if (thread == nullptr) co_return call.fail(EINVAL);
+    event->_sigev_un._tid = thread->tracee.tid();
+    call.rewritten.set_arg(1, call.stash(*event));
+  }
+  const int clock = call.int_arg(0);
+  if (clock == CLOCK_THREAD_CPUTIME_ID || clock == clock_of_thread(0)) {
+    call.rewritten.set_arg(0, clock_of_thread(call.tracee.tid()));
+  } else {
+    co_await with_cpu_clock(call);
+  }
+  if (!call.is_answered()) co_await call.run();
+}
 
 Task set_timer(Syscall& call) {
   if (call.number() != SYS_timer_settime) call.process.accounts.has_set_timer = true;

@@ -66,11 +66,23 @@ class Watches {
   }
 
   void add(int fd, std::uint64_t events) {
-    const auto proxy = call_.process.services().proxies.behind(call_.tracee.tid(), fd);
+    const auto inode = procfs::inode_behind(call_.tracee.tid(), fd);
+    if (!inode) return;
+    const auto proxy = call_.process.services().proxies.find(*inode);
+    if (proxy == nullptr && is_poller(fd, *inode)) return add_targets(fd);
     for (const Direction direction : {Direction::in, Direction::out}) {
       if (proxy == nullptr || (events & (direction == Direction::in ? POLLIN : POLLOUT)) == 0) continue;
       proxy->pollers.insert(&call_.self);
       watches_.push_back({proxy, direction});
+    }
+  }
+  // Of an epoll descriptor: "tfd:        0 events:       19 data: ..."
+  void add_targets(int poller) {
+    if (!pollers_.insert(poller).second) return;
+    const std::string info = procfs::read(call_.tracee.tid(), fmt::format("fdinfo/{}", poller));
+    for (const std::string_view line : procfs::split(info, '\n')) {
+      if (line.starts_with("tfd:"))
+        add(static_cast<int>(procfs::field(line, "tfd:")), procfs::field(line, "events:", 16));
     }
   }
   bool empty() const { return watches_.empty(); }
@@ -106,8 +118,15 @@ class Watches {
     Direction direction;
     Io io;
   };
+
+  bool is_poller(int fd, const procfs::Inode& inode) const {
+    return inode.type != S_IFIFO && inode.type != S_IFSOCK &&
+           procfs::read_link(call_.tracee.tid(), fmt::format("fd/{}", fd)) == "anon_inode:[eventpoll]";
+  }
+
   Syscall& call_;
   std::vector<Watch> watches_;
+  std::set<int> pollers_;
 };
 
 void watch_array(const Syscall& call, Watches& watches) {
@@ -126,18 +145,10 @@ void watch_set(const Syscall& call, Address set, std::uint64_t events, Watches& 
   }
 }
 
-// "tfd:        0 events:       19 data: ..."
-void watch_epoll(const Syscall& call, Watches& watches) {
-  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
-  for (const std::string_view line : procfs::split(info, '\n')) {
-    if (!line.starts_with("tfd:")) continue;
-    watches.add(static_cast<int>(procfs::field(line, "tfd:")), procfs::field(line, "events:", 16));
-  }
-}
-
 void watch_all(const Syscall& call, Watches& watches) {
   if (call.number() == SYS_poll || call.number() == SYS_ppoll) return watch_array(call, watches);
-  if (call.number() != SYS_select && call.number() != SYS_pselect6) return watch_epoll(call, watches);
+  if (call.number() != SYS_select && call.number() != SYS_pselect6)
+    return watches.add_targets(call.int_arg(0));
   watch_set(call, call.arg(1), POLLIN, watches);
   watch_set(call, call.arg(2), POLLOUT, watches);
 }

@@ -10,6 +10,7 @@
 #include "native/move/descriptors.h"
 #include "native/move/pages.h"
 #include "native/move/platform.h"
+#include "native/move/timers.h"
 #include "native/process/process.h"
 
 namespace vproc::native {
@@ -71,6 +72,7 @@ struct Snapshot {
   std::map<std::string, FileVersion> mapped_files;
   Raw<prctl_mm_map> layout;
   std::string auxiliary_vector;
+  Extent window;                  // One of the mappings: see nameless_files.h.
   std::vector<Extent> own_pages;  // Those that are in the image,
   std::string first_pages;        // and their bytes.
   bool has_more_pages = false;    // They come in chunks.
@@ -79,6 +81,8 @@ struct Snapshot {
   std::vector<Raw<siginfo_t>> pending;
   SignalGate::State gate;
   std::array<Raw<itimerval>, 3> timers;
+  std::vector<PosixTimer> posix_timers;
+  TimerFiles timer_files;
   std::vector<ThreadImage> threads;
 };
 

@@ -11,6 +11,7 @@
 
 #include "native/move/descriptors.h"
 #include "native/process/process.h"
+#include "native/process/sharers.h"
 
 namespace vproc::native {
 namespace {
@@ -27,10 +28,15 @@ struct Held {
   bool is_locked = false, is_shared = false;
   bool has_record_lock = false;  // Which is the process's own. Any other lock is the description's.
   bool closes_on_exec = false;
+  bool may_go_along = false;
   Stream stream;  // Whose home is here, and shares it.
 
   int fd() const { return numbers.front(); }
   bool is_pipe() const { return inode.type == S_IFIFO && !name.starts_with('/'); }
+  // Otherwise only the very description is.
+  bool is_shared_by_inode() const {
+    return inode.type == S_IFIFO || (may_go_along && !EventFile::is_named(name));
+  }
   bool is_deleted() const { return name.ends_with(" (deleted)"); }
 };
 
@@ -97,27 +103,13 @@ std::string obstacle_in(const Held& held) {
   return fmt::format("it holds {} (descriptor {})", held.name, held.fd());
 }
 
-bool is_unnamed(const sockaddr_storage& name, socklen_t size) {
-  return name.ss_family == AF_UNIX && size == sizeof name.ss_family;
-}
-
-// The type of a UNIX socket that has no name, or 0.
-int type_if_unnamed(const RealFd& socket) {
-  sockaddr_storage name{};
-  int type = 0;
-  socklen_t size = sizeof name, type_size = sizeof type;
-  if (getsockname(socket.get(), reinterpret_cast<sockaddr*>(&name), &size) == 0 && is_unnamed(name, size))
-    getsockopt(socket.get(), SOL_SOCKET, SO_TYPE, &type, &type_size);
-  return type;
-}
-
-enum class Peer : std::uint8_t { none, unnamed, named };
-
-Peer peer_of(const RealFd& socket) {
-  sockaddr_storage name{};
-  socklen_t size = sizeof name;
-  if (getpeername(socket.get(), reinterpret_cast<sockaddr*>(&name), &size) != 0) return Peer::none;
-  return is_unnamed(name, size) ? Peer::unnamed : Peer::named;
+// Whether it is of a kind that the destination can make again, if no other process has it.
+bool may_go_along(const Process& process, const Held& held) {
+  const pid_t pid = process.real_pid();
+  if (held.is_locked || (held.flags & (O_ASYNC | O_PATH)) != 0) return false;
+  if (held.inode.type == S_IFSOCK) return is_end_of_pair(RealFd::borrow(pid, held.fd()));
+  return EventFile::is_named(held.name) ||
+         is_nameless(pid, held.fd(), held.name, process.services().local_places());
 }
 
 class Capture {
@@ -128,10 +120,12 @@ class Capture {
         pid_(process.real_pid()),
         has_just_executed_(has_just_executed) {
     for (const int fd : procfs::numbers_in(pid_, "fd")) list(fd);
-    find_homes();
   }
 
   DescriptorImage take(std::vector<Stream>& streams) {
+    // A program that has only just been executed is started afresh, with none of a copy's making.
+    for (Held& held : held_) held.may_go_along = !has_just_executed_ && may_go_along(process_, held);
+    find_homes();
     find_sharers();
     for (const Held& held : held_) image_.opens.push_back({source_of(held), held.numbers});
     streams = std::move(streams_);
@@ -139,6 +133,7 @@ class Capture {
   }
 
   Descriptors adopt_all() {
+    find_homes();
     Descriptors all;
     for (Held& held : held_) {
       const Stream stream = stream_for(held);
@@ -194,6 +189,7 @@ class Capture {
       const auto known = inode ? by_inode_.find(*inode) : by_inode_.end();
       if (known == by_inode_.end()) continue;
       if (known->second.front()->is_pipe()) pipe_homes_[*inode] = home;
+      if (std::ranges::any_of(known->second, &Held::may_go_along)) compare(getpid(), home, inode);
       if (inode->type != S_IFREG) continue;
       const auto [place, outcome] = search(known->second, getpid(), home);
       if (outcome == Search::found) (*place)->stream = services_.streams.find_file(home, (*place)->flags);
@@ -201,17 +197,16 @@ class Capture {
   }
 
   bool may_be_private(const Held& held) const {
-    const bool has_state = held.inode.type == S_IFIFO || held.inode.type == S_IFREG;
+    const bool has_state = held.inode.type == S_IFIFO || held.inode.type == S_IFREG || held.may_go_along;
     return has_state && !held.is_shared && services_.proxies.find(held.inode) == nullptr;
   }
 
-  // A pipe is shared by any end of it, and a file only by the very description. One that the other closes
-  // while we compare may have been shared.
+  // A description that the other closes while we compare may have been shared.
   void compare(pid_t other, int fd, const std::optional<procfs::Inode>& inode) {
     const auto known = inode ? by_inode_.find(*inode) : by_inode_.end();
     if (known == by_inode_.end() || shared_wholly_.contains(*inode)) return;
     const auto [place, outcome] = search(known->second, other, fd);
-    if (inode->type == S_IFIFO || outcome == Search::failed) {
+    if (std::ranges::any_of(known->second, &Held::is_shared_by_inode) || outcome == Search::failed) {
       shared_wholly_.insert(*inode);
       for (Held* held : known->second) held->is_shared = true;
     } else if (outcome == Search::found) {
@@ -273,6 +268,9 @@ class Capture {
       if (is_socket_for_pipe(held)) return export_socket(held);
       if (held.fd() == process_.connecting_socket) return new_socket(held);
     }
+    if (held.may_go_along) {
+      if (auto source = taken_along(held)) return std::move(*source);
+    }
     if (const std::string obstacle = obstacle_in(held); !obstacle.empty()) throw Refusal(obstacle);
     switch (held.inode.type) {
       case S_IFIFO:
@@ -281,6 +279,41 @@ class Capture {
       case S_IFDIR: return reopened(held);
       default: return FileAtPath{held.name, held.flags};
     }
+  }
+
+  // Empty for a nameless file that another process has, which may still become a stream.
+  std::optional<Source> taken_along(const Held& held) {
+    if (held.inode.type == S_IFSOCK) return socket_end(held);
+    if (!EventFile::is_named(held.name)) return nameless_opening(held);
+    if (held.is_shared)
+      throw Refusal(fmt::format("it shares {} (descriptor {}) with another process", held.name, held.fd()));
+    return EventFile::of(pid_, held.fd(), held.name, held.flags);
+  }
+
+  Source socket_end(const Held& held) {
+    if (const auto known = taken_.find(held.inode); known != taken_.end())
+      return DescriptorImage::SocketEnd{known->second, true, held.flags};
+    const RealFd socket = RealFd::borrow(pid_, held.fd());
+    const std::uint64_t peer = inode_of_peer(socket);
+    const auto peers = by_inode_.find({held.inode.device, peer, S_IFSOCK});
+    const Held* other = peers == by_inode_.end() ? nullptr : peers->second.front();
+    if (held.is_shared || (peer != 0 && (other == nullptr || other->is_shared || !other->may_go_along)))
+      throw Refusal(
+          fmt::format("it holds a socket (descriptor {}) that joins it to another process", held.fd()));
+    const auto index = static_cast<std::uint32_t>(image_.socket_pairs.size());
+    if (other != nullptr) taken_[other->inode] = index;
+    image_.socket_pairs.push_back(
+        read_socket_pair(socket, other != nullptr ? RealFd::borrow(pid_, other->fd()) : RealFd()));
+    return DescriptorImage::SocketEnd{index, false, held.flags};
+  }
+
+  std::optional<Source> nameless_opening(const Held& held) {
+    if (!taken_.contains(held.inode)) {
+      if (held.is_shared || is_mapped_elsewhere(process_, held.inode.number, held.name)) return std::nullopt;
+      taken_[held.inode] = image_.nameless.size();
+      image_.nameless.push_back({.name = held.name, .inode = held.inode.number});
+    }
+    return DescriptorImage::NamelessOpening{taken_[held.inode], held.flags, held.offset};
   }
 
   // A new program has been left the descriptor by which its script holds a lock. The description stays here,
@@ -307,14 +340,8 @@ class Capture {
 
   Source new_socket(const Held& held) const {
     const RealFd socket = RealFd::borrow(pid_, held.fd());
-    DescriptorImage::NewSocket image{type_if_unnamed(socket), held.flags};
+    DescriptorImage::NewSocket image{type_if_unnamed(socket), held.flags, options_of(socket)};
     if (image.type == 0 || peer_of(socket) != Peer::none) throw Refusal(obstacle_in(held));
-    for (const int option : {SO_RCVTIMEO, SO_SNDTIMEO, SO_PASSCRED, SO_RCVLOWAT}) {
-      std::array<char, sizeof(timeval)> value{};
-      socklen_t size = value.size();
-      if (getsockopt(socket.get(), SOL_SOCKET, option, value.data(), &size) == 0)
-        image.options[option].assign(value.data(), size);
-    }
     return image;
   }
 
@@ -379,7 +406,7 @@ class Capture {
   }
 
   Source private_pipe(const Held& held) {
-    const auto [entry, is_new] = pipes_.try_emplace(held.inode, image_.pipes.size());
+    const auto [entry, is_new] = taken_.try_emplace(held.inode, image_.pipes.size());
     if (is_new) image_.pipes.push_back(peek_pipe(held));
     return DescriptorImage::PipeEnd{entry->second, held.flags};
   }
@@ -423,8 +450,8 @@ class Capture {
   std::deque<Held> held_;
   std::map<procfs::Inode, Descriptions> by_inode_;
   std::set<procfs::Inode> shared_wholly_;
-  std::map<procfs::Inode, int> pipe_homes_;  // A descriptor of ours for each pipe that is a stream.
-  std::map<procfs::Inode, std::uint32_t> pipes_;
+  std::map<procfs::Inode, int> pipe_homes_;       // A descriptor of ours for each pipe that is a stream.
+  std::map<procfs::Inode, std::uint32_t> taken_;  // Its place among the image's pipes, pairs or files.
   DescriptorImage image_;
 };
 
@@ -443,7 +470,8 @@ std::string obstacle_among_descriptors(const Process& process) {
     if (!inode || inode->type == S_IFIFO || process.services().proxies.find(*inode) != nullptr) continue;
     const Held held = look_at(pid, fd);
     if (held.inode != *inode || held.name.empty()) continue;  // It has been closed meanwhile.
-    if (std::string obstacle = obstacle_in(held); !obstacle.empty()) return obstacle;
+    std::string obstacle = obstacle_in(held);
+    if (!obstacle.empty() && !may_go_along(process, held)) return obstacle;
   }
   return {};
 }

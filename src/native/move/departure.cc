@@ -130,14 +130,12 @@ Task Departure::capture_state(Snapshot& snapshot) {
   co_await Injector::park(leader_);  // It may still be inside execve.
   if (should_copy_ahead()) co_await outline(snapshot);
   if (blueprint_.stage == Blueprint::Stage::outlined) co_return;
-  std::optional<PageSender>& sender = process_.self().sender;
-  const bool has_copied_ahead = sender.has_value();
+  const bool has_copied_ahead = process_.self().sender.has_value();
   snapshot.mappings = read_mappings();
-  if (has_copied_ahead) {
-    const std::uint64_t size = procfs::own_memory(leader_.tid());
-    blueprint_.accounts.copied_again = std::max(sender->bytes_sent(), size) - size;
-    sender->finish(snapshot.mappings, has_direct_io(blueprint_.descriptors));
-  }
+  NamelessCapture nameless = make_movable(snapshot.mappings);
+  if (has_copied_ahead && !nameless.is_needed()) finish_copying(snapshot, {});
+  co_await read_timer_files(snapshot.timer_files);
+  Window window;
   Injector injector(leader_, snapshot.mappings);
   snapshot.platform = Platform::here();
   snapshot.vdso_hash = injector.vdso_hash();
@@ -154,6 +152,7 @@ Task Departure::capture_state(Snapshot& snapshot) {
     co_await injector.map_scratch(leader_, 0);
     co_await ask_other_threads(injector, snapshot);
     co_await ask_process(injector, snapshot);
+    if (nameless.is_needed()) co_await ask_about_files(injector, nameless, snapshot, window);
   } catch (const Refusal&) {
     failure = std::current_exception();
   }
@@ -167,10 +166,46 @@ Task Departure::capture_state(Snapshot& snapshot) {
   }
   if (failure) std::rethrow_exception(failure);
 
-  if (has_copied_ahead) co_return;
-  std::vector<Extent> own_pages;
-  co_await find_own_pages(snapshot.mappings, own_pages);
-  send_pages(snapshot, own_pages);
+  if (!has_copied_ahead) {
+    std::vector<Extent> own_pages;
+    co_await find_own_pages(snapshot.mappings, own_pages);
+    send_pages(snapshot, std::move(window), own_pages);
+  } else if (nameless.is_needed()) {
+    finish_copying(snapshot, std::move(window));
+  }
+}
+
+// The sender is gone if the move has been given up meanwhile.
+void Departure::finish_copying(Snapshot& snapshot, Window window) {
+  std::optional<PageSender>& sender = process_.self().sender;
+  if (!sender) throw Refusal("its move has been given up");
+  const std::uint64_t size = procfs::own_memory(leader_.tid());
+  blueprint_.accounts.copied_again = std::max(sender->bytes_sent(), size) - size + window.place.size;
+  sender->finish(snapshot.mappings, std::move(window), has_direct_io(blueprint_.descriptors));
+}
+
+Task Departure::read_timer_files(TimerFiles& files) {
+  const auto seems_disarmed = [](const auto& entry) { return !entry.second.countdown.due; };
+  for (const auto& [fd, timer] : blueprint_.descriptors.event_files<TimerFile>())
+    files[fd] = read_timer_file(leader_.tid(), fd);
+  if (std::ranges::none_of(files, seems_disarmed)) co_return;
+  const Duration until = read_clock(CLOCK_MONOTONIC) + timer_lateness;
+  while (read_clock(CLOCK_MONOTONIC) < until) {
+    turn_timer_.set(timer_lateness);
+    co_await next_turn_.wait();
+  }
+  for (auto& entry : files) {
+    if (seems_disarmed(entry)) read_again(leader_.tid(), entry.first, entry.second);
+  }
+}
+
+Task Departure::ask_about_files(Injector& injector, NamelessCapture& nameless, Snapshot& snapshot,
+                                Window& window) {
+  CallTable table = injector.new_table();
+  nameless.add_questions(table);
+  if (!table.empty()) co_await injector.run(leader_, table);
+  window = nameless.finish(table, snapshot.mappings);
+  snapshot.window = window.place;
 }
 
 bool Departure::should_copy_ahead() const {
@@ -184,15 +219,17 @@ Mappings Departure::read_mappings() const {
   Mappings mappings;
   if (sender) mappings = procfs::brief_mappings(leader_.tid());
   if (!sender || !complete(mappings, sender->locked(), process_)) mappings = procfs::mappings(leader_.tid());
-  make_movable(mappings);
   return mappings;
 }
 
-void Departure::make_movable(Mappings& mappings) const {
-  unshare_untied(mappings, process_.services().places.value_or(ties::Places::usual()));
+NamelessCapture Departure::make_movable(Mappings& mappings) {
+  unshare_untied(mappings, process_.services().local_places());
+  NamelessCapture nameless(process_, blueprint_.descriptors, mappings);
   for (const procfs::Mapping& mapping : mappings) {
-    if (const auto objection = objection_to(mapping)) throw Refusal(*objection);
+    const bool is_view = mapping.shared && mapping.name.empty();
+    if (const auto objection = objection_to(mapping); objection && !is_view) throw Refusal(*objection);
   }
+  return nameless;
 }
 
 // Has the process make a userfaultfd, and takes it. One that cannot is left to be frozen for the whole move.
@@ -234,19 +271,19 @@ Task Departure::outline(Snapshot& snapshot) {
 }
 
 // A small process's memory all goes in its image, which saves a round trip.
-void Departure::send_pages(Snapshot& snapshot, std::span<const Extent> extents) {
+void Departure::send_pages(Snapshot& snapshot, Window window, std::span<const Extent> extents) {
   std::uint64_t size = 0;
   for (; !extents.empty() && size + extents.front().size <= pages_in_image; extents = extents.subspan(1)) {
     snapshot.own_pages.push_back(extents.front());
     size += extents.front().size;
   }
   snapshot.first_pages.resize(size);
-  if (!Memory(leader_.tid()).read(snapshot.own_pages, snapshot.first_pages.data()))
+  if (!Memory(leader_.tid(), window).read(snapshot.own_pages, snapshot.first_pages.data()))
     throw Refusal("its memory cannot be read");
   snapshot.has_more_pages = !extents.empty();
   if (!snapshot.has_more_pages) return;
   process_.self().sender.emplace(process_.services(), process_.self(), leader_.tid(), snapshot.mappings,
-                                 extents);
+                                 std::move(window), extents);
 }
 
 Task Departure::ask_other_threads(Injector& injector, Snapshot& snapshot) {
@@ -271,6 +308,7 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   }
   table.add("getrusage", SYS_getrusage, RUSAGE_SELF, used);
   const std::size_t brk = table.add("brk", SYS_brk, 0);
+  PosixTimerReader posix_timers(process_, table);
   // The timers stand still while we look at the pending signals, so that an expiry is seen exactly once.
   const Address timers = table.put(snapshot.timers), disarmed = table.put(itimerval{});
   for (std::size_t which = 0; which < snapshot.timers.size(); ++which) {
@@ -289,6 +327,11 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   for (std::size_t i = 0; i < snapshot.threads.size(); ++i) {
     snapshot.threads[i].pending = pending_signals(process_.threads()[i]->tracee, false);
   }
+  posix_timers.note(table);
+  const auto is_sent_again = [&](const Raw<siginfo_t>& signal) { return posix_timers.absorb(signal.value); };
+  std::erase_if(snapshot.pending, is_sent_again);
+  for (ThreadImage& thread : snapshot.threads) std::erase_if(thread.pending, is_sent_again);
+  snapshot.posix_timers = std::move(posix_timers.timers);
 
   table = injector.new_table();
   add_timers(table, snapshot, {});

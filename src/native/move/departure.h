@@ -23,12 +23,15 @@ class Departure {
   Task capture_state(Snapshot& snapshot);
   bool should_copy_ahead() const;
   Mappings read_mappings() const;
-  void make_movable(Mappings& mappings) const;  // Or refuses.
+  NamelessCapture make_movable(Mappings& mappings);  // Or refuses.
+  void finish_copying(Snapshot& snapshot, Window window);
+  Task read_timer_files(TimerFiles& files);
+  Task ask_about_files(Injector& injector, NamelessCapture& nameless, Snapshot& snapshot, Window& window);
   Task outline(Snapshot& snapshot);
   Task ask_other_threads(Injector& injector, Snapshot& snapshot);
   Task ask_process(Injector& injector, Snapshot& snapshot);
   Task find_own_pages(const Mappings& mappings, std::vector<Extent>& extents);
-  void send_pages(Snapshot& snapshot, std::span<const Extent> extents);
+  void send_pages(Snapshot& snapshot, Window window, std::span<const Extent> extents);
 
   Process& process_;
   Tracee& leader_;

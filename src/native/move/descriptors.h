@@ -5,6 +5,9 @@
 #include <variant>
 #include <vector>
 
+#include "native/move/event_files.h"
+#include "native/move/nameless_files.h"
+#include "native/move/socket_pairs.h"
 #include "native/trace/spawn.h"
 #include "streams/descriptors.h"
 
@@ -32,15 +35,40 @@ struct DescriptorImage {
   struct NewSocket {
     int type = 0;
     int flags = 0;
-    std::map<int, std::string> options;  // At SOL_SOCKET.
+    SocketOptions options;
+  };
+  struct SocketEnd {
+    std::uint32_t pair = 0;
+    bool is_second = false;
+    int flags = 0;
+  };
+  struct NamelessOpening {
+    std::uint32_t file = 0;
+    int flags = 0;
+    std::int64_t offset = 0;
   };
   struct Open {
-    std::variant<FileAtPath, PipeEnd, StreamEnd, NewSocket> source;
+    std::variant<FileAtPath, PipeEnd, StreamEnd, NewSocket, SocketEnd, EventFile, NamelessOpening> source;
     std::vector<int> numbers;
   };
   std::vector<Open> opens;
   std::vector<PrivatePipe> pipes;
+  std::vector<SocketPair> socket_pairs;
+  std::vector<NamelessFile> nameless;
   std::vector<int> close_on_exec;
+
+  std::optional<int> number_of_nameless(std::size_t file) const;  // Empty if it is only mapped.
+  // The event files of one kind, by a number of each.
+  template <class Kind>
+  std::map<int, const Kind*> event_files() const {
+    std::map<int, const Kind*> found;
+    for (const Open& open : opens) {
+      const auto* file = std::get_if<EventFile>(&open.source);
+      const Kind* state = file != nullptr ? std::get_if<Kind>(&file->state) : nullptr;
+      if (state != nullptr && !open.numbers.empty()) found[open.numbers.front()] = state;
+    }
+    return found;
+  }
 };
 
 // Of a program that a shell starts.

@@ -12,7 +12,7 @@ using procfs::Mapping;
 // it.
 bool may_become(const Mapping& was, const Mapping& is) {
   if (was.is_kernels() || is.is_kernels() || was.is_file() != is.is_file()) return false;
-  if (!is.is_file()) return was.grows_down == is.grows_down;
+  if (!is.is_file()) return was.grows_down == is.grows_down && was.shared == is.shared;
   return was.name == is.name && was.inode == is.inode && was.shared == is.shared &&
          was.offset - was.start == is.offset - is.start && was.start <= is.start && is.end <= was.end;
 }
@@ -64,6 +64,15 @@ std::optional<std::string> objection_to(const Mapping& mapping) {
                         mapping.name.starts_with("[anon:") || mapping.is_kernels() || mapping.is_file();
   if (is_deleted || !is_plain) return fmt::format("it has mapped {}", mapping.name);
   return std::nullopt;
+}
+
+Address find_gap(Mappings taken, Address lowest, std::uint64_t size) {
+  std::ranges::sort(taken, {}, &Mapping::start);
+  for (const Mapping& mapping : taken) {
+    if (mapping.start >= lowest + size) break;
+    lowest = std::max(lowest, mapping.end);
+  }
+  return lowest;
 }
 
 // Each mapping keeps pages from only one old one. Two that both have pages may refuse to merge, and the

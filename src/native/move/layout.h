@@ -10,6 +10,9 @@ namespace vproc::native {
 // Why no copy of the mapping can be made, if so.
 std::optional<std::string> objection_to(const procfs::Mapping& mapping);
 
+// The first place from `lowest` on where `size` bytes meet none of `taken`.
+Address find_gap(Mappings taken, Address lowest, std::uint64_t size);
+
 // For each of `after`, the part that keeps the pages which it had under `before`. It may be empty.
 struct Kept {
   Extent part;

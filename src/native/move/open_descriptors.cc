@@ -42,9 +42,15 @@ RealFd make_pipe(const DescriptorImage::PrivatePipe& pipe) {
 
 Source open_socket(const DescriptorImage::NewSocket& image) {
   RealFd made = checked(RealFd(socket(AF_UNIX, image.type | SOCK_CLOEXEC | (image.flags & O_NONBLOCK), 0)));
-  for (const auto& [option, value] : image.options)
-    setsockopt(made.get(), SOL_SOCKET, option, value.data(), value.size());
+  set_options(made, image.options);
   return made;
+}
+
+Source open_nameless(const RealFd& file, const DescriptorImage::NamelessOpening& image) {
+  RealFd opened =
+      checked(RealFd::reopen(file.get(), image.flags & (O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC)));
+  lseek(opened.get(), image.offset, SEEK_SET);
+  return opened;
 }
 
 // At a stream's home the program gets the real thing, if there is one.
@@ -65,6 +71,14 @@ std::optional<Source> lend(Services& services, const Stream& stream, int flags) 
 }
 
 }  // namespace
+
+std::optional<int> DescriptorImage::number_of_nameless(std::size_t file) const {
+  for (const Open& open : opens) {
+    const auto* opening = std::get_if<NamelessOpening>(&open.source);
+    if (opening != nullptr && opening->file == file) return open.numbers.front();
+  }
+  return std::nullopt;
+}
 
 DescriptorImage describe(const Descriptors& descriptors, std::vector<Stream>& streams) {
   DescriptorImage image;
@@ -89,6 +103,12 @@ void open_descriptors(Services& services, const Blueprint& blueprint, SpawnReque
   std::vector<RealFd> pipes;
   pipes.reserve(image.pipes.size());
   for (const auto& pipe : image.pipes) pipes.push_back(make_pipe(pipe));
+  std::vector<std::array<RealFd, 2>> pairs;
+  pairs.reserve(image.socket_pairs.size());
+  for (const SocketPair& pair : image.socket_pairs) pairs.push_back(make_socket_pair(pair));
+  std::vector<RealFd> nameless;
+  nameless.reserve(image.nameless.size());
+  for (const NamelessFile& file : image.nameless) nameless.push_back(file.make(services.local_places()));
   for (const DescriptorImage::Open& open : image.opens) {
     const auto open_end = [&](const DescriptorImage::PipeEnd& end) -> Source {
       return checked(RealFd::reopen(item(pipes, end.pipe).get(), end.flags & (O_ACCMODE | O_NONBLOCK)));
@@ -112,11 +132,26 @@ void open_descriptors(Services& services, const Blueprint& blueprint, SpawnReque
       return checked(services.proxies.open(stream, is_input ? Direction::in : Direction::out, flags));
     };
     const auto open_file = [](const FileAtPath& file) -> Source { return file; };
-    request.opens.push_back(
-        {std::visit(Overloaded{open_file, open_end, open_stream,
-                               [](const DescriptorImage::NewSocket& image) { return open_socket(image); }},
-                    open.source),
-         open.numbers});
+    const auto open_socket_end = [&](const DescriptorImage::SocketEnd& end) -> Source {
+      const RealFd& socket = item(pairs, end.pair).at(end.is_second ? 1 : 0);
+      fcntl(socket.get(), F_SETFL, end.flags & O_NONBLOCK);
+      return checked(RealFd(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)));
+    };
+    const Overloaded open_any{open_file,
+                              open_end,
+                              open_stream,
+                              open_socket_end,
+                              [](const DescriptorImage::NewSocket& socket) { return open_socket(socket); },
+                              [](const EventFile& file) -> Source { return checked(file.make()); },
+                              [&](const DescriptorImage::NamelessOpening& opening) {
+                                return open_nameless(item(nameless, opening.file), opening);
+                              }};
+    request.opens.push_back({std::visit(open_any, open.source), open.numbers});
+  }
+  // Whatever is read from a signalfd must be seen, under any number.
+  if (!image.event_files<SignalReader>().empty()) {
+    request.traps.level = std::max(request.traps.level, TrapLevel::streams);
+    request.traps.direct = {};
   }
   if (request.traps.level == TrapLevel::processes) request.traps.direct = {};
 }

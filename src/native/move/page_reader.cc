@@ -36,8 +36,8 @@ Mappings without_oddities(Mappings all) {
 
 }  // namespace
 
-PageReader::PageReader(pid_t pid, Mappings mappings, std::span<const Extent> pages)
-    : pid_(pid), memory_(pid), layout_(std::move(mappings)), is_last_round_(true) {
+PageReader::PageReader(pid_t pid, Mappings mappings, Window window, std::span<const Extent> pages)
+    : pid_(pid), memory_(pid, std::move(window)), layout_(std::move(mappings)), is_last_round_(true) {
   for (const Extent& extent : pages) needed_ += Interval(extent.start, extent.end());
 }
 
@@ -55,7 +55,8 @@ void PageReader::begin_round(bool is_thorough) {
   survey();
 }
 
-void PageReader::begin_last_round(Mappings mappings, bool doubts_all) {
+void PageReader::begin_last_round(Mappings mappings, Window window, bool doubts_all) {
+  if (!window.pieces.empty()) memory_ = Memory(pid_, std::move(window));
   is_last_round_ = true;
   change_layout(std::move(mappings));
   current_ -= doubted_;

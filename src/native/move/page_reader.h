@@ -12,7 +12,7 @@ namespace vproc::native {
 class PageReader {
  public:
   // Of a frozen process, for a single round.
-  PageReader(pid_t pid, Mappings mappings, std::span<const Extent> pages);
+  PageReader(pid_t pid, Mappings mappings, Window window, std::span<const Extent> pages);
   // Of a running one.
   PageReader(pid_t pid, WriteTracker tracker);
 
@@ -20,7 +20,7 @@ class PageReader {
   // /proc/PID/smaps.
   void begin_round(bool is_thorough);
   // For when the process is frozen. With `doubts_all`, every page is sent again.
-  void begin_last_round(Mappings mappings, bool doubts_all);
+  void begin_last_round(Mappings mappings, Window window, bool doubts_all);
 
   std::uint64_t bytes_left() const { return boost::icl::length(needed_) + boost::icl::length(protected_); }
   bool is_round_over() const;

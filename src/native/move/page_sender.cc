@@ -37,9 +37,10 @@ struct PageSender::Work {
   bool is_round_over = false, is_arranged = true, has_failed = false;
 };
 
-PageSender::PageSender(Services& services, RemoteVproc& process, pid_t pid, Mappings mappings,
+PageSender::PageSender(Services& services, RemoteVproc& process, pid_t pid, Mappings mappings, Window window,
                        std::span<const Extent> pages)
-    : PageSender(services, process, std::make_unique<PageReader>(pid, std::move(mappings), pages), true) {
+    : PageSender(services, process,
+                 std::make_unique<PageReader>(pid, std::move(mappings), std::move(window), pages), true) {
   proceed();
 }
 
@@ -78,10 +79,11 @@ void PageSender::on(const bridge::WantChunk& want) {
 
 double PageSender::share() const { return now() - last_wanted_ < longest_silence ? share_ : 1; }
 
-void PageSender::finish(Mappings mappings, bool doubts_all) {
+void PageSender::finish(Mappings mappings, Window window, bool doubts_all) {
   is_frozen_ = true;
-  last_round_ = [mappings = std::move(mappings), doubts_all](PageReader& reader) mutable {
-    reader.begin_last_round(std::move(mappings), doubts_all);
+  last_round_ = [mappings = std::move(mappings), window = std::move(window),
+                 doubts_all](PageReader& reader) mutable {
+    reader.begin_last_round(std::move(mappings), std::move(window), doubts_all);
   };
   proceed();
 }

@@ -25,7 +25,7 @@ inline constexpr std::uint64_t worth_copying_ahead = 16 << 20;
 class PageSender {
  public:
   // Sends those pages of a frozen process.
-  PageSender(Services& services, RemoteVproc& process, pid_t pid, Mappings mappings,
+  PageSender(Services& services, RemoteVproc& process, pid_t pid, Mappings mappings, Window window,
              std::span<const Extent> pages);
   // Copies ahead.
   PageSender(Services& services, RemoteVproc& process, pid_t pid, WriteTracker tracker);
@@ -39,7 +39,7 @@ class PageSender {
   const Mappings& locked() const { return locked_; }  // Those that were, a little while ago.
   std::uint64_t bytes_sent() const { return bytes_sent_; }
   // The process is frozen. With `doubts_all`, any page may have changed without a trace.
-  void finish(Mappings mappings, bool doubts_all);
+  void finish(Mappings mappings, Window window, bool doubts_all);
 
  private:
   struct Chunk {

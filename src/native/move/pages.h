@@ -32,18 +32,33 @@ struct ChunkHead {
   bool rearranges() const { return !mappings.empty() || ends_layout || !dropped.empty(); }
 };
 
+// Addresses at which a process has nothing, but its image has the contents of its nameless files.
+struct Window {
+  struct Piece {               // It reaches to the next.
+    std::uint64_t offset = 0;  // In the window.
+    std::shared_ptr<const RealFd> file;
+    std::uint64_t from = 0;  // An offset in the file, or an address if there is none.
+  };
+  Extent place;
+  std::vector<Piece> pieces;
+};
+
 // A process's pages, whatever their protection. Any thread may use it.
 class Memory {
  public:
-  explicit Memory(pid_t pid);
+  explicit Memory(pid_t pid, Window window = {});
 
   // The bytes of the extents lie end to end.
   bool read(std::span<const Extent> extents, char* into) const;
   bool write(std::span<const Extent> extents, const char* bytes) const;
 
  private:
+  bool read_own(std::span<const Extent> extents, char* into) const;
+  bool read_window(Extent extent, char* into) const;
+
   pid_t pid_;
   RealFd file_;
+  Window window_;
 };
 
 std::uint64_t size_of(std::span<const Extent> extents);

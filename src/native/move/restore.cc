@@ -31,15 +31,9 @@ Duration clock_shift(const Snapshot& snapshot) {
 
 // For the scratch mapping, and for the vDSO on its way: room that neither address space uses, far from
 // where a heap or a stack could grow.
-Address find_gap(Mappings taken, const Mappings& also_taken) {
+Address place_for_scratch(Mappings taken, const Mappings& also_taken) {
   taken.insert(taken.end(), also_taken.begin(), also_taken.end());
-  std::ranges::sort(taken, {}, &Mapping::start);
-  Address free = Address{1} << 45;
-  for (const Mapping& mapping : taken) {
-    if (mapping.start >= free + Injector::scratch_size + room_for_vdso) break;
-    free = std::max(free, mapping.end);
-  }
-  return free;
+  return find_gap(std::move(taken), Address{1} << 45, Injector::scratch_size + room_for_vdso);
 }
 
 template <class Measure>
@@ -79,7 +73,7 @@ class Restoration {
         leader_(process.threads().front()->tracee),
         clock_shift_(clock_shift(snapshot_)),
         fresh_(procfs::mappings(leader_.tid())),
-        scratch_(find_gap(fresh_, snapshot_.mappings)),
+        scratch_(place_for_scratch(fresh_, snapshot_.mappings)),
         injector_(leader_, fresh_) {}
 
   Task run() {
@@ -166,6 +160,11 @@ class Restoration {
   }
 
   Task finish() {
+    if (!blueprint_.descriptors.nameless.empty()) {
+      CallTable table = injector_.new_table();
+      add_filling(table, blueprint_.descriptors.nameless, snapshot_.window);
+      co_await injector_.run(leader_, table);
+    }
     for (std::size_t i = 1; i < snapshot_.threads.size(); ++i) co_await clone_thread(snapshot_.threads[i].id);
     for (std::size_t i = snapshot_.threads.size(); i-- > 0;) {
       CallTable table = injector_.new_table();
@@ -174,6 +173,9 @@ class Restoration {
       if (i == 0) add_process_state(table);
       co_await injector_.run(tracee, table);
     }
+    for (const auto& [fd, poller] : blueprint_.descriptors.event_files<Poller>())
+      check_targets(leader_.tid(), fd, *poller);
+    arm_timer_files(leader_.tid(), snapshot_.timer_files);
     co_await injector_.unmap_scratch(leader_);
     for (std::size_t i = 0; i < snapshot_.threads.size(); ++i) {
       co_await Injector::park(process_.threads()[i]->tracee);
@@ -281,6 +283,9 @@ class Restoration {
     layout.exe_fd = ~0U;  // Left as it is, and so no privilege is needed.
     table.add("the destination's kernel cannot restore processes", SYS_prctl, PR_SET_MM, PR_SET_MM_MAP,
               table.put(layout), sizeof layout);
+    for (const auto& [fd, poller] : blueprint_.descriptors.event_files<Poller>())
+      add_targets(table, leader_.tid(), fd, *poller);
+    add_posix_timers(table, process_, snapshot_.posix_timers);
     for (const int fd : blueprint_.descriptors.close_on_exec)
       table.add("fcntl", SYS_fcntl, fd, F_SETFD, FD_CLOEXEC);
     add_timers(table, snapshot_, read_clock(CLOCK_MONOTONIC) - (snapshot_.clocks.daemons + clock_shift_));

@@ -52,7 +52,6 @@ void check_surroundings(const agent::Agent& agent, pid_t pid) {
     if (procfs::read_link(pid, space) != usual_namespace(agent, space))
       throw Refusal("it is in a namespace of its own");
   }
-  if (!procfs::read(pid, "timers").empty()) throw Refusal("it has a POSIX timer");
 }
 
 }  // namespace

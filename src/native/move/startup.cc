@@ -131,7 +131,7 @@ SpawnRequest Startup::prepare_request() {
                               : request.traps.direct == Traps{}.direct    ? Untrapped::none
                                                                           : Untrapped::direct;
   process_.traits.has_bare_filter = furnishing_.has_value();
-  process_.traits.uses_signalfd = false;  // One that holds any cannot move.
+  process_.traits.uses_signalfd = !blueprint_->descriptors.event_files<SignalReader>().empty();
   return request;
 }
 

@@ -380,7 +380,7 @@ bool Process::note_program(const Lineage& before, bool may_leave) {
   const bool names_local_path = !places.named_in(program.arguments).empty();
   self_->note(std::move(program));
   if (!may_leave) return true;
-  return names_local_path || surroundings_of(*this, places).ties();
+  return names_local_path || surroundings_of(*this, places, true).ties();
 }
 
 void Process::set_child_handling(const ChildHandling& handling) {

@@ -67,6 +67,11 @@ RemoteVproc* Services::find(bridge::Key process) const {
   return found == vprocs_.end() ? nullptr : found->second.get();
 }
 
+const ties::Places& Services::local_places() const {
+  static const ties::Places usual = ties::Places::usual();
+  return places ? *places : usual;
+}
+
 RemoteVproc& Services::add_child() {
   const bridge::Key key = 2 * children_++ + 1;
   return *vprocs_.emplace(key, std::make_unique<RemoteVproc>(*this, key)).first->second;

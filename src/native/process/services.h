@@ -34,6 +34,8 @@ struct Services {
   int added_niceness() const { return agent.is_fenced() ? 10 : 0; }
   void listen_to(RealFd listener);  // Throws Refusal.
 
+  const ties::Places& local_places() const;  // The usual ones, if there is only one machine.
+
   RemoteVproc& add_child();
   void forget(bridge::Key process);
   void queue_step(bridge::Key process);

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "native/process/process.h"
+#include "native/process/sharers.h"
 
 namespace vproc::native {
 
@@ -16,7 +17,7 @@ Thing file_at(std::string path) {
   return {path.starts_with("/dev/shm/sem.") ? Thing::Kind::semaphore : Thing::Kind::file, std::move(path)};
 }
 
-Surroundings surroundings_of(const Process& process, const ties::Places& places) {
+Surroundings surroundings_of(const Process& process, const ties::Places& places, bool has_just_executed) {
   const pid_t pid = process.threads().back()->tracee.tid();
   Surroundings seen;
   if (std::string directory = procfs::read_link(pid, "cwd"); places.ties(directory))
@@ -24,13 +25,15 @@ Surroundings surroundings_of(const Process& process, const ties::Places& places)
   for (const int fd : procfs::numbers_in(pid, "fd")) {
     std::string path = procfs::read_link(pid, fmt::format("fd/{}", fd));
     if (!path.starts_with('/') || path.starts_with("/proc/") || path.starts_with("/sys/") ||
-        places.is_untied(path))
+        path.starts_with("/memfd:") || places.is_untied(path))
       continue;
-    const std::uint32_t type = procfs::inode_behind(pid, fd).value_or(procfs::Inode{}).type;
+    const auto [device, inode, type] = procfs::inode_behind(pid, fd).value_or(procfs::Inode{});
     if (type != S_IFIFO && !places.is_local(path)) {
       if (type == S_IFREG && is_written(pid, fd)) seen.written.push_back(std::move(path));
     } else if (path.ends_with(" (deleted)")) {
-      seen.deleted.push_back(std::move(path));
+      const bool goes_along =
+          type == S_IFREG && !has_just_executed && !is_open_elsewhere(process, inode, path);
+      if (!goes_along) seen.deleted.push_back(std::move(path));
     } else {
       seen.open.push_back(type == S_IFIFO ? Thing{Thing::Kind::fifo, std::move(path)}
                                           : file_at(std::move(path)));

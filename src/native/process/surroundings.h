@@ -8,7 +8,8 @@ namespace vproc::native {
 
 class Process;
 
-Surroundings surroundings_of(const Process& process, const ties::Places& places);
+Surroundings surroundings_of(const Process& process, const ties::Places& places,
+                             bool has_just_executed = false);
 // For a path in a local place.
 Thing file_at(std::string path);
 

@@ -120,6 +120,10 @@ Task Injector::run(Tracee& tracee, CallTable& table) const {
     throw Refusal(
         fmt::format("{}: {}", table.purposes_[i], std::strerror(static_cast<int>(-table.result(i)))));
   }
+  for (const auto& [call, size] : table.sizes_) {
+    if (std::cmp_not_equal(table.result(call), size))
+      throw Refusal(fmt::format("{}: {}", table.purposes_[call], std::strerror(ENOSPC)));
+  }
 }
 
 Task Injector::call(Tracee& tracee, RemoteCall& call) const {

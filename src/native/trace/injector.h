@@ -36,6 +36,11 @@ class CallTable {
     purposes_.emplace_back(what);
     return calls_.size() - 1;
   }
+  // For a write, which also fails if it is cut short of `size`.
+  template <class... Arguments>
+  void add_whole(std::string_view what, std::uint64_t size, long number, Arguments... arguments) {
+    sizes_.emplace_back(add(what, number, arguments...), size);
+  }
   bool empty() const { return calls_.empty(); }
   // Data for the calls to read or to fill in. A zero follows it.
   Address put_bytes(std::string_view bytes);
@@ -61,6 +66,7 @@ class CallTable {
   std::string data_;
   std::vector<RemoteCall> calls_;
   std::vector<std::string> purposes_;
+  std::vector<std::pair<std::size_t, std::uint64_t>> sizes_;  // By call.
 };
 
 class Injector {

@@ -24,3 +24,10 @@ static inline void await_end_of_input(void) {
   char byte;
   for (ssize_t got; (got = read(STDIN_FILENO, &byte, 1)) != 0;) CHECK(got > 0 || errno == EINTR);
 }
+
+// Memory of the program's own. With 16 MiB or more, a move copies it ahead.
+static inline void take_ballast(const char* mebibytes) {
+  const size_t size = (size_t)atoi(mebibytes) << 20;
+  char* volatile ballast = malloc(size + 1);
+  memset(ballast, 1, size);
+}
