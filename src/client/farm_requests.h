@@ -41,6 +41,17 @@ struct AdjustCount {
   std::optional<std::uint32_t> total;
 };
 
+// Voids the tickets that a user was given up to a view. Repeat it until the answer is `in_force`.
+struct RevokeTickets {
+  static constexpr std::string_view name = "revoke";
+  struct Reply {
+    ViewNumber present = 0;
+    bool in_force = false;  // On every node.
+  };
+  Uid user{};
+  ViewNumber up_to = 0;
+};
+
 struct WatchEvents {  // Never answered.
   static constexpr std::string_view name = "events";
   struct Item {
@@ -52,6 +63,7 @@ struct WatchEvents {  // Never answered.
 
 struct TakeCensus {
   static constexpr std::string_view name = "census";
+  static constexpr std::string_view credentials_measure = "credentials_checksum";
   using Reply = observe::Census;
 };
 

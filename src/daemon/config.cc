@@ -8,6 +8,7 @@
 #include <set>
 
 #include "native/native_host.h"
+#include "os/accounts.h"
 #include "os/machine.h"
 
 namespace vproc {
@@ -162,13 +163,29 @@ ProgramNeeds read_needs(Section& top) {
   return needs.value_or(ProgramNeeds{});
 }
 
+std::optional<std::set<std::uint32_t>> read_ids(Section& top, std::string_view key,
+                                                std::optional<std::uint32_t> (*look_up)(const std::string&)) {
+  if (!top.has(key)) return std::nullopt;
+  std::set<std::uint32_t> ids;
+  for (const std::string& name : top.texts(key, true)) {
+    if (const auto id = look_up(name)) {
+      ids.insert(*id);
+    } else {
+      top.complain(
+          key, fmt::format("has '{}', which this machine does not know; a number in quotes will do", name));
+    }
+  }
+  return ids;
+}
+
 Config read_config(Section top) {
   top.expect({"node", "address", "credentials", "etcd"},
              {"machine",          "transport",    "folder",           "faults",         "log_level",
               "log_format",       "stop_timeout", "takes_work",       "lease_ms",       "client_timeout",
               "cgroup",           "user_agents",  "user_files",       "user_processes", "user_memory_mib",
               "user_connections", "scratch",      "local_places",     "untied_names",   "cores",
-              "memory",           "tags",         "nodes_on_machine", "needs",          "copy_ahead"});
+              "memory",           "tags",         "nodes_on_machine", "needs",          "copy_ahead",
+              "allow_users",      "allow_groups", "root_squash"});
   Config config;
   config.node = static_cast<NodeId>(top.integer("node", 1, max_node).value_or(0));
   config.address = read_address(top);
@@ -188,6 +205,9 @@ Config read_config(Section top) {
       top.integer("lease_ms", MembershipTiming::shortest_lease / 1ms, MembershipTiming::longest_lease / 1ms);
   config.lease = 1ms * lease_ms.value_or(config.lease / 1ms);
   config.takes_work = top.flag("takes_work").value_or(true);
+  config.access = {.users = read_ids(top, "allow_users", os::user_named),
+                   .groups = read_ids(top, "allow_groups", os::group_named),
+                   .squashes_root = top.flag("root_squash").value_or(!config.takes_work)};
   config.capacity = read_capacity(top);
   config.needs = read_needs(top);
   UserLimits& limits = config.user_limits;
@@ -215,6 +235,7 @@ net::Outcome<Config> parse_config(std::string_view text, const std::filesystem::
     const toml::table table = toml::parse(text);
     Config config = read_config(Section(table, path, complaint));
     if (!complaint.empty()) return net::failure(complaint);
+    config.file = path;
     return config;
   } catch (const toml::parse_error& error) {
     return net::failure(

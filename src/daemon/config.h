@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <string>
 
+#include "daemon/admission.h"
 #include "daemon/user_limits.h"
 #include "etcd/etcd_store.h"
 #include "membership/types.h"
@@ -17,6 +18,7 @@
 namespace vproc {
 
 struct Config {
+  std::filesystem::path file;  // That it was read from.
   NodeId node{};
   net::Address address;
   std::string machine;      // Nodes that give the same name talk by Unix socket,
@@ -36,6 +38,7 @@ struct Config {
   Capacity capacity;
   ProgramNeeds needs;          // For the jobs that are started through this node.
   std::string folder_of_need;  // No setting: the daemon finds it.
+  AccessRules access;
   UserLimits user_limits;
   ties::Places places;
   bool heeds_ties = false;  // Whether other nodes may have other local places.

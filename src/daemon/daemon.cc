@@ -67,6 +67,7 @@ Daemon::Daemon(Config config, Resources resources)
       peers_(poller_, config_.node, credentials_, peer_hooks()),
       gate_(poller_, std::move(resources.listeners), config_.node, credentials_, gate_hooks()),
       watcher_(loop_, credentials_, std::move(resources.lifeline)),
+      reloader_(loop_, config_.file, std::bind_front(&Daemon::reload, this)),
       stop_timer_(timers_, [this] { continue_stopping(); }) {
   timers_.set_now(net::now());
   if (config_.always_tls) return;
@@ -160,7 +161,9 @@ MembershipHooks Daemon::membership_hooks() {
   hooks.load = [this] { return heartbeat(); };
   hooks.log = [](std::string_view line) { spdlog::info("{}", line); };
   hooks.will_changed = [this](std::string_view obituary, std::vector<std::string> addresses) {
-    watcher_.leave({config_.node, datagrams_.sign(obituary), std::move(addresses)});
+    obituary_ = obituary;
+    obituary_addresses_ = std::move(addresses);
+    leave_will();
   };
   hooks.data_path = data_path_hooks();
   return hooks;
@@ -297,6 +300,7 @@ void Daemon::begin_life(Incarnation self) {
   driver.links.catch_up = std::bind_front(&Membership::catch_up, membership_.get());
   services_ = std::make_unique<Services>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
                                          config_, watcher_.lifeline());
+  services_->farm().show_credentials([this] { return credentials_.checksum(); });
   turn_watch_.watch(services_->node(), net::now);
   services_->extend_lease(membership_->lease_end());
   if (mailboxes_) mailboxes_->serve(self.since);
@@ -324,8 +328,7 @@ void Daemon::end_life() {
   peers_.disconnect_if([](NodeId) { return true; });
 }
 
-void Daemon::receive_client(std::shared_ptr<net::Connection> connection, net::Identity identity,
-                            std::optional<bool> wants_passport) {
+void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const net::ProvenClient& client) {
   const auto refuse = [&](std::string_view why) {
     connection->send(
         encode(net::Reception(net::Refusal{true, fmt::format("node {} {}", number_of(config_.node), why)})));
@@ -336,15 +339,41 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, net::Id
   if (!has_lease()) return refuse("is out of touch with the cluster");
   if (services_->sessions().count() >= most_clients) return refuse("has too many clients");
 
+  const net::Identity identity =
+      client.ticket ? client.identity : config_.access.identity_of_local(client.identity);
+  Restrictions restrictions{.ban = [this, identity] { return config_.access.ban_on(identity); }};
+  if (client.ticket) {
+    restrictions.lapse = [this, ticket = *client.ticket] { return lapse_of(ticket, credentials_, view_); };
+    if (const auto lapse = restrictions.lapse())
+      return connection->send(encode(net::Reception(net::Refusal{false, *lapse})));
+  }
+
   const std::size_t serving = std::ranges::count_if(view_.members, &Member::is_open);
   net::Welcome welcome{config_.node, {serving, view_.coordinators.size()}};
   const auto is_remote = [&](const Member& member) { return member.machine != config_.machine; };
-  if (wants_passport && (*wants_passport || std::ranges::any_of(view_.members, is_remote))) {
-    welcome.passport = {credentials_.issue(identity)};
+  const bool needs_passport = client.wants_passport || std::ranges::any_of(view_.members, is_remote);
+  if (!client.ticket && needs_passport && !may_be_in_job(connection->channel().fd())) {
+    welcome.passport = {credentials_.issue(identity, view_.number)};
     for (const Member& member : view_.members) welcome.passport->addresses[member.node] = member.address;
   }
   connection->send(encode(net::Reception(std::move(welcome))));
-  open_session(services_->sessions(), std::move(connection), std::move(identity));
+  open_session(services_->sessions(), std::move(connection), identity, std::move(restrictions));
+}
+
+void Daemon::leave_will() { watcher_.leave({config_.node, datagrams_.sign(obituary_), obituary_addresses_}); }
+
+void Daemon::reload(net::Outcome<Reloaded> reloaded) {
+  if (!reloaded) return spdlog::error("reloaded nothing: {}", reloaded.error());
+  if (reloaded->credentials.fingerprint() != credentials_.fingerprint())
+    return spdlog::error("reloaded nothing: those are another cluster's credentials; use `vp cluster rekey`");
+  timers_.set_now(net::now());
+  config_.access = std::move(reloaded->access);
+  credentials_ = std::move(reloaded->credentials);
+  datagrams_.rekey(credentials_);
+  peers_.rekey(credentials_);
+  store_->use_keys(std::move(reloaded->etcd_keys));
+  if (!obituary_.empty()) leave_will();
+  spdlog::info("reloaded the credentials and the rules of access");
 }
 
 void Daemon::await_signal() {

@@ -9,6 +9,7 @@
 #include <spdlog/spdlog.h>
 #include "daemon/config.h"
 #include "daemon/fault_injector.h"
+#include "daemon/reloader.h"
 #include "daemon/trimmer.h"
 #include "daemon/turn_watch.h"
 #include "link/packet.h"
@@ -53,8 +54,9 @@ class Daemon {
   void begin_life(Incarnation self);
   void install(const View& view);
   void end_life();
-  void receive_client(std::shared_ptr<net::Connection> connection, net::Identity identity,
-                      std::optional<bool> wants_passport);
+  void receive_client(std::shared_ptr<net::Connection> connection, const net::ProvenClient& client);
+  void reload(net::Outcome<Reloaded> reloaded);
+  void leave_will();
   void await_signal();
   void continue_stopping();
   void warn_rarely(std::string_view what, std::string_view why);
@@ -75,7 +77,10 @@ class Daemon {
   std::unique_ptr<net::Mailboxes> mailboxes_;  // Null if every packet goes by socket.
   net::Gate gate_;
   obituary::WatcherLink watcher_;
-  std::unique_ptr<Store> store_;
+  std::string obituary_;  // With the next, what the watcher is to send if we die.
+  std::vector<std::string> obituary_addresses_;
+  Reloader reloader_;
+  std::unique_ptr<KeyedStore> store_;
   std::unique_ptr<Membership> membership_;
 
   std::unique_ptr<Services> services_;  // Null between incarnations.

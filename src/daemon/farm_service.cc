@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "daemon/revocations.h"
+
 namespace vproc {
 namespace {
 
@@ -9,6 +11,7 @@ using client::AdjustBalance;
 using client::AdjustCount;
 using client::DrainNode;
 using client::ReadRecorders;
+using client::RevokeTickets;
 using client::TakeCensus;
 using client::WatchEvents;
 
@@ -32,6 +35,8 @@ FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
       [this](Session& session, auto request, auto call) { adjust(session.caller(), request, call); });
   sessions.on<AdjustCount>(
       [this](Session& session, auto request, auto call) { count(session.caller(), request, call); });
+  sessions.on<RevokeTickets>(
+      [this](Session& session, auto request, auto call) { revoke(session.caller(), request, call); });
   sessions.on<WatchEvents>([this](Session&, auto, auto call) { watch(call); }, 1);
   sessions.on<ReadRecorders>(
       [this](Session&, auto request, auto call) {
@@ -89,6 +94,15 @@ void FarmService::count(const Caller& caller, const AdjustCount& request,
   call.reply({});
 }
 
+void FarmService::revoke(const Caller& caller, RevokeTickets request, const ClientCall<RevokeTickets>& call) {
+  if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
+  const View& view = node_.roster().view();
+  const bool is_on_record = revoked_up_to(view, request.user) >= request.up_to;
+  if (!is_on_record && request.up_to <= view.number)
+    set_setting_(revocation_key(request.user), std::to_string(request.up_to));
+  call.reply({view.number, is_on_record && node_.barrier().is_settled()});
+}
+
 void FarmService::watch(const ClientCall<WatchEvents>& call) {
   const auto ticket = events_.watch([call, dropped = std::uint64_t{0}](const observe::Event& event) mutable {
     if (call.backlog() > most_unread_events) {
@@ -112,7 +126,8 @@ observe::Measures FarmService::measure() const {
           {"pieces_resent_total", links.pieces_resent},
           {"tracked_ids", tables.at("records")},
           {"table_entries", entries},
-          {"clients", sessions_.count()}};
+          {"clients", sessions_.count()},
+          {std::string(TakeCensus::credentials_measure), credentials_checksum_()}};
 }
 
 }  // namespace vproc

@@ -17,12 +17,19 @@ class FarmService {
   // Only root and `owner`, who runs the daemon, may change the farm.
   FarmService(Sessions& sessions, Uid owner, SetSetting set_setting);
 
+  // A census gives this for each node, so that the operator can tell who has reloaded.
+  void show_credentials(std::function<std::uint64_t()> checksum) {
+    credentials_checksum_ = std::move(checksum);
+  }
+
  private:
   void drain(const Caller& caller, client::DrainNode request, const ClientCall<client::DrainNode>& call);
   void adjust(const Caller& caller, client::AdjustBalance request,
               const ClientCall<client::AdjustBalance>& call);
   void count(const Caller& caller, const client::AdjustCount& request,
              const ClientCall<client::AdjustCount>& call);
+  void revoke(const Caller& caller, client::RevokeTickets request,
+              const ClientCall<client::RevokeTickets>& call);
   void watch(const ClientCall<client::WatchEvents>& call);
   observe::Measures measure() const;
 
@@ -30,6 +37,7 @@ class FarmService {
   Node& node_;
   Uid owner_;
   SetSetting set_setting_;
+  std::function<std::uint64_t()> credentials_checksum_ = [] { return 0; };
   observe::Events events_;
   observe::Survey survey_;
   observe::Recordings recordings_;

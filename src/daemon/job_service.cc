@@ -111,6 +111,8 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
     return call.fail(Error::invalid);
   }
   if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
+  if (const auto ban = session.restrictions.ban ? session.restrictions.ban() : std::nullopt)
+    return call.fail(Error::refused, *ban);
   const auto here = number_of(node_.roster().here());
   if (node_.roster().is_draining(node_.roster().here()))
     return call.fail(Error::unavailable, fmt::format("node {} is draining", here));
@@ -129,6 +131,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   }
   const JobRecord record =
       open(*job, AttachedClients::attacher(session, request.client), [this, id = job->id] { begin(id); });
+  session.own_job = record.id;
   clients_.attach(session, record, call.as<AttachJob>());
 }
 
@@ -252,6 +255,7 @@ void JobService::attach(Session& session, AttachJob request, const ClientCall<At
     if (!session.caller().may_control(job->uid)) return call.fail(Error::not_permitted);
     if (job->ended) return AttachedClients::tell_end(*job, call);
     if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
+    session.own_job = job->id;
     clients_.take_over(session, request.client, *job, call);
   });
 }

@@ -30,6 +30,7 @@ class Services {
   ~Services();
 
   Node& node() { return node_; }
+  FarmService& farm() { return farm_; }
   Sessions& sessions() { return clients_.sessions(); }
 
   void extend_lease(Instant end);

@@ -27,6 +27,12 @@ struct Caller {
   bool may_control(Uid owner) const { return vproc::may_control(uid, owner); }
 };
 
+// Each says why the client may not do something, if it may not now. Either may be null.
+struct Restrictions {
+  std::function<std::optional<std::string>()> lapse;  // Anything but to see its own job to the end.
+  std::function<std::optional<std::string>()> ban;    // To start a job.
+};
+
 // The way back to the client. Destroying it closes the connection. No method may call into the session.
 class ClientLine {
  public:
@@ -49,6 +55,9 @@ class Session : public std::enable_shared_from_this<Session> {
   void buffers_changed();  // May end the connection.
   void drained();
   void disconnected();
+
+  Restrictions restrictions;
+  std::optional<JobId> own_job;  // The last that it was attached to.
 
   // The rest is for handlers, which run inside a turn.
   const Caller& caller() const { return caller_; }

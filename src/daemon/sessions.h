@@ -10,6 +10,7 @@
 #include <set>
 
 #include <deque>
+#include "daemon/own_job.h"
 #include "daemon/session.h"
 #include "daemon/user_limits.h"
 #include "node/node.h"
@@ -52,8 +53,12 @@ class Sessions {
                               [handler](Session& session, client::CallId id, std::string_view body) {
                                 auto request = decode<Request>(body);
                                 if (!request) return false;
-                                handler(session, std::move(*request),
-                                        ClientCall<Request>(session.shared_from_this(), id));
+                                const ClientCall<Request> call(session.shared_from_this(), id);
+                                if (const auto lapse = objection_to(*request, session)) {
+                                  call.fail(Error::refused, *lapse);
+                                } else {
+                                  handler(session, std::move(*request), call);
+                                }
                                 return true;
                               }};
   }
@@ -72,6 +77,12 @@ class Sessions {
     std::deque<std::weak_ptr<Session>> awake;
     std::size_t bytes = 0;
   };
+
+  template <class Request>
+  static std::optional<std::string> objection_to(const Request& request, const Session& session) {
+    if (!session.restrictions.lapse || keeps_to_own_job(request, session.own_job)) return std::nullopt;
+    return session.restrictions.lapse();
+  }
 
   void forget(Session& session);
   void wake(Session& session);

@@ -7,6 +7,7 @@
 
 namespace vproc {
 
-void open_session(Sessions& sessions, std::shared_ptr<net::Connection> connection, net::Identity identity);
+void open_session(Sessions& sessions, std::shared_ptr<net::Connection> connection, net::Identity identity,
+                  Restrictions restrictions);
 
 }  // namespace vproc

@@ -28,12 +28,16 @@ constexpr Duration search_pause = 1s;
 // Every job's end waits for a commit. So the few daemons that write keep a connection open, and keep it to
 // the leader, to which any other member would only pass the commit on. No answer depends on who we think
 // leads.
-class EtcdStore final : public Store {
+class EtcdStore final : public KeyedStore {
  public:
   EtcdStore(asio::io_context& io, EtcdOptions options, const std::vector<Endpoint>& endpoints,
             std::shared_ptr<asio::ssl::context> tls)
       : io_(io), options_(std::move(options)), tls_(std::move(tls)), idle_timer_(io) {
     for (const Endpoint& endpoint : endpoints) members_.push_back({endpoint});
+  }
+
+  void use_keys(EtcdKeys keys) override {
+    if (keys) tls_ = std::move(keys);
   }
 
   void read_page(Range range, std::function<void(Result<Page>)> done) override {
@@ -237,10 +241,16 @@ std::optional<std::size_t> find_etcd_member(const std::vector<std::string>& endp
   return std::nullopt;
 }
 
-tl::expected<std::unique_ptr<Store>, std::string> open_etcd_store(asio::io_context& io, EtcdOptions options) {
+tl::expected<EtcdKeys, std::string> load_etcd_keys(const EtcdOptions& options) {
+  const auto is_https = [](const std::string& url) { return url.starts_with("https://"); };
+  if (std::ranges::none_of(options.endpoints, is_https)) return nullptr;
+  return load_credentials(options.ca_file, options.certificate_file, options.key_file);
+}
+
+tl::expected<std::unique_ptr<KeyedStore>, std::string> open_etcd_store(asio::io_context& io,
+                                                                       EtcdOptions options) {
   if (options.endpoints.empty()) return tl::unexpected<std::string>("name at least one etcd endpoint");
   std::vector<Endpoint> endpoints;
-  std::shared_ptr<asio::ssl::context> tls;
   for (const std::string& url : options.endpoints) {
     const std::optional<Endpoint> endpoint = Endpoint::parse(url);
     if (!endpoint) {
@@ -250,12 +260,10 @@ tl::expected<std::unique_ptr<Store>, std::string> open_etcd_store(asio::io_conte
                       url));
     }
     endpoints.push_back(*endpoint);
-    if (endpoint->kind != Endpoint::Kind::https || tls) continue;
-    auto credentials = load_credentials(options.ca_file, options.certificate_file, options.key_file);
-    if (!credentials) return tl::unexpected(credentials.error());
-    tls = *credentials;
   }
-  return std::make_unique<EtcdStore>(io, std::move(options), endpoints, std::move(tls));
+  auto keys = load_etcd_keys(options);
+  if (!keys) return tl::unexpected(keys.error());
+  return std::make_unique<EtcdStore>(io, std::move(options), endpoints, std::move(*keys));
 }
 
 }  // namespace vproc

@@ -7,6 +7,10 @@
 #include "base/timers.h"
 #include "membership/store.h"
 
+namespace boost::asio::ssl {
+class context;
+}
+
 namespace vproc {
 
 struct EtcdOptions {
@@ -27,9 +31,19 @@ struct EtcdOptions {
 std::optional<std::size_t> find_etcd_member(const std::vector<std::string>& endpoints,
                                             const std::vector<std::string>& hosts);
 
+// What is read from the options' PEM files. Null if no endpoint is https.
+using EtcdKeys = std::shared_ptr<boost::asio::ssl::context>;
+tl::expected<EtcdKeys, std::string> load_etcd_keys(const EtcdOptions& options);
+
+class KeyedStore : public Store {
+ public:
+  // For the connections that are made from now on.
+  virtual void use_keys(EtcdKeys keys) = 0;
+};
+
 // Connects on demand. Idle connections are closed, except a writer's to etcd's leader.
 // The error is a sentence about a bad option.
-tl::expected<std::unique_ptr<Store>, std::string> open_etcd_store(boost::asio::io_context& io,
-                                                                  EtcdOptions options);
+tl::expected<std::unique_ptr<KeyedStore>, std::string> open_etcd_store(boost::asio::io_context& io,
+                                                                       EtcdOptions options);
 
 }  // namespace vproc

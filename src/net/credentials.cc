@@ -7,9 +7,10 @@
 #include <openssl/sha.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <boost/algorithm/hex.hpp>
-#include <boost/algorithm/string/trim.hpp>
 #include <boost/endian/conversion.hpp>
+#include <sstream>
 
 #include "base/invariant.h"
 #include "base/wire.h"
@@ -25,6 +26,25 @@ std::string hex_of(const Key& key) {
   std::string text;
   boost::algorithm::hex_lower(key, std::back_inserter(text));
   return text;
+}
+
+std::optional<Key> parse_key(std::string_view text) {
+  Key key{};
+  if (text.size() != 2 * key.size() || text.find_first_not_of("0123456789abcdef") != std::string::npos)
+    return std::nullopt;
+  boost::algorithm::unhex(text, key.begin());
+  return key;
+}
+
+Key random_key() {
+  Key key{};
+  const int made = RAND_priv_bytes(key.data(), key.size());
+  INVARIANT(made == 1, "OpenSSL has no source of random numbers");
+  return key;
+}
+
+std::string with_secret(std::string_view name, SecretId secret) {
+  return fmt::format("{}@{:08x}", name, secret);
 }
 
 std::int64_t seconds_since_1970(Duration from_now) {
@@ -58,7 +78,7 @@ std::string key_name_of(const Claims& claims) {
   const std::string bytes = encode(claims);
   Key hash{};
   SHA256(bytes_of(bytes), bytes.size(), hash.data());
-  return "ticket:" + hex_of(hash);
+  return with_secret("ticket:" + hex_of(hash), claims.secret);
 }
 
 bool has_expired(const Claims& claims) { return claims.expires < seconds_since_1970(0s); }
@@ -66,30 +86,107 @@ bool has_expired(const Claims& claims) { return claims.expires < seconds_since_1
 Outcome<> Credentials::create(const std::filesystem::path& path) {
   if (std::error_code ignored; exists(path, ignored))
     return failure(fmt::format("{} exists; remove it first if no cluster uses it", path.native()));
-  Key secret{};
-  if (RAND_priv_bytes(secret.data(), secret.size()) != 1) return failure("no source of random numbers");
-  return write_file(path, hex_of(secret) + "\n", 0600);
+  return write_file(path, hex_of(random_key()) + "\n", 0600);
 }
 
+Credentials::Secret::Secret(const Key& key)
+    : bytes(key), signer(key), id(boost::endian::load_little_u32(signer.sign("id").data())) {}
+
+Credentials::Credentials(const Key& secret) : secrets_{Secret(secret)}, names_(key("names")) {}
+
+// The file has the secret in use, and once that has been changed, lines that begin "names", "next" or
+// "former".
 Outcome<Credentials> Credentials::load(const std::filesystem::path& path) {
   auto text = read_file(path);
   if (!text) return failure(text.error() + " (`vp cluster credentials FILE` makes one)");
   if (struct stat status{}; ::stat(path.c_str(), &status) != 0 || (status.st_mode & 077) != 0)
     return failure(fmt::format("other users can use {0}; run `chmod 600 {0}`", path.native()));
-  boost::algorithm::trim(*text);
-  Key secret{};
-  if (text->size() != 2 * secret.size() || text->find_first_not_of("0123456789abcdef") != std::string::npos)
-    return failure(fmt::format("{} was not made by `vp cluster credentials`", path.native()));
-  boost::algorithm::unhex(*text, secret.begin());
-  return Credentials(secret);
+  const auto damaged = failure(fmt::format("{} was not made by `vp cluster credentials`", path.native()));
+  std::istringstream words(*text);
+  const auto take_key = [&words] {
+    std::string word;
+    words >> word;
+    return parse_key(word);
+  };
+  const std::optional<Key> secret = take_key();
+  if (!secret) return damaged;
+  Credentials credentials(*secret);
+  for (std::string label; words >> label;) {
+    const std::optional<Key> key = take_key();
+    if (key && label == "names") {
+      credentials.names_ = *key;
+    } else if (key && (label == "next" || label == "former") && credentials.stage_ == Stage::settled) {
+      credentials.secrets_.emplace_back(*key);
+      credentials.stage_ = label == "next" ? Stage::accepts_next : Stage::accepts_former;
+    } else {
+      return damaged;
+    }
+  }
+  return credentials;
+}
+
+Outcome<> Credentials::save(const std::filesystem::path& path) const {
+  std::string text = fmt::format("{}\nnames {}\n", hex_of(secrets_.front().bytes), hex_of(names_));
+  if (stage_ != Stage::settled)
+    text += fmt::format("{} {}\n", stage_ == Stage::accepts_next ? "next" : "former",
+                        hex_of(secrets_.back().bytes));
+  return write_file(path, text, 0600);
+}
+
+Credentials Credentials::advanced() const {
+  Credentials next = *this;
+  switch (stage_) {
+    case Stage::settled:
+      next.secrets_.emplace_back(random_key());
+      next.stage_ = Stage::accepts_next;
+      break;
+    case Stage::accepts_next:
+      std::ranges::reverse(next.secrets_);
+      next.stage_ = Stage::accepts_former;
+      break;
+    case Stage::accepts_former:
+      next.secrets_.pop_back();
+      next.stage_ = Stage::settled;
+      break;
+  }
+  return next;
+}
+
+std::uint64_t Credentials::checksum() const {
+  return std::uint64_t{secrets_.front().id} << 32 | secrets_.back().id;
+}
+
+std::vector<Key> Credentials::accepted_keys(std::string_view name) const {
+  std::vector<Key> keys;
+  keys.reserve(secrets_.size());
+  for (const Secret& secret : secrets_) keys.push_back(secret.signer.sign(name));
+  return keys;
+}
+
+bool Credentials::accepts(SecretId secret) const {
+  return std::ranges::count(secrets_, secret, &Secret::id) != 0;
+}
+
+std::string Credentials::node_key_name() const { return with_secret("node", secrets_.front().id); }
+
+bool Credentials::is_node_key_name(std::string_view name) const {
+  return std::ranges::any_of(secrets_,
+                             [&](const Secret& secret) { return name == with_secret("node", secret.id); });
+}
+
+std::optional<Key> Credentials::tls_key(std::string_view name) const {
+  for (const Secret& secret : secrets_) {
+    if (name.ends_with(with_secret("", secret.id))) return secret.signer.sign(name);
+  }
+  return std::nullopt;
 }
 
 std::uint64_t Credentials::fingerprint() const {
-  return boost::endian::load_little_u64(key("fingerprint").data());
+  return boost::endian::load_little_u64(lasting_name("fingerprint").data());
 }
 
-Ticket Credentials::issue(Identity identity) const {
-  const Claims claims{std::move(identity), seconds_since_1970(ticket_life)};
+Ticket Credentials::issue(Identity identity, ViewNumber view) const {
+  const Claims claims{std::move(identity), seconds_since_1970(ticket_life), view, secrets_.front().id};
   return {claims, key(key_name_of(claims))};
 }
 

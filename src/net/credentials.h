@@ -1,5 +1,9 @@
 // A cluster has one secret, which only its daemons can read. Every key is derived from it by name: the key
 // that nodes share for TLS, the key for heartbeats, and a key for each ticket.
+//
+// While the secret is being changed, a second one is accepted too. A change has three steps: the new secret
+// is accepted, then it is used, and then the old one is dropped. Nodes that are one step apart understand
+// each other.
 #pragma once
 
 #include <openssl/types.h>
@@ -13,6 +17,7 @@
 namespace vproc::net {
 
 using Key = std::array<std::uint8_t, 32>;
+using SecretId = std::uint32_t;  // Tells secrets apart, and gives nothing away.
 
 // HMAC-SHA256.
 class Signer {
@@ -28,6 +33,8 @@ class Signer {
 struct Claims {
   Identity identity;
   std::int64_t expires = 0;  // Seconds since 1970.
+  ViewNumber issued_in = 0;
+  SecretId secret = 0;
 };
 
 // The key is derived from a hash of the claims, so it opens a TLS connection under those claims and no
@@ -37,27 +44,56 @@ struct Ticket {
   Key key{};
 };
 
-inline constexpr std::string_view node_key_name = "node";
 inline constexpr std::string_view heartbeat_key_name = "heartbeat";
+// The names of the keys for TLS end with the ID of their secret.
 std::string key_name_of(const Claims& claims);
 
 class Credentials {
  public:
   static constexpr auto ticket_life = std::chrono::days(7);
+  enum class Stage : std::uint8_t { settled, accepts_next, accepts_former };
 
   // Never replaces a file that exists.
   static Outcome<> create(const std::filesystem::path& path);
   // Refuses a file that other users can read.
   static Outcome<Credentials> load(const std::filesystem::path& path);
-  explicit Credentials(const Key& secret) : signer_(secret) {}
+  explicit Credentials(const Key& secret);
+  Outcome<> save(const std::filesystem::path& path) const;
 
-  Key key(std::string_view name) const { return signer_.sign(name); }
-  // Differs between clusters, and is no secret.
+  Stage stage() const { return stage_; }
+  // The next step of a change of the secret.
+  Credentials advanced() const;
+  // Differs between the steps, and is no secret.
+  std::uint64_t checksum() const;
+
+  Key key(std::string_view name) const { return secrets_.front().signer.sign(name); }
+  // That key, and then what it is under the other secret, if there is one.
+  std::vector<Key> accepted_keys(std::string_view name) const;
+  bool accepts(SecretId secret) const;
+
+  std::string node_key_name() const;
+  bool is_node_key_name(std::string_view name) const;
+  // Empty unless the name ends with the ID of a secret that is accepted.
+  std::optional<Key> tls_key(std::string_view name) const;
+
+  // These two stay the same when the secret changes, and prove nothing. The first is for naming things so
+  // that nobody can guess the name, and take it first. The second differs between clusters.
+  Key lasting_name(std::string_view name) const { return Signer(names_).sign(name); }
   std::uint64_t fingerprint() const;
-  Ticket issue(Identity identity) const;
+
+  Ticket issue(Identity identity, ViewNumber view) const;
 
  private:
-  Signer signer_;
+  struct Secret {
+    explicit Secret(const Key& key);
+    Key bytes;
+    Signer signer;
+    SecretId id;
+  };
+
+  std::vector<Secret> secrets_;  // The one in use comes first.
+  Stage stage_ = Stage::settled;
+  Key names_;
 };
 
 bool has_expired(const Claims& claims);

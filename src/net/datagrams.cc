@@ -4,6 +4,8 @@
 #include <openssl/crypto.h>
 #include <sys/epoll.h>
 
+#include <algorithm>
+
 #include "base/wire.h"
 #include "net/greeting.h"
 
@@ -16,14 +18,17 @@ constexpr std::size_t tag_size = 16;
 }  // namespace
 
 Datagrams::Datagrams(Poller& poller, Fd socket, const Credentials& credentials, DatagramHooks hooks)
-    : poller_(poller),
-      socket_(std::move(socket)),
-      signer_(credentials.key(heartbeat_key_name)),
-      hooks_(std::move(hooks)) {
+    : poller_(poller), socket_(std::move(socket)), hooks_(std::move(hooks)) {
+  rekey(credentials);
   poller_.watch(socket_.get(), EPOLLIN, *this);
 }
 
 Datagrams::~Datagrams() { poller_.forget(socket_.get()); }
+
+void Datagrams::rekey(const Credentials& credentials) {
+  signers_.clear();
+  for (const Key& key : credentials.accepted_keys(heartbeat_key_name)) signers_.emplace_back(key);
+}
 
 void Datagrams::send(const std::string& address, std::string_view payload) {
   const auto [entry, fresh] = parsed_.try_emplace(address);
@@ -35,7 +40,7 @@ void Datagrams::send(const std::string& address, std::string_view payload) {
 
 std::string Datagrams::sign(std::string_view payload) {
   std::string datagram = encode(wire_version).append(payload);
-  datagram.append(reinterpret_cast<const char*>(signer_.sign(datagram).data()), tag_size);
+  datagram.append(reinterpret_cast<const char*>(signers_.front().sign(datagram).data()), tag_size);
   return datagram;
 }
 
@@ -60,7 +65,10 @@ void Datagrams::receive() {
 
 void Datagrams::open(std::string_view datagram) {
   const std::string_view body = datagram.substr(0, datagram.size() - tag_size);
-  if (datagram.size() <= tag_size || CRYPTO_memcmp(signer_.sign(body).data(), body.end(), tag_size) != 0)
+  const auto has_signed = [&](const Signer& signer) {
+    return CRYPTO_memcmp(signer.sign(body).data(), body.end(), tag_size) == 0;
+  };
+  if (datagram.size() <= tag_size || std::ranges::none_of(signers_, has_signed))
     return hooks_.rejected("it was not signed with this cluster's credentials");
   Reader in(body);
   if (const auto version = in.take<std::uint32_t>(); version != wire_version) {

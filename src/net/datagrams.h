@@ -23,6 +23,7 @@ class Datagrams final : private Poller::Watcher {
   Datagrams(Poller& poller, Fd socket, const Credentials& credentials, DatagramHooks hooks);
   ~Datagrams();
 
+  void rekey(const Credentials& credentials);
   void send(const std::string& address, std::string_view payload);
   // The bytes that `send` would send.
   std::string sign(std::string_view payload);
@@ -35,7 +36,7 @@ class Datagrams final : private Poller::Watcher {
 
   Poller& poller_;
   Fd socket_;
-  Signer signer_;
+  std::vector<Signer> signers_;  // We sign with the first, and accept any.
   DatagramHooks hooks_;
   absl::flat_hash_map<std::string, std::optional<Address>> parsed_;
 };

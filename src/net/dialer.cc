@@ -142,7 +142,10 @@ class Dialer::Search {
       excuse_ = fmt::format("node {} is not running{}", number_of(answered.node),
                             answered.channel->tls() != nullptr ? ", or does not know this ticket" : "");
     } else if (auto* welcome = std::get_if<Welcome>(&*reception)) {
-      if (welcome->passport) dialer_.passport_ = std::move(welcome->passport);
+      if (welcome->passport) {
+        dialer_.passport_ = std::move(welcome->passport);
+        dialer_.is_passport_from_node_ = true;
+      }
       answered.muster = welcome->muster;
       if (welcome->node == answered.node) found_ = std::move(answered);
     } else if (const auto& refusal = std::get<Refusal>(*reception); refusal.retryable) {
@@ -166,16 +169,21 @@ class Dialer::Search {
 Dialer::Dialer(Directory directory) : directory_(std::move(directory)) {}
 
 tl::expected<Dialed, Refusal> Dialer::connect(const DialOptions& options) {
-  if (!passport_) {
-    auto saved = saved_passport();
-    if (!saved) return tl::unexpected(Refusal{false, saved.error()});
-    passport_ = std::move(*saved);
-  }
+  // The file is read again each time, since its ticket may have been replaced.
+  auto saved = saved_passport();
+  if (!saved && !passport_) return tl::unexpected(Refusal{false, saved.error()});
+  if (saved && *saved && (!passport_ || !is_passport_from_node_)) passport_ = std::move(*saved);
   if (!passport_ && !(options.node && directory_.find(*options.node))) {
     if (directory_.nodes().empty()) return tl::unexpected(absence_of_nodes(directory_));
     if (options.node) {  // It may be on another machine, to which a node of this one can introduce us.
       const DialOptions any{.timeout = options.timeout, .wants_passport = true};
       if (auto introduction = Search(*this, any).run(); !introduction) return introduction;
+      if (!passport_) {
+        return tl::unexpected(Refusal{
+            false, fmt::format(
+                       "node {} is not running on this machine, and from inside a job no other can be called",
+                       number_of(*options.node))});
+      }
     }
   }
   return Search(*this, options).run();

@@ -34,12 +34,14 @@ class Dialer {
   // Blocks until a node has welcomed us. A slow node is not given up, but others are tried beside it.
   tl::expected<Dialed, Refusal> connect(const DialOptions& options);
   const std::optional<Passport>& passport() const { return passport_; }
+  bool has_passport_from_node() const { return is_passport_from_node_; }
 
  private:
   class Search;
 
   Directory directory_;
   std::optional<Passport> passport_;
+  bool is_passport_from_node_ = false;
 };
 
 }  // namespace vproc::net

@@ -170,7 +170,7 @@ Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, std::string
 
 Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const NodeHello& hello) {
   const Tls* tls = connection->channel().tls();
-  const bool trusted = tls != nullptr ? tls->key_name() == node_key_name
+  const bool trusted = tls != nullptr ? credentials_.is_node_key_name(tls->key_name())
                                       : peer_uid(connection->channel().fd()) == Uid{::geteuid()};
   if (!trusted || hello.cluster != cluster_) return failure("the caller lacks this cluster's credentials");
   if (hello.to != self_ || hello.from == self_ || !is_valid(hello.from)) {
@@ -189,14 +189,14 @@ Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const Clien
     // Root may do anything through vproc, and its programs have every capability of the daemon's.
     if (identity->uid == root_uid && is_peer_confined(connection->channel().fd()))
       return failure("the caller is root but lacks some of root's capabilities; call as another user");
-    hooks_.client(connection, std::move(*identity), hello.wants_passport);
+    hooks_.client(connection, {std::move(*identity), std::nullopt, hello.wants_passport});
     return {};
   }
   if (!hello.claims || key_name_of(*hello.claims) != tls->key_name())
     return failure("the ticket is not for the user that it names");
   if (has_expired(*hello.claims))
     return failure("the ticket has expired; run `vp cluster ticket` on a machine of the cluster");
-  hooks_.client(connection, hello.claims->identity, std::nullopt);
+  hooks_.client(connection, {hello.claims->identity, hello.claims});
   return {};
 }
 

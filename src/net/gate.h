@@ -14,11 +14,16 @@ struct Listeners {
   Fd local, tcp;
 };
 
+struct ProvenClient {
+  Identity identity;
+  std::optional<Claims> ticket;  // Empty for a caller on a Unix socket.
+  bool wants_passport = false;
+};
+
 // The first two must call Connection::serve on a connection that they keep.
 struct GateHooks {
   std::function<void(std::shared_ptr<Connection>, NodeId from)> node;
-  // `wants_passport` is empty for a caller that came with a ticket, and so may not have a fresh one.
-  std::function<void(std::shared_ptr<Connection>, Identity, std::optional<bool> wants_passport)> client;
+  std::function<void(std::shared_ptr<Connection>, ProvenClient)> client;
   std::function<void(std::string_view why)> turned_away;
 };
 

@@ -14,7 +14,7 @@
 namespace vproc::net {
 
 // A client's greeting and its answer have not changed since this version.
-inline constexpr std::uint32_t oldest_client_greeting = 3;
+inline constexpr std::uint32_t oldest_client_greeting = 4;
 
 struct ClientHello {
   std::optional<Claims> claims;  // Over TLS: those of the ticket whose key opened the connection.

@@ -39,7 +39,7 @@ std::optional<int> take_run(std::atomic<std::uint64_t>& taken, std::size_t cells
 
 // Nobody can guess it before it exists, and so make it first.
 std::string name_for(const Credentials& credentials) {
-  const Key key = credentials.key(fmt::format("mailboxes {}", wire_version));
+  const Key key = credentials.lasting_name(fmt::format("mailboxes {}", wire_version));
   return fmt::format("/vproc-{}-{:02x}", ::geteuid(), fmt::join(std::span(key).first(8), ""));
 }
 

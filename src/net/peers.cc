@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/wire.h"
 #include "net/greeting.h"
@@ -59,7 +60,8 @@ Peers::Peers(Poller& poller, NodeId self, const Credentials& credentials, PeerHo
              const PeerOptions& options)
     : poller_(poller),
       self_(self),
-      key_(credentials.key(node_key_name)),
+      key_name_(credentials.node_key_name()),
+      key_(credentials.key(key_name_)),
       cluster_(credentials.fingerprint()),
       hooks_(std::move(hooks)),
       options_(options),
@@ -67,6 +69,18 @@ Peers::Peers(Poller& poller, NodeId self, const Credentials& credentials, PeerHo
       idle_timer_(poller.timers(), [this] { close_idle(); }) {}
 
 Peers::~Peers() = default;
+
+void Peers::rekey(const Credentials& credentials) {
+  key_name_ = credentials.node_key_name();
+  key_ = credentials.key(key_name_);
+  std::set<NodeId> stale;
+  for (const Line& line : lines_) {
+    const Tls* tls = line.connection->channel().tls();
+    if (tls != nullptr && !credentials.is_node_key_name(tls->key_name())) stale.insert(line.node);
+  }
+  disconnect_if([&](NodeId node) { return stale.contains(node); });
+  for (const NodeId node : stale) hooks_.lost(node);
+}
 
 void Peers::send(NodeId to, std::string_view packet) {
   Line* line = chosen_[number_of(to)];
@@ -105,9 +119,8 @@ Peers::Line* Peers::dial(NodeId to) {
   Line& line = add_line(to);
   line.dialed = line.used;
   line.awaits_reception = true;
-  line.connection = std::make_shared<Connection>(
-      poller_, std::move(socket), route->local ? nullptr : Tls::client(std::string(node_key_name), key_),
-      line);
+  line.connection = std::make_shared<Connection>(poller_, std::move(socket),
+                                                 route->local ? nullptr : Tls::client(key_name_, key_), line);
   line.connection->channel().limit_frames(longest_packet);
   line.connection->channel().queue(encode(Hello{.caller = NodeHello{self_, to, cluster_}}));
   unflushed_.push_back(line.connection);

@@ -38,6 +38,9 @@ class Peers {
         const PeerOptions& options = {});
   ~Peers();
 
+  // Closes the connections that were opened with a secret which is no longer accepted.
+  void rekey(const Credentials& credentials);
+
   // Packets wait for `flush`, so that all that a turn sends and relays to a node is one write.
   void send(NodeId to, std::string_view packet);
   void flush();
@@ -59,6 +62,7 @@ class Peers {
 
   Poller& poller_;
   NodeId self_;
+  std::string key_name_;
   Key key_;
   std::uint64_t cluster_;
   PeerHooks hooks_;

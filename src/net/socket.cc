@@ -202,6 +202,11 @@ std::optional<Uid> peer_uid(int fd) {
   return credentials ? std::optional(Uid{credentials->uid}) : std::nullopt;
 }
 
+std::optional<pid_t> peer_pid(int fd) {
+  const auto credentials = peer_credentials(fd);
+  return credentials ? std::optional(credentials->pid) : std::nullopt;
+}
+
 std::optional<Identity> peer_identity(int fd) {
   const auto credentials = peer_credentials(fd);
   if (!credentials) return std::nullopt;

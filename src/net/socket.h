@@ -77,6 +77,8 @@ struct Identity {
 // The kernel's word on who is at the other end of a Unix socket.
 std::optional<Uid> peer_uid(int fd);
 std::optional<Identity> peer_identity(int fd);
+// 0 if it is in a PID namespace that we cannot see into.
+std::optional<pid_t> peer_pid(int fd);
 // Whether the peer lacks a capability that we have, or has its capabilities only in a user namespace of its
 // own. False if it is in a PID namespace that we cannot see into.
 bool is_peer_confined(int fd);

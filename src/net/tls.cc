@@ -48,7 +48,9 @@ struct Tls::Callbacks {
   static int find_key(SSL* ssl, const std::uint8_t* name, std::size_t size, SSL_SESSION** session) {
     Tls& tls = owner(ssl);
     tls.key_name_.assign(reinterpret_cast<const char*>(name), size);
-    *session = session_for(ssl, tls.credentials_->key(tls.key_name_));
+    const std::optional<Key> key = tls.credentials_->tls_key(tls.key_name_);
+    if (!key) return 0;
+    *session = session_for(ssl, *key);
     return 1;
   }
 

@@ -12,7 +12,7 @@ namespace vproc::obituary {
 namespace {
 
 std::string name_for(const net::Credentials& credentials) {
-  const net::Key key = credentials.key(fmt::format("watcher {}", net::wire_version));
+  const net::Key key = credentials.lasting_name(fmt::format("watcher {}", net::wire_version));
   return fmt::format("watcher-{}-{:02x}", ::geteuid(), fmt::join(std::span(key).first(8), ""));
 }
 

@@ -78,6 +78,9 @@ class FrameClient {
     send(client::request_frame(++last_call_, request));
     return last_call_;
   }
+  void let_ticket_lapse() {
+    input([](Session& session) { session.restrictions.lapse = [] { return "lapsed"; }; });
+  }
   void vanish() { input(&Session::disconnected); }
   void resume_reading() {
     wire->client_reads = true;

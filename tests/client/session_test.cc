@@ -33,6 +33,21 @@ TEST_F(SessionTest, AnOlderClientIsServedOnlyWhatHasNotChanged) {
   EXPECT_NE(dismissal().find("protocol 3"), std::string::npos);
 }
 
+TEST_F(SessionTest, ALapsedTicketServesOnlyItsOwnJob) {
+  const auto start = [](FrameClient& some) {
+    const CallId run = some.start(StartJob{.launch = shell_text("sleep 1000")});
+    return std::get<Attached>(some.await<StartJob::Item>(run, Kind::item).value()).job;
+  };
+  const JobId own = start(client), other = start(bystander);
+  client.let_ticket_lapse();
+  for (const CallId call : {client.start(SendSignal{{1, 1}, Scope::of(other), SIGKILL}),
+                            client.start(InterruptJob{{2, 1}, other}), client.start(ListJobs{}),
+                            client.start(StartJob{.launch = shell_text(":")})}) {
+    EXPECT_EQ(client.await<Failure>(call, Kind::failure).value().message, "lapsed");
+  }
+  EXPECT_TRUE(client.await<Done>(client.start(SendSignal{{3, 1}, Scope::of(own), SIGKILL}), Kind::reply));
+}
+
 TEST_F(SessionTest, AnotherVersionIsToldSo) {
   client.send(encode(protocol_version + 1) + "whatever that version says");
   EXPECT_NE(dismissal().find(fmt::format("protocol {}", protocol_version + 1)), std::string::npos);

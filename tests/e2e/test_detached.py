@@ -62,7 +62,7 @@ class StartingNode(FaultTest):
 
 class Workstation(RigTest):
     """Machine 5 is an artist's, and its node takes no work."""
-    machines, plan_options, rig_options = 5, ("--no-work", "5"), {"nfs": True}
+    machines, plan_options, rig_options = 5, ("--no-work", "5"), {"nfs": True, "settings": "root_squash = false"}
 
     def test_it_is_listed_and_serves_clients_but_is_given_nothing(self):
         self.assertEqual([row["node"] for row in self.rig.ask("nodes") if row["role"] == "no-work"], [5])

@@ -37,8 +37,8 @@ class SecurityTest : public testing::Test {
   Credentials credentials{Key{1}};
   Station node{loop, n1, credentials, true};
   Address address = *Address::parse(address_of(n1));
-  Ticket ticket = credentials.issue({Uid{1234}, 100, {7, 8}});
-  Claims root{{root_uid}, ticket.claims.expires};
+  Ticket ticket = credentials.issue({Uid{1234}, 100, {7, 8}}, 1);
+  Claims root{{root_uid}, ticket.claims.expires, 1, ticket.claims.secret};
 };
 
 TEST_F(SecurityTest, ALocalClientIsWhoTheKernelSaysWhateverItClaims) {
@@ -65,7 +65,7 @@ TEST_F(SecurityTest, ATicketDoesNotMakeANode) {
 }
 
 TEST_F(SecurityTest, AnExpiredTicketIsRefused) {
-  const Claims old{ticket.claims.identity, 1};
+  const Claims old{ticket.claims.identity, 1, 1, ticket.claims.secret};
   EXPECT_TRUE(greet(with_key(old, credentials.key(key_name_of(old))), {.caller = ClientHello{old}})
                   .starts_with("the ticket has expired"));
 }

@@ -47,8 +47,8 @@ struct Station {
         gate(loop.poller, Listeners::open(*Address::parse(address_of(self))).value(), self, credentials,
              {.node = std::bind_front(&Peers::adopt, &peers),
               .client =
-                  [this, self](const auto& connection, const Identity& identity, auto) {
-                    clients.push_back(identity);
+                  [this, self](const auto& connection, const ProvenClient& client) {
+                    clients.push_back(client.identity);
                     connection->send(encode(Reception(Welcome{self})));
                   },
               .turned_away = [this](std::string_view why) { turned_away = why; }}) {}

@@ -4,7 +4,9 @@
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
 
+#include <functional>
 #include <memory>
+#include <random>
 
 namespace vproc::cli {
 namespace {
@@ -28,11 +30,9 @@ std::string pem_of(auto write) {
   return {data, static_cast<std::size_t>(size)};
 }
 
-}  // namespace
-
-net::Outcome<Certificate> make_certificate(std::vector<std::string> hosts) {
+// `name_hosts` adds the extension that lists them.
+net::Outcome<Certificate> make_certificate_with(const std::function<bool(X509*)>& name_hosts) {
   constexpr long day = 24L * 60 * 60;
-  for (std::string& host : hosts) std::erase_if(host, [](char c) { return c == '[' || c == ']'; });
   const auto key = owned(EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", "P-256"), EVP_PKEY_free);
   const auto owner = owned(X509_new(), X509_free);
   X509* certificate = owner.get();
@@ -41,18 +41,36 @@ net::Outcome<Certificate> make_certificate(std::vector<std::string> hosts) {
   X509_gmtime_adj(X509_getm_notBefore(certificate), -day);  // Machines' clocks differ.
   X509_gmtime_adj(X509_getm_notAfter(certificate), 3650 * day);
   X509_NAME* name = X509_get_subject_name(certificate);
-  X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC, reinterpret_cast<const unsigned char*>("vproc"), -1,
-                             -1, 0);
+  // OpenSSL finds a trusted certificate by its name, and two are trusted while the key is being changed.
+  const std::string common_name = fmt::format("vproc {:08x}", std::random_device()());
+  X509_NAME_add_entry_by_txt(name, "CN", MBSTRING_ASC,
+                             reinterpret_cast<const unsigned char*>(common_name.c_str()), -1, -1, 0);
   X509_set_issuer_name(certificate, name);
   const bool made = key && X509_set_pubkey(certificate, key.get()) == 1 &&
                     add_extension(certificate, NID_basic_constraints, "critical,CA:TRUE") &&
-                    add_extension(certificate, NID_subject_alt_name,
-                                  fmt::format("IP:127.0.0.1,IP:{}", fmt::join(hosts, ",IP:"))) &&
-                    X509_sign(certificate, key.get(), EVP_sha256()) != 0;
+                    name_hosts(certificate) && X509_sign(certificate, key.get(), EVP_sha256()) != 0;
   if (!made) return net::failure("OpenSSL could not make a certificate");
   return Certificate{pem_of([&](BIO* out) { PEM_write_bio_X509(out, certificate); }), pem_of([&](BIO* out) {
                        PEM_write_bio_PrivateKey(out, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
                      })};
+}
+
+}  // namespace
+
+net::Outcome<Certificate> make_certificate(std::vector<std::string> hosts) {
+  for (std::string& host : hosts) std::erase_if(host, [](char c) { return c == '[' || c == ']'; });
+  const std::string names = fmt::format("IP:127.0.0.1,IP:{}", fmt::join(hosts, ",IP:"));
+  return make_certificate_with([&](X509* made) { return add_extension(made, NID_subject_alt_name, names); });
+}
+
+net::Outcome<Certificate> renew_certificate(const std::string& certificate) {
+  const auto text =
+      owned(BIO_new_mem_buf(certificate.data(), static_cast<int>(certificate.size())), BIO_free);
+  const auto old = owned(PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr), X509_free);
+  const int hosts = old ? X509_get_ext_by_NID(old.get(), NID_subject_alt_name, -1) : -1;
+  if (hosts < 0) return net::failure("etcd.crt was not made by `vp cluster plan`");
+  return make_certificate_with(
+      [&](X509* made) { return X509_add_ext(made, X509_get_ext(old.get(), hosts), -1) == 1; });
 }
 
 }  // namespace vproc::cli

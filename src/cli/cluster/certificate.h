@@ -14,5 +14,7 @@ struct Certificate {
 
 // `hosts` are the IP addresses at which it may serve.
 net::Outcome<Certificate> make_certificate(std::vector<std::string> hosts);
+// One for the same hosts as `certificate`, with a new key.
+net::Outcome<Certificate> renew_certificate(const std::string& certificate);
 
 }  // namespace vproc::cli

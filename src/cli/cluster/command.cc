@@ -9,13 +9,14 @@
 
 #include <csignal>
 
-#include "base/wire.h"
+#include "cli/cluster/access.h"
 #include "cli/cluster/lifecycle.h"
 #include "cli/cluster/network.h"
 #include "cli/cluster/plan.h"
 #include "cli/guard/guard.h"
 #include "cli/guard/saved_log_end.h"
-#include "net/dialer.h"
+#include "net/credentials.h"
+#include "net/directory.h"
 #include "room/need.h"
 #include "ties/places.h"
 
@@ -237,13 +238,30 @@ Action on_member(CLI::App& app) {
 Action ticket(CLI::App& app) {
   const auto* file =
       app.add_option("FILE", "Name it in VP_TICKET. Whoever reads it can act as you for a week")->required();
-  return [file] {
-    net::Dialer dialer;
-    const auto dialed = dialer.connect({.wants_passport = true});
-    if (!dialed) return complain(dialed.error().retryable ? try_again : final_no, dialed.error().reason);
-    if (dialed->channel->tls() != nullptr)
-      return complain(final_no, "only a node of this machine can give you a ticket");
-    return status_of(net::write_file(file->as<std::string>(), encode(dialer.passport().value()), 0600));
+  return [file] { return save_ticket(file->as<std::string>()); };
+}
+
+Action revoke(CLI::App& app) {
+  const auto* user =
+      app.add_option("USER", "A name or a number. The user can fetch a new ticket afterwards")->required();
+  return [user] { return revoke_tickets(user->as<std::string>()); };
+}
+
+Action change_secret(CLI::App& app) {
+  const auto* folder =
+      app.add_option("FOLDER", "The one that holds the credentials, such as /etc/vproc")->required();
+  const auto* force =
+      app.add_flag("--force")->description("Even if some node lacks the last step, or the cluster is down");
+  return [=] { return rekey(folder->as<std::string>(), force->count() != 0); };
+}
+
+Action reload(CLI::App&) {
+  return [] {
+    return with_folder([](const Folder& folder) {
+      std::vector<Server> nodes = folder.planned();
+      std::erase_if(nodes, [&](Server server) { return !server.is_node() || !folder.pid_of(server); });
+      return cluster_signal(folder, nodes, SIGHUP);
+    });
   };
 }
 
@@ -275,6 +293,9 @@ const Command cluster(
           on_member<guard::SavedLogEnd::vouch>);
       add("credentials", "Make the secret that a cluster's daemons share", credentials);
       add("ticket", "Save your proof of identity, to use the cluster from a machine with no node", ticket);
+      add("revoke", "Void all the tickets that a user has been given", revoke);
+      add("rekey", "Take the cluster's secret one step through a change, of three", change_secret);
+      add("reload", "Have this machine's nodes read their credentials and rules of access again", reload);
       app.require_subcommand(1);
       return [verbs] {
         return std::ranges::find_if(verbs, [](const auto& verb) { return verb.first->parsed(); })->second();

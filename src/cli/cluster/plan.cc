@@ -34,8 +34,15 @@ std::string node_config(Server node, std::string_view address, std::string_view 
                      node.number, address, more);
 }
 
-std::string_view work_setting(Server node, const std::vector<Server>& no_work) {
-  return std::ranges::count(no_work, node) != 0 ? no_work_setting : "";
+// Root is squashed by default where a node takes no work. But a machine with a working node is no
+// workstation.
+std::string work_setting(Server node, const std::vector<Server>& no_work, std::size_t nodes_each) {
+  if (std::ranges::count(no_work, node) == 0) return "";
+  const auto is_beside = [&](Server other) {
+    return (other.number - 1) / nodes_each == (node.number - 1) / nodes_each;
+  };
+  const bool is_workstation = std::cmp_equal(std::ranges::count_if(no_work, is_beside), nodes_each);
+  return fmt::format("{}{}", no_work_setting, is_workstation ? "" : "root_squash = false\n");
 }
 
 std::string lease_setting(unsigned lease_ms) {
@@ -160,7 +167,7 @@ Files machine_files(const FarmPlan& plan, const std::vector<std::string>& hosts,
     const Server node{Server::Kind::node, static_cast<std::uint16_t>(index * plan.nodes_each + i + 1)};
     files[node.config_name()] =
         node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
-                    std::string(work_setting(node, plan.no_work)) + settings_for(plan.places) +
+                    work_setting(node, plan.no_work, plan.nodes_each) + settings_for(plan.places) +
                         lease_setting(plan.lease_ms) + settings_for(plan.room, node, plan.nodes_each) + rest);
   }
   return files;
@@ -200,7 +207,7 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
   for (Server node{Server::Kind::node, 1}; node.number <= plan.nodes; ++node.number)
     files[node.config_name()] =
         node_config(node, fmt::format("{}:{}", *host, local_ports + node.number),
-                    std::string(work_setting(node, plan.no_work)) + settings_for(plan.places) +
+                    work_setting(node, plan.no_work, plan.nodes) + settings_for(plan.places) +
                         lease_setting(plan.lease_ms) + settings_for(plan.room, node, plan.nodes) + rest);
   return write_all(folder, files);
 }

@@ -40,7 +40,7 @@ Outcome<Member> Member::load(const fs::path& config) {
   const auto credentials = net::Credentials::load(fs::current_path() / "credentials");
   if (!credentials) return net::failure(credentials.error());
   member.cluster = credentials->fingerprint();
-  member.key = credentials->key("roll call");
+  member.keys = credentials->accepted_keys("roll call");
   member.data = fs::current_path() / settings->value("data-dir", "");
   std::vector<std::string> all;
   for (const std::string& item :

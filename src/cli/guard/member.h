@@ -24,7 +24,7 @@ struct Member {
   std::string peer_url;
   std::vector<std::string> others;  // Their peer URLs: two, or none.
   std::uint64_t cluster = 0;        // The credentials' fingerprint.
-  net::Key key{};                   // With which the members sign what they tell each other.
+  std::vector<net::Key> keys;       // It signs what it tells the others with the first, and accepts any.
 
   // From when its data is given up until it has a vote again, under a new ID. For that long its folder holds
   // the configuration with which it joins.

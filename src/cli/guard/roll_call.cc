@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
@@ -84,7 +85,7 @@ void RollCall::answer(Protocol::socket socket) const {
   asio::async_read(*caller, asio::buffer(*question), [=, this](error_code error, std::size_t) {
     if (error || !question->starts_with(greeting)) return;
     const std::string reply =
-        encode(Answer{position_, sign(member_.key, *question, member_.peer_url, position_)});
+        encode(Answer{position_, sign(member_.keys.front(), *question, member_.peer_url, position_)});
     asio::write(*caller, asio::buffer(reply), error);
   });
 }
@@ -102,8 +103,10 @@ std::optional<etcd::LogPosition> RollCall::ask(const Member& asker, const std::s
   });
   loop.run_for(1s);
   const auto answer = loop.stopped() ? decode<Answer>(reply) : std::nullopt;
-  if (!answer || answer->signature != sign(asker.key, question, peer_url, answer->position))
-    return std::nullopt;
+  const auto has_signed = [&](const net::Key& key) {
+    return answer->signature == sign(key, question, peer_url, answer->position);
+  };
+  if (!answer || std::ranges::none_of(asker.keys, has_signed)) return std::nullopt;
   return answer->position;
 }
 

@@ -1,0 +1,81 @@
+#include "daemon/admission.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "agent/orders.h"
+#include "base/numbers.h"
+#include "daemon/revocations.h"
+
+namespace vproc {
+namespace {
+
+constexpr std::uint32_t nobody = 65534;
+constexpr int most_ancestors = 64;  // So that a long chain of processes cannot keep the daemon busy.
+
+// Unlike most of a process's files in /proc, this one waits for no lock that the process may hold.
+std::string status_of(pid_t pid) { return net::read_file(fmt::format("/proc/{}/status", pid)).value_or(""); }
+
+std::optional<pid_t> parent_in(std::string_view status) {
+  constexpr std::string_view label = "\nPPid:\t";
+  const std::size_t start = status.find(label);
+  if (start == std::string_view::npos) return std::nullopt;
+  status.remove_prefix(start + label.size());
+  return parse_number<pid_t>(status.substr(0, status.find('\n')));
+}
+
+}  // namespace
+
+net::Identity AccessRules::identity_of_local(net::Identity caller) const {
+  if (!squashes_root || caller.uid != root_uid) return caller;
+  return {Uid{nobody}, nobody, {}};
+}
+
+std::optional<std::string> AccessRules::ban_on(const net::Identity& caller) const {
+  if ((!users && !groups) || caller.uid == root_uid || caller.uid == Uid{::geteuid()}) return std::nullopt;
+  const auto user = static_cast<std::uint32_t>(caller.uid);
+  const auto is_listed = [this](std::uint32_t group) { return groups && groups->contains(group); };
+  if ((users && users->contains(user)) || is_listed(caller.gid) ||
+      std::ranges::any_of(caller.groups, is_listed))
+    return std::nullopt;
+  return fmt::format("user {} may not run jobs here; the operator can add it to allow_users or allow_groups",
+                     user);
+}
+
+std::optional<std::string> lapse_of(const net::Claims& ticket, const net::Credentials& credentials,
+                                    const View& view) {
+  const auto says = [](std::string_view what) {
+    return fmt::format("the ticket {}; run `vp cluster ticket` on a machine of the cluster", what);
+  };
+  if (net::has_expired(ticket)) return says("has expired");
+  if (!credentials.accepts(ticket.secret)) return says("is older than the cluster's secret");
+  if (ticket.issued_in <= revoked_up_to(view, ticket.identity.uid)) return says("has been revoked");
+  return std::nullopt;
+}
+
+// A job's processes can neither regain the right to new privileges, nor cease to descend from their spawner,
+// which adopts their orphans.
+bool may_be_in_job(int socket) {
+  const std::optional<pid_t> caller = net::peer_pid(socket);
+  const std::optional<Uid> user = net::peer_uid(socket);
+  if (!caller || !user) return true;
+  if (*caller == 0) return false;
+  std::string status = status_of(*caller);
+  const std::size_t ids = status.find("\nUid:");
+  const std::string id = fmt::format("\t{}\t", static_cast<std::uint32_t>(*user));
+  // The caller may have ended, and its PID be another's.
+  if (ids == std::string::npos || status.find(id, ids) > status.find('\n', ids + 1)) return true;
+  if (status.find("\nNoNewPrivs:\t0\n") != std::string::npos) return false;
+  const std::string spawners_name = fmt::format("Name:\t{}\n", agent::spawner_name);
+  for (int ancestors = 0; ancestors < most_ancestors; ++ancestors) {
+    const std::optional<pid_t> parent = parent_in(status);
+    if (!parent || status.starts_with(spawners_name)) return true;
+    if (*parent == 0) return false;
+    status = status_of(*parent);
+  }
+  return true;
+}
+
+}  // namespace vproc

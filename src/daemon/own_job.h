@@ -1,0 +1,27 @@
+// What a client may still ask once its ticket has lapsed: all that it needs to see its own job to the end.
+#pragma once
+
+#include <type_traits>
+
+#include "client/job_requests.h"
+#include "client/node_requests.h"
+#include "client/process_requests.h"
+
+namespace vproc {
+
+template <class Request, class... Kinds>
+constexpr bool is_one_of = (std::is_same_v<Request, Kinds> || ...);
+
+template <class Request>
+bool keeps_to_own_job(const Request& request, std::optional<JobId> own) {
+  using namespace client;
+  if constexpr (is_one_of<Request, InterruptJob, ExplainJob, WaitJob>) {
+    return own && request.job.number == own->number;
+  } else if constexpr (is_one_of<Request, SendSignal>) {
+    return own && request.target == Scope::of(*own);
+  } else {
+    return is_one_of<Request, Ping, StreamFrame, ClientStops, DetachJob, ListNodes>;
+  }
+}
+
+}  // namespace vproc

@@ -1,0 +1,37 @@
+// On SIGHUP, reads the configuration and the credentials again. Another thread does that, since the files, or
+// the names of users, may come from a server that is slow.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/signal_set.hpp>
+#include <thread>
+
+#include "daemon/config.h"
+#include "net/credentials.h"
+
+namespace vproc {
+
+// All that may change while a daemon runs.
+struct Reloaded {
+  AccessRules access;
+  net::Credentials credentials;
+  EtcdKeys etcd_keys;
+};
+
+class Reloader {
+ public:
+  using Apply = std::function<void(net::Outcome<Reloaded>)>;
+  Reloader(boost::asio::io_context& loop, std::filesystem::path config, Apply apply);
+
+ private:
+  void await_signal();
+  void begin();
+
+  boost::asio::io_context& loop_;
+  std::filesystem::path config_;
+  Apply apply_;
+  boost::asio::signal_set signals_;  // It keeps a signal that comes while we are reading.
+  std::jthread reader_;
+};
+
+}  // namespace vproc

@@ -1,0 +1,35 @@
+#include "os/accounts.h"
+
+#include <grp.h>
+#include <pwd.h>
+
+#include <vector>
+
+#include "base/numbers.h"
+
+namespace vproc::os {
+namespace {
+
+template <class Entry>
+std::optional<std::uint32_t> look_up(const std::string& name,
+                                     int (*find)(const char*, Entry*, char*, std::size_t, Entry**),
+                                     std::uint32_t Entry::*id) {
+  if (const auto number = parse_number<std::uint32_t>(name)) return number;
+  std::vector<char> space(1 << 20);  // A group's entry names all its members.
+  Entry entry{};
+  Entry* found = nullptr;
+  find(name.c_str(), &entry, space.data(), space.size(), &found);
+  return found != nullptr ? std::optional(entry.*id) : std::nullopt;
+}
+
+}  // namespace
+
+std::optional<std::uint32_t> user_named(const std::string& name) {
+  return look_up(name, getpwnam_r, &passwd::pw_uid);
+}
+
+std::optional<std::uint32_t> group_named(const std::string& name) {
+  return look_up(name, getgrnam_r, &group::gr_gid);
+}
+
+}  // namespace vproc::os
