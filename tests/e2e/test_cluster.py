@@ -1,7 +1,9 @@
 """Starting and stopping clusters, on one machine and on several."""
 import ctypes
 import os
+import select
 import shutil
+import signal
 import subprocess
 import tempfile
 import time
@@ -185,6 +187,16 @@ class Lifecycle(FolderTest):
         done = subprocess.run([VPD, "--config", config], capture_output=True, text=True)
         self.assertEqual(done.returncode, 2)
         self.assertIn(f"{config}:2: 'adress' is not a setting", done.stderr)
+
+    def test_down_ends_the_witness_of_an_etcd_member_even_if_that_is_stopped(self):
+        cluster = self.folder("cluster")
+        cluster.admin("up", "--nodes", 1)
+        etcd = next(row["pid"] for row in cluster.ask("cluster", "status") if row["name"] == "etcd2")
+        witness = os.pidfd_open(int(Path(f"/proc/{etcd}/task/{etcd}/children").read_text()))
+        self.addCleanup(os.close, witness)
+        signal.pidfd_send_signal(witness, signal.SIGSTOP)
+        cluster.admin("down")
+        self.assertTrue(select.select([witness], [], [], PATIENCE)[0])
 
     @needs_root
     def test_a_cluster_needs_no_root_and_lends_its_owners_rights_to_nobody(self):

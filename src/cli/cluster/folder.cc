@@ -223,7 +223,7 @@ Outcome<> Folder::kill(const std::vector<Server>& servers) const {
   const Instant deadline = net::now() + 2s;
   for (const pid_t spawner : spawners) await_end(spawner, deadline - net::now());
   for (const Server server : servers) {  // An etcd member's witness ends just after it.
-    if (!server.is_node()) member(server).map([](const guard::Member& ended) { guard::SavedLogEnd{ended}; });
+    if (!server.is_node()) member(server).map(guard::SavedLogEnd::await_giving);
   }
   return {};
 }

@@ -238,7 +238,7 @@ Outcome<> stop_all(const Folder& folder, bool keep) {
   }
   for (const Server server : folder.planned()) {
     if (server.is_node()) continue;
-    folder.member(server).map([](const guard::Member& member) { guard::SavedLogEnd(member).discard(); });
+    folder.member(server).map(guard::SavedLogEnd::discard);
   }
   if (!keep) folder.remove();
   return {};

@@ -78,6 +78,7 @@ bool keeps_another_waiting(const Member& member) {
 // In the child. A service manager signals it together with etcd, which it has to outlive.
 [[noreturn]] void witness(const Member& member, const SavedLogEnd& saved_log_end, const net::Fd& etcd) {
   for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGPIPE}) ::signal(signal, SIG_IGN);
+  saved_log_end.sign_on();
   pollfd ended{etcd.get(), POLLIN};
   while (::poll(&ended, 1, member.is_joining() ? 100 : -1) <= 0) {
     if (!member.is_joining()) continue;

@@ -8,11 +8,15 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
+#include <thread>
 
 #include "etcd/wal.h"
 
 namespace vproc::guard {
 namespace {
+
+constexpr Duration giving_patience = 10s;
 
 std::string name_for(const Member& member) {
   return fmt::format("/vproc-{:016x}-{}", member.cluster, member.name);
@@ -25,6 +29,14 @@ net::Fd open_memory(const Member& member) {
   if (!memory || ::fstat(memory.get(), &status) != 0) return net::Fd();
   errno = EPERM;
   return status.st_uid == ::geteuid() ? std::move(memory) : net::Fd();
+}
+
+bool await_lock(const net::Fd& memory, Duration patience) {
+  for (const Instant deadline = net::now() + patience; net::now() < deadline;
+       std::this_thread::sleep_for(2ms)) {
+    if (::flock(memory.get(), LOCK_EX | LOCK_NB) == 0) return true;
+  }
+  return false;
 }
 
 std::string describe(const etcd::LogEnd& end) {
@@ -62,7 +74,24 @@ void SavedLogEnd::give() const {
   if (was_last_written(end.file)) write(memory_, end);
 }
 
-void SavedLogEnd::discard() const { ::shm_unlink(name_for(member_).c_str()); }
+// Unlike the lock that keeps others waiting, a record lock names its holder.
+void SavedLogEnd::sign_on() const {
+  const struct flock whole { .l_type = F_WRLCK };
+  ::fcntl(memory_.get(), F_SETLK, &whole);
+}
+
+void SavedLogEnd::await_giving(const Member& member) {
+  const net::Fd memory = open_memory(member);
+  if (!memory || await_lock(memory, giving_patience)) return;
+  struct flock holder {
+    .l_type = F_WRLCK
+  };
+  if (::fcntl(memory.get(), F_GETLK, &holder) != 0 || holder.l_type == F_UNLCK || holder.l_pid <= 0) return;
+  ::kill(holder.l_pid, SIGKILL);
+  await_lock(memory, giving_patience);
+}
+
+void SavedLogEnd::discard(const Member& member) { ::shm_unlink(name_for(member).c_str()); }
 
 Outcome<> SavedLogEnd::vouch(const Member& member) {
   const etcd::LogEnd end = etcd::read_log_end(member.data);

@@ -19,8 +19,14 @@ class SavedLogEnd {
   bool take() const;
   // Of the folder that was the member's when this was constructed, wherever that is now.
   void give() const;
+  // Says that this process is the one that is to give it.
+  void sign_on() const;
+
+  // Waits for it to be given, for a member whose etcd has ended. A giver that takes too long is killed, and
+  // the member must then prove its disk to the others.
+  static void await_giving(const Member& member);
   // As a loss of power would.
-  void discard() const;
+  static void discard(const Member& member);
 
   // The operator's word in its place. It waits for nobody, and a member that is waiting will find it.
   static Outcome<> vouch(const Member& member);
