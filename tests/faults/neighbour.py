@@ -9,6 +9,7 @@ import subprocess
 import threading
 from pathlib import Path
 
+from attacks import ATTACKS
 from census import descendants
 from client import VP
 from nemesis import daemons
@@ -18,26 +19,11 @@ STALL_SECONDS = 7  # Longer than a lease.
 PATIENCE = 120
 CLONE_NEWNS = 0x20000
 
-LINGER = """import os, socket, struct
-far = socket.create_server(("127.0.0.1", 0))
-near = socket.create_connection(far.getsockname())
-near.send(bytes(1 << 26), socket.MSG_DONTWAIT)
-near.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 20))
-os.dup2(near.fileno(), 50); os.dup2(far.fileno(), 51); os.dup2(50, 5); os.close(50)
-os.execv("./vsh", ["vsh", "-c", "exec 5>&-; sleep 1000"])"""
 USE_FILES = """for n in 1 2 3 4; do while :; do [ -e mount/frame.$((i += 1)) ]; sleep 0.1; done & done
 while :; do echo line >>mount/log; sleep 0.1; done &
 while :; do cp vsh mount/copy; sleep 0.1; done & wait"""
-ATTACKS = {
-    "stalled mount": USE_FILES,
-    "killed agent": USE_FILES,
-    "shells fill memory": "x=x; while [ ${#x} -lt 8000000 ]; do x=$x$x; done\n"
-                          "while [ $((i += 1)) -le 60 ]; do { y=$x$i; while :; do sleep 1; done; } & done; wait",
-    "a program fills memory": "exec /usr/bin/python3 -c 'import time; held = b\"x\" * (1 << 30); time.sleep(1000)'",
-    "costly pattern": 'x=$(printf %16000s); p=$(printf %4000s); while :; do case $x in *"$p"b*) ;; esac; done',
-    "many words": 'x="a "; while [ ${#x} -lt 4000000 ]; do x=$x$x; done; while :; do set -- $x; done',
-    "lingering socket": 'exec /usr/bin/python3 -c "$1"',
-}
+# These two also need something done to the job from outside.
+KINDS = {**ATTACKS, "stalled mount": USE_FILES, "killed agent": USE_FILES}
 
 
 class Neighbours:
@@ -84,13 +70,14 @@ class Neighbours:
     def _attack_again_and_again(self, user, nodes):
         rng = random.Random(self.seed + user)
         while not self.stopping.is_set():
-            for kind in rng.sample(sorted(ATTACKS), len(ATTACKS)):
+            for kind in rng.sample(sorted(KINDS), len(KINDS)):
                 if not self.stopping.is_set():
                     self._attack(kind, user, rng.choice(nodes))
 
     def _attack(self, kind, user, node):
-        words = ["./vp", "run", "--place", "here", "-c", f"migrate {node}; {ATTACKS[kind]}", "vsh", LINGER]
-        client = subprocess.Popen(words, cwd=self.folder, user=user, group=user, extra_groups=[], stdin=subprocess.DEVNULL,
+        words = ["./vp", "run", "--place", "here", "-c", f"migrate {node}; {KINDS[kind]}"]
+        environment = {**os.environ, "PATH": f"{self.folder}:/usr/bin:/bin"}
+        client = subprocess.Popen(words, cwd=self.folder, env=environment, user=user, group=user, extra_groups=[], stdin=subprocess.DEVNULL,
                                   stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
         self.stopping.wait(1.5)
         if kind == "killed agent":

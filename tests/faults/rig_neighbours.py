@@ -8,6 +8,7 @@ import time
 import traceback
 from pathlib import Path
 
+from attacks import ATTACKS
 from client import WITNESS
 from history import now
 
@@ -26,16 +27,6 @@ cat shell-* real-* | wc -l"""
 STALLED_LINES = FRAMES * (4 + 20000)
 
 EVERYWHERE = "for node in {nodes}; do {{ migrate $node; {body}; }} & done; wait"
-ATTACKS = {
-    "costly patterns": 'x=$(printf %16000s); p=$(printf %4000s); while :; do case $x in *"$p"b*) ;; esac; done',
-    "many words": 'x="a "; while [ ${#x} -lt 4000000 ]; do x=$x$x; done; while :; do set -- $x; done',
-    "shells that fill memory": "x=a; while [ ${#x} -lt 8000000 ]; do x=$x$x; done; for i in $(seq 40); do eval y$i=\\${x}$i; done; sleep 99",
-    "a program that fills memory": "python3 -c 'import mmap, time; m = mmap.mmap(-1, 1 << 30, mmap.MAP_PRIVATE | mmap.MAP_POPULATE); time.sleep(99)'",
-    "many descriptors": "python3 -c 'import os; [os.set_inheritable(os.open(\"/etc/passwd\", 0), True) for _ in range(1000)]\nos.execlp(\"vsh\", \"vsh\", \"-c\", \"sleep 99\")'",
-    "a storm of signals": "trap : USR1; while :; do kill -s USR1 0; done",
-    "endless output": "while :; do echo yes; done",
-    "endless programs": "while :; do /bin/true; done",
-}
 
 
 class Neighbours:
