@@ -80,6 +80,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Two KiB a process](memory.md)
 - [What the coordinators' memory held](coordinator-memory.md)
 - [No script or client takes a node: turns, shares and limits](turns-and-limits.md)
+- [Tickets, root, and changing the secret](access.md)
 - [Large shells beside small jobs: images in pieces, and rests](large-shells.md)
 - [Room: who matches waiting work to free room](room.md)
 
