@@ -1,11 +1,12 @@
 #include "link/recorder.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace vproc {
 namespace {
 
-// The ring grows only on a node so busy that it would otherwise hold less than `least_span`.
+// The ring doubles only on a node so busy that it would otherwise hold less than `least_span`.
 constexpr std::size_t usual_size = 1 << 10, largest_size = 1 << 15;
 constexpr Duration least_span = 500ms;
 constexpr std::uint64_t largest_value = (1 << 24) - 1;
@@ -48,9 +49,15 @@ void Recorder::span(std::string_view name, Instant start, Instant end) {
 }
 
 void Recorder::add(const Event& event) {
-  if (next_ == ring_.size() && ring_.size() >= usual_size) {
-    const bool is_too_short = ring_.front().microseconds + microseconds_in(least_span) > event.microseconds;
-    if (!is_too_short || ring_.size() == largest_size) next_ = 0;
+  const bool is_full = ring_.size() >= usual_size && std::has_single_bit(ring_.size());
+  if (is_full) {
+    const std::size_t oldest = next_ % ring_.size();
+    const bool is_too_short = ring_[oldest].microseconds + microseconds_in(least_span) > event.microseconds;
+    next_ = oldest;
+    if (is_too_short && ring_.size() < largest_size) {
+      std::ranges::rotate(ring_, ring_.begin() + static_cast<std::ptrdiff_t>(oldest));
+      next_ = ring_.size();
+    }
   }
   latest_ = next_++;
   if (latest_ == ring_.size()) {

@@ -30,5 +30,19 @@ TEST(Recorder, GrowsOnABusyNodeButNotWithoutBound) {
   EXPECT_EQ(record(100000, 1us).size(), 32768U);
 }
 
+TEST(Recorder, KeepsTheBeginningOfABurst) {
+  Timers timers;
+  Recorder recorder(timers);
+  for (std::uint32_t i = 0; i < 1500; ++i) recorder.note(Recorder::Kind::moment, "quiet", no_node, 0);
+  for (std::uint32_t i = 0; i < 1000; ++i) {
+    timers.set_now(timers.now() + 1s);
+    recorder.note(Recorder::Kind::moment, "quiet", no_node, 0);
+  }
+  constexpr std::uint32_t burst = 10000;
+  for (std::uint32_t i = 1; i <= burst; ++i) recorder.note(Recorder::Kind::moment, "burst", no_node, i);
+  EXPECT_EQ(std::ranges::count_if(recorder.events(), [](const auto& event) { return event.value != 0; }),
+            burst);
+}
+
 }  // namespace
 }  // namespace vproc::test
