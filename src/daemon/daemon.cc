@@ -312,19 +312,21 @@ void Daemon::begin_life(Incarnation self) {
 
 void Daemon::install(const View& view) {
   NodeSet gone;
-  for (const Member& old : view_.members) {
+  for (const Incarnation old : members_) {
     const auto same = std::ranges::lower_bound(view.members, old.node, {}, &Member::node);
     gone[number_of(old.node)] =
         same == view.members.end() || same->node != old.node || same->since != old.since;
   }
   peers_.disconnect_if([&](NodeId node) { return gone.test(number_of(node)); });
-  view_ = view;
+  members_.clear();
+  members_.reserve(view.members.size());
+  for (const Member& member : view.members) members_.push_back({member.node, member.since});
   services_->node().install(view);
 }
 
 void Daemon::end_life() {
   services_.reset();
-  view_ = {};
+  members_.clear();
   peers_.disconnect_if([](NodeId) { return true; });
 }
 
@@ -339,22 +341,25 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   if (!has_lease()) return refuse("is out of touch with the cluster");
   if (services_->sessions().count() >= most_clients) return refuse("has too many clients");
 
+  const View& view = services_->node().roster().view();
   const net::Identity identity =
       client.ticket ? client.identity : config_.access.identity_of_local(client.identity);
   Restrictions restrictions{.ban = [this, identity] { return config_.access.ban_on(identity); }};
   if (client.ticket) {
-    restrictions.lapse = [this, ticket = *client.ticket] { return lapse_of(ticket, credentials_, view_); };
+    restrictions.lapse = [this, &view, ticket = *client.ticket] {
+      return lapse_of(ticket, credentials_, view);
+    };
     if (const auto lapse = restrictions.lapse())
       return connection->send(encode(net::Reception(net::Refusal{false, *lapse})));
   }
 
-  const std::size_t serving = std::ranges::count_if(view_.members, &Member::is_open);
-  net::Welcome welcome{config_.node, {serving, view_.coordinators.size()}};
+  const std::size_t serving = std::ranges::count_if(view.members, &Member::is_open);
+  net::Welcome welcome{config_.node, {serving, view.coordinators.size()}};
   const auto is_remote = [&](const Member& member) { return member.machine != config_.machine; };
-  const bool needs_passport = client.wants_passport || std::ranges::any_of(view_.members, is_remote);
+  const bool needs_passport = client.wants_passport || std::ranges::any_of(view.members, is_remote);
   if (!client.ticket && needs_passport && !may_be_in_job(connection->channel().fd())) {
-    welcome.passport = {credentials_.issue(identity, view_.number)};
-    for (const Member& member : view_.members) welcome.passport->addresses[member.node] = member.address;
+    welcome.passport = {credentials_.issue(identity, view.number)};
+    for (const Member& member : view.members) welcome.passport->addresses[member.node] = member.address;
   }
   connection->send(encode(net::Reception(std::move(welcome))));
   open_session(services_->sessions(), std::move(connection), identity, std::move(restrictions));
@@ -397,8 +402,8 @@ void Daemon::continue_stopping() {
     phase_ = Phase::stopped;
     return;
   }
-  const bool has_heir = std::ranges::any_of(
-      view_.members, [&](const Member& member) { return member.node != config_.node && member.is_open(); });
+  const auto is_heir = [&](const Member& member) { return member.node != config_.node && member.is_open(); };
+  const bool has_heir = services_ && std::ranges::any_of(services_->node().roster().view().members, is_heir);
   if (services_ && timers_.now() < drain_ends_ &&
       !(has_heir ? services_->is_dispensable() : services_->is_flushed()))
     return stop_timer_.set(50ms);

@@ -85,7 +85,7 @@ class Daemon {
 
   std::unique_ptr<Services> services_;  // Null between incarnations.
   PacketQueue early_packets_;           // From peers that learn of our admission before we do.
-  View view_;
+  std::vector<Incarnation> members_;    // Of the latest view.
   Trimmer trimmer_;
   TurnWatch turn_watch_{[](std::string_view line) { spdlog::warn("{}", line); }};
   Instant next_warning_{};

@@ -28,6 +28,7 @@ bool Charter::may_cut_off_another() const {
 View Charter::view() const {
   View view{.number = number, .coordinators = coordinators, .settings = settings};
   std::ranges::stable_partition(view.coordinators, [this](NodeId node) { return node == nearest_to_store; });
+  view.members.reserve(nodes.size());
   for (const auto& [node, enrolment] : nodes) {
     if (enrolment.alive) view.members.push_back(enrolment.member);
   }

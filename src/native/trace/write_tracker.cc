@@ -33,7 +33,7 @@ struct Scan {  // pm_scan_arg
 
 template <class Visit>
 bool scan(const RealFd& page_map, Scan wanted, Visit visit) {
-  thread_local std::array<Run, 1024> runs;
+  thread_local std::vector<Run> runs(1024);  // An array would be in every thread, the daemon's too.
   wanted.runs = runs.data();
   wanted.most_runs = runs.size();
   while (wanted.start < wanted.end) {
