@@ -23,6 +23,7 @@ namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
 
 constexpr int not_found = 127;
+constexpr std::size_t longest_sent_script = 32 << 10;  // The job reads a longer one for itself.
 const std::string shell_name = "vsh";
 
 struct Options {
@@ -56,6 +57,7 @@ std::optional<std::string> shebang_options(const std::string& head) {
 struct Invocation {
   Words before;  // What the shell is given ahead of the user's words.
   Keys keys = Keys::whole_job;
+  std::optional<std::string> script;
 };
 
 // A name with no slash means a file here if there is one, as for sh, and otherwise a program on PATH.
@@ -75,14 +77,17 @@ std::optional<Invocation> invocation_of(std::string& name) {
   if (!fs::is_regular_file(file) || name.starts_with("/dev/")) {  // Such as <(...), which no node can open.
     return Invocation{{"-c", "--", std::string(std::istreambuf_iterator<char>(source), {})}};
   }
-  std::string head(256, '\0');
-  head.resize(static_cast<std::size_t>(source.read(head.data(), std::ssize(head)).gcount()));
+  std::string text(longest_sent_script, '\0');
+  text.resize(static_cast<std::size_t>(source.read(text.data(), std::ssize(text)).gcount()));
+  const std::string head = text.substr(0, 256);
   if (!source.is_open() || !is_shell_script(head)) {
     if (!has_slash) name.insert(0, "./");
     return program;
   }
   const auto options = shebang_options(head);
-  return Invocation{options ? Words{*options, "--"} : Words{"--"}};
+  Invocation script{options ? Words{*options, "--"} : Words{"--"}};
+  if (source.eof() && !source.bad()) script.script = std::move(text);
+  return script;
 }
 
 // $PWD keeps the symbolic links by which the user came here, and those may be what other machines share.
@@ -110,9 +115,12 @@ int launch(Options& options, Words arguments, Keys keys) {
   launch.own_paths = files_among(arguments);
   launch.arguments = std::move(arguments);
   launch.arguments.insert(launch.arguments.begin(), shell_name);
-  for (char** variable = environ; *variable != nullptr; ++variable)
-    launch.environment.emplace_back(*variable);
   launch.directory = working_directory();
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    // The shell would need an agent to find out that a PWD is out of date.
+    const bool is_pwd = std::string_view(*variable).starts_with("PWD=");
+    launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
+  }
   launch.umask = umask(0);
   umask(launch.umask);
   launch.limits = client::own_limits();
@@ -141,6 +149,7 @@ int run(Options& options, Words words) {
   auto invocation = options.text ? Invocation{{"-c", "--", *options.text}} : invocation_of(words.front());
   if (!invocation) return not_found;
   words.insert(words.begin(), invocation->before.begin(), invocation->before.end());
+  options.request.launch.script = std::move(invocation->script);
   return launch(options, std::move(words), invocation->keys);
 }
 

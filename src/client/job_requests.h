@@ -28,6 +28,7 @@ struct Launch {
   std::string host;
   std::vector<std::string>
       own_paths;  // The directory, and the arguments that name files, with no links in them.
+  std::optional<std::string> script;  // The text of the file that `arguments` name, if it is short.
 };
 
 // Random, and the same on all of one client's connections.

@@ -146,6 +146,7 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
                 .name = request.label};
   if (request.detached && request.retries > 0) {
     job.retries = request.retries;
+    request.launch.script.reset();
     job.plan = encode(Plan{caller, request});
     if (job.plan.size() > JobRecord::max_plan)
       return failure(Error::refused,
@@ -158,7 +159,7 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   needs->insert(usual_needs_.begin(), usual_needs_.end());
   add_to_path(request.launch.environment, folder_of_need_);
   const bool has_prologue = request.detached || is_from_afar || !takes_work();
-  const bool begins_with_a_file = has_prologue || names_script_first(request.launch);
+  const Briefing briefing = has_prologue ? Briefing{} : briefing_from(request.launch);
   if (has_prologue) add_prologue(request);
 
   const Job owner{.uid = caller.uid,
@@ -174,7 +175,8 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
                   .limits = limits_unlike_own(request.launch.limits),
                   .niceness = std::clamp(request.launch.niceness, 0, 19),
                   .descriptors = streams_.client_descriptors(request.layout)};
-  const Result<Vproc*> leader = node_.kernel().start_job(owner, shell_.start(std::move(program)));
+  const Result<Vproc*> leader =
+      node_.kernel().start_job(owner, shell_.start_briefed(std::move(program), briefing));
   if (!leader) return failure(leader.error());
 
   job.id = (*leader)->job().id;
@@ -182,7 +184,8 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   // Invariant: a job that has done anything is listed. Were it to run at once, this node could die with the
   // only record of a job that has shown its ID and has children elsewhere.
   node_.kernel().hold_back(job.id);
-  if (begins_with_a_file && takes_work()) start_agent_((*leader)->job());
+  // Starting a process takes milliseconds, so it waits for the next turn, by when the record is on its way.
+  if (has_prologue && takes_work()) node_.submit([this, owner = (*leader)->job()] { start_agent_(owner); });
   return job;
 }
 

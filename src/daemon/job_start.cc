@@ -34,9 +34,10 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
   return std::nullopt;
 }
 
-bool names_script_first(const client::Launch& launch) {
-  return launch.arguments.size() > 1 && !launch.arguments[1].starts_with('-') &&
-         !launch.arguments[1].starts_with('+');
+Briefing briefing_from(const client::Launch& launch) {
+  Briefing briefing{.script = launch.script};
+  if (!launch.own_paths.empty()) briefing.physical_directory = launch.own_paths.front();
+  return briefing;
 }
 
 void add_prologue(client::StartJob& request) {

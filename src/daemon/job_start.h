@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/job_requests.h"
+#include "shell/briefing.h"
 #include "ties/places.h"
 
 namespace vproc {
@@ -19,7 +20,7 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
 // it cannot, it leaves a notice and exits with 126. Otherwise it becomes the shell that was asked for.
 void add_prologue(client::StartJob& request);
 
-// Whether the shell's first argument is a script's file.
-bool names_script_first(const client::Launch& launch);
+// For a first process that starts on its client's machine.
+Briefing briefing_from(const client::Launch& launch);
 
 }  // namespace vproc

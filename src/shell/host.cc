@@ -13,8 +13,12 @@ ShellHost::ShellHost(Timers& timers, Streams& streams, room::Room& room, Launche
 
 ShellHost::~ShellHost() = default;
 
-std::unique_ptr<Pproc> ShellHost::start(Program program) {
-  return std::make_unique<shell::Shell>(*services_, shell::initial_state(std::move(program), *services_));
+std::unique_ptr<Pproc> ShellHost::start(Program program) { return start_briefed(std::move(program), {}); }
+
+std::unique_ptr<Pproc> ShellHost::start_briefed(Program program, Briefing briefing) {
+  shell::State state = shell::initial_state(std::move(program), *services_);
+  state.settings->briefing = std::move(briefing);
+  return std::make_unique<shell::Shell>(*services_, std::move(state));
 }
 
 std::unique_ptr<Pproc> ShellHost::restore(Reader& image, NodeId /*from*/) {

@@ -6,6 +6,7 @@
 
 #include "base/timers.h"
 #include "room/room.h"
+#include "shell/briefing.h"
 #include "streams/launcher.h"
 #include "streams/streams.h"
 #include "vproc/pproc.h"
@@ -45,6 +46,7 @@ class ShellHost final : public Host {
   //   {"vsh", "--", "shot.sh", "7"}   {"vsh", "-c", "echo $1", "vsh", "hi"}   {"vsh"}   {"vsh", "-i"}
   // To run a command from PATH, real or managed: {"vsh", "-c", "exec \"$@\"", "vsh", "render", "-f", "3"}.
   std::unique_ptr<Pproc> start(Program program);
+  std::unique_ptr<Pproc> start_briefed(Program program, Briefing briefing);
 
   std::unique_ptr<Pproc> restore(Reader& image, NodeId from) override;
 

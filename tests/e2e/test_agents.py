@@ -79,6 +79,17 @@ class Agents(OnNode, ClusterTest):
         client.expect("ready\n")
         self.assertEqual(descendants(self.daemon()), {})
 
+    def test_a_short_script_comes_from_the_client_and_a_long_one_from_its_file(self):
+        for padding, needs_agent in ((0, False), (100_000, True)):
+            self.await_idle()
+            script = self.write("sent.sh", "#" * padding + '\necho "$0 $1 $PWD"; read line\necho $((6 * 7))\n')
+            client = self.start("run", script, "one", node=3, env={"PWD": "/"})
+            client.expect(f"{script} one {self.cluster.files}\n")
+            if not needs_agent:
+                self.assertEqual(descendants(self.daemon()), {})
+            client.send("\n")
+            self.assertEqual(client.finish(), (0, "42\n"))
+
     def test_an_agent_is_wholly_its_users_and_is_killed_before_the_daemon(self):
         _, agent = self.busy_agent()
         eventually(lambda: status_of(agent)["NoNewPrivs"] == ["1"], "the agent to become its user")

@@ -46,6 +46,24 @@ std::string logical_directory(Process& process) {
   return same ? std::string(pwd) : given;
 }
 
+std::string physical_directory(Process& process) {
+  const Settings& settings = *process.state.settings;
+  if (settings.briefing.physical_directory) return *settings.briefing.physical_directory;
+  const Answer& resolved = process.ask([&] { return Io::resolve(settings.directory); });
+  return resolved.error == 0 ? resolved.data : settings.directory;
+}
+
+Input open_script(Process& process, const Text& name) {
+  if (std::optional<std::string> text = process.state.settings->briefing.script) {
+    std::erase(*text, '\0');
+    return {.text = Text(*text)};
+  }
+  const Answer& script = process.open(name, O_RDONLY);
+  if (script.error != 0)
+    throw ShellError{fmt::format("cannot open {}: {}", name.view(), describe_errno(script.error)), 127};
+  return {.stream = script.stream};
+}
+
 struct CommandLine {
   Options options;
   Input input;
@@ -77,12 +95,7 @@ CommandLine read_command_line(Process& process) {
     if (!words.empty()) result.name = take();
   } else if (!words.empty() && !result.options.has(Option::read_stdin)) {
     result.name = take();
-    const Answer& script = process.open(result.name, O_RDONLY);
-    if (script.error != 0) {
-      throw ShellError{fmt::format("cannot open {}: {}", result.name.view(), describe_errno(script.error)),
-                       127};
-    }
-    result.input.stream = script.stream;
+    result.input = open_script(process, result.name);
   } else {
     result.input = {.kind = Input::Kind::standard_input, .at_end = false};
     result.options.set(Option::read_stdin, true);
@@ -136,17 +149,14 @@ State initial_state(Program program, Services& services) {
 Flow start_shell(Process& process) {
   State& state = process.state;
   const bool heeds_ties = process.services.options.locality != nullptr;
-  if (heeds_ties) {
-    const std::string& given = state.settings->directory;
-    const Answer& resolved = process.ask([&] { return Io::resolve(given); });
-    note_directory(process, resolved.error == 0 ? resolved.data : given);
-  }
+  if (heeds_ties) note_directory(process, physical_directory(process));
   std::string directory = logical_directory(process);
   CommandLine command_line = read_command_line(process);
   if (heeds_ties) note_program(process, process.self, command_line.arguments.list(), true);
 
   Settings& settings = unshare(state.settings);
   settings.name = command_line.name;
+  settings.briefing = {};
   settings.shell_pid = process.self.pid().number;
   for (int signal = 1; signal <= max_signal; ++signal) {
     if (process.self.disposition(signal) == Disposition::ignored) settings.ignored_on_entry |= bit_of(signal);

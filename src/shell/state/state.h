@@ -1,6 +1,7 @@
 // The whole state of a shell. Its image is these fields, in order: see image.cc.
 #pragma once
 
+#include "shell/briefing.h"
 #include "shell/state/frames.h"
 #include "shell/state/functions.h"
 #include "shell/state/job_table.h"
@@ -21,6 +22,7 @@ struct Settings {
   SignalMask ignored_on_entry = 0;
   Aliases aliases;
   std::map<std::string, std::string> hashed;  // By `hash`.
+  Briefing briefing;                          // Until the shell has started.
   SharedCharge charge;
 };
 
