@@ -231,8 +231,8 @@ void Daemon::step() {
     turn_watch_.end_turn(ended);
     record_turn(services_->node().post().recorder(), began, ended);
   }
+  peers_.flush();  // First, since the network is slower, and the nodes that we wake compete with it.
   if (mailboxes_) mailboxes_->flush();
-  peers_.flush();
 }
 
 void Daemon::wait() {

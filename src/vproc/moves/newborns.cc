@@ -48,7 +48,9 @@ void Newborns::send() {
   // A turn must stay short, or on a starved machine our heartbeats would wait for it.
   std::vector<Newborn> unsent;
   auto next = waiting_.begin();
-  for (std::size_t placed = 0; next != waiting_.end() && placed < most_placed; ++next) {
+  const std::size_t batch_limit = waiting_.size() < most_held ? most_batches : most_placed;
+  for (std::size_t placed = 0; next != waiting_.end() && placed < most_placed && batches.size() < batch_limit;
+       ++next) {
     Newborn& newborn = *next;
     Resident* child = find_newborn(newborn.pid);
     if (child == nullptr) continue;
@@ -72,8 +74,8 @@ void Newborns::send() {
     }
   }
   has_news_ |= next != waiting_.end();
-  unsent.insert(unsent.end(), next, waiting_.end());
-  waiting_ = std::move(unsent);
+  waiting_.erase(waiting_.begin(), next);
+  waiting_.insert(waiting_.begin(), unsent.begin(), unsent.end());
   for (const auto& [to, batch] : batches) send(to, batch);
   if (awaited.any()) await_confirmation(awaited);
 }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <deque>
 
 #include "base/timers.h"
 #include "link/roster.h"
@@ -45,6 +46,9 @@ class Newborns {
 
  private:
   static constexpr std::size_t burst = 128, most_held = 4096, most_placed = 512;
+  // Nothing leaves before the turn ends. With few batches a turn, the first are running while we save the
+  // rest.
+  static constexpr std::size_t most_batches = 24;
   static constexpr Duration landing_poll = 20ms;  // The images under way may be those of moves.
   static constexpr Duration watch_interval = 100ms;
 
@@ -92,7 +96,7 @@ class Newborns {
   LargeImages& large_images_;
   const FullNodes& full_nodes_;
   Departures& departures_;
-  std::vector<Newborn> waiting_;
+  std::deque<Newborn> waiting_;
   std::map<LargeImages::Number, Shipment> shipments_;
   bool has_news_ = false;  // Since `send` last looked at them.
   NodeSet confirming_;
