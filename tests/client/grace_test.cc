@@ -42,6 +42,22 @@ TEST_F(GraceTest, SigkillComesAtItsEndAndNoSooner) {
   EXPECT_EQ(status_within(200ms), Status::killed(SIGKILL));
 }
 
+TEST_F(GraceTest, AMoveWaitsUntilMostJobsWouldHaveEndedAndNoLonger) {
+  for (const bool ends_soon : {true, false}) {
+    start(ends_soon ? "trap 'sleep 0.1; exit' INT; sleep 9" : "trap 'sleep 1; exit' INT; sleep 9", 2s);
+    client.start(InterruptJob{{1, ends_soon ? 1U : 2U}, job.job, SIGINT, job.grace});
+    cluster.run_for(10ms);
+    std::optional<bool> has_moved;
+    cluster.on(home, [&](Node& node) {
+      node.kernel().migrate(root_uid, leader_of(job.job), away,
+                            [&](const MoveResult& result) { has_moved = result.has_value(); });
+    });
+    cluster.run_for(500ms);
+    EXPECT_EQ(has_moved, !ends_soon);
+    EXPECT_TRUE(status_within(2s));
+  }
+}
+
 // A repeated request is answered from memory, and an earlier one of the same caller counts as done.
 TEST_F(GraceTest, AnotherUserCannotStartItByRepeatingARequest) {
   start("sleep 20", 2s);

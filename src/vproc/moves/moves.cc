@@ -7,6 +7,7 @@ namespace vproc {
 namespace {
 
 constexpr Duration watch_interval = 100ms;
+constexpr Duration usual_stop = 200ms;  // Most jobs have ended this long after a Ctrl-C.
 
 request::Answer about_node(Error error, NodeId node, std::string_view what) {
   return {error, fmt::format("node {} {}", number_of(node), what)};
@@ -20,6 +21,11 @@ bool would_leave_its_room(const Resident& process, MovePurpose purpose) {
 // grace ends in its death, so a move waits, and then finds it gone.
 bool is_in_its_grace(const Resident& process) {
   return process.presence[Resident::in_job]->is_interrupted && process.pproc->kind() == HostKind::native;
+}
+
+bool was_just_interrupted(const Resident& process, Instant now) {
+  const Presence& job = *process.presence[Resident::in_job];
+  return job.is_interrupted && now < job.interrupted_at + usual_stop;
 }
 
 bool is_waiting_to_go_to(const Resident& process, NodeId node) {
@@ -36,6 +42,7 @@ Moves::Moves(const Roster& roster, Timers& timers, Post& post, const KernelHooks
              Parents& parents, const ActiveWaves& active_waves, LargeImages& large_images,
              Departures& departures)
     : roster_(roster),
+      timers_(timers),
       post_(post),
       hooks_(hooks),
       claims_(claims),
@@ -83,6 +90,9 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
   queue_.leave(pv.pid, back);
   if (answer) return courier_.answer(back, *answer);
   if (roster_.is_suspect(request.to) || is_in_its_grace(process)) return courier_.bounce(back);
+  // The user is waiting for it to end, and its children's exits would have to chase it.
+  if (was_just_interrupted(process, timers_.now()) && !is_waiting_to_go_to(process, request.to))
+    return courier_.bounce(back);
   if (would_leave_its_room(process, request.purpose)) return move_with_need(process, request, back);
 
   const move::Attempt attempt = ++last_attempt_;

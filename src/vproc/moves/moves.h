@@ -85,6 +85,7 @@ class Moves {
   void give_up_on_silent_nodes();
 
   const Roster& roster_;
+  const Timers& timers_;
   Post& post_;
   const KernelHooks& hooks_;
   Claims& claims_;

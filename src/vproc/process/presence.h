@@ -47,7 +47,8 @@ struct Presence : QueueHook {
   std::uint32_t orphans = 0;
   bool full = false;            // Its tracker says that it has all the processes it may.
   bool is_interrupted = false;  // It has had Ctrl-C, or the like, and its grace is running.
-  bool closing = false;         // Somebody is waiting for it to end.
+  Instant interrupted_at{};
+  bool closing = false;  // Somebody is waiting for it to end.
 
   std::size_t members() const { return residents.size() + zombies; }
 };

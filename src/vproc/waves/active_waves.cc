@@ -154,8 +154,10 @@ void ActiveWaves::signal(Active& active, Resident& member, bool may_refuse) {
   } else if (may_refuse && !signals_.has_room(member, info.signal, sent.interrupt)) {
     active.findings.outcome.full = true;
   } else {
-    if (sent.interrupt && active.wave.scope.kind == Scope::Kind::job)
+    if (sent.interrupt && active.wave.scope.kind == Scope::Kind::job) {
       member.presence[Resident::in_job]->is_interrupted = true;
+      member.presence[Resident::in_job]->interrupted_at = timers_.now();
+    }
     signals_.deliver(member, info, sent.interrupt);
   }
 }
