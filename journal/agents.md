@@ -57,13 +57,21 @@ must stay root's, or users could signal the daemon. That is why the slower side 
 - **A killed process waits half a second for its call.** Ending at once would let a parent see the child dead and its last write land afterwards, on a healthy disk too.
 - **A shortage ends the shell.** Any status of `[` is "no" to an `if`, and a pattern has no status at all. One check, where every answer enters the shell, covers them all.
 - **A confined root is refused, and not given a job with fewer capabilities.** Root may also signal any job, drain nodes and take tickets, so masking the job's capabilities would have closed one door of several.
+- **A program's niceness is its caller's plus ten.** A floor of ten made `nice -n 5 vp run` the same as none. Raising the daemon instead would lend users' managed shells a priority that they do not have.
+- **The limit on a file's size goes with each write,** and is not the agent's own. A script can change it with `ulimit`, and the file may be held on another node.
+- **A full node tells those that place children on it.** Placement is one message, and asking first would add a round trip to every launch. So the limit can be passed by the children that were already on their way.
+- **`PR_SET_DUMPABLE` is refused, with a notice.** The agent must read its programs' memory. To pretend would leave a secret open in silence. `ssh-agent` still took a key, and `gpg` signed.
 - **Limits travel only where they differ from the daemon's.** All sixteen would add about a hundred bytes to every message that places a shell (reasoned).
 
 ## Under faults
 
 The fault campaigns gained a hostile second user (`tests/faults/neighbour.py`). One campaign of 10 nodes, 20 faults and 79 s ran beside eight of its attacks, at least one of each of
-the seven kinds, and broke no promise in 137 jobs. Its memory attacks take about a GiB. They do not bring the machine itself to the OOM killer, so the order in which the kernel kills is
-checked only by reading the scores.
+the seven kinds, and broke no promise in 137 jobs. Its memory attacks take about a GiB. They do not bring the machine itself to the OOM killer.
+
+That was tried on a virtual machine, with a cluster of three nodes in a cgroup of 3 GiB. A bystander's shells had made one daemon 680 MiB large. Another user then ran, three times each, a program that grows without end
+and forty programs of 100 MiB. The kernel killed the large one each time, and 18 of each forty, although each of those was a seventh of the daemon's size. No node was lost, the bystander's job ended well, and the longest stall was 229 ms.
+The run also showed a gap: that machine's root lacked `CAP_SYS_RESOURCE`, and only a write with that capability makes a score a floor. So a program could set its own back to the daemon's. Nothing without the capability
+can forbid that. The packaged service is not affected, since its daemon is exempt altogether.
 
 On 50 nodes without root, 3,000 shells of one job each tested, read and appended to a file. Just afterwards there were 50 spawners and 439 agents' threads, and 4.5 s later only the 50 daemons.
 So a burst costs about ten PIDs a node for a second or two, and three such jobs at once on 1,000 nodes of one machine would come near its 32,768 (reasoned).

@@ -37,9 +37,36 @@ After the cut a stalled page held up only its own job, but all of that job's pro
 | **A stack for each piece of a process's work, set aside if another thread's access takes over 1 ms** | A change of thread for accesses that may be slow | Built |
 
 A single-threaded process whose pages are present (by `pagemap`) is still read directly. One with several threads never is, because another of them may hold the address space's lock. Without this, the two tests of a stalled page
-in `tests/native/test_agent.py` fail. Two waits remain on the tracing thread, and [the manual](../docs/native.md#inside) names them.
+in `tests/native/test_agent.py` fail.
 
 A zygote was planned for later, but came now: only the spawner can make a time namespace, and a fork of the agent would close every file of the job again.
+
+## A stalled program's locks
+
+Two waits were left on the tracing thread, both for a kernel lock that a stalled program holds, and that no signal interrupts.
+
+**A pipe's lock** is held through a page fault in `write`. Reading, writing, opening and closing that pipe all wait for it, with or without `O_NONBLOCK`.
+
+| Option | Trouble | |
+|---|---|---|
+| Use the threads that serve other files | Calls on a pipe's two ends, and the start of a program, rely on being served in order | Reasoned only |
+| Ask first whether the pipe is stuck | The fault may begin just after the answer | Reasoned only |
+| Wait for a thread for a fixed time | On a busy machine a healthy call would be late, and lose its order | Reasoned only |
+| **Wait for a thread until the kernel has kept it in state D for half a second, and then queue that pipe's calls behind it** | Two changes of thread for each call | Built |
+
+On a virtual machine of four cores, the same build with and without the other thread ran by turns. These are medians of four runs, in ms, after a cold one each:
+
+| | On the tracing thread | On another |
+|---|---|---|
+| 100,000 lines from `seq` to `while read` | 132 | 146 |
+| 256 MiB from a program to one on another node | 3,940 | 4,390 |
+| 20,000 lines from `echo` to `wc` | 46 | 54 |
+| 300 times `$(/bin/echo a)` | 1,230 | 1,440 |
+
+So it costs a tenth to a sixth wherever a shell or another node has one end of a program's pipe. Two programs on one node pay nothing.
+
+**A process's own lock** is held while `exec` closes descriptors, and `kcmp` takes it. A move used that to ask whether siblings share a file's offset. Since `execve` is trapped, the agent knows exactly who may be inside one,
+and takes any file that such a sibling has open for shared. That the lock is held is reasoned from what we know of older kernels: on the 7.3 that we had, `kcmp` and twenty files of `/proc` all answered while the close was stalled, so there the test passes without the mend too.
 
 ## What it costs
 
@@ -74,5 +101,6 @@ Comparing descriptors at a move was quadratic. `kcmp` gives an order, so it is n
 
 ## The right to signal
 
-A signal carries one user, and adding a second would add a byte to every signal of the main job. So a sender counts as root if its real or effective user is, and otherwise as its real user. The first is more than Linux
-allows to a process with only a real ID of root, which can however take the effective one back at will. Targets are judged by their real and saved IDs, as on Linux.
+At first a signal carried one user, to save a byte in every signal of the main job. That gave wrong answers to a process whose real and effective users differ, to SIGCONT within a session, and for zombies.
+Now a sender that has changed its IDs or capabilities adds its effective user, its session and whether it has `CAP_KILL`, and an exit report adds the IDs of a process that changed them. Each costs everybody else one byte.
+The test runs one program under Linux and under vproc, and expects the same 54 answers: the rule is not written down twice.

@@ -229,5 +229,23 @@ but it may have had no stalls. We do not know what removed the mount. A campaign
 
 - Anything above 40 nodes, the soak, and `make software`.
 - `/proc`, ties other than files in `/tmp`, drains, tags, fair shares and memory limits under random faults. Only their own tests cover them.
-- The 10 s for a node with no data path. Such faults were made, but no check times the removal. The slowest `vp kill` took 16 to 26 s in these runs, and the slowest Ctrl-C 10 to 26 s. Faults overlapped, and we did not trace which were the cause.
+- The 10 s for a node with no data path. Such faults were made, but no check times the removal. The slowest `vp kill` took 16 to 26 s in these runs, and the slowest Ctrl-C 10 to 26 s. [A later run](#why-a-call-took-22-s) shows why.
 - A file that cannot be brought to its parent: neither of those two runs had one.
+
+## Why a call took 22 s
+
+`faults-rig` with seed 77101 (36 nodes on 12 machines, 45 faults, a load average of 125 to 133) broke no promise, and its slowest `vp kill`, `vp ps` and move all began 19 s into the run and ended at 41 s.
+A node's log gives the time of each verdict:
+
+| Fault | Began | Its nodes were removed, or came back |
+|---|---|---|
+| One-way partition | 18.9 | 22.8 |
+| Power loss | 22.7 | 26.5 |
+| Crash | 25.4 | 29.2 |
+| Partition of the first machine, which had just rejoined | 27.5 | 31.7 and 34.2 |
+| No TCP | 30.6 | 38.3 |
+| No large packets | 36.5 | 40.9 |
+
+Each fault began before the last had been settled, and none took over 8 s by itself. So for 22 s some member was always out of reach. The calls returned within half a second of the first moment at which none was.
+A call that has met a node's death may say "that is all" only in a view that every member has confirmed, so it also waits for faults that began after it did. The next longest waits, of 12 s, were also through overlapping faults.
+We did not go back to the earlier runs, so that they had the same cause is only likely.
