@@ -2,9 +2,10 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 LIST_SOURCES = find src sim tests bench -name '*.cc' -o -name '*.[ch]'
+QUICK_TESTS = sim\.(exits|groups|moves|signals|plants_fit)|balance|daemon|documents|layout|ledger|link|net|node|shell|ties
 
 .NOTPARALLEL:
-.PHONY: all configure test lint format clean
+.PHONY: all configure check test lint format clean
 
 all: configure
 	cmake --build $(BUILD) -j $(JOBS) --target vp vpd vsh
@@ -18,6 +19,14 @@ test: lint test-fuzzers
 	@tools/install-packages tools/packages/test.txt tools/packages/package.txt
 	cmake --build $(BUILD) -j $(JOBS)
 	$(CTEST) --test-dir $(BUILD)
+
+# The quick part of `make test`: see CONTRIBUTING.md.
+check: configure
+	@tools/install-packages tools/packages/lint.txt
+	clang-format --dry-run --Werror $$($(LIST_SOURCES))
+	tools/check-layers
+	cmake --build $(BUILD) -j $(JOBS)
+	$(CTEST) --test-dir $(BUILD) -R '^($(QUICK_TESTS))$$'
 
 lint: configure
 	@tools/install-packages tools/packages/lint.txt

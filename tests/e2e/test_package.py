@@ -28,6 +28,10 @@ class Package(unittest.TestCase):
     def test_it_depends_on_its_libraries(self):
         self.assertIn("libssl3", self.shell(f"dpkg-deb --field {self.deb} Depends"))
 
+    def test_its_documents_have_no_dead_links(self):
+        done = subprocess.run([ROOT / "tools/check-links", self.root / "usr/share/doc/vproc"], capture_output=True, text=True)
+        self.assertEqual((done.returncode, done.stderr), (0, ""))
+
     def test_each_command_has_a_manual(self):
         for page, word in (("vp", "drain"), ("vp-kill", "request"), ("vp-cluster", "partition"), ("vp-cluster-up", "transport"),
                            ("vpd", "config"), ("vsh", "whereami")):
