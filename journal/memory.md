@@ -72,3 +72,22 @@ We take the first run on glibc to have been disturbed.
 
 **What is left.** One worker in ten stays a shell, and probably pins the pages of the nine that became sleepers. A node also keeps about 400 bytes for each
 peer that it has ever spoken to. That is 200 peers here, but a farm that has run for long may reach 1,000, and add 0.35 KiB a process.
+
+## Does the private heap still earn its risk?
+
+A review called it a poor trade in a root process, since it had no check for a double free and the sanitizers never see it. We measured it again at
+56b178c on an idle machine of 32 cores, against the same commit built with `-DVPROC_PLAIN_HEAP`: 1,000 nodes, three alternating runs of 30 trials.
+
+| | glibc | Pages by size |
+|---|---|---|
+| Ctrl-C, p50, ms | 22.9, 26.6, 22.5 | 24.1, 21.4, 22.5 |
+| Launch, p50, ms | 79.8, 96.8, 80.0 | 86.9, 79.1, 79.0 |
+| KiB a process | 1.92, 2.05, 2.03 | (out of time), 1.95, 1.92 |
+| An idle node, MiB | 1.91 | 1.97 |
+
+The slow run on each side fell while the host was short of processors. So the gain in speed that we saw on 100 nodes is at most a few percent here, and
+within the noise. The gain in memory has shrunk from a fifth to about 4%.
+
+We kept it, narrowly. It is what holds a process under 2 KiB, and the risk is smaller than it was: users' files and programs are now handled in their
+agents, and a second release now stops the daemon, as glibc's check would. Each free cell holds its own address mixed with a random secret, and the
+measured build has that check. If the gain falls further, delete it: nothing else depends on it.
