@@ -79,8 +79,8 @@ class Day {
   };
   struct User {
     std::uint64_t shots = 0;
-    Amount running;
-    double share = 0;  // Summed over the samples.
+    Amount running, licensed;
+    double share = 0, licensed_share = 0;  // Summed over the samples.
   };
 
   void run_for(double frames) {
@@ -94,12 +94,19 @@ class Day {
   void take_sample() {
     ++samples_;
     for (User& user : users_) {
-      const double cores = static_cast<double>(user.running.cores) / static_cast<double>(total_.cores);
-      const double memory = static_cast<double>(user.running.memory) / static_cast<double>(total_.memory);
-      user.share += std::max(cores, memory);
-      cores_ += cores;
-      memory_ += memory;
+      user.share += std::max(cores_in(user.running), memory_in(user.running));
+      user.licensed_share += std::max(cores_in(user.licensed), memory_in(user.licensed));
+      cores_ += cores_in(user.running);
+      memory_ += memory_in(user.running);
     }
+    idle_licences_ += licences_free_;
+  }
+
+  double cores_in(Amount part) const {
+    return static_cast<double>(part.cores) / static_cast<double>(total_.cores);
+  }
+  double memory_in(Amount part) const {
+    return static_cast<double>(part.memory) / static_cast<double>(total_.memory);
   }
 
   // Each user keeps two shots waiting, of a size that follows Zipf's law. Of every ten users, one has frames
@@ -192,6 +199,7 @@ class Day {
   void on_began(NodeId node, JobId job) {
     Shot& shot = shots_.at(job);
     users_[shot.user].running = users_[shot.user].running + shot.need.on({});
+    if (!shot.need.counts.empty()) users_[shot.user].licensed = users_[shot.user].licensed + shot.need.on({});
     licences_free_ -= static_cast<int>(shot.need.counts.size());
     --all_waiting_;
     if (is_measuring_) ++begun_;
@@ -209,6 +217,7 @@ class Day {
 
   void on_ended(const Shot& shot) {
     users_[shot.user].running = users_[shot.user].running - shot.need.on({});
+    if (!shot.need.counts.empty()) users_[shot.user].licensed = users_[shot.user].licensed - shot.need.on({});
     licences_free_ += static_cast<int>(shot.need.counts.size());
     if (shot.user == guest)
       cluster_.after(std::chrono::duration_cast<Duration>(options_.frame * 0.25s), [this] { submit(guest); });
@@ -222,11 +231,18 @@ class Day {
         "nodes={} frame={} cores%={:.1f} memory%={:.1f} refill_p99_ms={:.1f} spread%={:.1f} "
         "newcomer_max_s={:.3f} "
         "newcomers={} opening_p50_s={:.0f} openings={} frames={} moves={} messages/s={:.0f} "
-        "most_waiting={}\n",
+        "most_waiting={}",
         options_.nodes, options_.frame, 100 * cores_ / samples_, 100 * memory_ / samples_,
         1000 * quantile(refills_, 0.99), 100 * (quantile(shares, 1) / quantile(shares, 0) - 1),
         quantile(guest_delays_, 1), guest_delays_.size(), quantile(openings_, 0.5), openings_.size(), begun_,
         entered_ - begun_, static_cast<double>(messages_) / span, most_waiting_);
+    if (options_.licences != 0) {
+      for (int user = 0; user < artists; ++user) shares[user] = users_[user].licensed_share;
+      fmt::print(" licences%={:.1f} licensed_least/median={:.2f} licensed_most/median={:.2f}",
+                 100 * (1 - idle_licences_ / samples_ / (options_.licences * options_.nodes)),
+                 quantile(shares, 0) / quantile(shares, 0.5), quantile(shares, 1) / quantile(shares, 0.5));
+    }
+    fmt::print("\n");
   }
 
   DayOptions options_;
@@ -238,7 +254,7 @@ class Day {
   int licences_free_ = 0;
   std::optional<Duration> guest_fitted_;
   std::vector<double> refills_, guest_delays_, openings_;
-  double samples_ = 0, cores_ = 0, memory_ = 0;
+  double samples_ = 0, cores_ = 0, memory_ = 0, idle_licences_ = 0;
   long begun_ = 0, entered_ = 0, messages_ = 0, all_waiting_ = 0, most_waiting_ = 0;
   sim::Farm farm_;
   sim::Cluster& cluster_;

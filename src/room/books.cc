@@ -77,7 +77,6 @@ void Books::keep(NodeBook& node, Backlog& backlog) {
       node.movable.push_back({id, need.cores, need.memory, booking.since + copying});
   }
   turns_.add_kept(*backlog.demand, backlog.demand->need.on(node.member->capacity));
-  book_counts(backlog.demand->need.counts);
 }
 
 void Books::stop_keeping(NodeBook& node) {
@@ -86,7 +85,6 @@ void Books::stop_keeping(NodeBook& node) {
   std::erase(kept_, &node);
   node.movable.clear();
   turns_.remove_kept(*backlog.demand, backlog.demand->need.on(node.member->capacity));
-  return_counts(backlog.demand->need.counts);
 }
 
 void Books::book_counts(const Counts& counts) {
@@ -115,6 +113,9 @@ Occupancy Books::occupancy() const {
   for (const auto& [id, booking] : bookings_) {
     for (const auto& [node, amount] : booking.nodes) occupancy.nodes[node] = occupancy.nodes[node] + amount;
     for (const auto& [name, count] : booking.demand.need.counts) occupancy.counts[name] += count;
+  }
+  for (const auto& [id, node] : nodes_) {
+    if (node.is_short) occupancy.short_of_memory.insert(id);
   }
   return occupancy;
 }

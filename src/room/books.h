@@ -31,11 +31,13 @@ struct NodeBook {
   Backlog* kept_for = nullptr;
   std::vector<Obstacle> movable;  // While it is kept.
   std::optional<HoldId> leaving;  // One at a time, since they share its network.
+  bool is_short = false;          // Of memory, so it is given nothing.
   Instant last_change;
   bool is_stuck =
       false;  // It was kept for long and nothing ended, so it is not kept again until something does.
 
   Amount size() const { return Amount::of(member->capacity); }
+  bool has_room_for(const Need& need) const { return free.covers(need.on(member->capacity)); }
 };
 
 class Books {
@@ -47,7 +49,7 @@ class Books {
   Booking& add(HoldId id, const Demand& demand, NodeBook& node, Amount amount, Duration age);
   // Whether counted things have come free.
   bool remove(HoldId id, NodeBook& node);
-  // A kept node counts as its user's, and so do the counted things that the need will want.
+  // A kept node counts as its user's. It books no counted thing, which would lie idle meanwhile.
   void keep(NodeBook& node, Backlog& backlog);
   void stop_keeping(NodeBook& node);
 
@@ -55,6 +57,7 @@ class Books {
   std::map<NodeId, NodeBook>& nodes() { return nodes_; }
   const std::vector<NodeBook*>& kept() const { return kept_; }
   Booking* find(HoldId id);
+  const Counts& totals() const { return totals_; }
   std::uint64_t total_of(const std::string& name) const;
   std::uint64_t free_of(const std::string& name) const;
   Duration mean_age() const;

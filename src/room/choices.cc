@@ -27,21 +27,8 @@ double obstacles(const NodeBook& node, Amount wanted) {
 
 }  // namespace
 
-bool Matcher::has_counts_for(const Backlog& backlog) const {
-  return std::ranges::all_of(backlog.demand->need.counts, [&](const auto& wanted) {
-    std::uint64_t saved = 0;
-    if (saving_for_ != nullptr && saving_for_ != &backlog) {
-      const Counts& counts = saving_for_->demand->need.counts;
-      if (const auto found = counts.find(wanted.first); found != counts.end()) saved = found->second;
-    }
-    return wanted.second + saved <= books_.free_of(wanted.first);
-  });
-}
-
 bool Matcher::could_run(const Backlog& backlog, const NodeBook& node) const {
-  const Demand& demand = *backlog.demand;
-  return demand.need.suits(node.member->capacity) && demand.reach.includes(*node.member) &&
-         has_counts_for(backlog);
+  return backlog.demand->suits(*node.member) && claims_.leave_enough_for(backlog);
 }
 
 // The first user in turn who has work that fits takes the room, unless that would pass over a wide need once
@@ -78,34 +65,18 @@ Matcher::Choice Matcher::choose(const NodeBook& node) {
   return {};
 }
 
-// Were each counted thing taken as it came free, a need that wants several would starve, and so would one
-// that does not fit the node which happens to be filled first.
 void Matcher::note_passing(const Backlog& served, const NodeBook& node) {
-  const Demand& demand = *served.demand;
-  const auto note_counts = [&](Backlog& passed) {
-    for (const auto& [name, wanted] : passed.demand->need.counts) {
-      const auto taken = demand.need.counts.find(name);
-      if (taken == demand.need.counts.end() || wanted > books_.total_of(name)) continue;
-      if (wanted + taken->second <= books_.free_of(name)) continue;
-      passed.counts_passed += taken->second;
-      if (saving_for_ == nullptr && passed.counts_passed >= wanted) saving_for_ = &passed;
-    }
-  };
-  for (const auto& [account, standing] : turns_.contenders()) {
-    for (Backlog* passed : account->lineup) {
-      if (passed == &served) return;
-      if (passed->demand->user == demand.user && could_run(*passed, node))
-        passed->cores_passed += demand.need.cores;
-      note_counts(*passed);
-    }
+  for (Backlog* passed : turns_.lineup_of(served.demand->user)) {
+    if (passed == &served) return;
+    if (could_run(*passed, node)) passed->cores_passed += served.demand->need.cores;
   }
 }
 
 bool Matcher::could_take(const NodeBook& node, HoldId id, const Booking& booking) const {
   const Need& need = booking.demand.need;
   const Capacity& capacity = node.member->capacity;
-  return roster_.accepts_work(node.member->node) &&
-         (node.holds.contains(id) || (need.suits(capacity) && node.free.covers(need.on(capacity))));
+  const bool has_room = !node.is_short && need.suits(capacity) && node.has_room_for(need);
+  return roster_.accepts_work(node.member->node) && (node.holds.contains(id) || has_room);
 }
 
 void Matcher::book_move(HoldId id, NodeId source, NodeBook& to) {

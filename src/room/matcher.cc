@@ -24,11 +24,17 @@ Matcher::Matcher(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
       barrier_(barrier),
       turns_(roster),
       books_(roster, timers, turns_),
+      claims_(roster, turns_, books_),
       round_timer_(timers, [this] { match(); }),
       tick_timer_(timers, [this] { tick(); }) {
   post.on<Holdings>([this](Incarnation from, const Holdings& holdings) { on(from.node, holdings); });
   post.on<Waiting>([this](Incarnation from, const Waiting& waiting) { on(from.node, waiting); });
   post.on<Released>([this](Incarnation from, const Released& released) { on(from.node, released); });
+  post.on<Shortage>([this](Incarnation from, const Shortage& shortage) {
+    if (!is_current(shortage.view)) return;
+    books_.node(from.node)->is_short = shortage.is_short;
+    look_at(from.node);
+  });
   post.on<MoveWanted>([this](Incarnation from, const MoveWanted& wanted) {
     if (!is_current(wanted.view)) return;
     const Duration patience = wanted.reach.node == no_node ? wish_patience : 0s;
@@ -57,7 +63,7 @@ void Matcher::start_view() {
   changed_.clear();
   wishes_.clear();
   askers_.clear();
-  saving_for_ = nullptr;
+  claims_.clear();
 }
 
 void Matcher::on(NodeId from, const Holdings& holdings) {
@@ -97,9 +103,7 @@ void Matcher::end_offer(Booking& booking) {
 void Matcher::sweep(Uid user, JobId job) {
   turns_.sweep(user, job, [this](Backlog& backlog) {
     while (!backlog.kept.empty()) stop_keeping(*books_.node(backlog.kept.back()));
-    if (saving_for_ != &backlog) return;
-    saving_for_ = nullptr;
-    look_everywhere();
+    if (claims_.drop(backlog)) look_everywhere();
   });
 }
 
@@ -114,10 +118,12 @@ void Matcher::tick() {
   if (!barrier_.is_settled()) return tick_timer_.set(tick_interval);
   // At any moment, the needs that are running are on average about half over.
   const Duration frame = std::max(2 * books_.mean_age(), shortest_frame);
+  claims_.pass_time(span);
   turns_.pass_time(span, frame);
+  if (claims_.review()) look_everywhere();
   for (NodeBook* node : std::vector(books_.kept())) {
     node->is_stuck = timers_.now() - node->last_change > frames_before_stuck * frame;
-    if (node->is_stuck || roster_.is_suspect(node->member->node)) stop_keeping(*node);
+    if (node->is_stuck || node->is_short || roster_.is_suspect(node->member->node)) stop_keeping(*node);
   }
   // No message says that a node is no longer a suspect, or that a need has run for long enough to be moved.
   const bool have_suspects_changed = std::exchange(suspects_, roster_.suspects()) != roster_.suspects();
@@ -148,7 +154,8 @@ void Matcher::match() {
 
   std::vector<NodeBook*> nodes;
   const auto consider = [&](NodeBook& node) {
-    if (node.free.cores != 0 && roster_.accepts_work(node.member->node)) nodes.push_back(&node);
+    if (node.free.cores != 0 && !node.is_short && roster_.accepts_work(node.member->node))
+      nodes.push_back(&node);
   };
   const std::set<NodeId> changed = std::exchange(changed_, {});
   if (std::exchange(has_all_changed_, false)) {
@@ -169,11 +176,12 @@ void Matcher::match() {
 
 bool Matcher::fill(NodeBook& node, bool may_keep) {
   while (grants_left_ != 0 && node.free.cores != 0 && !turns_.contenders().empty()) {
+    claims_.review();
     if (Backlog* wide = node.kept_for) {
       const bool is_wanted = wide->available >= wide->kept.size();
-      if (is_wanted && !node.free.covers(wide->demand->need.on(node.member->capacity))) break;
+      if (is_wanted && !(node.has_room_for(wide->demand->need) && claims_.leave_enough_for(*wide))) break;
       stop_keeping(node);
-      if (is_wanted && has_counts_for(*wide)) grant(node, *wide);
+      if (is_wanted) grant(node, *wide);
       continue;
     }
     const Choice choice = choose(node);
@@ -183,6 +191,7 @@ bool Matcher::fill(NodeBook& node, bool may_keep) {
     if (choice.is_to_keep) {
       RARE("node is kept for a wide need");
       books_.keep(node, *choice.backlog);
+      claims_.drop(*choice.backlog);
       on_kept(node.member->node, true);
     } else {
       note_passing(*choice.backlog, node);
@@ -198,7 +207,7 @@ void Matcher::grant(NodeBook& node, Backlog& backlog) {
   const NodeId source = backlog.next_source;
   books_.add(id, demand, node, demand.need.on(node.member->capacity), 0s).offered_to = source;
   turns_.offer(backlog);
-  if (saving_for_ == &backlog) saving_for_ = nullptr;
+  claims_.drop(backlog);
   if (backlog.kept.size() > backlog.available) stop_keeping(*books_.node(backlog.kept.back()));
   post_.send(node.member->node, Reserve{id.view, roster_.incarnation_of(source), {id, demand}});
   --grants_left_;

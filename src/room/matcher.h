@@ -3,7 +3,7 @@
 #pragma once
 
 #include "link/barrier.h"
-#include "room/books.h"
+#include "room/claims.h"
 
 namespace vproc::room {
 
@@ -47,7 +47,6 @@ class Matcher {
   void grant(NodeBook& node, Backlog& backlog);
 
   bool could_run(const Backlog& backlog, const NodeBook& node) const;
-  bool has_counts_for(const Backlog& backlog) const;
   Choice choose(const NodeBook& node);
   void note_passing(const Backlog& served, const NodeBook& node);
 
@@ -62,13 +61,13 @@ class Matcher {
   Barrier& barrier_;
   Turns turns_;
   Books books_;
+  Claims claims_;
   bool may_move_ = true;
   std::uint64_t last_serial_ = 0;
   std::set<NodeId> changed_;  // Nodes to look at in the next round.
   bool has_all_changed_ = false;
-  std::size_t grants_left_ = 0;          // In this round.
-  const Backlog* saving_for_ = nullptr;  // Others must leave it the counted things that it wants.
-  std::map<HoldId, Wish> wishes_;        // Running needs whose nodes want them moved.
+  std::size_t grants_left_ = 0;    // In this round.
+  std::map<HoldId, Wish> wishes_;  // Running needs whose nodes want them moved.
   std::vector<std::pair<Incarnation, std::uint64_t>> askers_;
   Instant last_tick_, last_full_round_;
   NodeSet suspects_;  // At the last tick.

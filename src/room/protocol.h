@@ -35,6 +35,8 @@ struct Demand {
   std::int8_t niceness = 0;
   Need need;
   Reach reach;
+
+  bool suits(const Member& node) const { return need.suits(node.capacity) && reach.includes(node); }
   auto operator<=>(const Demand&) const = default;
 };
 
@@ -74,6 +76,13 @@ struct Holdings {
 struct HoldingsNoted {
   static constexpr std::string_view name = "RoomHoldingsNoted";
   ViewNumber view;
+};
+
+// The sender's machine has begun or ceased to be short of memory, whatever its needs hold.
+struct Shortage {
+  static constexpr std::string_view name = "RoomShortage";
+  ViewNumber view;
+  bool is_short;
 };
 
 struct Grant {
@@ -122,6 +131,7 @@ struct NoRoom {
 struct Occupancy {
   std::map<NodeId, Amount> nodes;  // Only those that hold something.
   Counts counts;
+  std::set<NodeId> short_of_memory;
 };
 
 struct AskOccupancy {

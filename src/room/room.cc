@@ -88,9 +88,7 @@ std::string Room::obstacle(const Demand& demand, bool with_counts) {
   for (std::uint16_t tried = 0; tried < max_node; ++tried) {
     const NodeId node{last_suitable_};
     const Member* member = roster_.is_up(node) ? roster_.find(node) : on_record_(node);
-    if (member != nullptr && member->takes_work && demand.reach.includes(*member) &&
-        need.suits(member->capacity))
-      return {};
+    if (member != nullptr && member->takes_work && demand.suits(*member)) return {};
     last_suitable_ = last_suitable_ % max_node + 1;
   }
   const std::string wanted = Need{need.cores, need.memory, {}, need.tags}.describe();

@@ -13,6 +13,11 @@ Demand before_all_of(JobId job) { return {.job = job, .niceness = INT8_MIN}; }
 
 double seconds_in(Duration span) { return std::chrono::duration<double>(span).count(); }
 
+void for_each_use(Account& account, const Demand& demand, const auto& act) {
+  act(account.all);
+  for (const auto& [name, count] : demand.need.counts) act(account.by_count[name]);
+}
+
 }  // namespace
 
 void Turns::start_view(bool is_matcher) {
@@ -21,8 +26,11 @@ void Turns::start_view(bool is_matcher) {
   for (const Member& member : roster_.view().members) {
     if (member.is_open()) farm_ = farm_ + Amount::of(member.capacity);
   }
-  for (auto& [user, account] : accounts_)
-    account = {.lead = account.lead, .is_newcomer = account.is_newcomer};
+  for (auto& [user, account] : accounts_) {
+    Account past{.all = {.lead = account.all.lead}, .is_newcomer = account.is_newcomer};
+    for (const auto& [name, use] : account.by_count) past.by_count[name].lead = use.lead;
+    account = std::move(past);
+  }
   contenders_.clear();
 }
 
@@ -77,7 +85,7 @@ void Turns::offer(Backlog& backlog) {
   change(backlog.demand->user).is_newcomer = false;
   ++backlog.sources.at(backlog.next_source).offered;
   --backlog.available;
-  backlog.cores_passed = backlog.counts_passed = 0;
+  backlog.cores_passed = 0;
 }
 
 void Turns::end_offer(const Demand& demand, NodeId source) {
@@ -87,13 +95,13 @@ void Turns::end_offer(const Demand& demand, NodeId source) {
 void Turns::add_held(const Demand& demand, Amount amount) {
   Account& account = change(demand.user);
   account.is_newcomer = false;
-  account.held = account.held + amount;
+  for_each_use(account, demand, [&](Use& use) { use.held = use.held + amount; });
   account.jobs[demand.job] = account.jobs[demand.job] + amount;
 }
 
 void Turns::remove_held(const Demand& demand, Amount amount) {
   Account& account = change(demand.user);
-  account.held = account.held - amount;
+  for_each_use(account, demand, [&](Use& use) { use.held = use.held - amount; });
   Amount& of_job = account.jobs[demand.job];
   of_job = of_job - amount;
   if (of_job == Amount{}) account.jobs.erase(demand.job);
@@ -103,38 +111,70 @@ void Turns::add_kept(const Demand& demand, Amount amount) {
   Account& account = change(demand.user);
   const bool is_newcomer = account.is_newcomer;
   add_held(demand, amount);
-  account.kept = account.kept + amount;
+  for_each_use(account, demand, [&](Use& use) { use.kept = use.kept + amount; });
   account.is_newcomer = is_newcomer;
 }
 
 void Turns::remove_kept(const Demand& demand, Amount amount) {
   remove_held(demand, amount);
-  Amount& kept = change(demand.user).kept;
-  kept = kept - amount;
+  for_each_use(change(demand.user), demand, [&](Use& use) { use.kept = use.kept - amount; });
 }
 
 // Use counts only against that of users who are waiting, so nobody pays for having had an idle farm, and
 // nobody saves up by staying away.
+void Turns::update_leads(const std::vector<Rival>& rivals, Duration span) const {
+  std::vector<double> leads;
+  for (const auto& [use, is_waiting] : rivals) {
+    use->lead += share_of(use->held - use->kept) * seconds_in(span);
+    if (is_waiting) leads.push_back(use->lead);
+  }
+  if (leads.empty()) {
+    for (const Rival& rival : rivals) rival.use->lead = 0;
+    return;
+  }
+  std::ranges::sort(leads);
+  const double median = leads[(leads.size() - 1) / 2];
+  const double unit = history_ / static_cast<double>(leads.size());
+  for (const auto& [use, is_waiting] : rivals)
+    use->lead = std::clamp(use->lead - median, is_waiting ? -greatest_lag * unit : 0, greatest_lead * unit);
+}
+
 void Turns::pass_time(Duration span, Duration frame) {
   history_ = frames_of_history * seconds_in(frame);
-  std::vector<double> leads;
+  std::vector<Rival> for_room;
+  std::map<std::string_view, std::vector<Rival>> for_counts;
   for (auto& [user, account] : accounts_) {
-    account.lead += share_of(account.held - account.kept) * seconds_in(span);
     account.is_lineup_stale = true;  // Some source may have become a suspect, or ceased to be one.
-    if (!account.backlogs.empty()) leads.push_back(account.lead);
+    for_room.push_back({&account.all, !account.backlogs.empty()});
+    std::set<const Use*> awaited;
+    for (const auto& [demand, backlog] : account.backlogs) {
+      for (const auto& [name, count] : demand.need.counts) awaited.insert(&account.by_count[name]);
+    }
+    for (auto& [name, use] : account.by_count) for_counts[name].push_back({&use, awaited.contains(&use)});
   }
   are_contenders_stale_ = true;
-  std::ranges::sort(leads);
-  const double unit = history_ / static_cast<double>(std::max<std::size_t>(leads.size(), 1));
-  for (auto& [user, account] : accounts_) {
-    const double least = account.backlogs.empty() ? 0 : -greatest_lag * unit;
-    account.lead =
-        leads.empty() ? 0
-                      : std::clamp(account.lead - leads[(leads.size() - 1) / 2], least, greatest_lead * unit);
-  }
-  std::erase_if(accounts_, [](const auto& entry) {
-    return entry.second.backlogs.empty() && entry.second.jobs.empty() && entry.second.lead == 0;
+  update_leads(for_room, span);
+  for (const auto& [name, rivals] : for_counts) update_leads(rivals, span);
+
+  const auto is_blank = [](const Use& use) { return use.held == Amount{} && use.lead == 0; };
+  for (auto& [user, account] : accounts_)
+    std::erase_if(account.by_count, [&](const auto& entry) { return is_blank(entry.second); });
+  std::erase_if(accounts_, [&](const auto& entry) {
+    const Account& account = entry.second;
+    return account.backlogs.empty() && is_blank(account.all) && account.by_count.empty();
   });
+}
+
+void Turns::charge(const Demand& demand, const std::string& count, Duration span) {
+  const Amount amount{demand.need.cores, demand.need.memory};
+  Account& account = change(demand.user);
+  account.was_charged = true;
+  account.by_count[count].lead += share_of(amount) * seconds_in(span);
+}
+
+double Turns::standing_for(const Account& account, const std::string& count) const {
+  const auto use = account.by_count.find(count);
+  return use == account.by_count.end() ? 0 : standing(use->second);
 }
 
 void Turns::line_up(Account& account) const {
@@ -163,8 +203,7 @@ const std::vector<Turns::Contender>& Turns::contenders() {
   contenders_.clear();
   for (auto& [user, account] : accounts_) {
     if (std::exchange(account.is_lineup_stale, false)) line_up(account);
-    if (!account.lineup.empty())
-      contenders_.push_back({&account, share_of(account.held) + account.lead / history_});
+    if (!account.lineup.empty()) contenders_.push_back({&account, standing(account.all)});
   }
   std::ranges::stable_sort(contenders_, {}, [](const Contender& one) {
     return std::pair(!one.account->is_newcomer, one.standing);

@@ -2,6 +2,7 @@
 //
 // A user's *standing* is the share of the farm that they hold, plus their lead in past use over the median
 // waiting user. The lowest standing goes first. A share is the larger of the fractions of cores and memory.
+// A user also has a standing for each counted thing, in which only the needs that take that thing count.
 #pragma once
 
 #include "room/protocol.h"
@@ -18,21 +19,26 @@ struct Backlog {
 
   const Demand* demand = nullptr;
   std::map<NodeId, Source> sources;
-  std::vector<NodeId> kept;  // Nodes that are being emptied for it.
-  // What has gone to others since it was last served: cores to its user's later work, and counted things.
-  std::uint64_t cores_passed = 0, counts_passed = 0;
+  std::vector<NodeId> kept;        // Nodes that are being emptied for it.
+  std::uint64_t cores_passed = 0;  // To its user's later work, since it was last served.
   // Up to date while it is in a lineup.
   std::uint32_t available = 0;
   NodeId next_source = no_node;
   Seniority first = 0;
 };
 
-struct Account {
-  Amount held;  // With the room that is kept for this user,
-  Amount kept;  // which does not count as use.
-  std::map<JobId, Amount> jobs;
+struct Use {
+  Amount held;      // With the room that is kept for this user,
+  Amount kept;      // which does not count as use.
   double lead = 0;  // In shares, times seconds.
+};
+
+struct Account {
+  Use all;
+  std::map<std::string, Use> by_count;
+  std::map<JobId, Amount> jobs;
   bool is_newcomer = false;
+  bool was_charged = false;  // For a claim that it did not use, so that to be new earns it no other.
   std::map<Demand, Backlog> backlogs;
   // The backlogs that have a process to give, in the order in which they are to be served.
   std::vector<Backlog*> lineup;
@@ -56,6 +62,9 @@ class Turns {
   // Counts `span` of use. `frame` is how long a need typically lasts, which is how fast a lead is to be made
   // up.
   void pass_time(Duration span, Duration frame);
+  // Counts `span` against the user's standing for that thing, as if one such need had run.
+  void charge(const Demand& demand, const std::string& count, Duration span);
+  double standing_for(const Account& account, const std::string& count) const;
 
   struct Contender {
     Account* account;
@@ -63,6 +72,7 @@ class Turns {
   };
   // The users who have work to give, the first in turn first, with their lineups up to date.
   const std::vector<Contender>& contenders();
+  const std::vector<Backlog*>& lineup_of(Uid contender) const { return accounts_.at(contender).lineup; }
   double fair_share() const {
     return 1.0 / static_cast<double>(std::max<std::size_t>(contenders_.size(), 1));
   }
@@ -71,7 +81,14 @@ class Turns {
   std::size_t size() const { return accounts_.size(); }
 
  private:
+  struct Rival {
+    Use* use;
+    bool is_waiting;
+  };
+
   double share_of(Amount amount) const;
+  double standing(const Use& use) const { return share_of(use.held) + use.lead / history_; }
+  void update_leads(const std::vector<Rival>& rivals, Duration span) const;
   void line_up(Account& account) const;
   Account& change(Uid user);
 

@@ -1,0 +1,90 @@
+#include "room/claims.h"
+
+#include <algorithm>
+
+namespace vproc::room {
+namespace {
+
+std::uint32_t wanted_by(const Backlog& backlog, const std::string& name) {
+  const Counts& counts = backlog.demand->need.counts;
+  const auto found = counts.find(name);
+  return found == counts.end() ? 0 : found->second;
+}
+
+}  // namespace
+
+bool Claims::could_claim(const Backlog& backlog) const {
+  const Demand& demand = *backlog.demand;
+  const auto exists = [&](const auto& wanted) { return wanted.second <= books_.total_of(wanted.first); };
+  const auto would_do = [&](const Member& node) {
+    return roster_.accepts_work(node.node) && demand.suits(node);
+  };
+  return backlog.available != 0 && std::ranges::all_of(demand.need.counts, exists) &&
+         std::ranges::any_of(roster_.view().members, would_do);
+}
+
+const Backlog* Claims::next_for(const std::string& name) {
+  const std::vector<Turns::Contender>& contenders = turns_.contenders();
+  // A node that has been emptied for a need must not stand idle for long.
+  for (const NodeBook* node : books_.kept()) {
+    const Backlog& wide = *node->kept_for;
+    if (wanted_by(wide, name) != 0 && node->has_room_for(wide.demand->need) && could_claim(wide))
+      return &wide;
+  }
+  const Backlog* next = nullptr;
+  std::pair<bool, double> best_rank;
+  for (const Turns::Contender& contender : contenders) {
+    const Account& account = *contender.account;
+    const std::pair rank(!account.is_newcomer || account.was_charged, turns_.standing_for(account, name));
+    if (next != nullptr && rank >= best_rank) continue;
+    const auto first = std::ranges::find_if(account.lineup, [&](const Backlog* backlog) {
+      return wanted_by(*backlog, name) != 0 && backlog->available > backlog->kept.size() &&
+             could_claim(*backlog);
+    });
+    if (first == account.lineup.end()) continue;
+    next = *first;
+    best_rank = rank;
+  }
+  return next;
+}
+
+// A claim on several stays, or what has been saved up for it would be lost.
+bool Claims::review() {
+  bool has_changed = false;
+  for (const auto& [name, total] : books_.totals()) {
+    const Backlog* next = next_for(name);
+    const Backlog*& claimant = claims_[name];
+    if (claimant != nullptr && wanted_by(*claimant, name) > 1 && could_claim(*claimant)) continue;
+    has_changed |= claimant != next;
+    claimant = next;
+  }
+  std::erase_if(claims_, [](const auto& claim) { return claim.second == nullptr; });
+  return has_changed;
+}
+
+bool Claims::drop(const Backlog& backlog) {
+  return std::erase_if(claims_, [&](const auto& claim) { return claim.second == &backlog; }) != 0;
+}
+
+void Claims::pass_time(Duration span) {
+  std::erase_if(claims_, [&](const auto& claim) {
+    const auto& [name, claimant] = claim;
+    if (books_.free_of(name) < wanted_by(*claimant, name)) return false;
+    turns_.charge(*claimant->demand, name, span);
+    return true;
+  });
+}
+
+bool Claims::leave_enough_for(const Backlog& backlog) const {
+  return std::ranges::all_of(backlog.demand->need.counts, [&](const auto& wanted) {
+    std::set<const Backlog*> ahead;
+    std::uint64_t claimed = 0;
+    for (const auto& [name, claimant] : claims_) {
+      if (claimant == &backlog) break;
+      if (ahead.insert(claimant).second) claimed += wanted_by(*claimant, wanted.first);
+    }
+    return wanted.second + claimed <= books_.free_of(wanted.first);
+  });
+}
+
+}  // namespace vproc::room
