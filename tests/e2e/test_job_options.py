@@ -41,6 +41,16 @@ class Retries(FaultTest):
 
 class MachineNames(RigTest):
     machines, rig_options = 3, {"nodes_each": 2}
+    plan_options = ("--tag", f"1,{address(3)}=gpu")
+
+    def test_a_plan_takes_names(self):
+        self.assertEqual([row["tags"] for row in self.rig.ask("nodes")], ["gpu", "", "", "", "gpu", "gpu"])
+        folder = self.rig.plain / "plan"
+        plan = ("cluster", "plan", folder, *map(address, (1, 2, 3)), "--nodes-each", 2, "--no-work")
+        self.assertRan(self.rig.vp(*plan, "nowhere"), 1, "", "--no-work: 'nowhere' is not .* a machine's name")
+        self.rig.must(*plan, address(2))
+        idle = [path.stem for path in folder.glob("*/private/node-*.toml") if "takes_work = false" in path.read_text()]
+        self.assertEqual(sorted(idle), ["node-3", "node-4"])
 
     def test_a_name_serves_wherever_a_number_does(self):
         client = self.job(f"migrate {address(3)}; whereami; read line", "--place", "here", node=1)

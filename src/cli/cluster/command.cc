@@ -28,18 +28,11 @@ int with_folder(const std::function<int(const Folder&)>& act) {
   return folder ? act(*folder) : complain(final_no, folder.error());
 }
 
-// Puts a machine's nodes in the place of its name, if the cluster answers and knows it.
-std::vector<std::string> with_numbers(const std::vector<std::string>& words) {
-  std::vector<std::string> numbers;
-  for (const std::string& word : words) {
-    const bool is_list = parse_servers({word}).has_value();
-    const auto nodes =
-        is_list ? client::failure(Error::invalid)
-                : client::ask(client::ListNodes{}).and_then(std::bind_front(client::nodes_on, word));
-    if (!nodes) numbers.push_back(word);
-    for (const NodeRow& row : nodes.value_or(std::vector<NodeRow>()))
-      numbers.push_back(std::to_string(number_of(row.node)));
-  }
+// None unless the cluster answers.
+std::vector<std::uint16_t> nodes_of_machine(std::string_view name) {
+  const auto nodes = client::ask(client::ListNodes{}).and_then(std::bind_front(client::nodes_on, name));
+  std::vector<std::uint16_t> numbers;
+  for (const NodeRow& row : nodes.value_or(std::vector<NodeRow>())) numbers.push_back(number_of(row.node));
   return numbers;
 }
 
@@ -47,7 +40,7 @@ Action on_servers(CLI::App& app, std::function<int(const Folder&, const std::vec
   auto words = std::make_shared<std::vector<std::string>>();
   app.add_option("NODES", *words, "Such as 3,7-9. etcd1 to etcd3 name the etcd members")->required();
   return [words, act = std::move(act)] {
-    const auto servers = parse_servers(with_numbers(*words));
+    const auto servers = parse_servers(*words, nodes_of_machine);
     if (!servers) return complain(usage_error, servers.error());
     return with_folder([&](const Folder& folder) {
       const auto planned = folder.planned();
@@ -60,13 +53,8 @@ Action on_servers(CLI::App& app, std::function<int(const Folder&, const std::vec
   };
 }
 
-void add_no_work(CLI::App& app, std::vector<Server>& nodes) {
-  const auto take = [&nodes](const std::string& list) {
-    auto parsed = parse_servers({list});
-    if (!parsed) throw CLI::ValidationError("--no-work", parsed.error());
-    nodes = std::move(*parsed);
-  };
-  app.add_option_function<std::string>("--no-work", take, "Nodes that only serve clients, such as 3,7-9");
+void add_no_work(CLI::App& app, std::string& nodes) {
+  app.add_option("--no-work", nodes, "Nodes or machines that only serve clients, such as 3,7-9,desk4");
 }
 
 void add_place_options(CLI::App& app, PlaceOptions& places) {
@@ -113,14 +101,13 @@ void add_room_options(CLI::App& app, RoomOptions& options) {
       const std::size_t equals = text.find('=');
       if (equals == std::string::npos)
         throw CLI::ValidationError("--tag", "write NODES=TAG, such as 3,7-9=gpu");
-      const auto nodes = parse_servers({text.substr(0, equals)});
       const auto tag = room::parse_label(text.substr(equals + 1));
-      if (!nodes || !tag) throw CLI::ValidationError("--tag", nodes ? tag.error() : nodes.error());
-      for (const Server node : *nodes) options.tags[node].insert(*tag);
+      if (!tag) throw CLI::ValidationError("--tag", tag.error());
+      options.tags.emplace_back(text.substr(0, equals), *tag);
     }
   };
   app.add_option_function<std::vector<std::string>>("--tag", take_tags,
-                                                    "NODES=TAG, such as 3,7-9=gpu. May be repeated")
+                                                    "NODES=TAG, such as 3,7-9,render4=gpu. May be repeated")
       ->allow_extra_args(false);
   app.add_option("--need", options.needs,
                  "As for 'vp run', for every job that says nothing else. May be repeated")
@@ -177,8 +164,9 @@ Action partition(CLI::App& app) {
       ->allow_extra_args(false);
   app.add_flag("--one-way", options->one_way, "Lose only what NODES send");
   app.add_flag("--data-only", options->data_only, "Let heartbeats pass, as a firewall that stops TCP would");
-  return on_servers(
-      app, [=](const auto& folder, const auto& side) { return cluster_partition(folder, side, *options); });
+  return on_servers(app, [=](const auto& folder, const auto& side) {
+    return cluster_partition(folder, side, *options, nodes_of_machine);
+  });
 }
 
 Action degrade(CLI::App& app) {

@@ -97,18 +97,26 @@ std::string Server::name() const { return fmt::format("{}{}", is_node() ? "node-
 
 std::string Server::config_name() const { return name() + (is_node() ? ".toml" : ".json"); }
 
-Outcome<std::vector<Server>> parse_servers(const std::vector<std::string>& words) {
+Outcome<std::vector<Server>> parse_servers(const std::vector<std::string>& words,
+                                           const NodesOfMachine& nodes_of) {
   std::vector<Server> servers;
   for (const std::string& word : words) {
     std::vector<std::string> items;
-    for (std::string_view item : boost::split(items, word, [](char c) { return c == ','; })) {
+    for (const std::string& text : boost::split(items, word, [](char c) { return c == ','; })) {
+      std::string_view item = text;
       const auto kind = item.starts_with("etcd") ? Server::Kind::etcd : Server::Kind::node;
       if (kind == Server::Kind::etcd) item.remove_prefix(4);
       const std::size_t dash = item.find('-');
       const auto first = net::parse_node(item.substr(0, dash));
       const auto last = dash == std::string_view::npos ? first : net::parse_node(item.substr(dash + 1));
-      if (!first || !last || *first > *last)
-        return failure(fmt::format("'{}' is not a list of nodes, such as 3,7-9 or etcd2", word));
+      if (!first || !last || *first > *last) {
+        const std::vector<std::uint16_t> numbers = nodes_of(text);
+        if (numbers.empty())
+          return failure(
+              fmt::format("'{}' is not a list of nodes, such as 3,7-9 or etcd2, nor a machine's name", text));
+        for (const std::uint16_t number : numbers) servers.push_back({Server::Kind::node, number});
+        continue;
+      }
       for (auto number = number_of(*first); number <= number_of(*last); ++number)
         servers.push_back({kind, number});
     }

@@ -36,8 +36,11 @@ struct Server {
   auto operator<=>(const Server&) const = default;
 };
 
-// From words such as "3,7-9" and "etcd2".
-Outcome<std::vector<Server>> parse_servers(const std::vector<std::string>& words);
+// The numbers of a machine's nodes, or none if no machine has that name.
+using NodesOfMachine = std::function<std::vector<std::uint16_t>(std::string_view name)>;
+// From words such as "3,7-9", "render4" and "etcd2".
+Outcome<std::vector<Server>> parse_servers(const std::vector<std::string>& words,
+                                           const NodesOfMachine& nodes_of);
 
 class Folder {
  public:

@@ -9,7 +9,7 @@ namespace vproc::cli {
 struct UpOptions {
   std::uint16_t nodes = 0;  // 0: as the folder already says, or else a few.
   std::string transport;    // Empty: likewise.
-  std::vector<Server> no_work;
+  std::string no_work;
   PlaceOptions places;
   unsigned lease_ms = 0;
   RoomOptions room;

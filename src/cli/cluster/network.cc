@@ -30,11 +30,11 @@ Nodes set_of(const std::vector<Server>& servers) {
 
 }  // namespace
 
-int cluster_partition(const Folder& folder, const std::vector<Server>& side,
-                      const PartitionOptions& options) {
+int cluster_partition(const Folder& folder, const std::vector<Server>& side, const PartitionOptions& options,
+                      const NodesOfMachine& nodes_of) {
   auto words = options.from;
   std::ranges::replace(words, std::string("etcd"), std::string("etcd1"));  // Any member stands for them all.
-  const auto others = parse_servers(words);
+  const auto others = parse_servers(words, nodes_of);
   if (!others) return complain(usage_error, others.error());
   const Nodes inside = set_of(side);
   const Nodes outside = (others->empty() ? Nodes().set() : set_of(*others)) & ~inside;

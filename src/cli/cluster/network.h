@@ -16,7 +16,8 @@ struct Degradation {
   unsigned loss_percent = 0;
 };
 
-int cluster_partition(const Folder& folder, const std::vector<Server>& side, const PartitionOptions& options);
+int cluster_partition(const Folder& folder, const std::vector<Server>& side, const PartitionOptions& options,
+                      const NodesOfMachine& nodes_of);
 int cluster_degrade(const Folder& folder, const std::vector<Server>& nodes, const Degradation& degradation);
 int cluster_heal(const Folder& folder);
 

@@ -5,6 +5,11 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include <boost/asio/ip/host_name.hpp>
+#include <map>
+#include <numeric>
+#include <set>
+
 #include "cli/cluster/certificate.h"
 #include "link/roster.h"
 #include "net/credentials.h"
@@ -37,7 +42,6 @@ std::string node_config(Server node, std::string_view address, std::string_view 
 // Root is squashed by default where a node takes no work. But a machine with a working node is no
 // workstation.
 std::string work_setting(Server node, const std::vector<Server>& no_work, std::size_t nodes_each) {
-  if (std::ranges::count(no_work, node) == 0) return "";
   const auto is_beside = [&](Server other) {
     return (other.number - 1) / nodes_each == (node.number - 1) / nodes_each;
   };
@@ -47,16 +51,6 @@ std::string work_setting(Server node, const std::vector<Server>& no_work, std::s
 
 std::string lease_setting(unsigned lease_ms) {
   return lease_ms == 0 ? "" : fmt::format("lease_ms = {}\n", lease_ms);
-}
-
-Outcome<> check_no_work(const std::vector<Server>& no_work, std::size_t nodes) {
-  for (const Server server : no_work) {
-    if (!server.is_node() || server.number > nodes)
-      return failure(
-          fmt::format("--no-work names {}, which is not among the {} nodes", server.name(), nodes));
-  }
-  if (no_work.size() == nodes) return failure("--no-work names every node, so no job could run");
-  return {};
 }
 
 std::string settings_for(const PlaceOptions& places) {
@@ -73,19 +67,57 @@ std::string settings_for(const RoomOptions& room, Server node, std::size_t nodes
   if (!room.cores.empty()) lines += fmt::format("cores = {}\n", room.cores[index % room.cores.size()]);
   if (!room.memory.empty())
     lines += fmt::format("memory = {}\n", Json(room.memory[index % room.memory.size()]).dump());
-  if (room.tags.contains(node)) lines += fmt::format("tags = {}\n", Json(room.tags.at(node)).dump());
   if (!room.needs.empty()) lines += fmt::format("needs = {}\n", Json(room.needs).dump());
   return lines;
 }
 
-Outcome<> check_tags(const RoomOptions& room, std::size_t nodes) {
-  for (const auto& [server, tags] : room.tags) {
-    if (!server.is_node() || server.number > nodes)
-      return failure(fmt::format("--tag names {}, which is not among the {} nodes", server.name(), nodes));
-    if (tags.size() > Capacity::most_tags)
-      return failure(fmt::format("a node may have {} tags", Capacity::most_tags));
+// The settings that --no-work and --tag give to the nodes that they name. Each machine has `nodes_each`.
+using OwnSettings = std::map<Server, std::string>;
+Outcome<OwnSettings> own_settings(const std::string& no_work, const RoomOptions& room,
+                                  const std::vector<std::string>& machines, std::uint16_t nodes_each) {
+  const auto nodes_of = [&](std::string_view name) {
+    const bool is_exact = std::ranges::count(machines, name) != 0;
+    std::vector<std::uint16_t> numbers;
+    for (std::size_t i = 0; i < machines.size(); ++i) {
+      if (is_exact ? machines[i] != name : !is_name_of(machines[i], name)) continue;
+      if (!numbers.empty()) return std::vector<std::uint16_t>();  // It may mean either.
+      numbers.resize(nodes_each);
+      std::iota(numbers.begin(), numbers.end(), static_cast<std::uint16_t>(i * nodes_each + 1));
+    }
+    return numbers;
+  };
+  const std::size_t count = machines.size() * nodes_each;
+  const auto named_by = [&](std::string_view option,
+                            const std::string& list) -> Outcome<std::vector<Server>> {
+    auto servers = parse_servers({list}, nodes_of);
+    if (!servers) return failure(fmt::format("{}: {}", option, servers.error()));
+    for (const Server server : *servers) {
+      if (!server.is_node() || server.number > count)
+        return failure(
+            fmt::format("{} names {}, which is not among the {} nodes", option, server.name(), count));
+    }
+    return servers;
+  };
+
+  OwnSettings settings;
+  if (!no_work.empty()) {
+    const auto nodes = named_by("--no-work", no_work);
+    if (!nodes) return failure(nodes.error());
+    if (nodes->size() == count) return failure("--no-work names every node, so no job could run");
+    for (const Server node : *nodes) settings[node] = work_setting(node, *nodes, nodes_each);
   }
-  return {};
+  std::map<Server, std::set<std::string>> tags;
+  for (const auto& [list, tag] : room.tags) {
+    const auto nodes = named_by("--tag", list);
+    if (!nodes) return failure(nodes.error());
+    for (const Server node : *nodes) tags[node].insert(tag);
+  }
+  for (const auto& [node, own] : tags) {
+    if (own.size() > Capacity::most_tags)
+      return failure(fmt::format("a node may have {} tags", Capacity::most_tags));
+    settings[node] += fmt::format("tags = {}\n", Json(own).dump());
+  }
+  return settings;
 }
 
 Json etcd_config(std::size_t index, const std::string& client_url,
@@ -147,7 +179,8 @@ std::vector<std::string> etcd_urls(const std::vector<std::string>& hosts, int po
   return urls;
 }
 
-Files machine_files(const FarmPlan& plan, const std::vector<std::string>& hosts, std::size_t index) {
+Files machine_files(const FarmPlan& plan, OwnSettings own, const std::vector<std::string>& hosts,
+                    std::size_t index) {
   const auto client_urls = etcd_urls(hosts, plan.first_port);
   Files files;
   if (index < client_urls.size()) {
@@ -167,8 +200,8 @@ Files machine_files(const FarmPlan& plan, const std::vector<std::string>& hosts,
     const Server node{Server::Kind::node, static_cast<std::uint16_t>(index * plan.nodes_each + i + 1)};
     files[node.config_name()] =
         node_config(node, fmt::format("{}:{}", hosts[index], plan.first_port + 2 + i),
-                    work_setting(node, plan.no_work, plan.nodes_each) + settings_for(plan.places) +
-                        lease_setting(plan.lease_ms) + settings_for(plan.room, node, plan.nodes_each) + rest);
+                    own[node] + settings_for(plan.places) + lease_setting(plan.lease_ms) +
+                        settings_for(plan.room, node, plan.nodes_each) + rest);
   }
   return files;
 }
@@ -181,8 +214,8 @@ bool takes_work(const Folder& folder, Server node) {
 }
 
 Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
-  if (auto checked = check_no_work(plan.no_work, plan.nodes); !checked) return checked;
-  if (auto checked = check_tags(plan.room, plan.nodes); !checked) return checked;
+  auto own = own_settings(plan.no_work, plan.room, {boost::asio::ip::host_name()}, plan.nodes);
+  if (!own) return failure(own.error());
   const auto host = choose_host(folder);
   if (!host) return failure(host.error());
   std::error_code ignored;
@@ -207,17 +240,16 @@ Outcome<> write_plan(const Folder& folder, const LocalPlan& plan) {
   for (Server node{Server::Kind::node, 1}; node.number <= plan.nodes; ++node.number)
     files[node.config_name()] =
         node_config(node, fmt::format("{}:{}", *host, local_ports + node.number),
-                    work_setting(node, plan.no_work, plan.nodes) + settings_for(plan.places) +
-                        lease_setting(plan.lease_ms) + settings_for(plan.room, node, plan.nodes) + rest);
+                    (*own)[node] + settings_for(plan.places) + lease_setting(plan.lease_ms) +
+                        settings_for(plan.room, node, plan.nodes) + rest);
   return write_all(folder, files);
 }
 
 Outcome<> write_plan(const fs::path& parent, const FarmPlan& plan) {
   if (plan.machines.size() * plan.nodes_each > max_node)
     return failure(fmt::format("a cluster can have {} nodes at most", max_node));
-  if (auto checked = check_no_work(plan.no_work, plan.machines.size() * plan.nodes_each); !checked)
-    return checked;
-  if (auto checked = check_tags(plan.room, plan.machines.size() * plan.nodes_each); !checked) return checked;
+  const auto own = own_settings(plan.no_work, plan.room, plan.machines, plan.nodes_each);
+  if (!own) return failure(own.error());
   if (std::error_code ignored; exists(parent, ignored) && !is_empty(parent, ignored))
     return failure(fmt::format("{} is not empty", parent.native()));
   const auto hosts = hosts_of(plan.machines);
@@ -236,7 +268,7 @@ Outcome<> write_plan(const fs::path& parent, const FarmPlan& plan) {
       if (!secret) return failure(secret.error());
       shared["credentials"] = *secret;
     }
-    Files files = machine_files(plan, *hosts, index);
+    Files files = machine_files(plan, *own, *hosts, index);
     files.insert(shared.begin(), shared.end());
     if (auto written = write_all(*folder, files); !written) return written;
   }

@@ -2,9 +2,6 @@
 // folder holds, so one machine of many is started just as a local cluster is.
 #pragma once
 
-#include <map>
-#include <set>
-
 #include "cli/cluster/folder.h"
 
 namespace vproc::cli {
@@ -21,7 +18,7 @@ struct PlaceOptions {
 struct RoomOptions {
   std::vector<std::uint32_t> cores;
   std::vector<std::string> memory;
-  std::map<Server, std::set<std::string>> tags;
+  std::vector<std::pair<std::string, std::string>> tags;  // A list of nodes or machines, and a tag for them.
   std::vector<std::string> needs;
 
   bool empty() const { return cores.empty() && memory.empty() && tags.empty() && needs.empty(); }
@@ -30,7 +27,7 @@ struct RoomOptions {
 struct LocalPlan {
   std::uint16_t nodes = 0;
   std::string transport;
-  std::vector<Server> no_work;
+  std::string no_work;  // A list of nodes or machines.
   PlaceOptions places;
   unsigned lease_ms = 0;  // 0: the default.
   RoomOptions room;
@@ -46,7 +43,7 @@ struct FarmPlan {
   std::vector<std::string> machines;  // Names or IP addresses. The first three also run etcd.
   std::uint16_t nodes_each = 1;
   std::uint16_t first_port = 7400;
-  std::vector<Server> no_work;
+  std::string no_work;
   PlaceOptions places;
   unsigned lease_ms = 0;
   RoomOptions room;
