@@ -21,12 +21,14 @@ struct Balance::DrainReport {
 };
 
 Balance::Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
-                 room::Room& room, std::function<void(bool)> set_draining, std::uint64_t seed)
+                 room::Room& room, const room::MemoryWatch& memory, std::function<void(bool)> set_draining,
+                 std::uint64_t seed)
     : roster_(roster),
       timers_(timers),
       post_(post),
       kernel_(kernel),
       room_(room),
+      memory_(memory),
       set_draining_(std::move(set_draining)),
       placer_(roster, timers, seed),
       balancer_(roster, timers, post, *this),
@@ -69,13 +71,13 @@ std::vector<Resident> Balance::describe(const std::vector<Vproc*>& processes) co
   residents.reserve(processes.size());
   for (Vproc* process : processes) {
     const bool leads = process->pgid() == group_led_by(process->pid());
-    // Processes that wait for room would have to follow their parent.
-    const bool has_or_awaits_room =
-        Kernel::tenancy_of(*process) != nullptr || room_.queue().has_any_of(process->job().id);
+    const bool pinned = process->job().place == PlacePolicy::here;
+    const bool is_tenant = Kernel::tenancy_of(*process) != nullptr;
     residents.push_back({.pid = process->pid(),
-                         .pinned = process->job().place == PlacePolicy::here || has_or_awaits_room,
+                         .pinned = pinned || (!is_tenant && room_.queue().has_any_of(process->job().id)),
                          .costly = leads || kernel_.pproc_of(*process).kind() == HostKind::native,
-                         .bytes = kernel_.pproc_of(*process).move_cost()});
+                         .bytes = kernel_.pproc_of(*process).move_cost(),
+                         .is_tenant = is_tenant});
   }
   return residents;
 }

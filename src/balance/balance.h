@@ -5,7 +5,7 @@
 #include "balance/balancer.h"
 #include "balance/drain.h"
 #include "balance/placer.h"
-#include "room/room.h"
+#include "room/memory_watch.h"
 #include "vproc/kernel.h"
 
 namespace vproc::balance {
@@ -14,7 +14,7 @@ class Balance final : private Residents {
  public:
   // `set_draining` is Membership's. Takes KernelHooks::place for itself.
   Balance(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, room::Room& room,
-          std::function<void(bool)> set_draining, std::uint64_t seed);
+          const room::MemoryWatch& memory, std::function<void(bool)> set_draining, std::uint64_t seed);
 
   // The load to send with a heartbeat. It needs no turn.
   Load measure(const LoadHints& hints);
@@ -37,6 +37,8 @@ class Balance final : private Residents {
 
   std::size_t count() const override { return kernel_.resident_count() - room_.queue().size(); }
   std::uint64_t cores_held() const override { return room_.holds().held().cores; }
+  std::int64_t spare_memory() const override { return memory_.spare(); }
+  bool is_machine_short() const override { return memory_.is_machine_short(); }
   std::vector<Resident> all() const override { return describe(kernel_.residents()); }
   std::vector<Resident> running() const override;
   void move(Pid pid, NodeId to, std::function<void(MoveResult)> done) override;
@@ -50,6 +52,7 @@ class Balance final : private Residents {
   Post& post_;
   Kernel& kernel_;
   room::Room& room_;
+  const room::MemoryWatch& memory_;
   std::function<void(bool)> set_draining_;
   Placer placer_;
   Balancer balancer_;

@@ -1,6 +1,7 @@
 #include "balance/balancer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace vproc::balance {
 namespace {
@@ -10,6 +11,7 @@ constexpr int patience_beats = 4;  // Outlasts a launch, while the mean is still
 constexpr int rest_beats = 10;
 constexpr Duration beat = MembershipTiming{}.heartbeat;
 constexpr Duration refusal_memory = 60s;
+constexpr Duration need_refusal_memory = 5s;  // Room for it may soon come free.
 
 constexpr std::uint64_t bytes_of_a_move = 32 << 20;  // A process is large if it has more.
 constexpr std::uint64_t bytes_copied_in_a_beat = 128
@@ -82,12 +84,27 @@ Load Balancer::load() const {
   return {.processes = static_cast<std::uint32_t>(residents_.count()),
           .busy = static_cast<std::uint32_t>(hungry_.size() + residents_.cores_held()) * one_core,
           .shedding = resting_beats_ == 0 && (thinning_ || heavy_beats_ > 0),
-          .size = (self != nullptr ? self->capacity.cores : 1) * one_core};
+          .size = (self != nullptr ? self->capacity.cores : 1) * one_core,
+          .spare_mib = static_cast<std::int32_t>(
+              std::clamp<std::int64_t>(residents_.spare_memory() >> 20, INT32_MIN, INT32_MAX))};
 }
 
 bool Balancer::wants_review() const {
-  return settings_.enabled && resting_beats_ == 0 && !hints_.light.empty() &&
-         (surplus(Weight::processes) > 0 || heavy_beats_ == patience_beats);
+  return settings_.enabled && !hints_.light.empty() && (is_heavy() || could_shed_memory());
+}
+
+bool Balancer::is_heavy() const {
+  return resting_beats_ == 0 && (surplus(Weight::processes) > 0 || heavy_beats_ == patience_beats);
+}
+
+bool Balancer::could_shed_memory() const {
+  return residents_.spare_memory() < 0 && leaving_.empty() &&
+         (residents_.is_machine_short() || roomiest_peer().load.spare_mib > 0);
+}
+
+const PeerLoad& Balancer::roomiest_peer() const {
+  return *std::ranges::max_element(hints_.light, {},
+                                   [](const PeerLoad& peer) { return peer.load.spare_mib; });
 }
 
 std::uint32_t Balancer::surplus(Weight weight) const {
@@ -109,10 +126,12 @@ void Balancer::earn_moves() {
 }
 
 void Balancer::review() {
+  if (!wants_review()) return;
   earn_moves();
   if (allowance_ < 1) return;
   std::erase_if(left_alone_until_, [&](const auto& entry) { return entry.second <= timers_.now(); });
-  if (!ask_for_room(Weight::busy) && !ask_for_room(Weight::processes)) {
+  if (could_shed_memory() && shed_memory()) return;
+  if (is_heavy() && !ask_for_room(Weight::busy) && !ask_for_room(Weight::processes)) {
     resting_beats_ = rest_beats;
     thinning_ = false;
   }
@@ -120,7 +139,7 @@ void Balancer::review() {
 
 // How long a process has been busy is the best guess at how long it will go on.
 bool Balancer::is_worth_moving(const Resident& process, Weight weight) const {
-  if (process.pinned || left_alone_until_.contains(process.pid)) return false;
+  if (process.pinned || process.is_tenant || left_alone_until_.contains(process.pid)) return false;
   if (!is_large(process)) return true;
   const auto since = hungry_since_.find(process.pid);
   return weight == Weight::busy && since != hungry_since_.end() &&
@@ -154,15 +173,40 @@ bool Balancer::ask_for_room(Weight weight) {
   return true;
 }
 
+// One at a time, the largest that the other node could take.
+bool Balancer::shed_memory() {
+  const PeerLoad& peer = roomiest_peer();
+  std::vector<Resident> movable = residents_.all();
+  std::erase_if(movable, [&](const Resident& one) {
+    if (one.pinned || !is_large(one) || left_alone_until_.contains(one.pid)) return true;
+    return one.is_tenant ? !residents_.is_machine_short()
+                         : std::cmp_greater_equal(one.bytes >> 20, peer.load.spare_mib);
+  });
+  if (movable.empty()) return false;
+  const Resident chosen =
+      std::ranges::max(movable, {}, [](const Resident& one) { return std::pair(!one.is_tenant, one.bytes); });
+  if (chosen.is_tenant) {
+    send(chosen, no_node);
+  } else {
+    candidates_ = {chosen};
+    post_.send(peer.node, AskRoom{++round_, Weight::memory, 1, load(), chosen.bytes});
+  }
+  return true;
+}
+
 // Never so much that this node ends up heavier than the asker, or the move would be made again in reverse.
 std::uint32_t Balancer::room_for(const AskRoom& ask) {
   if (!settings_.enabled || roster_.is_draining(roster_.here())) return 0;
   std::erase_if(promises_, [&](const Promise& promise) { return promise.until <= timers_.now(); });
   Load expected = load();
+  std::uint64_t bytes = ask.bytes;
   for (const Promise& promise : promises_) {
+    bytes += promise.bytes;
     expected.processes += promise.count;
     if (promise.weight == Weight::busy) expected.busy += promise.count * one_core;
   }
+  const std::int64_t spare = residents_.spare_memory();
+  if (residents_.is_machine_short() || (ask.bytes > 0 && std::cmp_greater(bytes, spare))) return 0;
   const auto room = [](std::uint32_t own, std::uint32_t fair, std::uint32_t theirs) {
     return std::min(excess(fair, own), excess(theirs, own) / 2);
   };
@@ -172,10 +216,11 @@ std::uint32_t Balancer::room_for(const AskRoom& ask) {
   // Half of it at a time, in case the mean is inflated.
   const std::uint32_t places =
       (room(expected.processes, hints_.mean.processes + 1, ask.load.processes) + 1) / 2;
-  const std::uint32_t count = std::min(ask.count, ask.weight == Weight::busy ? cores : places);
+  std::uint32_t count = ask.count;
+  if (ask.weight != Weight::memory) count = std::min(count, ask.weight == Weight::busy ? cores : places);
   // An arrival counts as hungry only after two heartbeats.
-  const Duration life = ask.weight == Weight::busy ? 3 * beat + time_to_copy(ask.bytes) : beat / 2;
-  if (count > 0) promises_.push_back({timers_.now() + life, ask.weight, count});
+  const Duration life = ask.weight == Weight::processes ? beat / 2 : 3 * beat + time_to_copy(ask.bytes);
+  if (count > 0) promises_.push_back({timers_.now() + life, ask.weight, count, ask.bytes});
   return count;
 }
 
@@ -183,17 +228,21 @@ void Balancer::fill(NodeId node, const Room& room) {
   if (room.round != round_ || !settings_.enabled) return;
   for (std::uint32_t left = room.count; left > 0 && !candidates_.empty(); --left) {
     const Resident next = candidates_.back();
-    const Pid pid = next.pid;
     candidates_.pop_back();
-    allowance_ -= std::max(1.0, static_cast<double>(next.bytes) / bytes_of_a_move);
-    if (is_large(next)) leaving_[pid] = next.bytes;
-    left_alone_until_[pid] = timers_.now() + refusal_memory;
-    residents_.move(pid, node, [this, pid](const MoveResult& result) {
-      leaving_.erase(pid);
-      if (result) ++moves_made_;
-      if (result || result.error().error != Error::refused) left_alone_until_.erase(pid);
-    });
+    send(next, node);
   }
+}
+
+void Balancer::send(const Resident& process, NodeId node) {
+  const Pid pid = process.pid;
+  allowance_ -= std::max(1.0, static_cast<double>(process.bytes) / bytes_of_a_move);
+  if (is_large(process)) leaving_[pid] = process.bytes;
+  left_alone_until_[pid] = timers_.now() + (process.is_tenant ? need_refusal_memory : refusal_memory);
+  residents_.move(pid, node, [this, pid](const MoveResult& result) {
+    leaving_.erase(pid);
+    if (result) ++moves_made_;
+    if (result || result.error().error != Error::refused) left_alone_until_.erase(pid);
+  });
 }
 
 }  // namespace vproc::balance

@@ -8,6 +8,9 @@
 // A move is weighed by the bytes that it would send. The cheapest processes go first. A large one goes only
 // for a core, once it has wanted one for longer than its move would take, and it counts as many moves toward
 // the rate.
+//
+// A node that is short of memory sheds large processes whatever the mean is, and no node takes one that would
+// make it short. Needs go last, and only if the machine itself is short.
 #pragma once
 
 #include <map>
@@ -33,19 +36,25 @@ class Balancer {
   std::uint64_t moves_made() const { return moves_made_; }
 
  private:
-  enum class Weight : std::uint8_t { busy, processes };
+  enum class Weight : std::uint8_t { busy, processes, memory };
   struct AskRoom;
   struct Room;
   struct Promise {
     Instant until;
     Weight weight;
     std::uint32_t count;
+    std::uint64_t bytes;
   };
 
   Load load() const;
+  bool is_heavy() const;
+  bool could_shed_memory() const;
+  const PeerLoad& roomiest_peer() const;
   void earn_moves();
   bool is_worth_moving(const Resident& process, Weight weight) const;
   bool ask_for_room(Weight weight);
+  bool shed_memory();
+  void send(const Resident& process, NodeId node);
   std::uint32_t surplus(Weight weight) const;
   std::uint32_t room_for(const AskRoom& ask);
   void fill(NodeId node, const Room& room);

@@ -10,10 +10,12 @@ namespace vproc::balance {
 
 struct Resident {
   Pid pid;
-  bool pinned =
-      false;  // Its job asked to stay where it started, or it has to do with a `need`. Only a drain moves it.
+  // Only a drain moves it: its job asked to stay where it started, or has queued processes that would have to
+  // follow.
+  bool pinned = false;
   bool costly = false;      // A real program, or a group's leader, whose children's reports must follow it.
   std::uint64_t bytes = 0;  // That a move would send, if they are many.
+  bool is_tenant = false;   // Of a need, which moves whole, to wherever the matcher has room.
 };
 
 class Residents {
@@ -21,6 +23,8 @@ class Residents {
   virtual ~Residents() = default;
   virtual std::size_t count() const = 0;
   virtual std::uint64_t cores_held() const { return 0; }  // By needs, whose processes `running` leaves out.
+  virtual std::int64_t spare_memory() const = 0;          // Bytes. Below 0 if the node is short.
+  virtual bool is_machine_short() const = 0;  // Then even needs within their limits are in danger.
   // Both are in order of PID, which keeps siblings together.
   virtual std::vector<Resident> all() const = 0;
   virtual std::vector<Resident> running() const = 0;

@@ -31,11 +31,13 @@ int list_nodes(bool json) {
     const auto size_cell = [json](std::uint64_t bytes, const std::string& text) {
       return json ? Cell(static_cast<std::int64_t>(bytes)) : Cell(text);
     };
+    const bool is_short = occupancy && occupancy->short_of_memory.contains(row.node);
     table.add({number_of(row.node), name_of(row.state), row.machine, row.load.processes, row.load.cores(),
                std::int64_t{row.capacity.cores}, size_cell(row.capacity.memory, memory),
                occupancy ? Cell(static_cast<std::int64_t>(held.cores)) : Cell(),
                occupancy ? size_cell(held.memory, memory_held) : Cell(), tags, role_of(row),
-               std::string_view(row.capacity.copies_ahead ? "live" : "frozen"), row.why});
+               std::string_view(row.capacity.copies_ahead ? "live" : "frozen"),
+               is_short && row.why.empty() ? std::string("its machine is short of memory") : row.why});
   }
   table.print();
   return success;

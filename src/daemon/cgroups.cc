@@ -84,8 +84,8 @@ net::Outcome<fs::path> Cgroups::prepare(const fs::path& subtree, NodeId node) {
 
 Cgroups::Cgroups(fs::path folder, room::Room& room, NativeHost& programs)
     : folder_(std::move(folder)), room_(room) {
-  programs.hooks() = {.running = std::bind_front(&Cgroups::confine, this),
-                      .was_killed_for_memory = std::bind_front(&Cgroups::was_killed_for_memory, this)};
+  add_listener(programs.hooks().running, std::bind_front(&Cgroups::confine, this));
+  programs.hooks().was_killed_for_memory = std::bind_front(&Cgroups::was_killed_for_memory, this);
   add_listener(room.hooks().released, std::bind_front(&Cgroups::release, this));
   boost::asio::post(worker_, [this] { remove_empty_cgroups(folder_, {}); });
 }

@@ -269,7 +269,7 @@ Load Daemon::heartbeat() {
   const Kernel& kernel = services_->node().kernel();
   if (trimmer_.observe(kernel.resident_count(), Trimmer::pages_touched(), kernel.has_work()))
     services_->node().shrink_to_fit(Trimmer::trim);
-  return services_->node().heartbeat(membership_->load_hints());
+  return services_->heartbeat(membership_->load_hints());
 }
 
 void Daemon::begin_life(Incarnation self) {

@@ -6,6 +6,7 @@
 
 #include "daemon/drain_duties.h"
 #include "net/socket.h"
+#include "os/machine.h"
 
 namespace vproc {
 
@@ -30,12 +31,12 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
       scratch_(node_.roster(), node_.timers(), node_.barrier(), node_.kernel(), ledger_, files_,
                config.places.scratch, seed),
       directory_(node_.roster(), node_.timers(), node_.post(), [&membership] { return membership.table(); }),
-      memory_watch_(node_.roster(), node_.timers(), node_.kernel(), node_.room()),
       programs_(node_, streams_, agents_, files_, std::bind_front(&ShellHost::start, &shell_),
                 config.heeds_ties ? std::optional(config.places) : std::nullopt,
                 config.capacity.copies_ahead),
       cgroups_(config.cgroup.empty() ? nullptr
                                      : std::make_unique<Cgroups>(config.cgroup, node_.room(), programs_)),
+      core_shares_(node_.timers(), node_.kernel(), node_.room().holds(), programs_.hooks()),
       shell_(node_.timers(), streams_, node_.room(), &programs_,
              {.locality = locality_.get(), .roster = &node_.roster()}),
       clients_(node_, ledger_, streams_, directory_, shell_, scratch_,
@@ -62,6 +63,15 @@ Services::~Services() { node_.kernel().destroy_pprocs(); }
 void Services::extend_lease(Instant end) {
   agent_reports_.look_for_stalls(std::chrono::steady_clock::now());
   agents_.renew_lease(end.time_since_epoch());
+}
+
+Load Services::heartbeat(const LoadHints& hints) {
+  constexpr unsigned heartbeats_between_idle_looks = 8;
+  if (heartbeats_++ % heartbeats_between_idle_looks == 0 || node_.memory_watch().has_anything_at_stake()) {
+    const os::MemoryNow memory = os::memory_now();
+    node_.note_memory(memory.total, memory.available);
+  }
+  return node_.heartbeat(hints);
 }
 
 bool Services::is_dispensable() {

@@ -6,6 +6,7 @@
 #include "daemon/cgroups.h"
 #include "daemon/client_services.h"
 #include "daemon/config.h"
+#include "daemon/core_shares.h"
 #include "daemon/farm_service.h"
 #include "daemon/user_limits.h"
 #include "files/real_files.h"
@@ -16,7 +17,6 @@
 #include "node/node.h"
 #include "node/turn_store.h"
 #include "procview/census.h"
-#include "room/memory_watch.h"
 #include "shell/host.h"
 #include "streams/streams.h"
 #include "ties/locality.h"
@@ -34,6 +34,7 @@ class Services {
   Sessions& sessions() { return clients_.sessions(); }
 
   void extend_lease(Instant end);
+  Load heartbeat(const LoadHints& hints);
   bool is_ready() { return node_.kernel().is_ready(); }
   // Whether others have all our news, and whether stopping now would also harm no job.
   bool is_flushed() const { return ledger_.is_flushed(); }
@@ -49,14 +50,15 @@ class Services {
   Ledger ledger_;
   ScratchFolders scratch_;
   NodeDirectory directory_;
-  room::MemoryWatch memory_watch_;
   NativeHost programs_;
   std::unique_ptr<Cgroups> cgroups_;  // Null unless the operator has given us a subtree.
+  CoreShares core_shares_;
   ShellHost shell_;
   ClientServices clients_;
   FarmService farm_;
   AgentReports agent_reports_;
   procview::Census census_;
+  unsigned heartbeats_ = 0;
 };
 
 }  // namespace vproc

@@ -22,6 +22,7 @@ struct Load {
   std::uint32_t busy = 0;
   bool shedding = false;          // The balancer is moving work away, or is about to.
   std::uint32_t size = one_core;  // The cores that the node has, in the same units.
+  std::int32_t spare_mib = 0;     // Of memory, before the node is short of it. Below 0 if it is.
 
   // How busy a node of this size would be if it were as loaded as `other`.
   std::uint32_t busy_like(const Load& other) const {
@@ -47,7 +48,7 @@ struct PeerLoad {
 struct LoadHints {
   Load mean;
   std::vector<PeerLoad> light;  // A few lightly loaded ones, sampled afresh for each heartbeat.
-  PackedNodes crowded;          // Those well above the mean.
+  PackedNodes crowded;          // Those well above the mean, or short of memory while the farm is not.
   std::uint32_t shedding = 0;   // How many nodes are shedding.
 };
 

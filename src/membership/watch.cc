@@ -96,6 +96,7 @@ void Watch::survey_loads() {
   std::uint64_t processes = 0;
   std::uint64_t busy = 0;
   std::uint64_t size = 0;
+  std::int64_t spare_mib = 0;
   for (const auto& [node, watched] : members_) {
     if (!watched.latest || watched.latest->draining || avoided_.test(number_of(node))) continue;
     if (!context_.charter.nodes.at(node).member.takes_work) continue;
@@ -103,11 +104,13 @@ void Watch::survey_loads() {
     processes += watched.latest->load.processes;
     busy += watched.latest->load.busy;
     size += watched.latest->load.size;
+    spare_mib += watched.latest->load.spare_mib;
   }
   const std::size_t count = std::max<std::size_t>(light_.size(), 1);
   const Load mean{.processes = static_cast<std::uint32_t>(processes / count),
                   .busy = static_cast<std::uint32_t>(busy / count),
-                  .size = static_cast<std::uint32_t>(size / count)};
+                  .size = static_cast<std::uint32_t>(size / count),
+                  .spare_mib = static_cast<std::int32_t>(spare_mib / static_cast<std::int64_t>(count))};
   NodeSet crowded;
   std::uint32_t shedding = 0;
   // Heartbeats that straddle a launch make half the farm look crowded, so only the worst few are named.
@@ -120,10 +123,14 @@ void Watch::survey_loads() {
       crowded.set(number_of(node));
       --room;
     }
+    if (load.spare_mib < 0 && mean.spare_mib > 0) crowded.set(number_of(node));
     shedding += load.shedding ? 1 : 0;
   }
   survey_ = {.mean = mean, .crowded = PackedNodes(crowded), .shedding = shedding};
+  const bool is_any_short =
+      std::ranges::any_of(light_, [](const PeerLoad& peer) { return peer.load.spare_mib < 0; });
   std::erase_if(light_, [&](const PeerLoad& peer) {
+    if (is_any_short && peer.load.spare_mib > std::max(mean.spare_mib, 0)) return false;
     return peer.load.processes > mean.processes && peer.load.busy >= peer.load.busy_like(mean);
   });
 }

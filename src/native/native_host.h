@@ -18,10 +18,12 @@ namespace stand_in {
 struct Services;
 }
 
-// For a layer that has the kernel limit programs. Both are optional.
+// For a layer that has the kernel limit programs. All are optional.
 struct ProgramHooks {
   // The process has begun to run here, as that real process if its agent is honest.
   std::function<void(const Vproc& process, pid_t real_pid)> running;
+  // It is about to be frozen or ended. If it runs here again, `running` is called again.
+  std::function<void(const Vproc& process)> leaving;
   // Asked once about a program that SIGKILL has ended, if we did not send it.
   std::function<bool(const Vproc& process)> was_killed_for_memory;
 };

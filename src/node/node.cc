@@ -22,8 +22,9 @@ Node::Node(Incarnation self, const NodeOptions& options, NodeDriver driver)
       barrier_(roster_, post_),
       kernel_(roster_, timers_, post_, barrier_, options.kernel),
       room_(roster_, timers_, post_, barrier_, kernel_, driver_.on_record),
-      balance_(roster_, timers_, post_, barrier_, kernel_, room_, driver_.set_draining, options.kernel.seed) {
-}
+      memory_watch_(roster_, timers_, post_, kernel_, room_),
+      balance_(roster_, timers_, post_, barrier_, kernel_, room_, memory_watch_, driver_.set_draining,
+               options.kernel.seed) {}
 
 void Node::install(View view) {
   if (view.number > (next_view_ ? *next_view_ : roster_.view()).number) next_view_ = std::move(view);
@@ -31,6 +32,11 @@ void Node::install(View view) {
 
 void Node::receive(std::string_view packet) {
   if (inbound_.bytes() < most_inbound) inbound_.push(no_node, packet);
+}
+
+void Node::note_memory(std::uint64_t total, std::uint64_t available) {
+  if (memory_watch_.note_machine(total, available) && has_lease())
+    submit([this] { memory_watch_.act_on_machine(); });
 }
 
 Load Node::heartbeat(const LoadHints& hints) {

@@ -11,6 +11,7 @@
 
 #include "balance/balance.h"
 #include "link/links.h"
+#include "room/memory_watch.h"
 #include "room/room.h"
 #include "vproc/kernel.h"
 
@@ -49,6 +50,8 @@ class Node {
   // How outside events (a client's request, a finished file operation) reach the layers.
   void submit(std::function<void()> task) { tasks_.push_back(std::move(task)); }
 
+  // The machine's memory, in bytes.
+  void note_memory(std::uint64_t total, std::uint64_t available);
   // The load to send with a heartbeat, given what the last one brought back.
   Load heartbeat(const LoadHints& hints);
 
@@ -75,6 +78,7 @@ class Node {
   Barrier& barrier() { return barrier_; }
   Kernel& kernel() { return kernel_; }
   room::Room& room() { return room_; }
+  const room::MemoryWatch& memory_watch() const { return memory_watch_; }
   balance::Balance& balance() { return balance_; }
 
  private:
@@ -102,6 +106,7 @@ class Node {
   Barrier barrier_;
   Kernel kernel_;
   room::Room room_;
+  room::MemoryWatch memory_watch_;
   balance::Balance balance_;
 };
 

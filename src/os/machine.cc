@@ -31,4 +31,14 @@ std::uint64_t usable_memory() {
   return least;
 }
 
+MemoryNow memory_now() {
+  std::ifstream lines("/proc/meminfo");
+  std::uint64_t total = 0, kib = 0;
+  for (std::string name, unit; lines >> name >> kib >> unit;) {
+    if (name == "MemTotal:") total = kib << 10;
+    if (name == "MemAvailable:") return {total, kib << 10};
+  }
+  return {};
+}
+
 }  // namespace vproc::os

@@ -9,4 +9,10 @@ std::uint32_t usable_cores();
 // The physical memory, or the limit of our control group if that is less.
 std::uint64_t usable_memory();
 
+struct MemoryNow {
+  std::uint64_t total = 0;      // 0 if the kernel does not say.
+  std::uint64_t available = 0;  // Without swapping.
+};
+MemoryNow memory_now();
+
 }  // namespace vproc::os

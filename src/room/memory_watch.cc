@@ -14,14 +14,53 @@ constexpr Duration review_period = 20ms;
 constexpr Duration weighing_patience = 2s;  // After that, a program is taken at its resident size.
 constexpr Duration weighing_pause = 500ms;  // Weighing a large program is costly.
 constexpr std::size_t evictions_remembered = 256;
+// A machine is short of memory with less than a sixteenth of it available, or this much if that is less.
+constexpr std::uint64_t greatest_reserve = std::uint64_t{4} << 30;
+constexpr std::uint64_t least_relief = 32 << 20;  // To end a smaller program would not save a machine.
 
 }  // namespace
 
-MemoryWatch::MemoryWatch(Roster& roster, Timers& timers, Kernel& kernel, Room& room)
-    : roster_(roster), timers_(timers), kernel_(kernel), room_(room), timer_(timers, [this] { review(); }) {
+MemoryWatch::MemoryWatch(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Room& room)
+    : roster_(roster), timers_(timers), post_(post), kernel_(kernel), room_(room), timer_(timers, [this] {
+        review();
+      }) {
   add_listener(kernel.hooks().metered, [this](const Vproc& process, std::uint64_t, std::int64_t more_memory) {
     on_metered(process, more_memory);
   });
+  roster.on_change([this](const ViewChange&) {
+    has_told_shortage_ = false;
+    tell_matcher();
+  });
+}
+
+// A shortage lasts until half as much again as the reserve is available, or the first frame to leave would be
+// replaced.
+bool MemoryWatch::note_machine(std::uint64_t total, std::uint64_t available) {
+  if (total == 0) return false;
+  const std::uint64_t reserve = std::min(total / 16, greatest_reserve);
+  machine_spare_ = static_cast<std::int64_t>(available) - static_cast<std::int64_t>(reserve);
+  is_short_ = available < (is_short_ ? reserve + reserve / 2 : reserve);
+  is_nearly_out_ = available < reserve / 4;
+  return is_short_ != has_told_shortage_ || is_nearly_out_;
+}
+
+void MemoryWatch::act_on_machine() {
+  tell_matcher();
+  if (!is_nearly_out_) return;
+  inquiries_.try_emplace(std::nullopt);
+  timer_.set_within(review_period);
+}
+
+void MemoryWatch::tell_matcher() {
+  if (std::exchange(has_told_shortage_, is_short_) != is_short_)
+    post_.send(matcher_of(roster_), Shortage{roster_.view().number, is_short_});
+}
+
+std::int64_t MemoryWatch::spare() const {
+  const Member* self = roster_.find(roster_.here());
+  if (self == nullptr) return 0;
+  const std::uint64_t comfortable = self->capacity.memory - self->capacity.memory / 8;
+  return std::min(static_cast<std::int64_t>(comfortable) - static_cast<std::int64_t>(total_), machine_spare_);
 }
 
 // A program that has run may have copied shared pages, and so weigh more at the same resident size.
@@ -56,7 +95,8 @@ bool MemoryWatch::advance(Group group, Inquiry& inquiry) {
   if (inquiry.stage == Stage::removing && resident_.contains(inquiry.victim)) return true;
   if (timers_.now() < inquiry.deadline) return true;
   const std::vector<Vproc*> programs = programs_in(group);
-  if (resident_bytes(programs) <= limit_of(group)) return false;
+  const std::uint64_t resident = resident_bytes(programs);
+  if (!is_too_much(group, resident, resident)) return false;
   inquiry = {Stage::weighing, timers_.now() + weighing_patience};
   for (Vproc* program : programs) kernel_.pproc_of(*program).weigh();
   return true;
@@ -72,14 +112,13 @@ bool MemoryWatch::judge(Group group, Inquiry& inquiry) {
     sum += bytes;
     largest = std::max(largest, {bytes, program->pid()});
   }
-  const std::uint64_t limit = limit_of(group);
-  if (sum <= limit) {
+  if (!is_too_much(group, sum, largest.first)) {
     inquiry = {.deadline = timers_.now() + weighing_pause};
     return true;
   }
   inquiry = {.stage = Inquiry::Stage::removing, .victim = largest.second};
   if (group) {
-    end(largest.second, fmt::format("outgrew the {} of its need", describe_size(limit)));
+    end(largest.second, fmt::format("outgrew the {} of its need", describe_size(limit_of(group))));
   } else {
     evict(largest.second, largest.first);
   }
@@ -120,6 +159,11 @@ std::uint64_t MemoryWatch::limit_of(Group group) const {
   return left;
 }
 
+bool MemoryWatch::is_too_much(Group group, std::uint64_t sum, std::uint64_t largest) const {
+  const bool endangers_needs = !group && is_nearly_out_ && !room_.holds().all().empty();
+  return sum > limit_of(group) || (endangers_needs && largest >= least_relief);
+}
+
 void MemoryWatch::evict(Pid program, std::uint64_t bytes) {
   const auto give_up = [this, program] {
     end(program, "asked for no memory, and no node had enough for it");
@@ -150,6 +194,7 @@ NodeId MemoryWatch::roomiest(const Occupancy& occupancy, std::uint64_t bytes) co
   std::pair<std::uint64_t, NodeId> best{bytes, no_node};
   for (const Member& member : roster_.view().members) {
     if (member.node == roster_.here() || !roster_.accepts_work(member.node)) continue;
+    if (occupancy.short_of_memory.contains(member.node)) continue;
     const auto held = occupancy.nodes.find(member.node);
     const Amount free =
         Amount::of(member.capacity) - (held == occupancy.nodes.end() ? Amount() : held->second);

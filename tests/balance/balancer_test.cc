@@ -23,6 +23,25 @@ TEST(Balancer, EvensOutALopsidedFarmWithoutMovingAnythingTwice) {
   expect_quiet(farm);
 }
 
+TEST(Balancer, RelievesANodeThatIsShortOfMemoryAndMakesNoOtherShort) {
+  Farm farm(4);
+  for (const auto& site : farm.sites) site->memory = 1000 << 20;
+  farm.add(1, 5, {.bytes = 400 << 20});
+  farm.add(2, 1, {.bytes = 800 << 20});
+  farm.run_for(30s);
+  for (const auto& site : farm.sites) EXPECT_GE(site->spare_memory(), 0);
+  EXPECT_EQ(farm.moves, 3);
+  expect_quiet(farm);
+}
+
+TEST(Balancer, GivesNoCoreToAProcessWhoseMemoryWouldNotFit) {
+  Farm farm(2);
+  farm[2].memory = 100 << 20;
+  farm.add(1, 4, {.hungry = true, .bytes = 200 << 20});
+  farm.run_for(30s);
+  EXPECT_EQ(farm.moves, 0);
+}
+
 TEST(Balancer, KeepsToTheRateHoweverManyNodesAreShedding) {
   Farm farm(400);
   farm.configure({.moves_per_minute = 600});

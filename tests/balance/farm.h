@@ -26,6 +26,12 @@ class Farm {
   struct Site final : Residents {
     Site(Farm& whole, NodeId node) : farm(whole), roster({node, 1}) {}
     std::size_t count() const override { return processes.size(); }
+    std::int64_t spare_memory() const override {
+      std::int64_t spare = memory;
+      for (const auto& [pid, process] : processes) spare -= static_cast<std::int64_t>(process.bytes);
+      return spare;
+    }
+    bool is_machine_short() const override { return false; }
     std::vector<Resident> all() const override { return list(false); }
     std::vector<Resident> running() const override { return list(true); }
     std::vector<Resident> list(bool only_hungry) const {
@@ -51,6 +57,7 @@ class Farm {
 
     std::list<Timer> copies;
     Farm& farm;
+    std::int64_t memory = std::int64_t{1} << 40;
     std::map<Pid, Process> processes;
     Roster roster;
     Post post{roster, farm.timers_};

@@ -88,6 +88,70 @@ TEST_F(Turns, ALicenceGoesByTurnsAndNotToWhateverFitsTheFullestNode) {
   EXPECT_TRUE(ends_within(start(2, "need -c 8 -r lic=1 true"), 5s));
 }
 
+TEST_F(Turns, UseOfIdleCoresDoesNotCostAUserItsTurnAtALicence) {
+  build(8, 8);
+  farm_->set_count("lic", 2);
+  const std::string licensed = frames(2000, "-r lic=1 sleep 1.$((i % 10))");
+  const JobId modest = start(1, licensed);
+  start(2, narrow);
+  const JobId busy = start(2, licensed);
+  farm_->cluster().run_for(200s);
+  EXPECT_NEAR(begun(busy) / begun(modest), 1, 0.2);
+  EXPECT_GT((begun(busy) + begun(modest)) * 1.45, 0.8 * 2 * 200);
+}
+
+TEST_F(Turns, UsersWhoWaitForOneLicenceGetEqualShares) {
+  build(3, 8);
+  farm_->set_count("lic", 3);
+  const JobId small = start(1, frames(2000, "-r lic=1 sleep 2")),
+              wide = start(2, frames(2000, "-c 4 -r lic=1 sleep 3"));
+  farm_->cluster().run_for(600s);
+  EXPECT_NEAR(begun(small) * 2 / (begun(wide) * 4 * 3), 1, 0.1);
+}
+
+TEST_F(Turns, AUsersNeedForEveryLicenceIsNotStarvedByItsOwnEarlierJob) {
+  build(3, 8);
+  farm_->set_count("lic", 6);
+  start(1, frames(6000, "-r lic=1 sleep $((i * 7 % 5 + 1)).$((i * 13 % 10))"));
+  EXPECT_TRUE(ends_within(start(1, "need -r lic=6 true"), 60s));
+}
+
+TEST_F(Turns, NeedsThatWantTheSameTwoThingsDoNotBlockEachOther) {
+  build(3, 8);
+  farm_->set_count("a", 1);
+  farm_->set_count("b", 1);
+  const std::string both = frames(20, "-r a=1 -r b=1 sleep 1");
+  const JobId first = start(1, "need -r a=1 sleep 5 & " + both),
+              second = start(2, "need -r b=1 sleep 5 & " + both);
+  EXPECT_TRUE(ends_within(first, 60s) && ends_within(second, 20s));
+}
+
+TEST_F(Turns, ALicenceIsNotSavedForWorkThatGetsNoCores) {
+  build(2, 4);
+  farm_->set_count("lic", 1);
+  start(1, frames(2, "-c 3 sleep 1000"));
+  const JobId wide = start(2, "need -c 2 -r lic=1 true");
+  EXPECT_TRUE(ends_within(start(3, frames(10, "-r lic=1 sleep 1")), 60s));
+  start(3, frames(9000, "-r lic=1 sleep 1"));
+  EXPECT_TRUE(ends_within(wide, 1000s));
+}
+
+TEST_F(Turns, ANodeThatIsShortOfMemoryIsGrantedNothing) {
+  build(3, 2);
+  const auto leave_available = [&](std::uint64_t bytes) {
+    farm_->cluster().on(NodeId{2}, [=](Node& node) { node.note_memory(1600, bytes); });
+    farm_->cluster().run_for(1s);
+  };
+  leave_available(50);
+  const JobId job = start(1, frames(6, "sleep 1000"));
+  EXPECT_EQ(begun(job), 4);
+  farm_->set_count("new-view", 1);
+  leave_available(120);
+  EXPECT_EQ(begun(job), 4);
+  leave_available(200);
+  EXPECT_EQ(begun(job), 6);
+}
+
 TEST_F(Turns, ALaterNeedFillsAGap) {
   build(1, 4);
   const JobId job = start(1, "need -c 3 sleep 100 & need -c 3 sleep 100 & need sleep 100 & wait");
@@ -144,6 +208,18 @@ TEST(WorkThatAsksForNothing, IsPlacedInProportionToCores) {
   farm.cluster().run_for(200ms);
   std::map<int, int> counts = count_by_node(farm);
   EXPECT_NEAR((counts[2] + counts[4] + counts[6]) / double(counts[3] + counts[5] + counts[7]), 4, 1);
+}
+
+TEST(WorkThatAsksForNothing, IsNotPlacedOnANodeThatIsShortOfMemory) {
+  Farm farm({.nodes = 7, .balancing = true});
+  ASSERT_TRUE(farm.cluster().await_ready());
+  farm.cluster().on(NodeId{3}, [](Node& node) { node.note_memory(16UL << 30, 900 << 20); });
+  farm.cluster().run_for(3s);
+  farm.start({Uid{1}, "set -m; i=0; while [ $((i += 1)) -le 100 ]; do sleep 100 & done; wait"});
+  farm.cluster().run_for(200ms);
+  std::map<int, int> counts = count_by_node(farm);
+  EXPECT_EQ(counts[3], 0);
+  EXPECT_GT(counts[4], 10);
 }
 
 }  // namespace

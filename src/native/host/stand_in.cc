@@ -48,6 +48,7 @@ StandIn::StandIn(const StandIn& parent, bridge::Key key)
 
 StandIn::~StandIn() {
   if (agent_ == nullptr) return;
+  announce_leaving();
   set_footprint({});
   if (!is_gone_ || has_asked_spawner_) agent_->link().send(bridge::State{state_.process, Order::forget});
   agent_->remove(state_.process);
@@ -216,6 +217,10 @@ void StandIn::announce() {
   services_->hooks.running(*self_, real_pid_);
 }
 
+void StandIn::announce_leaving() {
+  if (std::exchange(is_announced_, false) && services_->hooks.leaving) services_->hooks.leaving(*self_);
+}
+
 void StandIn::stop() {
   run_again();
   is_busy_ = false;
@@ -234,6 +239,7 @@ void StandIn::on_signalled(const SignalInfo& info) {
 
 bool StandIn::finish() {
   if (agent_ == nullptr) return true;
+  announce_leaving();
   state_.order = Order::finish;
   copy_timer_.cancel();
   state_.ios = ios_->abandon();
@@ -264,6 +270,7 @@ Pproc::Freeze StandIn::freeze(NodeId to) {
   if (is_gone_) return {Freeze::State::refused, "it has ended"};
   if (state_.order != Order::freeze) {
     run_again();
+    announce_leaving();
     state_.order = Order::freeze;
     state_.destination = to;
     ++state_.freezes;

@@ -98,6 +98,7 @@ class StandIn final : public Pproc {
   void end(Status status, std::string why);
   void set_footprint(Footprint latest);
   void announce();
+  void announce_leaving();
   void serve();
   void take_on_debt();
   void start_call(const bridge::Call& call);
