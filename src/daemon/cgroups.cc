@@ -39,6 +39,38 @@ std::string value_in(const fs::path& file, std::string_view key) {
   return {};
 }
 
+bool is_version_1(const fs::path& folder) { return ::access((folder / "memory.limit_in_bytes").c_str(), F_OK) == 0; }
+
+// The process's cgroup in the hierarchy that has the memory controller, or empty. A line of the file is
+// NUMBER:CONTROLLERS:PATH, and that of version 2 names no controllers.
+fs::path cgroup_of(const fs::path& process) {
+  fs::path unified;
+  std::ifstream lines(process / "cgroup");
+  for (std::string line; std::getline(lines, line);) {
+    const std::size_t first = line.find(':'), second = line.find(':', first + 1);
+    if (second == std::string::npos) continue;
+    const std::string controllers = "," + line.substr(first + 1, second - first - 1) + ",";
+    if (controllers.find(",memory,") != std::string::npos) return line.substr(second + 1);
+    if (controllers == ",,") unified = line.substr(second + 1);
+  }
+  return unified;
+}
+
+// With no swap. A kernel that has none has no file for that.
+bool limit(const fs::path& folder, std::uint64_t bytes) {
+  if (is_version_1(folder)) {
+    set(folder / "memory.swappiness", "0");
+    return set(folder / "memory.limit_in_bytes", std::to_string(bytes));
+  }
+  set(folder / "memory.swap.max", "0");
+  return set(folder / "memory.max", std::to_string(bytes));
+}
+
+std::uint64_t kills_in(const fs::path& folder) {
+  const char* events = is_version_1(folder) ? "memory.oom_control" : "memory.events";
+  return std::strtoull(value_in(folder / events, "oom_kill ").c_str(), nullptr, 10);
+}
+
 // The kernel refuses to remove one that still has a process.
 void remove_empty_cgroups(const fs::path& folder, const std::set<fs::path>& wanted) {
   std::error_code error;
@@ -54,26 +86,30 @@ bool may_confine(pid_t real_pid, Uid user, const fs::path& node_folder) {
   const fs::path process = fmt::format("/proc/{}", real_pid);
   const std::string uids = value_in(process / "status", "Uid:\t");
   if (user != root_uid && !uids.starts_with(fmt::format("{}\t", static_cast<uid_t>(user)))) return false;
-  const fs::path cgroup = value_in(process / "cgroup", "0::");
+  const fs::path cgroup = cgroup_of(process);
   if (cgroup.empty()) return false;
   const bool is_in_need = cgroup.filename().native().starts_with("need-") &&
                           node_folder.native().ends_with(cgroup.parent_path().native());
-  return is_in_need || cgroup == value_in("/proc/self/cgroup", "0::");
+  return is_in_need || cgroup == cgroup_of("/proc/self");
 }
 
 }  // namespace
 
-// A cgroup that shares a controller out may hold no process itself, and a service manager starts us in it.
+// In version 2, a cgroup that shares a controller out may hold no process itself, and a service manager starts us in it.
 net::Outcome<fs::path> Cgroups::prepare(const fs::path& subtree, NodeId node) {
+  const fs::path folder = subtree / fmt::format("node-{}", number_of(node));
+  if (is_version_1(subtree)) {
+    if (!make(folder)) return net::system_failure(fmt::format("cgroup: {} must be ours to change", subtree.native()));
+    return folder;
+  }
   if (value_in(subtree / "cgroup.controllers", "").find("memory") == std::string::npos)
     return net::failure(
-        fmt::format("cgroup: {} is no cgroup v2 with the memory controller", subtree.native()));
+        fmt::format("cgroup: {} is no cgroup with the memory controller", subtree.native()));
   std::ifstream members(subtree / "cgroup.procs");
   for (std::string pid; std::getline(members, pid);) {
     if (pid == std::to_string(::getpid()) && make(subtree / "daemon"))
       set(subtree / "daemon/cgroup.procs", pid);
   }
-  const fs::path folder = subtree / fmt::format("node-{}", number_of(node));
   if (!set(subtree / "cgroup.subtree_control", "+memory") || !make(folder) ||
       !set(folder / "cgroup.subtree_control", "+memory")) {
     return net::system_failure(
@@ -106,13 +142,9 @@ void Cgroups::confine(const Vproc& process, pid_t real_pid) {
   const bool is_new = kills_seen_.try_emplace(tenancy->hold).second;
   boost::asio::post(worker_, [this, is_new, real_pid, user = process.job().uid, bytes = hold->amount.memory,
                               folder = folder_of(tenancy->hold)] {
-    if (is_new) {
-      if (!make(folder) || !set(folder / "memory.max", std::to_string(bytes)))
-        return spdlog::warn("cannot make the cgroup {}: {}", folder.native(), std::strerror(errno));
-      set(folder / "memory.swap.max", "0");  // A kernel without swap has no such file.
-    }
-    const bool is_there =
-        fs::path(value_in(fmt::format("/proc/{}/cgroup", real_pid), "0::")).filename() == folder.filename();
+    if (is_new && (!make(folder) || !limit(folder, bytes)))
+      return spdlog::warn("cannot make the cgroup {}: {}", folder.native(), std::strerror(errno));
+    const bool is_there = cgroup_of(fmt::format("/proc/{}", real_pid)).filename() == folder.filename();
     if (is_there || !may_confine(real_pid, user, folder_)) return;
     if (!set(folder / "cgroup.procs", std::to_string(real_pid)) && errno != ESRCH)
       spdlog::warn("cannot put a program in the cgroup {}: {}", folder.native(), std::strerror(errno));
@@ -124,8 +156,7 @@ bool Cgroups::was_killed_for_memory(const Vproc& process) {
   const Tenancy* tenancy = Kernel::tenancy_of(process);
   const auto seen = tenancy != nullptr ? kills_seen_.find(tenancy->hold) : kills_seen_.end();
   if (seen == kills_seen_.end()) return false;
-  const std::string kills = value_in(folder_of(seen->first) / "memory.events", "oom_kill ");
-  if (std::strtoull(kills.c_str(), nullptr, 10) <= seen->second) return false;
+  if (kills_in(folder_of(seen->first)) <= seen->second) return false;
   ++seen->second;
   return true;
 }

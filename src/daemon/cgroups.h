@@ -1,4 +1,4 @@
-// Has the kernel hold each need's real programs to its memory, in a subtree of cgroup v2 that the operator
+// Has the kernel hold each need's real programs to its memory, in a subtree of cgroups, of version 1 or 2, that the operator
 // has given to the daemon. room::MemoryWatch goes on beside it, for what a program had before it was put
 // there.
 #pragma once
@@ -18,7 +18,7 @@ class Cgroups {
   // Once, before the daemon starts any process. Gives the node's own folder in the subtree.
   static net::Outcome<std::filesystem::path> prepare(const std::filesystem::path& subtree, NodeId node);
 
-  // Takes the host's ProgramHooks, and adds itself to RoomHooks::released.
+  // Adds itself to the host's ProgramHooks and to RoomHooks::released.
   Cgroups(std::filesystem::path folder, room::Room& room, NativeHost& programs);
   ~Cgroups();
 

@@ -1,9 +1,11 @@
 """Memory limits that the kernel enforces.
 
-They need an empty cgroup v2 with the memory controller, which the tests may change. As root:
+They need an empty cgroup with the memory controller, which the tests may change. As root:
 
     echo +memory >/sys/fs/cgroup/cgroup.subtree_control; mkdir /sys/fs/cgroup/vp-test
     VP_TEST_CGROUP=/sys/fs/cgroup/vp-test ctest --test-dir build -R e2e_cgroups -V
+
+Where the controller is bound to version 1, make and name /sys/fs/cgroup/memory/vp-test instead.
 """
 import os
 import subprocess
@@ -15,6 +17,8 @@ from harness import VP, ClusterTest, eventually
 SUBTREE = os.environ.get("VP_TEST_CGROUP")
 PYTHON = "/usr/bin/python3"
 MIB = 1 << 20
+IS_VERSION_1 = SUBTREE and Path(SUBTREE, "memory.limit_in_bytes").exists()
+LIMIT, EVENTS = ("memory.limit_in_bytes", "memory.oom_control") if IS_VERSION_1 else ("memory.max", "memory.events")
 
 
 def config_of(cluster, node):
@@ -29,7 +33,7 @@ class Settings(ClusterTest):
         config = original.with_name("wrong.toml")
         config.write_text(f'cgroup = "{self.cluster.files}"\n{original.read_text()}')
         done = subprocess.run([Path(VP).with_name("vpd"), "--config", config], capture_output=True, text=True, timeout=60)
-        self.assertRan(done, 2, stderr="is no cgroup v2 with the memory controller")
+        self.assertRan(done, 2, stderr="is no cgroup with the memory controller")
 
 
 @unittest.skipUnless(SUBTREE, "VP_TEST_CGROUP names no cgroup for the tests")
@@ -61,10 +65,10 @@ class Limits(ClusterTest):
             f() {{ /bin/sleep 1000 & small=$!; {hog} <&3 & wait $!; echo "$? $WAIT_REASON"; read go; kill -0 $small && kill $small; }}
             need -m 150M f""")
         eventually(lambda: len(self.members()) == 3, "the programs to be confined")
-        ours, = (cgroup for cgroup in self.cgroups() if int((cgroup / "memory.max").read_text()) == 150 * MIB)
+        ours, = (cgroup for cgroup in self.cgroups() if int((cgroup / LIMIT).read_text()) == 150 * MIB)
         client.send("\n")
         self.assertEqual(client.line(), "137 killed for memory")
-        self.assertIn("oom_kill 1\n", (ours / "memory.events").read_text())
+        self.assertIn("oom_kill 1\n", (ours / EVENTS).read_text())
         client.send("\n")
         self.assertEqual(client.status(), 0)
         self.assertEqual(self.cluster.job(neighbour.job)["failed"], 0)
