@@ -8,7 +8,6 @@
 #include <boost/asio/post.hpp>
 #include <cstring>
 #include <fstream>
-#include <set>
 
 #include "base/callbacks.h"
 
@@ -39,7 +38,9 @@ std::string value_in(const fs::path& file, std::string_view key) {
   return {};
 }
 
-bool is_version_1(const fs::path& folder) { return ::access((folder / "memory.limit_in_bytes").c_str(), F_OK) == 0; }
+bool is_version_1(const fs::path& folder) {
+  return ::access((folder / "memory.limit_in_bytes").c_str(), F_OK) == 0;
+}
 
 // The process's cgroup in the hierarchy that has the memory controller, or empty. A line of the file is
 // NUMBER:CONTROLLERS:PATH, and that of version 2 names no controllers.
@@ -71,13 +72,13 @@ std::uint64_t kills_in(const fs::path& folder) {
   return std::strtoull(value_in(folder / events, "oom_kill ").c_str(), nullptr, 10);
 }
 
-// The kernel refuses to remove one that still has a process.
-void remove_empty_cgroups(const fs::path& folder, const std::set<fs::path>& wanted) {
+std::set<fs::path> cgroups_of_needs(const fs::path& folder) {
+  std::set<fs::path> found;
   std::error_code error;
   for (fs::directory_iterator entry(folder, error), end; !error && entry != end; entry.increment(error)) {
-    if (entry->path().filename().native().starts_with("need-") && !wanted.contains(entry->path()))
-      ::rmdir(entry->path().c_str());
+    if (entry->path().filename().native().starts_with("need-")) found.insert(entry->path());
   }
+  return found;
 }
 
 // The number comes from the job's agent, so it must be shown to name one of that user's programs of ours:
@@ -95,16 +96,17 @@ bool may_confine(pid_t real_pid, Uid user, const fs::path& node_folder) {
 
 }  // namespace
 
-// In version 2, a cgroup that shares a controller out may hold no process itself, and a service manager starts us in it.
+// In version 2, a cgroup that shares a controller out may hold no process itself, and a service manager
+// starts us in it.
 net::Outcome<fs::path> Cgroups::prepare(const fs::path& subtree, NodeId node) {
   const fs::path folder = subtree / fmt::format("node-{}", number_of(node));
   if (is_version_1(subtree)) {
-    if (!make(folder)) return net::system_failure(fmt::format("cgroup: {} must be ours to change", subtree.native()));
+    if (!make(folder))
+      return net::system_failure(fmt::format("cgroup: {} must be ours to change", subtree.native()));
     return folder;
   }
   if (value_in(subtree / "cgroup.controllers", "").find("memory") == std::string::npos)
-    return net::failure(
-        fmt::format("cgroup: {} is no cgroup with the memory controller", subtree.native()));
+    return net::failure(fmt::format("cgroup: {} is no cgroup with the memory controller", subtree.native()));
   std::ifstream members(subtree / "cgroup.procs");
   for (std::string pid; std::getline(members, pid);) {
     if (pid == std::to_string(::getpid()) && make(subtree / "daemon"))
@@ -123,7 +125,10 @@ Cgroups::Cgroups(fs::path folder, room::Room& room, NativeHost& programs)
   add_listener(programs.hooks().running, std::bind_front(&Cgroups::confine, this));
   programs.hooks().was_killed_for_memory = std::bind_front(&Cgroups::was_killed_for_memory, this);
   add_listener(room.hooks().released, std::bind_front(&Cgroups::release, this));
-  boost::asio::post(worker_, [this] { remove_empty_cgroups(folder_, {}); });
+  boost::asio::post(worker_, [this] {
+    unwanted_ = cgroups_of_needs(folder_);
+    remove_unwanted();
+  });
 }
 
 Cgroups::~Cgroups() {
@@ -142,6 +147,7 @@ void Cgroups::confine(const Vproc& process, pid_t real_pid) {
   const bool is_new = kills_seen_.try_emplace(tenancy->hold).second;
   boost::asio::post(worker_, [this, is_new, real_pid, user = process.job().uid, bytes = hold->amount.memory,
                               folder = folder_of(tenancy->hold)] {
+    unwanted_.erase(folder);
     if (is_new && (!make(folder) || !limit(folder, bytes)))
       return spdlog::warn("cannot make the cgroup {}: {}", folder.native(), std::strerror(errno));
     const bool is_there = cgroup_of(fmt::format("/proc/{}", real_pid)).filename() == folder.filename();
@@ -161,12 +167,23 @@ bool Cgroups::was_killed_for_memory(const Vproc& process) {
   return true;
 }
 
-// One whose last program is slow to go is removed with a later one.
 void Cgroups::release(HoldId id) {
   if (kills_seen_.erase(id) == 0) return;
-  std::set<fs::path> wanted;
-  for (const auto& [other, kills] : kills_seen_) wanted.insert(folder_of(other));
-  boost::asio::post(worker_, [this, wanted = std::move(wanted)] { remove_empty_cgroups(folder_, wanted); });
+  boost::asio::post(worker_, [this, folder = folder_of(id)] {
+    unwanted_.insert(folder);
+    remove_unwanted();
+  });
+}
+
+// The kernel refuses while a cgroup's last program is still dying.
+void Cgroups::remove_unwanted() {
+  std::erase_if(unwanted_,
+                [](const fs::path& folder) { return ::rmdir(folder.c_str()) == 0 || errno != EBUSY; });
+  if (unwanted_.empty()) return;
+  removal_timer_.expires_after(250ms);
+  removal_timer_.async_wait([this](boost::system::error_code cancelled) {
+    if (!cancelled) remove_unwanted();
+  });
 }
 
 }  // namespace vproc
