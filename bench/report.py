@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Turns results.json into the tables and plots of docs/performance.md, between its two markers."""
+"""Turns results.json into the tables and plots of journal/full-benchmark.md, between its two markers."""
 import argparse
 import json
 import re
@@ -133,7 +133,7 @@ def plot_churn(results, folder):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--results", type=Path, default=RESULTS)
-    parser.add_argument("--page", type=Path, default=HERE.parent / "docs/performance.md")
+    parser.add_argument("--page", type=Path, default=HERE.parent / "journal/full-benchmark.md")
     options = parser.parse_args()
     results = json.loads(options.results.read_text())
     matplotlib.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "vproc"})

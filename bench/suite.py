@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs every benchmark behind docs/performance.md, and keeps the latest figures of each in results.json.
+"""Runs every benchmark behind journal/full-benchmark.md, and keeps the latest figures of each in results.json.
 
 At full size it wants 32 cores, 64 GiB and a machine that is doing nothing else.
 The peers need root.

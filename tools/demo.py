@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A tour of a cluster on this machine: launch a shot, move it about, lose a node, press Ctrl-C.
+"""A tour of a cluster on this machine: move a real program, launch a shot, move it about, lose a node, press Ctrl-C.
 
 usage: demo.py VP [--nodes N]
 """
@@ -16,6 +16,14 @@ import time
 from pathlib import Path
 
 SHOT = Path(__file__).with_name("demo-shot.sh")
+# It holds 64 MiB, and folds all of it into a checksum for each line that it reads.
+REAL_PROGRAM = """import hashlib, os, sys
+scene, checksum = bytearray(range(256)) * (1 << 18), hashlib.sha256()
+print(os.getpid(), flush=True)
+for frame, _ in enumerate(sys.stdin):
+    scene[frame << 20] += 1
+    checksum.update(scene)
+    print(checksum.hexdigest()[:16], flush=True)"""
 WORKER = "sleep 86400"
 WORKERS_A_NODE, WORKERS_A_GROUP = 20, 80
 now = time.monotonic
@@ -72,6 +80,21 @@ class Demo:
         self.vp("cluster", "up", "--nodes", self.nodes)
         show(f"up in {now() - began:.1f} s")
         self.vp("balance", "off", quiet=True)  # The demo must know who is on the node that it kills.
+
+    def move_a_real_program(self):
+        heading("Move an unmodified Python, which holds 64 MiB, from node to node. Its answers must be those of plain Linux")
+        command, stops = [sys.executable, "-c", REAL_PROGRAM], random.sample(range(1, self.nodes + 1), 4)
+        _, *wanted = subprocess.run(command, input="\n" * len(stops), capture_output=True, text=True).stdout.split()
+        print("  $ vp run python3 -c ...", flush=True)
+        with subprocess.Popen([self.program, "run", *command], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as job:
+            pid = int(job.stdout.readline())
+            for node, checksum in zip(stops, wanted, strict=True):
+                self.vp("migrate", pid, node)
+                print(file=job.stdin, flush=True)
+                require(job.stdout.readline().strip() == checksum, "the program's answer changed")
+                row, = json.loads(self.vp("ps", "--pid", pid, "--json", quiet=True))
+                show(f"process {pid} is on node {row['node']}, and its checksum is {checksum}, as on Linux")
+        require(job.returncode == 0, "the program failed")
 
     def launch(self):
         heading(f"Launch a shot: a shell script that forks {self.workers:,} workers in {self.groups} process groups")
@@ -136,10 +159,10 @@ class Demo:
         require(not self.processes(), "processes are left")
 
     def clean_up(self):
-        heading("Clean up")
+        """It prints nothing, since a closed output may be why the tour has ended."""
         if self.shot:
             self.shot.kill()
-        self.vp("cluster", "down")
+        self.vp("cluster", "down", quiet=True)
 
 
 def main():
@@ -155,6 +178,7 @@ def main():
         os.environ["VP_CLUSTER"] = f"{folder}/cluster"
         try:
             demo.start_cluster()
+            demo.move_a_real_program()
             demo.launch()
             demo.move()
             demo.press_ctrl_c(lost=demo.kill_a_node())
