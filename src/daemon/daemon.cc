@@ -357,7 +357,8 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   net::Welcome welcome{config_.node, {serving, view.coordinators.size()}};
   const auto is_remote = [&](const Member& member) { return member.machine != config_.machine; };
   const bool needs_passport = client.wants_passport || std::ranges::any_of(view.members, is_remote);
-  if (!client.ticket && needs_passport && !may_be_in_job(connection->channel().fd())) {
+  if (!client.ticket && needs_passport && client.could_read_passport &&
+      !may_be_in_job(connection->channel().fd())) {
     welcome.passport = {credentials_.issue(identity, view.number)};
     for (const Member& member : view.members) welcome.passport->addresses[member.node] = member.address;
   }

@@ -165,7 +165,8 @@ Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, std::string
         number_of(self_), wire_version, version));
   }
   if (!decoded) return failure("the greeting was damaged");
-  return std::visit([&](const auto& caller) { return admit(connection, caller); }, decoded->caller);
+  if (is_client) return admit(connection, std::get<ClientHello>(decoded->caller), version);
+  return admit(connection, std::get<NodeHello>(decoded->caller));
 }
 
 Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const NodeHello& hello) {
@@ -181,7 +182,8 @@ Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const NodeH
   return {};
 }
 
-Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const ClientHello& hello) {
+Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const ClientHello& hello,
+                      std::uint32_t version) {
   const Tls* tls = connection->channel().tls();
   if (tls == nullptr) {
     auto identity = peer_identity(connection->channel().fd());
@@ -189,7 +191,8 @@ Outcome<> Gate::admit(const std::shared_ptr<Connection>& connection, const Clien
     // Root may do anything through vproc, and its programs have every capability of the daemon's.
     if (identity->uid == root_uid && is_peer_confined(connection->channel().fd()))
       return failure("the caller is root but lacks some of root's capabilities; call as another user");
-    hooks_.client(connection, {std::move(*identity), std::nullopt, hello.wants_passport});
+    hooks_.client(connection,
+                  {std::move(*identity), std::nullopt, hello.wants_passport, version == wire_version});
     return {};
   }
   if (!hello.claims || key_name_of(*hello.claims) != tls->key_name())

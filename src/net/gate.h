@@ -18,6 +18,7 @@ struct ProvenClient {
   Identity identity;
   std::optional<Claims> ticket;  // Empty for a caller on a Unix socket.
   bool wants_passport = false;
+  bool could_read_passport = true;
 };
 
 // The first two must call Connection::serve on a connection that they keep.
@@ -52,7 +53,8 @@ class Gate final : private Connection::Owner, private Poller::Watcher {
   void drop_strangers_from_before(Instant limit);
   Outcome<> admit(const std::shared_ptr<Connection>& connection, std::string_view hello);
   Outcome<> admit(const std::shared_ptr<Connection>& connection, const NodeHello& hello);
-  Outcome<> admit(const std::shared_ptr<Connection>& connection, const ClientHello& hello);
+  Outcome<> admit(const std::shared_ptr<Connection>& connection, const ClientHello& hello,
+                  std::uint32_t version);
 
   Poller& poller_;
   Listeners listeners_;

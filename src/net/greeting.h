@@ -13,8 +13,8 @@
 
 namespace vproc::net {
 
-// A client's greeting and its answer have not changed since this version.
-inline constexpr std::uint32_t oldest_client_greeting = 4;
+// A client's greeting and its answer have not changed since this version, unless they hold a ticket.
+inline constexpr std::uint32_t oldest_client_greeting = 3;
 
 struct ClientHello {
   std::optional<Claims> claims;  // Over TLS: those of the ticket whose key opened the connection.

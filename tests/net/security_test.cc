@@ -74,6 +74,11 @@ TEST_F(SecurityTest, TcpWithoutTlsIsRefused) {
   EXPECT_EQ(greet(Channel(connect_tcp(address)), {.caller = ClientHello{}}), "closed");
 }
 
+TEST_F(SecurityTest, AnOlderClientIsWelcomeOnItsOwnMachine) {
+  EXPECT_EQ(greet(locally(), {.version = oldest_client_greeting}), "welcome");
+  EXPECT_LT(oldest_client_greeting, wire_version);
+}
+
 TEST_F(SecurityTest, AnotherVersionIsToldWhatToDo) {
   EXPECT_TRUE(greet(locally(), {.version = wire_version + 1}).ends_with("install the same vproc everywhere"));
 }
