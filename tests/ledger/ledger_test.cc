@@ -271,6 +271,17 @@ TEST_F(LedgerTest, FinishedJobsExpireByNumberAndByAgeAndRunningOnesNever) {
   EXPECT_EQ(list(others[2])[0].id, running);
 }
 
+TEST_F(LedgerTest, OneUsersManyJobsDoNotExpireAnothers) {
+  options.max_finished = 4;
+  form();
+  at(others[0], [](Office& office) { office.user = Uid{8}; });
+  const JobId overnight = start(others[0], {.code = 3});
+  for (int jobs = 0; jobs < 10; ++jobs) start(others[1], {});
+  cluster->run_for(3s);
+  EXPECT_EQ(list(others[2]).size(), 4U);
+  EXPECT_EQ(wait(others[2], overnight), Status::exited(3));
+}
+
 TEST_F(LedgerTest, AJobThatEndsAfterAJumpOfTheClockIsStillTheLatest) {
   options.max_finished = 2;
   form();

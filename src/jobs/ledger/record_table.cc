@@ -73,19 +73,37 @@ JobPage RecordTable::list(JobId from) const {
   return page;
 }
 
-// Every coordinator applies the same rule by itself, so expiry needs no message.
+// Every coordinator applies the same rule by itself, so expiry needs no message. When there are too many
+// records, the oldest of the user who has most goes, so that nobody's flood of jobs takes another's status.
 void RecordTable::expire() {
-  std::vector<std::pair<Instant, JobId>> finished;
-  for (const auto& [job, entry] : entries_) {
-    if (entry.ended_at) finished.emplace_back(*entry.ended_at, job);
-  }
-  std::ranges::sort(finished, std::greater{});
+  using Finished = std::vector<std::pair<Instant, JobId>>;  // The oldest is last.
   const LedgerOptions& options = context_.options;
   const Instant now = context_.timers.now();
-  for (; !finished.empty(); finished.pop_back()) {
-    const auto [ended, job] = finished.back();
-    const Duration left = options.retention - (now - ended);
-    if (left > 0s && finished.size() <= options.max_finished) return expiry_.set(left + 1ms);
+  std::vector<JobId> due;
+  std::map<Uid, Finished> by_user;
+  std::size_t count = 0;
+  for (const auto& [job, entry] : entries_) {
+    if (!entry.ended_at) continue;
+    const Duration left = options.retention - (now - *entry.ended_at);
+    if (left <= 0s) {
+      due.push_back(job);
+      continue;
+    }
+    expiry_.set_within(left + 1ms);
+    by_user[entry.record().uid].emplace_back(*entry.ended_at, job);
+    ++count;
+  }
+  for (auto& [user, finished] : by_user) std::ranges::sort(finished, std::greater{});
+  const auto keeps_less = [](const auto& one, const auto& other) {
+    if (one.second.size() != other.second.size()) return one.second.size() < other.second.size();
+    return !one.second.empty() && one.second.back() > other.second.back();
+  };
+  for (; count > options.max_finished; --count) {
+    Finished& most = std::ranges::max_element(by_user, keeps_less)->second;
+    due.push_back(most.back().second);
+    most.pop_back();
+  }
+  for (const JobId job : due) {
     entries_.erase(job);
     context_.kernel.unreserve(job);
     expired_(job);
