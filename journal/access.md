@@ -39,3 +39,12 @@ old and new, new and old, new. etcd reads that list only as it starts, hence the
 ## Root
 
 A squash of root cannot be a defence on a machine that holds the secret, and the documents say so. It is the default only where a node takes no work. Elsewhere root is the operator, who must be able to drain and to kill.
+
+## What reading the ledger as an attacker found
+
+None of these was carried out; each was found by reading, and has a test of its mend.
+
+- **Request IDs came from XXH3,** over a user's ID and a number that the client chooses. The ID of a job's hang-up is known beforehand, and that hash is not made to resist inversion, so a stranger might have spent it first. They now come from SHA-256.
+- **A thousand short jobs expired everybody else's finished ones,** and with them an overnight job's status. Now the user who has most loses the oldest.
+- **Nothing bounded one user's records.** A detached job with `--retry` keeps up to 128 KiB, so some 16,000 of them fill etcd, which then takes no write, not even a view. Asking the coordinators before each start would add a round trip to every job,
+  and putting off one user's writes would hold up each change of view, which waits for them. So the first coordinator tells all nodes who is beyond an allowance. It looks five times a second, and only while records are being submitted.

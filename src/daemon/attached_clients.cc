@@ -139,6 +139,8 @@ void AttachedClients::note_stop(const Session& session, bool stopped,
                                 const ClientCall<client::ClientStops>& call) {
   const auto attachment = attachments_.find(&session);
   if (attachment == attachments_.end()) return call.fail(Error::unavailable, "this connection has no job");
+  if (stopped && ledger_.excess_of(attachment->second->job.uid) == Excess::written)
+    return call.fail(Error::unavailable, too_fast);
   record_stop(*attachment->second, stopped, [call] { call.reply(); });
 }
 

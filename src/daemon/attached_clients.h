@@ -16,6 +16,7 @@ namespace vproc {
 
 class AttachedClients {
  public:
+  static constexpr const char* too_fast = "your jobs' records are changing faster than one user's may";
   using JobCall = ClientCall<client::AttachJob>;
 
   // Also serves StreamFrame, ClientStops and DetachJob, and takes StreamHooks::locate_client and

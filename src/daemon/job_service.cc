@@ -113,6 +113,13 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
   if (const auto ban = session.restrictions.ban ? session.restrictions.ban() : std::nullopt)
     return call.fail(Error::refused, *ban);
+  const Excess excess = ledger_.excess_of(session.caller().uid);
+  if (excess == Excess::written) return call.fail(Error::unavailable, AttachedClients::too_fast);
+  if (excess == Excess::kept) {
+    return call.fail(Error::refused,
+                     "your unfinished jobs have all the room in the cluster's records that one user may; "
+                     "those with --retry take most, since their environment is kept");
+  }
   const auto here = number_of(node_.roster().here());
   if (node_.roster().is_draining(node_.roster().here()))
     return call.fail(Error::unavailable, fmt::format("node {} is draining", here));
@@ -258,6 +265,8 @@ void JobService::attach(Session& session, AttachJob request, const ClientCall<At
     if (!session.caller().may_control(job->uid)) return call.fail(Error::not_permitted);
     if (job->ended) return AttachedClients::tell_end(*job, call);
     if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
+    if (ledger_.excess_of(job->uid) == Excess::written)
+      return call.fail(Error::unavailable, AttachedClients::too_fast);
     session.own_job = job->id;
     clients_.take_over(session, request.client, *job, call);
   });

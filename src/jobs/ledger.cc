@@ -1,6 +1,7 @@
 #include "jobs/ledger.h"
 
 #include "base/callbacks.h"
+#include "jobs/ledger/allowances.h"
 #include "jobs/ledger/lost_jobs.h"
 #include "jobs/ledger/notice_board.h"
 #include "jobs/ledger/orphan_watch.h"
@@ -32,6 +33,7 @@ struct Ledger::Parts {
   QuerySender query_sender{context};
   RecordTable record_table{context, [this](JobId job) { record_server->note_expiry(job); }};
   OrphanWatch orphan_watch{context, submitter, record_table};
+  Allowances allowances{context, record_table};
   std::optional<RecordServer> record_server;
   std::optional<LostJobs> lost_jobs;
   LostJobs::Listeners listeners;
@@ -40,6 +42,7 @@ struct Ledger::Parts {
 Ledger::Parts::Parts(Context given) : context(std::move(given)) {
   context.on<Submit>([this](NodeId from, const Submit& submit) {
     if (record_server) record_server->on(from, submit);
+    allowances.note_submission(submit.record.id);
     if (lost_jobs && submit.record.status == Status::node_failure())
       lost_jobs->consider_rerun(submit.record.id);
   });
@@ -60,6 +63,7 @@ Ledger::Parts::Parts(Context given) : context(std::move(given)) {
     record_table.on_settled();
     if (record_server) record_server->respond();
     if (lost_jobs) lost_jobs->on_settled();
+    allowances.on_settled();
   });
   add_listener(context.kernel.hooks().leader_exited,
                [this](const LeaderExit& exit) { on_leader_exit(exit); });
@@ -74,6 +78,7 @@ void Ledger::Parts::on_view_change() {
   }
   query_sender.ask_again();
   orphan_watch.on_view_change();
+  allowances.on_view_change();
 
   const std::vector<NodeId>& coordinators = context.coordinators();
   const auto place = std::ranges::find(coordinators, context.roster.here());
@@ -178,6 +183,8 @@ Ledger::Ticket Ledger::await_status(JobId job, Answer done) {
 Ledger::Ticket Ledger::await_rerun(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::rerun, .job = job}, std::nullopt, std::move(done));
 }
+
+Excess Ledger::excess_of(Uid user) const { return parts_->allowances.excess_of(user); }
 
 const LedgerOptions& Ledger::options() const { return parts_->context.options; }
 

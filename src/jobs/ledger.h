@@ -23,6 +23,10 @@ struct Attacher {
   bool is_local = false;  // It is on this machine.
 };
 
+// Whether a user's records are beyond their allowance: those of unfinished jobs, or all that were lately
+// written.
+enum class Excess : std::uint8_t { none, kept, written };
+
 struct LedgerOptions {
   std::function<WallTime()> wall_clock;  // Required.
   Duration retention = 24h;              // Of finished jobs,
@@ -35,6 +39,9 @@ struct LedgerOptions {
   // Records are loaded and listed this many at a time. Each step on the way makes a copy, and the heap stays
   // as large as the copies once made it.
   std::size_t page_size = 100;
+  // Each user's allowance. etcd holds 2 GiB, and keeps every write for up to ten minutes.
+  std::size_t user_bytes_kept = 16 << 20;
+  std::size_t user_bytes_at_once = 128 << 20, user_bytes_a_second = 1 << 20;
 };
 
 // Calls are seen through coordinators' deaths. Callbacks never run inside the call, nor after the Ledger is
@@ -89,6 +96,8 @@ class Ledger {
   // while it is. The listener may give it a successor only in the view of that call, so it never has two.
   void on_rerun_owed(std::function<void(const JobRecord&)> listener);
 
+  // The caller should start no job for a user in any excess, and with `written` amend none at their wish.
+  Excess excess_of(Uid user) const;
   const LedgerOptions& options() const;
   // False while this node holds news that the store lacks. A daemon that is stopping waits a moment for it.
   bool is_flushed() const;

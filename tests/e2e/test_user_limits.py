@@ -81,6 +81,20 @@ class Neighbours(ClusterTest):
         self.assertUnharmed()
         self.assertKillable(storm)
 
+    def test_jobs_that_would_fill_the_store(self):
+        def start():
+            return self.cluster.vp("run", "--detach", "--retry", 1, "--output", "/dev/null", "-c", "sleep 1000",
+                                   user=ALICE, env={"BULK": "x" * 100_000})
+        jobs = []
+        while (done := start()).returncode == 0:
+            jobs.append(int(done.stdout))
+            self.assertLess(len(jobs), 2000)
+        self.assertRan(done, 1, "", "all the room in the cluster's records")
+        self.assertGreater(len(jobs), 100)
+        self.assertUnharmed()
+        self.cluster.must("kill", "-s", "KILL", "--", *(-job for job in jobs), user=ALICE)
+        eventually(lambda: self.cluster.vp("run", "-c", ":", user=ALICE).returncode == 0, "the user to have room again")
+
     def test_too_many_connections(self):
         for _ in range(60):
             self.connect().recv(1)

@@ -271,6 +271,33 @@ TEST_F(LedgerTest, FinishedJobsExpireByNumberAndByAgeAndRunningOnesNever) {
   EXPECT_EQ(list(others[2])[0].id, running);
 }
 
+TEST_F(LedgerTest, EveryNodeKnowsWhileAUsersRecordsAreBeyondTheirAllowance) {
+  options.user_bytes_kept = 25'000;
+  options.user_bytes_at_once = 100'000;
+  options.user_bytes_a_second = 10'000;
+  form();
+  const auto excess_of = [&](int user) {
+    cluster->run_for(1s);
+    return cluster->layers<Office>(others[2]).ledger.excess_of(Uid(user));
+  };
+  at(others[0], [](Office& office) { office.plan_to_keep = std::string(10'000, 'x'); });
+  for (int jobs = 0; jobs < 2; ++jobs) start(others[0], {.leader_lives = 1h});
+  EXPECT_EQ(excess_of(7), Excess::none);
+  start(others[0], {.leader_lives = 60s});
+  EXPECT_EQ(excess_of(7), Excess::kept);
+  EXPECT_EQ(excess_of(8), Excess::none);
+  cluster->restart(coordinators.front());
+  ASSERT_TRUE(cluster->await_ready());
+  EXPECT_EQ(excess_of(7), Excess::kept);
+  cluster->run_for(60s);
+  EXPECT_EQ(excess_of(7), Excess::none);
+
+  for (int jobs = 0; jobs < 20; ++jobs) start(others[0], {});
+  EXPECT_EQ(excess_of(7), Excess::written);
+  cluster->run_for(20s);
+  EXPECT_EQ(excess_of(7), Excess::none);
+}
+
 TEST_F(LedgerTest, OneUsersManyJobsDoNotExpireAnothers) {
   options.max_finished = 4;
   form();
