@@ -1,5 +1,5 @@
-// libFuzzer plays two users' clients against a simulated cluster. Each step of the input is a request, a raw
-// frame, a disconnection or a pause. `make fuzz-client` runs it.
+// libFuzzer plays two users' clients against a simulated cluster, beside a third user's job. Each step of the
+// input is a request, a raw frame, a disconnection or a pause. `make fuzz-client` runs it.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "base/invariant.h"
@@ -25,9 +25,9 @@ JobId start_target(FrameClient& owner) {
   return std::get<Attached>(*owner.await<JobEvent>(run, AnswerFrame::Kind::item)).job;
 }
 
-// The fuzzer could never guess a job's ID, so this byte stands for it.
-std::string with_id(std::string body, JobId job) {
-  const std::size_t mark = body.find('\xfe');
+// The fuzzer could never guess a job's ID, so a byte stands for it.
+std::string with_id(std::string body, char byte, JobId job) {
+  const std::size_t mark = body.find(byte);
   return mark == std::string::npos ? body : body.replace(mark, 1, encode(job));
 }
 
@@ -36,11 +36,16 @@ void play(FuzzedDataProvider input) {
   std::array<FrameClient, 3> clients{FrameClient(cluster, NodeId{1}), FrameClient(cluster, NodeId{2}),
                                      FrameClient(cluster, NodeId{1}, Uid{1001})};
   const JobId job = start_target(clients[0]);
+  // None of those clients is this user's, so nothing that they send may touch this job.
+  FrameClient victim(cluster, NodeId{2}, Uid{1002});
+  const CallId victims_run =
+      victim.start(StartJob{.launch = shell_text("(migrate 1; sleep 0.3; exit 7) & wait $!")});
+  const JobId victims = std::get<Attached>(*victim.await<JobEvent>(victims_run, AnswerFrame::Kind::item)).job;
   for (int step = 1; step <= max_steps && input.remaining_bytes() > 0; ++step) {
     FrameClient& client = clients[input.ConsumeIntegralInRange<std::size_t>(0, clients.size() - 1)];
     const auto action = input.ConsumeIntegralInRange<std::size_t>(0, names.size() + 2);
     if (action < names.size()) {
-      std::string body = with_id(input.ConsumeRandomLengthString(), job);
+      std::string body = with_id(with_id(input.ConsumeRandomLengthString(), '\xfe', job), '\xfd', victims);
       if (names[action] == StreamFrame::name) body = encode(body);
       const bool is_notice = names[action] == StreamFrame::name;
       client.send(encode(RequestFrame{
@@ -56,6 +61,8 @@ void play(FuzzedDataProvider input) {
   cluster.run_for(50ms);
   FrameClient bystander(cluster, NodeId{1});
   INVARIANT(bystander.await<Done>(bystander.start(Ping{}), AnswerFrame::Kind::reply), "the node is stuck");
+  const auto ended = victim.await<Status>(victims_run, AnswerFrame::Kind::reply);
+  INVARIANT(ended == Status::exited(7), "one user has harmed the job of another");
 }
 
 }  // namespace
