@@ -88,9 +88,10 @@ class Pproc {
   enum class Copying : std::uint8_t {
     caught_up,
     spoilt,   // The move must start over.
-    stalled,  // One of the hosts has long done nothing. It may be said until the commit.
   };
   virtual void copy_ahead(std::function<void(Copying)> /*on_change*/) {}
+  // Whether either host has long done nothing for the move under way, which is then given up.
+  virtual bool has_move_stalled() const { return false; }
   // Roughly how many bytes a move would send, where that is far more than a message's worth.
   virtual std::uint64_t move_cost() const { return 0; }
 

@@ -285,6 +285,20 @@ class Interruptions(Copying):
         self.assertCopyIsFreed()
 
 
+@needs_root
+class SmallMoves(ProgramTest):
+    def test_a_destination_agent_that_stays_stopped_is_given_up(self):
+        client = self.job(f"(migrate 2; exec {PYTHON} -c 'import os, time; print(0, flush=True); time.sleep(600)') &"
+                          "migrate 1; exec dash -c 'echo $$; read line; echo $line'", "--place", "here")
+        lines = sorted((client.line(), client.line()))
+        resident, = programs_in(self.cluster.files, "python")
+        hold = Hold(int(status_of(resident)["TracerPid"][0]))
+        self.addCleanup(hold.release)
+        self.assertEqual(self.cluster.vp("migrate", lines[1], 2).returncode, RETRYABLE)
+        client.send("still here\n")
+        self.assertEqual(client.line(), "still here")
+
+
 class WithoutTracking(ProgramTest):
     def test_a_node_that_does_not_copy_ahead_says_so_and_moves_a_program_frozen(self):
         for config in self.cluster.folder.glob("**/*.toml"):

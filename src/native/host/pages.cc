@@ -7,8 +7,8 @@ namespace {
 
 constexpr std::size_t least_window = 2, widest_window = 6;  // The widest leaves room in the link's own.
 constexpr Duration tolerable_queue = 10ms;
-// For either agent to get on with a copy. The destination's may first have to find files on a slow server.
-constexpr Duration copy_patience = 10s;
+// For either agent to get on with a move. The destination's may first have to find files on a slow server.
+constexpr Duration move_patience = 10s;
 
 }  // namespace
 
@@ -67,7 +67,7 @@ void StandIn::pass_on_want(Peer copy) {
   if (is_gone_ || copy.transfer != transfer() || copy.node != state_.destination) return;
   peer_ = copy;
   ++chunks_wanted_;
-  if (on_copied_) copy_timer_.set(copy_patience);
+  if (move_waits_since_) await_move_step();
   agent_->link().send(bridge::WantChunk{state_.process, copy.transfer});
 }
 
@@ -93,18 +93,17 @@ std::uint64_t StandIn::transfer() const {
 void StandIn::copy_ahead(std::function<void(Copying)> on_change) {
   state_.copying = state_.freezes;
   on_copied_ = std::move(on_change);
-  copy_timer_.set(copy_patience);
   run_again();
 }
 
 void StandIn::on(const bridge::Copied& copied) {
-  if (copied.transfer == state_.copying)
-    report_copy(copied.has_caught_up ? Copying::caught_up : Copying::spoilt);
+  const auto on_copied = on_copied_;  // It may end the copy.
+  if (on_copied && copied.transfer == state_.copying)
+    on_copied(copied.has_caught_up ? Copying::caught_up : Copying::spoilt);
 }
 
-void StandIn::report_copy(Copying how) {
-  const auto on_copied = on_copied_;  // It may end the copy.
-  if (on_copied) on_copied(how);
+bool StandIn::has_move_stalled() const {
+  return move_waits_since_ && services_->node.timers().now() - *move_waits_since_ >= move_patience;
 }
 
 }  // namespace vproc::stand_in

@@ -241,7 +241,6 @@ bool StandIn::finish() {
   if (agent_ == nullptr) return true;
   announce_leaving();
   state_.order = Order::finish;
-  copy_timer_.cancel();
   state_.ios = ios_->abandon();
   send_state();
   if (!is_gone_ && !timer_.is_set()) timer_.set(finish_patience);
@@ -274,6 +273,7 @@ Pproc::Freeze StandIn::freeze(NodeId to) {
     state_.order = Order::freeze;
     state_.destination = to;
     ++state_.freezes;
+    await_move_step();
     haste_.emplace();
   }
   if (!is_ready_ && !refusal_) serve();
@@ -281,6 +281,7 @@ Pproc::Freeze StandIn::freeze(NodeId to) {
 }
 
 void StandIn::save(Writer& image, NodeId /*to*/) {
+  if (!is_unstarted()) await_move_step();
   std::vector<const Io*> calls;
   calls.reserve(unanswered_.size());
   for (const bridge::IoKey key : unanswered_) calls.push_back(&ios_->get(key));
@@ -293,7 +294,7 @@ void StandIn::thaw() {
   run_again();
   state_.copying = 0;
   on_copied_ = nullptr;
-  copy_timer_.cancel();
+  move_waits_since_.reset();
   chunks_wanted_ = 0;
 }
 
@@ -404,6 +405,7 @@ void StandIn::on(bridge::Verdict verdict) {
     is_outline_ = image.is_outline = verdict.image.is_outline;
     image_ = std::move(image);
     unanswered_ = std::move(verdict.image.unanswered);
+    move_waits_since_.reset();  // Until it is saved, the move waits for its ties or its debt.
     take_on_debt();
   }
   is_ready_ = true;

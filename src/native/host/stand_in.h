@@ -33,6 +33,7 @@ class StandIn final : public Pproc {
   void thaw() override;
   Freeze prepare() override;
   void copy_ahead(std::function<void(Copying)> on_change) override;
+  bool has_move_stalled() const override;
   bool complete(Reader& rest, NodeId from) override;
   std::uint64_t move_cost() const override { return move_cost_; }
 
@@ -92,7 +93,7 @@ class StandIn final : public Pproc {
   void send_start(Image image);
   void run_again();
   std::uint64_t transfer() const;  // Of the original's memory, or 0.
-  void report_copy(Copying how);
+  void await_move_step() { move_waits_since_ = services_->node.timers().now(); }
   void join(std::shared_ptr<JobAgent> agent, bridge::Key key);
   void fail_to_start(int error);
   void end(Status status, std::string why);
@@ -151,7 +152,7 @@ class StandIn final : public Pproc {
   std::uint64_t chunks_wanted_ = 0;
   bool is_outline_ = false;  // The image is one, at either end.
   std::function<void(Copying)> on_copied_;
-  Timer copy_timer_{services_->node.timers(), [this] { report_copy(Copying::stalled); }};
+  std::optional<Instant> move_waits_since_;  // For the next step of either agent.
 
   Timer timer_;  // For a start that must wait, or for an end that is overdue.
   bool has_asked_spawner_ = false;

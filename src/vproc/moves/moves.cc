@@ -221,8 +221,6 @@ void Moves::on_copying(Pid pid, move::Attempt attempt, Pproc::Copying how) {
   Resident* process = moving(pid, attempt);
   if (process == nullptr) return;
   if (how == Pproc::Copying::spoilt) return postpone(*process);
-  if (how == Pproc::Copying::stalled)
-    return abandon(*process, {Error::unavailable, "the copying of its memory has stalled"});
   moves_.at(pid).has_caught_up = true;
   // A child may have changed group since the move began.
   claims_.confirm(unconfirmed_origins(*process), [this, pid, attempt] {
@@ -309,10 +307,13 @@ void Moves::give_up_on_silent_nodes() {
   const Roster& roster = roster_;
   std::vector<std::pair<Resident*, NodeId>> stuck;
   std::vector<std::pair<Pid, move::Attempt>> copied;
+  std::vector<Resident*> stalled;
   for (const auto& [pid, move] : moves_) {
     Resident* process = residents_.find(pid);
     const NodeId parent_node = parent_links_.node_of(process->pv.parent.pid);
-    if (move.step == Move::Step::copying && roster.is_alive(move.to)) {
+    if (process->pproc->has_move_stalled()) {
+      stalled.push_back(process);
+    } else if (move.step == Move::Step::copying && roster.is_alive(move.to)) {
       if (move.has_caught_up) copied.emplace_back(pid, move.attempt);
     } else if (!roster.is_alive(move.to) || roster.is_suspect(move.to.node)) {
       stuck.emplace_back(process, move.to.node);
@@ -329,6 +330,8 @@ void Moves::give_up_on_silent_nodes() {
       abandon(*process, about_node(Error::unavailable, node, "is not answering"));
     }
   }
+  for (Resident* process : stalled)
+    abandon(*process, {Error::unavailable, "its job's agent on one of the two nodes is not answering"});
   for (const auto& [pid, attempt] : copied) on_copying(pid, attempt, Pproc::Copying::caught_up);
   if (!moves_.empty()) watch_.set(watch_interval);
 }
