@@ -83,6 +83,11 @@ class Changes(Copying):
     def test_stores_by_the_program_and_by_the_kernel(self):
         self.assertSurvivesMoves("store", "zero", "kernel", "file")
 
+    def test_reads_that_a_device_makes_straight_into_memory(self):
+        client = self.launch(self.program("direct_reads"), "blocks")
+        self.move(client.pid, 12)
+        self.assertEndsWell(client)
+
     def test_dropped_pages(self):
         self.assertSurvivesMoves("store", "drop")
 

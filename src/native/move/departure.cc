@@ -47,14 +47,6 @@ bool complete(Mappings& brief, const Mappings& were_locked, const Process& proce
          stack != brief.end() && procfs::field(status, "\nVmStk:") << 10 == stack->size();
 }
 
-// A device writes such a file's bytes straight into memory, some time after the page counted as written.
-bool has_direct_io(const DescriptorImage& descriptors) {
-  return std::ranges::any_of(descriptors.opens, [](const DescriptorImage::Open& open) {
-    const auto* file = std::get_if<FileAtPath>(&open.source);
-    return file != nullptr && (file->flags & O_DIRECT) != 0;
-  });
-}
-
 // A network file system shows other machines what has been written only after a close, of any copy.
 void add_flushes(CallTable& table, const DescriptorImage& descriptors, int spare) {
   for (const DescriptorImage::Open& open : descriptors.opens) {
@@ -181,7 +173,7 @@ void Departure::finish_copying(Snapshot& snapshot, Window window) {
   if (!sender) throw Refusal("its move has been given up");
   const std::uint64_t size = procfs::own_memory(leader_.tid());
   blueprint_.accounts.copied_again = std::max(sender->bytes_sent(), size) - size + window.place.size;
-  sender->finish(snapshot.mappings, std::move(window), has_direct_io(blueprint_.descriptors));
+  sender->finish(snapshot.mappings, std::move(window));
 }
 
 Task Departure::read_timer_files(TimerFiles& files) {
@@ -210,8 +202,7 @@ Task Departure::ask_about_files(Injector& injector, NamelessCapture& nameless, S
 
 bool Departure::should_copy_ahead() const {
   return process_.services().may_copy_ahead && !process_.self().sender &&
-         procfs::own_memory(leader_.tid()) >= worth_copying_ahead && !has_direct_io(blueprint_.descriptors) &&
-         WriteTracker::is_supported();
+         procfs::own_memory(leader_.tid()) >= worth_copying_ahead && WriteTracker::is_supported();
 }
 
 Mappings Departure::read_mappings() const {

@@ -12,8 +12,6 @@ namespace {
 
 using procfs::Mapping;
 
-// Pages are protected just before they are read, so that what is written until then is sent only once.
-constexpr std::uint64_t protected_at_once = 4 << 20;
 constexpr std::uint64_t most_read_for_a_chunk = 16 << 20;  // Pages of zeros take no room in it.
 constexpr int most_looks = 3;
 constexpr std::size_t most_dropped_in_a_chunk = 1024;
@@ -53,14 +51,14 @@ void PageReader::begin_round(bool is_thorough) {
   }
   change_layout(std::move(mappings));
   survey();
+  protect();
 }
 
-void PageReader::begin_last_round(Mappings mappings, Window window, bool doubts_all) {
+void PageReader::begin_last_round(Mappings mappings, Window window) {
   if (!window.pieces.empty()) memory_ = Memory(pid_, std::move(window));
   is_last_round_ = true;
   change_layout(std::move(mappings));
   current_ -= doubted_;
-  if (doubts_all) current_.clear();
   survey();
 }
 
@@ -106,7 +104,6 @@ void PageReader::change_layout(Mappings mappings) {
 void PageReader::survey() {
   has_begun_ = false;
   needed_.clear();
-  protected_.clear();
   PageSet missing;
   const auto note = [&](Address start, Address end, WriteTracker::Page page) {
     current_ -= Interval(start, end);
@@ -130,7 +127,7 @@ void PageReader::survey() {
 
 bool PageReader::is_round_over() const {
   if (is_last_round_) return has_ended_;
-  return !mappings_told_ && dropped_.empty() && needed_.empty() && protected_.empty();
+  return !mappings_told_ && dropped_.empty() && needed_.empty();
 }
 
 ChunkHead PageReader::read_chunk(char* buffer) {
@@ -139,14 +136,13 @@ ChunkHead PageReader::read_chunk(char* buffer) {
   const bool is_arranged = !mappings_told_ && dropped_.empty();
   std::uint64_t filled = 0;
   for (std::uint64_t read = 0; is_arranged && filled < bridge::chunk_size && read < most_read_for_a_chunk;) {
-    if (protected_.empty()) protect_more();
-    const std::vector<Extent> extents = take_protected(bridge::chunk_size - filled);
+    const std::vector<Extent> extents = take_needed(bridge::chunk_size - filled);
     if (extents.empty()) break;
     read_into(head, extents, buffer, filled);
     read += size_of(extents);
   }
   head.has_failed = has_failed_;
-  head.is_last = has_failed_ || (is_last_round_ && is_arranged && needed_.empty() && protected_.empty());
+  head.is_last = has_failed_ || (is_last_round_ && is_arranged && needed_.empty());
   has_ended_ = head.is_last;
   return head;
 }
@@ -175,35 +171,29 @@ const Mapping& PageReader::mapping_at(Address at) const {
 }
 
 // Protection also catches pages that have been written since the survey, and those must then be read too.
-void PageReader::protect_more() {
-  if (needed_.empty()) return;
-  const Address start = needed_.begin()->lower();
-  const Mapping& mapping = mapping_at(start);
-  Address end = start;
-  for (std::uint64_t room = protected_at_once; room > 0 && !needed_.empty();) {
-    const Interval next = *needed_.begin();
-    if (next.lower() >= mapping.end) break;
-    end = std::min({next.upper(), mapping.end, next.lower() + room});
-    room -= end - next.lower();
-    protected_ += Interval(next.lower(), end);
-    needed_ -= Interval(next.lower(), end);
-  }
-  if (is_last_round_) return;
+void PageReader::protect() {
   const auto note = [&](Address from, Address to, WriteTracker::Page) {
-    protected_ += Interval(from, to);
+    needed_ += Interval(from, to);
     current_ -= Interval(from, to);
   };
-  if (!tracker_->protect(start, end, mapping.is_file(), note)) current_ -= Interval(start, end);
+  for (const Mapping& mapping : layout_) {
+    const Interval whole(mapping.start, mapping.end);
+    if (!boost::icl::intersects(needed_, whole)) continue;
+    if (!tracker_->protect(mapping.start, mapping.end, mapping.is_file(), note)) current_ -= whole;
+  }
+  // An asynchronous read outlasts its call, but not its context, which has a mapping.
+  if (!needed_.empty() && procfs::read(pid_, "maps").find("/[aio]") != std::string::npos) doubted_ += needed_;
 }
 
 // All are in one mapping.
-std::vector<Extent> PageReader::take_protected(std::uint64_t most) {
+std::vector<Extent> PageReader::take_needed(std::uint64_t most) {
   std::vector<Extent> extents;
-  while (most > 0 && !protected_.empty()) {
-    const Interval next = *protected_.begin();
-    extents.push_back({next.lower(), std::min(most, boost::icl::length(next))});
+  const Address limit = needed_.empty() ? 0 : mapping_at(needed_.begin()->lower()).end;
+  while (most > 0 && !needed_.empty() && needed_.begin()->lower() < limit) {
+    const Interval next = *needed_.begin();
+    extents.push_back({next.lower(), std::min({most, boost::icl::length(next), limit - next.lower()})});
     most -= extents.back().size;
-    protected_ -= Interval(next.lower(), extents.back().end());
+    needed_ -= Interval(next.lower(), extents.back().end());
   }
   return extents;
 }

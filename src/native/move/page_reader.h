@@ -17,13 +17,15 @@ class PageReader {
   PageReader(pid_t pid, WriteTracker tracker);
 
   // Each of these begins a round, and gives up what is left of the last. `is_thorough`: there is time for
-  // /proc/PID/smaps.
+  // /proc/PID/smaps. It protects the round's pages: read none until the calls that were under way have ended.
   void begin_round(bool is_thorough);
-  // For when the process is frozen. With `doubts_all`, every page is sent again.
-  void begin_last_round(Mappings mappings, Window window, bool doubts_all);
+  // For when the process is frozen.
+  void begin_last_round(Mappings mappings, Window window);
 
-  std::uint64_t bytes_left() const { return boost::icl::length(needed_) + boost::icl::length(protected_); }
+  std::uint64_t bytes_left() const { return boost::icl::length(needed_); }
   bool is_round_over() const;
+  bool is_last_round() const { return is_last_round_; }
+  bool has_told_layout() const { return !mappings_told_; }
   const Mappings& locked() const { return locked_; }  // As the last thorough round found them.
 
   // Puts the chunk's bytes, of which there may be none, into `buffer`.
@@ -37,8 +39,8 @@ class PageReader {
   void change_layout(Mappings mappings);
   void survey();
   void add_rearrangements(ChunkHead& head);
-  void protect_more();
-  std::vector<Extent> take_protected(std::uint64_t most);
+  void protect();
+  std::vector<Extent> take_needed(std::uint64_t most);
   void read_into(ChunkHead& head, std::span<const Extent> extents, char* buffer, std::uint64_t& filled);
   const procfs::Mapping& mapping_at(Address at) const;
 
@@ -51,10 +53,10 @@ class PageReader {
   PageSet current_;  // What it has here is right, unless the tracker says that the page has been written.
   PageSet doubted_;  // The tracker may be wrong here.
 
-  // The round. Pages go from `needed_` to `protected_`, and then into a chunk.
+  // The round.
   bool is_last_round_ = false, has_begun_ = true, has_failed_ = false, has_ended_ = false;
   std::optional<std::size_t> mappings_told_;  // While the layout is being sent.
-  PageSet dropped_, needed_, protected_;
+  PageSet dropped_, needed_;
 };
 
 }  // namespace vproc::native

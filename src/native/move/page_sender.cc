@@ -34,7 +34,7 @@ struct PageSender::Work {
   std::vector<Chunk> chunks;  // Those with no head were not needed.
   std::optional<std::uint64_t> round_size;
   Mappings locked;
-  bool is_round_over = false, is_arranged = true, has_failed = false;
+  bool is_round_over = false, is_arranged = true, has_protected = false, has_failed = false;
 };
 
 PageSender::PageSender(Services& services, RemoteVproc& process, pid_t pid, Mappings mappings, Window window,
@@ -79,11 +79,10 @@ void PageSender::on(const bridge::WantChunk& want) {
 
 double PageSender::share() const { return now() - last_wanted_ < longest_silence ? share_ : 1; }
 
-void PageSender::finish(Mappings mappings, Window window, bool doubts_all) {
+void PageSender::finish(Mappings mappings, Window window) {
   is_frozen_ = true;
-  last_round_ = [mappings = std::move(mappings), window = std::move(window),
-                 doubts_all](PageReader& reader) mutable {
-    reader.begin_last_round(std::move(mappings), std::move(window), doubts_all);
+  last_round_ = [mappings = std::move(mappings), window = std::move(window)](PageReader& reader) mutable {
+    reader.begin_last_round(std::move(mappings), std::move(window));
   };
   proceed();
 }
@@ -98,7 +97,7 @@ void PageSender::proceed() {
     buffers_.give(std::move(chunk.buffer));
     outbox_.pop_front();
   }
-  if (is_working_ || outbox_.size() + chunks_read_at_once > most_chunks_read_ahead) return;
+  if (is_working_ || awaits_calls_ || outbox_.size() + chunks_read_at_once > most_chunks_read_ahead) return;
   if (last_round_ && is_arranged_) return start(std::exchange(last_round_, nullptr));
   if (!is_round_over_) return start(nullptr);
   if (is_frozen_ || wanted_ < bridge::chunks_in_flight) return;
@@ -121,16 +120,17 @@ void PageSender::start(std::function<void(PageReader&)> begin_round) {
       begin_round(reader);
       work->round_size = reader.bytes_left();
       work->locked = reader.locked();
+      work->has_protected = !reader.is_last_round();
     }
     for (Chunk& chunk : work->chunks) {
-      if (reader.is_round_over() || !reading->is_wanted) break;
+      if (work->has_protected || reader.is_round_over() || !reading->is_wanted) break;
       const ChunkHead head = reader.read_chunk(chunk.buffer.get());
       chunk.head = encode(head);
       chunk.size = size_of(head.extents);
-      work->is_arranged = head.mappings.empty() || head.ends_layout;
       work->has_failed = head.has_failed;
     }
     work->is_round_over = reader.is_round_over();
+    work->is_arranged = reader.has_told_layout();
     if (!reading->is_wanted) reading->reader.reset();
     return {};
   };
@@ -150,6 +150,7 @@ void PageSender::take(Work& work) {
   if (work.round_size) locked_ = std::move(work.locked);
   if (work.round_size && !is_frozen_) judge_round(*work.round_size);
   is_frozen_ |= work.has_failed;
+  if (work.has_protected && !is_round_over_) await_calls();
   for (Chunk& chunk : work.chunks) {
     if (chunk.head.empty()) {
       buffers_.give(std::move(chunk.buffer));
@@ -158,6 +159,16 @@ void PageSender::take(Work& work) {
     }
   }
   proceed();
+}
+
+// A call that had hold of a page before it was protected, as a direct read has, changes it without a trace.
+void PageSender::await_calls() {
+  awaits_calls_ = true;
+  token_ = services_.make_token(lifetime_.guard([this] {
+    awaits_calls_ = false;
+    proceed();
+  }));
+  process_.wake();
 }
 
 // `left` has been written during the last round, and the next has just begun on it.

@@ -38,8 +38,10 @@ class PageSender {
   double share() const;
   const Mappings& locked() const { return locked_; }  // Those that were, a little while ago.
   std::uint64_t bytes_sent() const { return bytes_sent_; }
-  // The process is frozen. With `doubts_all`, any page may have changed without a trace.
-  void finish(Mappings mappings, Window window, bool doubts_all);
+  // For Process::leave_kernel, if a round is waiting for that. The process is woken when one is.
+  std::shared_ptr<void> take_token() { return std::exchange(token_, nullptr); }
+  // The process is frozen.
+  void finish(Mappings mappings, Window window);
 
  private:
   struct Chunk {
@@ -54,6 +56,7 @@ class PageSender {
   void proceed();
   void start(std::function<void(PageReader&)> begin_round);
   void take(Work& work);
+  void await_calls();
   void judge_round(std::uint64_t left);
 
   Services& services_;
@@ -69,6 +72,8 @@ class PageSender {
 
   std::function<void(PageReader&)> last_round_;  // Until it has been begun.
   bool is_frozen_;
+  bool awaits_calls_ = false;
+  std::shared_ptr<void> token_;
   bool is_working_ = false, is_round_over_, is_arranged_ = true;
 
   int rounds_ = 0;

@@ -165,6 +165,11 @@ void Process::hold_threads() {
   for (const auto& thread : threads_) thread->hold();
 }
 
+void Process::leave_kernel(const std::shared_ptr<void>& token) {
+  if (startup_) return;
+  for (const auto& thread : threads_) thread->leave_kernel(token);
+}
+
 // The others of its group may be run first, and it must not see their ends through a pipe of the kernel's.
 void Process::on_signalled(int signal) {
   throttle_.end_pause();

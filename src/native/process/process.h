@@ -151,6 +151,8 @@ class Process final : public Pproc {
   // While its strand waits for memory. It may be given a signal, or be killed.
   void take_signals_while_waiting();
   void kill_real();
+  // Keeps `token` until every call that its threads are making unseen has ended, or has been wound back.
+  void leave_kernel(const std::shared_ptr<void>& token);
   void set_child_handling(const ChildHandling& handling);
   void stop_by(int signal);
   // Ends it as `signal` would, but saves it a stop.

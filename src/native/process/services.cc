@@ -84,6 +84,14 @@ void Services::queue_step(bridge::Key process) {
   turn_soon();
 }
 
+std::shared_ptr<void> Services::make_token(std::function<void()> then) {
+  const std::function<void()> call = lifetime_.guard([this, then = std::move(then)] {
+    then();
+    turn_soon();
+  });
+  return {this, [&loop = agent.loop(), call](const void*) { boost::asio::post(loop, call); }};
+}
+
 void Services::turn_soon() {
   if (!std::exchange(will_turn_, true)) boost::asio::post(agent.loop(), lifetime_.guard([this] { turn(); }));
 }

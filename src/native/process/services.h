@@ -39,6 +39,8 @@ struct Services {
   RemoteVproc& add_child();
   void forget(bridge::Key process);
   void queue_step(bridge::Key process);
+  // Once the last copy of the result is gone, `then` is called from the event loop, and a turn follows.
+  std::shared_ptr<void> make_token(std::function<void()> then);
 
   agent::Agent& agent;
   Timers timers;

@@ -28,6 +28,7 @@ Thread::Thread(Process& process, std::uint32_t id, pid_t tid)
                if (stop.kind == Stop::Kind::ended) return process_.on_thread_ended(*this, stop);
                if (stop.kind == Stop::Kind::exiting) return RobustList(tracee, this->id).show_to_kernel();
                may_be_executing = false;
+               tokens_.clear();
                unhandled_ = stop;  // The core may be called only while it is running the process.
                process_.self().wake();
              }),
@@ -54,6 +55,12 @@ void Thread::end_call() {
 
 void Thread::hold() const {
   if (!parked_) tracee.interrupt();
+}
+
+void Thread::leave_kernel(std::shared_ptr<void> token) {
+  if (is_in_hand()) return;
+  tokens_.push_back(std::move(token));
+  tracee.interrupt();
 }
 
 bool Thread::may_change_mask() const { return call_ && is_among(calls_with_masks, call_->number()); }

@@ -25,6 +25,8 @@ class Thread {
   // Takes the thread as far as it can go.
   void advance();
   void hold() const;
+  // Interrupts a call that was not trapped, and keeps `token` until the thread is out of it.
+  void leave_kernel(std::shared_ptr<void> token);
   bool may_change_mask() const;  // It is in a trapped call that sleeps under a mask of its own.
   bool is_parked() const { return parked_; }
   // It is stopped, or is in a call that stops when it returns.
@@ -80,6 +82,7 @@ class Thread {
   Process& process_;
   std::optional<Stop> unhandled_;
   bool parked_ = false;
+  std::vector<std::shared_ptr<void>> tokens_;  // Until its next stop.
   std::optional<SignalMask> own_mask_;  // While we block every signal, since it is wound back.
   std::optional<Syscall> call_;
   std::optional<Task> handler_;

@@ -108,6 +108,7 @@ bool RemoteVproc::advance() {
     process_->thaw();
   }
   if (sender && sender->transfer() != copying_ && sender->transfer() != frozen_for_) sender.reset();
+  if (const auto token = sender ? sender->take_token() : nullptr) process_->leave_kernel(token);
   if (!has_exited_ && order_ != Order::finish && !awaits_state_) obey();
   if (is_shell_) return false;
   if (has_exited_ || order_ == Order::finish) return !finish();
