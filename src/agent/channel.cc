@@ -9,9 +9,11 @@
 namespace vproc::agent {
 namespace {
 
-// One reading handles no more than this, so that a talkative peer cannot make a turn long.
+// One reading handles no more than this, or one long frame, so that a talkative peer cannot make a turn long.
 constexpr std::size_t read_size = 128 << 10;
+constexpr std::size_t peek_size = 4 << 10;  // What is read beyond a long frame, since another often follows.
 constexpr std::size_t kept_capacity = 1 << 20;
+constexpr int socket_room = 1 << 20;  // Several messages of bulk data, if the kernel allows that much.
 
 void drop_front(std::string& buffer, std::size_t count) {
   buffer.erase(0, count);
@@ -23,6 +25,7 @@ void drop_front(std::string& buffer, std::size_t count) {
 std::shared_ptr<Channel> Channel::open(boost::asio::io_context& loop, os::Fd socket, Hooks hooks) {
   std::shared_ptr<Channel> channel(new Channel(loop, std::move(hooks)));
   os::refuse_descriptors(socket.get());
+  setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &socket_room, sizeof socket_room);
   boost::system::error_code error;
   channel->socket_.assign(socket.get(), error);
   if (!error) socket.release();
@@ -58,19 +61,36 @@ void Channel::receive() {
   });
 }
 
+// The rest of a long frame is read straight into its place.
 void Channel::read() {
   if (end_of_input_) return;
   char bytes[read_size];
-  const ssize_t count = recv(socket_.native_handle(), bytes, sizeof bytes, MSG_DONTWAIT);
+  const std::size_t missing = arriving_.bytes.size() - arrived_;
+  std::array<iovec, 2> places{
+      {{&arriving_.bytes[arrived_], missing}, {bytes, missing == 0 ? read_size : peek_size}}};
+  msghdr wanted{.msg_iov = places.data(), .msg_iovlen = places.size()};
+  const ssize_t count = recvmsg(socket_.native_handle(), &wanted, MSG_DONTWAIT);
   if (count == 0 || (count < 0 && errno != EAGAIN && errno != EINTR)) end_of_input_ = Failure::closed;
   if (count <= 0) return;
-  received_.append(bytes, count);
+  if (std::cmp_less(count, missing)) {
+    arrived_ += count;
+    return;
+  }
+  if (missing != 0) inbox_.push_back(std::exchange(arriving_, {}));
+  arrived_ = 0;
+  received_.append(bytes, count - missing);
   std::string_view rest = received_;
   while (rest.size() >= sizeof(FrameHeader)) {
     FrameHeader header;
     std::memcpy(&header, rest.data(), sizeof header);
     if (header.size > largest_message) end_of_input_ = Failure::nonsense;
-    if (end_of_input_ || rest.size() - sizeof header < header.size) break;
+    if (end_of_input_) break;
+    if (rest.size() - sizeof header < header.size) {
+      if (header.size <= peek_size || header.size > kept_capacity) break;
+      arriving_ = {header.kind, std::string(header.size, '\0')};
+      arrived_ = std::exchange(rest, {}).copy(arriving_.bytes.data(), header.size, sizeof header);
+      break;
+    }
     inbox_.push_back({header.kind, std::string(rest.substr(sizeof header, header.size))});
     rest.remove_prefix(sizeof header + header.size);
   }

@@ -158,6 +158,8 @@ class Channel : public std::enable_shared_from_this<Channel> {
   Handlers<> handlers_;
   std::vector<Kind> urgent_;
   std::string received_;     // The start of a frame.
+  Frame arriving_;           // Or a long one, at its full size,
+  std::size_t arrived_ = 0;  // of which this much has come.
   std::deque<Frame> inbox_;  // Whole ones.
   std::optional<Failure> end_of_input_;
   std::string unsent_;

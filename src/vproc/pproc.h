@@ -87,7 +87,7 @@ class Pproc {
   // calls.
   enum class Copying : std::uint8_t {
     caught_up,
-    spoilt,   // The move must start over.
+    spoilt,  // The move must start over.
   };
   virtual void copy_ahead(std::function<void(Copying)> /*on_change*/) {}
   // Whether either host has long done nothing for the move under way, which is then given up.
