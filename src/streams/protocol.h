@@ -163,6 +163,11 @@ struct Reply {
   Ticket ticket = 0;
   Answer answer;
 };
+// The read has been made, but its answer must wait for a silent client.
+struct Delayed {
+  static constexpr std::string_view name = "StreamDelayed";
+  Ticket ticket = 0;
+};
 struct Ready {
   static constexpr std::string_view name = "StreamReady";
   End end;

@@ -152,17 +152,18 @@ bool Streams::prepare_for_program(JobId job, std::span<const Stream> streams) {
   });
 }
 
-bool Streams::write_behind(const Vproc& writer, const Stream& stream, std::string_view data) {
-  if (stream == nullptr || stream->is_terminal() || !stream->is_writable()) return false;
-  const JobId job = writer.job().id;
+Debt Streams::write_behind(JobId job, Pid writer, const Stream& stream, std::string_view data,
+                           bool is_shared) {
+  if (stream == nullptr || stream->is_terminal() || !stream->is_writable()) return 0;
+  Queues& queues = parts_->queues;
+  Debt debt = 0;
   if (stream->kind() == Description::Kind::pipe) {
-    parts_->queues.add_programs_output(job, writer.pid(), std::static_pointer_cast<Holding>(stream),
-                                       Channel::output, data);
-    return true;
+    debt = queues.add_output(job, writer, std::static_pointer_cast<Holding>(stream), Channel::output, data);
+  } else if (stream->kind() == Description::Kind::client) {
+    debt = queues.add_output(job, writer, nullptr, *as_plain(*stream)->fields.channel, data);
   }
-  if (stream->kind() != Description::Kind::client) return false;
-  parts_->queues.add_programs_output(job, writer.pid(), nullptr, *as_plain(*stream)->fields.channel, data);
-  return true;
+  if (debt != 0 && is_shared) queues.share_among_programs(job, debt);
+  return debt;
 }
 
 Debt Streams::debt_of_programs(JobId job) const { return parts_->queues.debt_of_programs(job); }

@@ -61,10 +61,11 @@ class Streams {
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
   // Call before a real program starts with `streams`. If false, call again in a moment: they were read ahead.
   bool prepare_for_program(JobId job, std::span<const Stream> streams);
-  // Output that a real program has written behind. It is taken with or without credit. False unless
-  // `stream` is a pipe, or leads to the client and is no terminal.
-  bool write_behind(const Vproc& writer, const Stream& stream, std::string_view data);
-  // The place of the last such output in the job's backlog, or 0. Its host must hold back whatever follows.
+  // Output that a real program has written behind, and its debt. It is taken with or without credit. 0 unless
+  // `stream` is a pipe, or leads to the client and is no terminal. `is_shared` if other programs here may
+  // come to know of it unseen.
+  Debt write_behind(JobId job, Pid writer, const Stream& stream, std::string_view data, bool is_shared);
+  // The place of the last shared output in the job's backlog, or 0. Its host must hold back whatever follows.
   Debt debt_of_programs(JobId job) const;
   std::uint32_t credit_for_programs(JobId job);  // The client's.
   // For a pipe, how much more may be written behind now. From the first such question on, each answer from

@@ -140,6 +140,7 @@ class Bulk(ProgramTest):
             "(migrate 2; ./talk 'echo >&3' 3>&1 >&4 | (migrate 3; read x; : >seen))",
             "(migrate 2; ./talk 'echo >&3' 3>&1 >&4 | (read x; : >seen))",
             "(migrate 2; ./talk 3>&1 >&4 | (migrate 3; read x; : >seen))",
+            "(migrate 2; ./talk 'echo >&3' 3>&1 >&4 | (/bin/true; migrate 3; read x; : >seen))",
         ):
             with self.subTest(script), self.silent_client(script):
                 self.write("hush", "")
@@ -151,3 +152,16 @@ class Bulk(ProgramTest):
             self.cluster.must("migrate", talker, 3)
             self.cluster.must("kill", "-s", "KILL", talker)
             eventually(lambda: self.cluster.process(talker) is None, "its parent to collect it")
+
+    def test_a_silent_client_holds_up_no_other_programs_exit(self):
+        script = "migrate 2; ./talk & (bash -c 'until [ -e hush ]; do sleep 0.05; done; sleep 1'; : >seen) & wait"
+        with self.silent_client(script):
+            self.write("hush", "")
+            eventually((self.cluster.files / "seen").exists, "the other program to end")
+
+    def test_a_silent_client_holds_up_nobody_who_sends_sigkill(self):
+        victim = "(sleep 600 & echo $! >victim; wait; : >seen) & until [ -s victim ]; do :; done"
+        killer = "bash -c 'until [ -e hush ]; do :; done; kill -KILL '$victim"
+        with self.silent_client(f"migrate 2; {victim}; read victim <victim; ./talk 3>&1 >&4 | {killer}; wait"):
+            self.write("hush", "")
+            eventually((self.cluster.files / "seen").exists, "the victim to be collected")

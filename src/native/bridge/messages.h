@@ -182,6 +182,7 @@ struct WroteBehind {
   Key writer = 0;
   StreamKey stream = 0;
   std::string_view data;
+  bool is_shared = true;  // Other programs may come to know of it unseen.
 };
 
 // ---- From the daemon, about a process

@@ -130,7 +130,8 @@ Task write_rest_in_kernel(Syscall& call, std::uint64_t written) {
 void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
   std::string data(buffers.size(), '\0');
   if (!buffers.gather(0, data)) return call.fail(EFAULT);
-  call.process.services().output.write_behind(call.self.key(), stream, data);
+  call.process.services().output.write_behind(call.self.key(), call.process.holds_kernel_pipe(), stream,
+                                              data);
   call.answer(std::ssize(data));
 }
 

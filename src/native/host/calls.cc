@@ -116,7 +116,7 @@ bridge::Wait::Answer StandIn::act(const bridge::Wait& wait) {
 
 void StandIn::act(const bridge::Call& call) {
   queued_call_ = call;
-  debt_of_call_ = std::holds_alternative<bridge::call::Kill>(call.what) ? agent_->debt() : 0;
+  debt_of_call_ = std::holds_alternative<bridge::call::Kill>(call.what) ? debt() : 0;
   self_->wake();
 }
 

@@ -41,9 +41,9 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
     return notices_.size() < Notices::max_notices && notices_.insert(text).second;
   }
 
-  // output.cc. Programs can influence each other unseen, so each has the debt of all that any has written
-  // behind.
-  Debt debt() const;
+  // output.cc. Programs influence each other unseen through the kernel's pipes, so each has the debt of all
+  // that have any.
+  Debt shared_debt() const;
   Backlogs::Standing await(Debt debt,
                            Vproc& process);  // Unless it is safe, `process` is woken when that changes.
   void on(const bridge::WroteBehind& write);
@@ -79,7 +79,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   std::set<std::string> notices_;
   MemoryAccount::Ptr memory_;  // Beneath the job's.
   std::uint64_t may_write_behind_ = most_written_behind;
-  Debt debt_at_last_wish_ = 0;
+  Debt last_debt_ = 0, debt_at_last_wish_ = 0;
   bool owes_allowance_ = false;
   std::set<std::pair<Vproc*, Debt>> waiters_;
   Instant searched_at_;

@@ -6,7 +6,7 @@ namespace vproc::stand_in {
 
 using Standing = Backlogs::Standing;
 
-Debt JobAgent::debt() const { return services_->streams.debt_of_programs(job()); }
+Debt JobAgent::shared_debt() const { return services_->streams.debt_of_programs(job()); }
 
 Standing JobAgent::await(Debt debt, Vproc& process) {
   if (debt == 0) return Standing::safe;
@@ -30,14 +30,17 @@ void JobAgent::on(const bridge::WroteBehind& write) {
   if (write.data.empty() || write.data.size() > may_write_behind_)
     return reject("output that it was not allowed");
   may_write_behind_ -= write.data.size();
-  const StandIn* writer = find(write.writer);
+  StandIn* writer = find(write.writer);
   if (writer == nullptr || !writer->may_write()) {
     const std::string text = "the last output of a killed program was lost, as its agent was not answering";
     if (admit_notice(text)) services_->node.kernel().add_notice(job(), {text, true});
     return;
   }
-  if (!services_->streams.write_behind(writer->vproc(), target, write.data))
-    reject("output for a stream that is not its client's");
+  const Debt debt =
+      services_->streams.write_behind(job(), writer->vproc().pid(), target, write.data, write.is_shared);
+  if (debt == 0) return reject("output for a stream that is not its client's");
+  writer->add_own_debt(debt);
+  last_debt_ = debt;
 }
 
 // Each allowance waits for the output that came before the last one, so that one is used while the next is
@@ -45,7 +48,7 @@ void JobAgent::on(const bridge::WroteBehind& write) {
 void JobAgent::on(const bridge::WantAllowance& /*wish*/) {
   if (owes_allowance_) return;
   owes_allowance_ = true;
-  allow_after(std::exchange(debt_at_last_wish_, debt()));
+  allow_after(std::exchange(debt_at_last_wish_, last_debt_));
 }
 
 void JobAgent::allow_after(Debt debt) {

@@ -52,14 +52,14 @@ void RelayedIos::add(bridge::IoKey key, Io io, Charge charge) {
   if (entries_.size() > most_calls) agent_.reject("more calls on streams than a process can make");
 }
 
-void RelayedIos::on(bridge::PollIo poll) {
+void RelayedIos::on(bridge::PollIo poll, Debt debt) {
   if (poll.request) {
     const Stream stream = agent_.stream(poll.request->stream);  // A null one gives EBADF.
     const bool only_looks = std::holds_alternative<bridge::io::Await>(poll.request->operation);
     Io io = make_io(stream, std::move(*poll.request));
     Charge charge = agent_.charge(self_.memory(), cost_of_a_call + io.footprint());
     add(poll.io, std::move(io), std::move(charge));
-    if (!only_looks) entries_[poll.io].debt = agent_.debt();
+    if (!only_looks) entries_[poll.io].debt = debt;
   }
   const auto found = entries_.find(poll.io);
   if (found == entries_.end()) return;

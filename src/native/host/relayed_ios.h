@@ -12,7 +12,7 @@ class RelayedIos {
 
   // A call that came with a copy is not charged, since a copy has no account until it has landed.
   void add(bridge::IoKey key, Io io, Charge charge = {});
-  void on(bridge::PollIo poll);
+  void on(bridge::PollIo poll, Debt debt);  // A new call waits for `debt`.
   void drop(bridge::IoKey key) { entries_.erase(key); }
   const Io& get(bridge::IoKey key) const;  // Empty if there is no such call.
 

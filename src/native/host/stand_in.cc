@@ -44,6 +44,7 @@ StandIn::StandIn(const StandIn& parent, bridge::Key key)
     : services_(parent.services_),
       command_(parent.command_),
       state_{.process = key},
+      own_debt_(parent.own_debt_),
       timer_(services_->node.timers(), [this] { on_timer(); }) {}
 
 StandIn::~StandIn() {
@@ -181,12 +182,19 @@ void StandIn::look_around() {
 
 // The core runs no real program that has a debt, so it is told of one only when the program cannot run
 // anyway.
-void StandIn::take_on_debt() { Kernel::add_debt(*self_, agent_->debt()); }
+void StandIn::take_on_debt() { Kernel::add_debt(*self_, debt()); }
+
+// SIGKILL does not wait for a silent client.
+bool StandIn::may_start_call() {
+  const auto* kill = std::get_if<bridge::call::Kill>(&queued_call_->what);
+  const Backlogs::Standing standing = agent_->await(debt_of_call_, *self_);
+  if (standing == Backlogs::Standing::stalled) return kill != nullptr && kill->signal == SIGKILL;
+  return standing == Backlogs::Standing::safe;
+}
 
 // The core takes one call at a time from a process, and calls on a terminal make some of their own.
 void StandIn::serve() {
-  if (queued_call_ && !awaits_result_ && !ios_->awaits_core() &&
-      agent_->await(debt_of_call_, *self_) == Backlogs::Standing::safe) {
+  if (queued_call_ && !awaits_result_ && !ios_->awaits_core() && may_start_call()) {
     awaits_result_ = true;
     start_call(*std::exchange(queued_call_, std::nullopt));
   }
@@ -339,7 +347,7 @@ void StandIn::on(const bridge::Facts& facts) {
 
 void StandIn::on(bridge::PollIo poll) {
   if (is_in_transit()) return agent_->reject("a call of a frozen process");
-  ios_->on(std::move(poll));
+  ios_->on(std::move(poll), debt());
   self_->wake();
 }
 

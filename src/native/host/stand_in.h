@@ -42,6 +42,7 @@ class StandIn final : public Pproc {
   // Whether the process may make calls: it is neither frozen, nor a copy that has not landed, nor ending.
   bool may_act() const;
   bool may_write() const { return !is_gone_ && !is_in_transit(); }  // It may have, just before it was killed.
+  void add_own_debt(Debt debt) { own_debt_ = debt; }
   const Vproc& vproc() const { return *self_; }
   // Sends the agent what has changed. It goes ahead of each answer, which may be an effect of it.
   void send_state();
@@ -101,7 +102,9 @@ class StandIn final : public Pproc {
   void announce();
   void announce_leaving();
   void serve();
+  Debt debt() const { return std::max(own_debt_, agent_->shared_debt()); }
   void take_on_debt();
+  bool may_start_call();
   void start_call(const bridge::Call& call);
   void on_timer();
   bool is_unstarted() const { return agent_ == nullptr && image_.has_value(); }
@@ -138,6 +141,7 @@ class StandIn final : public Pproc {
   bool awaits_child_ = false;  // The core does not say why it runs a process, so any run may be for a child.
 
   std::optional<bridge::Call> queued_call_;
+  Debt own_debt_ = 0;  // For what it, or its parent before the fork, has written behind.
   Debt debt_of_call_ = 0;
   bool awaits_result_ = false;
   bool is_being_placed_ = false;

@@ -1,6 +1,7 @@
 #include "native/process/process.h"
 
 #include <sched.h>
+#include <sys/stat.h>
 
 #include <span>
 
@@ -317,7 +318,21 @@ void Process::retire(Thread& thread) {
   std::erase_if(threads_, [&](const auto& entry) { return entry.get() == &thread; });
 }
 
+bool Process::holds_kernel_pipe() {
+  const auto is_kernel_pipe = [this](int fd) {
+    const auto inode = procfs::inode_behind(real_pid(), fd);
+    return inode && inode->type == S_IFIFO && services_->proxies.find(*inode) == nullptr;
+  };
+  if (lineage.shares_state || !is_running()) return true;
+  if (!lineage.holds_kernel_pipe) {
+    const std::vector<int> open = procfs::numbers_in(real_pid(), "fd");
+    lineage.holds_kernel_pipe = open.empty() || std::ranges::any_of(open, is_kernel_pipe);
+  }
+  return *lineage.holds_kernel_pipe;
+}
+
 std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
+  lineage.holds_kernel_pipe.reset();
   auto child = std::make_unique<Process>(*services_, nullptr);
   child->traits = traits;
   child->signals_.maybe_ignored = signals_.maybe_ignored;

@@ -84,7 +84,8 @@ struct Lineage {
   bool began_to_ignore_interrupts = false;
   bool borrows_memory = false;  // After vfork.
   bool lender_has_threads = false;
-  bool shares_state = false;  // After a clone that shares memory or tables with another process.
+  std::optional<bool> holds_kernel_pipe;  // Known since its last fork.
+  bool shares_state = false;              // After a clone that shares memory or tables with another process.
 };
 
 class Process final : public Pproc {
@@ -142,6 +143,9 @@ class Process final : public Pproc {
     return stopped_ || freezing_ || placing_ || traits.is_to_be_managed || throttle_.is_paused();
   }
 
+  // Or may do: what it does can then reach other processes unseen. A pipe that it makes later counts only
+  // from its next fork, since nobody shares it until then.
+  bool holds_kernel_pipe();
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();
   // Tells the job's user what the program could not do. `predicate` follows the program's name.

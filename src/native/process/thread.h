@@ -83,7 +83,7 @@ class Thread {
   std::optional<Stop> unhandled_;
   bool parked_ = false;
   std::vector<std::shared_ptr<void>> tokens_;  // Until its next stop.
-  std::optional<SignalMask> own_mask_;  // While we block every signal, since it is wound back.
+  std::optional<SignalMask> own_mask_;         // While we block every signal, since it is wound back.
   std::optional<Syscall> call_;
   std::optional<Task> handler_;
 };

@@ -43,8 +43,8 @@ bool Output::admit(const Stream& stream, std::uint64_t size) {
   return fits;
 }
 
-void Output::write_behind(bridge::Key writer, const Stream& stream, std::string_view data) {
-  channel_.send_later(bridge::WroteBehind{writer, RemoteStreams::key_of(stream), data});
+void Output::write_behind(bridge::Key writer, bool is_shared, const Stream& stream, std::string_view data) {
+  channel_.send_later(bridge::WroteBehind{writer, RemoteStreams::key_of(stream), data, is_shared});
   flush_timer_.set_within(longest_delay);
 }
 

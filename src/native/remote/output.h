@@ -17,7 +17,7 @@ class Output {
 
   // For each write on a proxy that is beginning. If true, call `write_behind` in its place.
   bool admit(const Stream& stream, std::uint64_t size);
-  void write_behind(bridge::Key writer, const Stream& stream, std::string_view data);
+  void write_behind(bridge::Key writer, bool is_shared, const Stream& stream, std::string_view data);
   void note_end_of_write(const Stream& stream);  // Of one that waited: that time was no lull.
 
  private:

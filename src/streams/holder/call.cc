@@ -25,6 +25,7 @@ Operation Call::next_request() const {
 
 void Call::accept(Answer answer, Waiters& waiters) {
   stalled.reset();
+  is_delayed = false;
   task.repeats.reset();
   if (answer.is_wait()) {
     waiters.add(*this);

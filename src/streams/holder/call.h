@@ -77,6 +77,7 @@ struct Call : WaiterHook {
     Ticket ticket;
   };
   std::optional<Stalled> stalled;
+  bool is_delayed = false;                                            // Its home has said Delayed.
   enum class Patience : std::uint8_t { endless, running_out, over };  // Of a process that has been killed.
   Patience patience = Patience::endless;
   std::shared_ptr<void> file_call;  // From FileSystem::abandonable.

@@ -117,12 +117,6 @@ Debt Queues::add_output(JobId job, Pid writer, const Target& target, Channel cha
   return entry.place;
 }
 
-void Queues::add_programs_output(JobId job, Pid writer, const Target& target, Channel channel,
-                                 std::string_view bytes) {
-  const Debt debt = add_output(job, writer, target, channel, bytes);
-  queues_.at(job)->of_programs = debt;
-}
-
 Debt Queues::debt_of_programs(JobId job) const {
   const Queue* queue = find(job);
   return queue == nullptr || standing(job, queue->of_programs) == Standing::safe ? 0 : queue->of_programs;

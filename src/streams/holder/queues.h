@@ -34,8 +34,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
   Debt add_output(JobId job, Pid writer, const Target& target, Channel channel, std::string_view bytes);
   Debt add_reading(JobId job, Pid reader, const Target& target, std::uint64_t count);
   Debt end_loan(JobId job, const Target& target, std::uint64_t untold);
-  void add_programs_output(JobId job, Pid writer, const Target& target, Channel channel,
-                           std::string_view bytes);
+  void share_among_programs(JobId job, Debt debt) { queues_.at(job)->of_programs = debt; }
   Debt debt_of_programs(JobId job) const;  // Of all the job's real programs here. 0 if it is safe.
   // The client's latest credit. For a while, the credit that comes with any answer is then remembered.
   std::uint32_t watch_credit(JobId job);

@@ -83,9 +83,13 @@ class Homes {
   Answer perform_on_pipe(Home& pipe, const Operation& operation) const;
   void answer_for_pipe(Home& pipe, Incarnation to, const Request& request, Answer answer);
   void perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation from, Request request);
-  void give_after_programs(const std::shared_ptr<Home>& pipe, Direction side, Answer answer,
-                           const std::function<void(Answer)>& give);
-  Answer unless_too_early(Home& pipe, Direction side, Debt debt, Answer answer);
+  struct KernelAnswer {
+    RequestName request;
+    Direction side;
+    Answer answer;
+    std::function<void(Answer)> give;
+  };
+  void give_after(Debt debt, const std::shared_ptr<Home>& pipe, KernelAnswer due);
   void pour(Home& pipe);
   void stop_fetching(Home& pipe, bool has_everything);
   void empty_kernel_pipe(const std::shared_ptr<Home>& pipe);

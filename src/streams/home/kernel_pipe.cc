@@ -114,37 +114,38 @@ void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation fro
     }
   };
   perform(*end, side, reads_ahead ? Read{chunk_size} : asked->operation,
-          [this, side, give, weak = std::weak_ptr(pipe)](Answer answer) {
-            if (const auto home = weak.lock()) give_after_programs(home, side, std::move(answer), give);
+          [this, side, give, from, asked, weak = std::weak_ptr(pipe)](Answer answer) {
+            const auto home = weak.lock();
+            if (home == nullptr) return;
+            const bool has_written = std::holds_alternative<Write>(asked->operation) && answer.count != 0;
+            const Debt debt = answer.is_wait() || has_written ? 0 : debt_of_programs(home->in_kernel->job);
+            give_after(debt, home, {{from, asked->ticket}, side, std::move(answer), give});
           });
 }
 
 // What an answer shows may be a real program's doing, and must not be seen before what that program had
-// written behind. But a call in flight holds up SIGKILL. So if the client falls silent, the caller is told to
-// wait, unless the call cannot be undone.
-void Homes::give_after_programs(const std::shared_ptr<Home>& pipe, Direction side, Answer answer,
-                                const std::function<void(Answer)>& give) {
-  const JobId job = pipe->in_kernel->job;
-  const Debt debt = answer.is_wait() ? 0 : debt_of_programs(job);
-  if (debt != 0 && backlogs->standing(job, debt) == Backlogs::Standing::pending) {
-    return backlogs->await(job, debt, [=, this, weak = std::weak_ptr(pipe), answer = std::move(answer)] {
-      if (const auto home = weak.lock()) give(unless_too_early(*home, side, debt, answer));
-    });
+// written behind. A write that is taken shows nothing, since the pipe might have been larger. If the client
+// falls silent, the call is undone and its caller is told to wait. But bytes cannot be put back under a real
+// reader, so then the caller is told only that it need not wait to be killed.
+void Homes::give_after(Debt debt, const std::shared_ptr<Home>& pipe, KernelAnswer due) {
+  using Standing = Backlogs::Standing;
+  const KernelPipe& kernel = *pipe->in_kernel;
+  const Standing standing = debt == 0 ? Standing::safe : backlogs->standing(kernel.job, debt);
+  const bool can_undo = due.answer.data.empty() || !kernel.has_real_reader;
+  if (standing == Standing::pending || (standing == Standing::stalled && !can_undo)) {
+    if (standing == Standing::stalled) post_.send(due.request.node, Delayed{due.request.ticket});
+    return backlogs->await(kernel.job, debt,
+                           [this, debt, weak = std::weak_ptr(pipe), due = std::move(due)]() mutable {
+                             if (const auto home = weak.lock()) give_after(debt, home, std::move(due));
+                           });
   }
-  give(unless_too_early(*pipe, side, debt, std::move(answer)));
-}
-
-Answer Homes::unless_too_early(Home& pipe, Direction side, Debt debt, Answer answer) {
-  const KernelPipe& kernel = *pipe.in_kernel;
-  const bool is_safe = debt == 0 || backlogs->standing(kernel.job, debt) == Backlogs::Standing::safe;
-  const bool overtakes = side == Direction::in && !pipe.bytes.empty();  // Those of a read that was undone.
-  const bool has_written = side == Direction::out && answer.count != 0;
-  const bool can_undo = !has_written && (answer.data.empty() || !kernel.has_real_reader);
-  if ((is_safe && !overtakes) || !can_undo) return answer;
-  pipe.bytes.push(answer.data);
-  buffered_ += answer.data.size();
-  if (!is_safe) pipe.add_debt(kernel.job, debt);
-  return {.error = EAGAIN};
+  const bool overtakes =
+      due.side == Direction::in && !pipe->bytes.empty();  // Those of a read that was undone.
+  if (!can_undo || (standing == Standing::safe && !overtakes)) return due.give(std::move(due.answer));
+  pipe->bytes.push(due.answer.data);
+  buffered_ += due.answer.data.size();
+  if (standing != Standing::safe) pipe->add_debt(kernel.job, debt);
+  due.give({.error = EAGAIN});
 }
 
 // Moves the inflow into the kernel as that has room.

@@ -33,6 +33,12 @@ bool acts_on_others(const Call& call, Pid caller) {
                                std::holds_alternative<Call::SignalEach>(call.what);
 }
 
+bool sends_sigkill(const Call& call) {
+  if (const auto* each = std::get_if<Call::SignalEach>(&call.what)) return each->info.signal == SIGKILL;
+  const auto* one = std::get_if<Call::Signal>(&call.what);
+  return one != nullptr && one->request.info.signal == SIGKILL;
+}
+
 bool is_anchor_in(const Resident& parent, const Child& child, Scope target) {
   return target.id.matches(target.kind == Scope::Kind::group ? leader_of(child.pgid) : child.pid) &&
          !child.is_zombie() && child.sid == parent.pv.sid && child.pgid != parent.pv.pgid;
@@ -121,13 +127,13 @@ void Calls::resolve_and_run(Resident& caller) {
   if (!acts_on_others(*caller.extras->call, caller.pv.pid) || debts_.is_safe(caller))
     return resolve_now(caller);
   caller.extras->call->runs_at = {};
-  debts_.after(caller.pv.job, caller.debt, Debts::IfStalled::wait,
-               [this, pid = caller.pv.pid, number = caller.pv.calls] {
-                 Resident* waiting = residents_.find(pid);
-                 if (waiting == nullptr || waiting->pv.calls != number || waiting->state.has_finished())
-                   return;
-                 if (!roster_.is_alive(waiting->extras->call->runs_at)) resolve_now(*waiting);
-               });
+  const auto if_stalled =
+      sends_sigkill(*caller.extras->call) ? Debts::IfStalled::pass : Debts::IfStalled::wait;
+  debts_.after(caller.pv.job, caller.debt, if_stalled, [this, pid = caller.pv.pid, number = caller.pv.calls] {
+    Resident* waiting = residents_.find(pid);
+    if (waiting == nullptr || waiting->pv.calls != number || waiting->state.has_finished()) return;
+    if (!roster_.is_alive(waiting->extras->call->runs_at)) resolve_now(*waiting);
+  });
 }
 
 void Calls::resolve_now(Resident& caller) {
