@@ -92,21 +92,22 @@ void ShellCluster::start(const MakeLeader& make_leader, NodeId node) {
     auto leader =
         make_leader(layers.streams, layers.shell, layers.streams.client_descriptors(client_.layout()));
     job_ = here.kernel().start_job({.uid = Uid{1000}}, std::move(leader)).value()->job().id;
-    reconnect(node);
+    reconnect(node, Attaching::first);
   });
   cluster_.run_until([&] { return job_ != JobId{}; }, 10s);
 }
 
-void ShellCluster::reconnect(NodeId node) {
+void ShellCluster::reconnect(NodeId node, Attaching attaching) {
   disconnect(ClientPlace::State::attached);
   place_.node = node;
   connection_ = std::make_shared<Connection>(Connection{node});
-  cluster_.on(node, [this, node, weak = std::weak_ptr(connection_)](Node&) {
+  cluster_.on(node, [this, node, attaching, weak = std::weak_ptr(connection_)](Node&) {
     if (weak.expired()) return;
     auto& layers = cluster_.layers<Layers>(node);
     layers.connection = weak;
     layers.attachment = layers.streams.attach(
-        job_, [this, weak](std::string frame) { carry(weak.lock(), Direction::in, std::move(frame)); });
+        job_, [this, weak](std::string frame) { carry(weak.lock(), Direction::in, std::move(frame)); },
+        attaching);
   });
 }
 

@@ -42,7 +42,7 @@ class ShellCluster {
   void signal(Scope target, int signal);
 
   // Breaks the client's connection, losing what is on the way, and makes a new one.
-  void reconnect(NodeId node);
+  void reconnect(NodeId node, Attaching attaching = Attaching::again);
   // The client reads nothing from its connection for this long.
   void stop_client(Duration span) { client_wakes_ = cluster_.now() + span; }
   // The client goes away. `state` is what the nodes are then told.

@@ -87,12 +87,13 @@ Attacher AttachedClients::attacher(const Session& session, ClientToken client) {
 
 // Invariant: an attachment that the ledger does not name is turned out. The job's processes ask the ledger
 // where their client is, so one that stayed would wait for ever while they wrote to a line that it has left.
-void AttachedClients::attach(const Session& session, const JobRecord& job, const JobCall& call) {
+void AttachedClients::attach(const Session& session, const JobRecord& job, const JobCall& call,
+                             Attaching attaching) {
   Client& taken = *(attachments_[&session] = std::unique_ptr<Client>(new Client{ledger_, job, call}));
   call.send(client::Attached{job.id, job.grace, job.output});
   call.on_abandoned([this, &session] { vacate(session); });
-  taken.streams =
-      streams_.attach(job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); });
+  taken.streams = streams_.attach(
+      job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); }, attaching);
   taken.questions.push_back(ledger_.await_end(job.id, [this, &session, call](Result<JobRecord> ended) {
     if (ended) {
       scratch_.remove(*ended, [ended, call] { tell_end(*ended, call); });
@@ -120,7 +121,7 @@ void AttachedClients::take_over(const Session& session, ClientToken client, cons
   const auto last =
       std::ranges::find(attachments_, job.id, [](const auto& entry) { return entry.second->job.id; });
   if (last != attachments_.end()) turn_out(*last->first, client);
-  attach(session, ledger_.attach(job, attacher(session, client)), call);
+  attach(session, ledger_.attach(job, attacher(session, client)), call, Attaching::again);
   watch_first_process(*attachments_.at(&session));
   send_away_if_draining();
 }

@@ -34,7 +34,7 @@ class AttachedClients {
 
   static Attacher attacher(const Session& session, client::ClientToken client);
   // For a job that was opened, or attached, in this turn, with this session's client.
-  void attach(const Session& session, const JobRecord& job, const JobCall& call);
+  void attach(const Session& session, const JobRecord& job, const JobCall& call, Attaching attaching);
   // Takes an unfinished job over from its last client.
   void take_over(const Session& session, client::ClientToken client, const JobRecord& job,
                  const JobCall& call);

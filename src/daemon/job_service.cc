@@ -139,7 +139,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   const JobRecord record =
       open(*job, AttachedClients::attacher(session, request.client), [this, id = job->id] { begin(id); });
   session.own_job = record.id;
-  clients_.attach(session, record, call.as<AttachJob>());
+  clients_.attach(session, record, call.as<AttachJob>(), Attaching::first);
 }
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.

@@ -25,6 +25,10 @@ struct StreamHooks {
   std::function<void(JobId job, std::function<void(ClientPlace)> done)> locate_client;
 };
 
+// A job's first connection has had all its output, in order. A later one may find some of it still on its
+// way.
+enum class Attaching : std::uint8_t { first, again };
+
 // A client's connection to this node, for one job. Destroy it when the connection ends or the client is
 // replaced, and before the Streams.
 class Attachment {

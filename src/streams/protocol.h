@@ -105,7 +105,8 @@ struct Answer {
   std::uint64_t count = 0;
   std::string data;
   std::optional<TerminalState> terminal;
-  bool background = false;  // The caller may not use the terminal now.
+  bool background = false;   // The caller may not use the terminal now.
+  bool is_presumed = false;  // An append that a dead home may have made was found in the file, by its bytes.
   std::optional<Credit> credit;
   std::string loan;
   bool is_loan_exclusive = false;       // From a node: see Account::Loan.
@@ -157,6 +158,7 @@ struct Request {
   bool is_repeat = false;
   std::uint32_t credit =
       0;  // For a pipe's write end: how far the node would like to be ahead of the readers.
+  std::optional<Pid> writer;  // For a write whose process is at the home.
 };
 struct Reply {
   static constexpr std::string_view name = "StreamReply";
@@ -217,6 +219,7 @@ struct Claim {
   End end;
   std::uint32_t moves = 0;
   std::vector<std::pair<Ticket, std::string>> writes;  // To a file, which the dead home has not answered.
+  bool is_assured = false;                             // For a pipe's read end: see Exposure.
 };
 struct ClaimNoted {
   static constexpr std::string_view name = "StreamClaimNoted";

@@ -19,7 +19,7 @@ struct Streams::Parts {
         homes(roster, timers, post, barrier),
         handover(roster, timers, post, barrier, homes, files, std::bind_front(&Kernel::memory_of, &core)),
         arbiter(roster, post, barrier),
-        recovery(roster, post, barrier, homes, files),
+        recovery(roster, post, barrier, homes, files, [this] { return holdings.assurances_of_dead_homes(); }),
         gateway(roster, timers, post, barrier),
         holdings(roster, timers, post, barrier, homes),
         clients(roster, timers, post, hooks),
@@ -53,6 +53,20 @@ struct Streams::Parts {
     };
   }
 
+  // An empty write stands for the warnings that a pipe's readers must have, since its home answers it after
+  // them.
+  Debt last_debt(Vproc& leaving) {
+    if (loans.size() == 0 && homes.exposure().size() == 0) return 0;
+    const JobId job = leaving.job().id;
+    Debt debt = loans.end_all_read_by(job, leaving.pid());
+    const bool is_real = kernel.pproc_of(leaving).kind() == HostKind::native;
+    for (const std::shared_ptr<Home>& pipe : homes.exposure().on_leaving(job, leaving.pid(), is_real)) {
+      const auto end = std::static_pointer_cast<Holding>(descriptions.write_end_of(job, *pipe));
+      debt = queues.add_output(job, leaving.pid(), end, Channel::output, {});
+    }
+    return debt;
+  }
+
   Roster& roster;
   Kernel& kernel;
   StreamHooks hooks;
@@ -77,9 +91,7 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
     : parts_(std::make_unique<Parts>(roster, timers, post, barrier, kernel, files)) {
   kernel.hooks().watch_holdings = std::bind_front(&Holdings::watch, &parts_->holdings);
   kernel.hooks().backlogs = &parts_->queues;
-  kernel.hooks().last_debt = [&parts = *parts_](const Vproc& leaving) {
-    return parts.loans.end_all_read_by(leaving.job().id, leaving.pid());
-  };
+  kernel.hooks().last_debt = std::bind_front(&Parts::last_debt, parts_.get());
 }
 
 // Closes that are waiting for a backlog go with it, and must not start to wait again.
@@ -253,8 +265,9 @@ Io Streams::restore_io(Reader& image) {
   return image.ok() ? std::move(io) : Io();
 }
 
-std::unique_ptr<Attachment> Streams::attach(JobId job, std::function<void(std::string)> send) {
-  return parts_->gateway.attach(job, std::move(send));
+std::unique_ptr<Attachment> Streams::attach(JobId job, std::function<void(std::string)> send,
+                                            Attaching attaching) {
+  return parts_->gateway.attach(job, std::move(send), attaching);
 }
 
 // POSIX, _exit: when the controlling process ends, the foreground group is sent SIGHUP.
@@ -282,6 +295,7 @@ std::vector<std::string> Streams::homes_here() const { return parts_->handover.h
 std::map<std::string, std::size_t> Streams::census() const {
   return {{"stream homes", parts_->homes.all().size()},
           {"stream forwards", parts_->homes.forward_count()},
+          {"pipe writers", parts_->homes.exposure().size()},
           {"file records", parts_->homes.deputies().size()},
           {"stream cases", parts_->arbiter.size()},
           {"stream holdings", parts_->holdings.size()},

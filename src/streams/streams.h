@@ -91,7 +91,8 @@ class Streams {
 
   // Carries the job's streams to and from its client. Attach before the job's leader first runs. `send` is
   // given one frame for all that a turn has brought, and must deliver frames in order.
-  std::unique_ptr<Attachment> attach(JobId job, std::function<void(std::string frame)> send);
+  std::unique_ptr<Attachment> attach(JobId job, std::function<void(std::string frame)> send,
+                                     Attaching attaching);
   // Call from KernelHooks::leader_exited. Hangs up the terminal's foreground group.
   void leader_exited(const LeaderExit& exit);
 

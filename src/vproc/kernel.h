@@ -76,7 +76,7 @@ struct KernelHooks {
   Backlogs* backlogs = nullptr;  // That layer's too.
   // Called, perhaps many times, for a process that is about to end or to leave this node. Gives a debt that
   // it incurs by doing so, or 0.
-  std::function<Debt(const Vproc& leaving)> last_debt;
+  std::function<Debt(Vproc& leaving)> last_debt;
   // A signal has reached a process here, whatever then becomes of it. It may only wake that process.
   std::function<void(const Vproc& process, const SignalInfo&)> signalled;
   // Reads a clock that runs during a turn, by which jobs share the node. Without one, all slices count alike.

@@ -82,7 +82,8 @@ void LoneNode::start(Inheritance inheritance) {
       (*leader)->set_disposition(signal, Disposition::ignored);
   }
   job_ = (*leader)->job();
-  attachment_ = streams_.attach(job_.id, [this](const std::string& frame) { terminal_.receive(frame); });
+  attachment_ = streams_.attach(
+      job_.id, [this](const std::string& frame) { terminal_.receive(frame); }, Attaching::first);
 }
 
 Descriptors LoneNode::adopt(const Inheritance& inheritance) {

@@ -371,6 +371,37 @@ TEST(Behind, NoLineComesAfterWordOfItsWritersDeathThoughItMovedAndTheConnectionB
   }
 }
 
+// As above, but the old node cannot reach the new gateway for seconds after the verdict.
+TEST(Behind, NoLineComesAfterWordOfItsWritersDeathHoweverLongItsOldNodeIsSilent) {
+  ShellCluster farm({.nodes = 6});
+  Cluster& cluster = farm.cluster();
+  farm.start(
+      "{ migrate 4; echo set; sleep 1; echo last; migrate 5; sleep 99; } & wait $!; echo $WAIT_REASON");
+  ASSERT_TRUE(await_output(farm, "set\n"));
+  farm.stop_client(3s);
+  cluster.run_for(2s);
+  cluster.crash(NodeId{5});
+  farm.disconnect(ClientPlace::State::attached);
+  cluster.network().slow_data(NodeId{4}, NodeId{2}, 2500ms);
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.node(NodeId{1})->roster().is_up(NodeId{5}); }, 10s));
+  farm.reconnect(NodeId{2});
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "set\nlast\nkilled by node failure\n");
+}
+
+// Each writer is on a node that has not written yet. The first write finds the pipe closed only as it
+// returns.
+TEST(Behind, OnceAWriteHasFoundTheClientsPipeClosedThoseThatFollowItOnOtherNodesGetSigpipe) {
+  ShellCluster farm({.nodes = 6});
+  farm.devices.write_error = EPIPE;
+  farm.start(
+      "for n in 2 3 4 5 6; do (migrate $n; sleep 2; echo y; sleep 0.1); s=\"$s $?\"; done; echo $s "
+      ">statuses");
+  expect_clean_end(farm);
+  EXPECT_TRUE(farm.disk.find("/tmp/statuses")->bytes.ends_with(" 141 141 141\n"))
+      << farm.disk.find("/tmp/statuses")->bytes;
+}
+
 TEST(Behind, AWriterThatSeldomWritesStillGetsSigpipe) {
   ShellCluster farm({.nodes = 3});
   farm.devices.write_error = EPIPE;

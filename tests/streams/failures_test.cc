@@ -31,14 +31,66 @@ TEST(Failures, AWriteAfterWaitingForTheLastReaderGetsSigpipeThoughItsCloseIsSlow
   EXPECT_EQ(farm.devices.output, "moved\n141\n");
 }
 
-// `sleep 99` keeps the read end, and so the pipe, on node 5.
-TEST(Failures, AReaderIsKilledAndGetsNoEndOfFileWhenTheHomeDies) {
-  EXPECT_EQ(
-      after_crash("migrate 5; { migrate 2; sleep 30; } | { exec 4<&0; { migrate 5; sleep 99; } & sleep 0.1; "
-                  "migrate $$ 1; migrate 3; echo set; read x; echo read $?; }; echo $?"),
-      "137\n");
+// Runs `writer` into a pipe that `sleep 99` keeps on node 5, with a reader on node 3 that begins after the
+// crash.
+std::string read_after_home_dies(const std::string& writer) {
+  return after_crash(
+      "migrate 5; { " + writer +
+      "; } | { exec 4<&0; { migrate 5; sleep 99; } & sleep 0.1; migrate $$ 1; migrate 3; sleep 1; "
+      "echo set; sleep 1; copy; echo end; }; echo $?");
 }
 
+TEST(Failures, AReaderIsKilledAndGetsNoEndOfFileWhenTheHomeDiesWithBytesOfAWriterThatDoesNot) {
+  for (const std::string writer :
+       {"migrate 2; sleep 0.5; echo unread; sleep 30", "migrate 2; sleep 0.5; numbered a 50",
+        "sleep 0.5; echo unread; migrate 2; sleep 30", "sleep 0.5; (echo unread); sleep 99",
+        "sleep 0.5; (echo unread; exec >&-; sleep 0.1); sleep 99", "(echo unread); sleep 99"}) {
+    EXPECT_EQ(read_after_home_dies(writer), "137\n") << writer;
+  }
+}
+
+TEST(Failures, AReaderGetsTheEndWhenTheHomeDiesWithNothingButTheBytesOfAWriterThatDiesToo) {
+  for (const std::string writer : {"echo unread; sleep 99", "sleep 0.5; echo unread; sleep 99", "sleep 99"})
+    EXPECT_EQ(read_after_home_dies(writer), "end\n0\n") << writer;
+}
+
+TEST(Failures, AnEmptyPipeGoesOnWorkingWhenItsHomeDies) {
+  EXPECT_EQ(read_after_home_dies("migrate 2; sleep 1.5; numbered a 50; sleep 20; echo b"),
+            numbered("a", 50) + "b\nend\n0\n");
+  EXPECT_EQ(after_crash(
+                "migrate 5; { migrate 2; echo a; sleep 2; echo b; } | { exec 4<&0; { migrate 5; sleep 99; } "
+                "& sleep 0.1; migrate $$ 1; migrate 3; read x; sleep 1; echo set; copy; echo $x; }"),
+            "b\na\n");
+}
+
+// Node 5 holds the read end and never reads, so it is the home until it dies. The writers come and go.
+TEST(Failures, APipeThatIsMadeAgainHasNoGapAndNoFalseEnd) {
+  int whole = 0;
+  for_seeds(100, [&](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    Cluster& cluster = farm.cluster();
+    farm.start(tools + R"(exec 3>&1; migrate 5; { migrate 2; sleep 1; for w in a b c d e f; do
+        (migrate $((3 + (n += 1) % 3)); numbered $w 20) && echo wrote $w >&3; n=$((n + 1)); sleep 0.1; done; } |
+      { exec 4<&0; { migrate 5; sleep 99; } & sleep 0.1; migrate $$ 1; migrate 3; echo set; copy; echo end; })");
+    ASSERT_TRUE(await_output(farm, "a 0\n"));
+    if (options.seed % 3 == 0)
+      cluster.network().slow(NodeId{5}, NodeId{3}, cluster.random().any_scale(100ms));
+    cluster.run_for(cluster.random().between(0ms, 600ms));
+    cluster.crash(NodeId{5});
+    expect_clean_end(farm);
+    auto lines = by_writer(farm.devices.output);
+    whole += lines.contains("end") ? 1 : 0;
+    for (const std::string who : {"a", "b", "c", "d", "e", "f"}) {
+      EXPECT_TRUE(numbered(who, 20).starts_with(lines[who])) << lines[who];
+      if (lines.contains("end") && lines["wrote"].find("wrote " + who) != std::string::npos) {
+        EXPECT_EQ(lines[who], numbered(who, 20));
+      }
+    }
+  });
+  EXPECT_GT(whole, 0);
+}
+
+// `sleep 99` keeps the read end, and so the pipe, on node 5.
 TEST(Failures, ALoopThatLosesItsPipeDoesNotSucceedThoughItsWriterDid) {
   EXPECT_EQ(
       after_crash("migrate 5; echo unread | { exec 4<&0; { migrate 5; sleep 99; } & sleep 0.1; migrate $$ 1; "

@@ -22,7 +22,8 @@ struct Part {
   Homes homes{roster, timers, post, barrier, 1 << 20};
   Handover handover{roster, timers, post, barrier, homes, no_files(), nullptr};
   Arbiter arbiter{roster, post, barrier};
-  Recovery recovery{roster, post, barrier, homes, no_files()};
+  Recovery recovery{roster, post,       barrier,
+                    homes,  no_files(), [this] { return holdings.assurances_of_dead_homes(); }};
   Holdings holdings{roster, timers, post, barrier, homes};
   Descriptions descriptions{homes, holdings};
 };
@@ -126,6 +127,7 @@ TEST_F(Races, ASilentHomeHoldsUpOnlyTheArrivalsThatUseIt) {
 
 TEST_F(Races, AReaderToldToWaitByAFormerHomeAsksTheNewOne) {
   auto [in, out] = node(1).descriptions.make_pipe();
+  node(1).homes.exposure().expose(*node(1).homes.all().begin()->second);  // So that no move waits for node 3.
   Stream on_two = copy_to(2, in);
   const Stream on_three = copy_to(3, in), writer = copy_to(4, out);
   deliver();

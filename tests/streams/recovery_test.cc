@@ -18,6 +18,14 @@ void crash_when_set(ShellCluster& farm, std::initializer_list<NodeId> victims, D
   expect_clean_end(farm);
 }
 
+// Crashes the home as the first such message after "set" is sent. Call it before the start.
+void crash_home_at(ShellCluster& farm, std::string_view message) {
+  farm.cluster().observe([&farm, message, has_crashed = false](const Sent& sent) mutable {
+    if (sent.name != message || farm.devices.output.empty() || std::exchange(has_crashed, true)) return;
+    farm.cluster().after(1ns, [&farm] { farm.cluster().crash(home); });
+  });
+}
+
 // Three writers on three nodes, none of which is the home. A writer may be placed on the home at first, so
 // each says "set" once it has reached its own node.
 std::string writers_to(std::string_view redirection) {
@@ -66,6 +74,35 @@ TEST(Recovery, AnAppendIsNeverTakenForAnotherWritersLineInSilence) {
     }
   });
   EXPECT_GT(whole, doubted) << "only an append that the home had begun can be in doubt";
+}
+
+// Another node appends a line, and the home dies at some step of appending the same one.
+TEST(Recovery, AnAppendIsNotTakenForTheSameLineThatAnotherWriterHadJustAppended) {
+  for (const std::string_view step :
+       {"StreamRequest", "UpdateFileRecord", "FileRecordUpdated", "StreamReply"}) {
+    SCOPED_TRACE(step);
+    ShellCluster farm({.nodes = 6});
+    crash_home_at(farm, step);
+    farm.start(
+        R"(migrate 5; exec 3>>log; migrate 2; sleep 1; (exec 3>&-; echo tile >>log); echo set; sleep 1; echo tile >&3)");
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.disk.find("/tmp/log")->bytes, "tile\ntile\n");
+  }
+}
+
+// The home dies just before it appends, and the other writer's first line comes while it is silent.
+TEST(Recovery, AnAppendThatIsOnlyPresumedToHaveBeenMadeIsReported) {
+  ShellCluster farm({.nodes = 6});
+  crash_home_at(farm, "FileRecordUpdated");
+  farm.start(
+      R"({ migrate 3; sleep 3; echo tile >>log; } & migrate 5; exec 3>>log; migrate 2; sleep 1; echo set
+    sleep 1; echo tile >&3; wait)");
+  expect_clean_end(farm);
+  ASSERT_EQ(farm.disk.find("/tmp/log")->bytes, "tile\n");
+  const auto says_so = [](const Notice& notice) {
+    return notice.text.find("one copy is missing") != std::string::npos;
+  };
+  EXPECT_TRUE(std::ranges::any_of(farm.notices().all(), says_so));
 }
 
 TEST(Recovery, AFileOutlivesItsHomeAndThenItsHeir) {

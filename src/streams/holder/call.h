@@ -68,7 +68,9 @@ struct Call : WaiterHook {
   Task task;
   Stream stream;
   JobId job;
+  Pid caller;
   IoResult result;
+  bool is_presumed = false;  // As in Answer.
   std::function<void()> wake;
   bool is_polled = false;  // Right now, so there is nobody to wake.
   // In flight to a client that may never answer. Nothing that is asked later can overtake it.

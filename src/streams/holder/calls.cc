@@ -19,6 +19,8 @@ bool ignores(const Vproc& self, int signal) {
 
 bool is_in_terminal_session(const Vproc& self) { return self.sid().number == self.job().id.number; }
 
+bool is_opening(const Task& task) { return task.opening || std::holds_alternative<PathOperation>(task.what); }
+
 // The result of a call that need not trouble the stream's home, if it is one.
 std::optional<int> local_verdict(Call& call) {
   const Description* stream = call.stream.get();
@@ -72,7 +74,7 @@ Calls::Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Hold
       clients_(clients),
       deferral_(deferral),
       notify_(std::move(notify)),
-      fifo_timer_(timers, [this] { wake_fifo_openers(); }),
+      fifo_timer_(timers, [this] { fifo_openers_.wake_all(); }),
       patience_timer_(timers, [this] { give_up_calls(); }) {}
 
 void Calls::lose_patience(const std::shared_ptr<Call>& call) {
@@ -97,6 +99,7 @@ void Calls::give_up_calls() {
 bool Calls::advance(const std::shared_ptr<Call>& call, Vproc& self) {
   call->wake = [&self] { self.wake(); };
   call->job = self.job().id;
+  call->caller = self.pid();
   call->is_polled = true;
   while (step(call, self)) {
   }
@@ -123,7 +126,10 @@ bool Calls::step(const std::shared_ptr<Call>& call, Vproc& self) {
         call->end(EINTR);
         return true;
       }
-      if (call->is_linked()) return false;
+      if (call->is_linked()) {
+        if (is_opening(task)) retry_soon(*call);
+        return false;
+      }
       task.stage = Stage::ready;
       return true;
     case Stage::background:
@@ -139,9 +145,8 @@ void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
   const Plain* plain = as_plain(*call->stream);
   if (plain == nullptr) {
     deferral_.prepare_for_home(*call, self);
-    if (call->task.opening) asking_for_writers_.push_back(call);
-    return holdings_.ask(
-        call, call->task.opening ? retry_soon(*call) : static_cast<Holding&>(*call->stream).waiters);
+    return holdings_.ask(call,
+                         call->task.opening ? fifo_openers_ : static_cast<Holding&>(*call->stream).waiters);
   }
   std::optional<TerminalUser> user;
   if (plain->is_terminal() && is_in_terminal_session(self)) {
@@ -247,7 +252,7 @@ bool Calls::open_without_files(Call& call, const PathOperation& open, const Vpro
 }
 
 void Calls::on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>> file) {
-  if (!file && file.error() == EAGAIN) return call.accept({.error = EAGAIN}, retry_soon(call));
+  if (!file && file.error() == EAGAIN) return call.accept({.error = EAGAIN}, fifo_openers_);
   if (!file) return call.end(file.error());
   const auto& open = std::get<PathOperation>(call.task.what);
   Stream stream = descriptions_.adopt({*file, job, open.path}, open.flags);
@@ -258,24 +263,19 @@ void Calls::on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>>
   call.end(0);
 }
 
-Waiters& Calls::retry_soon(Call& call) {
+// For an open that has been told to wait. Its process was woken by that answer, however late it came.
+void Calls::retry_soon(Call& call) {
   fifo_timer_.set_within(std::min<Duration>(++call.retries * 200us, 50ms));
-  return fifo_openers_;
-}
-
-// An opener joins the waiters only when its question has been answered, which an agent may do after this.
-void Calls::wake_fifo_openers() {
-  std::erase_if(asking_for_writers_, [](const std::weak_ptr<Call>& asking) {
-    const auto call = asking.lock();
-    return call == nullptr || call->task.stage != Task::Stage::in_flight;
-  });
-  if (!asking_for_writers_.empty()) fifo_timer_.set_within(2ms);
-  fifo_openers_.wake_all();
 }
 
 // Most readers take any error for the end of their input, and would succeed with part of it. Many writers
 // look at no error, and count on SIGPIPE to end them.
 bool Calls::survives_loss(Call& call, Vproc& self) {
+  if (std::exchange(call.is_presumed, false)) {
+    notify_(call.job, {"after node failure, a line was taken as written because it was found in its file; if "
+                       "another writer appended the same bytes just then, one copy is missing",
+                       false});
+  }
   int& error = call.result.error;
   if (error != lost_stream && error != damaged_file && error != lost_answer) return true;
   const JobId job = self.job().id;

@@ -27,8 +27,7 @@ class Calls {
   void call_files(const std::shared_ptr<Call>& call, const PathOperation& op, const Job& job);
   bool open_without_files(Call& call, const PathOperation& open, const Vproc& self);
   void on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>> file);
-  Waiters& retry_soon(Call& call);
-  void wake_fifo_openers();
+  void retry_soon(Call& call);
   void give_up_calls();
   static bool step_in_background(Call& call, Vproc& self);
   bool survives_loss(Call& call, Vproc& self);
@@ -41,7 +40,6 @@ class Calls {
   Deferral& deferral_;
   Notify notify_;
   Waiters fifo_openers_;  // The kernel gives no notice that a FIFO's other end has been opened.
-  std::vector<std::weak_ptr<Call>> asking_for_writers_;
   Timer fifo_timer_;
   std::array<std::vector<std::weak_ptr<Call>>, 2>
       impatient_;  // Given up when the timer next rings, and the time after.

@@ -66,6 +66,10 @@ Stream Descriptions::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction 
   return holdings_.share_here(pipe_reference(job, pipe.id, side), pipe.moves);
 }
 
+Stream Descriptions::write_end_of(JobId job, const Home& pipe) {
+  return holdings_.share_here(pipe_reference(job, pipe.id, Direction::out), pipe.moves);
+}
+
 Stream Descriptions::find_file(JobId job, int descriptor, int flags) {
   for (const auto& [id, home] : homes_.all()) {
     if (!home->open || !home->open->file || home->open->job.id != job) continue;

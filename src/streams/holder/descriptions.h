@@ -31,6 +31,7 @@ class Descriptions {
   Stream make_text(std::string_view text, MemoryAccount::Ptr payer = nullptr);
   Stream adopt(OpenFile file, int flags);
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
+  Stream write_end_of(JobId job, const Home& pipe);
   Stream find_file(JobId job, int descriptor, int flags);
   Stream null(int flags);
   Stream client(Channel channel, bool is_terminal);

@@ -2,6 +2,8 @@
 
 #include <sys/stat.h>
 
+#include <climits>
+
 #include "base/callbacks.h"
 #include "base/invariant.h"
 #include "streams/home/arbiter.h"
@@ -50,6 +52,14 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
   post.on<RecallCredit>([this](Incarnation from, RecallCredit message) {
     if (Holding* holding = find({message.stream, Direction::out})) holding->is_recalled = true;
     post_.send(from, CreditReturned{message.stream});
+  });
+  post.on<Assurance>([this](Incarnation, Assurance message) {
+    Holding* holding = find({message.stream, Direction::in});
+    if (holding != nullptr) holding->assurance = std::make_unique<Assurance>(std::move(message));
+  });
+  post.on<Warning>([this](Incarnation from, Warning message) {
+    if (Holding* holding = find({message.stream, Direction::in})) holding->assurance.reset();
+    post_.send(from, Warned{message.stream}, Urgency::prompt, Bearing::none());
   });
   post.on<Rehomed>([this](Incarnation, Rehomed message) {
     if (Holding* holding = find(message.end)) return readdress(*holding, message.address);
@@ -170,6 +180,7 @@ void Holdings::send_hold(Ticket ticket, const Holding& holding) {
 void Holdings::send_claim(Ticket ticket, const Holding& holding) {
   const Reference& reference = holding.reference;
   Claim claim{ticket, roster_.view().number, reference.end, reference.address.moves};
+  claim.is_assured = holding.is_assured();
   for (const Ticket request : holding.unanswered) {
     const OpenRequest& open = requests_.at(request);
     const auto call = open.call.lock();
@@ -262,6 +273,15 @@ void Holdings::stall_counts() {
   for (const auto& [job, last] : overdue) keeper_->on_stalled(job, last, true);
 }
 
+std::vector<Assurance> Holdings::assurances_of_dead_homes() const {
+  std::vector<Assurance> all;
+  for (const auto& [end, holding] : holdings_) {
+    if (holding->is_assured() && !roster_.is_alive(holding->reference.address.home))
+      all.push_back(*holding->assurance);
+  }
+  return all;
+}
+
 bool Holdings::was_just_answered(const Holding& holding) const {
   return holding.last_answer && timers_.now() - *holding.last_answer <= credit_life;
 }
@@ -287,6 +307,7 @@ void Holdings::send_request(Ticket ticket) {
     request.operation = keeper_->delivery(open.job, open.after, open.last);
   } else if (call != nullptr) {
     request.operation = call->next_request();
+    if (home == roster_.self() && call->operation<Write>() != nullptr) request.writer = call->caller;
   } else if (!open.is_repeat) {
     return on_reply({ticket});
   }
@@ -319,6 +340,10 @@ void Holdings::on_reply(Reply reply) {
   }
   const auto call = open->call.lock();
   if (call == nullptr) return;
+  if (const auto* read = call->operation<Read>(); read != nullptr && !reply.answer.is_wait()) {
+    const std::string& data = reply.answer.data;
+    holding.is_in_mid_write = data.size() == read->limit && data.size() < PIPE_BUF && !data.ends_with('\n');
+  }
   // News of a later home can overtake this one's last reply, and that home knows of no waiters.
   if (reply.answer.is_wait() && open->home != open->holding->reference.address.home)
     return call->move_to(Call::Stage::ready);

@@ -37,6 +37,14 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
   bool may_close = false;  // Its close has waited for the backlog, and no process has had it since.
   absl::btree_set<Ticket> unanswered;
 
+  // For a pipe's read end.
+  std::unique_ptr<Assurance> assurance;
+  bool is_in_mid_write = false;  // Its last read may have taken only part of a write that must stay whole.
+  bool is_assured() const {
+    return assurance && assurance->moves == reference.address.moves && !is_in_mid_write &&
+           reference.failure == 0;
+  }
+
   // For a pipe's write end.
   std::uint32_t window = 0;  // The credit that this node asks for. 0 until it writes often.
   std::uint32_t credit = 0;
@@ -69,6 +77,7 @@ class Holdings {
   void ask(const std::shared_ptr<Call>& call, Waiters& waiters);
   // Sends a stretch of the job's backlog, and again if need be.
   void deliver(JobId job, std::shared_ptr<Holding> holding, Debt after, Debt last);
+  std::vector<Assurance> assurances_of_dead_homes() const;
   // How much more may be written behind now.
   std::size_t credit_left(const Holding& holding) const;
   bool was_just_answered(const Holding& holding) const;

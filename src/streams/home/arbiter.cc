@@ -53,6 +53,13 @@ void Arbiter::decide(const StreamId& id, Case& open) {
   const auto knows_better = [&](const auto& entry) { return entry.second.moves >= best->second.moves; };
   if (best != open.candidates.end() && std::ranges::any_of(open.claims, knows_better))
     best = open.candidates.end();
+  const auto may_miss_bytes = [&](const auto& entry) {
+    const Claim& claim = entry.second;
+    return claim.end.side == Direction::in && (!claim.is_assured || claim.moves + 1 != best->second.moves);
+  };
+  if (best != open.candidates.end() && best->second.is_pipe && !best->second.is_home &&
+      std::ranges::any_of(open.claims, may_miss_bytes))
+    best = open.candidates.end();
 
   for (auto each = open.candidates.begin(); each != open.candidates.end(); ++each) {
     if (each != best) post_.send(each->first, Ruling{roster_.view().number, id});

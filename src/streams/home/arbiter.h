@@ -15,13 +15,14 @@ namespace vproc::streams {
 
 NodeId arbiter_of(const Roster& roster, const StreamId& id);
 
-// From a home that has moved, or from a deputy whose home is dead.
+// From a home that has moved, or from a deputy or an assured reader whose home is dead.
 struct Candidate {
   static constexpr std::string_view name = "StreamCandidate";
   ViewNumber view = 0;
   StreamId id;
   std::uint32_t moves = 0;
   bool is_home = false;
+  bool is_pipe = false;
 };
 struct CandidateNoted {
   static constexpr std::string_view name = "StreamCandidateNoted";

@@ -75,16 +75,15 @@ void Deputies::note_lent(const std::shared_ptr<Home>& home) {
   send_record(*home, {}, {});
 }
 
-// An heir looks in the file for an append that was begun, and makes any other afresh.
-bool Deputies::may_begin(Home& home, const RequestName& write, std::function<void()> again) {
-  FileRecord& record = home.open->record;
-  RecordCopies& copies = home.open->copies;
-  if (copies.deputies.empty() || record.begun.contains(write)) return true;
+// An heir looks in the file for an append that was begun, and makes any other afresh. The file is measured
+// first, so that the heir does not find it among what other writers had appended already.
+bool Deputies::may_begin(const std::shared_ptr<Home>& home, const RequestName& write,
+                         std::function<void()> again) {
+  FileRecord& record = home->open->record;
+  if (home->open->copies.deputies.empty() || record.begun.contains(write)) return true;
   record.begun.insert(write);
   if (!record.may_append()) return true;
-  send_record(home, {}, {});
-  copies.unacknowledged.push_back(
-      {.proceed = [again = std::move(again)](const Answer&) { again(); }, .version = copies.version});
+  await_record(home, {.proceed = [again = std::move(again)](const Answer&) { again(); }});
   return false;
 }
 

@@ -21,7 +21,7 @@ class Deputies {
   void note_lent(const std::shared_ptr<Home>& home);
   void await_record(const std::shared_ptr<Home>& home, RecordCopies::Waiter waiter);
   // For a write. If false, it must wait, and `again` is called when it may be made.
-  bool may_begin(Home& home, const RequestName& write, std::function<void()> again);
+  bool may_begin(const std::shared_ptr<Home>& home, const RequestName& write, std::function<void()> again);
   void dismiss(const Home& home);
 
   // At a deputy.

@@ -5,8 +5,6 @@
 namespace vproc::streams {
 
 constexpr Duration client_patience = 250ms;
-// A second silent node keeps the view from settling, and must not hold up every job's output for that long.
-constexpr Duration longest_pause = 1s;
 
 // Sent to ourselves, so that it is handled after all the requests that this turn has brought.
 struct Gateway::SendFrame {
@@ -16,10 +14,11 @@ struct Gateway::SendFrame {
 
 class Gateway::Client final : public Attachment {
  public:
-  Client(Gateway& gateway, JobId job, std::function<void(std::string)> send)
+  Client(Gateway& gateway, JobId job, std::function<void(std::string)> send, Attaching attaching)
       : gateway_(&gateway),
         job_(job),
         send_(std::move(send)),
+        may_lack_words_(attaching == Attaching::again),
         silence_(gateway.timers_, [this] { report_silence(); }) {}
   ~Client() override { detach(); }
 
@@ -36,7 +35,7 @@ class Gateway::Client final : public Attachment {
   }
 
   void send_frame() {
-    if (frame_.empty() || gateway_->pause_.is_set()) return;
+    if (frame_.empty() || is_paused()) return;
     if (owes_last_words_) send_last_words();
     for (std::string& frame : std::exchange(full_frames_, {})) send_(std::move(frame));
     send_(std::exchange(frame_, {}));
@@ -74,6 +73,9 @@ class Gateway::Client final : public Attachment {
     Ticket last = 0;
   };
 
+  // Only a client that has been silent or away can have let a process move ahead of its output.
+  bool is_paused() const { return may_lack_words_ && gateway_->awaits_last_words_; }
+
   void send_last_words() {
     owes_last_words_ = false;
     const auto& all = gateway_->last_words_;
@@ -83,11 +85,11 @@ class Gateway::Client final : public Attachment {
 
   void report_silence() {
     if (gateway_ == nullptr) return;
-    if (gateway_->pause_.is_set()) was_heard_ = true;
     const bool was_heard = std::exchange(was_heard_, false);
     for (const auto& [node, owed] : owed_) {
       if (owed.replies == 0) continue;
       if (was_heard) return silence_.set(client_patience);
+      may_lack_words_ = true;
       gateway_->post_.send(node, ClientSilent{job_, owed.last});
     }
   }
@@ -104,6 +106,7 @@ class Gateway::Client final : public Attachment {
   Gateway* gateway_;  // Null once another client has taken its place.
   JobId job_;
   std::function<void(std::string)> send_;
+  bool may_lack_words_;
   std::string frame_;
   std::vector<std::string> full_frames_;  // Those before it, during a pause.
   bool owes_last_words_ = true;
@@ -113,11 +116,11 @@ class Gateway::Client final : public Attachment {
 };
 
 Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
-    : roster_(roster), timers_(timers), post_(post), pause_(timers, [this] { resume(); }) {
+    : roster_(roster), timers_(timers), post_(post) {
   roster.on_change([this](const ViewChange& change) {
     if (change.died.none()) return;
     absl::erase_if(last_words_, [&](const auto& words) { return !roster_.is_alive(words.first.source); });
-    pause_.set(longest_pause);
+    awaits_last_words_ = true;
   });
   barrier.on_settled([this] { resume(); });
   post.on<KeepLastWords>([this](Incarnation from, KeepLastWords message) {
@@ -146,7 +149,7 @@ Gateway::~Gateway() {
 }
 
 void Gateway::resume() {
-  pause_.cancel();
+  awaits_last_words_ = false;
   std::vector<JobId> jobs;
   for (const auto& [job, client] : clients_) jobs.push_back(job);
   for (const JobId job : jobs) {
@@ -154,9 +157,10 @@ void Gateway::resume() {
   }
 }
 
-std::unique_ptr<Attachment> Gateway::attach(JobId job, std::function<void(std::string)> send) {
+std::unique_ptr<Attachment> Gateway::attach(JobId job, std::function<void(std::string)> send,
+                                            Attaching attaching) {
   if (const auto previous = clients_.find(job); previous != clients_.end()) previous->second->detach();
-  auto client = std::make_unique<Client>(*this, job, std::move(send));
+  auto client = std::make_unique<Client>(*this, job, std::move(send), attaching);
   clients_[job] = client.get();
   return client;
 }

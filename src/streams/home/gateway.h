@@ -16,7 +16,7 @@ class Gateway {
   Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier);
   ~Gateway();
 
-  std::unique_ptr<Attachment> attach(JobId job, std::function<void(std::string)> send);
+  std::unique_ptr<Attachment> attach(JobId job, std::function<void(std::string)> send, Attaching attaching);
   std::size_t size() const { return clients_.size(); }
   std::size_t last_words_kept() const { return last_words_.size(); }
 
@@ -31,7 +31,7 @@ class Gateway {
   Post& post_;
   absl::btree_map<JobId, Client*> clients_;
   absl::btree_map<LastWordsName, std::string> last_words_;  // Each is a frame.
-  Timer pause_;  // Set from a node's death until all last words are here. Nothing goes to a client meanwhile.
+  bool awaits_last_words_ = false;                          // From a node's death until the view has settled.
 };
 
 }  // namespace vproc::streams

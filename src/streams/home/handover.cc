@@ -122,9 +122,23 @@ void Handover::follow_readers() {
   }
 }
 
+// The pipe's writers will not die with its new home. That node gets its own warning ahead of the offer.
+bool Handover::has_warned_readers(const std::shared_ptr<Home>& pipe, const Member& to) {
+  homes_.exposure().expose(*pipe);
+  const auto is_new_home = [&](Incarnation reader) { return reader.node == to.node; };
+  if (std::ranges::all_of(pipe->exposure.assured, is_new_home)) return true;
+  return homes_.exposure().expose(*pipe, [this, id = pipe->id, node = to.node] {
+    const auto still_here = homes_.find(id);
+    const Member* member = suitable(node);
+    if (still_here != nullptr && member != nullptr && can_move(*still_here) && !still_here->in_kernel)
+      offer(still_here, *member);
+  });
+}
+
 void Handover::offer(const std::shared_ptr<Home>& home, const Member& to) {
   if (home->in_kernel) homes_.take_from_kernel(home);
   if (home->in_kernel) return;  // It is offered in a later round.
+  if (!home->open && !has_warned_readers(home, to)) return;
   home->moving_to = {to.node, to.since};
   if (!home->open) return send_offer(*home, {});
   const auto if_still_moving = [this, weak = std::weak_ptr(home), view = roster_.view().number] {

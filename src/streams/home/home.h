@@ -31,6 +31,15 @@ struct Watchers {
   std::optional<Incarnation> woken;  // Has been told to try again, and has not yet.
 };
 
+// See Exposure.
+struct PipeExposure {
+  bool is_exposed = true;
+  std::uint64_t times = 0;               // That it has been exposed.
+  absl::btree_set<Incarnation> assured;  // And have not acknowledged a warning since.
+  absl::btree_set<Pid> writers;          // Processes here that have written to it.
+  std::vector<std::function<void()>> deferred;
+};
+
 struct OpenFile {
   std::shared_ptr<File> file;  // Null until an inherited file has been opened again.
   Job job;
@@ -64,6 +73,7 @@ struct Home {
   LastServed served, served_elsewhere;
 
   Account account;
+  PipeExposure exposure;
   bool is_contended = false;  // A reader has had to wait for a loan.
   bool is_recalling = false;
   std::vector<RequestName> unanswered_closes;  // Until all credit is back.
@@ -79,13 +89,16 @@ struct Home {
   bool awaits_debt = false;
 
   bool awaits_ruling = false;
-  bool is_heir = false;  // A dead home's deputy, which is the home only if the ruling says so.
+  bool is_heir =
+      false;  // A dead home's deputy or assured reader, which is the home only if the ruling says so.
 
   void add_debt(JobId job, Debt more) {
     debtor = job;
     debt = std::max(debt, more);
   }
-  bool is_serving() const { return !moving_to && (!open || (open->file != nullptr && !open->is_fetching)); }
+  bool is_serving() const {
+    return !moving_to && !is_heir && (!open || (open->file != nullptr && !open->is_fetching));
+  }
   bool has_regular_file() const { return open && open->file != nullptr && S_ISREG(open->file->type()); }
   bool is_stray_at(Incarnation node) const {
     return !open && !holders.in.empty() && !holders.in.contains(node);

@@ -34,6 +34,7 @@ Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::
       barrier_(barrier),
       deputies_(roster, timers, post, jobs_with_programs),
       read_ahead_(timers),
+      exposure_(roster, timers, post, std::bind_front(&Homes::find, this)),
       memory_budget_(memory_budget),
       turn_timer_(timers,
                   [this] {
@@ -79,12 +80,16 @@ void Homes::remove(Home& home) {
   buffered_ -= home.size();
   for (const RequestName& close : home.unanswered_closes) post_.send(close.node, Held{close.ticket});
   deputies_.dismiss(home);
+  exposure_.forget(home);
+  const auto deferred = std::exchange(home.exposure.deferred, {});
   homes_.erase(StreamId(home.id));
+  for (const auto& handle : deferred) handle();
 }
 
 StreamId Homes::add_pipe(std::string_view contents, bool has_writer, MemoryAccount::Ptr payer) {
   Home& pipe = add();
   pipe.bytes.push(contents);
+  pipe.exposure.is_exposed = !contents.empty();
   pipe.charge = Charge(std::move(payer), bytes_per_pipe + contents.size());
   buffered_ += contents.size();
   if (has_writer) pipe.holders.out.insert(roster_.self());
@@ -108,6 +113,8 @@ void Homes::serve(Incarnation from, Request request) {
   if (home->in_kernel && home->in_kernel->fetching != KernelPipe::Fetching::nothing)
     return home->in_kernel->deferred.push_back([=, this] { serve(from, request); });
   if (!roster_.is_alive(from)) return;  // It died while this was deferred, and may have been reported dead.
+  if (answer_repetition(*home, from, request)) return;
+  if (!home->open && waits_for_warnings(*home, from, request)) return;
   const auto* delivery = std::get_if<Deliver>(&request.operation);
   if (delivery != nullptr && home->account.has_gap_before(from, *delivery))
     return reply(from, request.ticket, {.error = out_of_turn});
@@ -118,14 +125,27 @@ void Homes::serve(Incarnation from, Request request) {
   serve_pipe(home, from, std::move(request));
 }
 
-void Homes::serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Request request) {
-  const auto earlier = pipe->served_elsewhere.find(from);
-  if (request.is_repeat && earlier != pipe->served_elsewhere.end() && request.ticket <= earlier->second) {
-    std::optional<Account::Loan>& loan = pipe->account.loan;
-    if (loan && loan->read == RequestName{from, request.ticket}) loan.reset();
-    reply(from, request.ticket, {.error = lost_answer});
-    return wake_for_pipe(*pipe);
+// A request that a former home has served must not be told to wait, for its caller would then make it afresh.
+bool Homes::answer_repetition(Home& home, Incarnation from, const Request& request) {
+  const RequestName name{from, request.ticket};
+  if (home.open) {
+    const auto earlier = home.open->record.answers.find(name);
+    if (earlier == home.open->record.answers.end()) return false;
+    RARE("streams: a file's new home answers a repeated request");
+    reply(from, request.ticket, earlier->second);
+    return true;
   }
+  const auto last = home.served_elsewhere.find(from);
+  if (!request.is_repeat || last == home.served_elsewhere.end() || request.ticket > last->second)
+    return false;
+  if (std::holds_alternative<Deliver>(request.operation)) return false;  // The account knows what it has had.
+  if (home.account.loan && home.account.loan->read == name) home.account.loan.reset();
+  reply(from, request.ticket, {.error = lost_answer});
+  wake_for_pipe(home);
+  return true;
+}
+
+void Homes::serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Request request) {
   const Direction side = side_of(request.operation);
   if (pipe->watchers[side].woken == from) pipe->watchers[side].woken.reset();
   if (side == Direction::in && waits_for_loan(*pipe, from, request)) return;
@@ -135,6 +155,23 @@ void Homes::serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Requ
   Answer answer = perform_on_pipe(*pipe, request.operation);
   buffered_ += pipe->bytes.size() - before;
   answer_for_pipe(*pipe, from, request, std::move(answer));
+}
+
+// A stretch of a backlog exposes the pipe unless it is all counts. One with no output is sent for that
+// purpose.
+bool Homes::waits_for_warnings(Home& pipe, Incarnation from, const Request& request) {
+  if (request.writer && from == roster_.self()) {
+    exposure_.note_writer(pipe, *request.writer);
+    return false;
+  }
+  const auto is_count = [](const Deferred& call) { return call.bytes_read != 0 || call.ends_loan; };
+  const auto* delivery = std::get_if<Deliver>(&request.operation);
+  const bool exposes = std::holds_alternative<Write>(request.operation) ||
+                       (delivery != nullptr && !std::ranges::all_of(delivery->calls, is_count));
+  if (!exposes || exposure_.expose(pipe)) return false;
+  RARE("streams: a write waits until a pipe's readers are warned");
+  exposure_.expose(pipe, [=, this] { serve(from, request); });
+  return true;
 }
 
 bool Homes::waits_for_loan(Home& home, Incarnation from, const Request& request) {
@@ -153,6 +190,7 @@ void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, 
   if (answer.is_wait()) add_watcher(pipe, side_of(request.operation), to);
   if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation))
     pipe.served[to] = std::max(pipe.served[to], request.ticket);
+  exposure_.review(pipe);
   reply(to, request.ticket, std::move(answer));
   wake_for_pipe(pipe);
 }
@@ -223,15 +261,10 @@ Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
 
 void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request) {
   const RequestName name{from, request.ticket};
-  const Answers& earlier = home->open->record.answers;
-  if (const auto answer = earlier.find(name); answer != earlier.end()) {
-    RARE("streams: a file's new home answers a repeated request");
-    return reply(from, request.ticket, answer->second);
-  }
   if (waits_for_loan(*home, from, request)) return;
   const auto weak = std::weak_ptr(home);
   if (std::holds_alternative<Write>(request.operation) && !home->open->copies.deputies.empty()) {
-    if (!deputies_.may_begin(*home, name, [=, this] { serve(from, request); })) return;
+    if (!deputies_.may_begin(home, name, [=, this] { serve(from, request); })) return;
   }
   const auto give = [=, this, side = side_of(request.operation)](Answer answer) {
     if (const auto still_open = weak.lock())
@@ -347,6 +380,7 @@ void Homes::hold(Incarnation from, const Hold& message) {
     deputies_.appoint(home);
     if (home->open->record.is_lent) deputies_.refresh(home);
   }
+  if (home != nullptr && message.end.side == Direction::in) exposure_.assure(*home, from);
   post_.send(from, Held{message.ticket});
 }
 
@@ -410,6 +444,7 @@ void Homes::arrive(const std::shared_ptr<Home>& home) {
 
 void Homes::confirm_arrival(const std::shared_ptr<Home>& home) {
   home->moved_from.reset();
+  exposure_.review(*home);
   deputies_.appoint(home);
   if (home->is_stray_at(roster_.self())) stray_pipe_(home->id);
 }

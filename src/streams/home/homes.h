@@ -5,6 +5,7 @@
 
 #include "link/barrier.h"
 #include "streams/home/deputies.h"
+#include "streams/home/exposure.h"
 #include "streams/home/read_ahead.h"
 
 namespace vproc::streams {
@@ -32,6 +33,7 @@ class Homes {
   bool is_in_debt(const Home& home) const { return debt_standing(home) != Backlogs::Standing::safe; }
   bool is_here(const Address& address) const { return address.home == roster_.self(); }
   ReadAhead& read_ahead() { return read_ahead_; }
+  Exposure& exposure() { return exposure_; }
   Deputies& deputies() { return deputies_; }
 
   // Whether our pipes hold so much that each may now have only PIPE_BUF bytes, as in Linux. No script can
@@ -75,7 +77,9 @@ class Homes {
   static constexpr std::size_t bytes_per_pipe = 1024;  // Its records, at its home and at its holders.
 
   Home& add();
+  bool answer_repetition(Home& home, Incarnation from, const Request& request);
   void serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Request request);
+  bool waits_for_warnings(Home& pipe, Incarnation from, const Request& request);
   bool waits_for_loan(Home& home, Incarnation from, const Request& request);
   void reply(Incarnation to, Ticket ticket, Answer answer);
   bool redirect(Incarnation to, Ticket ticket, const StreamId& id);
@@ -124,6 +128,7 @@ class Homes {
   std::function<void(const StreamId&)> stray_pipe_ = [](const StreamId&) {};
   Deputies deputies_;
   ReadAhead read_ahead_;
+  Exposure exposure_;
   Table homes_;
   std::uint64_t next_serial_ = 1;
   std::size_t buffered_ = 0;  // In all our pipes.

@@ -44,6 +44,7 @@ Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_
   if (known == nullptr) {
     pipe.holders = {};
     pipe.in_kernel = std::make_unique<KernelPipe>(KernelPipe{job});
+    exposure_.note_real_writers(pipe);
   }
   if (!pipe.in_kernel->ends[side]) {
     pipe.in_kernel->ends[side] = std::move(end);
@@ -55,7 +56,7 @@ Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_
 
 void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
   const auto pipe = find(end.stream);
-  if (pipe == nullptr || pipe->moving_to || pipe->moved_from || pipe->account.loan || is_in_debt(*pipe))
+  if (pipe == nullptr || !pipe->is_serving() || pipe->moved_from || pipe->account.loan || is_in_debt(*pipe))
     return;
   if (!pipe->in_kernel) {
     if (pipe->bytes.size() > PIPE_BUF) return;  // All that any kernel pipe is sure to take.
@@ -72,6 +73,7 @@ void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
       end.side == Direction::in && pipe->bytes.empty() && rest.fetching == Fetching::nothing;
   rest.has_real_writer |=
       end.side == Direction::out && rest.inflow.empty() && pipe->account.creditors.empty();
+  if (rest.has_real_writer) exposure_.note_real_writers(*pipe);
 }
 
 void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation from, Request request) {

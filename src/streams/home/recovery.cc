@@ -5,8 +5,9 @@
 
 namespace vproc::streams {
 
-Recovery::Recovery(Roster& roster, Post& post, Barrier& barrier, Homes& homes, FileSystem& files)
-    : roster_(roster), post_(post), homes_(homes), files_(files) {
+Recovery::Recovery(Roster& roster, Post& post, Barrier& barrier, Homes& homes, FileSystem& files,
+                   Assurances assurances)
+    : roster_(roster), post_(post), homes_(homes), files_(files), assurances_(std::move(assurances)) {
   roster.on_change([this](const ViewChange&) { stand_as_candidate(); });
   barrier.add_participant([this](Barrier::Done done) {
     on_all_noted_ = std::move(done);
@@ -33,6 +34,17 @@ void Recovery::stand_as_candidate() {
     heir->awaits_ruling = true;
     homes_.arrive(heir);
   }
+  for (Assurance& assurance : assurances_()) {
+    if (homes_.find(assurance.stream) != nullptr) continue;
+    auto heir =
+        std::make_shared<Home>(Home{.id = assurance.stream, .moves = assurance.moves + 1, .is_heir = true});
+    heir->holders = {{unknown_holder}, {unknown_holder}};
+    heir->served = heir->served_elsewhere = std::move(assurance.served);
+    heir->account = std::move(assurance.account);
+    heir->account.loan.reset();
+    heir->awaits_ruling = true;
+    homes_.arrive(heir);
+  }
   unnoted_ = 0;
   for (const auto& [id, home] : homes_.all()) {
     if (home->moves == 0) continue;
@@ -41,7 +53,8 @@ void Recovery::stand_as_candidate() {
       if (!home->is_closed(side)) home->holders[side].insert(unknown_holder);
     }
     ++unnoted_;
-    post_.send(arbiter_of(roster_, id), Candidate{roster_.view().number, id, home->moves, !home->is_heir});
+    post_.send(arbiter_of(roster_, id),
+               Candidate{roster_.view().number, id, home->moves, !home->is_heir, !home->open});
   }
 }
 
@@ -57,11 +70,22 @@ void Recovery::on_ruling(const Ruling& ruling) {
     if (!home->is_closed(claim.end.side)) home->holders[claim.end.side].insert(node);
   }
   home->awaits_ruling = false;
-  if (home->is_heir) inherit(home, ruling);
+  if (home->is_heir && home->open) inherit(home, ruling);
   if (homes_.find(ruling.id) != home) return;  // It was given up at once, and its holders have been told why.
   // To every holder: one that told a dead home of its release says so again.
   homes_.announce(*home, {roster_.self(), home->moves});
+  if (home->is_heir) make_again(*home);
   homes_.drop_dead_holders(*home);
+}
+
+// Its readers go on believing the dead home's assurance until they hear of this one, so all count as assured.
+void Recovery::make_again(Home& pipe) {
+  RARE("streams: a reader makes a dead home's pipe again");
+  pipe.is_heir = false;
+  pipe.exposure.is_exposed = false;
+  absl::erase_if(pipe.account.creditors, [&](Incarnation node) { return !pipe.holders.out.contains(node); });
+  homes_.exposure().assure_all(pipe);
+  homes_.resume(pipe);
 }
 
 void Recovery::inherit(const std::shared_ptr<Home>& home, const Ruling& ruling) {

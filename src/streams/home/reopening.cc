@@ -115,7 +115,7 @@ Answers find_appended(std::string_view tail, UnansweredWrites writes) {
     }
     RARE("streams: a dead home's last write is found in the file");
     const std::size_t count = std::min(write->second.size(), tail.size());
-    answers[write->first] = {.count = count};
+    answers[write->first] = {.count = count, .is_presumed = true};
     tail.remove_prefix(count);
     writes.erase(write);
   }
