@@ -9,7 +9,9 @@ file. Each line and each exit status includes all that its process has learnt, s
 history of the *design* must be one of the reference's. Then each rule is taken out in turn, and one must not be.
 
 An entry's arrival and its acknowledgement are one step, as are a crash and its verdict, since any step may be put off for any
-time. Node 0 never crashes. Pipes, group signals, stops, credit and a silent client are left to the simulator.
+time. Node 0 never crashes, and is the home of a pipe (`put`, `take` and `close`) and of the input. `get` reads that as the
+client's, and `read` as a file's, which may be lent to a node that alone holds it. The death of a home, full buffers, group
+signals, stops and a silent client are left to the simulator.
 """
 import random
 import sys
@@ -17,7 +19,7 @@ from collections import namedtuple
 
 BLOCKED = object()
 NODES = range(4)
-Entry = namedtuple("Entry", "name owner kind line")  # The kinds are say, took and return.
+Entry = namedtuple("Entry", "name owner kind line")  # The kinds are say, put, took and return.
 
 
 class Job:
@@ -26,7 +28,8 @@ class Job:
     def __init__(self, text):
         self.calls, self.parent = {}, {}
         self.start = dict(history=(), input=("1", "2", "3"), dead=frozenset(), doomed=frozenset(), borrower=None,
-                          arrived=frozenset(), reports=frozenset())
+                          arrived=frozenset(), reports=frozenset(), pipe=(), closed=False, creditors=frozenset(),
+                          is_exclusive=False, lost=False)
         for head, body in (part.strip().split(":") for part in text.split("|")):
             p = head[0]
             self.calls[p] = [(call.split() + [None])[:2] for call in body.split(",") if call.strip()] + [("exit", None)]
@@ -38,7 +41,16 @@ class Job:
 
     def call(self, s, p):
         op, argument = self.calls[p][s["next", p]]
-        return op, argument + s["knows", p] if op in ("say", "file") else argument
+        return op, argument + s["knows", p] if op in ("say", "file", "put") else argument
+
+    def has_read(self, s, p):
+        return ["read", None] in self.calls[p][:s["next", p]]
+
+    def readers(self, s):
+        """The nodes that hold the input as a file. A process that is yet to be forked has it through its parent."""
+        def node(p):
+            return node(self.parent[p]) if s["phase", p] == "unborn" else s["node", p]
+        return {node(p) for p, calls in self.calls.items() if ["read", None] in calls and s["phase", p] != "ended"}
 
 
 def alive(s, p):
@@ -59,7 +71,16 @@ def perform(s, p, op, argument):
     """Makes a call at once, other than an exit or a kill. Gives what the caller learns."""
     if op in ("say", "file"):
         s["history"] += (argument,)
-    elif op == "get":
+    elif op == "put":
+        if s["closed"]:
+            return "EPIPE"
+        s["pipe"] += (argument,)
+    elif op == "take":
+        line, s["pipe"] = s["pipe"][:1], s["pipe"][1:]
+        return line[0] if line else BLOCKED
+    elif op == "close":
+        s["closed"] = True
+    elif op in ("get", "read"):
         line, s["input"] = s["input"][:1], s["input"][1:]
         return line[0] if line else "end"
     elif op == "signal":
@@ -119,6 +140,11 @@ def reference(job, crashed):
                 t = dict(s)
                 end(t, p, "node failure")
                 yield t
+            # It may have been given the file by a node that then died with the only knowledge of its offset.
+            if alive(s, p) and crashed and job.call(s, p)[0] == "read" and not job.has_read(s, p):
+                t = dict(s)
+                end(t, p, "lost input")
+                yield t
     return {history for history, _ in search(job.start, steps, deaths)[0]}
 
 
@@ -148,10 +174,12 @@ class Design:
         s["backlog", node] += tuple(entry._replace(owner=p) for entry in entries if entry.name not in known)
         s["debt", p] |= {entry.name for entry in entries}
 
-    def get(self, s, p):
+    def get(self, s, p, op):
         node = s["node", p]
         if s["loan", node]:
             line, s["loan", node] = s["loan", node][0], s["loan", node][1:]
+            if s["is_exclusive"]:
+                return line
             self.defer(s, p, "took")
             if self.without == "count is a debt":
                 s["debt", p] -= {(p, s["next", p])}
@@ -161,22 +189,45 @@ class Design:
         line = perform(s, p, "get", None)
         if s["input"]:
             s["borrower"], s["loan", node] = node, s["input"]
+            is_alone = self.job.readers(s) == {node} or self.without == "only a sole holder counts late"
+            s["is_exclusive"] = op == "read" and is_alone
         return line
+
+    def put(self, s, p, line):
+        node = s["node", p]
+        if node in s["creditors"]:
+            return self.defer(s, p, "put", line)
+        if self.owed(s, p):
+            return BLOCKED
+        if node != 0 and not s["closed"]:
+            s["creditors"] |= {node}
+        return perform(s, p, "put", line)
 
     def call(self, s, p):
         """False if it must wait."""
         op, argument = self.job.call(s, p)
         owed, result = self.owed(s, p), None
         carries = op == "move" and self.without == "only an exit carries"
-        if op in ("file", "signal", "kill", "move") and owed and self.without != f"{op} waits" and not carries:
+        if op in ("file", "signal", "kill", "move", "take", "close") and owed and self.without != f"{op} waits" and not carries:
+            return False
+        is_sole_borrower = s["is_exclusive"] and s["borrower"] == s["node", p] and self.job.has_read(s, p)
+        if op == "move" and is_sole_borrower and self.without != "a reader leaves no loan behind":
             return False
         if op == "exit":
             s["dying", p] = "ok" + s["knows", p]
             return True
         if op == "say":
             self.defer(s, p, "say", argument)
-        elif op == "get":
-            result = self.get(s, p)
+        elif op == "read" and s["lost"]:
+            s["dying", p] = "lost input"
+            return True
+        elif op in ("get", "read"):
+            result = self.get(s, p, op)
+        elif op == "put":
+            result = self.put(s, p, argument)
+        elif op == "close" and s["creditors"] and self.without != "credit is recalled":
+            was_closed, s["closed"] = s["closed"], True
+            return not was_closed
         elif op == "kill":
             if alive(s, argument) and not s["dying", argument]:
                 s["dying", argument] = "killed"
@@ -220,10 +271,19 @@ class Design:
         if parent is not None and alive(s, parent):
             self.adopt(s, parent, carried)
 
-    def deliver(self, s, node):
-        entry, s["backlog", node] = s["backlog", node][0], s["backlog", node][1:]
+    def next_to_arrive(self, backlog):
+        """Places in it. The input's counts, the pipe's lines and the client's have three targets."""
+        targets = [entry.kind.replace("return", "took") for entry in backlog]
+        return {targets.index(target) for target in (targets if self.without == "targets take turns" else targets[:1])}
+
+    def deliver(self, s, node, place):
+        backlog = s["backlog", node]
+        entry, s["backlog", node] = backlog[place], backlog[:place] + backlog[place + 1:]
         if entry.kind == "return":
-            s["borrower"] = None
+            s["input"] = entry.line if s["is_exclusive"] else s["input"]
+            s["borrower"], s["is_exclusive"] = None, False
+        elif entry.kind == "put":
+            perform(s, None, "put", entry.line)
         elif entry.kind == "took":
             s["input"] = s["input"][1:]
         elif entry.name not in s["arrived"] or self.without == "repeats are dropped":
@@ -239,14 +299,17 @@ class Design:
             t = dict(s)
             self.report(t, report)
             yield t
-        for node in (node for node in NODES if s["backlog", node]):
-            t = dict(s)
-            self.deliver(t, node)
-            yield t
+        for node in NODES:
+            for place in self.next_to_arrive(s["backlog", node]):
+                t = dict(s)
+                self.deliver(t, node, place)
+                yield t
+        for node in s["creditors"] if s["closed"] and self.without != "credit is recalled" else ():
+            yield {**s, "creditors": s["creditors"] - {node}}
         borrower = s["borrower"]
         if borrower is not None and all(entry.kind != "return" for entry in s["backlog", borrower]):
             yield {**s, ("loan", borrower): (),
-                   ("backlog", borrower): s["backlog", borrower] + (Entry(None, None, "return", None),)}
+                   ("backlog", borrower): s["backlog", borrower] + (Entry(None, None, "return", s["loan", borrower]),)}
 
     def crash(self, s):
         for node in set(NODES[1:]) - s["dead"] if len(s["dead"]) < self.crashes else ():
@@ -255,8 +318,11 @@ class Design:
             for p in self.job.calls:
                 if s["node", p] == node and s["phase", p] != "unborn":
                     end(t, p, s["status", p] or "node failure")
+            t["creditors"] -= {node}
             if s["borrower"] == node:
-                t["borrower"] = None
+                t["borrower"], t["is_exclusive"] = None, False
+                t["lost"] = s["is_exclusive"] and self.without not in ("a late count is not guessed",
+                                                                       "only a sole holder counts late")
                 t["input"] = () if self.without == "a dead node's loan is kept" else s["input"]
             yield t
 
@@ -285,12 +351,20 @@ DEPARTURES = {  # Each rule, and a job that goes wrong without it.
     "only an exit carries": "R@0: wait A, say r | A<R@1: say a, move 2, pause",
     "only ended processes' lines": "R@0: wait A, say r | A<R@1: say a, pause | B<R@2: wait C | C<B@1: say c",
     "a dead node's loan is kept": "R@0: wait A, get, say r | A<R@1: get, pause",
+    "targets take turns": "R@0: take, take, say r | A<R@1: put p, say a, put q",
+    "credit is recalled": "R@0: take, close, signal A, wait A, say r | A<R@1: put p, pause, put q",
+    "a late count is not guessed": "R@0: wait A | A<R@1: read, read, file a, fork B, pause | B<A@1: move 2, read, say b",
+    "a reader leaves no loan behind": "R@0: wait A, say r | A<R@1: read, file a, move 2, read",
+    "only a sole holder counts late": "R@0: wait A, read, say r | A<R@1: read, read, file a, pause",
 }
 OTHERS = [  # The main job's shape; siblings; a loan that meets a fork, a move and a second reader.
     "S@0: wait R, file status | R<S@1: wait A, wait B, say r | A<R@2: wait C, say a | B<R@3: say b | C<A@3: say c",
     "S@0: wait R, file status | R<S@1: wait A, wait B, say r | A<R@2: say a | B<R@2: say b, move 3, say c",
     "R@0: wait A, get, say r | A<R@1: get, fork B, move 2, wait B, get, say a | B<A@1: get, file b",
     "R@0: wait A, wait B, get, say r | A<R@1: get, say a, get, file c | B<R@2: get, say b",
+    # Two writers, one of which moves; a loop from a file to a pipe and the client.
+    "R@0: take, take, take, say r | A<R@1: put a, put b, move 2, put c, say d | B<R@3: put e, put f",
+    "R@0: take, take, close, wait A, say r | A<R@1: read, put a, read, put b, say c, move 2, read, put d",
 ]
 
 
@@ -300,14 +374,17 @@ def random_job(seed):
     labels = iter("abcdefghijklmnopqrstuvwxyz")
     parents = {"P": "R", "A": choice.choice("PPR"), "B": choice.choice("PPR")}
     calls = {p: [] for p in "RPAB"}
+    reading = choice.choice(("get", "read"))
     for _ in range(choice.randint(4, 7)):
         p, other = choice.sample("RPAB", 2)
-        op = choice.choice("say say say say get get signal kill move file".split())
-        argument = {"signal": other, "kill": other.replace("R", "A"), "move": choice.randint(1, 3), "get": ""}
+        op = choice.choice(f"say say say put put put {reading} {reading} signal kill move file".split())
+        argument = {"signal": other, "kill": other.replace("R", "A"), "move": choice.randint(1, 3), reading: ""}
         if (p, op) != ("R", "move"):
             calls[p].append(f"{op} {argument.get(op, next(labels))}")
         if op == "signal":
             calls[other].append("pause")
+        if op == "put" and p != "R":
+            calls["R"].append(choice.choice(("take", "take", "close")))
     for child, parent in parents.items():
         forked = choice.randint(0, len(calls[parent]))
         calls[parent].insert(choice.randint(forked, len(calls[parent])), f"wait {child}")
