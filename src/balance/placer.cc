@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
 #include <utility>
 
 namespace vproc::balance {
@@ -15,9 +16,35 @@ constexpr std::size_t parents_remembered = 896;
 constexpr Duration short_life = 200ms;
 constexpr std::uint16_t short_lives_to_churn = 8;
 
-// Primes above max_node share no factor with any number of nodes.
-constexpr std::array<std::uint32_t, 16> strides{1031, 1097, 1163, 1229, 1297, 1361, 1427, 1489,
-                                                1553, 1619, 1693, 1759, 1823, 1889, 1951, 2017};
+constexpr std::size_t strides_kept = 32;
+// Parents keep children on their own machine only if it has at least so many of them, so that it evens out.
+constexpr std::size_t least_parents_on_a_machine = 4;
+constexpr std::uint32_t shortest_run_beside =
+    3;  // Shorter ones are a small job's, which costs little anyway.
+
+// How much the steps of a tour bunch together before it is complete: the sum of the quotients in Euclid's
+// algorithm, which is least near the golden ratio. Empty if the tour would miss some places.
+std::optional<std::uint32_t> bunching(std::uint32_t places, std::uint32_t stride) {
+  std::uint32_t sum = 0;
+  while (stride != 0) {
+    sum += places / stride;
+    places = std::exchange(stride, places % stride);
+  }
+  return places == 1 ? std::optional(sum) : std::nullopt;
+}
+
+// Any number of steps by one of these covers the places about evenly, and so the machines too.
+std::vector<std::uint32_t> even_strides(std::uint32_t places) {
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> ranked;
+  for (std::uint32_t stride = 1; stride < std::max(places, 2U); ++stride) {
+    if (const auto sum = bunching(std::max(places, 1U), stride)) ranked.emplace_back(*sum, stride);
+  }
+  std::ranges::sort(ranked);
+  ranked.resize(std::min(strides_kept, (ranked.size() + 1) / 2));
+  std::vector<std::uint32_t> strides(ranked.size());
+  std::ranges::transform(ranked, strides.begin(), &std::pair<std::uint32_t, std::uint32_t>::second);
+  return strides;
+}
 
 // With the open nodes in a ring, machine by machine, those a machine's length before and after this one. So
 // partnership is mutual, and it is between machines unless one has most of the nodes.
@@ -56,18 +83,21 @@ void Placer::list_open_nodes() {
     open_peers_.push_back(member.node);
     most_cores_ = std::max(most_cores_, member.capacity.cores);
   }
+  std::ranges::stable_sort(open_peers_, {}, [this](NodeId node) { return roster_.machines().of(node); });
+  strides_.clear();
   partners_ = partners_of(roster_.here(), roster_.view());
 }
 
 Placer::Tour Placer::new_tour() {
-  return {.position = static_cast<std::uint32_t>(random_()), .stride = strides[random_() % strides.size()]};
+  return {.position = static_cast<std::uint32_t>(random_()), .stride = static_cast<std::uint32_t>(random_())};
 }
 
 NodeId Placer::advance(Tour& tour) {
+  if (strides_.empty()) strides_ = even_strides(open_peers_.size());
   NodeId fallback = no_node;
   int passed = 0;
   for (std::size_t left = open_peers_.size(); left > 0 && passed < crowded_nodes_passed; --left) {
-    tour.position = (tour.position + tour.stride) % open_peers_.size();
+    tour.position = (tour.position + strides_[tour.stride % strides_.size()]) % open_peers_.size();
     const NodeId node = open_peers_[tour.position];
     if (roster_.is_suspect(node)) continue;
     fallback = node;
@@ -133,11 +163,30 @@ NodeId Placer::place_automatically(const Birth& birth) {
     return roster_.here();
   // A leader is likely to have many children, whose reports should not all go to one node.
   if (birth.leads_group || run.left == 0 || !still_good) {
-    run.node = advance(run.tour);
+    run.node = next_beside(run, birth);
+    if (run.node == no_node) run.node = advance(run.tour);
     run.left = birth.leads_group ? 1 : run_length(birth);
   }
   --run.left;
   return run.node;
+}
+
+// A parent whose share of the farm is a small part of a machine takes the nodes that follow its own, and so
+// spares the network. The tour that placed it has left about that many between it and the next such parent.
+NodeId Placer::next_beside(Run& run, const Birth& birth) const {
+  const std::span<const NodeId> machine = roster_.machines().nodes_beside(roster_.here());
+  const auto share = static_cast<std::size_t>(nodes_in_share(birth));
+  if (birth.leads_group || roster_.machines().count() == 1 || run.taken_beside >= share) return no_node;
+  if (share * least_parents_on_a_machine > machine.size() || run_length(birth) < shortest_run_beside)
+    return no_node;
+  ++run.taken_beside;
+  const std::size_t own_place = std::ranges::lower_bound(machine, roster_.here()) - machine.begin();
+  const NodeId node = machine[(own_place + run.taken_beside) % machine.size()];
+  return has_room(node) ? node : no_node;
+}
+
+double Placer::nodes_in_share(const Birth& birth) const {
+  return static_cast<double>(open_peers_.size() + 1) * birth.parent_share / whole_farm;
 }
 
 // The parent's first child is on this node, so this node's next turn comes after every other's.
@@ -151,7 +200,7 @@ NodeId Placer::place_program(const Birth& birth) {
 }
 
 std::uint32_t Placer::run_length(const Birth& birth) const {
-  const double nodes = static_cast<double>(open_peers_.size() + 1) * birth.parent_share / whole_farm;
+  const double nodes = nodes_in_share(birth);
   const auto to_cover = static_cast<std::uint32_t>(std::lround(birth.family / std::max(nodes, 1.0)));
   // No parent knows how large its job is, and a small one must not be left with one node that holds much of
   // it.

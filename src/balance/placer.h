@@ -37,13 +37,14 @@ class Placer {
   // A tour of the open nodes in a shuffled order, which visits each once before it repeats any.
   struct Tour {
     std::uint32_t position = 0;
-    std::uint32_t stride = 0;
+    std::uint32_t stride = 0;  // Picks one of `strides_`.
   };
   struct Run {
     Tour tour;
     NodeId node = no_node;
     std::uint16_t left = 0;
-    std::uint16_t hurried = 0;  // How many only children in a row have come soon after the one before.
+    std::uint16_t hurried = 0;       // How many only children in a row have come soon after the one before.
+    std::uint16_t taken_beside = 0;  // Runs that went to the nodes that follow this one on its machine.
     std::uint32_t placed = 0;
     Instant last_birth{};
   };
@@ -51,6 +52,8 @@ class Placer {
   Tour new_tour();
   NodeId advance(Tour& tour);
   Run& run_of(Pid parent);
+  NodeId next_beside(Run& run, const Birth& birth) const;
+  double nodes_in_share(const Birth& birth) const;
   std::uint32_t run_length(const Birth& birth) const;
   NodeId place_automatically(const Birth& birth);
   NodeId place_program(const Birth& birth);
@@ -62,8 +65,9 @@ class Placer {
   const Roster& roster_;
   const Timers& timers_;
   std::minstd_rand random_;
-  std::vector<NodeId> open_peers_;  // Other members that are open to work.
-  std::uint32_t most_cores_ = 1;    // That any of them has.
+  std::vector<NodeId> open_peers_;      // Other members that are open to work, machine by machine.
+  std::vector<std::uint32_t> strides_;  // By which a tour may step through them. Chosen at its first step.
+  std::uint32_t most_cores_ = 1;        // That any of them has.
   std::array<NodeId, 2> partners_{};
   NodeSet crowded_;
   Tour own_tour_;

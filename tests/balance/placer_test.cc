@@ -148,8 +148,10 @@ class Shots {
     }
   };
 
-  explicit Shots(int nodes) {
-    const View view = view_of(nodes);
+  explicit Shots(int nodes, int nodes_each = max_node) {
+    View view = view_of(nodes);
+    for (Member& member : view.members)
+      member.machine = std::to_string((number_of(member.node) - 1) / nodes_each);
     for (const Member& member : view.members) sites_.push_back(std::make_unique<Site>(member.node, view));
   }
 
@@ -210,6 +212,22 @@ TEST(Placer, SpreadsAShotOfAnyShapeOverAFarmOfAnySize) {
         }
       }
     }
+  }
+}
+
+// The mean is 508 a machine. With strides that bunched, the fullest had up to 990, and 2,450 links crossed.
+TEST(Placer, SpreadsALargeShotEvenlyOverMachinesWithFewLinksBetweenThem) {
+  constexpr int nodes_each = 25;
+  const auto machine_of = [](NodeId node) { return (number_of(node) - 1) / nodes_each; };
+  const auto crosses = [&](const auto& link) { return machine_of(link.first) != machine_of(link.second); };
+  Shots shots(1000, nodes_each);
+  for (int trial = 0; trial < 50; ++trial) {
+    const auto layout = shots.launch(20000, 300);
+    std::vector<int> machines(1000 / nodes_each);
+    for (const auto& [node, count] : layout.counts) machines[machine_of(node)] += count;
+    EXPECT_LT(std::ranges::max(machines), 750);
+    EXPECT_GT(layout.counts.size(), 940U);
+    EXPECT_LT(std::ranges::count_if(layout.links, crosses), 1700);
   }
 }
 
