@@ -65,15 +65,16 @@ def await_return(cluster, victims):
 
 
 class NodeFault:
-    """Strikes one of the shot's nodes, in a cluster on this machine. All faults but "daemon" are silent."""
+    """Strikes one of the shot's nodes on this machine. All faults but "daemon" are silent."""
 
     def __init__(self, farm, how):
         self.farm, self.name, self.victims = farm, how, set()
 
     def aim(self, shot, others):
         spared = {job.entry for job in [shot, *others]}
-        self.victims = {self.farm.rng.choice(sorted({row["node"] for row in shot.rows} - spared))}
-        self.pid = next(row["pid"] for row in self.farm.system.ask("cluster", "status") if row["node"] in self.victims)
+        daemons = {row["node"]: row["pid"] for row in self.farm.system.ask("cluster", "status")}
+        victim = self.farm.rng.choice(sorted({row["node"] for row in shot.rows} & daemons.keys() - spared))
+        self.victims, self.pid = {victim}, daemons[victim]
 
     def strike(self):
         if self.name == "daemon":
