@@ -243,7 +243,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"moves", core.moves.size()},
           {"newborns", core.newborns.size()},
           {"orphaned_groups", core.orphaned_groups.size()},
-          {"parents", core.parent_links.size()},
+          {"parents", core.parent_links.size() + core.parents.size()},
           {"presences", core.presences.all().size()},
           {"records", core.tracker.size()},
           {"residents", core.residents.size()},

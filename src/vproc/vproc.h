@@ -70,6 +70,8 @@ class Vproc {
   virtual std::optional<SignalInfo> take_signal_in(SignalMask wanted) = 0;
   // PR_SET_PDEATHSIG: what the process gets when its parent ends, wherever either runs. 0 is none.
   virtual void set_parent_death_signal(int signal) = 0;
+  // PR_SET_CHILD_SUBREAPER: the orphans among its descendants become its children, and not init's.
+  virtual void set_subreaper(bool is_subreaper) = 0;
   // A signal that arises here, such as SIGPIPE or SIGALRM.
   virtual void raise(const SignalInfo& info) = 0;
 

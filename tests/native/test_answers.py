@@ -144,10 +144,10 @@ class Refusals(ProgramTest):
         self.assertIsNone(stranger.poll())
 
     def test_the_message_does_not_wait_for_the_job_to_end(self):
-        terminal = self.terminal(VP, "run", PYTHON, "-c", "import ctypes, time; ctypes.CDLL(None).prctl(36, 1); time.sleep(600)")
-        terminal.expect("cannot adopt orphans")
+        terminal = self.terminal(VP, "run", PYTHON, "-c", "import ctypes, time; ctypes.CDLL(None).ptrace(0, 0, 0, 0); time.sleep(600)")
+        terminal.expect("cannot use ptrace")
         terminal.type("\x03")
-        self.assertNotIn("cannot adopt orphans", terminal.rest())
+        self.assertNotIn("cannot use ptrace", terminal.rest())
 
     def test_a_signal_to_all_processes(self):
         self.assertRan(self.python("import os, signal; os.kill(-1, signal.SIGURG)"), 0, "", "itself included")

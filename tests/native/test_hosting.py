@@ -99,9 +99,21 @@ print("ok")""")
         client.send("x")
         self.assertEndsWell(client)
 
-    def test_a_program_is_told_that_it_cannot_adopt_orphans(self):
-        subreaper = "import ctypes; print(ctypes.CDLL(None).prctl(36, 1))"
-        self.assertRan(self.cluster.vp("run", PYTHON, "-c", subreaper), 0, "-1\n")
+    def test_pidfds_clone3_and_subreapers_are_as_on_linux(self):
+        program = self.program("pid_files")
+        has_clone3 = subprocess.run([program], capture_output=True).returncode == 0
+        env = {} if has_clone3 else {"NO_CLONE3": "1"}
+        self.assertRan(subprocess.run([program], capture_output=True, text=True, env=env), 0, "ok\n")
+        self.assertRan(subprocess.run([VSH, "-c", program], capture_output=True, text=True, env=env), 0, "ok\n")
+        for place in ("here", "random", "random", "random"):
+            self.assertRan(self.cluster.vp("run", "--place", place, program, env=env), 0, "ok\n", r"\A\Z")
+
+    def test_pidfds_and_a_subreapers_duty_go_along(self):
+        client = self.launch(self.program("pid_files"), "hold")
+        child = int(client.line())
+        self.move(client.pid, 4)
+        self.move(child, 2)
+        self.assertEndsWell(client)
 
     def test_a_poll_that_was_stopped_still_sees_input(self):
         client = self.launch(PYTHON, "-uc", "import os, select\nwaiter = select.poll(); waiter.register(0)\n"

@@ -301,6 +301,11 @@ struct SetParentDeathSignal {
   std::uint8_t signal = 0;
 };
 
+struct SetSubreaper {
+  Key process = 0;
+  bool is_subreaper = false;
+};
+
 struct SetUser {
   Key process = 0;
   UserIds user;
@@ -333,6 +338,29 @@ struct Raise {
   struct Answer {};  // The State that comes with it says whether the process has been stopped.
   Key process = 0;
   std::uint8_t signal = 0;
+};
+
+// Like a wait that finds nothing, it is followed by a State when a child has changed.
+struct WhichEnded {
+  struct Answer {
+    std::vector<Pid> ended, strangers;
+  };
+  Key process = 0;
+  std::vector<Pid> children;
+};
+
+// Asks after any process, wherever it is. The answer is Probed, and may take as long as a node's verdict.
+struct Probe {
+  static constexpr std::size_t most_outstanding = 64;
+  std::uint64_t id = 0;
+  Pid pid;
+};
+
+struct Probed {
+  enum class State : std::uint8_t { alive, zombie, gone, unknown };
+  std::uint64_t id = 0;
+  Pid pid;  // Whole.
+  State state = State::unknown;
 };
 
 struct Identify {

@@ -35,7 +35,11 @@ Task handle(Syscall& call) {
   switch (call.number()) {
     case SYS_fork:
     case SYS_vfork:
-    case SYS_clone: return clone(call);
+    case SYS_clone:
+    case SYS_clone3: return clone(call);
+    case SYS_pidfd_open: return pidfd_open(call);
+    case SYS_pidfd_getfd: return pidfd_getfd(call);
+    case SYS_pidfd_send_signal: return pidfd_send_signal(call);
     case SYS_wait4: return wait4(call);
     case SYS_waitid: return waitid(call);
     case SYS_getrusage: return getrusage(call);

@@ -20,6 +20,11 @@ Task times(Syscall& call);
 Task prctl(Syscall& call);
 Task ptrace(Syscall& call);
 
+// pid_files.cc
+Task pidfd_open(Syscall& call);
+Task pidfd_getfd(Syscall& call);
+Task add_pid_file(Syscall& call, Pid pid, long& fd);  // Once the call has returned. `fd` may be an error.
+
 // identity.cc
 // The PID of a real process as the program may know it. As in a PID namespace, 0 for a stranger.
 pid_t known_pid(const Syscall& call, pid_t real);
@@ -43,6 +48,7 @@ Task exec(Syscall& call);
 
 // signals.cc
 Task kill(Syscall& call);
+Task pidfd_send_signal(Syscall& call);
 Task kill_thread(Syscall& call);
 Task sigaction(Syscall& call);
 Task signalfd(Syscall& call);

@@ -1,4 +1,5 @@
 // fork, clone and the wait family.
+#include <linux/sched.h>
 #include <sched.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
@@ -23,7 +24,8 @@ class Counted {
 };
 
 // The real child exists, but has not run. If the core will not have it, it is killed unseen.
-long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth, Untrapped untrapped) {
+long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth, Untrapped untrapped,
+                 Pid& whole) {
   auto child = call.process.make_child(flags);
   Process& process = *child;
   process.traits.untrapped = untrapped;
@@ -41,9 +43,9 @@ long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth,
     return forked.error() == Error::interrupted || forked.error() == Error::unavailable ? restart_always
                                                                                         : -EAGAIN;
   }
-  const std::uint32_t pid = (*forked)->pid().number;
-  process.add_thread(pid, tid).birth = birth;
-  return pid;
+  whole = (*forked)->pid();
+  process.add_thread(whole.number, tid).birth = birth;
+  return whole.number;
 }
 
 // The real ID where it can be, so that /proc/self/task/ID works until the process moves.
@@ -83,7 +85,9 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   if (!found) co_return call.fail(errno_for(found.error()));
   child = *found;
   call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);
-  if (!child || !child->status.is_final() || what.peek) co_return;
+  if (!child || !child->status.is_final()) co_return;
+  call.process.services().pid_files.on_ended(child->pid);
+  if (what.peek) co_return;
   call.process.accounts.children.add(child->usage);
   call.process.seats.vacate(child->pid);
 }
@@ -92,41 +96,89 @@ WaitFor group_or_own(const Syscall& call, std::uint32_t group) {
   return {WaitFor::Kind::group, group != 0 ? group : call.self.pgid().number};
 }
 
+// What any of the four calls asks for, as clone3 would be told.
+OrErrno<clone_args> clone_arguments(const Syscall& call) {
+  constexpr std::uint64_t borrowing = CLONE_VM | CLONE_VFORK;
+  if (call.number() == SYS_clone)
+    return clone_args{.flags = static_cast<std::uint32_t>(call.arg(0)),
+                      .pidfd = call.arg(2),
+                      .child_tid = call.arg(3),
+                      .parent_tid = call.arg(2)};
+  if (call.number() != SYS_clone3)
+    return clone_args{.flags = SIGCHLD | (call.number() == SYS_vfork ? borrowing : 0)};
+  if (call.arg(1) < CLONE_ARGS_SIZE_VER0) return tl::unexpected(EINVAL);
+  if (call.arg(1) > page_size) return tl::unexpected(E2BIG);
+  clone_args asked{};
+  std::string bytes(call.arg(1), '\0');
+  if (!call.tracee.read(call.arg(0), bytes)) return tl::unexpected(EFAULT);
+  if (bytes.find_first_not_of('\0', sizeof asked) != bytes.npos) return tl::unexpected(E2BIG);
+  bytes.copy(reinterpret_cast<char*>(&asked), sizeof asked);
+  return asked;
+}
+
+// All real processes have one real parent, and none may slip out of the agent's sight.
+void rewrite_clone(Syscall& call, clone_args asked) {
+  const std::uint64_t flags = asked.flags;
+  if ((asked.flags & CLONE_THREAD) == 0) asked.flags |= CLONE_PARENT;
+  asked.flags &= ~std::uint64_t{CLONE_UNTRACED | CLONE_PIDFD};
+  if (call.number() != SYS_clone3) {
+    if (call.number() != SYS_clone) call.rewritten.set_arg(1, 0);
+    call.rewritten.set_call(SYS_clone);
+    call.rewritten.set_arg(0, asked.flags);
+  } else if (asked.flags != flags) {
+    asked.exit_signal = 0;
+    call.rewritten.set_arg(0, call.stash(asked));
+    call.rewritten.set_arg(1, sizeof asked);
+  }
+}
+
+// The child cannot be taken back, so one that the caller would never hear of is killed.
+Task give_pid_file(Syscall& call, Pid child, Address where) {
+  long fd = 0;
+  co_await add_pid_file(call, child, fd);
+  if (fd >= 0 && call.tracee.store(where, static_cast<int>(fd))) co_return;
+  co_await call.ask([&] { call.self.kill(Scope::of(child), SIGKILL); });
+  call.answer(fd < 0 ? fd : -EFAULT);
+}
+
 constexpr int which_threads = __WALL | __WCLONE | __WNOTHREAD;
 
 }  // namespace
 
 Task clone(Syscall& call) {
-  std::uint64_t flags = call.arg(0);
-  if (call.number() != SYS_clone) {
-    flags = SIGCHLD | (call.number() == SYS_vfork ? CLONE_VM | CLONE_VFORK : 0);
-    call.rewritten.set_call(SYS_clone);
-    call.rewritten.set_arg(1, 0);
-  }
+  const OrErrno<clone_args> asked = clone_arguments(call);
+  if (!asked) co_return call.fail(asked.error());
+  const std::uint64_t flags = asked->flags;
   const bool is_thread = (flags & CLONE_THREAD) != 0;
-  if ((flags & CLONE_PIDFD) != 0) co_return call.fail(EINVAL);
+  if (asked->set_tid_size != 0 || (flags & CLONE_INTO_CGROUP) != 0)
+    co_return call.refuse(ENOSYS, "cannot choose a child's PID or cgroup with clone3");
+  const bool is_one_place_for_two = (flags & CLONE_PARENT_SETTID) != 0 && asked->pidfd == asked->parent_tid;
+  if ((flags & CLONE_PIDFD) != 0 && (is_thread || is_one_place_for_two)) co_return call.fail(EINVAL);
   if ((flags & CLONE_FILES) != 0 || (flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM) remove_shortcuts(call);
   // Another thread may add the second filter too late for the child. Nor would one reach a process that
   // shares our table.
   const Untrapped untrapped = call.process.traits.untrapped;
   if (untrapped == Untrapped::direct && !is_thread && (flags & CLONE_FILES) != 0)
     co_return co_await trap_all_transfers(call);
-  // All real processes have one real parent, and none may slip out of the agent's sight.
-  call.rewritten.set_arg(0, (flags | (is_thread ? 0 : CLONE_PARENT)) & ~std::uint64_t{CLONE_UNTRACED});
+  rewrite_clone(call, *asked);
   if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM) call.tracee.watch_exit(true);  // For robust mutexes.
 
   long id = 0;
+  Pid child;
   {
     const Tracer::Birth expected(call.process.services().tracer());
     const Counted forking(call.process.signals().forks_under_way);
     co_await call.run();
     if (!call.has_cloned()) co_return;
-    const Thread::Birth birth{call.arg(0), call.arg(1), (flags & CLONE_CHILD_SETTID) != 0 ? call.arg(3) : 0};
-    id = is_thread ? adopt_thread(call, birth) : adopt_child(call, flags, birth, untrapped);
+    const Thread::Birth birth{call.arg(0), call.arg(1),
+                              (flags & CLONE_CHILD_SETTID) != 0 ? asked->child_tid : 0};
+    id = is_thread ? adopt_thread(call, birth) : adopt_child(call, flags, birth, untrapped, child);
   }
-  if (id > 0 && (flags & CLONE_PARENT_SETTID) != 0) call.tracee.store(call.arg(2), static_cast<pid_t>(id));
+  if (id > 0 && (flags & CLONE_PARENT_SETTID) != 0)
+    call.tracee.store(asked->parent_tid, static_cast<pid_t>(id));
   co_await call.run();  // After vfork, until the child has executed a program.
   call.answer(id);
+  if (id > 0 && (flags & CLONE_PIDFD) != 0) co_await give_pid_file(call, child, asked->pidfd);
 }
 
 Task wait4(Syscall& call) {
@@ -149,16 +201,25 @@ Task waitid(Syscall& call) {
   const int kind = call.int_arg(0), id = call.int_arg(1), options = call.int_arg(3);
   constexpr int events = WEXITED | WSTOPPED | WCONTINUED;
   if ((options & events) == 0 || (options & ~(events | WNOHANG | WNOWAIT | which_threads)) != 0 ||
-      (kind != P_ALL && !(kind == P_PID && id > 0) && !(kind == P_PGID && id >= 0))) {
+      (kind != P_ALL && !(kind == P_PID && id > 0) && !((kind == P_PGID || kind == P_PIDFD) && id >= 0))) {
     co_return call.fail(EINVAL);
   }
   WaitFor what;
   if (kind == P_PID) what = {WaitFor::Kind::child, static_cast<std::uint32_t>(id)};
   if (kind == P_PGID) what = group_or_own(call, id);
+  int may_not_wait = 0;
+  if (kind == P_PIDFD) {
+    const PidFile* file = call.process.services().pid_files.behind(call.tracee.tid(), id);
+    if (file == nullptr) co_return call.fail(EBADF);
+    what = {WaitFor::Kind::child, file->pid.number};
+    const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", id));
+    if ((procfs::field(info, "flags:", 8) & O_NONBLOCK) != 0) may_not_wait = WNOHANG & ~options;
+  }
   what.exited = (options & WEXITED) != 0;
   what.peek = (options & WNOWAIT) != 0;
   std::optional<Waited> child;
-  co_await await_child(call, what, options, child);
+  co_await await_child(call, what, options | may_not_wait, child);
+  if (call.result() == 0 && !child && may_not_wait != 0) call.fail(EAGAIN);
   if (call.result() != 0) co_return;
   siginfo_t info{};
   if (child) {
@@ -180,7 +241,11 @@ Task prctl(Syscall& call) {
       co_return call.answer(0);
     case PR_GET_PDEATHSIG: co_return call.answer_with(call.arg(1), call.process.accounts.parent_death_signal);
     case PR_SET_CHILD_SUBREAPER:
-      co_return call.refuse(EINVAL, "cannot adopt orphans (PR_SET_CHILD_SUBREAPER): they all go to init");
+      call.process.accounts.is_subreaper = call.arg(1) != 0;
+      call.self.set_subreaper(call.arg(1) != 0);
+      co_return call.answer(0);
+    case PR_GET_CHILD_SUBREAPER:
+      co_return call.answer_with(call.arg(1), call.process.accounts.is_subreaper ? 1 : 0);
     case PR_SET_DUMPABLE:
       co_return call.refuse(EPERM,
                             "cannot close its memory to its user's other processes (PR_SET_DUMPABLE): only a "

@@ -86,6 +86,24 @@ Task kill(Syscall& call) {
   if (is_own) call.process.signals().deliver_at_once(call.thread, signal);
 }
 
+Task pidfd_send_signal(Syscall& call) {
+  PidFiles& files = call.process.services().pid_files;
+  const PidFile* file = files.behind(call.tracee.tid(), call.int_arg(0));
+  const int signal = call.int_arg(1);
+  if (call.int_arg(3) != 0 || !is_signal_or_probe(signal)) co_return call.fail(EINVAL);
+  if (file == nullptr) co_return call.fail(EBADF);
+  const Pid pid = file->pid;
+  std::optional<std::uint64_t> value;
+  if (call.arg(2) != 0) {
+    const auto queued = value_in(call, call.arg(2), static_cast<int>(pid.number));
+    if (!queued) co_return call.fail(queued.error());
+    value = *queued;
+  }
+  co_await call.ask([&] { call.self.kill(Scope::of(pid), signal, value); });
+  files.on_signalled(pid);
+  if (pid == call.self.pid()) call.process.signals().deliver_at_once(call.thread, signal);
+}
+
 // Threads have no name outside their process, so another's signal can go only to its first.
 Task kill_thread(Syscall& call) {
   const int first = call.number() == SYS_tkill ? 0 : 1;

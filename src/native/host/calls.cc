@@ -8,12 +8,13 @@
 namespace vproc::stand_in {
 namespace {
 
-// A process can know only its own IDs whole. It names any other by number, and never a session or the
-// cluster.
+// A process names any group but its own by number, and never a session or the cluster. A pidfd names a
+// process by its whole ID.
 Scope as_named_by(const Vproc& self, Scope target) {
   if (target.kind == Scope::Kind::job) return Scope::of(self.job().id);
-  if (target == Scope::of(self.pid()) || target == Scope::of(self.pgid())) return target;
-  return {target.kind == Scope::Kind::group ? Scope::Kind::group : Scope::Kind::process, {target.id.number}};
+  if (target == Scope::of(self.pgid())) return target;
+  if (target.kind == Scope::Kind::group) return {Scope::Kind::group, {target.id.number}};
+  return {Scope::Kind::process, target.id};
 }
 
 }  // namespace
@@ -39,6 +40,8 @@ void StandIn::act(const bridge::SetChildFlags& flags) {
 void StandIn::act(const bridge::SetParentDeathSignal& change) {
   self_->set_parent_death_signal(is_signal(change.signal) ? change.signal : 0);
 }
+
+void StandIn::act(const bridge::SetSubreaper& change) { self_->set_subreaper(change.is_subreaper); }
 
 // If the core has discarded that signal meanwhile, it is as if the process had taken it first.
 void StandIn::act(const bridge::TookSignal& taken) {
@@ -112,6 +115,22 @@ bridge::Wait::Answer StandIn::act(const bridge::Wait& wait) {
   if (!found) return {found.error()};
   awaits_child_ |= !*found;
   return {std::nullopt, *found};
+}
+
+bridge::WhichEnded::Answer StandIn::act(const bridge::WhichEnded& question) {
+  bridge::WhichEnded::Answer answer;
+  if (question.children.size() > bridge::most_descriptors) return answer;
+  for (const Pid child : question.children) {
+    const auto found = self_->wait({.kind = WaitFor::Kind::child, .number = child.number, .peek = true});
+    if (!found) {
+      answer.strangers.push_back(child);
+    } else if (*found) {
+      answer.ended.push_back(child);
+    } else {
+      awaits_child_ = true;
+    }
+  }
+  return answer;
 }
 
 void StandIn::act(const bridge::Call& call) {

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t always_allowed = 64 << 20;  // Bytes in calls on streams.
 constexpr std::size_t most_granted = 1 << 17;
+constexpr Duration probe_patience = 12s;  // A silent node has had its verdict by then, if it is to have one.
 constexpr int searches_in_a_turn = 8;
 
 }  // namespace
@@ -46,6 +47,24 @@ void JobAgent::on_lost() {
   keys_.clear();
   granted_.clear();
   for (const auto& [key, process] : processes_) process->on_agent_lost();
+}
+
+void JobAgent::on(const bridge::Probe& probe) {
+  using State = bridge::Probed::State;
+  if (probe.pid == init_pid) return link_->send(bridge::Probed{probe.id, init_pid, State::alive});
+  if (probes_ >= bridge::Probe::most_outstanding) return reject("too many questions about processes");
+  ++probes_;
+  const auto reply = [self = weak_from_this(), link = std::weak_ptr(link_),
+                      probe](const Result<Listing>& listing) {
+    if (const auto agent = self.lock()) --agent->probes_;
+    bridge::Probed answer{probe.id, probe.pid, listing ? State::gone : State::unknown};
+    if (listing && !listing->rows.empty()) {
+      answer.pid = listing->rows.front().pid;
+      answer.state = listing->rows.front().state == RunState::zombie ? State::zombie : State::alive;
+    }
+    if (const auto asker = link.lock()) asker->send(answer);
+  };
+  services_->node.kernel().list(Scope::of(probe.pid), probe_patience, false, reply);
 }
 
 void JobAgent::add(bridge::Key key, StandIn& process) {

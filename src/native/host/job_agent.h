@@ -49,6 +49,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   void on(const bridge::WroteBehind& write);
   void on(const bridge::WantAllowance& wish);
 
+  void on(const bridge::Probe& probe);
   void on(const bridge::GiveBack& message);
   bridge::OfferPipe::Answer on(const bridge::OfferPipe& offer);
   bridge::OpenNull::Answer on(const bridge::OpenNull& question);
@@ -82,6 +83,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   Debt last_debt_ = 0, debt_at_last_wish_ = 0;
   bool owes_allowance_ = false;
   std::set<std::pair<Vproc*, Debt>> waiters_;
+  std::size_t probes_ = 0;  // That have no answer yet.
   Instant searched_at_;
   int searches_ = 0;  // In the turn of that time.
 };

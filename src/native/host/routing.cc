@@ -105,10 +105,10 @@ void route_messages(Services& services) {
   namespace b = bridge;
   route_all<b::GiveBack, b::OfferPipe, b::OpenNull, b::ListHomes, b::FindFile, b::AdoptFile, b::AdoptPipe,
             b::PollIo, b::DropIo, b::Facts, b::Metered, b::Stays, b::Weighed, b::Executed, b::SetHandling,
-            b::SetChildFlags, b::SetParentDeathSignal, b::AddNotice, b::SetUser, b::Note, b::TookSignal,
-            b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::Call, b::BecomeShell, b::Exit,
-            b::AddUsage, b::Finished, b::Verdict, b::WantAllowance, b::WroteBehind, b::WantChunk, b::Chunk,
-            b::Copied>(services);
+            b::SetChildFlags, b::SetParentDeathSignal, b::SetSubreaper, b::AddNotice, b::SetUser, b::Note,
+            b::TookSignal, b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::WhichEnded, b::Probe,
+            b::Call, b::BecomeShell, b::Exit, b::AddUsage, b::Finished, b::Verdict, b::WantAllowance,
+            b::WroteBehind, b::WantChunk, b::Chunk, b::Copied>(services);
   route_pages(services);
   services.agents.on_lost(services.lifetime.guard([&services](agent::AgentLink& link) {
     if (const auto agent = JobAgent::behind(services, link)) agent->on_lost();

@@ -66,6 +66,7 @@ class StandIn final : public Pproc {
   void act(const bridge::SetHandling& change);
   void act(const bridge::SetChildFlags& flags);
   void act(const bridge::SetParentDeathSignal& change);
+  void act(const bridge::SetSubreaper& change);
   void act(const bridge::SetUser& change) { self_->set_user(change.user); }
   void act(const bridge::TookSignal& taken);
   void act(const bridge::Call& call);
@@ -74,6 +75,7 @@ class StandIn final : public Pproc {
   bridge::Raise::Answer act(const bridge::Raise& raise);
   bridge::Identify::Answer act(const bridge::Identify& question);
   bridge::Fork::Answer act(const bridge::Fork& fork);
+  bridge::WhichEnded::Answer act(const bridge::WhichEnded& question);
   bridge::Wait::Answer act(const bridge::Wait& wait);
 
   // pages.cc

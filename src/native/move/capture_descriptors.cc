@@ -262,6 +262,8 @@ class Capture {
   Source source_of(const Held& held) {
     if (held.inode.type == S_IFIFO || held.inode.type == S_IFCHR) refuse_path_only(held);
     if ((held.flags & O_ASYNC) == 0) {
+      if (const PidFile* file = services_.pid_files.find(held.inode))
+        return DescriptorImage::PidOpening{*file, held.flags};
       const auto proxy = services_.proxies.find(held.inode);
       if (proxy != nullptr && !held.is_locked) return stream_end(proxy->stream(), held);
       if (is_inherited_lock(held)) return stream_end(export_description(held), held);

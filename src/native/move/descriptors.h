@@ -8,6 +8,7 @@
 #include "native/move/event_files.h"
 #include "native/move/nameless_files.h"
 #include "native/move/socket_pairs.h"
+#include "native/process/pid_files.h"
 #include "native/trace/spawn.h"
 #include "streams/descriptors.h"
 
@@ -15,7 +16,6 @@ namespace vproc::native {
 
 class Process;
 struct Blueprint;
-struct Services;
 
 struct DescriptorImage {
   // A pipe that no other process holds simply goes along.
@@ -47,8 +47,13 @@ struct DescriptorImage {
     int flags = 0;
     std::int64_t offset = 0;
   };
+  struct PidOpening {
+    PidFile file;
+    int flags = 0;
+  };
   struct Open {
-    std::variant<FileAtPath, PipeEnd, StreamEnd, NewSocket, SocketEnd, EventFile, NamelessOpening> source;
+    std::variant<FileAtPath, PipeEnd, StreamEnd, NewSocket, SocketEnd, EventFile, NamelessOpening, PidOpening>
+        source;
     std::vector<int> numbers;
   };
   std::vector<Open> opens;
@@ -86,6 +91,6 @@ std::string obstacle_among_descriptors(const Process& process);
 Descriptors adopt_descriptors(const Process& process);
 
 // Fills in `request`'s descriptors, and raises its trap level to suit them. Throws Refusal.
-void open_descriptors(Services& services, const Blueprint& blueprint, SpawnRequest& request);
+void open_descriptors(const Process& process, const Blueprint& blueprint, SpawnRequest& request);
 
 }  // namespace vproc::native

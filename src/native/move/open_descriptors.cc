@@ -94,7 +94,8 @@ DescriptorImage describe(const Descriptors& descriptors, std::vector<Stream>& st
   return image;
 }
 
-void open_descriptors(Services& services, const Blueprint& blueprint, SpawnRequest& request) {
+void open_descriptors(const Process& process, const Blueprint& blueprint, SpawnRequest& request) {
+  Services& services = process.services();
   const DescriptorImage& image = blueprint.descriptors;
   // A write that was set aside alone knows how far it has got, and must be taken up on its stream.
   const auto is_in_use = [&](const Stream& stream) {
@@ -137,7 +138,11 @@ void open_descriptors(Services& services, const Blueprint& blueprint, SpawnReque
       fcntl(socket.get(), F_SETFL, end.flags & O_NONBLOCK);
       return checked(RealFd(fcntl(socket.get(), F_DUPFD_CLOEXEC, 0)));
     };
-    const Overloaded open_any{open_file,
+    const auto open_pid_file = [&](const DescriptorImage::PidOpening& opening) -> Source {
+      return checked(services.pid_files.open(opening.file, process.self().key(), opening.flags & O_NONBLOCK));
+    };
+    const Overloaded open_any{open_pid_file,
+                              open_file,
                               open_end,
                               open_stream,
                               open_socket_end,

@@ -125,7 +125,7 @@ SpawnRequest Startup::prepare_request() {
     request.traps.cpu_clocks = true;
   }
   services.tracer();
-  open_descriptors(services, *blueprint_, request);
+  open_descriptors(process_, *blueprint_, request);
   process_.traits.traps = request.traps.level;
   process_.traits.untrapped = request.traps.level == TrapLevel::processes ? Untrapped::all
                               : request.traps.direct == Traps{}.direct    ? Untrapped::none

@@ -71,6 +71,7 @@ struct Accounts {
   Duration started{};  // On the wall clock.
   Usage before_moves, children;
   int parent_death_signal = 0;
+  bool is_subreaper = false;
   bool has_set_timer = false;  // Of a kind that outlives an exec, and that a placement would lose.
   std::map<int, FastTimer> fast_timers;
   std::uint64_t copied_again = 0;  // Bytes that its last move sent twice.

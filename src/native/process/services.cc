@@ -77,7 +77,10 @@ RemoteVproc& Services::add_child() {
   return *vprocs_.emplace(key, std::make_unique<RemoteVproc>(*this, key)).first->second;
 }
 
-void Services::forget(bridge::Key process) { vprocs_.erase(process); }
+void Services::forget(bridge::Key process) {
+  pid_files.forget_holder(process);
+  vprocs_.erase(process);
+}
 
 void Services::queue_step(bridge::Key process) {
   runnable_.push_back(process);

@@ -9,6 +9,7 @@
 #include "agent/agent.h"
 #include "base/lifetime.h"
 #include "native/process/adjustments.h"
+#include "native/process/pid_files.h"
 #include "native/process/proxies.h"
 #include "native/remote/output.h"
 #include "native/remote/remote_vproc.h"
@@ -48,6 +49,7 @@ struct Services {
   RemoteStreams streams;
   Output output;
   Proxies proxies;
+  PidFiles pid_files{agent, daemon};
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
   bool may_copy_ahead = false;

@@ -56,6 +56,29 @@ Task Syscall::run() {
   while (is_running()) co_await changed();
 }
 
+Task Syscall::inject(RemoteCall& extra) {
+  const SignalMask own_mask = tracee.blocked();
+  tracee.set_blocked(~SignalMask{0});
+  Registers registers = entry;
+  registers.rip -= Registers::call_size;
+  registers.set_call(Registers::no_call);
+  registers.set_result(extra.number);
+  for (int i = 0; i < std::ssize(extra.arguments); ++i) registers.set_arg(i, extra.arguments.at(i));
+  tracee.set_registers(registers);
+  for (int boundaries = 0; boundaries < 2;) {  // Its entry and its exit.
+    tracee.resume_to_call_boundary();
+    co_await tracee.next_stop();
+    if (tracee.last_stop().kind == Stop::Kind::call_boundary) ++boundaries;
+    if (tracee.last_stop().kind != Stop::Kind::executed) continue;
+    tracee.report(tracee.last_stop());  // Another thread has taken this one's place, which ends the task.
+    co_await std::suspend_always();
+  }
+  extra.result = tracee.registers().result();
+  tracee.set_blocked(own_mask);
+  self.wake();  // The core may be called only in the process's step.
+  co_await changed();
+}
+
 void Syscall::doze() {
   if (state_ != State::trapped) return;
   has_dozed_ = true;

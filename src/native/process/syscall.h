@@ -66,6 +66,9 @@ class Syscall {
   bool is_running() const { return state_ == State::running; }
   bool has_cloned() const { return state_ == State::cloned; }
   Task run();
+  // Has the thread make another call, which must not wait, once its own has returned. Its signals are held
+  // back meanwhile.
+  Task inject(RemoteCall& extra);
   // For rt_sigreturn, which replaces them all.
   void keep_registers() { keeps_registers_ = true; }
 

@@ -80,6 +80,8 @@ void RemoteVproc::set_parent_death_signal(int signal) {
   tell(bridge::SetParentDeathSignal{key_, static_cast<std::uint8_t>(signal)});
 }
 
+void RemoteVproc::set_subreaper(bool is_subreaper) { tell(bridge::SetSubreaper{key_, is_subreaper}); }
+
 void RemoteVproc::set_user(const UserIds& user) { tell(bridge::SetUser{key_, user}); }
 
 Result<std::optional<Waited>> RemoteVproc::wait(const WaitFor& what) {

@@ -66,6 +66,7 @@ void RemoteVproc::on(bridge::State state) {
   wants_look_ |= state.wants_look;
   if (state.wants_weight) send_weight();
   fruitless_wait_.reset();
+  may_have_news_of_children_ = true;
   awaits_state_ = false;
   wake();
 }
@@ -133,6 +134,8 @@ void RemoteVproc::obey() {
 
 void RemoteVproc::run() {
   const bool was_stopped = std::exchange(is_stopped_, must_yield_);
+  if (!is_stopped_ && std::exchange(may_have_news_of_children_, false))
+    services_.pid_files.look_at_children(key_);
   if (!is_stopped_) return process_->run();
   if (!was_stopped) process_->stop();
 }

@@ -53,6 +53,7 @@ class RemoteVproc final : public Vproc {
   void add_usage(const Usage& usage) override;
   void add_notice(const Notice& notice) override;
   void set_parent_death_signal(int signal) override;
+  void set_subreaper(bool is_subreaper) override;
   void set_user(const UserIds& user) override;
   Result<std::optional<Waited>> wait(const WaitFor& what) override;
   Disposition disposition(int signal) const override { return handling_.of(signal); }
@@ -126,6 +127,7 @@ class RemoteVproc final : public Vproc {
   bridge::Facts sent_facts_;
   std::optional<std::string> sent_surroundings_;  // Encoded.
   bool wants_look_ = true;
+  bool may_have_news_of_children_ = true;
   mutable std::optional<bridge::Identify::Answer> identity_;  // For one step: others can change it.
   std::optional<std::string> fruitless_wait_;                 // Encoded. It stays so until the next State.
 

@@ -93,6 +93,7 @@ void trap_processes(Rules& rules) {
               SYS_sched_getattr, SYS_prlimit64, SYS_get_robust_list, SYS_migrate_pages, SYS_move_pages,
               SYS_process_vm_readv, SYS_process_vm_writev},
              {is_set(0)});
+  rules.trap({SYS_clone3, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_pidfd_getfd});
   rules.trap({SYS_capget, SYS_capset});
   rules.trap({SYS_perf_event_open}, {is_set(1)});
   rules.trap({SYS_clock_gettime, SYS_clock_getres}, {{0, SCMP_CMP_GE, fixed_clocks, 0}});
@@ -106,12 +107,13 @@ void trap_processes(Rules& rules) {
     rules.trap({SYS_ioctl}, {int_is(1, request)});
   }
   rules.trap({SYS_getsockopt}, {int_is(1, SOL_SOCKET), int_is(2, SO_PEERCRED)});
-  for (const int option : {PR_SET_PDEATHSIG, PR_GET_PDEATHSIG}) rules.trap({SYS_prctl}, {int_is(0, option)});
-  rules.trap({SYS_prctl}, {int_is(0, PR_SET_CHILD_SUBREAPER), is_set(1)});
+  for (const int option :
+       {PR_SET_PDEATHSIG, PR_GET_PDEATHSIG, PR_SET_CHILD_SUBREAPER, PR_GET_CHILD_SUBREAPER})
+    rules.trap({SYS_prctl}, {int_is(0, option)});
   rules.trap({SYS_seccomp}, {has_no_pass});
   rules.trap({SYS_prctl}, {int_is(0, PR_SET_SECCOMP)});
   // Libraries fall back on older calls when these are missing.
-  rules.deny(ENOSYS, {SYS_clone3, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_kcmp, SYS_io_uring_setup});
+  rules.deny(ENOSYS, {SYS_kcmp, SYS_io_uring_setup});
   if (geteuid() == 0) rules.trap({SYS_setuid, SYS_setreuid, SYS_setresuid});
   // Only root could still see the process's memory and descriptors.
   if (geteuid() != 0) rules.trap({SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});

@@ -82,7 +82,12 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                    if (error || !Stops::is_awaited(signal.info.signal)) return answer({error});
                    stops_.once_changed(target.pv.pid, [this, back] { courier_.answer(back, {}); });
                  },
-                 [&](const request::Reparent& news) { reparent(target, news.parent, back); },
+                 [&](const request::Reparent& news) { reparent(target, news, back); },
+                 [&](const request::Adopt& orphan) { children_.on_orphan(target, orphan.report, back); },
+                 [&](const request::NewSubreaper& news) {
+                   parents_.add_subreaper(target, news);
+                   answer({});
+                 },
                  [&](const request::Move& move) { moves_.begin(target, move, back); },
                  [&](const request::SetGroup& change) { groups_.on_request(target, change, back); },
                  [&](const Bequest& bequest) {
@@ -110,12 +115,19 @@ void Dispatcher::inspect(const Resident& target, ReturnAddress back) {
   });
 }
 
-void Dispatcher::reparent(Resident& child, const ParentInfo& parent, ReturnAddress back) {
-  parents_.learn(child, parent);
+void Dispatcher::reparent(Resident& child, const request::Reparent& news, ReturnAddress back) {
+  const Pid pid = child.pv.pid;
+  parents_.learn(child, news.sender, news.parent);
+  parents_.once_adopted(pid, [this, pid, back] { confirm_parent(pid, back); });
+}
+
+void Dispatcher::confirm_parent(Pid pid, ReturnAddress back) {
+  const Resident* child = residents_.find(pid);
+  if (child == nullptr) return courier_.answer(back, {});
   const WaitGroup told([this, back] { courier_.answer(back, {}); });
   // Until it has this answer, a parent that has ended would report the child's loss.
-  if (child.is_orphan() && !child.state.has_died()) hooks_.await_orphans_known(told.add());
-  orphaned_groups_.follow_up(child, told.add());
+  if (child->is_orphan() && !child->state.has_died()) hooks_.await_orphans_known(told.add());
+  orphaned_groups_.follow_up(*child, told.add());
   told.close();
 }
 

@@ -33,7 +33,8 @@ class Dispatcher {
  private:
   void serve(Resident& target, const request::Any& request, ReturnAddress back);
   void inspect(const Resident& target, ReturnAddress back);
-  void reparent(Resident& child, const ParentInfo& parent, ReturnAddress back);
+  void reparent(Resident& child, const request::Reparent& news, ReturnAddress back);
+  void confirm_parent(Pid pid, ReturnAddress back);
   void inherit(Resident& parent, const Bequest& bequest);
 
   const Roster& roster_;

@@ -62,6 +62,13 @@ class SystemCalls::Caller final : public Resident {
 
   void set_blocked(SignalMask mask) override { parts_.signals_.set_blocked(*this, mask); }
 
+  void set_subreaper(bool is_subreaper) override {
+    PvprocExtras& own = ensure_extras();
+    const bool was_one = std::exchange(own.is_subreaper, is_subreaper);
+    if (is_subreaper && !was_one)
+      parts_.parents_.tell_of_subreaper(*this, {pv.pid, static_cast<std::uint32_t>(own.subreapers.size())});
+  }
+
   void add_notice(const Notice& notice) override {
     parts_.job_notices_.add(pv.job, notice, [] {});
   }
@@ -123,7 +130,7 @@ class SystemCalls::Caller final : public Resident {
 };
 
 SystemCalls::SystemCalls(const Roster& roster, const KernelHooks& hooks, Scheduler& scheduler,
-                         const ChildTables& child_tables, JobNotices& job_notices, const Parents& parents,
+                         const ChildTables& child_tables, JobNotices& job_notices, Parents& parents,
                          Exits& exits, Signals& signals, Children& children, Groups& groups, Forks& forks,
                          Calls& calls)
     : roster_(roster),

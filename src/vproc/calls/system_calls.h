@@ -20,7 +20,7 @@ namespace vproc {
 class SystemCalls {
  public:
   SystemCalls(const Roster& roster, const KernelHooks& hooks, Scheduler& scheduler,
-              const ChildTables& child_tables, JobNotices& job_notices, const Parents& parents, Exits& exits,
+              const ChildTables& child_tables, JobNotices& job_notices, Parents& parents, Exits& exits,
               Signals& signals, Children& children, Groups& groups, Forks& forks, Calls& calls);
 
   // Every resident is made here, so that its host's calls lead here.
@@ -34,7 +34,7 @@ class SystemCalls {
   Scheduler& scheduler_;
   const ChildTables& child_tables_;
   JobNotices& job_notices_;
-  const Parents& parents_;
+  Parents& parents_;
   Exits& exits_;
   Signals& signals_;
   Children& children_;

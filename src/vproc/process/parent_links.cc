@@ -40,9 +40,10 @@ void ParentLinks::saw(Pid parent, Sighting seen) {
   for (Resident* child : link->second.children) child->pproc->on_parent_moved();
 }
 
-void ParentLinks::give_to_init(const Resident& child) {
+void ParentLinks::change_parent(Resident& child, const ParentInfo& parent) {
   unlink(child);
-  count_orphan(child, +1);
+  child.pv.parent = parent;
+  link(child, {});
 }
 
 Sighting ParentLinks::sighting_of(Pid parent) const {

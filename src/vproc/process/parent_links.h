@@ -16,7 +16,7 @@ class ParentLinks {
 
   void link(Resident& child, Sighting seen);
   void unlink(const Resident& child);
-  void give_to_init(const Resident& child);  // Call before its pvproc names init.
+  void change_parent(Resident& child, const ParentInfo& parent);
   void saw(Pid parent, Sighting seen);
 
   bool contains(Pid parent) const { return parents_.contains(parent); }

@@ -99,6 +99,8 @@ struct PvprocExtras {
   std::optional<Call> call;
   std::optional<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;
+  bool is_subreaper = false;
+  std::vector<Pid> subreapers;  // Those of its ancestors that have been, the nearest first.
   std::optional<Tenancy> tenancy;
   std::optional<UserIds> user;                    // If they are not the job's.
   std::map<std::uint32_t, UserIds> zombie_users;  // Of its zombies, likewise, by their numbers.

@@ -48,6 +48,7 @@ class Resident : public Vproc, public Runnable {
   bool has_children() const { return children && !children->entries().empty(); }
   bool is_orphan() const { return pv.parent.pid == init_pid && pv.pid != leader_of(pv.job); }
   ParentInfo as_parent() const { return {pv.pid, pv.pgid, pv.sid, pv.version_as_parent}; }
+  bool has_subreapers() const { return extras && !extras->subreapers.empty(); }
   bool has_ties() const { return extras && extras->ties.needs_care(); }
   bool is_in(Scope scope) const;
   bool is_sending_stop() const;  // Whether the call that it is in is a kill with SIGSTOP.
@@ -83,9 +84,10 @@ class Resident : public Vproc, public Runnable {
   bool has_had_sigkill = false;  // Even if it had another cause of death first.
   bool pproc_stopped = false;    // What the pproc was last told.
   std::uint8_t group_roles = 0;
-  bool changing_group = false;  // It does not move meanwhile.
-  bool asking_to_stop = false;  // It does not run until we know whether its group is orphaned.
-  bool awaits_review = false;   // It was stopped as it entered its group, which may be orphaned.
+  bool changing_group = false;   // It does not move meanwhile.
+  bool awaits_adoption = false;  // By the subreaper that it names as its parent. It neither moves nor leaves.
+  bool asking_to_stop = false;   // It does not run until we know whether its group is orphaned.
+  bool awaits_review = false;    // It was stopped as it entered its group, which may be orphaned.
 
   std::unique_ptr<Pproc> pproc;
   std::unique_ptr<Pproc>

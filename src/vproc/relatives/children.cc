@@ -50,22 +50,57 @@ Children::Children(const Roster& roster, Post& post, const KernelHooks& hooks, C
 void Children::on_report(Resident& parent, const request::Report& report, ReturnAddress back) {
   NodeSet unconfirmed;
   take(parent, report, unconfirmed);
-  answer(parent, back, {std::nullopt, parent.as_parent()}, Urgency::prompt, unconfirmed);
+  answer(parent.pv.job, back, {std::nullopt, parent.as_parent()}, Urgency::prompt, unconfirmed);
+}
+
+// The orphan's node may let go of its IDs once it has the answer.
+void Children::on_orphan(Resident& subreaper, const request::Report& report, ReturnAddress back) {
+  NodeSet origins;
+  for (const NodeId origin : {report.child.origin(), report.pgid.origin(), report.sid.origin()})
+    origins.set(number_of(origin));
+  if (origins.test(number_of(no_node))) return courier_.answer(back, {Error::invalid});
+  const Entry* known = child_tables_.find(Pid{report.child.number});
+  if (known != nullptr && known->parent != &subreaper)
+    return courier_.bounce(back);  // Its last parent is still here.
+  if (known == nullptr) {
+    if (!subreaper.extras || !subreaper.extras->is_subreaper) return courier_.answer(back, {Error::refused});
+    const Child orphan{.pid = report.child,
+                       .pgid = report.pgid,
+                       .sid = report.sid,
+                       .where = report.where,
+                       .version = report.version,
+                       .changes = report.changes};
+    Entry& entry = child_tables_.enter(subreaper, orphan);
+    entry.regrouped = true;
+    if (report.status.kind == Status::Kind::stopped) subreaper.children->set_news(entry, report.status);
+    scheduler_.wake(subreaper);
+    check_alive(subreaper, entry);
+  }
+  answer(subreaper.pv.job, back, {std::nullopt, subreaper.as_parent()}, Urgency::prompt, origins);
 }
 
 void Children::on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back) {
   // A parent that is frozen for a move must be free of debt, and one that has finished can wait for none.
   if (!exited.output.empty() && parent.state.is_leaving()) return courier_.bounce(back);
+  const Pid pid = parent.pv.pid;
+  const auto is_passing_on = [&](const request::Report& report) {
+    return orphans_.is_handing_over(pid, report.child);
+  };
+  if (parent.state.has_finished() && std::ranges::any_of(exited.reports, is_passing_on))
+    return courier_.bounce(back);
   debts_.adopt(parent, exited.output);
   if (parent.state.has_finished()) kept_jobs_.keep_until_safe(parent);
   NodeSet unconfirmed;
   for (const request::Report& report : exited.reports) take(parent, report, unconfirmed);
-  answer(parent, back, {}, parent.presence[Resident::in_job]->closing ? Urgency::prompt : Urgency::lazy,
-         unconfirmed);
-  // A child that has ended need not be found and told. Last, since this may be the end of the parent.
-  if (const Pid pid = parent.pv.pid; parent.state.has_finished()) {
-    for (const request::Report& report : exited.reports) orphans_.on_orphaned(pid, report.child);
-  }
+  // An orphan's last parent may be waiting for a subreaper's answer.
+  const bool is_awaited =
+      parent.presence[Resident::in_job]->closing || (parent.extras && parent.extras->is_subreaper);
+  const Urgency urgency = is_awaited ? Urgency::prompt : Urgency::lazy;
+  if (!parent.state.has_finished()) return answer(parent.pv.job, back, {}, urgency, unconfirmed);
+  // A child that has ended need not be found and told. Its node keeps its IDs until a subreaper has them.
+  const WaitGroup passed_on([=, this, job = parent.pv.job] { answer(job, back, {}, urgency, unconfirmed); });
+  for (const request::Report& report : exited.reports) orphans_.on_exit(pid, report, passed_on.add());
+  passed_on.close();
 }
 
 void Children::take(Resident& parent, const request::Report& report, NodeSet& unconfirmed) {
@@ -93,9 +128,9 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
 }
 
 // The child's node lets go of its group and session when it has this answer, so we must have them first.
-void Children::answer(Resident& parent, ReturnAddress back, const request::Answer& answer, Urgency urgency,
+void Children::answer(JobId job, ReturnAddress back, const request::Answer& answer, Urgency urgency,
                       const NodeSet& unconfirmed) {
-  if (unconfirmed.none()) return courier_.answer(back, answer, urgency, Bearing::of(parent.pv.job));
+  if (unconfirmed.none()) return courier_.answer(back, answer, urgency, Bearing::of(job));
   claims_.confirm(unconfirmed, [this, back, answer] { courier_.answer(back, answer); });
 }
 
@@ -173,7 +208,7 @@ void Children::tell_children(Resident& parent, std::function<void()> done) {
   const WaitGroup told(std::move(done));
   for (const auto& entry : parent.children->entries()) {
     if (!entry.child.is_zombie())
-      courier_.send(entry.child.pid, request::Reparent{parent.as_parent()}, told.add());
+      courier_.send(entry.child.pid, request::Reparent{parent.pv.pid, parent.as_parent()}, told.add());
   }
   told.close();
 }

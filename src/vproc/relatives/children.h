@@ -32,6 +32,7 @@ class Children {
   Result<std::optional<Waited>> wait(Resident& parent, const WaitFor& what);
   void on_report(Resident& parent, const request::Report& report, ReturnAddress back);
   void tell_withheld(Resident& parent);  // Once its debt is safe.
+  void on_orphan(Resident& subreaper, const request::Report& report, ReturnAddress back);
   void on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back);
 
   // Tells its living children that it has changed group or session. `done` may run at once.
@@ -54,7 +55,7 @@ class Children {
   bool withholds_news(Resident& parent) const;
   void tell_of_child(Resident& parent, const SignalInfo& signal);
   void take(Resident& parent, const request::Report& report, NodeSet& unconfirmed);
-  void answer(Resident& parent, ReturnAddress back, const request::Answer& answer, Urgency urgency,
+  void answer(JobId job, ReturnAddress back, const request::Answer& answer, Urgency urgency,
               const NodeSet& unconfirmed);
   void regroup(Resident& parent, Entry& entry, const request::Report& report);
   void record(Resident& parent, Entry& entry, Status news);

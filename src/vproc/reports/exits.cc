@@ -15,7 +15,7 @@ bool may_leave_things(const Resident& process) {
 Exits::Exits(const Roster& roster, const KernelHooks& hooks, Claims& claims, const Presences& presences,
              Scheduler& scheduler, const ParentLinks& parent_links, GroupRoles& group_roles,
              Residents& residents, InFlight& in_flight, Debts& debts, JobNotices& job_notices,
-             KeptJobs& kept_jobs, Courier& courier, OrphanedGroups& orphaned_groups, const Parents& parents,
+             KeptJobs& kept_jobs, Courier& courier, OrphanedGroups& orphaned_groups, Parents& parents,
              Orphans& orphans)
     : roster_(roster),
       hooks_(hooks),
@@ -78,6 +78,9 @@ void Exits::resume(Resident& process) {
 }
 
 void Exits::conclude(Resident& process, const KernelHooks::Confirm& closes) {
+  // Once adopted, its children may anchor its group in its place.
+  if (process.children && process.has_subreapers())
+    return orphans_.orphan_all(process, [this, &process, closes] { conclude(process, closes); });
   group_roles_.drop(process);
   if (!process.children && !process.pv.is_relied_on) {
     announce(process);
@@ -103,7 +106,7 @@ bool Exits::awaits_debt(Resident& process) {
 // told.
 bool Exits::can_leave_debt(Resident& process) const {
   const Pvproc& pv = process.pv;
-  if (debts_.is_safe(process) || pv.parent.pid == init_pid || pv.is_relied_on ||
+  if (debts_.is_safe(process) || pv.parent.pid == init_pid || pv.is_relied_on || process.has_subreapers() ||
       pv.pid == leader_of(pv.sid) || may_leave_things(process))
     return false;
   const auto is_alive = [](const ChildTable::Entry& entry) { return !entry.child.is_zombie(); };
@@ -142,6 +145,8 @@ void Exits::announce(const Resident& process) {
 
 void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   const Pvproc& pv = process.pv;
+  if (process.awaits_adoption)
+    return parents_.once_adopted(pv.pid, [this, &process, closes] { leave(process, closes); });
   const NodeId parent_node = parent_links_.node_of(pv.parent.pid);
   std::unique_ptr<Resident> ended = residents_.withdraw(process);
   process.next_pproc.reset();

@@ -2,8 +2,8 @@
 //
 // Invariant: we hold a child's status until its parent acknowledges that it holds a copy. Releasing it on
 // sending would lose the status whenever the report reaches a node that the parent has just left.
-// No parent hears of an exit before its children are init's, and any group that it orphans has been hung up.
-// Init is PID 1 on every node: an orphan is reaped where it ends.
+// No parent hears of an exit before its children are init's or a subreaper's, and any group that it orphans
+// has been hung up. Init is PID 1 on every node: an orphan is reaped where it ends.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -35,7 +35,7 @@ class Exits {
   Exits(const Roster& roster, const KernelHooks& hooks, Claims& claims, const Presences& presences,
         Scheduler& scheduler, const ParentLinks& parent_links, GroupRoles& group_roles, Residents& residents,
         InFlight& in_flight, Debts& debts, JobNotices& job_notices, KeptJobs& kept_jobs, Courier& courier,
-        OrphanedGroups& orphaned_groups, const Parents& parents, Orphans& orphans);
+        OrphanedGroups& orphaned_groups, Parents& parents, Orphans& orphans);
 
   // Only marks it, so it is safe while the members of a group are being visited.
   void begin(Resident& process, Status status);
@@ -93,7 +93,7 @@ class Exits {
   KeptJobs& kept_jobs_;
   Courier& courier_;
   OrphanedGroups& orphaned_groups_;
-  const Parents& parents_;
+  Parents& parents_;
   Orphans& orphans_;
   absl::btree_map<Pid, Bequeathing> bequeathing_;
   absl::btree_map<std::uint64_t, std::unique_ptr<Resident>> reporting_;  // By their order in InFlight.

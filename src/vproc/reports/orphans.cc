@@ -1,6 +1,21 @@
 #include "vproc/reports/orphans.h"
 
 namespace vproc {
+namespace {
+
+request::Report exit_of(const Resident& parent, const Child& zombie) {
+  request::Report exit{.child = zombie.pid,
+                       .pgid = zombie.pgid,
+                       .sid = zombie.sid,
+                       .status = *zombie.news,
+                       .has_execed = zombie.has_execed};
+  const auto& usage = parent.children->usage;
+  if (const auto used = usage.find(zombie.pid.number); used != usage.end()) exit.usage = used->second;
+  if (parent.extras->zombie_users.contains(zombie.pid.number)) exit.user = parent.user_ids_of(zombie);
+  return exit;
+}
+
+}  // namespace
 
 Orphans::Orphans(const Roster& roster, const KernelHooks& hooks, ChildTables& child_tables, Courier& courier)
     : roster_(roster), hooks_(hooks), child_tables_(child_tables), courier_(courier) {}
@@ -8,20 +23,19 @@ Orphans::Orphans(const Roster& roster, const KernelHooks& hooks, ChildTables& ch
 void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
   if (!parent.children) return done();
   const Pid pid = parent.pv.pid;
+  const bool has_subreapers = parent.has_subreapers();
+  if (has_subreapers && parent.has_children()) families_[pid].subreapers = parent.extras->subreapers;
   child_tables_.withdraw(parent);
   for (const auto& entry : parent.children->entries()) {
-    const Pid child = entry.child.pid;
     if (!entry.child.is_zombie()) {
       parent.pv.left_orphans = true;
-      families_[pid].untold.insert(child);
-      const auto told = [this, pid, child, job = parent.pv.job, where = entry.child.where](
-                            const request::Answer& answer, NodeId) {
-        if (answer.error) note_if_lost(pid, child, job, where);
-        on_orphaned(pid, child);
-      };
-      courier_.send(child, request::Reparent{}, told, entry.child.where.likeliest());
+      tell(pid, entry.child, parent.pv.job);
+      child_tables_.release(entry, false);
+    } else if (has_subreapers) {
+      hand_over(pid, exit_of(parent, entry.child), 0, [this, entry] { child_tables_.release(entry, false); });
+    } else {
+      child_tables_.release(entry, true);
     }
-    child_tables_.release(entry, entry.child.is_zombie());
   }
   parent.children.reset();
   const auto family = families_.find(pid);
@@ -29,21 +43,65 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
   family->second.done = std::move(done);
 }
 
+void Orphans::tell(Pid parent, const Child& child, JobId job) {
+  families_[parent].unsettled[child.pid] = Step::telling;
+  const auto told = [this, parent, pid = child.pid, job, where = child.where](const request::Answer& answer,
+                                                                              NodeId) {
+    if (answer.error && is_at(parent, pid, Step::telling)) note_if_lost(job, where);
+    settle(parent, pid, Step::telling);
+  };
+  courier_.send(child.pid, request::Reparent{parent}, told, child.where.likeliest());
+}
+
+void Orphans::on_exit(Pid parent, const request::Report& exit, std::function<void()> passed_on) {
+  if (is_at(parent, exit.child, Step::telling) && !families_.at(parent).subreapers.empty())
+    return hand_over(parent, exit, 0, std::move(passed_on));
+  passed_on();
+  settle(parent, exit.child, Step::telling);
+}
+
+// Offers the child to the subreapers from that one on.
+void Orphans::hand_over(Pid parent, request::Report exit, std::size_t subreaper,
+                        std::function<void()> passed_on) {
+  Family& family = families_.at(parent);
+  family.unsettled[exit.child] = Step::handing_over;
+  const auto finish = [this, parent, child = exit.child, passed_on] {
+    passed_on();
+    settle(parent, child, Step::handing_over);
+  };
+  if (subreaper == family.subreapers.size()) return finish();
+  const Pid heir = family.subreapers[subreaper];
+  exit.where = {roster_.self()};
+  exit.version = 1;
+  const auto adopted = [=, this](const request::Answer& answer, NodeId node) {
+    if (answer.error) return hand_over(parent, exit, subreaper + 1, passed_on);
+    courier_.send(
+        heir, request::Exited{{exit}}, [finish](const request::Answer&, NodeId) { finish(); }, node);
+  };
+  const request::Report living{exit.child, 0, exit.pgid, exit.sid, exit.where, 0, Status::continued()};
+  courier_.send(heir, request::Adopt{living}, adopted);
+}
+
+bool Orphans::is_at(Pid parent, Pid child, Step step) const {
+  const auto family = families_.find(parent);
+  if (family == families_.end()) return false;
+  const auto found = family->second.unsettled.find(child);
+  return found != family->second.unsettled.end() && found->second == step;
+}
+
+void Orphans::settle(Pid parent, Pid child, Step step) {
+  if (!is_at(parent, child, step)) return;
+  families_.at(parent).unsettled.erase(child);
+  if (!families_.at(parent).unsettled.empty()) return;
+  families_.extract(parent).mapped().done();
+}
+
 // The child was not found, and has sent no report. Its parent ended before the verdict that would have said
 // why.
-void Orphans::note_if_lost(Pid parent, Pid child, JobId job, const Whereabouts& where) {
-  const auto family = families_.find(parent);
-  if (family == families_.end() || !family->second.untold.contains(child)) return;
+void Orphans::note_if_lost(JobId job, const Whereabouts& where) {
   for (const Incarnation end : {where.moving_to, where.at}) {
     if (end.node != no_node && !roster_.is_alive(end)) return hooks_.perhaps_lost(job, end.node);
   }
-}
-
-void Orphans::on_orphaned(Pid parent, Pid child) {
-  const auto family = families_.find(parent);
-  if (family == families_.end()) return;
-  family->second.untold.erase(child);
-  if (family->second.untold.empty()) families_.extract(family).mapped().done();
 }
 
 }  // namespace vproc

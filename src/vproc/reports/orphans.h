@@ -1,8 +1,11 @@
-// Gives the children of an exiting parent to init, and waits until each knows it or has ended.
+// Gives the children of an exiting parent to a subreaper or to init, and waits until each has its new parent.
+//
+// A living child is told, and asks for adoption itself. For one that has ended this node does so, as if it
+// still lived here, and then reports its exit. So the subreaper has the status once, whatever is sent again.
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
+
 #include "link/roster.h"
 #include "vproc/kernel.h"
 #include "vproc/process/child_tables.h"
@@ -15,19 +18,27 @@ class Orphans {
  public:
   Orphans(const Roster& roster, const KernelHooks& hooks, ChildTables& child_tables, Courier& courier);
 
-  // Init takes the parent's children, and reaps its zombies. `done` runs, perhaps at once, when they know.
+  // `done` runs, perhaps at once, when they all have their new parent.
   void orphan_all(Resident& parent, std::function<void()> done);
-  // The child knows, or has ended. This call may be the end of the parent.
-  void on_orphaned(Pid parent, Pid child);
+  // A child has ended before it heard. `passed_on` runs once a subreaper has its status, or at once if none
+  // is to have it from this call. This call may be the end of the parent.
+  void on_exit(Pid parent, const request::Report& exit, std::function<void()> passed_on);
+  bool is_handing_over(Pid parent, Pid child) const { return is_at(parent, child, Step::handing_over); }
   std::size_t size() const { return families_.size(); }
 
  private:
+  enum class Step : std::uint8_t { telling, handing_over };
   struct Family {
-    absl::btree_set<Pid> untold;
+    std::vector<Pid> subreapers;
+    absl::btree_map<Pid, Step> unsettled;
     std::function<void()> done;
   };
 
-  void note_if_lost(Pid parent, Pid child, JobId job, const Whereabouts& where);
+  void tell(Pid parent, const Child& child, JobId job);
+  void hand_over(Pid parent, request::Report exit, std::size_t subreaper, std::function<void()> passed_on);
+  void settle(Pid parent, Pid child, Step step);
+  bool is_at(Pid parent, Pid child, Step step) const;
+  void note_if_lost(JobId job, const Whereabouts& where);
 
   const Roster& roster_;
   const KernelHooks& hooks_;

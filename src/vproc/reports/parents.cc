@@ -52,6 +52,12 @@ request::Report Parents::describe(Resident& child) const {
 }
 
 void Parents::report(Resident& child, std::function<void()> done) {
+  if (child.awaits_adoption) {
+    return once_adopted(child.pv.pid, [this, pid = child.pv.pid, done = std::move(done)] {
+      if (Resident* adopted = residents_.find(pid)) return report(*adopted, done);
+      if (done) done();
+    });
+  }
   const Pid parent = child.pv.parent.pid;
   if (parent == init_pid) {
     if (done) done();
@@ -63,24 +69,84 @@ void Parents::report(Resident& child, std::function<void()> done) {
                   const ParentInfo* info = std::get_if<ParentInfo>(&answer.detail);
                   if (info != nullptr) parent_links_.saw(parent, {from, view});
                   if (Resident* process = residents_.find(pid))
-                    learn(*process, info != nullptr ? *info : ParentInfo{});
-                  if (done) done();
+                    learn(*process, parent, info != nullptr ? *info : ParentInfo{});
+                  if (done) once_adopted(pid, done);
                 });
 }
 
-void Parents::learn(Resident& child, const ParentInfo& parent) {
-  ParentInfo& known = child.pv.parent;
-  if (parent.pid == init_pid) {
-    if (known.pid != init_pid) parent_links_.give_to_init(child);
-  } else if (parent.pid != known.pid || parent.version <= known.version) {
-    return;
-  }
-  const Pid former = std::exchange(known, parent).pid;
-  if (former != known.pid) parent_ended(child, former);
+void Parents::learn(Resident& child, Pid parent, const ParentInfo& news) {
+  if (parent != child.ppid() || parent == init_pid) return;
+  if (news.pid == init_pid) return find_new_parent(child);
+  if (news.pid != parent || news.version <= child.pv.parent.version) return;
+  child.pv.parent = news;
+  review_roles(child);
+}
+
+void Parents::review_roles(Resident& child) {
   const bool was_anchor = child.claims_as(Role::anchor);
   group_roles_.update(child);
   // The parent may have died before it could tell us.
   if (child.claims_as(Role::anchor) != was_anchor) orphaned_groups_.follow_up(child, [] {});
+}
+
+// Until it is adopted it keeps its last parent's group and session, so that its own group is not taken for
+// orphaned.
+void Parents::find_new_parent(Resident& child) {
+  const ParentInfo former = child.pv.parent;
+  const bool was_its_child = !child.awaits_adoption;
+  if (child.extras) std::erase(child.extras->subreapers, former.pid);
+  if (child.has_subreapers()) {
+    parent_links_.change_parent(child, {child.extras->subreapers.front(), former.pgid, former.sid});
+    ask_for_adoption(child);
+  } else {
+    parent_links_.change_parent(child, {});
+  }
+  if (was_its_child) parent_ended(child, former.pid);
+  if (child.ppid() == init_pid) end_adoption(child);
+}
+
+void Parents::ask_for_adoption(Resident& child) {
+  child.awaits_adoption = true;
+  const auto answered = [this, subreaper = child.ppid(), pid = child.pv.pid, view = roster_.view().number](
+                            const request::Answer& answer, NodeId from) {
+    Resident* orphan = residents_.find(pid);
+    if (orphan == nullptr || orphan->ppid() != subreaper) return;
+    const ParentInfo* info = std::get_if<ParentInfo>(&answer.detail);
+    if (info == nullptr || info->pid != subreaper) return find_new_parent(*orphan);
+    parent_links_.saw(subreaper, {from, view});
+    if (info->version >= orphan->pv.parent.version) orphan->pv.parent = *info;
+    end_adoption(*orphan);
+  };
+  courier_.send(child.ppid(), request::Adopt{describe(child)}, answered);
+}
+
+// One of those who wait may be the child's exit, which ends it.
+void Parents::end_adoption(Resident& child) {
+  child.awaits_adoption = false;
+  review_roles(child);
+  const auto waiters = waiting_.extract(child.pv.pid);
+  if (!waiters) return;
+  for (const auto& waiter : waiters.mapped()) waiter();
+}
+
+void Parents::once_adopted(Pid child, std::function<void()> done) {
+  const Resident* process = residents_.find(child);
+  if (process == nullptr || !process->awaits_adoption) return done();
+  waiting_[child].push_back(std::move(done));
+}
+
+void Parents::add_subreaper(Resident& descendant, const request::NewSubreaper& news) {
+  std::vector<Pid>& known = descendant.ensure_extras().subreapers;
+  if (std::ranges::count(known, news.subreaper) != 0) return;
+  known.insert(known.end() - std::min<std::ptrdiff_t>(news.above, std::ssize(known)), news.subreaper);
+  tell_of_subreaper(descendant, news);
+}
+
+void Parents::tell_of_subreaper(const Resident& parent, const request::NewSubreaper& news) {
+  if (!parent.children) return;
+  for (const auto& entry : parent.children->entries()) {
+    if (!entry.child.is_zombie()) courier_.send(entry.child.pid, news, [](const request::Answer&, NodeId) {});
+  }
 }
 
 void Parents::announce(const Resident& parent) {
@@ -107,7 +173,7 @@ void Parents::check_alive(Pid parent, std::function<void(bool)> done) {
 
 void Parents::tell_children(Pid parent, const ParentInfo& news) {
   if (news.pid == init_pid) RARE("children find that their parent is gone");
-  for (Resident* child : parent_links_.children_of(parent)) learn(*child, news);
+  for (Resident* child : parent_links_.children_of(parent)) learn(*child, parent, news);
 }
 
 // Parents last seen on a dead node are asked after at once. A hint can be stale, and a parent's last word to
@@ -147,7 +213,7 @@ void Parents::vouch(Incarnation tracker, const review::Vouch& request) {
     Resident* child = residents_.find(before.pid);
     if (child == nullptr) return reply(false);
     const ParentInfo* parent = std::get_if<ParentInfo>(&answer.detail);
-    learn(*child, parent != nullptr ? *parent : ParentInfo{});
+    learn(*child, before.parent.pid, parent != nullptr ? *parent : ParentInfo{});
     const bool holds =
         child->claims_as(Role::anchor) && child->pv.version_as_parent == before.version_as_parent;
     child->pv.is_relied_on |= holds;

@@ -1,5 +1,11 @@
 // The child's side of the family: telling the parent how we are, and noticing that it has gone.
+//
+// An orphan names its nearest subreaper as its parent at once, and asks to be adopted. If that one has gone
+// too, or refuses, it tries the next, and last init. Its reports and its exit wait until it has a parent
+// again.
 #pragma once
+
+#include <absl/container/btree_map.h>
 
 #include "base/event.h"
 #include "base/timers.h"
@@ -29,7 +35,12 @@ class Parents {
   // `done` runs once the parent has the report or is known to be gone, which may be at once.
   void report(Resident& child, std::function<void()> done = nullptr);
   request::Report describe(Resident& child) const;
-  void learn(Resident& child, const ParentInfo& parent);
+  // `news` names init if that parent has ended. It is ignored if the child has another by now.
+  void learn(Resident& child, Pid parent, const ParentInfo& news);
+  // `done` runs at once unless the child awaits adoption.
+  void once_adopted(Pid child, std::function<void()> done);
+  void add_subreaper(Resident& descendant, const request::NewSubreaper& news);
+  void tell_of_subreaper(const Resident& parent, const request::NewSubreaper& news);
 
   // A parent has moved here. Its children's nodes are told, so that exits need no look-up.
   void announce(const Resident& parent);
@@ -38,12 +49,17 @@ class Parents {
       Pid parent, std::function<void(bool alive)> done = [](bool) {});
 
   void on_view(const ViewChange& change);
+  std::size_t size() const { return waiting_.size(); }
 
-  Event<Resident&, Pid> parent_ended;  // That parent has, and the process is now init's child.
+  Event<Resident&, Pid> parent_ended;  // That parent has, and the process is now another's child.
 
  private:
   struct ParentMoved;
   void tell_children(Pid parent, const ParentInfo& news);
+  void find_new_parent(Resident& child);
+  void ask_for_adoption(Resident& child);
+  void end_adoption(Resident& child);
+  void review_roles(Resident& child);
   void check_some();
   void vouch(Incarnation tracker, const review::Vouch& request);
 
@@ -56,6 +72,7 @@ class Parents {
   Courier& courier_;
   OrphanedGroups& orphaned_groups_;
 
+  absl::btree_map<Pid, std::vector<std::function<void()>>> waiting_;  // For the adoption of each child.
   std::vector<Pid> unchecked_;
   Timer timer_;
 };

@@ -36,9 +36,21 @@ struct Signal {
   bool interrupt = false;
 };
 
-// The parent has changed group or session, or with init's PID, has exited.
+// The sender has changed group or session, or with init's PID, has exited.
 struct Reparent {
+  Pid sender;
   ParentInfo parent;
+};
+
+// An orphan asks a subreaper to become its parent. It says nothing else to it until it has the answer.
+struct Adopt {
+  Report report;
+};
+
+// An ancestor has become a subreaper.
+struct NewSubreaper {
+  Pid subreaper;
+  std::uint32_t above = 0;  // How many it has above itself.
 };
 
 struct Move {
@@ -66,8 +78,8 @@ struct CallReturns {
   Vproc::CallResult result;
 };
 
-using Any =
-    std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskParent, CallReturns, Exited, Bequest>;
+using Any = std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskParent, CallReturns, Exited,
+                         Bequest, Adopt, NewSubreaper>;
 
 inline bool is_from_child(const Any& request) {
   return std::holds_alternative<Report>(request) || std::holds_alternative<Exited>(request);
@@ -75,7 +87,7 @@ inline bool is_from_child(const Any& request) {
 
 struct Answer {
   std::optional<Error> error;
-  // A move's reason, the answer to Inspect, or the answer to AskParent and to a living child's Report.
+  // A move's reason, the answer to Inspect, or the answer to AskParent, Adopt and a living child's Report.
   std::variant<std::monostate, std::string, ProcessRow, ParentInfo> detail;
 };
 
