@@ -110,10 +110,13 @@ class Channel : public std::enable_shared_from_this<Channel> {
   // Leaves when the loop next runs, together with whatever else has been sent by then.
   template <class Message>
   void send(const Message& message) {
+    if (prelude_) prelude_();
     if (is_closed_ || is_overfull()) return;
     append_frame(unsent_, message);
     flush_soon();
   }
+  // It is called first by every `send`, and may put messages ahead of that one with `send_later`.
+  void set_prelude(std::function<void()> prelude) { prelude_ = std::move(prelude); }
   // Keeps its place in the order, but leaves only with the next `send` or `flush`.
   template <class Message>
   void send_later(const Message& message) {
@@ -155,6 +158,7 @@ class Channel : public std::enable_shared_from_this<Channel> {
 
   boost::asio::posix::stream_descriptor socket_;
   Hooks hooks_;
+  std::function<void()> prelude_;
   Handlers<> handlers_;
   std::vector<Kind> urgent_;
   std::string received_;     // The start of a frame.

@@ -20,6 +20,10 @@ struct ClientPlace {
 };
 
 struct StreamHooks {
+  // Finds out whether real programs have the ends of the kernel pipe behind that descriptor of the job's
+  // agent. It may answer at once, or never.
+  using PipeUsers = std::function<void(bool has_reader, bool has_writer)>;
+  std::function<void(JobId, int descriptor, PipeUsers)> find_pipe_users;
   // Asked only when the client is not at the job's origin, or wherever it last was. `done` must be called
   // in the end, and may be called at once. Without this hook, such a client is gone.
   std::function<void(JobId job, std::function<void(ClientPlace)> done)> locate_client;

@@ -17,6 +17,8 @@ class ByteQueue {
 
   void push(std::string_view data) { bytes_.append(data); }
 
+  void push_front(std::string_view data) { bytes_.insert(head_, data); }
+
   void drop(std::size_t count) {
     head_ += count;
     if (head_ < size()) return;  // Moving the rest only now keeps the cost constant for each byte.

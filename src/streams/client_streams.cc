@@ -47,6 +47,7 @@ class ClientStreams::Home {
  private:
   friend class ClientStreams;
   static constexpr std::size_t capacity = 128 << 10;
+  static constexpr std::size_t bulk_capacity = 2 << 20;
   static constexpr std::size_t all_credit = 4 << 20;
 
   struct Input {
@@ -120,10 +121,14 @@ class ClientStreams::Home {
   Credit credit() {
     if (queued_ >= capacity && !was_full_) flush();
     const bool has_failed = std::ranges::any_of(errors_, [](int error) { return error != 0; });
-    if (has_failed || queued_ >= capacity) return {.is_closed = has_failed};
+    if (has_failed) return {.is_closed = true};
+    const auto bulk =
+        static_cast<std::uint32_t>((bulk_capacity - std::min(queued_, bulk_capacity)) / askers_.size());
+    if (queued_ >= capacity) return {.bulk_bytes = bulk};
     const std::size_t share =
         std::clamp<std::size_t>(all_credit / askers_.size(), standing_credit, chunk_size);
-    return {static_cast<std::uint32_t>(share), foreground_ && (devices_.modes().local & TOSTOP) == 0};
+    return {static_cast<std::uint32_t>(share), foreground_ && (devices_.modes().local & TOSTOP) == 0, false,
+            bulk};
   }
 
   // Whole lines only, and not while others are waiting for their turn.

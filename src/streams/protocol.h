@@ -14,6 +14,7 @@ namespace vproc::streams {
 
 // The most that one request carries, so that bulk data cannot hold up other messages for long.
 inline constexpr std::size_t chunk_size = 64 << 10;
+inline constexpr std::size_t bulk_size = 256 << 10;  // The same, for a real program's busy stream.
 
 using Ticket = std::uint64_t;  // Numbers a node's requests, upward.
 
@@ -29,6 +30,7 @@ struct Read {
   Until until = Until::any;
   std::uint32_t loan = 0;       // The home may lend up to this much of what follows.
   bool may_share_loan = false;  // Even if other nodes hold the end too.
+  bool takes_ahead = false;     // For an Intake. EBUSY if it may not.
 };
 struct Write {
   std::string data;
@@ -70,6 +72,11 @@ struct RequestName {
   auto operator<=>(const RequestName&) const = default;
 };
 
+// The `count` of an answer to an Intake is the block's offset in the loan, plus this many times the moves
+// that the pipe had made when the loan began. A pipe that is made again after its home's death begins
+// another.
+inline constexpr std::uint64_t longest_intake = std::uint64_t{1} << 48;
+
 // What a node may write behind before its client has said anything.
 inline constexpr std::uint32_t standing_credit = 4 << 10;
 
@@ -80,7 +87,7 @@ inline constexpr std::uint32_t largest_window = 1 << 20;
 struct Deferred {
   RequestName name;  // Numbered upward by the node where they were made. Other nodes may pass them on.
   Channel channel = Channel::output;
-  std::string output;
+  std::string output;            // Or, at the end of an Intake, what was not read.
   std::uint64_t bytes_read = 0;  // Of that node's loan.
   bool ends_loan = false;
 };
@@ -93,6 +100,7 @@ struct Credit {
   std::uint32_t bytes = 0;      // How much may be written behind and not yet be acknowledged.
   bool frees_terminal = false;  // Job control is on, and would let any process write.
   bool is_closed = false;  // A write of the client's has failed, so there will never be any credit again.
+  std::uint32_t bulk_bytes = 0;  // From a client: in place of `bytes`, for real programs that write much.
 };
 
 using Operation = std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,

@@ -4,6 +4,7 @@
 
 #include "base/invariant.h"
 #include "streams/holder/calls.h"
+#include "streams/holder/intakes.h"
 #include "streams/home/gateway.h"
 #include "streams/home/handover.h"
 #include "streams/home/recovery.h"
@@ -33,11 +34,13 @@ struct Streams::Parts {
                 .moved = std::bind_front(&LastWords::note_move, &last_words)}),
         last_words(roster, post, barrier, queues),
         loans(timers, queues),
+        intakes(timers, holdings, queues, loans),
         deferral(core, homes, holdings, queues, loans),
         descriptions(homes, holdings),
         calls(timers, files, descriptions, holdings, clients, deferral,
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }) {
     homes.backlogs = &queues;
+    homes.hooks = &hooks;
     homes.debt_of_programs = std::bind_front(&Queues::debt_of_programs, &queues);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
     clients.on_loan([this](JobId job, std::string_view bytes) { loans.accept(job, nullptr, bytes, false); });
@@ -80,6 +83,7 @@ struct Streams::Parts {
   Queues queues;
   LastWords last_words;
   Loans loans;
+  Intakes intakes;
   Deferral deferral;
   Descriptions descriptions;
   Calls calls;
@@ -180,11 +184,13 @@ Debt Streams::write_behind(JobId job, Pid writer, const Stream& stream, std::str
 
 Debt Streams::debt_of_programs(JobId job) const { return parts_->queues.debt_of_programs(job); }
 
-std::uint32_t Streams::credit_for_programs(JobId job) { return parts_->queues.watch_credit(job); }
+std::shared_ptr<Intake> Streams::take_ahead(JobId job, const Stream& stream, Intake::Hooks hooks) {
+  return parts_->intakes.begin(job, stream, std::move(hooks));
+}
 
 std::uint32_t Streams::credit_for_programs(JobId job, const Stream& stream) {
   if (stream == nullptr || !stream->is_writable()) return 0;
-  if (stream->kind() == Description::Kind::client) return credit_for_programs(job);
+  if (stream->kind() == Description::Kind::client) return parts_->queues.watch_credit(job);
   if (stream->kind() != Description::Kind::pipe) return 0;
   auto& holding = static_cast<Holding&>(*stream);
   holding.window = largest_window;
@@ -300,7 +306,7 @@ std::map<std::string, std::size_t> Streams::census() const {
           {"stream cases", parts_->arbiter.size()},
           {"stream holdings", parts_->holdings.size()},
           {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size()},
-          {"backlogs", parts_->queues.size() + parts_->loans.size()},
+          {"backlogs", parts_->queues.size() + parts_->loans.size() + parts_->intakes.size()},
           {"last words", parts_->last_words.size() + parts_->gateway.last_words_kept()},
           {"files read ahead", parts_->homes.read_ahead().size()},
           {"client routes", parts_->clients.size()},

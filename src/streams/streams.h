@@ -10,6 +10,7 @@
 
 #include "streams/attachment.h"
 #include "streams/client_streams.h"
+#include "streams/intake.h"
 #include "streams/io.h"
 #include "vproc/kernel.h"
 
@@ -67,10 +68,11 @@ class Streams {
   Debt write_behind(JobId job, Pid writer, const Stream& stream, std::string_view data, bool is_shared);
   // The place of the last shared output in the job's backlog, or 0. Its host must hold back whatever follows.
   Debt debt_of_programs(JobId job) const;
-  std::uint32_t credit_for_programs(JobId job);  // The client's.
-  // For a pipe, how much more may be written behind now. From the first such question on, each answer from
-  // its home brings credit that lasts 50 ms: with none, make an Io::await or an ordinary write.
+  // How much more may be written behind now. From the first such question on, each answer on that stream
+  // brings credit that lasts 50 ms: with none, make an Io::await or an ordinary write.
   std::uint32_t credit_for_programs(JobId job, const Stream& stream);
+  // Null if `stream` is no pipe's read end, or is in use just now.
+  std::shared_ptr<Intake> take_ahead(JobId job, const Stream& stream, Intake::Hooks hooks);
   // The S_IFMT bits: a pipe or a client's stream is S_IFIFO, a terminal S_IFCHR.
   std::uint32_t type_of(const Stream& stream) const;
   // The path by which a file or FIFO was opened, if that is known.

@@ -163,7 +163,7 @@ TEST_F(Liar, HarmsNoOtherJobWhateverItSays) {
                   b::SetParentDeathSignal, b::SetSubreaper, b::SetUser, b::AddNotice, b::Note, b::TookSignal,
                   b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::WhichEnded, b::Probe, b::Call,
                   b::BecomeShell, b::Exit, b::AddUsage, b::Finished, b::Verdict, b::WantChunk, b::Chunk,
-                  b::WantAllowance, b::WroteBehind>(random);
+                  b::WantAllowance, b::WroteBehind, b::Borrow, b::ReadBorrowed, b::PipeUsers>(random);
     if (ends.contains(liars_user) || liar().channel == nullptr) start(liars_user);
   }
   expect_bystander_unharmed();

@@ -168,21 +168,56 @@ struct IoNews {
   std::optional<IoOutcome> outcome;  // When it is done.
 };
 
-// ---- Writes to the client that have returned already
+// ---- Writes that have returned already
 
-// The agent may write this much more behind, but may hold no more than `allowances_held` times as much.
+inline constexpr std::size_t most_flows = 8;  // Of streams that an agent writes behind at one time.
+inline constexpr std::size_t largest_write_behind = 256 << 10;
+
+struct WantAllowance {
+  StreamKey stream = 0;
+};
+
+// The agent may write this much behind, beyond what it had when it asked.
 struct Allowance {
+  StreamKey stream = 0;
   std::uint32_t bytes = 0;
 };
-inline constexpr std::uint64_t allowances_held = 3;
-
-struct WantAllowance {};
 
 struct WroteBehind {
-  Key writer = 0;
+  Key writer = 0;  // 0 if the agent cannot tell.
   StreamKey stream = 0;
   std::string_view data;
   bool is_shared = true;  // Other programs may come to know of it unseen.
+};
+
+// ---- Input that is borrowed from a pipe. An agent has one such loan at a time, and numbers them.
+
+struct Borrow {
+  std::uint64_t loan = 0;
+  StreamKey stream = 0;
+  Key reader = 0;  // The likeliest.
+};
+
+struct Borrowed {
+  std::uint64_t loan = 0;
+  std::string_view data;  // Empty if no more will come.
+};
+
+struct ReadBorrowed {
+  std::uint64_t loan = 0;
+  std::uint64_t bytes = 0;  // So far.
+  bool is_over = false;
+};
+
+// Whether real programs have the ends of a pipe that is in the kernel.
+struct FindPipeUsers {
+  std::uint64_t id = 0;
+  int descriptor = -1;
+};
+
+struct PipeUsers {
+  std::uint64_t id = 0;
+  bool has_reader = true, has_writer = true;
 };
 
 // ---- From the daemon, about a process

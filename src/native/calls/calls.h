@@ -97,8 +97,9 @@ Task guard_direct(Syscall& call);
 Task add_own_filter(Syscall& call);
 
 // shortcuts.cc
-// For a read or write on a real descriptor. It may have the call made again.
+// For a read or write on a real descriptor, or on a busy stream. It may have the call made again.
 Task count_needless_trap(Syscall& call);
+bool may_use_shortcut(const Syscall& call);  // For its next read or write.
 void remove_shortcuts(Syscall& call);
 void take_back_pass(const Process& process, const Tracee& tracee);  // Of a thread that has stopped.
 Task resize_pipe(Syscall& call);

@@ -1,6 +1,7 @@
 // A filter cannot tell a proxy from a real descriptor, nor be taken away. So a program that keeps being
 // trapped for real descriptors gets a *shortcut*: glibc's read or write first jumps to a routine that asks
-// the kernel what the descriptor is, and lets the call by the filter if it cannot be a proxy. Some kernels
+// the kernel what the descriptor is, and lets the call by the filter if it cannot be a proxy, or is
+// one that has become a conduit. Some kernels
 // call a signalfd a regular file, so a program that makes one loses its shortcuts.
 //
 // Invariant: a descriptor does not change between that look and the call. The process has one thread and its
@@ -16,23 +17,26 @@
 #include "native/process/process.h"
 
 // Runs in place of the function's first instruction, which tests whether the program has only one thread. It
-// keeps no state, so a fork or a move needs no help from us. The last two words are filled in for each copy.
+// keeps no state, so a fork or a move needs no help from us. The last three words are filled in for each
+// copy.
 asm(R"(
   .pushsection .rodata
   .globl vproc_shortcut, vproc_shortcut_end
   .balign 8
 vproc_shortcut:
-  mov %edi, %edi
-  movabs $0x7670726f00000000, %rax
-  or %rax, %rdi             # The pass is taken before the look, so that losing it undoes both.
   push %rsi
   push %rdx
   sub $256, %rsp            # A struct statx.
+  xor %r9d, %r9d
+.Llook:
+  mov %edi, %edi
+  movabs $0x7670726f00000000, %rax
+  or %rax, %rdi             # The pass is taken before the look, so that losing it undoes both.
   mov $1032, %esi           # F_GETPIPE_SZ
   mov $72, %eax             # fcntl
   syscall
   cmp $4096, %rax
-  jg .Lreal
+  jg .Lpipe
   je .Ldoubtful             # A proxy that is a pipe holds one page.
   lea .Lno_path(%rip), %rsi
   mov $0x5000, %edx         # AT_EMPTY_PATH | AT_STATX_DONT_SYNC
@@ -64,9 +68,32 @@ vproc_shortcut:
   mov .Lflag(%rip), %rax
   cmpb $0, (%rax)
   jmp *.Lback(%rip)
+.Lpipe:
+  cmp $0x40000, %rax        # It may be a conduit. To wait for a page with its lock held would stop the agent,
+  jl .Lreal                 # so the buffer is brought in first.
+  test %r9d, %r9d
+  jnz .Lreal
+  mov %edi, %r9d
+  mov 264(%rsp), %rdi
+  mov 256(%rsp), %rsi
+  cmp .Lmost(%rip), %rsi
+  cmova .Lmost(%rip), %rsi
+  add %rdi, %rsi
+  and $-4096, %rdi
+  sub %rdi, %rsi
+  mov $22, %edx             # MADV_POPULATE_READ
+  mov $28, %eax             # madvise
+  syscall
+  mov %r9d, %edi
+  mov $1, %r9d
+  test %rax, %rax
+  jz .Llook
+  jmp .Ldoubtful
 .Lno_path:
   .byte 0
   .balign 8
+.Lmost:
+  .quad 0
 .Lflag:
   .quad 0
 .Lback:
@@ -82,12 +109,13 @@ namespace {
 using namespace std::string_view_literals;
 
 static_assert(transfer_pass == 0x7670726f && SYS_fcntl == 72 && SYS_statx == 332 && F_GETPIPE_SZ == 1032 &&
-                  sizeof(struct statx) == 256 && offsetof(struct statx, stx_mode) == 28 &&
-                  offsetof(struct statx, stx_rdev_major) == 128,
+                  SYS_madvise == 28 && Conduit::smallest == 0x40000 && sizeof(struct statx) == 256 &&
+                  offsetof(struct statx, stx_mode) == 28 && offsetof(struct statx, stx_rdev_major) == 128,
               "the routine relies on these");
 
 constexpr std::uint32_t traps_worth_a_shortcut = 32;  // They cost about as much as making one.
-constexpr Address reach = Address{1} << 30;           // Half as far as a jump can go.
+constexpr std::uint64_t longest_read = Conduit::largest;
+constexpr Address reach = Address{1} << 30;  // Half as far as a jump can go.
 
 // How glibc's read and write begin: `cmpb $0, flag(%rip)`, `je` to the path for several threads, the call's
 // number, and `syscall`. The other path drops the pass, as it keeps only 32 bits of the descriptor.
@@ -106,11 +134,12 @@ void put(std::string& code, std::size_t at, T value) {
   std::memcpy(&code[at], &value, sizeof value);
 }
 
-std::string routine_for(Address entry, std::string_view code) {
+std::string routine_for(long number, Address entry, std::string_view code) {
   std::int32_t distance = 0;
   code.copy(reinterpret_cast<char*>(&distance), sizeof distance, 2);
   const Address back = entry + test_size;
   std::string routine(vproc_shortcut, vproc_shortcut_end);
+  put(routine, routine.size() - 3 * sizeof back, number == SYS_read ? longest_read : UINT32_MAX);
   put(routine, routine.size() - 2 * sizeof back, back + distance);
   put(routine, routine.size() - sizeof back, back);
   return routine;
@@ -132,8 +161,9 @@ Task make_shortcut(Syscall& call, Shortcut& shortcut, Address entry, std::string
   shortcut.is_tried = true;
   const auto distance = static_cast<std::int64_t>(page - (entry + 5));
   if (page <= 0 || !std::in_range<std::int32_t>(distance) ||
-      !call.tracee.write_code(page, routine_for(entry, code)))
+      !call.tracee.write_code(page, routine_for(call.number(), entry, code)))
     co_return;
+  if (call.number() == SYS_write) call.process.services().outflow.forget_sole_writer();
   code.resize(sizeof(long));
   shortcut = {.is_tried = true, .entry = entry, .routine = static_cast<Address>(page)};
   std::memcpy(&shortcut.original, code.data(), sizeof shortcut.original);
@@ -159,6 +189,11 @@ Task count_needless_trap(Syscall& call) {
   if (!call.was_asked()) co_return co_await make_shortcut(call, shortcut, entry, std::move(code));
   call.thread.wants_trap = true;
   call.restart();
+}
+
+bool may_use_shortcut(const Syscall& call) {
+  const Shortcut& shortcut = call.process.traits.shortcuts.at(call.number());
+  return shortcut.original != 0 && call.entry.rip - shortcut.entry == size_up_to_call(call.number());
 }
 
 // The routine's page stays, since a signal's handler may have interrupted it.

@@ -1,4 +1,5 @@
 // Reads and writes on a proxy are made on its stream. Those on any other descriptor are left to the kernel.
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/kcmp.h>
 #include <poll.h>
@@ -130,8 +131,7 @@ Task write_rest_in_kernel(Syscall& call, std::uint64_t written) {
 void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
   std::string data(buffers.size(), '\0');
   if (!buffers.gather(0, data)) return call.fail(EFAULT);
-  call.process.services().output.write_behind(call.self.key(), call.process.holds_kernel_pipe(), stream,
-                                              data);
+  call.process.services().outflow.write_behind(call.process, stream, data);
   call.answer(std::ssize(data));
 }
 
@@ -165,11 +165,21 @@ Task read(Syscall& call) {
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid() || buffers.size() == 0) co_return;
   const Stream& stream = proxy->stream();
+  Inflow& inflow = call.process.services().inflow;
+  inflow.close(*proxy);
+  if (!call.thread.io && inflow.note_read(stream, 0)) co_await count_needless_trap(call);
+  if (call.is_answered()) co_return;
   proxy->show_ready(Direction::in, false);
   IoResult result;
-  co_await call.perform(as_opened(call, stream, Io::read(stream, std::min(buffers.size(), largest_piece))),
-                        stream->is_terminal(), result);
+  {
+    ++proxy->readers;
+    const absl::Cleanup is_over = [&] { --proxy->readers; };
+    co_await call.perform(as_opened(call, stream, Io::read(stream, std::min(buffers.size(), largest_piece))),
+                          stream->is_terminal(), result);
+  }
   if (result.error != 0) co_return call.answer(failure(result.error));
+  if (inflow.note_read(stream, result.data.size()) && call.number() == SYS_read && may_use_shortcut(call))
+    inflow.try_conduit(proxy, call.self.key());
   call.answer(buffers.scatter(result.data) ? std::ssize(result.data) : -EFAULT);
 }
 
@@ -183,8 +193,14 @@ Task write(Syscall& call) {
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid()) co_return;
   const Stream& stream = proxy->stream();
-  if (written == 0 && !call.thread.io && call.process.services().output.admit(stream, buffers.size()))
-    co_return write_behind(call, stream, buffers);
+  Outflow& outflow = call.process.services().outflow;
+  const bool is_new = written == 0 && !call.thread.io;
+  if (is_new && outflow.is_busy(stream)) {
+    co_await count_needless_trap(call);
+    if (call.is_answered()) co_return;
+    if (call.number() == SYS_write && may_use_shortcut(call)) outflow.try_conduit(proxy);
+  }
+  if (is_new && outflow.admit(stream, buffers.size())) co_return write_behind(call, stream, buffers);
 
   IoResult result;
   while (written < buffers.size()) {
@@ -199,7 +215,7 @@ Task write(Syscall& call) {
     written += result.count;
     if (result.count < size) break;
   }
-  call.process.services().output.note_end_of_write(stream);
+  call.process.services().outflow.note_end_of_write(stream);
   if (call.thread.unanswered) {
     call.thread.progress.written = written;
     co_return call.restart();
@@ -212,6 +228,7 @@ Task write(Syscall& call) {
 Task count_input(Syscall& call) {
   const auto proxy = proxy_in(call);
   if (proxy == nullptr || !proxy->stream()->is_readable()) co_return;
+  call.process.services().inflow.close(*proxy);
   IoResult result;
   co_await call.perform(Io::await(proxy->stream(), Direction::in).without_waiting(), false, result);
   if (result.error != 0 && result.error != EAGAIN) co_return call.answer(failure(result.error));

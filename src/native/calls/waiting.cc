@@ -73,6 +73,7 @@ class Watches {
     for (const Direction direction : {Direction::in, Direction::out}) {
       if (proxy == nullptr || (events & (direction == Direction::in ? POLLIN : POLLOUT)) == 0) continue;
       proxy->pollers.insert(&call_.self);
+      call_.process.services().inflow.close(*proxy);
       watches_.push_back({proxy, direction});
     }
   }
@@ -86,6 +87,12 @@ class Watches {
     }
   }
   bool empty() const { return watches_.empty(); }
+  // One that was a conduit for input can show nothing until it has quite closed.
+  bool can_show() const {
+    return std::ranges::none_of(watches_, [](const Watch& watch) {
+      return watch.proxy->is_conduit && watch.proxy->direction() == Direction::in;
+    });
+  }
 
   void ask_all() {
     for (Watch& watch : watches_)
@@ -187,6 +194,7 @@ Task poll(Syscall& call) {
   Watches watches(call);
   if (call.process.traits.traps != TrapLevel::processes) watch_all(call, watches);
   if (watches.empty() && !is_resumed) co_return;
+  while (!watches.can_show()) co_await call.changed();
   watches.ask_all();
   while (!watches.take_answers()) co_await call.changed();
   for (call.start(); call.is_running(); co_await call.changed()) {

@@ -36,6 +36,7 @@ JobAgent::JobAgent(std::shared_ptr<Services> services, std::shared_ptr<agent::Ag
 JobAgent::~JobAgent() { withdraw(); }
 
 void JobAgent::withdraw() {
+  end_intake();
   const auto entry = services_->jobs.find(job());
   if (entry != services_->jobs.end() && entry->second == this) services_->jobs.erase(entry);
 }

@@ -41,13 +41,21 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
     return notices_.size() < Notices::max_notices && notices_.insert(text).second;
   }
 
-  // output.cc. Programs influence each other unseen through the kernel's pipes, so each has the debt of all
+  // bulk.cc. Programs influence each other unseen through the kernel's pipes, so each has the debt of all
   // that have any.
   Debt shared_debt() const;
   Backlogs::Standing await(Debt debt,
                            Vproc& process);  // Unless it is safe, `process` is woken when that changes.
   void on(const bridge::WroteBehind& write);
   void on(const bridge::WantAllowance& wish);
+  void on(const bridge::Borrow& wish);
+  void on(const bridge::ReadBorrowed& count);
+  // Its exit or its move waits until what it did not read is on the way back.
+  bool is_borrowing_for(bridge::Key process) const {
+    return intake_ != nullptr && borrowed_.reader == process;
+  }
+  void find_pipe_users(int descriptor, StreamHooks::PipeUsers found);
+  void on(const bridge::PipeUsers& users);
 
   void on(const bridge::Probe& probe);
   void on(const bridge::GiveBack& message);
@@ -60,17 +68,23 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
 
  private:
   // More than an honest agent can have been allowed and not yet have sent, even by an earlier JobAgent.
-  static constexpr std::uint64_t most_written_behind = 1 << 20;
+  static constexpr std::uint64_t most_written_behind = 32 << 20;
+  static constexpr std::uint64_t most_overdrawn = 4 * bridge::largest_write_behind;  // Of one allowance.
+  static constexpr std::size_t most_looks = 64;
 
   struct Granted {
     Stream stream;
     std::uint64_t grants = 0;
+    std::vector<Debt> unacknowledged;  // Of what was written behind to it.
+    bool is_owed_allowance = false;
   };
 
   JobId job() const { return link_->job().id; }
   void withdraw();
   bool may_search();
-  void allow_after(Debt debt);
+  void forget_acknowledged(Granted& granted) const;
+  void allow(bridge::StreamKey key);
+  void end_intake();
 
   std::shared_ptr<Services> services_;
   std::shared_ptr<agent::AgentLink> link_;
@@ -80,8 +94,9 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   std::set<std::string> notices_;
   MemoryAccount::Ptr memory_;  // Beneath the job's.
   std::uint64_t may_write_behind_ = most_written_behind;
-  Debt last_debt_ = 0, debt_at_last_wish_ = 0;
-  bool owes_allowance_ = false;
+  std::shared_ptr<Intake> intake_;
+  bridge::Borrow borrowed_;
+  std::map<std::uint64_t, StreamHooks::PipeUsers> looks_;
   std::set<std::pair<Vproc*, Debt>> waiters_;
   std::size_t probes_ = 0;  // That have no answer yet.
   Instant searched_at_;

@@ -108,8 +108,15 @@ void route_messages(Services& services) {
             b::SetChildFlags, b::SetParentDeathSignal, b::SetSubreaper, b::AddNotice, b::SetUser, b::Note,
             b::TookSignal, b::TakeSignal, b::Raise, b::Identify, b::Fork, b::Wait, b::WhichEnded, b::Probe,
             b::Call, b::BecomeShell, b::Exit, b::AddUsage, b::Finished, b::Verdict, b::WantAllowance,
-            b::WroteBehind, b::WantChunk, b::Chunk, b::Copied>(services);
+            b::WroteBehind, b::Borrow, b::ReadBorrowed, b::PipeUsers, b::WantChunk, b::Chunk, b::Copied>(
+      services);
   route_pages(services);
+  services.streams.hooks().find_pipe_users =
+      services.lifetime.guard([&services](JobId job, int descriptor, const StreamHooks::PipeUsers& found) {
+        const auto agent = services.jobs.find(job);
+        if (agent == services.jobs.end()) return found(false, false);
+        agent->second->find_pipe_users(descriptor, found);
+      });
   services.agents.on_lost(services.lifetime.guard([&services](agent::AgentLink& link) {
     if (const auto agent = JobAgent::behind(services, link)) agent->on_lost();
   }));

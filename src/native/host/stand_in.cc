@@ -184,6 +184,12 @@ void StandIn::look_around() {
 // anyway.
 void StandIn::take_on_debt() { Kernel::add_debt(*self_, debt()); }
 
+void StandIn::on_intake_ended(Debt debt) {
+  add_own_debt(debt);
+  if (is_ready_) take_on_debt();
+  self_->wake();
+}
+
 // SIGKILL does not wait for a silent client.
 bool StandIn::may_start_call() {
   const auto* kill = std::get_if<bridge::call::Kill>(&queued_call_->what);
@@ -252,10 +258,15 @@ bool StandIn::finish() {
   state_.ios = ios_->abandon();
   send_state();
   if (!is_gone_ && !timer_.is_set()) timer_.set(finish_patience);
-  if (!is_gone_ || ios_->holds_up()) return false;
+  if (!is_gone_ || ios_->holds_up() || awaits_intake()) return false;
   if (!has_last_debt_) take_on_debt();
   has_last_debt_ = true;
   return !services_->streams.holds_up_exit(*self_);
+}
+
+// An agent that did not even end the program will not end its loan either.
+bool StandIn::awaits_intake() const {
+  return agent_->is_borrowing_for(state_.process) && !has_asked_spawner_;
 }
 
 void StandIn::on_timer() {
@@ -268,7 +279,8 @@ void StandIn::on_timer() {
 
 Pproc::Freeze StandIn::verdict() const {
   if (refusal_) return {Freeze::State::refused, *refusal_};
-  if (!is_ready_ || ios_->holds_up()) return {Freeze::State::not_yet};
+  if (!is_ready_ || ios_->holds_up() || agent_->is_borrowing_for(state_.process))
+    return {Freeze::State::not_yet};
   return {is_outline_ ? Freeze::State::outlined : Freeze::State::frozen};
 }
 

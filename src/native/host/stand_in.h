@@ -42,7 +42,8 @@ class StandIn final : public Pproc {
   // Whether the process may make calls: it is neither frozen, nor a copy that has not landed, nor ending.
   bool may_act() const;
   bool may_write() const { return !is_gone_ && !is_in_transit(); }  // It may have, just before it was killed.
-  void add_own_debt(Debt debt) { own_debt_ = debt; }
+  void add_own_debt(Debt debt) { own_debt_ = std::max(own_debt_, debt); }
+  void on_intake_ended(Debt debt);
   const Vproc& vproc() const { return *self_; }
   // Sends the agent what has changed. It goes ahead of each answer, which may be an effect of it.
   void send_state();
@@ -107,6 +108,7 @@ class StandIn final : public Pproc {
   Debt debt() const { return std::max(own_debt_, agent_->shared_debt()); }
   void take_on_debt();
   bool may_start_call();
+  bool awaits_intake() const;
   void start_call(const bridge::Call& call);
   void on_timer();
   bool is_unstarted() const { return agent_ == nullptr && image_.has_value(); }

@@ -98,6 +98,7 @@ bool Process::take_over_from_startup() {
   }
   if (startup_->blueprint().stage == Blueprint::Stage::unstarted) check_program();
   startup_.reset();
+  if (has_shortcut(Direction::out)) services_->outflow.forget_sole_writer();
   set_child_handling(traits.children);
   return true;
 }
@@ -206,6 +207,7 @@ void Process::kill_by(int signal) {
 }
 
 bool Process::finish() {
+  if (has_shortcut(Direction::in)) services_->inflow.close();
   if (is_running()) {
     kill_real();
     return false;
@@ -236,6 +238,7 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
     // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
     if (departure_ || lineage.borrows_memory || is_killed_) return {not_yet};
     freezing_ = true;
+    if (has_shortcut(Direction::in)) services_->inflow.close();
     hurry(!placing_);
     hold_threads();
   }
@@ -331,7 +334,26 @@ bool Process::holds_kernel_pipe() {
   return *lineage.holds_kernel_pipe;
 }
 
+std::set<Direction> Process::ends_held_of(const procfs::Inode& pipe) const {
+  std::set<Direction> ends;
+  if (!is_running()) return ends;
+  const pid_t tid = threads_.back()->tracee.tid();  // The first thread may have ended.
+  for (const int fd : procfs::numbers_in(tid, "fd")) {
+    if (procfs::inode_behind(tid, fd) != pipe) continue;
+    const auto access =
+        procfs::field(procfs::read(tid, fmt::format("fdinfo/{}", fd)), "flags:", 8) & O_ACCMODE;
+    if (access != O_WRONLY) ends.insert(Direction::in);
+    if (access != O_RDONLY) ends.insert(Direction::out);
+  }
+  return ends;
+}
+
+bool Process::has_shortcut(Direction direction) const {
+  return traits.shortcuts.at(direction == Direction::in ? SYS_read : SYS_write).routine != 0;
+}
+
 std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
+  if (has_shortcut(Direction::out)) services_->outflow.forget_sole_writer();
   lineage.holds_kernel_pipe.reset();
   auto child = std::make_unique<Process>(*services_, nullptr);
   child->traits = traits;
@@ -359,6 +381,7 @@ void Process::on_executed() {
   threads_.front()->unanswered = {};
   threads_.front()->wants_trap = false;
   threads_.front()->awaited_signals = 0;
+  if (has_shortcut(Direction::in)) services_->inflow.close();
   traits.shortcuts = {};
   traits.has_advised = false;
   accounts.copied_again = 0;

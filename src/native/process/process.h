@@ -147,6 +147,8 @@ class Process final : public Pproc {
   // Or may do: what it does can then reach other processes unseen. A pipe that it makes later counts only
   // from its next fork, since nobody shares it until then.
   bool holds_kernel_pipe();
+  std::set<Direction> ends_held_of(const procfs::Inode& pipe) const;
+  bool has_shortcut(Direction direction) const;
   std::unique_ptr<Process> make_child(std::uint64_t clone_flags);
   void on_executed();
   // Tells the job's user what the program could not do. `predicate` follows the program's name.

@@ -53,7 +53,7 @@ std::string Proxy::path() {
 
 // The pipe holds one page. Filled, it is readable and not writable.
 void Proxy::show_ready(Direction direction, bool ready) {
-  if (direction != direction_ || ready == shows_ready(direction)) return;
+  if (is_conduit || direction != direction_ || ready == shows_ready(direction)) return;
   filled_ = !filled_;
   const RealFd theirs = ready ? RealFd() : open(O_NONBLOCK);
   const int end = ready ? our_end_.native_handle() : theirs.get();
@@ -69,6 +69,7 @@ RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
   RealFd theirs = proxy->open(flags);
   const auto inode = procfs::inode_behind(procfs::self, theirs.get());
   if (!inode) return RealFd();
+  proxy->inode_ = *inode;
   by_stream_[stream.get()] = by_inode_[*inode] = proxy;
   await_last_close(*inode, proxy);
   return theirs;

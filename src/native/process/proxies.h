@@ -1,8 +1,8 @@
 // Stand-ins for streams that have no real descriptor on this node.
 //
 // A program holds a real pipe or pseudo-terminal in the stream's place, so dup, fork, exec and close need no
-// help. No data ever passes through it: reads and writes are trapped and made on the stream itself, so
-// nothing is read ahead or left in a buffer. We hold its other end, to learn of the last close and to sway
+// help. Unless it is a conduit, no data passes through it: reads and writes are trapped and made on the
+// stream itself. We hold its other end, to learn of the last close and to sway
 // poll.
 #pragma once
 
@@ -26,19 +26,25 @@ class Proxy {
   // Another open description for a program. Invalid if we are out of descriptors.
   RealFd open(int flags = 0);
   std::string path();  // Of a pseudo-terminal; otherwise empty.
-  // What poll is to say of it.
+  int our_end() { return our_end_.native_handle(); }
+  Direction direction() const { return direction_; }
+  const procfs::Inode& inode() const { return inode_; }
+  // What poll is to say of it, unless it is a conduit.
   void show_ready(Direction direction, bool ready);
   bool shows_ready(Direction direction) const {
     return direction != direction_ || filled_ == (direction == Direction::in);
   }
   // Woken when it stops showing ready, which they may not have seen yet.
   std::multiset<Vproc*> pollers;
+  int readers = 0;  // The trapped reads that are under way.
+  bool is_conduit = false;
 
  private:
   friend class Proxies;
   Stream stream_;
   boost::asio::posix::stream_descriptor our_end_;
   Direction direction_;  // Of the programs' end. A pseudo-terminal is always writable.
+  procfs::Inode inode_;
   bool is_pty_ = false;
   bool filled_ = false;
 };

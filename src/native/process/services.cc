@@ -24,7 +24,6 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     : agent(agent),
       daemon(agent.channel()),
       streams(daemon, files),
-      output(agent.channel(), timers),
       proxies(agent.loop()),
       zygote(agent),
       alarm_(agent.loop()) {
@@ -38,6 +37,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   });
   channel.on_urgent<bridge::State>(to_process<bridge::State>());
   channel.on_urgent<bridge::Hold>(to_process<bridge::Hold>());
+  channel.on<bridge::FindPipeUsers>(std::bind_front(&Services::find_users, this));
   channel.on<bridge::WantChunk>([this](const bridge::WantChunk& want) {
     RemoteVproc* process = find(want.process);
     if (process != nullptr && process->sender) process->sender->on(want);
@@ -70,6 +70,18 @@ RemoteVproc* Services::find(bridge::Key process) const {
 const ties::Places& Services::local_places() const {
   static const ties::Places usual = ties::Places::usual();
   return places ? *places : usual;
+}
+
+// A program that is starting may be about to get an end. One that runs may be giving its end another number,
+// so we look twice.
+void Services::find_users(const bridge::FindPipeUsers& question) {
+  const auto pipe = procfs::inode_behind(procfs::self, question.descriptor);
+  std::set<Direction> ends;
+  for (const auto& [self, process] : processes) {
+    if (!pipe || process->is_starting()) ends = {Direction::in, Direction::out};
+    for (int look = 0; look < 2 && ends.size() < 2; ++look) ends.merge(process->ends_held_of(*pipe));
+  }
+  daemon.tell(bridge::PipeUsers{question.id, ends.contains(Direction::in), ends.contains(Direction::out)});
 }
 
 RemoteVproc& Services::add_child() {

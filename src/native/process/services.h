@@ -9,9 +9,10 @@
 #include "agent/agent.h"
 #include "base/lifetime.h"
 #include "native/process/adjustments.h"
+#include "native/process/inflow.h"
+#include "native/process/outflow.h"
 #include "native/process/pid_files.h"
 #include "native/process/proxies.h"
-#include "native/remote/output.h"
 #include "native/remote/remote_vproc.h"
 #include "native/remote/streams.h"
 #include "native/trace/tracer.h"
@@ -47,9 +48,10 @@ struct Services {
   Timers timers;
   Daemon daemon;
   RemoteStreams streams;
-  Output output;
   Proxies proxies;
   PidFiles pid_files{agent, daemon};
+  Outflow outflow{*this};
+  Inflow inflow{*this};
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
   bool may_copy_ahead = false;
@@ -61,6 +63,7 @@ struct Services {
   RemoteVproc* find(bridge::Key process) const;
   template <class Message>
   auto to_process();
+  void find_users(const bridge::FindPipeUsers& question);
   void turn_soon();
   void turn();
   void set_alarm();

@@ -89,6 +89,7 @@ Result<std::optional<Waited>> RemoteVproc::wait(const WaitFor& what) {
   if (fruitless_wait_ == question) return std::nullopt;
   const auto answer = ask(bridge::Wait{key_, what});
   if (answer.error) return fail(*answer.error);
+  if (answer.child) services_.outflow.forget_pipes_allowances();
   fruitless_wait_ = answer.child ? std::nullopt : std::optional(std::move(question));
   return answer.child;
 }

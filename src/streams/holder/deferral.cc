@@ -30,6 +30,12 @@ bool Deferral::intercept(Call& call, Vproc& self) {
   if (const Plain* plain = as_plain(*call.stream))
     return defer(call, self, *plain) || wait_for_debt(call, self);
   const auto holding = std::static_pointer_cast<Holding>(call.stream);
+  if (holding->recall_intake) {
+    holding->recall_intake();
+    holding->waiters.add(call);
+    call.move_to(Call::Stage::blocked);
+    return true;
+  }
   if (holding->reference.is_file && call.operation<Write>() != nullptr) forget_file_contents(self.job().id);
   if (defer(call, self, holding)) return true;
   return !pass_debt_through(call, self, *holding) && wait_for_debt(call, self);

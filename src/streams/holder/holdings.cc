@@ -282,6 +282,11 @@ std::vector<Assurance> Holdings::assurances_of_dead_homes() const {
   return all;
 }
 
+bool Holdings::has_call_in_flight(const Holding& holding) const {
+  return std::ranges::any_of(holding.unanswered,
+                             [this](Ticket ticket) { return requests_.at(ticket).last == 0; });
+}
+
 bool Holdings::was_just_answered(const Holding& holding) const {
   return holding.last_answer && timers_.now() - *holding.last_answer <= credit_life;
 }

@@ -44,6 +44,7 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
     return assurance && assurance->moves == reference.address.moves && !is_in_mid_write &&
            reference.failure == 0;
   }
+  std::function<void()> recall_intake;  // Set while there is one: other calls must wait for its end.
 
   // For a pipe's write end.
   std::uint32_t window = 0;  // The credit that this node asks for. 0 until it writes often.
@@ -80,6 +81,7 @@ class Holdings {
   std::vector<Assurance> assurances_of_dead_homes() const;
   // How much more may be written behind now.
   std::size_t credit_left(const Holding& holding) const;
+  bool has_call_in_flight(const Holding& holding) const;
   bool was_just_answered(const Holding& holding) const;
 
   std::size_t size() const { return holdings_.size(); }

@@ -126,7 +126,8 @@ std::uint32_t Queues::watch_credit(JobId job) {
   Queue& queue = queue_for(job);
   queue.busy_until = timers_.now() + grant_life;
   idle_timer_.set_within(idle_interval);
-  return queue.credit;
+  const std::size_t credit = std::max(queue.credit, queue.bulk_credit);
+  return credit - std::min(credit, queue.bytes - queue.carried_bytes);
 }
 
 Debt Queues::add_reading(JobId job, Pid reader, const Target& target, std::uint64_t count) {
@@ -140,6 +141,11 @@ Debt Queues::end_loan(JobId job, const Target& target, std::uint64_t untold) {
   entry.call.bytes_read += untold;
   entry.call.ends_loan = true;
   return entry.place;
+}
+
+Debt Queues::give_back(JobId job, const Target& target, std::string_view unread) {
+  Deferred call{.name = {roster_.self(), last_place_ + 1}, .output = std::string(unread), .ends_loan = true};
+  return append(job, queue_for(job), {}, target, std::move(call)).place;
 }
 
 Debt Queues::end_of(JobId job) const {
@@ -253,6 +259,7 @@ void Queues::on_credit(JobId job, const Credit& credit) {
   Queue& queue = queue_for(job);
   queue.is_output_closed |= credit.is_closed;
   queue.credit = queue.is_output_closed ? 0 : std::min<std::uint32_t>(credit.bytes, chunk_size);
+  queue.bulk_credit = queue.is_output_closed ? 0 : std::min(credit.bulk_bytes, largest_window);
   queue.terminal_free_until = credit.frees_terminal ? timers_.now() + grant_life : Instant{};
   tidy(job);
 }

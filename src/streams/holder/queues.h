@@ -34,9 +34,11 @@ class Queues final : public Backlogs, private BacklogKeeper {
   Debt add_output(JobId job, Pid writer, const Target& target, Channel channel, std::string_view bytes);
   Debt add_reading(JobId job, Pid reader, const Target& target, std::uint64_t count);
   Debt end_loan(JobId job, const Target& target, std::uint64_t untold);
+  Debt give_back(JobId job, const Target& target, std::string_view unread);  // At the end of an intake.
   void share_among_programs(JobId job, Debt debt) { queues_.at(job)->of_programs = debt; }
   Debt debt_of_programs(JobId job) const;  // Of all the job's real programs here. 0 if it is safe.
-  // The client's latest credit. For a while, the credit that comes with any answer is then remembered.
+  // What real programs may still write behind to the client. For a while, the credit that comes with any
+  // answer is then remembered.
   std::uint32_t watch_credit(JobId job);
   Debt end_of(JobId job) const;
   // Sends what is new, so that a request made next comes after it.
@@ -74,7 +76,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
     bool is_output_closed = false;  // The client can write no more.
     bool is_stranded = false;
     absl::btree_map<Incarnation, Ticket> adopted;  // The last of each other node's calls that came here.
-    std::uint32_t credit = standing_credit;
+    std::uint32_t credit = standing_credit, bulk_credit = 0;
     Instant terminal_free_until{}, busy_until{};
     absl::btree_multimap<Debt, std::function<void()>> waiters;
   };

@@ -16,7 +16,8 @@ Account::Effect Account::enter(Incarnation from, const Deliver& delivery) {
     Ticket& last = last_deferred[call.name.node];
     if (call.name.ticket <= last) continue;
     last = call.name.ticket;
-    if (!call.output.empty()) effect.output.emplace_back(call.output);
+    if (!call.output.empty() && call.ends_loan) effect.unread = call.output;
+    if (!call.output.empty() && !call.ends_loan) effect.output.emplace_back(call.output);
     if (!loan || loan->read.node != call.name.node) continue;
     const std::uint64_t count = std::min(call.bytes_read, loan->left);
     loan->left -= count;

@@ -17,6 +17,7 @@ struct Account {
     std::uint64_t left = 0;  // What the borrower has not said that it read.
     bool is_exclusive =
         false;  // No other node held the end, so the borrower tells its count only at the end.
+    std::optional<std::uint64_t> taken;  // For an Intake, which has the only copy of its bytes.
   };
 
   absl::btree_map<Incarnation, std::uint64_t>
@@ -30,6 +31,7 @@ struct Account {
   struct Effect {
     std::vector<std::string_view> output;
     std::uint64_t bytes_read = 0;
+    std::string_view unread;  // An Intake's.
   };
   bool has_gap_before(Incarnation from, const Deliver& delivery) const;
   // Takes note of the calls that have not come before, and gives their effect.

@@ -25,6 +25,8 @@ void Homes::deliver_to_pipe(Home& pipe, Incarnation from, const Request& request
   const std::size_t count = std::min<std::size_t>(effect.bytes_read, pipe.bytes.size());
   pipe.bytes.drop(count);
   buffered_ -= count;
+  pipe.bytes.push_front(effect.unread);
+  buffered_ += effect.unread.size();
   // The writes returned before the last reader closed, or they would have had no credit.
   if (!pipe.is_broken()) {
     ByteQueue& queue = pipe.in_kernel ? pipe.in_kernel->inflow : pipe.bytes;
@@ -44,6 +46,7 @@ void Homes::deliver_to_pipe(Home& pipe, Incarnation from, const Request& request
 std::optional<Credit> Homes::give_credit(Home& pipe, Incarnation to, std::uint32_t wanted) {
   if (wanted == 0) return std::nullopt;
   const bool has_real_writer = pipe.in_kernel && pipe.in_kernel->has_real_writer;
+  if (has_real_writer && wanted >= largest_window) look_for_real_users(pipe);
   if (has_real_writer || pipe.is_broken() || pipe_capacity(pipe) < chunk_size ||
       debt_standing(pipe) == Backlogs::Standing::stalled)
     return Credit{};
@@ -75,6 +78,21 @@ bool Homes::may_lend(const Home& home, Incarnation to, const Read& read) const {
   if (!home.open) return !home.in_kernel || !home.in_kernel->has_real_reader;
   const OpenFile& open = *home.open;
   return home.has_regular_file() && !open.record.is_lent && !open.is_locked && open.record.error != EBUSY;
+}
+
+// A loan that is ending is waited for like any other. False if the request has been refused.
+bool Homes::admit_intake(Home& pipe, Incarnation to, const Request& request) {
+  const auto has_real_reader = [&] { return pipe.in_kernel && pipe.in_kernel->has_real_reader; };
+  const bool is_alone = pipe.holders.in.size() == 1 && pipe.holders.in.contains(to);
+  if (is_alone && has_real_reader()) look_for_real_users(pipe);
+  if (!is_alone || has_real_reader()) {
+    reply(to, request.ticket, {.error = EBUSY});
+    return false;
+  }
+  if (!pipe.account.loan)
+    pipe.account.loan = {
+        .read = {to, request.ticket}, .is_exclusive = true, .taken = pipe.moves * longest_intake};
+  return true;
 }
 
 void Homes::lend(Home& home, const RequestName& name, std::string_view bytes, Answer& answer) {

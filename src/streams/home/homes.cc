@@ -17,6 +17,11 @@ constexpr Duration turn_patience = 20ms;
 constexpr int forward_life = 20;
 constexpr int linger = 2;
 
+bool is_for_intake(const Request& request) {
+  const auto* read = std::get_if<Read>(&request.operation);
+  return read != nullptr && read->takes_ahead;
+}
+
 Direction opposite(Direction side) { return side == Direction::in ? Direction::out : Direction::in; }
 
 }  // namespace
@@ -30,6 +35,7 @@ Direction side_of(const Operation& operation) {
 
 Homes::Homes(Roster& roster, Timers& timers, Post& post, Barrier& barrier, std::size_t memory_budget)
     : roster_(roster),
+      timers_(timers),
       post_(post),
       barrier_(barrier),
       deputies_(roster, timers, post, jobs_with_programs),
@@ -148,6 +154,7 @@ bool Homes::answer_repetition(Home& home, Incarnation from, const Request& reque
 void Homes::serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Request request) {
   const Direction side = side_of(request.operation);
   if (pipe->watchers[side].woken == from) pipe->watchers[side].woken.reset();
+  if (is_for_intake(request) && !admit_intake(*pipe, from, request)) return;
   if (side == Direction::in && waits_for_loan(*pipe, from, request)) return;
   if (pipe->in_kernel && (side == Direction::out || pipe->bytes.empty()))
     return perform_in_kernel(pipe, from, std::move(request));
@@ -164,7 +171,9 @@ bool Homes::waits_for_warnings(Home& pipe, Incarnation from, const Request& requ
     exposure_.note_writer(pipe, *request.writer);
     return false;
   }
-  const auto is_count = [](const Deferred& call) { return call.bytes_read != 0 || call.ends_loan; };
+  const auto is_count = [](const Deferred& call) {
+    return call.output.empty() && (call.bytes_read != 0 || call.ends_loan);
+  };
   const auto* delivery = std::get_if<Deliver>(&request.operation);
   const bool exposes = std::holds_alternative<Write>(request.operation) ||
                        (delivery != nullptr && !std::ranges::all_of(delivery->calls, is_count));
@@ -176,6 +185,8 @@ bool Homes::waits_for_warnings(Home& pipe, Incarnation from, const Request& requ
 
 bool Homes::waits_for_loan(Home& home, Incarnation from, const Request& request) {
   if (!home.account.loan || std::holds_alternative<Deliver>(request.operation)) return false;
+  if (is_for_intake(request) && home.account.loan->taken && home.account.loan->read.node == from)
+    return false;
   home.is_contended |= from != home.account.loan->read.node;
   add_watcher(home, Direction::in, from);
   reply(from, request.ticket, {.error = EAGAIN});
@@ -187,6 +198,10 @@ void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, 
   if (answer.error == EPIPE && pipe.in_kernel) pipe.in_kernel->is_broken = true;
   answer.credit = give_credit(pipe, to, request.credit);
   lend_from_pipe(pipe, to, request, answer);
+  if (auto& loan = pipe.account.loan; is_for_intake(request) && loan && loan->taken) {
+    answer.count = *loan->taken;
+    *loan->taken += answer.data.size();
+  }
   if (answer.is_wait()) add_watcher(pipe, side_of(request.operation), to);
   if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation))
     pipe.served[to] = std::max(pipe.served[to], request.ticket);

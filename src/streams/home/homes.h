@@ -4,6 +4,7 @@
 #include <absl/container/btree_map.h>
 
 #include "link/barrier.h"
+#include "streams/attachment.h"
 #include "streams/home/deputies.h"
 #include "streams/home/exposure.h"
 #include "streams/home/read_ahead.h"
@@ -26,6 +27,7 @@ class Homes {
   Backlogs* backlogs = nullptr;
   // For what a job's real programs here have written behind.
   std::function<Debt(JobId)> debt_of_programs = [](JobId) { return Debt{}; };
+  const StreamHooks* hooks = nullptr;
   // Whether only shells on this node can notice a read, or any call.
   bool is_read_only_here(const Home& home) const;
   bool is_used_only_here(const Home& home) const;
@@ -94,6 +96,7 @@ class Homes {
     std::function<void(Answer)> give;
   };
   void give_after(Debt debt, const std::shared_ptr<Home>& pipe, KernelAnswer due);
+  void look_for_real_users(Home& pipe);
   void pour(Home& pipe);
   void stop_fetching(Home& pipe, bool has_everything);
   void empty_kernel_pipe(const std::shared_ptr<Home>& pipe);
@@ -115,6 +118,7 @@ class Homes {
   std::optional<Credit> give_credit(Home& pipe, Incarnation to, std::uint32_t wanted);
   void recall_credit(Home& pipe);
   bool may_lend(const Home& home, Incarnation to, const Read& read) const;
+  bool admit_intake(Home& pipe, Incarnation to, const Request& request);
   static void lend(Home& home, const RequestName& name, std::string_view bytes, Answer& answer);
   void lend_from_pipe(Home& pipe, Incarnation to, const Request& request, Answer& answer);
   void read_and_lend(const std::shared_ptr<Home>& home, const RequestName& name, const Read& read,
@@ -122,6 +126,7 @@ class Homes {
   bool end_loan_of_dead_borrower(Home& home);
 
   Roster& roster_;
+  Timers& timers_;
   Post& post_;
   Barrier& barrier_;
   std::function<void(Reply)> local_reply_;

@@ -10,6 +10,8 @@ namespace {
 using Fetching = KernelPipe::Fetching;
 using Readiness = KernelPipe::Readiness;
 
+constexpr Duration look_interval = 250ms;
+
 // The pipe's bytes were lost with the agent that held it.
 Answer unless_lost(Answer answer) {
   if (answer.error == agent_lost) answer.error = lost_stream;
@@ -19,10 +21,13 @@ Answer unless_lost(Answer answer) {
 void perform(File& end, Direction side, const Operation& operation, const std::function<void(Answer)>& give) {
   const auto done = [give]<class T>(OrErrno<T> result) { give(unless_lost(answer_for(std::move(result)))); };
   std::visit(
-      Overloaded{
-          [&](const Read& op) { end.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
-          [&](const Write& op) { end.write(op.data, done); }, [&](const Await&) { end.check(side, done); },
-          [&](const Seek&) { give({.error = ESPIPE}); }, [&](const auto&) { give({.error = ENOTTY}); }},
+      Overloaded{[&](const Read& op) {
+                   end.read(std::min<std::size_t>(op.limit, op.takes_ahead ? bulk_size : chunk_size),
+                            op.until, done);
+                 },
+                 [&](const Write& op) { end.write(op.data, done); },
+                 [&](const Await&) { end.check(side, done); }, [&](const Seek&) { give({.error = ESPIPE}); },
+                 [&](const auto&) { give({.error = ENOTTY}); }},
       operation);
 }
 
@@ -56,6 +61,7 @@ Home& Homes::hold_in_kernel(Home* known, JobId job, Direction side, std::shared_
 
 void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
   const auto pipe = find(end.stream);
+  if (pipe != nullptr && pipe->in_kernel) pipe->in_kernel->look.reset();
   if (pipe == nullptr || !pipe->is_serving() || pipe->moved_from || pipe->account.loan || is_in_debt(*pipe))
     return;
   if (!pipe->in_kernel) {
@@ -74,6 +80,21 @@ void Homes::put_in_kernel(JobId job, const End& end, const MakePipe& make) {
   rest.has_real_writer |=
       end.side == Direction::out && rest.inflow.empty() && pipe->account.creditors.empty();
   if (rest.has_real_writer) exposure_.note_real_writers(*pipe);
+}
+
+// Programs close their ends unseen, and one that has none can get none but from us.
+void Homes::look_for_real_users(Home& pipe) {
+  KernelPipe& rest = *pipe.in_kernel;
+  if (hooks == nullptr || !hooks->find_pipe_users || timers_.now() < rest.next_look) return;
+  rest.next_look = timers_.now() + look_interval;
+  rest.look = std::make_shared<bool>();
+  const auto found = [&rest, look = std::weak_ptr(rest.look)](bool has_reader, bool has_writer) {
+    if (look.expired()) return;
+    rest.has_real_reader &= has_reader;
+    rest.has_real_writer &= has_writer;
+  };
+  hooks->find_pipe_users(rest.job, std::max(rest.descriptor(Direction::in), rest.descriptor(Direction::out)),
+                         found);
 }
 
 void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation from, Request request) {
@@ -174,7 +195,7 @@ void Homes::pour(Home& pipe) {
     if (kernel.fetching == Fetching::everything && kernel.calls == 0) return empty_kernel_pipe(home);
     after_release(*home);
   };
-  rest.ends.out->write(std::string(rest.inflow.view().substr(0, chunk_size)), poured);
+  rest.ends.out->write(std::string(rest.inflow.view().substr(0, bulk_size)), poured);
 }
 
 void Homes::stop_fetching(Home& pipe, bool has_everything) {

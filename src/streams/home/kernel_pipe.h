@@ -7,6 +7,7 @@
 #include <functional>
 #include <vector>
 
+#include "base/timers.h"
 #include "streams/byte_queue.h"
 #include "streams/home/by_side.h"
 #include "streams/protocol.h"
@@ -24,7 +25,9 @@ struct KernelPipe {
   bool has_real_reader = true;
   // Until there may be one, nothing can overtake the inflow, so the home can give credit.
   bool has_real_writer = true;
-  ByteQueue inflow;  // What was written behind, and the kernel has had no room for.
+  Instant next_look{};         // At whether there still are any.
+  std::shared_ptr<bool> look;  // The one under way. It is dropped if it may be out of date.
+  ByteQueue inflow;            // What was written behind, and the kernel has had no room for.
   bool is_pouring = false;
   bool is_broken = false;  // The kernel has said that there is no reader.
 

@@ -1,0 +1,121 @@
+// The part of JobAgent that takes what its programs have written behind, and borrows input for them.
+#include "native/host/job_agent.h"
+#include "native/host/stand_in.h"
+
+namespace vproc::stand_in {
+
+using Standing = Backlogs::Standing;
+
+Debt JobAgent::shared_debt() const { return services_->streams.debt_of_programs(job()); }
+
+Standing JobAgent::await(Debt debt, Vproc& process) {
+  if (debt == 0) return Standing::safe;
+  Backlogs& backlogs = *services_->node.kernel().hooks().backlogs;
+  const Standing standing = backlogs.standing(job(), debt);
+  const std::pair waiter(&process, debt);
+  if (standing == Standing::safe || waiters_.contains(waiter)) return standing;
+  waiters_.insert(waiter);
+  backlogs.await(job(), debt, [weak = weak_from_this(), waiter] {
+    const auto agent = weak.lock();
+    if (agent == nullptr) return;
+    agent->waiters_.erase(waiter);
+    if (agent->services_->started.contains(waiter.first)) waiter.first->wake();
+  });
+  return standing;
+}
+
+// A program counts as gone without its agent's word only if it was killed while the agent was not answering.
+void JobAgent::on(const bridge::WroteBehind& write) {
+  if (write.data.empty() || write.data.size() > may_write_behind_)
+    return reject("output that it was not allowed");
+  may_write_behind_ -= write.data.size();
+  StandIn* writer = find(write.writer);
+  const auto may_write = [](const auto& entry) { return entry.second->may_write(); };
+  if (write.writer == 0 ? std::ranges::none_of(processes_, may_write)
+                        : writer == nullptr || !writer->may_write()) {
+    const std::string text = "the last output of a killed program was lost, as its agent was not answering";
+    if (admit_notice(text)) services_->node.kernel().add_notice(job(), {text, true});
+    return;
+  }
+  const Debt debt =
+      services_->streams.write_behind(job(), writer != nullptr ? writer->vproc().pid() : Pid{},
+                                      stream(write.stream), write.data, write.is_shared || writer == nullptr);
+  if (debt == 0) return reject("output for a stream that cannot be written behind");
+  if (writer != nullptr) writer->add_own_debt(debt);
+  granted_.at(write.stream).unacknowledged.push_back(debt);
+  forget_acknowledged(granted_.at(write.stream));
+}
+
+void JobAgent::forget_acknowledged(Granted& granted) const {
+  const Backlogs& backlogs = *services_->node.kernel().hooks().backlogs;
+  std::vector<Debt>& debts = granted.unacknowledged;
+  debts.erase(std::unique(debts.begin(), debts.end()), debts.end());
+  std::erase_if(debts, [&](Debt debt) { return backlogs.standing(job(), debt) == Standing::safe; });
+}
+
+void JobAgent::on(const bridge::WantAllowance& wish) {
+  const auto found = granted_.find(wish.stream);
+  if (found != granted_.end() && !std::exchange(found->second.is_owed_allowance, true)) allow(wish.stream);
+}
+
+// While acknowledgements are due, each of them may bring more credit.
+void JobAgent::allow(bridge::StreamKey key) {
+  const auto found = granted_.find(key);
+  if (found == granted_.end()) return;
+  Granted& granted = found->second;
+  forget_acknowledged(granted);
+  const std::uint32_t bytes = services_->streams.credit_for_programs(job(), granted.stream);
+  if (bytes < bridge::largest_write_behind / 4 && !granted.unacknowledged.empty()) {
+    return services_->node.kernel().hooks().backlogs->await(job(), granted.unacknowledged.front(),
+                                                            [weak = weak_from_this(), key] {
+                                                              if (const auto agent = weak.lock())
+                                                                agent->allow(key);
+                                                            });
+  }
+  granted.is_owed_allowance = false;
+  if (bytes != 0)
+    may_write_behind_ = std::min(may_write_behind_ + bytes + most_overdrawn, most_written_behind);
+  link_->send(bridge::Allowance{key, bytes});
+}
+
+void JobAgent::on(const bridge::Borrow& wish) {
+  const auto pass_on = [weak = weak_from_this(), loan = wish.loan](std::string_view block) {
+    if (const auto agent = weak.lock()) agent->link_->send(bridge::Borrowed{loan, block});
+  };
+  const auto ended = [weak = weak_from_this(), reader = wish.reader](Debt debt) {
+    const auto agent = weak.lock();
+    if (agent == nullptr) return;
+    agent->intake_.reset();
+    StandIn* process = agent->find(reader);
+    if (process == nullptr) return;
+    process->on_intake_ended(debt);
+  };
+  if (intake_ != nullptr) return pass_on({});
+  intake_ = services_->streams.take_ahead(job(), stream(wish.stream), {pass_on, ended});
+  if (intake_ == nullptr) return pass_on({});
+  borrowed_ = wish;
+}
+
+void JobAgent::on(const bridge::ReadBorrowed& count) {
+  if (intake_ == nullptr || count.loan != borrowed_.loan) return;
+  if (count.is_over) return intake_->end(count.bytes);
+  intake_->note_read(count.bytes);
+}
+
+// Its programs are gone, and may have read all that they were sent.
+void JobAgent::end_intake() {
+  if (intake_ != nullptr) intake_->end(UINT64_MAX);
+}
+
+void JobAgent::find_pipe_users(int descriptor, StreamHooks::PipeUsers found) {
+  if (looks_.size() >= most_looks) looks_.erase(looks_.begin());
+  const std::uint64_t id = services_->new_key();
+  looks_[id] = std::move(found);
+  link_->send(bridge::FindPipeUsers{id, descriptor});
+}
+
+void JobAgent::on(const bridge::PipeUsers& users) {
+  if (const auto look = looks_.extract(users.id)) look.mapped()(users.has_reader, users.has_writer);
+}
+
+}  // namespace vproc::stand_in
