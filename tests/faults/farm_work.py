@@ -33,7 +33,7 @@ import verdicts  # noqa: E402
 NODES_EACH, CORES, LICENCES = 2, 2, 7
 COLLEAGUE = 61021  # A second user, who runs half the jobs.
 PATIENCE = 170
-KINDS = ("talkers", "talkers", "talkers", "pipeline", "pipeline", "bash_pipeline", "leavings", "leavings", "scribbler",
+KINDS = ("talkers", "talkers", "talkers", "pipeline", "pipeline", "torrent", "bash_pipeline", "leavings", "leavings", "scribbler",
          "needs", "needs", *["shared_log"] * 5, *["read_loop"] * 4)  # One client repeats each.
 
 
@@ -79,13 +79,14 @@ class Clients:
     def _arguments(self, rng, kind, nodes):
         return {"talkers": [2000, *nodes], "leavings": nodes, "scribbler": nodes[:1], "read_loop": [self.home],
                 "pipeline": [rng.randrange(1 << 30), 150, *nodes[:4]], "bash_pipeline": [rng.randrange(1 << 30), 150],
+                "torrent": [verdicts.TORRENT, *nodes[:3]],
                 "shared_log": [rng.choice((">", ">>")), nodes[0], self.home, self.other_spared],
                 "needs": [f"{rng.randint(1, CORES)}:{rng.choice((0, 0, 1, 2))}" for _ in range(24)]}[kind]
 
     def _job(self, rng, kind):
         nodes = rng.sample(self.exposed, 6)
         arguments, start = self._arguments(rng, kind, nodes), now()
-        is_moved = kind in ("scribbler", "bash_pipeline") or (kind in ("talkers", "pipeline", "needs") and rng.random() < 0.5)
+        is_moved = kind in ("scribbler", "bash_pipeline") or (kind in ("talkers", "pipeline", "torrent", "needs") and rng.random() < 0.5)
         if kind == "read_loop":
             with open(self.rig.plain / "numbers") as numbers:
                 workstation = self.rig.on(self.rig.machines[-1] + 1)

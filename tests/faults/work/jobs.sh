@@ -46,6 +46,12 @@ pipeline() { # SEED BLOCKS NODE NODE NODE NODE
 	{ go "$3"; exec $worker pour "$1" "$2"; } | { go "$4"; exec gzip -1; } | { go "$5"; exec gzip -d; } | { go "$6"; exec sha256sum; }
 }
 
+torrent() { # COUNT NODE NODE NODE
+	set -o pipefail
+	sleep 1
+	{ go "$2"; exec seq "$1"; } | { go "$3"; exec cat; } | { go "$4"; exec sha256sum; }
+}
+
 bash_pipeline() { # SEED BLOCKS
 	bash -o pipefail -c "$worker pour $1 $2 | gzip -1 | gzip -d | sha256sum"
 }

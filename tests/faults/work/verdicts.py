@@ -7,6 +7,7 @@ from worker import block_of, line_of
 
 LOST = "killed by node failure"
 LEFT_SUM = hashlib.sha256("".join(f"{number}\n" for number in range(1, 50001)).encode()).hexdigest()
+TORRENT = 4_000_000  # Numbers, poured fast enough to need no trap.
 VERDICT_SECONDS = 10
 CHECKS = []
 
@@ -121,6 +122,14 @@ def checksums_are_right(events):
         if job["status"] == 0:
             seed, blocks, *_ = job["arguments"]
             right = hashlib.sha256(b"".join(block_of(seed, number) for number in range(blocks))).hexdigest()
+            yield unless(job["stdout"].splitlines()[1:] == [f"{right}  -"], job, f"it gave {job['stdout']!r}")
+
+
+@check
+def torrents_are_whole(events):
+    right = hashlib.sha256("".join(f"{number}\n" for number in range(1, TORRENT + 1)).encode()).hexdigest()
+    for job in jobs(events, "torrent"):
+        if job["status"] == 0:
             yield unless(job["stdout"].splitlines()[1:] == [f"{right}  -"], job, f"it gave {job['stdout']!r}")
 
 

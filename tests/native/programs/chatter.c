@@ -1,6 +1,7 @@
 // usage: chatter LINES THEN [PID]
 // Prints numbered lines, one a call, on stdout and stderr by turns. Then it does what is named:
 //   exit; kill, which sends PID SIGUSR1; poke, which writes a line to descriptor 3; or trickle, for ever.
+// With 0 LINES it prints until one of the two has become a conduit, and then a few more.
 #include <signal.h>
 
 #include "check.h"
@@ -12,7 +13,12 @@ static void say(void) {
 }
 
 int main(int count, char** arguments) {
-  for (long left = atol(arguments[1]); left > 0; --left) say();
+  long left = atol(arguments[1]);
+  if (left == 0) {
+    while (!is_conduit(STDOUT_FILENO) && !is_conduit(STDERR_FILENO)) say();
+    left = 50;
+  }
+  for (; left > 0; --left) say();
 #define THEN(name) if (strcmp(arguments[2], name) == 0)
   THEN("kill") CHECK(count == 4 && kill(atoi(arguments[3]), SIGUSR1) == 0);
   THEN("poke") CHECK(write(3, "\n", 1) == 1);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <errno.h>
+#include <fcntl.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -15,6 +16,12 @@
   } while (0)
 
 #define FAILS(call, error) CHECK((call) == -1 && errno == (error))
+
+// Its sizes are none that the agent gives a pipe which is the kernel's own.
+static inline int is_conduit(int fd) {
+  const int size = fcntl(fd, F_GETPIPE_SZ);
+  return size == 256 << 10 || size == 1 << 20;
+}
 
 // Tells the test which process to move.
 static inline void announce(pid_t pid) { dprintf(STDOUT_FILENO, "%d\n", pid); }

@@ -1,6 +1,8 @@
-// usage: counting write SIZE | counting read
+// usage: counting write SIZE | counting read | counting taste | counting gulp
 // One writes consecutive numbers, SIZE bytes a call, until there is a file "enough". The other checks them.
 // The writer first prints its PID on stderr.
+// The last two take only some numbers, and leave the next in a file "next" for the following reader. `gulp`
+// goes on until it reads through a conduit.
 #include <stdint.h>
 
 #include "check.h"
@@ -17,8 +19,31 @@ static int write_numbers(size_t count) {
   return write(STDOUT_FILENO, &(uint64_t){UINT64_MAX}, sizeof(uint64_t)) != sizeof(uint64_t);
 }
 
+static uint64_t first_expected(void) {
+  uint64_t next = 0;
+  FILE* note = fopen("next", "r");
+  if (note != NULL) CHECK(fread(&next, sizeof next, 1, note) == 1 && fclose(note) == 0 && unlink("next") == 0);
+  return next;
+}
+
+static int take_some(int wants_conduit) {
+  enum { at_once = 777 };
+  uint64_t expected = first_expected();
+  for (int left = 20; left > 0; left -= !wants_conduit) {
+    for (size_t got = 0; got < at_once * sizeof expected;) {
+      const ssize_t count = read(STDIN_FILENO, (char*)numbers + got, at_once * sizeof expected - got);
+      CHECK(count > 0);
+      got += count;
+    }
+    for (int i = 0; i < at_once; ++i) CHECK(numbers[i] == expected++);
+    wants_conduit &= !is_conduit(STDIN_FILENO);
+  }
+  FILE* note = fopen("next", "w");
+  return fwrite(&expected, sizeof expected, 1, note) != 1 || fclose(note) != 0;
+}
+
 static int read_numbers(void) {
-  uint64_t expected = 0, number;
+  uint64_t expected = first_expected(), number;
   for (; fread(&number, sizeof number, 1, stdin) == 1 && number != UINT64_MAX; ++expected)
     CHECK(number == expected);
   CHECK(!ferror(stdin) && number == UINT64_MAX && getchar() == EOF);
@@ -26,5 +51,7 @@ static int read_numbers(void) {
 }
 
 int main(int count, char** arguments) {
+  if (strcmp(arguments[1], "taste") == 0) return take_some(0);
+  if (strcmp(arguments[1], "gulp") == 0) return take_some(1);
   return count > 2 ? write_numbers(atoi(arguments[2]) / sizeof(uint64_t)) : read_numbers();
 }

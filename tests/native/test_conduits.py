@@ -1,0 +1,84 @@
+"""Busy streams between nodes, and to the client, pass through real pipes with no trap."""
+import random
+import signal
+import subprocess
+
+from program_test import PYTHON, VP, ProgramTest, eventually
+
+# Each of its writes is one letter, 4,000 times over. The reader counts the records of each, and fails on a mixed one.
+RECORDS = "import os, sys\nfor _ in range(5000): os.write(1, sys.argv[1].encode() * 4000)"
+TALLY = """
+import collections, sys
+counts = collections.Counter(iter(lambda: sys.stdin.buffer.read(4000), b""))
+print(sorted((bytes(set(record)), count) for record, count in counts.items()))
+"""
+
+
+class Conduits(ProgramTest):
+    nodes = 4
+
+    def setUp(self):
+        for name in ("enough", "next", "finished"):
+            (self.cluster.files / name).unlink(missing_ok=True)
+
+    def output_of(self, script):
+        """Its stdout and stderr are one pipe."""
+        return subprocess.run([VP, "run", "--place", "here", "-c", script], cwd=self.cluster.files, timeout=240,
+                              env=self.cluster.environment(1), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                              stderr=subprocess.STDOUT, text=True).stdout
+
+    def test_output_comes_before_what_it_caused(self):
+        chatter = f"{self.program('chatter')} 0"
+        for script in (
+            f"(migrate 2; exec {chatter} exit); echo after",
+            f"bash -c '{chatter} exit; echo after'",
+            f"trap 'echo after' USR1; (migrate 2; exec {chatter} kill $$) & wait; wait",
+            f"(migrate 2; {chatter} poke 3>&1 >&4 | (migrate 3; read x; echo after)) 4>&1",
+            f"(migrate 2; bash -c '{chatter} poke 3>&1 >&4 | (read x; echo after)') 4>&1",
+            f"{{ (migrate 2; exec {chatter} exit 2>&1); echo after; }} | cat",
+        ):
+            with self.subTest(script):
+                *rounds, rest = self.output_of(f"for round in 1 2 3 4; do {script}; done").split("after\n")
+                self.assertEqual((len(rounds), rest), (4, ""))
+                for lines in map(str.splitlines, rounds):
+                    self.assertEqual([(n, line) for n, line in enumerate(lines, 1) if line != str(n)][:3], [])
+
+    def test_what_a_reader_leaves_is_there_for_the_next(self):
+        counting = self.program("counting")
+        turns = "".join(f"migrate {node}; {counting} gulp || exit; {counting} taste || exit; " for node in (2, 3, 3, 4, 2))
+        script = f"{counting} write 8000 2>/dev/null | {{ {counting} taste; {turns} migrate 1; : >enough; {counting} read; }}"
+        self.assertEqual(self.output_of(script), "ok\n")
+
+    def test_nothing_is_lost_as_the_stages_move_and_stop(self):
+        counting, chance = self.program("counting"), random.Random(2)
+        client = self.job(f"exec 3>&1; (migrate 2; exec {counting} write 4096 2>&3) | (migrate 3; exec cat) | (migrate 4; exec {counting} read)",
+                          "--place", "here", node=1)
+        client.line()
+        for turn in range(30):
+            stage = chance.choice([row["pid"] for row in self.cluster.ask("ps", "--job", client.job)])
+            self.cluster.vp("migrate", stage, chance.randint(1, 4))
+            if turn % 10 == 0:
+                self.cluster.must("kill", "-s", "STOP", "--job", client.job)
+                self.cluster.must("kill", "-s", "CONT", "--job", client.job)
+        self.write("enough", "")
+        self.assertEndsWell(client)
+
+    def test_writes_from_two_nodes_stay_whole(self):
+        self.write("records.py", RECORDS)
+        self.write("tally.py", TALLY)
+        writers = "".join(f"(migrate {node}; exec {PYTHON} records.py {letter}) & " for node, letter in ((2, "a"), (2, "b"), (3, "c")))
+        self.assertEqual(self.output_of(f"{{ {writers} wait; }} | {PYTHON} tally.py"), "[(b'a', 5000), (b'b', 5000), (b'c', 5000)]\n")
+
+    def test_a_writer_gets_sigpipe(self):
+        script = "{ (migrate 2; exec yes); echo $? >&2; } | head -c 20M >/dev/null"
+        self.assertEqual(self.output_of(script), f"{128 + signal.SIGPIPE}\n")
+
+    def test_a_writer_that_a_reader_holds_up_can_be_moved_and_killed(self):
+        client = self.job("exec 2>&1; { (migrate 2; echo $VPID >&2; exec head -c 200M /dev/zero) && : >finished; } |"
+                          "{ head -c 5M >/dev/null; echo taken; exec sleep 600; }", "--place", "here", node=1)
+        writer = int(client.line())
+        self.assertEqual(client.line(), "taken")
+        self.cluster.must("migrate", writer, 3)
+        self.cluster.must("kill", "-s", "KILL", writer)
+        eventually(lambda: self.cluster.process(writer) is None, "its parent to collect it")
+        self.assertFalse((self.cluster.files / "finished").exists())
