@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/bulk_room.h"
 #include "base/invariant.h"
 #include "link/detours.h"
 #include "link/gateways.h"
@@ -393,6 +394,7 @@ void Links::take_piece(Peer& peer, const PacketHeader& header, std::string_view 
 void Links::accept(Peer& peer, PacketKind kind, std::string_view piece) {
   ++peer.received;
   peer.bytes_to_ack += cost_of(piece);
+  if (kind == PacketKind::piece) make_bulk_room(peer.partial, piece.size());
   if (kind == PacketKind::piece || !peer.partial.empty()) piece = peer.partial.append(piece);
   if (kind == PacketKind::piece) return;
   if (!post_.deliver(peer.who, piece)) ++counters_.damaged;

@@ -1,5 +1,6 @@
 #include "link/packet.h"
 
+#include "base/bulk_room.h"
 #include "base/wire.h"
 
 namespace vproc {
@@ -12,11 +13,13 @@ std::optional<std::string_view> unwrap_path_probe(std::string_view packet) {
 }
 
 void PacketQueue::push(NodeId hop, std::string_view packet) {
+  make_bulk_room(bytes_, packet.size());
   bytes_.append(packet);
   entries_.push_back({hop, static_cast<std::uint32_t>(packet.size())});
 }
 
 void PacketQueue::push(const PacketHeader& header, std::string_view payload) {
+  make_bulk_room(bytes_, payload.size());
   const std::size_t start = bytes_.size();
   Writer out(bytes_);
   out(header);

@@ -6,12 +6,15 @@
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 
+#include "base/bulk_room.h"
 #include "net/tls.h"
 
 namespace vproc::net {
 namespace {
 
 using Length = boost::endian::little_uint32_buf_t;
+
+constexpr std::size_t long_frame = 32 << 10;  // It is encrypted at once, which saves a copy.
 
 // A node may have a thousand channels, so an idle one keeps only room for a small frame.
 void empty(std::string& buffer) {
@@ -30,7 +33,15 @@ Channel::~Channel() = default;
 void Channel::queue(std::string_view frame) {
   if (broken_) return;
   const Length length(static_cast<std::uint32_t>(frame.size()));
-  (tls_ ? plain_ : wire_).append(reinterpret_cast<const char*>(length.data()), sizeof length).append(frame);
+  make_bulk_room(wire_, frame.size());
+  std::string& queued = tls_ ? plain_ : wire_;
+  queued.append(reinterpret_cast<const char*>(length.data()), sizeof length);
+  if (!tls_ || !tls_->is_established() || frame.size() < long_frame) {
+    queued.append(frame);
+    return;
+  }
+  broken_ = !tls_->encrypt(plain_, wire_) || !tls_->encrypt(frame, wire_);
+  empty(plain_);
 }
 
 bool Channel::flush() {
