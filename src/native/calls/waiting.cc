@@ -90,7 +90,7 @@ class Watches {
   // One that was a conduit for input can show nothing until it has quite closed.
   bool can_show() const {
     return std::ranges::none_of(watches_, [](const Watch& watch) {
-      return watch.proxy->is_conduit && watch.proxy->direction() == Direction::in;
+      return watch.proxy->is_conduit() && watch.proxy->direction() == Direction::in;
     });
   }
 

@@ -17,7 +17,7 @@ Conduit::Conduit(Services& services, std::shared_ptr<Proxy> proxy, Hooks hooks)
       hooks_(std::move(hooks)),
       last_passed_(services.timers.now()),
       timer_(services.timers, [this] { on_timer(); }) {
-  proxy_->is_conduit = true;
+  proxy_->begin_conduit();
   timer_.set(shortest_pause);
 }
 

@@ -27,7 +27,7 @@ class Conduit {
   };
   Conduit(Services& services, std::shared_ptr<Proxy> proxy, Hooks hooks);
   Conduit(const Conduit&) = delete;
-  ~Conduit() { proxy_->is_conduit = false; }
+  ~Conduit() { proxy_->end_conduit(); }
 
   // False if the proxy is being polled, or the kernel will not enlarge it.
   static bool enlarge(Proxy& proxy, std::size_t capacity);

@@ -38,11 +38,16 @@ Proxy::Proxy(boost::asio::io_context& loop, Stream stream, Direction direction)
 }
 
 RealFd Proxy::open(int flags) {
-  const int ours = our_end_.native_handle();
+  const int ours = our_end();
   // Without O_CLOEXEC, which this call would leave in the description's flags, where fdinfo shows it for
   // good.
   if (is_pty_) return RealFd(ioctl(ours, TIOCGPTPEER, O_RDWR | O_NOCTTY | flags));
   return RealFd::reopen(ours, (direction_ == Direction::in ? O_RDONLY : O_WRONLY) | flags);
+}
+
+void Proxy::end_conduit() {
+  our_end_.assign(unwatched_.release());
+  await_last_close_();
 }
 
 std::string Proxy::path() {
@@ -53,7 +58,7 @@ std::string Proxy::path() {
 
 // The pipe holds one page. Filled, it is readable and not writable.
 void Proxy::show_ready(Direction direction, bool ready) {
-  if (is_conduit || direction != direction_ || ready == shows_ready(direction)) return;
+  if (is_conduit() || direction != direction_ || ready == shows_ready(direction)) return;
   filled_ = !filled_;
   const RealFd theirs = ready ? RealFd() : open(O_NONBLOCK);
   const int end = ready ? our_end_.native_handle() : theirs.get();
@@ -71,18 +76,19 @@ RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
   if (!inode) return RealFd();
   proxy->inode_ = *inode;
   by_stream_[stream.get()] = by_inode_[*inode] = proxy;
-  await_last_close(*inode, proxy);
+  proxy->await_last_close_ = [this, weak = std::weak_ptr(proxy)] { await_last_close(weak.lock()); };
+  await_last_close(proxy);
   return theirs;
 }
 
-void Proxies::await_last_close(const procfs::Inode& inode, const std::shared_ptr<Proxy>& proxy) {
-  const auto on_hang_up = [this, inode, weak = std::weak_ptr(proxy)](const boost::system::error_code& error) {
+void Proxies::await_last_close(const std::shared_ptr<Proxy>& proxy) {
+  const auto on_hang_up = [this, weak = std::weak_ptr(proxy)](const boost::system::error_code& error) {
     const std::shared_ptr<Proxy> proxy = weak.lock();
-    if (error || proxy == nullptr) return;
+    if (error || proxy == nullptr || proxy->is_conduit()) return;
     pollfd ours{.fd = proxy->our_end_.native_handle()};
-    if (poll(&ours, 1, 0) != 1) return await_last_close(inode, proxy);  // It has been opened again.
+    if (poll(&ours, 1, 0) != 1) return await_last_close(proxy);  // It has been opened again.
     by_stream_.erase(proxy->stream().get());
-    by_inode_.erase(inode);
+    by_inode_.erase(proxy->inode());
   };
   proxy->our_end_.async_wait(proxy->our_end_.wait_error, on_hang_up);
 }

@@ -26,7 +26,7 @@ class Proxy {
   // Another open description for a program. Invalid if we are out of descriptors.
   RealFd open(int flags = 0);
   std::string path();  // Of a pseudo-terminal; otherwise empty.
-  int our_end() { return our_end_.native_handle(); }
+  int our_end() { return unwatched_ ? unwatched_.get() : our_end_.native_handle(); }
   Direction direction() const { return direction_; }
   const procfs::Inode& inode() const { return inode_; }
   // What poll is to say of it, unless it is a conduit.
@@ -37,13 +37,18 @@ class Proxy {
   // Woken when it stops showing ready, which they may not have seen yet.
   std::multiset<Vproc*> pollers;
   int readers = 0;  // The trapped reads that are under way.
-  bool is_conduit = false;
+  bool is_conduit() const { return static_cast<bool>(unwatched_); }
+  // The event loop does not watch a conduit, since each of its bytes would wake the agent.
+  void begin_conduit() { unwatched_ = RealFd(our_end_.release()); }
+  void end_conduit();
 
  private:
   friend class Proxies;
   Stream stream_;
   boost::asio::posix::stream_descriptor our_end_;
   Direction direction_;  // Of the programs' end. A pseudo-terminal is always writable.
+  RealFd unwatched_;     // In its place.
+  std::function<void()> await_last_close_;
   procfs::Inode inode_;
   bool is_pty_ = false;
   bool filled_ = false;
@@ -60,7 +65,7 @@ class Proxies {
   std::shared_ptr<Proxy> terminal() const;
 
  private:
-  void await_last_close(const procfs::Inode& inode, const std::shared_ptr<Proxy>& proxy);
+  void await_last_close(const std::shared_ptr<Proxy>& proxy);
 
   boost::asio::io_context& loop_;
   std::map<const Description*, std::shared_ptr<Proxy>> by_stream_;

@@ -83,6 +83,8 @@ bool Handover::can_move(const Home& home) const {
 // they run.
 bool Handover::may_have_real_user(const Home& home, const absl::btree_set<JobId>& jobs_with_programs) const {
   if (!home.open && !home.in_kernel) return false;
+  if (home.in_kernel && !home.in_kernel->has_real_reader && !home.in_kernel->has_real_writer)
+    return home.is_held_by(roster_.self());
   return home.is_held_by(roster_.self()) ||
          jobs_with_programs.contains(home.open ? home.open->job.id : home.in_kernel->job);
 }
