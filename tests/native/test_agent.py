@@ -187,7 +187,7 @@ class Agent(ProgramTest):
     def test_the_programs_of_a_killed_agent_read_no_end_of_file_and_are_reported_killed(self):
         client = self.job(f"""exec 3<&0
             (migrate 2; exec {PYTHON} -uc 'import os
-print("real", os.path.realpath("/proc/self/ns").split("/")[-2]); os.read(0, 1); os.mkdir("failed")' <&3) &
+os.write(1, b"real %s\\n" % os.path.realpath(b"/proc/self/ns").split(b"/")[-2]); os.read(0, 1); os.mkdir("failed")' <&3) &
             for i in $(seq 40); do (migrate 2; exec {self.program('endless_read')} <&3) & pids="$pids $!"; done
             for pid in $pids; do wait $pid; echo "$? $WAIT_REASON"; done >reasons
             migrate 2; sort -u reasons""",

@@ -2,8 +2,6 @@
 
 #include <map>
 
-#include "base/invariant.h"
-
 namespace vproc::streams {
 namespace {
 
@@ -108,10 +106,7 @@ class Intakes::One final : public Intake, public std::enable_shared_from_this<On
       left += std::string_view(block).substr(std::max(offset, read_) - offset);
     }
     blocks_.clear();
-    if (is_damaged_) {
-      RARE("streams: a block that was taken ahead is lost with a home");
-      holding_->reference.failure = lost_stream;
-    }
+    if (is_damaged_) holding_->reference.failure = lost_stream;
     debt_ = owner_.queues_.give_back(job_, holding_, left);
     hooks_.ended(debt_);
     await_return();

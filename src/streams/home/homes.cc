@@ -116,12 +116,13 @@ void Homes::serve(Incarnation from, Request request) {
   }
   if (!home->is_serving()) return home->deferred.push_back([=, this] { serve(from, request); });
   if (home->moved_from) confirm_arrival(home);  // Nobody learns this address before the old home has let go.
-  if (home->in_kernel && home->in_kernel->fetching != KernelPipe::Fetching::nothing)
+  const auto* delivery = std::get_if<Deliver>(&request.operation);
+  // A fetch may be waiting for the very backlog that this is a stretch of.
+  if (home->in_kernel && home->in_kernel->fetching != KernelPipe::Fetching::nothing && delivery == nullptr)
     return home->in_kernel->deferred.push_back([=, this] { serve(from, request); });
   if (!roster_.is_alive(from)) return;  // It died while this was deferred, and may have been reported dead.
   if (answer_repetition(*home, from, request)) return;
   if (!home->open && waits_for_warnings(*home, from, request)) return;
-  const auto* delivery = std::get_if<Deliver>(&request.operation);
   if (delivery != nullptr && home->account.has_gap_before(from, *delivery))
     return reply(from, request.ticket, {.error = out_of_turn});
   if (delivery == nullptr && from != roster_.self() && is_in_debt(*home))

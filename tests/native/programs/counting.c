@@ -22,7 +22,8 @@ static int write_numbers(size_t count) {
 static uint64_t first_expected(void) {
   uint64_t next = 0;
   FILE* note = fopen("next", "r");
-  if (note != NULL) CHECK(fread(&next, sizeof next, 1, note) == 1 && fclose(note) == 0 && unlink("next") == 0);
+  if (note != NULL)
+    CHECK(fread(&next, sizeof next, 1, note) == 1 && fclose(note) == 0 && unlink("next") == 0);
   return next;
 }
 
