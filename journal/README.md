@@ -51,6 +51,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Leaving a shell's pipe to the kernel](native-pipes.md)
 - [Real programs that read and write a great deal](native-bulk.md)
 - [Moving a real program](native-moves.md)
+- [getpid, and a program that signals itself](own-answers.md)
 - [Subreapers and pidfds across nodes](subreapers.md)
 - [Moving event loops, timers and files that have no name](more-that-moves.md)
 - [Copying memory ahead while a program runs](copying-ahead.md)

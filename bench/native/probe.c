@@ -36,11 +36,15 @@ static void run_true(void) {
   wait(NULL);
 }
 
+static void do_nothing(int signal) { (void)signal; }
+
 static void calls(void) {
   const int zero = open("/dev/zero", O_RDONLY);
   char byte;
   TIME("getuid", 1000000, syscall(SYS_getuid));
-  TIME("getpid", 10000, syscall(SYS_getpid));
+  TIME("getpid", 1000000, syscall(SYS_getpid));
+  signal(SIGUSR1, do_nothing);
+  TIME("signal-itself", 100000, kill(getpid(), SIGUSR1));
   TIME("read", 10000, (void)!read(zero, &byte, 1));
   TIME("write", 10000, (void)!write(STDERR_FILENO, "\n", 1));
   TIME("usleep", 2000, usleep(100));

@@ -108,6 +108,15 @@ print("ok")""")
         for place in ("here", "random", "random", "random"):
             self.assertRan(self.cluster.vp("run", "--place", place, program, env=env), 0, "ok\n", r"\A\Z")
 
+    def test_a_program_that_keeps_asking_for_its_id_and_signalling_itself_is_not_trapped(self):
+        program = self.program("own_answers")
+        self.assertRan(subprocess.run([program], capture_output=True, text=True), 0, "ok\n")
+        client = self.launch(program, 60)
+        for _ in range(10):
+            self.cluster.must("kill", "-s", "USR1", *[client.pid] * 6)
+            self.move(client.pid)
+        self.assertEndsWell(client)
+
     def test_pidfds_and_a_subreapers_duty_go_along(self):
         client = self.launch(self.program("pid_files"), "hold")
         child = int(client.line())

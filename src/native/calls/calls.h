@@ -25,6 +25,13 @@ Task pidfd_open(Syscall& call);
 Task pidfd_getfd(Syscall& call);
 Task add_pid_file(Syscall& call, Pid pid, long& fd);  // Once the call has returned. `fd` may be an error.
 
+// own_answers.cc
+// For getpid, gettid and a signal to the caller. It may have the call made again.
+Task count_own_question(Syscall& call);
+void divert_restorer(const Syscall& call);  // At rt_sigreturn.
+void forget_own_id(
+    const Syscall& call);  // Before any clone, and before the program adds a filter of its own.
+
 // identity.cc
 // The PID of a real process as the program may know it. As in a PID namespace, 0 for a stranger.
 pid_t known_pid(const Syscall& call, pid_t real);

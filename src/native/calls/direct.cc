@@ -32,6 +32,7 @@ Task guard_direct(Syscall& call) {
 // The program's filter might forbid what a shortcut does, or our second filter.
 Task add_own_filter(Syscall& call) {
   call.process.traits.has_own_filter = true;
+  forget_own_id(call);
   remove_shortcuts(call);
   co_await guard_direct(call);
 }

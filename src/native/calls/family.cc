@@ -161,6 +161,8 @@ Task clone(Syscall& call) {
   if (untrapped == Untrapped::direct && !is_thread && (flags & CLONE_FILES) != 0)
     co_return co_await trap_all_transfers(call);
   rewrite_clone(call, *asked);
+  const Counted cloning(call.process.clones_under_way);
+  forget_own_id(call);
   if ((flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM) call.tracee.watch_exit(true);  // For robust mutexes.
 
   long id = 0;

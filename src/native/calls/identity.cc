@@ -101,6 +101,8 @@ pid_t known_pid(const Syscall& call, pid_t real) {
 }
 
 Task own_id(Syscall& call) {
+  if (call.number() == SYS_getpid || call.number() == SYS_gettid) co_await count_own_question(call);
+  if (call.is_answered()) co_return;
   switch (call.number()) {
     case SYS_getpid: co_return call.answer(call.process.own_pid());
     case SYS_getppid: co_return co_await parent_id(call);

@@ -56,6 +56,8 @@ Task kill(Syscall& call) {
                                : call.int_arg(0);
   const int signal = call.int_arg(1);
   if (!is_signal_or_probe(signal)) co_return call.fail(EINVAL);
+  if (call.number() == SYS_kill && pid == call.self.pid().number) co_await count_own_question(call);
+  if (call.is_answered()) co_return;
   std::optional<std::uint64_t> value;
   if (call.number() == SYS_rt_sigqueueinfo) {
     const auto queued = value_in(call, call.arg(2), call.int_arg(0));
@@ -109,6 +111,9 @@ Task kill_thread(Syscall& call) {
   const int first = call.number() == SYS_tkill ? 0 : 1;
   const int pid = call.int_arg(0), id = call.int_arg(first), signal = call.int_arg(first + 1);
   if (pid <= 0 || id <= 0 || !is_signal_or_probe(signal)) co_return call.fail(EINVAL);
+  if (call.number() == SYS_tgkill && std::cmp_equal(pid, call.process.own_pid()))
+    co_await count_own_question(call);
+  if (call.is_answered()) co_return;
   std::optional<std::uint64_t> value;
   if (call.number() == SYS_rt_tgsigqueueinfo) {
     const auto queued = value_in(call, call.arg(3), id);
@@ -155,6 +160,7 @@ Task signalfd(Syscall& call) {
 
 // The next signal waits until the old mask is back, or it would look blocked.
 Task sigreturn(Syscall& call) {
+  divert_restorer(call);
   call.keep_registers();
   co_await call.run();
   call.process.signals().on_handler_returned();

@@ -383,6 +383,7 @@ void Process::on_executed() {
   threads_.front()->awaited_signals = 0;
   if (has_shortcut(Direction::in)) services_->inflow.close();
   traits.shortcuts = {};
+  traits.own_answers = {};
   traits.has_advised = false;
   accounts.copied_again = 0;
   traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));

@@ -41,6 +41,16 @@ struct Shortcut {
   std::uint64_t original = 0;  // The function's first word, while that is replaced.
 };
 
+// Of the routine with which a program answers some calls itself: see calls/own_answers.cc.
+struct OwnAnswers {
+  enum class Knows : std::uint8_t { nothing, pid, pid_and_only_thread };
+  std::uint32_t traps = 0;
+  Address page = 0;
+  std::uint32_t stubs = 0;
+  Knows knows = Knows::nothing;
+  bool has_signalled = false, has_tried_restorer = false;
+};
+
 // What a child inherits.
 struct Traits {
   TrapLevel traps = TrapLevel::processes;
@@ -56,6 +66,7 @@ struct Traits {
   bool has_advised = false;             // Some mapping may have advice that a move must keep.
   bool has_bare_filter = false;         // Beneath its real one, since its memory was copied ahead.
   Untrapped untrapped = Untrapped::all;
+  OwnAnswers own_answers;
   Address pi_routine = 0;  // Where calls/locks.cc last mapped its code.
 };
 
@@ -115,6 +126,8 @@ class Process final : public Pproc {
   Accounts accounts;
   Lineage lineage;
   Seats seats{*this};
+  int clones_under_way =
+      0;  // Until they have returned, which after vfork is when the child has executed a program.
   std::optional<int> connecting_socket;  // Goes along if the process is moved to a listener.
 
   Services& services() const { return *services_; }
