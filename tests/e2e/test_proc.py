@@ -67,6 +67,10 @@ class Tools(Scripts, ClusterTest):
             real.wait()
             print(psutil.pid_exists(real.pid))""", VSH), ["True", "True", "sleep", "2", "4", "True", "False"])
 
+    def test_a_processs_folder_does_as_a_pidfd(self):
+        script = "import os, signal; signal.pidfd_send_signal(os.open(f'/proc/{os.getpid()}', os.O_DIRECTORY), 15)"
+        self.assertRan(self.cluster.vp("run", "/usr/bin/python3", "-c", script), 143)
+
     def test_vsh_sees_the_same(self):
         script = """sleep 100 & child=$!
             [ -d /proc/$child ] && echo there
@@ -190,6 +194,19 @@ class Settings(Scripts, ClusterTest):
 @needs_fuse
 class Machines(Scripts, RigTest):
     machines = 4
+
+    def test_every_tool_knows_real_and_managed_processes_of_other_machines(self):
+        self.write("look.py", "import psutil, sys\n"
+                   "print(*(psutil.Process(int(pid)).as_dict()['name'] for pid in sys.argv[1:]))")
+        script = f"""/bin/sleep 100 & real=$!; sleep 100 & managed=$!
+            for pid in $real $managed; do until [ "$(cat /proc/$pid/comm)" = sleep ]; do :; done; done
+            migrate $real 2; migrate $managed 4
+            ps -o comm= -p $real,$managed; pgrep -c -P $$ sleep
+            top -bn1 -w200 -p $real,$managed | grep -c 'sleep *$'; pstree $$ | grep -o '2.\\[sleep'
+            {PYTHON} look.py $real $managed
+            pkill -P $$ sleep; wait $real; echo $?; wait $managed; echo $?"""
+        self.assertRan(self.cluster.vp("run", "--place", "here", "-c", script, node=1, user=ALICE), 0,
+                       "sleep\nsleep\n2\n2\n2*[sleep\nsleep sleep\n143\n143\n")
 
     def test_later_mounts_reach_a_running_program(self):
         place = self.rig.files / "later"

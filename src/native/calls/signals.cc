@@ -29,6 +29,13 @@ bool is_machines_pid(const Syscall& call, std::int64_t pid) {
          procfs::status(static_cast<pid_t>(pid)).state != 'X';
 }
 
+// A descriptor of /proc/PID does as a pidfd. For any other the number is 0.
+Pid process_of_folder(const Syscall& call, int fd) {
+  const std::string name = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
+  const auto number = static_cast<std::uint32_t>(procfs::field(name, "/proc/"));
+  return {number >= lowest_pid && name == fmt::format("/proc/{}", number) ? number : 0};
+}
+
 // Works out whether SIGINT is ignored only for `&`. journal/native-signals.md has the shells' habits.
 void follow_interrupts(const Syscall& call, Address handler) {
   const procfs::ThreadStatus before = procfs::status(call.tracee.tid());
@@ -91,10 +98,10 @@ Task kill(Syscall& call) {
 Task pidfd_send_signal(Syscall& call) {
   PidFiles& files = call.process.services().pid_files;
   const PidFile* file = files.behind(call.tracee.tid(), call.int_arg(0));
+  const Pid pid = file != nullptr ? file->pid : process_of_folder(call, call.int_arg(0));
   const int signal = call.int_arg(1);
   if (call.int_arg(3) != 0 || !is_signal_or_probe(signal)) co_return call.fail(EINVAL);
-  if (file == nullptr) co_return call.fail(EBADF);
-  const Pid pid = file->pid;
+  if (pid.number == 0) co_return call.fail(EBADF);
   std::optional<std::uint64_t> value;
   if (call.arg(2) != 0) {
     const auto queued = value_in(call, call.arg(2), static_cast<int>(pid.number));
@@ -103,7 +110,7 @@ Task pidfd_send_signal(Syscall& call) {
   }
   co_await call.ask([&] { call.self.kill(Scope::of(pid), signal, value); });
   files.on_signalled(pid);
-  if (pid == call.self.pid()) call.process.signals().deliver_at_once(call.thread, signal);
+  if (pid.matches(call.self.pid())) call.process.signals().deliver_at_once(call.thread, signal);
 }
 
 // Threads have no name outside their process, so another's signal can go only to its first.
