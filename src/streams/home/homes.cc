@@ -368,10 +368,14 @@ void Homes::wake_for_pipe(Home& pipe, bool everyone) {
   for (const Direction side : both_sides) {
     Watchers& watchers = pipe.watchers[side];
     if (everyone) watchers.woken.reset();
-    if (watchers.queue.empty() || (side == Direction::in && pipe.account.loan)) continue;
+    const bool is_lent = side == Direction::in && pipe.account.loan;
+    if (watchers.queue.empty() || (is_lent && !pipe.account.loan->taken)) continue;
     const bool is_over = !pipe.in_kernel && pipe.is_closed(opposite(side));
     if (!is_over && !is_ready_or_watched(pipe, side)) continue;
-    if (is_over || everyone || watchers.queue.size() <= few_watchers) {
+    if (is_lent) {  // Only the Intake would be served.
+      const Incarnation borrower = pipe.account.loan->read.node;
+      if (std::erase(watchers.queue, borrower) != 0) post_.send(borrower, Ready{{pipe.id, side}});
+    } else if (is_over || everyone || watchers.queue.size() <= few_watchers) {
       wake_all(pipe, side);
     } else if (!watchers.woken) {
       watchers.woken = watchers.queue.front();
