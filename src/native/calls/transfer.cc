@@ -220,6 +220,8 @@ Task write(Syscall& call) {
     call.thread.progress.written = written;
     co_return call.restart();
   }
+  // The interruption may have been our own, and only a stop in the kernel's signal path can tell.
+  if (result.error == EINTR && written > 0 && call.was_interrupted()) call.tracee.interrupt();
   if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
 }
