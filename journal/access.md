@@ -48,3 +48,12 @@ None of these was carried out; each was found by reading, and has a test of its 
 - **A thousand short jobs expired everybody else's finished ones,** and with them an overnight job's status. Now the user who has most loses the oldest.
 - **Nothing bounded one user's records.** A detached job with `--retry` keeps up to 128 KiB, so some 16,000 of them fill etcd, which then takes no write, not even a view. Asking the coordinators before each start would add a round trip to every job,
   and putting off one user's writes would hold up each change of view, which waits for them. So the first coordinator tells all nodes who is beyond an allowance. It looks five times a second, and only while records are being submitted.
+
+## Floods of requests
+
+One user held 1,500 connections to one node of 40, each with as many calls of one kind as it may have. The daemons had 3 GiB each. Ten kinds of request made no difference to a bystander, whose job and `vp jobs` together took 0.15 s at most. Two did harm:
+
+- **`vp jobs`** lists the processes of each job that has lost its first one, and that went round the queue in which a user's `vp ps` wait. Beside such a job of 20,000 processes, a daemon died. Listings of jobs now wait in a queue of the same kind.
+- **`vp trace`** makes every node send its whole record, and the bystander got no answer. It shows everybody's work too, so it is now the operator's.
+
+With both mends the bystander took 0.17 s at most, and no daemon passed 33 MiB.

@@ -39,7 +39,10 @@ FarmService::FarmService(Sessions& sessions, Uid owner, SetSetting set_setting)
       [this](Session& session, auto request, auto call) { revoke(session.caller(), request, call); });
   sessions.on<WatchEvents>([this](Session&, auto, auto call) { watch(call); }, 1);
   sessions.on<ReadRecorders>(
-      [this](Session&, auto request, auto call) {
+      [this](Session& session, auto request, auto call) {
+        // It shows everybody's work, and makes every node send all that it has recorded.
+        if (!session.caller().may_control(owner_))
+          return call.fail(Error::not_permitted, administrators_only);
         recordings_.gather(
             request.wanted, [call](const observe::Recording& recording) { call.send(recording); },
             [call](const std::vector<NodeId>& gaps) { call.reply(gaps); });

@@ -329,10 +329,16 @@ void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call) 
   }));
 }
 
-void JobService::list(Session&, ListJobs request, const ClientCall<ListJobs>& call) {
-  const auto on_list = [this, call, request](Result<JobPage> page) {
-    if (!page) return fail_to_find(call, page.error());
-    explain(std::move(*page), request.job.has_value(), call);
+void JobService::list(Session& session, ListJobs request, const ClientCall<ListJobs>& call) {
+  listings_.add(session.caller().uid, call, std::bind_front(&JobService::list_now, this, request, call));
+}
+
+void JobService::list_now(ListJobs request, const ClientCall<ListJobs>& call,
+                          const std::function<void()>& done) {
+  const auto on_list = [=, this](Result<JobPage> page) {
+    if (page) return explain(std::move(*page), request.job.has_value(), call, done);
+    done();
+    fail_to_find(call, page.error());
   };
   if (!request.job) return void(ledger_.list(request.from, ledger_patience, on_list));
   ledger_.get(*request.job, ledger_patience, [on_list](Result<JobRecord> job) {
@@ -340,12 +346,17 @@ void JobService::list(Session&, ListJobs request, const ClientCall<ListJobs>& ca
   });
 }
 
-void JobService::explain(JobPage page, bool is_one_job, const ClientCall<ListJobs>& call) {
+void JobService::explain(JobPage page, bool is_one_job, const ClientCall<ListJobs>& call,
+                         const std::function<void()>& done) {
   std::vector<JobRecord>& jobs = page.records;
   const auto reply =
       std::make_shared<ListJobs::Reply>(ListJobs::Reply{std::vector<JobRow>(jobs.size()), page.next});
-  if (jobs.empty()) return call.reply(*reply);
-  const auto gathered = after_all(2, [reply, call] { call.reply(*reply); });
+  const auto finish = [reply, call, done] {
+    done();
+    call.reply(*reply);
+  };
+  if (jobs.empty()) return finish();
+  const auto gathered = after_all(2, finish);
   const auto explained = after_all(jobs.size(), [this, reply, gathered, is_one_job] {
     stalls_.list(500ms, [reply, gathered](const Stalls::Table& stalls) {
       for (JobRow& row : reply->rows) add_stall(row, stalls);

@@ -3,6 +3,7 @@
 
 #include "daemon/attached_clients.h"
 #include "daemon/job_start.h"
+#include "daemon/listing_queue.h"
 #include "jobs/progress_collector.h"
 #include "jobs/progress_reporter.h"
 #include "jobs/reruns.h"
@@ -47,12 +48,16 @@ class JobService {
   void wait(Session& session, client::WaitJob request, const ClientCall<client::WaitJob>& call);
   void await_last_attempt(JobId job, const ClientCall<client::WaitJob>& call);
   void list(Session& session, client::ListJobs request, const ClientCall<client::ListJobs>& call);
-  void explain(JobPage page, bool is_one_job, const ClientCall<client::ListJobs>& call);
+  void list_now(client::ListJobs request, const ClientCall<client::ListJobs>& call,
+                const std::function<void()>& done);
+  void explain(JobPage page, bool is_one_job, const ClientCall<client::ListJobs>& call,
+               const std::function<void()>& done);
 
   template <class Request>
   void serve(Sessions& sessions, void (JobService::*handler)(Session&, Request, const ClientCall<Request>&));
 
   Node& node_;
+  ListingQueue listings_{node_};
   ProgramNeeds usual_needs_;
   std::string folder_of_need_;
   std::function<void(const Job&)> start_agent_ = [](const Job&) {};

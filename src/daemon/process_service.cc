@@ -1,7 +1,7 @@
 #include "daemon/process_service.h"
 
-#include <map>
 #include "client/process_requests.h"
+#include "daemon/listing_queue.h"
 #include "jobs/request_ids.h"
 
 namespace vproc {
@@ -38,46 +38,13 @@ void list(Kernel& kernel, const ListProcesses& request, const ClientCall<ListPro
               });
 }
 
-// A listing may take a hundred megabytes here, and time on every node. So each user has only a few under way,
-// over all its connections, and the others wait.
-class Listings {
- public:
-  explicit Listings(Node& node) : node_(node) {}
-
-  void add(Uid user, const ListProcesses& request, const ClientCall<ListProcesses>& call) {
-    if (request.scope.kind > Scope::Kind::cluster) return call.fail(Error::invalid);
-    if (request.scope.kind == Scope::Kind::process) return list(node_.kernel(), request, call, [] {});
-    Queue& queue = queues_[user];
-    const std::uint64_t ticket = ++last_ticket_;
-    queue.waiting.emplace(ticket, std::pair(request, call));
-    call.on_abandoned([&queue, ticket] { queue.waiting.erase(ticket); });
-    start_next(queue);
-  }
-
- private:
-  static constexpr std::size_t most_under_way = 4;
-
-  struct Queue {
-    std::map<std::uint64_t, std::pair<ListProcesses, ClientCall<ListProcesses>>> waiting;
-    std::size_t under_way = 0;
-  };
-
-  void start_next(Queue& queue) {
-    if (queue.waiting.empty() || queue.under_way == most_under_way) return;
-    const auto [request, call] = std::move(queue.waiting.extract(queue.waiting.begin()).mapped());
-    ++queue.under_way;
-    list(node_.kernel(), request, call, [this, &queue] {
-      node_.submit([this, &queue] {
-        --queue.under_way;
-        start_next(queue);
-      });
-    });
-  }
-
-  Node& node_;
-  std::map<Uid, Queue> queues_;
-  std::uint64_t last_ticket_ = 0;
-};
+void list_in_turn(Kernel& kernel, ListingQueue& queue, Uid user, const ListProcesses& request,
+                  const ClientCall<ListProcesses>& call) {
+  if (request.scope.kind > Scope::Kind::cluster) return call.fail(Error::invalid);
+  if (request.scope.kind == Scope::Kind::process) return list(kernel, request, call, [] {});
+  queue.add(user, call,
+            [=, &kernel](std::function<void()> done) { list(kernel, request, call, std::move(done)); });
+}
 
 void resolve(Kernel& kernel, const Resolve& request, const ClientCall<Resolve>& call) {
   if (request.scope.kind >= Scope::Kind::cluster) return call.fail(Error::invalid);
@@ -120,10 +87,12 @@ void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const
 
 void serve_processes(Sessions& sessions) {
   Kernel& kernel = sessions.node().kernel();
-  const auto listings = std::make_shared<Listings>(sessions.node());
-  sessions.on<ListProcesses>([listings](Session& session, auto request,
-                                        auto call) { listings->add(session.caller().uid, request, call); },
-                             4);
+  const auto listings = std::make_shared<ListingQueue>(sessions.node());
+  sessions.on<ListProcesses>(
+      [listings, &kernel](Session& session, auto request, auto call) {
+        list_in_turn(kernel, *listings, session.caller().uid, request, call);
+      },
+      4);
   sessions.on<Resolve>([&](Session&, auto request, auto call) { resolve(kernel, request, call); },
                        client::max_calls_at_once);
   sessions.on<SendSignal>(

@@ -48,6 +48,20 @@ TEST_F(SessionTest, ALapsedTicketServesOnlyItsOwnJob) {
   EXPECT_TRUE(client.await<Done>(client.start(SendSignal{{3, 1}, Scope::of(own), SIGKILL}), Kind::reply));
 }
 
+TEST(Listings, AUsersListingsOfJobsAreMadeAFewAtATime) {
+  ServedCluster cluster(3);
+  FrameClient client(cluster, NodeId{1});
+  std::size_t most_questions = 0;
+  std::vector<CallId> calls(16);
+  for (CallId& call : calls) call = client.start(ListJobs{});
+  cluster.observe_packets([&](NodeId, NodeId) {
+    const auto tables = cluster.layers<Services>(NodeId{1}).ledger.census();
+    most_questions = std::max(most_questions, tables.at("ledger.questions"));
+  });
+  for (const CallId call : calls) EXPECT_TRUE(client.await<ListJobs::Reply>(call, Kind::reply));
+  EXPECT_EQ(most_questions, 4U);
+}
+
 TEST_F(SessionTest, AnotherVersionIsToldSo) {
   client.send(encode(protocol_version + 1) + "whatever that version says");
   EXPECT_NE(dismissal().find(fmt::format("protocol {}", protocol_version + 1)), std::string::npos);

@@ -95,6 +95,9 @@ class Neighbours(ClusterTest):
         self.cluster.must("kill", "-s", "KILL", "--", *(-job for job in jobs), user=ALICE)
         eventually(lambda: self.cluster.vp("run", "-c", ":", user=ALICE).returncode == 0, "the user to have room again")
 
+    def test_only_the_operator_reads_the_flight_recorders(self):
+        self.assertRan(self.cluster.vp("trace", "--output", "trace.json", user=ALICE), 1, "", "only root")
+
     def test_too_many_connections(self):
         for _ in range(60):
             self.connect().recv(1)
