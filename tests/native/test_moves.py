@@ -270,6 +270,8 @@ print("ok" if hashlib.md5(heap).digest() == before else "changed")""")
             "shared memory .*/dev/shm/sem": "c.sem_open(name, os.O_CREAT, 0o600, 0); atexit.register(c.sem_unlink, name)",
             "memfd:shared": "os.memfd_create('shared'); share()",
             "memfd:mapped": "os.memfd_create('mapped'); os.write(held, b'x'); m = mmap.mmap(held, 1); share(m); m.close()",
+            "the destination has only": "os.memfd_create('vast'); os.truncate(held, 1 << 44);"
+                                        "m = mmap.mmap(held, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)",
             "inotify": "c.inotify_init()",
             "a lock on .*/locked": "open('locked', 'w'); fcntl.flock(held, fcntl.LOCK_EX)",
             "the device /dev/ptmx": "os.openpty()",

@@ -103,6 +103,7 @@ Task Departure::capture(bool has_just_executed) {
     blueprint_.descriptors = capture_descriptors(process_, has_just_executed, blueprint_.streams);
     blueprint_.traits = process_.traits;
     blueprint_.accounts = process_.accounts;
+    blueprint_.accounts.nameless_bytes = 0;
     if (has_just_executed) {
       if (!pending_signals(leader_, true).empty() || !pending_signals(leader_, false).empty())
         throw Refusal("it has signals pending");
@@ -172,7 +173,7 @@ void Departure::finish_copying(Snapshot& snapshot, Window window) {
   std::optional<PageSender>& sender = process_.self().sender;
   if (!sender) throw Refusal("its move has been given up");
   const std::uint64_t size = procfs::own_memory(leader_.tid());
-  blueprint_.accounts.copied_again = std::max(sender->bytes_sent(), size) - size + window.place.size;
+  blueprint_.accounts.copied_again = std::max(sender->bytes_sent(), size) - size;
   sender->finish(snapshot.mappings, std::move(window));
 }
 
@@ -198,6 +199,7 @@ Task Departure::ask_about_files(Injector& injector, NamelessCapture& nameless, S
   if (!table.empty()) co_await injector.run(leader_, table);
   window = nameless.finish(table, snapshot.mappings);
   snapshot.window = window.place;
+  blueprint_.accounts.nameless_bytes = window.place.size;
 }
 
 bool Departure::should_copy_ahead() const {

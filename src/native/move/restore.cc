@@ -7,6 +7,8 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <fstream>
+
 #include "native/move/furnishing.h"
 #include "native/move/layout.h"
 
@@ -64,6 +66,13 @@ void add_barriers(CallTable& table) {
   }
 }
 
+// The contents of nameless files are not among the memory that an outline tells of.
+void require_memory_for_files(const Mappings& mappings) {
+  std::uint64_t bytes = 0;
+  for (const Mapping& mapping : mappings) bytes += mapping.is_copied_whole ? mapping.size() : 0;
+  if (bytes >= worth_copying_ahead) require_memory(bytes);
+}
+
 class Restoration {
  public:
   Restoration(Process& process, const Blueprint& blueprint)
@@ -77,6 +86,7 @@ class Restoration {
         injector_(leader_, fresh_) {}
 
   Task run() {
+    require_memory_for_files(snapshot_.mappings);
     co_await begin();
     CallTable table = injector_.new_table();
     const std::map<std::string, Address> files = add_file_checks(table, snapshot_.mappings);
@@ -142,6 +152,7 @@ class Restoration {
     }
     CallTable table = injector_.new_table();
     if (head.ends_layout) {
+      require_memory_for_files(next_layout_);
       add_rearrangement(table, layout_, next_layout_, procfs::lowest_free_descriptor(leader_.tid()));
       layout_ = std::exchange(next_layout_, {});
     }
@@ -315,6 +326,15 @@ class Restoration {
 };
 
 }  // namespace
+
+void require_memory(std::uint64_t bytes) {
+  std::ifstream file("/proc/meminfo");
+  const std::string text(std::istreambuf_iterator<char>(file), {});
+  const std::uint64_t free = (procfs::field(text, "MemAvailable:") + procfs::field(text, "SwapFree:")) << 10;
+  if (!text.empty() && bytes > free)
+    throw Refusal(
+        fmt::format("it holds {} MiB, and the destination has only {} free", bytes >> 20, free >> 20));
+}
 
 Duration clock_lead_for(const Snapshot& snapshot) {
   return snapshot.clocks.own_offset - snapshot.clocks.daemons_offset - clock_shift(snapshot);

@@ -9,6 +9,8 @@ namespace vproc::native {
 // How far the copy's monotonic clock must be ahead of this daemon's, to go on from where it was.
 Duration clock_lead_for(const Snapshot& snapshot);
 
+void require_memory(std::uint64_t bytes);  // Throws Refusal if this machine lacks it.
+
 // Sets the interval timers, `elapsed` after they were read.
 void add_timers(CallTable& table, const Snapshot& snapshot, Duration elapsed);
 // Looks at each mapped file. Gives, by path, where `version_in` will find what was seen.

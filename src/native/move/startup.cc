@@ -2,8 +2,6 @@
 
 #include <sys/resource.h>
 
-#include <fstream>
-
 #include "native/move/restore.h"
 
 namespace vproc::native {
@@ -15,15 +13,6 @@ SignalMask ignored_by(const Vproc& self) {
     if (is_ignoring(self.disposition(signal))) ignored |= bit_of(signal);
   }
   return ignored;
-}
-
-void require_memory(std::uint64_t bytes) {
-  std::ifstream file("/proc/meminfo");
-  const std::string text(std::istreambuf_iterator<char>(file), {});
-  const std::uint64_t free = (procfs::field(text, "MemAvailable:") + procfs::field(text, "SwapFree:")) << 10;
-  if (!text.empty() && bytes > free)
-    throw Refusal(
-        fmt::format("it holds {} MiB, and the destination has only {} free", bytes >> 20, free >> 20));
 }
 
 Stream standard_error(const Blueprint& blueprint) {

@@ -84,7 +84,11 @@ void Process::pace() {
   if (throttle_.is_paused() && !was_paused) hold_threads();
 }
 
-std::uint64_t Process::move_cost() const { return procfs::own_memory(real_pid()) + accounts.copied_again; }
+// A nameless file that is not mapped shows only once it has been moved.
+std::uint64_t Process::move_cost() const {
+  const std::uint64_t shared = procfs::field(procfs::read(real_pid(), "status"), "\nRssShmem:") << 10;
+  return procfs::own_memory(real_pid()) + accounts.copied_again + std::max(shared, accounts.nameless_bytes);
+}
 
 void Process::give_rest(std::unique_ptr<Blueprint> rest) {
   if (startup_) startup_->give_rest(std::move(rest));

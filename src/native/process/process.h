@@ -85,7 +85,8 @@ struct Accounts {
   bool is_subreaper = false;
   bool has_set_timer = false;  // Of a kind that outlives an exec, and that a placement would lose.
   std::map<int, FastTimer> fast_timers;
-  std::uint64_t copied_again = 0;  // Bytes that its last move sent twice.
+  std::uint64_t copied_again = 0;    // Bytes that its last move sent twice.
+  std::uint64_t nameless_bytes = 0;  // That it sent of nameless files.
 };
 
 // What matters between a fork and the exec that may follow it.

@@ -208,7 +208,10 @@ void RemoteVproc::send_footprint() {
   if (meter_.time() == before) return;
   const Usage& elsewhere = process_->accounts.before_moves;
   const std::uint64_t cpu_us = elsewhere.user_us + elsewhere.system_us + meter_.time() / 1us;
-  const std::uint64_t move_cost = meter_.resident_bytes() < worth_copying_ahead ? 0 : process_->move_cost();
+  const std::uint64_t move_cost =
+      meter_.resident_bytes() + process_->accounts.nameless_bytes < worth_copying_ahead
+          ? 0
+          : process_->move_cost();
   services_.daemon.tell(bridge::Metered{key_, {cpu_us, meter_.resident_bytes()}, move_cost});
   send_obstacle();
 }
