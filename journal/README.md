@@ -59,6 +59,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Real programs in the job's agent](native-in-the-agent.md)
 - [Mutexes that name their owner](native-mutexes.md)
 - [Small wrong answers to real programs, and saying what cannot work](native-answers.md)
+- [Files and sockets of another node](distant-files.md)
 - [Starting and stopping 10,000 real programs](native-launch-and-stop.md)
 
 ## Speed

@@ -62,6 +62,26 @@ std::uint64_t offset_of_next_write(int fd) {
   return std::max<off_t>(lseek(fd, 0, SEEK_CUR), 0);
 }
 
+FileStatus status_from(const struct stat& found) {
+  return FileStatus{found.st_mode,
+                    found.st_uid,
+                    found.st_gid,
+                    static_cast<std::uint64_t>(found.st_size),
+                    found.st_dev,
+                    found.st_ino,
+                    found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec};
+}
+
+OrErrno<void> write_all_at(int fd, std::string_view data, off_t offset) {
+  while (!data.empty()) {
+    const ssize_t count = pwrite(fd, data.data(), data.size(), offset);
+    if (count < 0) return last_error();
+    data.remove_prefix(count);
+    offset += count;
+  }
+  return {};
+}
+
 // The fence's SIGSTOP interrupts calls on some file systems.
 template <class Call>
 auto uninterrupted(Call call) {
@@ -112,13 +132,7 @@ OrErrno<FileStatus> Stat::perform() const {
   const At at(path);
   if (fstatat(at.folder, at.path.c_str(), &found, follow_link ? 0 : AT_SYMLINK_NOFOLLOW) != 0)
     return last_error();
-  return FileStatus{found.st_mode,
-                    found.st_uid,
-                    found.st_gid,
-                    static_cast<std::uint64_t>(found.st_size),
-                    found.st_dev,
-                    found.st_ino,
-                    found.st_mtim.tv_sec * 1'000'000'000 + found.st_mtim.tv_nsec};
+  return status_from(found);
 }
 
 OrErrno<void> Access::perform() const {
@@ -203,6 +217,37 @@ OrErrno<std::uint64_t> Seek::perform(Descriptor& file) const {
 OrErrno<void> Lock::perform(Descriptor& file) const {
   if (flock(file.fd(), how | LOCK_NB) != 0) return last_error();
   return {};
+}
+
+OrErrno<std::string> Apply::perform(Descriptor& file) const {
+  const int fd = file.fd();
+  const auto offset = static_cast<off_t>(call.offset);
+  switch (call.kind) {
+    case FileCall::Kind::describe: {
+      struct stat found {};
+      if (fstat(fd, &found) != 0) return last_error();
+      return encode(OpenFileStatus{status_from(found), fcntl(fd, F_GETFL)});
+    }
+    case FileCall::Kind::read: {
+      std::string bytes(call.size, '\0');
+      const ssize_t count = pread(fd, bytes.data(), bytes.size(), offset);
+      if (count < 0) return last_error();
+      bytes.resize(count);
+      return bytes;
+    }
+    case FileCall::Kind::write: {
+      auto written = write_all_at(fd, call.data, offset);
+      if (written && file.may_be_remote()) written = uninterrupted([&] { return file.flush(); });
+      return written.map([] { return std::string(); });
+    }
+    case FileCall::Kind::truncate:
+      if (ftruncate(fd, static_cast<off_t>(call.size)) != 0) return last_error();
+      return "";
+    case FileCall::Kind::sync:
+      if (fsync(fd) != 0) return last_error();
+      return "";
+  }
+  return tl::unexpected(EINVAL);
 }
 
 OrErrno<bool> Probe::perform(Descriptor& file) const { return file.probe(direction); }

@@ -66,6 +66,10 @@ struct Lock {
   int how = 0;
   OrErrno<void> perform(Descriptor& file) const;
 };
+struct Apply {
+  FileCall call;
+  OrErrno<std::string> perform(Descriptor& file) const;
+};
 struct Probe {
   Direction direction = Direction::in;
   OrErrno<bool> perform(Descriptor& file) const;
@@ -76,7 +80,7 @@ struct AwaitWriter {
 struct Locate {
   OrErrno<FilePlace> perform(Descriptor& file) const;
 };
-using FileOperation = std::variant<Read, Write, Seek, Lock, Probe, AwaitWriter, Locate>;
+using FileOperation = std::variant<Read, Write, Seek, Lock, Apply, Probe, AwaitWriter, Locate>;
 
 // Its result is no plain data, so it is in neither variant.
 struct Open {

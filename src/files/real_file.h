@@ -23,6 +23,9 @@ class RealFile : public File {
     ask(Seek{offset, whence}, decoding(std::move(done)));
   }
   void lock(int how, FileCallback<void> done) final { ask(Lock{how}, decoding(std::move(done))); }
+  void call(FileCall call, FileCallback<std::string> done) final {
+    ask(Apply{std::move(call)}, decoding(std::move(done)));
+  }
   void check(Direction direction, FileCallback<bool> done) final {
     ask(Probe{direction}, decoding(std::move(done)));
   }

@@ -183,6 +183,7 @@ class ClientStreams::Home {
                    },
                    [&](const Seek&) { return Answer{.error = ESPIPE}; },
                    [&](const Lock&) { return Answer{.error = ENOLCK}; },
+                   [&](const FileCall&) { return Answer{.error = ESPIPE}; },
                    [&](const auto& op) {
                      return devices_.is_terminal(channel) ? control(op) : Answer{.error = ENOTTY};
                    }},

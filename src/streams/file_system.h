@@ -36,6 +36,25 @@ struct FilePlace {
   std::uint64_t size = 0;
 };
 
+// A call on an open file that neither uses nor changes its offset, and that may be made twice.
+struct FileCall {
+  enum class Kind : std::uint8_t {
+    describe,  // Gives an encoded OpenFileStatus.
+    read,      // Gives up to `size` bytes from `offset` on.
+    write,     // All of `data`, at `offset`.
+    truncate,  // To `size`.
+    sync,
+  };
+  Kind kind = Kind::describe;
+  std::uint64_t offset = 0, size = 0;
+  std::string data;
+  bool only_looks() const { return kind <= Kind::read; }
+};
+struct OpenFileStatus {
+  FileStatus file;
+  int flags = 0;  // As F_GETFL gives them.
+};
+
 // In File and FileSystem, `done` is called once, on the node's thread, and perhaps before the call returns.
 // No call waits for another process: it gives EAGAIN instead.
 template <class T>
@@ -56,6 +75,7 @@ class File {
   }
   virtual void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) = 0;
   virtual void lock(int /*how*/, FileCallback<void> done) { done(tl::unexpected(ENOLCK)); }  // flock
+  virtual void call(FileCall /*call*/, FileCallback<std::string> done) { done(tl::unexpected(ESPIPE)); }
   // EAGAIN if a read or write would give that now. Otherwise, whether the other end is closed.
   virtual void check(Direction /*direction*/, FileCallback<bool> done) { done(false); }
   // After EAGAIN: calls `ready` once, later, when it is worth trying again. Replaces the last for

@@ -53,6 +53,10 @@ Io Io::seek(Stream stream, std::int64_t offset, int whence) {
   return Io({Seek{offset, whence}}, std::move(stream));
 }
 Io Io::lock(Stream stream, int how) { return Io({Lock{how}}, std::move(stream)); }
+Io Io::on_file(Stream stream, FileCall call) {
+  if (call.data.size() > chunk_size) call.data.resize(chunk_size);
+  return Io({std::move(call)}, std::move(stream));
+}
 
 Io Io::open(std::string path, int flags, std::uint32_t mode, const Descriptors& descriptors) {
   Stream alias = take_alias(path, descriptors);

@@ -55,6 +55,8 @@ class Io {
   static Io seek(Stream stream, std::int64_t offset, int whence);
   // flock, with LOCK_SH, LOCK_EX or LOCK_UN.
   static Io lock(Stream stream, int how);
+  // Carries up to 64 KiB, and gives `data`.
+  static Io on_file(Stream stream, FileCall call);
 
   // Paths are absolute, and `mode` has had the umask applied. /dev/stdin, /dev/stdout, /dev/stderr and
   // /dev/fd/N name entries of `descriptors`; /dev/tty is the job's terminal.

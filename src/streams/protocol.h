@@ -104,7 +104,7 @@ struct Credit {
 };
 
 using Operation = std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
-                               SetWindow, HangUp, Keep, Lock, Deliver>;
+                               SetWindow, HangUp, Keep, Lock, FileCall, Deliver>;
 
 // A home answers every request at once. With EAGAIN or `background` it has done nothing, and will tell the
 // asking node when to try again.

@@ -212,6 +212,12 @@ std::uint64_t Streams::pipe_number(const Stream& stream) {
   return std::uint64_t{number_of(id.maker.node)} << 54 ^ std::uint64_t{id.maker.since} << 36 ^ id.serial;
 }
 
+NodeId Streams::home_of_file(const Stream& stream) {
+  if (stream == nullptr || stream->kind() != Description::Kind::file) return no_node;
+  const Reference& reference = static_cast<const Holding&>(*stream).reference;
+  return reference.failure == 0 ? reference.address.home.node : no_node;
+}
+
 bool Streams::is_on_this_machine(const Stream& stream) const {
   const Reference& reference = static_cast<const Holding&>(*stream).reference;
   return parts_->roster.is_on_this_machine(reference.address.home.node);

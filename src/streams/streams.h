@@ -81,6 +81,9 @@ class Streams {
   static std::uint64_t pipe_number(const Stream& stream);
   // Whether the home of a file or FIFO is on this machine.
   bool is_on_this_machine(const Stream& stream) const;
+  // The node that has the open file, as far as is known here. no_node for any other stream, or one that is
+  // lost.
+  static NodeId home_of_file(const Stream& stream);
 
   // Images. Saving changes nothing, and the saved objects must be kept until the copy has landed. A call
   // must not be holding its process up. Damage shows as `!image.ok()`.

@@ -69,9 +69,9 @@ class Streams(ClusterTest):
         script = """exec 8>lock 9>lock; migrate $(($(whereami) % 2 + 1))
             flock 8; flock -n lock true; echo $?; flock -n 9; echo $?
             { flock 9; echo taken; } & sleep 0.3; echo released; flock -u 8; wait
-            python3 -c 'import fcntl; fcntl.lockf(9, fcntl.LOCK_EX)' 2>&1 | tail -1"""
+            python3 -c 'import fcntl, os; fcntl.lockf(9, fcntl.LOCK_EX); os.fork() or fcntl.lockf(os.open("lock", os.O_WRONLY), fcntl.LOCK_EX | fcntl.LOCK_NB); os.wait()' 2>&1 | tail -1"""
         self.assertEqual(self.cluster.must("run", "--place", "here", "-c", script).splitlines(),
-                         ["1", "1", "released", "taken", "OSError: [Errno 37] No locks available"])
+                         ["1", "1", "released", "taken", "BlockingIOError: [Errno 11] Resource temporarily unavailable"])
 
 
 class Drain(ClusterTest):

@@ -122,8 +122,8 @@ struct SetWindow {
 
 struct IoRequest {
   StreamKey stream = 0;
-  std::variant<io::Read, io::Write, io::Await, io::Seek, io::Lock, io::GetTerminal, io::SetForeground,
-               io::SetModes, io::SetWindow>
+  std::variant<io::Read, io::Write, io::Await, io::Seek, io::Lock, FileCall, io::GetTerminal,
+               io::SetForeground, io::SetModes, io::SetWindow>
       operation;
   bool may_wait = true;
   bool raises_sigpipe = true;
@@ -427,6 +427,16 @@ struct Wait {
   };
   Key process = 0;
   WaitFor what;
+};
+
+// Has the process moved to the home of an open file, where it gets the real descriptor. The agent asks again
+// and again, until the process has gone or the answer is a refusal.
+struct VisitHome {
+  struct Answer {
+    std::optional<std::string> refusal;
+  };
+  Key process = 0;
+  StreamKey stream = 0;
 };
 
 namespace call {

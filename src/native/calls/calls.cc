@@ -32,6 +32,8 @@ Task put_off(Syscall& call) {
 
 Task handle(Syscall& call) {
   if (std::ranges::count(making_calls, call.number()) != 0) return make(call);
+  if (std::ranges::count(socket_calls, call.number()) != 0) return use_socket(call);
+  if (std::ranges::count(file_changing_calls, call.number()) != 0) return change_file(call);
   switch (call.number()) {
     case SYS_fork:
     case SYS_vfork:
@@ -71,12 +73,12 @@ Task handle(Syscall& call) {
     case SYS_fcntl:
       if (call.int_arg(1) == F_SETFD) return guard_direct(call);
       if (call.int_arg(1) == F_SETPIPE_SZ) return resize_pipe(call);
+      if (call.int_arg(1) == F_GETFL || call.int_arg(1) == F_SETFL) return status_flags(call);
       return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
     case SYS_futex: return pi_futex(call);
     case SYS_madvise: return note_advice(call);
-    case SYS_mmap:
-      return (call.int_arg(3) & MAP_TYPE) == map_droppable ? note_advice(call) : share_memory(call);
+    case SYS_mmap: return (call.int_arg(3) & MAP_TYPE) == map_droppable ? note_advice(call) : map(call);
     case SYS_shmat: return share_memory(call);
     case SYS_execve:
     case SYS_execveat: return exec(call);
@@ -117,6 +119,17 @@ Task handle(Syscall& call) {
     case SYS_write:
     case SYS_writev:
     case SYS_pwritev2: return write(call);
+    case SYS_pread64:
+    case SYS_preadv: return read_at(call);
+    case SYS_pwrite64:
+    case SYS_pwritev: return write_at(call);
+    case SYS_fstat:
+    case SYS_newfstatat:
+    case SYS_statx: return status(call);
+    case SYS_ftruncate:
+    case SYS_fsync:
+    case SYS_fdatasync: return truncate_or_sync(call);
+    case SYS_utimensat: return change_file(call);
     case SYS_lseek: return lseek(call);
     case SYS_flock: return flock(call);
     case SYS_vmsplice: return splice(call, {0, 0});
@@ -130,7 +143,9 @@ Task handle(Syscall& call) {
     case SYS_dup3: return guard_direct(call);
     case SYS_seccomp: return add_own_filter(call);
 
-    case SYS_getsockopt: return peer_credentials(call);
+    case SYS_getsockname:
+    case SYS_getpeername: return socket_name(call);
+    case SYS_getsockopt: return socket_option(call);
     case SYS_sendmsg: return send_message(call);
 
     case SYS_ioctl:

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "native/process/proxies.h"
 #include "native/process/syscall.h"
 
 namespace vproc::native::calls {
@@ -83,6 +84,8 @@ Task poll(Syscall& call);
 // transfer.cc
 Task read(Syscall& call);
 Task write(Syscall& call);
+Task read_at(Syscall& call);
+Task write_at(Syscall& call);
 Task lseek(Syscall& call);
 Task count_input(Syscall& call);
 Task flock(Syscall& call);
@@ -92,6 +95,23 @@ Task splice(Syscall& call, std::array<int, 2> descriptor_arguments);
 // Of a thread at a signal: its call shows as interrupted, though on Linux it would not have waited.
 bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers);
 bool is_short_write(const Tracee& tracee, const Registers& registers);
+
+// distant.cc
+std::shared_ptr<Proxy> proxy_for(const Syscall& call, std::uint32_t type,
+                                 int index = 0);  // By its S_IFMT bits.
+// Has the call made again at the home of `stream`. If the process cannot go there, the call fails with
+// `error`, and the user hears that the program could not do `what`.
+Task go_home(Syscall& call, Stream stream, int error, std::string_view what);
+Task await_departure(Syscall& call);  // For a moment, and then has the call made again.
+Task on_file(Syscall& call, Stream file, FileCall what, IoResult& result);
+Task status(Syscall& call);
+Task status_flags(Syscall& call);
+Task truncate_or_sync(Syscall& call);
+Task change_file(Syscall& call);
+Task map(Syscall& call);
+Task socket_name(Syscall& call);
+Task socket_option(Syscall& call);
+Task use_socket(Syscall& call);
 
 // making.cc
 Task make(Syscall& call);

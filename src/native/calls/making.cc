@@ -18,7 +18,6 @@ namespace {
 using Kind = Thing::Kind;
 using Use = Bond::Use;
 
-constexpr Duration travel_patience = 20ms;
 constexpr int no_folder_argument = -1;
 
 const ties::Places& places_of(const Syscall& call) { return *call.process.services().places; }
@@ -54,14 +53,7 @@ Task seek(Syscall& call, Sought sought) {
   Vproc::CallResult reply;
   co_await call.ask([&] { call.self.seek(sought); }, &reply);
   call.answer(result);
-  if (reply.error != Error::interrupted) co_return;
-  const Timers& timers = call.process.services().timers;
-  for (const Instant until = timers.now() + travel_patience;
-       timers.now() < until && !call.process.is_held();) {
-    call.process.wake_within(travel_patience);
-    co_await call.changed();
-  }
-  call.restart();
+  if (reply.error == Error::interrupted) co_await await_departure(call);
 }
 
 Task make_name(Syscall& call, std::string path, Use use, bool whole) {

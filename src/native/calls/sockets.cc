@@ -1,5 +1,6 @@
 // What a local socket carries besides bytes: the PID of its peer, and descriptors.
 #include <sys/socket.h>
+#include <sys/stat.h>
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
@@ -55,6 +56,7 @@ Task peer_credentials(Syscall& call) {
 
 // A proxy works only for a program whose reads and writes we trap. Any other would wait on it for ever.
 Task send_message(Syscall& call) {
+  if (proxy_for(call, S_IFSOCK) != nullptr) co_return co_await use_socket(call);
   if (!carries_proxy(call) || !leads_to_stranger(call)) co_return;
   call.refuse(EOPNOTSUPP, "cannot pass a stream of the cluster to a process outside its job or its node");
 }

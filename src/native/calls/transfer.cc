@@ -18,6 +18,8 @@ namespace {
 
 constexpr std::size_t largest_piece = 256 << 10;
 constexpr std::uint64_t largest_transfer = 0x7ffff000;  // As in Linux.
+constexpr std::size_t largest_request = 64 << 10;       // To a stream's home.
+constexpr std::array calls_with_one_buffer{SYS_read, SYS_write, SYS_pread64, SYS_pwrite64};
 
 // The buffer of a read or write, or the buffers of a readv or writev, as one range.
 class Buffers {
@@ -28,7 +30,7 @@ class Buffers {
   };
 
   Buffers(const Tracee& tracee, const Registers& call) : tracee_(tracee) {
-    if (call.call() == SYS_read || call.call() == SYS_write) {
+    if (std::ranges::count(calls_with_one_buffer, call.call()) != 0) {
       parts_ = {{call.arg(1), call.arg(2)}};
     } else {
       parts_.resize(std::min<std::uint64_t>(call.arg(2), IOV_MAX));
@@ -60,10 +62,12 @@ class Buffers {
     }
     return true;
   }
-  bool scatter(std::string_view data) const {
+  bool scatter(std::string_view data, std::uint64_t from = 0) const {
     for (const Part& part : parts_) {
-      const std::string_view piece = data.substr(0, part.size);
-      if (!piece.empty() && !tracee_.write(part.at, piece)) return false;
+      const std::uint64_t skipped = std::min(from, part.size);
+      const std::string_view piece = data.substr(0, part.size - skipped);
+      if (!piece.empty() && !tracee_.write(part.at + skipped, piece)) return false;
+      from -= skipped;
       data.remove_prefix(piece.size());
     }
     return true;
@@ -135,6 +139,37 @@ void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
   call.answer(std::ssize(data));
 }
 
+bool is_socket(const Proxy& proxy) { return RemoteStreams::type_of(proxy.stream()) == S_IFSOCK; }
+
+// For a call that was asked, and needs more than one short wait.
+void trap_instead(Syscall& call) {
+  call.thread.wants_trap = true;
+  call.restart();
+}
+
+// A socket's proxy goes one way only.
+Task turn_socket_round(Syscall& call) {
+  if (call.was_asked()) co_return trap_instead(call);
+  co_await use_socket(call);
+}
+
+// A file gives a short count only at its end, and programs rely on that.
+Task read_much(Syscall& call, Stream file, bool is_at_offset) {
+  if (call.was_asked()) co_return trap_instead(call);
+  const Buffers buffers(call.tracee, call.entry);
+  if (!buffers.is_valid()) co_return call.fail(EINVAL);
+  std::uint64_t count = 0;
+  IoResult result;
+  do {
+    const FileCall rest{FileCall::Kind::read, call.arg(3) + count, buffers.size() - count};
+    Io io = is_at_offset ? Io::on_file(file, rest) : Io::read(file, rest.size);
+    co_await call.perform(std::move(io), false, result);
+    if (!buffers.scatter(result.data, count)) co_return call.fail(EFAULT);
+    count += result.data.size();
+  } while (result.data.size() >= largest_request && count < buffers.size());
+  call.answer(count > 0 ? static_cast<long>(count) : failure(result.error));
+}
+
 bool is_on_signalfd(const Syscall& call) {
   return call.process.traits.uses_signalfd &&
          procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0))) ==
@@ -142,10 +177,7 @@ bool is_on_signalfd(const Syscall& call) {
 }
 
 Task read_signals(Syscall& call) {
-  if (call.was_asked()) {
-    call.thread.wants_trap = true;
-    co_return call.restart();
-  }
+  if (call.was_asked()) co_return trap_instead(call);
   co_await call.run();
   std::vector<signalfd_siginfo> signals(std::max(call.result(), 0L) / sizeof(signalfd_siginfo));
   const std::span bytes(reinterpret_cast<char*>(signals.data()), signals.size() * sizeof(signalfd_siginfo));
@@ -161,7 +193,8 @@ Task read(Syscall& call) {
   if (is_on_signalfd(call)) co_return co_await read_signals(call);
   const auto proxy = proxy_in(call);
   if (proxy == nullptr) co_return co_await count_needless_trap(call);
-  if (has_offset(call)) co_return;
+  if (has_offset(call)) co_return co_await read_at(call);
+  if (!proxy->stream()->is_readable() && is_socket(*proxy)) co_return co_await turn_socket_round(call);
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid() || buffers.size() == 0) co_return;
   const Stream& stream = proxy->stream();
@@ -169,6 +202,8 @@ Task read(Syscall& call) {
   inflow.close(*proxy);
   if (!call.thread.io && inflow.note_read(stream, 0)) co_await count_needless_trap(call);
   if (call.is_answered()) co_return;
+  if (RemoteStreams::type_of(stream) == S_IFREG && buffers.size() > largest_request)
+    co_return co_await read_much(call, stream, false);
   proxy->show_ready(Direction::in, false);
   IoResult result;
   {
@@ -189,7 +224,8 @@ Task write(Syscall& call) {
   const auto proxy = proxy_in(call);
   if (proxy == nullptr && written != 0) co_return co_await write_rest_in_kernel(call, written);
   if (proxy == nullptr) co_return co_await count_needless_trap(call);
-  if (has_offset(call)) co_return;
+  if (has_offset(call)) co_return co_await write_at(call);
+  if (!proxy->stream()->is_writable() && is_socket(*proxy)) co_return co_await turn_socket_round(call);
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid()) co_return;
   const Stream& stream = proxy->stream();
@@ -224,6 +260,27 @@ Task write(Syscall& call) {
   if (result.error == EINTR && written > 0 && call.was_interrupted()) call.tracee.interrupt();
   if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
+}
+
+Task read_at(Syscall& call) {
+  if (const auto proxy = proxy_for(call, S_IFREG)) co_await read_much(call, proxy->stream(), true);
+}
+
+Task write_at(Syscall& call) {
+  const auto proxy = proxy_for(call, S_IFREG);
+  if (proxy == nullptr) co_return;
+  const Buffers buffers(call.tracee, call.entry);
+  if (!buffers.is_valid()) co_return call.fail(EINVAL);
+  std::uint64_t count = 0;
+  IoResult result;
+  while (count < buffers.size() && result.error == 0) {
+    FileCall piece{.kind = FileCall::Kind::write, .offset = call.arg(3) + count};
+    piece.data.resize(std::min(buffers.size() - count, largest_request));
+    if (!buffers.gather(count, piece.data)) co_return call.fail(EFAULT);
+    co_await on_file(call, proxy->stream(), piece, result);
+    if (result.error == 0) count += piece.data.size();
+  }
+  call.answer(count > 0 ? static_cast<long>(count) : failure(result.error));
 }
 
 // FIONREAD. A home says only whether there is anything to read, so the count is the least that it could be.
@@ -290,8 +347,8 @@ bool is_record_lock(const Syscall& call) {
 
 // A record lock is the process's, and the file's home cannot hold one for it.
 Task lock_record(Syscall& call) {
-  if (file_proxy_in(call) != nullptr)
-    co_return call.refuse(ENOLCK, "cannot take a record lock on a file that was opened on another node");
+  if (const auto proxy = file_proxy_in(call))
+    co_return co_await go_home(call, proxy->stream(), ENOLCK, "take a record lock on a file");
   if (call.int_arg(1) != F_GETLK && call.int_arg(1) != F_OFD_GETLK) co_return;
   co_await call.run();
   auto lock = call.tracee.load<struct flock>(call.arg(2));

@@ -1,5 +1,6 @@
 // Sleeps, which keep their deadline across a move, and polls, which may be waiting for a stream.
 #include <poll.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include "native/calls/calls.h"
@@ -72,6 +73,9 @@ class Watches {
     if (proxy == nullptr && is_poller(fd, *inode)) return add_targets(fd);
     for (const Direction direction : {Direction::in, Direction::out}) {
       if (proxy == nullptr || (events & (direction == Direction::in ? POLLIN : POLLOUT)) == 0) continue;
+      const Stream& stream = proxy->stream();
+      const bool is_usable = direction == Direction::in ? stream->is_readable() : stream->is_writable();
+      if (!is_usable && RemoteStreams::type_of(stream) == S_IFSOCK) turned_socket = stream;
       proxy->pollers.insert(&call_.self);
       call_.process.services().inflow.close(*proxy);
       watches_.push_back({proxy, direction});
@@ -118,6 +122,8 @@ class Watches {
     }
     return done;
   }
+
+  Stream turned_socket;  // One that is watched in the direction that its proxy lacks.
 
  private:
   struct Watch {
@@ -195,6 +201,9 @@ Task poll(Syscall& call) {
   if (call.process.traits.traps != TrapLevel::processes) watch_all(call, watches);
   if (watches.empty() && !is_resumed) co_return;
   while (!watches.can_show()) co_await call.changed();
+  // Event loops register the other direction only to hear of a hang-up.
+  if (watches.turned_socket != nullptr && std::ranges::count(timed_waits, call.number()) == 0)
+    co_return co_await go_home(call, watches.turned_socket, EINVAL, "use both directions of a socket");
   watches.ask_all();
   while (!watches.take_answers()) co_await call.changed();
   for (call.start(); call.is_running(); co_await call.changed()) {

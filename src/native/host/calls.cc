@@ -133,6 +133,22 @@ bridge::WhichEnded::Answer StandIn::act(const bridge::WhichEnded& question) {
   return answer;
 }
 
+bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
+  if (visit_ != nullptr && visit_->is_under_way) return {};
+  if (visit_ != nullptr && visit_->refusal) return {std::exchange(visit_, nullptr)->refusal};
+  const NodeId home = Streams::home_of_file(agent_->stream(visit.stream));
+  if (home == no_node) return {"that node has failed"};
+  if (home == self_->node()) return {"the descriptor came here only after it had started"};
+  visit_ = std::make_shared<Visit>(Visit{.is_under_way = true});
+  services_->node.kernel().migrate(self_->job().uid, self_->pid(), home,
+                                   [trip = visit_](const MoveResult& result) {
+                                     trip->is_under_way = false;
+                                     if (!result && !is_retryable(result.error().error))
+                                       trip->refusal = result.error().reason;
+                                   });
+  return {};
+}
+
 void StandIn::act(const bridge::Call& call) {
   queued_call_ = call;
   debt_of_call_ = std::holds_alternative<bridge::call::Kill>(call.what) ? debt() : 0;

@@ -20,6 +20,7 @@ Io make_io(const Stream& stream, bridge::IoRequest request) {
                  },
                  [&](io::Seek& op) { return Io::seek(stream, op.offset, op.whence); },
                  [&](io::Lock& op) { return Io::lock(stream, op.how); },
+                 [&](FileCall& op) { return Io::on_file(stream, std::move(op)); },
                  [&](io::GetTerminal&) { return Io::get_terminal(stream); },
                  [&](io::SetForeground& op) { return Io::set_foreground(stream, op.group); },
                  [&](io::SetModes& op) { return Io::set_modes(stream, op.modes, op.discard_input); },
@@ -55,7 +56,9 @@ void RelayedIos::add(bridge::IoKey key, Io io, Charge charge) {
 void RelayedIos::on(bridge::PollIo poll, Debt debt) {
   if (poll.request) {
     const Stream stream = agent_.stream(poll.request->stream);  // A null one gives EBADF.
-    const bool only_looks = std::holds_alternative<bridge::io::Await>(poll.request->operation);
+    const auto* on_file = std::get_if<FileCall>(&poll.request->operation);
+    const bool only_looks = std::holds_alternative<bridge::io::Await>(poll.request->operation) ||
+                            (on_file != nullptr && on_file->kind == FileCall::Kind::describe);
     Io io = make_io(stream, std::move(*poll.request));
     Charge charge = agent_.charge(self_.memory(), cost_of_a_call + io.footprint());
     add(poll.io, std::move(io), std::move(charge));

@@ -78,6 +78,7 @@ class StandIn final : public Pproc {
   bridge::Fork::Answer act(const bridge::Fork& fork);
   bridge::WhichEnded::Answer act(const bridge::WhichEnded& question);
   bridge::Wait::Answer act(const bridge::Wait& wait);
+  bridge::VisitHome::Answer act(const bridge::VisitHome& visit);
 
   // pages.cc
   void on(const bridge::WantChunk& want);
@@ -149,6 +150,12 @@ class StandIn final : public Pproc {
   Debt debt_of_call_ = 0;
   bool awaits_result_ = false;
   bool is_being_placed_ = false;
+  // A move that bridge::VisitHome began. Its refusal is kept until the agent next asks.
+  struct Visit {
+    bool is_under_way = false;
+    std::optional<std::string> refusal;
+  };
+  std::shared_ptr<Visit> visit_;
   std::string obstacle_, last_refusal_;  // For listings.
   bool has_last_debt_ = false;
 

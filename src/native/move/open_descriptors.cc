@@ -53,6 +53,13 @@ Source open_nameless(const RealFd& file, const DescriptorImage::NamelessOpening&
   return opened;
 }
 
+void add_kind(DistantKinds& kinds, const Stream& stream) {
+  const std::uint32_t type = RemoteStreams::type_of(stream);
+  kinds.readable_file |= type == S_IFREG && stream->is_readable();
+  kinds.writable_file |= type == S_IFREG && stream->is_writable();
+  kinds.socket |= type == S_IFSOCK;
+}
+
 // At a stream's home the program gets the real thing, if there is one.
 std::optional<Source> lend(Services& services, const Stream& stream, int flags) {
   const int real = services.streams.lend(stream);
@@ -128,6 +135,7 @@ void open_descriptors(const Process& process, const Blueprint& blueprint, SpawnR
       }
       request.traps.level =
           std::max(request.traps.level, stream->is_terminal() ? TrapLevel::terminal : TrapLevel::streams);
+      add_kind(request.traps.distant, stream);
       const bool is_input =
           !stream->is_writable() || (stream->is_readable() && open.numbers == std::vector{0});
       return checked(services.proxies.open(stream, is_input ? Direction::in : Direction::out, flags));

@@ -143,6 +143,10 @@ void RemoteVproc::note(TieNews news) {
 
 void RemoteVproc::seek(const Sought& sought) { tell(bridge::Call{key_, sought}); }
 
+std::optional<std::string> RemoteVproc::visit_home(const Stream& file) {
+  return ask(bridge::VisitHome{key_, RemoteStreams::key_of(file)}).refusal;
+}
+
 std::optional<Vproc::CallResult> RemoteVproc::take_result() { return std::exchange(result_, std::nullopt); }
 
 }  // namespace vproc::native

@@ -46,6 +46,7 @@ class Io {
     return {std::move(stream), bridge::io::Seek{offset, whence}};
   }
   static Io lock(Stream stream, int how) { return {std::move(stream), bridge::io::Lock{how}}; }
+  static Io on_file(Stream stream, FileCall call) { return {std::move(stream), std::move(call)}; }
   static Io get_terminal(Stream stream) { return {std::move(stream), bridge::io::GetTerminal{}}; }
   static Io set_foreground(Stream stream, std::uint32_t group) {
     return {std::move(stream), bridge::io::SetForeground{group}};

@@ -74,6 +74,9 @@ class RemoteVproc final : public Vproc {
   void seek(const Sought& sought) override;
   std::optional<CallResult> take_result() override;
 
+  // Empty while the process is on its way to the home of `file`. Otherwise, why it cannot go.
+  std::optional<std::string> visit_home(const Stream& file);
+
   // Only shells and the stream layer make these calls, and both are in the daemon.
   bool is_slice_over() const override { not_for_programs(); }
   MemoryAccount& memory() const override { not_for_programs(); }

@@ -166,6 +166,28 @@ void trap_streams(Rules& rules, const Traps& traps) {
   for (const int command : record_lock_commands) rules.trap({SYS_fcntl}, {int_is(1, command)});
 }
 
+void trap_distant(Rules& rules, const DistantKinds& held) {
+  if (held == DistantKinds{}) return;
+  rules.trap({SYS_fstat});
+  rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH}});
+  rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH}});
+  if (held.readable_file) {
+    rules.trap({SYS_pread64, SYS_preadv});
+    rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_ANONYMOUS | MAP_DENYWRITE, 0}});  // Not ld.so's.
+  }
+  if (held.writable_file) rules.trap({SYS_pwrite64, SYS_pwritev, SYS_ftruncate});
+  if (held.readable_file || held.writable_file) {
+    rules.trap({SYS_fsync, SYS_fdatasync});
+    for (const int command : {F_GETFL, F_SETFL}) rules.trap({SYS_fcntl}, {int_is(1, command)});
+    for (const int call : file_changing_calls) rules.trap({call});
+    rules.trap({SYS_utimensat}, {{1, SCMP_CMP_EQ, 0, 0}});  // futimens
+  }
+  if (held.socket) {
+    for (const int call : socket_calls) rules.trap({call}, {has_no_pass});
+    rules.trap({SYS_getsockname, SYS_getpeername, SYS_getsockopt});
+  }
+}
+
 void trap_terminal(Rules& rules) {
   rules.trap({SYS_open, SYS_openat});
   for (const int request : {TCGETS, TCSETS, TCSETSW, TCSETSF, TIOCGWINSZ, TIOCSWINSZ}) {
@@ -206,6 +228,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   rules.trap({SYS_poll}, {is_set(2)});  // For its timeout.
   for (const int call : timed_waits) rules.trap({call}, {is_set(timeout_argument)});
   if (level >= TrapLevel::streams) trap_streams(rules, traps);
+  trap_distant(rules, traps.distant);
   if (level >= TrapLevel::terminal) trap_terminal(rules);
   if (traps.making) trap_making(rules);
   std::vector<sock_filter> filter = rules.compile();

@@ -48,11 +48,24 @@ inline constexpr std::array making_calls{SYS_creat,   SYS_openat2,  SYS_mkdir,  
                                          SYS_rename,  SYS_renameat, SYS_renameat2, SYS_shmget,  SYS_semget,
                                          SYS_msgget,  SYS_mq_open,  SYS_bind,      SYS_listen,  SYS_connect};
 
+// Only a descriptor that is really a socket can take them.
+inline constexpr std::array socket_calls{SYS_recvfrom, SYS_recvmsg,  SYS_recvmmsg,  SYS_sendto,
+                                         SYS_sendmmsg, SYS_shutdown, SYS_setsockopt};
+// Only a descriptor that is really a file can take them.
+inline constexpr std::array file_changing_calls{SYS_fallocate, SYS_fchmod, SYS_fchown, SYS_fsetxattr};
+
+// What a program's proxies stand for, besides pipes and terminals. calls/distant.cc has the calls.
+struct DistantKinds {
+  bool readable_file = false, writable_file = false, socket = false;
+  auto operator<=>(const DistantKinds&) const = default;
+};
+
 struct Traps {
   TrapLevel level = TrapLevel::processes;
   bool cpu_clocks = false;  // For a program that has moved, whose real ones have begun again.
   bool has_listener = false;
   bool making = false;  // Those of making_calls, and opens that may create.
+  DistantKinds distant;
   // Whether stdin and stdout are *direct*: real, and read and written with no trap. calls/direct.cc guards
   // them.
   std::array<bool, 2> direct{};

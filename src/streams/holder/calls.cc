@@ -35,6 +35,10 @@ std::optional<int> local_verdict(Call& call) {
                                  if (is_null) call.result.count = op.data.size();
                                  return call.result.count >= op.data.size() ? std::optional(0) : std::nullopt;
                                },
+                               [&](const FileCall&) -> std::optional<int> {
+                                 return stream->kind() == Description::Kind::file ? std::nullopt
+                                                                                  : std::optional(ESPIPE);
+                               },
                                [&]<class Op>(const Op&) -> std::optional<int> {
                                  if (std::is_same_v<Op, Await> || std::is_same_v<Op, Seek> ||
                                      std::is_same_v<Op, AwaitWriter> || std::is_same_v<Op, Lock>) {
@@ -279,11 +283,14 @@ bool Calls::survives_loss(Call& call, Vproc& self) {
   int& error = call.result.error;
   if (error != lost_stream && error != damaged_file && error != lost_answer) return true;
   const JobId job = self.job().id;
-  const bool writes = call.operation<Write>() != nullptr;
+  const FileCall* on_file = call.operation<FileCall>();
+  const bool writes = call.operation<Write>() != nullptr || (on_file != nullptr && !on_file->only_looks());
+  const bool reads =
+      call.operation<Read>() != nullptr || (on_file != nullptr && on_file->kind == FileCall::Kind::read);
   if (error == damaged_file) {
     notify_(job, {"an open file failed: its lock, or bytes written to it, were lost with a node", true});
     error = EIO;
-  } else if (call.operation<Read>() != nullptr) {
+  } else if (reads) {
     if (!self.must_yield()) notify_(job, {"a process was killed for lost input, after node failure", false});
     self.exit(Status::lost_input());
     return false;

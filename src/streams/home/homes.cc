@@ -320,6 +320,13 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
                      done(result);
                    });
                  },
+                 [&](FileCall& op) {
+                   if (op.kind == FileCall::Kind::read)
+                     op.size = std::min<std::uint64_t>(op.size, chunk_size);
+                   if (!op.only_looks()) return file.call(std::move(op), done);
+                   file.call(std::move(op),
+                             [give](OrErrno<std::string> seen) { give(answer_for(std::move(seen))); });
+                 },
                  [&](AwaitWriter&) {
                    file.check_writer([this, from, ticket = request.ticket, weak](OrErrno<void> found) {
                      if (!weak.expired()) reply(from, ticket, answer_for(found));

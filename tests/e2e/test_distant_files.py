@@ -1,0 +1,66 @@
+"""A file or a socket pair that was opened on another machine works as the real thing, or the call says why it cannot."""
+import shutil
+from pathlib import Path
+
+from harness import VP
+from ties import PYTHON, TiesTest
+
+# Starts children until one is placed on another machine, and gives that one a socket pair for each standard stream.
+PARENT = """
+import os, socket, subprocess, sys
+others = [subprocess.Popen(["sleep", "600"])]
+while True:
+    (into, stdin), (out, stdout) = socket.socketpair(), socket.socketpair()
+    others.append(subprocess.Popen([sys.executable, "child.py"], stdin=stdin, stdout=stdout))
+    stdin.close(), stdout.close()
+    if out.recv(99).decode() != socket.gethostname():
+        break
+try:
+    exec(sys.argv[1])
+finally:
+    for child in others:
+        child.kill()
+"""
+CHILD = """
+import os, select, socket, stat, sys
+assert stat.S_ISSOCK(os.fstat(0).st_mode)
+stdin, stdout = socket.socket(fileno=0), socket.socket(fileno=1)
+assert (stdin.family, stdin.type) == (socket.AF_UNIX, socket.SOCK_STREAM)
+os.write(1, socket.gethostname().encode())
+"""
+
+
+class DistantFiles(TiesTest):
+    machines, rig_options = 3, {"nfs": True}
+
+    def setUp(self):
+        super().setUp()
+        self.rig.must("balance", "off")
+
+    def elsewhere(self, command):
+        script = f"head -c 200000 /dev/zero >data; (migrate 2; exec {command}) <>data >>log"
+        return self.rig.vp("run", "--place", "here", "-c", script, node=1)
+
+    def test_common_calls_are_made_at_the_files_home_and_the_program_goes_there_for_others(self):
+        shutil.copy(Path(VP).parents[1] / "tests/native/native_distant_file", self.rig.plain)
+        for call in ("map", "lock", "chmod", "flags"):
+            with self.subTest(call):
+                self.assertRan(self.elsewhere(f"{self.rig.plain}/native_distant_file {call}"), 0, "", r"\Arender2\nrender1\n\Z")
+
+    def test_a_program_that_cannot_go_there_is_told_why(self):
+        done = self.elsewhere(f"""{PYTHON} -c 'import mmap; held = open("/tmp/held", "w"); mmap.mmap(0, 0)'""")
+        self.assertRan(done, 1, "", "cannot map a file that was opened on another node, since it cannot go there: .*/tmp/held")
+
+    def converse(self, parent, child):
+        self.write("child.py", CHILD + child)
+        return self.rig.vp("run", PYTHON, "-c", PARENT, parent)
+
+    def test_a_placed_programs_socket_pairs_take_a_sockets_calls(self):
+        done = self.converse("into.send(b'scene'); print(out.recv(99), out.recv(99))",
+                             "stdout.send(stdin.recv(2, socket.MSG_PEEK) + stdin.recv(9)); stdout.shutdown(socket.SHUT_WR); stdin.recv(1)")
+        self.assertRan(done, 0, "b'scscene' b''\n", r"\A\Z")
+
+    def test_they_work_in_both_directions(self):
+        for wait in ("", "select.select([1], [], []); "):
+            done = self.converse("out.send(b'back'); print(into.recv(99))", f"{wait}os.write(0, os.read(1, 9)); os.read(0, 1)")
+            self.assertRan(done, 0, "b'back'\n", r"\A\Z")
