@@ -24,6 +24,8 @@ class FileServer {
   AdoptedFile adopt(int fd, std::uint32_t type);
   // Closes any other descriptor, on a thread. Calls on paths that come later wait a little for it.
   void close_later(int fd);
+  // Calls `start` once the closes that have begun are over, or have stalled.
+  void after_closes(std::function<void()> start);
   // Makes the file whose File::kernel_descriptor is `fd` fit to be given to a program, and returns `fd`.
   int lend(int fd);
 
@@ -49,7 +51,6 @@ class FileServer {
   void close(CallId id, int fd);
   void close_on_thread(std::shared_ptr<Descriptor> descriptor, agent::Workers::Lane lane,
                        std::function<void()> done);
-  void after_closes(std::function<void()> start);
   void release_held();
   void answer(CallId id, const OrErrno<std::string>& result);
 

@@ -43,6 +43,7 @@ struct Streams::Parts {
     homes.hooks = &hooks;
     homes.debt_of_programs = std::bind_front(&Queues::debt_of_programs, &queues);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
+    holdings.on_damaged = std::bind_front(&Calls::tell_of_damage, &calls);
     clients.on_loan([this](JobId job, std::string_view bytes) { loans.accept(job, nullptr, bytes, false); });
     holdings.on_loan([this](JobId job, const Loans::Source& source, const Answer& answer) {
       loans.accept(job, source, answer.loan, answer.is_loan_exclusive);
@@ -211,6 +212,17 @@ std::uint64_t Streams::pipe_number(const Stream& stream) {
   const StreamId id = static_cast<const Holding&>(*stream).reference.end.stream;
   return std::uint64_t{number_of(id.maker.node)} << 54 ^ std::uint64_t{id.maker.since} << 36 ^ id.serial;
 }
+
+void Streams::note_lock(const Stream& file) {
+  if (home_of_file(file) == no_node) return;
+  Reference& reference = static_cast<Holding&>(*file).reference;
+  reference.is_locked = true;
+  const auto home = parts_->homes.find(reference.end.stream);
+  if (home != nullptr && home->open && !std::exchange(home->open->is_locked, true))
+    parts_->homes.deputies().refresh(home);
+}
+
+void Streams::watch_unlocks(JobId job) { parts_->holdings.watch_unlocks(job); }
 
 NodeId Streams::home_of_file(const Stream& stream) {
   if (stream == nullptr || stream->kind() != Description::Kind::file) return no_node;

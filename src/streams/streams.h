@@ -57,6 +57,11 @@ class Streams {
   // The job's open file, with its home here, that has this kernel descriptor; or null. One description
   // must have one home, or a drain would part its offsets.
   Stream find_file(JobId job, int descriptor, int flags);
+  // A real program here has locked the description of `file`, whose home is this node.
+  void note_lock(const Stream& file);
+  // For Pproc::finish. The exit is reported only when the homes know of the locked files that the job has
+  // closed here.
+  void watch_unlocks(JobId job);
   // An end of a kernel pipe, which must not block. Both ends have one home: `same_pipe` is a kernel
   // descriptor that it has, or -1 if there is none yet.
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);

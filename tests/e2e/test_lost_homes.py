@@ -1,4 +1,5 @@
 """Files and pipes whose home loses its power, on separate machines whose shared folder caches as NFS does."""
+from harness import eventually
 from rig import RigTest
 
 LOOP = 'while read -r frame; do echo $frame; [ $frame != 2 ] || read go <&3; done'
@@ -55,3 +56,27 @@ END
         self.assertEqual(locked.finish(), (1, "1\n"))
         self.assertEqual(locked_at_home.finish(), (1, "1\n"))
         self.assertEqual(local.finish(), (0, "137 killed for lost input\n"))
+
+    def test_the_loss_of_a_lock_is_told_though_its_holders_make_no_call_on_it(self):
+        # The lock is older than the file's home, on a file system whose locks the kernel does not list.
+        self.write("shot", """exec 9>shot.lock; flock 9; sleep 600 9>&- &
+            sh -c 'hostname; echo $$; read go' <&0 &
+            wait""")
+        client = self.start("run", "-c", "exec 3<&0; (migrate 4; exec bash shot <&3) & wait; :", node=1)
+        self.assertNotEqual(client.line(), "render4")
+        frame = int(client.line())
+        self.power_off(4)
+        eventually(lambda: self.rig.process(frame)["ppid"] == 1, "the script to be lost")
+        job = self.rig.process(frame)["job"]
+        eventually(lambda: "its lock" in str(self.rig.job(job)), "the notice")
+        self.rig.must("kill", "--job", job)
+        self.assertEqual(client.status(), 1)
+
+    def test_no_move_loses_a_lock_that_the_kernel_does_not_list(self):
+        holder = "import fcntl, os; f = open('held', 'w'); fcntl.flock(f, fcntl.LOCK_EX); print(os.getpid()); input(); fcntl.flock(f, fcntl.LOCK_UN); print(); input()"
+        client = self.start("run", "python3", "-uc", holder, node=1)
+        pid = int(client.line())
+        self.assertRan(self.rig.vp("migrate", pid, 2), 1, "", "holds a lock")
+        client.send("\n")
+        client.line()
+        self.assertRan(self.rig.vp("migrate", pid, 2), 0)

@@ -81,6 +81,9 @@ struct AdoptFile {
   int flags = 0;
 };
 
+struct NoteLock {
+  StreamKey file = 0;
+};
 struct AdoptPipe {
   using Answer = std::optional<Grant>;
   files::AdoptedFile end;

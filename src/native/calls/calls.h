@@ -88,13 +88,15 @@ Task read_at(Syscall& call);
 Task write_at(Syscall& call);
 Task lseek(Syscall& call);
 Task count_input(Syscall& call);
-Task flock(Syscall& call);
-bool is_record_lock(const Syscall& call);
-Task lock_record(Syscall& call);
 Task splice(Syscall& call, std::array<int, 2> descriptor_arguments);
 // Of a thread at a signal: its call shows as interrupted, though on Linux it would not have waited.
 bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers);
 bool is_short_write(const Tracee& tracee, const Registers& registers);
+
+// file_locks.cc
+Task flock(Syscall& call);
+bool is_record_lock(const Syscall& call);
+Task lock_record(Syscall& call);
 
 // distant.cc
 std::shared_ptr<Proxy> proxy_for(const Syscall& call, std::uint32_t type,

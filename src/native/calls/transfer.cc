@@ -1,9 +1,7 @@
 // Reads and writes on a proxy are made on its stream. Those on any other descriptor are left to the kernel.
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <linux/kcmp.h>
 #include <poll.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -88,18 +86,6 @@ std::shared_ptr<Proxy> file_proxy_in(const Syscall& call) {
   auto proxy = proxy_in(call);
   const std::uint32_t type = proxy ? call.process.services().streams.type_of(proxy->stream()) : 0;
   return type == S_IFREG || type == S_IFDIR ? proxy : nullptr;
-}
-
-// The stream whose home is the very description that the call names, if there is one.
-Stream file_at_home_in(const Syscall& call) {
-  RemoteStreams& streams = call.process.services().streams;
-  const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  if (!inode || inode->type != S_IFREG) return nullptr;
-  for (const int home : streams.homes()) {
-    if (syscall(SYS_kcmp, getpid(), call.tracee.tid(), KCMP_FILE, home, call.int_arg(0)) == 0)
-      return streams.find_file(home, fcntl(home, F_GETFL));
-  }
-  return nullptr;
 }
 
 bool has_offset(const Syscall& call) {
@@ -326,35 +312,6 @@ Task lseek(Syscall& call) {
   co_await call.perform(Io::seek(proxy->stream(), static_cast<std::int64_t>(call.arg(1)), call.int_arg(2)),
                         false, result);
   call.answer(result.error != 0 ? failure(result.error) : static_cast<long>(result.count));
-}
-
-// Left to the kernel, this would lock the proxy, and keep nobody out of the file. At the file's home it would
-// lock it unseen, and the loss of that lock would be silent.
-Task flock(Syscall& call) {
-  const auto proxy = file_proxy_in(call);
-  const Stream stream = proxy != nullptr ? proxy->stream() : file_at_home_in(call);
-  if (stream == nullptr) co_return;
-  Io io = Io::lock(stream, call.int_arg(1) & ~LOCK_NB);
-  if ((call.int_arg(1) & LOCK_NB) != 0) io = std::move(io).without_waiting();
-  IoResult result;
-  co_await call.perform(std::move(io), false, result);
-  call.answer(failure(result.error));
-}
-
-bool is_record_lock(const Syscall& call) {
-  return std::ranges::count(record_lock_commands, call.int_arg(1)) != 0;
-}
-
-// A record lock is the process's, and the file's home cannot hold one for it.
-Task lock_record(Syscall& call) {
-  if (const auto proxy = file_proxy_in(call))
-    co_return co_await go_home(call, proxy->stream(), ENOLCK, "take a record lock on a file");
-  if (call.int_arg(1) != F_GETLK && call.int_arg(1) != F_OFD_GETLK) co_return;
-  co_await call.run();
-  auto lock = call.tracee.load<struct flock>(call.arg(2));
-  if (call.result() != 0 || !lock || lock->l_type == F_UNLCK || lock->l_pid <= 0) co_return;
-  lock->l_pid = known_pid(call, lock->l_pid);
-  call.tracee.store(call.arg(2), *lock);
 }
 
 // Programs take EINVAL to mean that they should read and write instead.

@@ -166,6 +166,8 @@ bridge::AdoptFile::Answer JobAgent::on(const bridge::AdoptFile& question) {
   return grant(services_->streams.adopt(link_->job(), std::move(file), question.flags));
 }
 
+void JobAgent::on(const bridge::NoteLock& message) { services_->streams.note_lock(stream(message.file)); }
+
 bridge::AdoptPipe::Answer JobAgent::on(const bridge::AdoptPipe& question) {
   auto end = services_->files.adopt(*link_, question.end);
   if (question.side > Direction::out || !may_search()) return std::nullopt;

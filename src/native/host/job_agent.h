@@ -58,6 +58,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   void on(const bridge::PipeUsers& users);
 
   void on(const bridge::Probe& probe);
+  void on(const bridge::NoteLock& message);
   void on(const bridge::GiveBack& message);
   bridge::OfferPipe::Answer on(const bridge::OfferPipe& offer);
   bridge::OpenNull::Answer on(const bridge::OpenNull& question);

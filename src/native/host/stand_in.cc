@@ -261,7 +261,9 @@ bool StandIn::finish() {
   if (!is_gone_ || ios_->holds_up() || awaits_intake()) return false;
   if (!has_last_debt_) take_on_debt();
   has_last_debt_ = true;
-  return !services_->streams.holds_up_exit(*self_);
+  if (services_->streams.holds_up_exit(*self_)) return false;
+  services_->streams.watch_unlocks(self_->job().id);
+  return true;
 }
 
 // An agent that did not even end the program will not end its loan either.

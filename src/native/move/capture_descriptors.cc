@@ -69,16 +69,22 @@ void refuse_path_only(const Held& held) {
     throw Refusal(fmt::format("descriptor {} was opened with O_PATH", held.fd()));
 }
 
-Held look_at(pid_t pid, int fd) {
+Held look_at(const Process& process, int fd) {
+  const pid_t pid = process.real_pid();
   const std::string info = procfs::read(pid, fmt::format("fdinfo/{}", fd));
   const auto flags = static_cast<int>(procfs::field(info, "flags:", 8));
+  const procfs::Inode inode = procfs::inode_behind(pid, fd).value_or(procfs::Inode{});
+  const UnlistedLocks& unlisted = process.services().unlisted_locks;
+  const bool has_record_lock =
+      info.find(" POSIX ") != info.npos || info.find(" LEASE ") != info.npos || unlisted.has(inode, pid);
   return {.numbers = {fd},
-          .inode = procfs::inode_behind(pid, fd).value_or(procfs::Inode{}),
+          .inode = inode,
           .name = procfs::read_link(pid, fmt::format("fd/{}", fd)),
           .flags = flags & ~O_CLOEXEC,
           .offset = static_cast<std::int64_t>(procfs::field(info, "pos:")),
-          .is_locked = info.find("\nlock:") != info.npos,
-          .has_record_lock = info.find(" POSIX ") != info.npos || info.find(" LEASE ") != info.npos,
+          .is_locked = has_record_lock || info.find("\nlock:") != info.npos ||
+                       unlisted.has(inode, UnlistedLocks::open_file),
+          .has_record_lock = has_record_lock,
           .closes_on_exec = (flags & O_CLOEXEC) != 0};
 }
 
@@ -152,7 +158,7 @@ class Capture {
   }
 
   void list(int fd) {
-    const Held held = look_at(pid_, fd);
+    const Held held = look_at(process_, fd);
     if (held.closes_on_exec) image_.close_on_exec.push_back(fd);
     Descriptions& known = by_inode_[held.inode];
     const auto [place, outcome] = search(known, pid_, fd);
@@ -368,8 +374,9 @@ class Capture {
   }
 
   Stream export_description(const Held& held) {
-    if (held.stream != nullptr) return held.stream;
-    return adopt(RealFd::borrow(pid_, held.fd()), held);
+    Stream stream = held.stream != nullptr ? held.stream : adopt(RealFd::borrow(pid_, held.fd()), held);
+    if (held.is_locked) services_.streams.note_lock(stream);
+    return stream;
   }
 
   // The real pipe stays the pipe, and goes on serving those who stay.
@@ -470,7 +477,7 @@ std::string obstacle_among_descriptors(const Process& process) {
   for (const int fd : std::span(numbers).first(std::min(numbers.size(), most_glanced_at))) {
     const auto inode = procfs::inode_behind(pid, fd);
     if (!inode || inode->type == S_IFIFO || process.services().proxies.find(*inode) != nullptr) continue;
-    const Held held = look_at(pid, fd);
+    const Held held = look_at(process, fd);
     if (held.inode != *inode || held.name.empty()) continue;  // It has been closed meanwhile.
     std::string obstacle = obstacle_in(held);
     if (!obstacle.empty() && !may_go_along(process, held)) return obstacle;

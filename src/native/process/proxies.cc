@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <termios.h>
 
+#include "native/remote/streams.h"
+
 namespace vproc::native {
 namespace {
 
@@ -91,6 +93,20 @@ void Proxies::await_last_close(const std::shared_ptr<Proxy>& proxy) {
     by_inode_.erase(proxy->inode());
   };
   proxy->our_end_.async_wait(proxy->our_end_.wait_error, on_hang_up);
+}
+
+void Proxies::drop_closed_files() {
+  std::vector<procfs::Inode> inodes;
+  std::vector<pollfd> ends;
+  for (const auto& [inode, proxy] : by_inode_) {
+    if (RemoteStreams::type_of(proxy->stream()) != S_IFREG) continue;
+    inodes.push_back(inode);
+    ends.push_back({.fd = proxy->our_end_.native_handle()});
+  }
+  if (ends.empty() || poll(ends.data(), ends.size(), 0) <= 0) return;
+  for (std::size_t i = 0; i < ends.size(); ++i) {
+    if (ends[i].revents != 0) by_stream_.erase(by_inode_.extract(inodes[i]).mapped()->stream().get());
+  }
 }
 
 std::shared_ptr<Proxy> Proxies::find(const procfs::Inode& inode) const {

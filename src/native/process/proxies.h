@@ -63,6 +63,8 @@ class Proxies {
   std::shared_ptr<Proxy> find(const procfs::Inode& inode) const;
   std::shared_ptr<Proxy> behind(pid_t tid, int fd) const;
   std::shared_ptr<Proxy> terminal() const;
+  // At once, rather than when the event loop comes to them: those of regular files that no program has open.
+  void drop_closed_files();
 
  private:
   void await_last_close(const std::shared_ptr<Proxy>& proxy);

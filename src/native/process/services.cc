@@ -107,6 +107,18 @@ std::shared_ptr<void> Services::make_token(std::function<void()> then) {
   return {this, [&loop = agent.loop(), call](const void*) { boost::asio::post(loop, call); }};
 }
 
+std::set<procfs::Inode> Services::open_files() const {
+  std::set<procfs::Inode> files;
+  for (const auto& [self, process] : processes) {
+    if (!process->is_running()) continue;
+    const pid_t tid = process->threads().back()->tracee.tid();
+    for (const int fd : procfs::numbers_in(tid, "fd")) {
+      if (const auto file = procfs::inode_behind(tid, fd)) files.insert(*file);
+    }
+  }
+  return files;
+}
+
 void Services::turn_soon() {
   if (!std::exchange(will_turn_, true)) boost::asio::post(agent.loop(), lifetime_.guard([this] { turn(); }));
 }

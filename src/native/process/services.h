@@ -13,6 +13,7 @@
 #include "native/process/outflow.h"
 #include "native/process/pid_files.h"
 #include "native/process/proxies.h"
+#include "native/process/unlisted_locks.h"
 #include "native/remote/remote_vproc.h"
 #include "native/remote/streams.h"
 #include "native/trace/tracer.h"
@@ -52,6 +53,7 @@ struct Services {
   PidFiles pid_files{agent, daemon};
   Outflow outflow{*this};
   Inflow inflow{*this};
+  UnlistedLocks unlisted_locks{timers, [this] { return open_files(); }};
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
   bool may_copy_ahead = false;
@@ -64,6 +66,7 @@ struct Services {
   template <class Message>
   auto to_process();
   void find_users(const bridge::FindPipeUsers& question);
+  std::set<procfs::Inode> open_files() const;
   void turn_soon();
   void turn();
   void set_alarm();

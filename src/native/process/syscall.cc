@@ -86,6 +86,17 @@ void Syscall::doze() {
   start();
 }
 
+Task Syscall::await(std::function<void(std::function<void()> done)> start) {
+  const auto is_done = std::make_shared<bool>(false);
+  start([weak = std::weak_ptr(is_done), &waiter = self] {
+    const auto still_wanted = weak.lock();
+    if (still_wanted == nullptr) return;
+    *still_wanted = true;
+    waiter.wake();
+  });
+  while (!*is_done) co_await changed();
+}
+
 Task Syscall::ask(std::function<void()> start_call, Vproc::CallResult* reply) {
   while (!process.can_ask()) co_await changed();
   const auto slot = process.ask(start_call);

@@ -77,6 +77,8 @@ class Syscall {
   void doze();
   bool was_interrupted() const { return state_ == State::returned; }
 
+  // Waits until `start` has had its argument called, from the event loop. The thread stays stopped.
+  Task await(std::function<void(std::function<void()> done)> start);
   // Makes a Vproc call, when no other is outstanding. Answers 0 or its error.
   Task ask(std::function<void()> start_call, Vproc::CallResult* reply = nullptr);
   // Runs `io` until it ends, a signal comes, or it is set aside as the thread's `unanswered`. Answers

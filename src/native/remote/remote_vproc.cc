@@ -165,6 +165,7 @@ bool RemoteVproc::finish() {
     return false;
   }
   process_.reset();
+  services_.proxies.drop_closed_files();  // A lock must be free by the time that the exit is reported.
   services_.daemon.tell(bridge::Finished{key_});
   return true;
 }

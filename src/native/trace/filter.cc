@@ -100,7 +100,7 @@ void trap_processes(Rules& rules) {
   rules.trap({SYS_clock_nanosleep}, {int_is(1, 0)});  // Not until a given time.
   rules.ask(std::array{SYS_rt_sigaction}, {is_set(1), has_no_pass});
   rules.trap({SYS_signalfd, SYS_signalfd4});
-  for (const int command : {F_SETOWN, F_SETOWN_EX, F_GETOWN, F_GETOWN_EX, F_GETLK, F_OFD_GETLK}) {
+  for (const int command : {F_SETOWN, F_SETOWN_EX, F_GETOWN, F_GETOWN_EX}) {
     rules.trap({SYS_fcntl}, {int_is(1, command)});
   }
   for (const int request : {TIOCGPGRP, TIOCSPGRP, TIOCGSID, TIOCSCTTY, FIOSETOWN, SIOCSPGRP}) {
@@ -122,6 +122,7 @@ void trap_processes(Rules& rules) {
 // For the mutexes that name their owner, and the locks that a file's home must know of.
 void trap_locks(Rules& rules) {
   rules.trap({SYS_flock});
+  for (const int command : record_lock_commands) rules.trap({SYS_fcntl}, {int_is(1, command)});
   for (const unsigned operation : {FUTEX_LOCK_PI, FUTEX_LOCK_PI2, FUTEX_TRYLOCK_PI, FUTEX_UNLOCK_PI,
                                    FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI}) {
     rules.trap({SYS_futex}, {{1, SCMP_CMP_MASKED_EQ, static_cast<std::uint32_t>(FUTEX_CMD_MASK), operation}});
@@ -163,7 +164,6 @@ void trap_streams(Rules& rules, const Traps& traps) {
   rules.trap({SYS_sendmsg}, {has_no_pass});
   rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
   rules.trap({SYS_fcntl}, {int_is(1, F_SETPIPE_SZ)});
-  for (const int command : record_lock_commands) rules.trap({SYS_fcntl}, {int_is(1, command)});
 }
 
 void trap_distant(Rules& rules, const DistantKinds& held) {

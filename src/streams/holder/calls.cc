@@ -272,6 +272,10 @@ void Calls::retry_soon(Call& call) {
   fifo_timer_.set_within(std::min<Duration>(++call.retries * 200us, 50ms));
 }
 
+void Calls::tell_of_damage(JobId job) {
+  notify_(job, {"an open file failed: its lock, or bytes written to it, were lost with a node", true});
+}
+
 // Most readers take any error for the end of their input, and would succeed with part of it. Many writers
 // look at no error, and count on SIGPIPE to end them.
 bool Calls::survives_loss(Call& call, Vproc& self) {
@@ -288,7 +292,7 @@ bool Calls::survives_loss(Call& call, Vproc& self) {
   const bool reads =
       call.operation<Read>() != nullptr || (on_file != nullptr && on_file->kind == FileCall::Kind::read);
   if (error == damaged_file) {
-    notify_(job, {"an open file failed: its lock, or bytes written to it, were lost with a node", true});
+    tell_of_damage(job);
     error = EIO;
   } else if (reads) {
     if (!self.must_yield()) notify_(job, {"a process was killed for lost input, after node failure", false});
@@ -308,6 +312,9 @@ bool Calls::survives_loss(Call& call, Vproc& self) {
 
 void Calls::conclude(Call& call, Vproc& self) {
   IoResult& result = call.result;
+  if (call.operation<Lock>() != nullptr && result.error == 0 &&
+      call.stream->kind() == Description::Kind::file)
+    static_cast<Holding&>(*call.stream).reference.is_locked = true;
   if (call.task.opening) {
     if (result.error == 0) result.stream = call.stream;
     if (result.error == ENOTTY) result.error = ENXIO;

@@ -19,6 +19,7 @@ class Calls {
   // True once the call has its result.
   bool advance(const std::shared_ptr<Call>& call, Vproc& self);
   void lose_patience(const std::shared_ptr<Call>& call);  // As Streams::lose_patience.
+  void tell_of_damage(JobId job);                         // To one of its files, by the death of a home.
 
  private:
   bool step(const std::shared_ptr<Call>& call, Vproc& self);

@@ -97,6 +97,7 @@ Stream Holdings::share(const Reference& reference) {
   Holding* known = find(reference.end);
   auto holding = known != nullptr ? known->shared_from_this() : std::make_shared<Holding>(*this, reference);
   holding->may_close = false;
+  holding->reference.is_locked |= reference.is_locked;
   if (known == nullptr) send_hold(holding->hold = next_ticket_++, *holding);
   if (watched_ && holds_.contains(holding->hold)) watched_->push_back(holding->hold);
   return holding;
@@ -152,9 +153,16 @@ void Holdings::close_after(Debt debt, std::shared_ptr<Holding> holding, std::sha
   closed(end);
 }
 
-// Whoever has waited for a pipe's last reader, and then writes, must get SIGPIPE.
+// Whoever has waited for a pipe's last reader, and then writes, must get SIGPIPE. Whoever has waited for
+// a lock's last holder must find it free.
 void Holdings::close(const Reference& reference) {
   const Incarnation home = reference.address.home;
+  if (reference.is_locked && home != roster_.self() && roster_.is_alive(home)) {
+    const Ticket ticket = next_ticket_++;
+    if (watched_) watched_->push_back(ticket);
+    holds_[ticket] = {.end = reference.end, .home = home, .unlocks_for = reference.job};
+    return post_.send(home, Release{reference.end, ticket});
+  }
   const bool is_reader = reference.type == S_IFIFO && reference.readable;
   if (!watched_ || !is_reader || !roster_.is_alive(home)) return send_release(reference.end, home);
   const auto pipe = home == roster_.self() ? homes_.find(reference.end.stream) : nullptr;
@@ -217,6 +225,12 @@ KernelHooks::Confirm Holdings::watch(const std::function<void()>& action) {
     }
     confirm(tickets, one_less);
   };
+}
+
+void Holdings::watch_unlocks(JobId job) {
+  for (const auto& [ticket, hold] : holds_) {
+    if (watched_ && hold.unlocks_for == job) watched_->push_back(ticket);
+  }
 }
 
 void Holdings::confirm(const std::vector<Ticket>& tickets, std::function<void()> done) {
@@ -414,6 +428,7 @@ void Holdings::on_lost(const Lost& lost) {
   Holding* holding = find(lost.end);
   if (holding == nullptr || holding->reference.failure != 0) return;
   holding->reference.failure = lost.error == damaged_file ? damaged_file : lost_stream;
+  if (lost.error == damaged_file) on_damaged(holding->reference.job);
   holding->waiters.wake_all();
   resume_requests(*holding);
 }

@@ -21,8 +21,9 @@ struct Reference {
   bool is_file = false;
   bool readable = false, writable = false;
   JobId job;
-  int failure = 0;   // Unless 0, lost_stream or damaged_file: every call fails.
-  std::string path;  // By which a file was opened.
+  int failure = 0;         // Unless 0, lost_stream or damaged_file: every call fails.
+  bool is_locked = false;  // Or once was, as far as this node knows.
+  std::string path;        // By which a file was opened.
 };
 
 // A node's share of one end. A home counts nodes, not processes, so fork, dup and most closes send nothing.
@@ -66,6 +67,9 @@ class Holdings {
   using OnLoan = std::function<void(JobId, std::shared_ptr<Holding>, const Answer&)>;
   void on_loan(OnLoan handler) { loan_ = std::move(handler); }
 
+  // A process that only holds a lock makes no call that could tell it of the loss.
+  std::function<void(JobId)> on_damaged = [](JobId) {};
+
   // For an end that has just been made here, and so already counts this node.
   Stream add(Reference reference);
   // For an end that a process has brought with it.
@@ -73,6 +77,7 @@ class Holdings {
   Stream share_here(Reference reference, std::uint32_t moves);  // Its home is this node.
   // KernelHooks::watch_holdings.
   KernelHooks::Confirm watch(const std::function<void()>& action);
+  void watch_unlocks(JobId job);  // See Streams::watch_unlocks.
 
   // `call` is on a Holding. If it is told to wait, it joins `waiters`.
   void ask(const std::shared_ptr<Call>& call, Waiters& waiters);
@@ -102,6 +107,7 @@ class Holdings {
     End end;
     Incarnation home;
     std::vector<std::function<void()>> on_answer;
+    std::optional<JobId> unlocks_for;  // It is the release of a locked file.
   };
 
   struct LateClose {  // One that an exit waits for.

@@ -43,9 +43,9 @@ struct PipeExposure {
 struct OpenFile {
   std::shared_ptr<File> file;  // Null until an inherited file has been opened again.
   Job job;
-  std::string path;        // For people.
-  int immovable = 0;       // The errno with which the last attempt to move it failed.
-  bool is_locked = false;  // By a call of ours. The kernel does not list the locks of every file system.
+  std::string path;               // For people.
+  int immovable = 0;              // The errno with which the last attempt to move it failed.
+  bool is_locked = false;         // The kernel does not list the locks of every file system.
   std::uint32_t reads_ahead = 0;  // Blocks that are not yet used up or put back: see ReadAhead.
   bool is_fetching = false;
   FileRecord record;

@@ -1,0 +1,108 @@
+// flock and record locks. A move must not lose one, and the home of a shared file must know of one.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/kcmp.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include "native/calls/calls.h"
+#include "native/process/process.h"
+#include "native/trace/filter.h"
+
+namespace vproc::native::calls {
+namespace {
+
+std::shared_ptr<Proxy> file_proxy_in(const Syscall& call) {
+  auto proxy = proxy_for(call, S_IFREG);
+  return proxy != nullptr ? proxy : proxy_for(call, S_IFDIR);
+}
+
+// The stream whose home is the very description that the call names, if there is one.
+Stream file_at_home_in(const Syscall& call) {
+  RemoteStreams& streams = call.process.services().streams;
+  const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (!inode || inode->type != S_IFREG) return nullptr;
+  for (const int home : streams.homes()) {
+    if (syscall(SYS_kcmp, getpid(), call.tracee.tid(), KCMP_FILE, home, call.int_arg(0)) == 0)
+      return streams.find_file(home, fcntl(home, F_GETFL));
+  }
+  return nullptr;
+}
+
+struct Change {
+  enum class Kind : std::uint8_t { lock_all, lock_some, unlock_all };  // The first keeps everybody else out.
+  Kind kind;
+  pid_t owner;
+};
+
+// Lets the kernel make the call, and notes a lock that /proc will not show.
+Task change_lock(Syscall& call, Change change) {
+  UnlistedLocks& unlisted = call.process.services().unlisted_locks;
+  const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (!file || !unlisted.may_hide_locks(*file)) co_return;
+  if (change.kind == Change::Kind::unlock_all) co_return unlisted.give_up(*file, change.owner);
+  co_await call.run();
+  if (call.result() != 0) co_return;
+  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
+  if (info.find("\nlock:") != info.npos) co_return unlisted.on_listed(*file);
+  unlisted.add(*file, change.owner, change.kind == Change::Kind::lock_all);
+}
+
+Task test_record_lock(Syscall& call) {
+  co_await call.run();
+  auto lock = call.tracee.load<struct flock>(call.arg(2));
+  if (call.result() != 0 || !lock || lock->l_type == F_UNLCK || lock->l_pid <= 0) co_return;
+  lock->l_pid = known_pid(call, lock->l_pid);
+  call.tracee.store(call.arg(2), *lock);
+}
+
+}  // namespace
+
+// Left to the kernel, this would lock the proxy, and keep nobody out of the file. At the file's home it would
+// lock it unseen, and the loss of that lock would be silent.
+Task flock(Syscall& call) {
+  const int how = call.int_arg(1) & ~LOCK_NB;
+  const auto proxy = file_proxy_in(call);
+  const Stream stream = proxy != nullptr ? proxy->stream() : file_at_home_in(call);
+  if (stream != nullptr) {
+    Io io = Io::lock(stream, how);
+    if (how != call.int_arg(1)) io = std::move(io).without_waiting();
+    IoResult result;
+    co_await call.perform(std::move(io), false, result);
+    co_return call.answer(result.error == EINTR ? restart_if_asked : -result.error);
+  }
+  // The agent may be closing a locked file whose last holder has ended.
+  co_await call.await(
+      [&](std::function<void()> done) { call.process.services().streams.after_closes(std::move(done)); });
+  Change change{Change::Kind::lock_some, UnlistedLocks::open_file};
+  if (how == LOCK_EX) change.kind = Change::Kind::lock_all;
+  if (how == LOCK_UN) change.kind = Change::Kind::unlock_all;
+  co_await change_lock(call, change);
+}
+
+bool is_record_lock(const Syscall& call) {
+  return std::ranges::count(record_lock_commands, call.int_arg(1)) != 0;
+}
+
+// The file's home cannot hold a record lock for a process. One that is the process's own ends with it, so a
+// home need only know of those that are the open file's.
+Task lock_record(Syscall& call) {
+  if (const auto proxy = file_proxy_in(call))
+    co_return co_await go_home(call, proxy->stream(), ENOLCK, "take a record lock on a file");
+  const int command = call.int_arg(1);
+  if (command == F_GETLK || command == F_OFD_GETLK) co_return co_await test_record_lock(call);
+  const auto lock = call.tracee.load<struct flock>(call.arg(2));
+  if (!lock) co_return;
+  const bool is_whole = lock->l_whence == SEEK_SET && lock->l_start == 0 && lock->l_len == 0;
+  if (lock->l_type == F_UNLCK && !is_whole) co_return;
+  const bool is_files = command == F_OFD_SETLK || command == F_OFD_SETLKW;
+  Change change{Change::Kind::lock_some, is_files ? UnlistedLocks::open_file : call.process.real_pid()};
+  if (is_whole && lock->l_type == F_WRLCK) change.kind = Change::Kind::lock_all;
+  if (lock->l_type == F_UNLCK) change.kind = Change::Kind::unlock_all;
+  if (const Stream stream = is_files && lock->l_type != F_UNLCK ? file_at_home_in(call) : nullptr)
+    call.process.services().streams.note_lock(stream);
+  co_await change_lock(call, change);
+}
+
+}  // namespace vproc::native::calls
