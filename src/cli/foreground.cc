@@ -113,7 +113,7 @@ void Foreground::on_event(const client::JobEvent& event) {
   std::visit(Overloaded{[this](const client::Attached& attached) { on_attached(attached); },
                         [this](const client::StreamFrame& frame) {
                           if (!streams_.receive(frame.bytes)) status_ = complain(final_no, "damaged output");
-                          if (shell_is_reading() && streams_.is_input_awaited()) relay_.drop_kept_stop();
+
                           relay_.send_kept_stop();
                           if (keys_ == Keys::line_editor) leave_if_shell_has_ended();
                         },
@@ -198,16 +198,18 @@ void Foreground::take(const Notices& notices) {
   }
 }
 
-bool Foreground::shell_is_reading() const {
+bool Foreground::leader_has_terminal() const {
   const auto group = streams_.foreground();
-  return keys_ == Keys::line_editor && !status_ && group && job_ && group->number == job_->number;
+  return !status_ && group && job_ && group->number == job_->number;
 }
+
+bool Foreground::shell_is_reading() const { return keys_ == Keys::line_editor && leader_has_terminal(); }
 
 // The shell is acting on a line, and the command that the user means to stop cannot take the signal yet. On
 // one machine that lasts microseconds, but here it takes round trips.
 bool Foreground::is_handing_over() const {
   if (keys_ == Keys::whole_job) return false;
-  return streams_.awaits_continue() || (shell_is_reading() && !streams_.is_input_awaited());
+  return streams_.awaits_continue() || (leader_has_terminal() && !streams_.is_input_awaited());
 }
 
 std::optional<Pgid> Foreground::offer_to_foreground(int signal) {

@@ -41,6 +41,7 @@ class Foreground {
   void change_node(std::function<void()> then);
   void take(const Notices& notices);
   bool is_handing_over() const;
+  bool leader_has_terminal() const;
   bool shell_is_reading() const;
   std::optional<Pgid> offer_to_foreground(int signal);
   void on_interrupt();

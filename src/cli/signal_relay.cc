@@ -83,7 +83,7 @@ void SignalRelay::take(int signal, bool from_terminal) {
   if (!job_ && ends) hooks_.interrupted();
   if (!job_) return hold(signal);
   if (signal == SIGTERM || signal == SIGHUP) return interrupt(signal);
-  if (signal == SIGTSTP && hooks_.would_lose_stop()) {
+  if (signal == SIGTSTP && !has_kept_stop_ && hooks_.would_lose_stop()) {
     has_kept_stop_ = true;
     return;
   }

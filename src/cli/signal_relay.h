@@ -17,7 +17,7 @@ class SignalRelay {
   struct Hooks {
     // Offers a terminal's signal to the job's foreground group. Empty if it is for the whole job.
     std::function<std::optional<Pgid>(int signal)> foreground;
-    // Whether a Ctrl-Z would be lost just now. It is then kept, until `send_kept_stop` or `drop_kept_stop`.
+    // Whether a Ctrl-Z would be lost just now. It is then kept, until `send_kept_stop`. Another goes at once.
     std::function<bool()> would_lose_stop;
     std::function<void()> interrupted;          // At each INT, TERM or HUP for the whole job.
     std::function<void(bool)> suspending;       // From a Ctrl-Z, until vp stops or need no longer.
@@ -32,7 +32,6 @@ class SignalRelay {
   // The node that kept the grace is lost, so the new one must keep it.
   void on_reconnect();
   void send_kept_stop();  // Unless it would still be lost.
-  void drop_kept_stop() { has_kept_stop_ = false; }
   void on_out_of_touch();
   void on_job_ended();
   bool is_suspending() const { return suspension_.has_value(); }

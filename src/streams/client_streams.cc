@@ -197,7 +197,8 @@ class ClientStreams::Home {
     if (std::holds_alternative<Read>(op)) return true;
     if (request.user->ignores_ttou) return false;
     if (std::holds_alternative<Write>(op)) return (devices_.modes().local & TOSTOP) != 0;
-    return std::holds_alternative<SetForeground>(op) || std::holds_alternative<SetModes>(op);
+    if (const auto* set = std::get_if<SetForeground>(&op)) return set->step != ForegroundStep::after_continue;
+    return std::holds_alternative<SetModes>(op);
   }
 
   // Invariant: only a terminal is read ahead, and by one line. What is lent is only looked at. What the job

@@ -150,6 +150,9 @@ class EarlyCtrlZ(ClusterTest):
         self.tty.expect("Stopped")
         self.prompt()
 
+    def stop_a_new_command(self):
+        self.stop_after("sleep 1000", lambda press: press())
+
     def test_it_is_not_lost_after_fg(self):
         self.open()
         self.addCleanup(self.tty.hang_up)
@@ -159,7 +162,21 @@ class EarlyCtrlZ(ClusterTest):
             press()
             self.cluster.admin("resume", *range(1, self.nodes + 1))
 
-        self.stop_after("sleep 1000", lambda press: press())
+        self.stop_a_new_command()
         for microseconds in range(0, 3000, 20):
             self.stop_after("fg", lambda press: (time.sleep(microseconds / 1e6), press()))
         self.stop_after("fg", in_a_pause)
+
+
+class EarlyCtrlZUnderBash(EarlyCtrlZ):
+    def open(self):
+        self.tty = self.terminal(VP, "run", "bash", "--norc", PS1="ready> ")
+        self.prompt()
+
+    def stop_a_new_command(self):
+        """As on Linux, a child of bash's ignores the key until it has begun."""
+        self.tty.type("sh -c 'echo $((6 * 7)); exec sleep 1000'\n")
+        self.tty.expect("42\n")
+        self.tty.type(CTRL_Z)
+        self.tty.expect("Stopped")
+        self.prompt()

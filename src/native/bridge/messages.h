@@ -113,6 +113,7 @@ struct Lock {
 struct GetTerminal {};
 struct SetForeground {
   std::uint32_t group = 0;
+  ForegroundStep step = ForegroundStep::only;
 };
 struct SetModes {
   TerminalModes modes;

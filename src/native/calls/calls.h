@@ -135,6 +135,7 @@ Task resize_pipe(Syscall& call);
 
 // terminal.cc
 Task ioctl(Syscall& call);
+Task finish_handing_over(Syscall& call);  // Answers nothing.
 Task open(Syscall& call, int path_index);
 
 }  // namespace vproc::native::calls

@@ -72,6 +72,10 @@ rusage plus(rusage used, const Usage& more) {
 
 // Leaves `child` empty after an error, which it answers, or if there is nothing to report yet.
 Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>& child) {
+  if (call.process.accounts.is_handing_over && (options & WNOHANG) == 0) {
+    co_await finish_handing_over(call);
+    co_return call.restart();
+  }
   what.continued = (options & WCONTINUED) != 0;
   what.stopped = (options & WSTOPPED) != 0;
   Result<std::optional<Waited>> found;
@@ -84,6 +88,7 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   }
   if (!found) co_return call.fail(errno_for(found.error()));
   child = *found;
+  call.process.accounts.has_seen_child_stop |= child && child->status.kind == Status::Kind::stopped;
   call.answer(child || (options & WNOHANG) != 0 ? 0 : restart_if_asked);
   if (!child || !child->status.is_final()) co_return;
   call.process.services().pid_files.on_ended(child->pid);

@@ -35,7 +35,12 @@ Io request_for(const Syscall& call, const Stream& terminal) {
     }
     case TIOCSPGRP: {
       const auto group = call.tracee.load<std::uint32_t>(argument);
-      return group ? Io::set_foreground(terminal, *group) : Io();
+      if (!group) return {};
+      Accounts& accounts = call.process.accounts;
+      accounts.is_handing_over = accounts.has_seen_child_stop && *group != call.self.pgid().number;
+      return Io::set_foreground(
+          terminal, *group,
+          accounts.is_handing_over ? ForegroundStep::before_continue : ForegroundStep::only);
     }
     default: return Io::get_terminal(terminal);
   }
@@ -84,6 +89,16 @@ Task ioctl(Syscall& call) {
   co_await call.perform(std::move(io), true, result);
   if (result.error != 0) co_return call.answer(result.error == EINTR ? restart_if_asked : -result.error);
   report(call, result.terminal);
+}
+
+// A real shell does not say that it has done with `fg`. Its SIGCONT shows that, or else its next wait.
+Task finish_handing_over(Syscall& call) {
+  const auto terminal = call.process.services().proxies.terminal();
+  IoResult result;
+  if (terminal != nullptr)
+    co_await call.perform(Io::set_foreground(terminal->stream(), 0, ForegroundStep::after_continue), true,
+                          result);
+  call.process.accounts.is_handing_over = result.error == EINTR;
 }
 
 Task open(Syscall& call, int path_index) {

@@ -22,7 +22,7 @@ Io make_io(const Stream& stream, bridge::IoRequest request) {
                  [&](io::Lock& op) { return Io::lock(stream, op.how); },
                  [&](FileCall& op) { return Io::on_file(stream, std::move(op)); },
                  [&](io::GetTerminal&) { return Io::get_terminal(stream); },
-                 [&](io::SetForeground& op) { return Io::set_foreground(stream, op.group); },
+                 [&](io::SetForeground& op) { return Io::set_foreground(stream, op.group, op.step); },
                  [&](io::SetModes& op) { return Io::set_modes(stream, op.modes, op.discard_input); },
                  [&](io::SetWindow& op) { return Io::set_window(stream, op.window); }},
       request.operation);

@@ -83,7 +83,9 @@ struct Accounts {
   Usage before_moves, children;
   int parent_death_signal = 0;
   bool is_subreaper = false;
-  bool has_set_timer = false;  // Of a kind that outlives an exec, and that a placement would lose.
+  bool has_seen_child_stop = false;
+  bool is_handing_over = false;  // It has given the terminal to a group that it may be about to continue.
+  bool has_set_timer = false;    // Of a kind that outlives an exec, and that a placement would lose.
   std::map<int, FastTimer> fast_timers;
   std::uint64_t copied_again = 0;    // Bytes that its last move sent twice.
   std::uint64_t nameless_bytes = 0;  // That it sent of nameless files.
