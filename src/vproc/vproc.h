@@ -94,6 +94,7 @@ class Vproc {
     std::optional<Error> error;
     std::string reason;                       // migrate
     std::uint32_t pgid = 0, sid = 0;          // inspect
+    bool is_zombie = false;                   // inspect
     std::uint32_t ppid = 0;                   // ask_for_ppid
     bool orphaned = false;                    // ask_if_orphaned
     std::map<std::uint32_t, Error> failures;  // kill_each, by PID

@@ -1,5 +1,7 @@
 """The less common system calls give the answers that Linux gives."""
+import errno
 import os
+import select
 import shutil
 import signal
 import socket
@@ -124,6 +126,36 @@ class ParentsNodeFails(ProgramTest):
         client = Answers.launch_orphan(self, 4)
         self.cluster.admin("kill", 4)
         client.expect("SIGUSR1 1\n")
+
+
+class OwnersNodeFails(ProgramTest):
+    nodes = 4
+
+    def test_a_robust_mutex_is_handed_on_when_its_owner_dies_with_its_daemon(self):
+        self.write("mutex.py", """
+import ctypes, mmap, sys, time
+libc, (role, inherits) = ctypes.CDLL(None), sys.argv[1:]
+with open("mutex" + inherits, "a+b") as file:
+    file.truncate(64)
+    mutex = (ctypes.c_char * 64).from_buffer(mmap.mmap(file.fileno(), 64))
+if role == "owner":
+    kind = ctypes.create_string_buffer(8)
+    libc.pthread_mutexattr_setpshared(kind, 1), libc.pthread_mutexattr_setrobust(kind, 1)
+    libc.pthread_mutexattr_setprotocol(kind, int(inherits))
+    libc.pthread_mutex_init(mutex, kind)
+print("locking", flush=True)
+print(libc.pthread_mutex_lock(mutex), flush=True)
+time.sleep(600 if role == "owner" else 0)
+""")
+        # The owners' parents never wait, so they stay zombies.
+        for inherits in "01":
+            self.job(f"(migrate 4; exec {PYTHON} mutex.py owner {inherits}) & exec sleep 600", "--place", "here", node=1).expect("^0\n")
+        waiters = [self.start("run", "--place", "here", PYTHON, "mutex.py", "waiter", inherits, node=2) for inherits in "01"]
+        for waiter in waiters:
+            waiter.expect("locking\n")
+        self.assertEqual(select.select([waiter.fd for waiter in waiters], [], [], 1)[0], [], "a living owner's mutex was taken")
+        self.cluster.admin("kill", 4)
+        self.assertEqual([waiter.finish() for waiter in waiters], [(0, f"{errno.EOWNERDEAD}\n")] * 2)
 
 
 class Refusals(ProgramTest):

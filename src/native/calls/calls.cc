@@ -76,7 +76,7 @@ Task handle(Syscall& call) {
       if (call.int_arg(1) == F_GETFL || call.int_arg(1) == F_SETFL) return status_flags(call);
       return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
-    case SYS_futex: return pi_futex(call);
+    case SYS_futex: return futex(call);
     case SYS_madvise: return note_advice(call);
     case SYS_mmap: return (call.int_arg(3) & MAP_TYPE) == map_droppable ? note_advice(call) : map(call);
     case SYS_shmat: return share_memory(call);

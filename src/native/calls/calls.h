@@ -50,7 +50,7 @@ Task with_cpu_clock(Syscall& call);
 Task owner_of_file(Syscall& call);
 
 // locks.cc
-Task pi_futex(Syscall& call);
+Task futex(Syscall& call);
 Task share_memory(Syscall& call);
 Task exec(Syscall& call);
 

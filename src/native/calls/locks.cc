@@ -17,7 +17,7 @@
 // its unlock comes here too, and wakes the next.
 asm(R"(
   .pushsection .rodata
-  .globl vproc_pi_futex, vproc_pi_futex_end
+  .globl vproc_pi_futex, vproc_abandon_mutex, vproc_pi_futex_end
   .set .Lwaiters, 0x80000000
   .set .Lowner, 0x3fffffff
   .set .Lfutex, 202
@@ -111,16 +111,25 @@ vproc_pi_futex:
   .endr
   lea 128(%rsp), %rsp
   jmp *%rcx
+
+vproc_abandon_mutex:        # In place of a futex wait, whose word names a dead owner.
+  mov %edx, %eax
+  mov $0xc0000000, %r11d    # FUTEX_WAITERS | FUTEX_OWNER_DIED
+  lock cmpxchg %r11d, (%rdi)
+  xor %eax, %eax
+  jmp *%rcx
 vproc_pi_futex_end:
   .popsection
 )");
-extern "C" const char vproc_pi_futex[], vproc_pi_futex_end[];
+extern "C" const char vproc_pi_futex[], vproc_abandon_mutex[], vproc_pi_futex_end[];
 
 namespace vproc::native::calls {
 namespace {
 
 static_assert(SYS_futex == 202 && FUTEX_TID_MASK == 0x3fffffff && EDEADLK == 35,
               "the routine relies on these");
+
+constexpr Duration owner_patience = 250ms;
 
 std::string_view routine() { return {vproc_pi_futex, vproc_pi_futex_end}; }
 
@@ -142,10 +151,46 @@ Task map_routine(Syscall& call) {
   call.restart();
 }
 
+bool runs_here(const Syscall& call, std::uint32_t pid) {
+  return std::ranges::any_of(call.process.services().processes, [pid](const auto& entry) {
+    return entry.first->pid().number == pid && entry.second->is_running();
+  });
+}
+
+// We mark a dying owner's robust mutexes ourselves, but it may die with its agent, or skip its last stop. So
+// a waiter looks now and then whether the owner lives. Any futex wait may return early. An owner that is not
+// a first thread has its real ID, and the kernel looks after it.
+Task await_owner(Syscall& call) {
+  const std::uint32_t owner = call.int_arg(2) & FUTEX_TID_MASK;
+  if (owner < lowest_pid || !RobustList::is_taking(call.tracee, call.arg(0))) co_return;
+  if (!has_routine(call)) co_return co_await map_routine(call);
+  const Timers& timers = call.process.services().timers;
+  const Instant until = timers.now() + owner_patience;
+  for (call.start(); call.is_running(); co_await call.changed()) {
+    if (timers.now() < until) {
+      call.process.wake_within(until - timers.now());
+    } else {
+      call.tracee.interrupt();
+    }
+  }
+  const long result = is_restart(call.result()) ? 0 : call.result();
+  Vproc::CallResult found;
+  if ((result == -ETIMEDOUT || timers.now() >= until) && !runs_here(call, owner))
+    co_await call.ask([&] { call.self.inspect(owner); }, &found);
+  if (found.error != Error::no_such_process && !found.is_zombie) co_return call.answer(result);
+  Registers registers = call.entry;
+  registers.set_call(Registers::no_call);
+  registers.rcx = call.entry.rip;
+  registers.rip = call.process.traits.pi_routine + (vproc_abandon_mutex - vproc_pi_futex);
+  call.tracee.set_registers(registers);
+  call.keep_registers();
+}
+
 }  // namespace
 
-Task pi_futex(Syscall& call) {
+Task futex(Syscall& call) {
   const int operation = call.int_arg(1) & FUTEX_CMD_MASK;
+  if (operation == FUTEX_WAIT || operation == FUTEX_WAIT_BITSET) co_return co_await await_owner(call);
   if (call.arg(0) % sizeof(std::uint32_t) != 0) co_return call.fail(EINVAL);
   const auto word = call.tracee.load<std::uint32_t>(call.arg(0));
   if (!word) co_return call.fail(EFAULT);

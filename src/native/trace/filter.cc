@@ -127,6 +127,11 @@ void trap_locks(Rules& rules) {
                                    FUTEX_WAIT_REQUEUE_PI, FUTEX_CMP_REQUEUE_PI}) {
     rules.trap({SYS_futex}, {{1, SCMP_CMP_MASKED_EQ, static_cast<std::uint32_t>(FUTEX_CMD_MASK), operation}});
   }
+  // A wait for a robust mutex is never private, and its word has the bit for waiters.
+  for (const unsigned operation : {FUTEX_WAIT, FUTEX_WAIT_BITSET}) {
+    rules.trap({SYS_futex}, {{1, SCMP_CMP_MASKED_EQ, ~std::uint32_t{FUTEX_CLOCK_REALTIME}, operation},
+                             {2, SCMP_CMP_MASKED_EQ, FUTEX_WAITERS, FUTEX_WAITERS}});
+  }
   constexpr scmp_arg_cmp is_shared{3, SCMP_CMP_MASKED_EQ, MAP_SHARED, MAP_SHARED};
   rules.trap({SYS_mmap}, {{2, SCMP_CMP_MASKED_EQ, PROT_WRITE, PROT_WRITE}, is_shared});
   rules.trap({SYS_mmap}, {int_is(2, PROT_NONE), is_shared});  // It is about to be made writable.

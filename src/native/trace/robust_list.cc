@@ -4,17 +4,24 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <bit>
+
 namespace vproc::native {
 namespace {
 
 constexpr Address pi_bit = 1;
 
+Address head_of(const Tracee& tracee) {
+  Address head = 0;
+  std::size_t size = 0;
+  return syscall(SYS_get_robust_list, tracee.tid(), &head, &size) == 0 ? head : 0;
+}
+
 }  // namespace
 
 RobustList::RobustList(const Tracee& tracee, std::uint32_t id) : tracee_(tracee), id_(id) {
-  Address head = 0;
-  std::size_t size = 0;
-  if (syscall(SYS_get_robust_list, tracee.tid(), &head, &size) != 0 || head == 0) return;
+  const Address head = head_of(tracee);
+  if (head == 0) return;
   const long word_offset = tracee.load<long>(head + offsetof(robust_list_head, futex_offset)).value_or(0);
   follow(head + offsetof(robust_list_head, list_op_pending), word_offset);
   Address link = head;
@@ -22,6 +29,11 @@ RobustList::RobustList(const Tracee& tracee, std::uint32_t id) : tracee_(tracee)
     if ((tracee.load<Address>(link).value_or(0) & ~pi_bit) == head) return;
     link = follow(link, word_offset);
   }
+}
+
+bool RobustList::is_taking(const Tracee& tracee, Address word) {
+  const auto head = tracee.load<robust_list_head>(head_of(tracee));
+  return head && (std::bit_cast<Address>(head->list_op_pending) & ~pi_bit) + head->futex_offset == word;
 }
 
 // Notes the mutex that the pointer at `link` leads to, and returns the address of that mutex's own link.

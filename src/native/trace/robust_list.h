@@ -13,6 +13,9 @@ class RobustList {
  public:
   RobustList(const Tracee& tracee, std::uint32_t id);
 
+  // Whether the thread is in the middle of locking the robust mutex that has this word.
+  static bool is_taking(const Tracee& tracee, Address word);
+
   bool is_empty() const { return owned_.empty() && pi_links_.empty(); }
   void show_to_kernel() const;
   // For a thread that lives on after all.

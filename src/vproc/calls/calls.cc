@@ -162,47 +162,48 @@ void Calls::run(Resident& caller) {
   const Pvproc& pv = caller.pv;
   const Finisher done = finisher_for(pv.pid, pv.calls);
   const RequestId id{std::uint64_t{pv.pid.number} << 32 | pv.pid.birth, pv.calls};
-  std::visit(Overloaded{
-                 [&](const Call::Signal& kill) {
-                   Kill request = kill.request;
-                   request.info = as_sent(caller, request.target, request.info);
-                   kills_.kill(id, request, [done](Result<> result) {
-                     done({result ? std::nullopt : std::optional(result.error())});
-                   });
-                 },
-                 [&](const Call::SignalEach& kill) { signal_each(caller, id, kill, done); },
-                 [&](const Call::SetGroup& change) {
-                   courier_.send(change.child, request::SetGroup{pv.calls, pv.sid, change.pgid},
-                                 [done](const request::Answer& answer, NodeId) { done({answer.error}); });
-                 },
-                 [&](const Call::Migrate& move) {
-                   migrate(move.process, {caller.job().uid, move.to}, [done](const MoveResult& result) {
-                     if (result) {
-                       done({});
-                     } else {
-                       done({result.error().error, result.error().reason});
-                     }
-                   });
-                 },
-                 [&](const Call::Inspect& query) {
-                   inspect(query.process, [done](const Result<ProcessRow>& row) {
-                     if (row) {
-                       done({.pgid = row->pgid, .sid = row->sid});
-                     } else {
-                       done({row.error()});
-                     }
-                   });
-                 },
-                 [&](const Call::AskForPpid&) {
-                   parents_.check_alive(pv.parent.pid, [done, parent = pv.parent.pid](bool alive) {
-                     done({.ppid = (alive ? parent : init_pid).number});
-                   });
-                 },
-                 [&](const Call::AskIfOrphaned&) {
-                   orphaned_groups_.ask(pv.pgid, [done](bool orphaned) { done({.orphaned = orphaned}); });
-                 },
-             },
-             call.what);
+  std::visit(
+      Overloaded{
+          [&](const Call::Signal& kill) {
+            Kill request = kill.request;
+            request.info = as_sent(caller, request.target, request.info);
+            kills_.kill(id, request, [done](Result<> result) {
+              done({result ? std::nullopt : std::optional(result.error())});
+            });
+          },
+          [&](const Call::SignalEach& kill) { signal_each(caller, id, kill, done); },
+          [&](const Call::SetGroup& change) {
+            courier_.send(change.child, request::SetGroup{pv.calls, pv.sid, change.pgid},
+                          [done](const request::Answer& answer, NodeId) { done({answer.error}); });
+          },
+          [&](const Call::Migrate& move) {
+            migrate(move.process, {caller.job().uid, move.to}, [done](const MoveResult& result) {
+              if (result) {
+                done({});
+              } else {
+                done({result.error().error, result.error().reason});
+              }
+            });
+          },
+          [&](const Call::Inspect& query) {
+            inspect(query.process, [done](const Result<ProcessRow>& row) {
+              if (row) {
+                done({.pgid = row->pgid, .sid = row->sid, .is_zombie = row->state == RunState::zombie});
+              } else {
+                done({row.error()});
+              }
+            });
+          },
+          [&](const Call::AskForPpid&) {
+            parents_.check_alive(pv.parent.pid, [done, parent = pv.parent.pid](bool alive) {
+              done({.ppid = (alive ? parent : init_pid).number});
+            });
+          },
+          [&](const Call::AskIfOrphaned&) {
+            orphaned_groups_.ask(pv.pgid, [done](bool orphaned) { done({.orphaned = orphaned}); });
+          },
+      },
+      call.what);
 }
 
 SignalInfo Calls::as_sent(const Resident& sender, Scope target, SignalInfo info) const {
