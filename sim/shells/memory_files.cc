@@ -170,6 +170,8 @@ void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::R
                  [&](const local::Take& take) {
                    for (const local::Entry& entry : take.entries) own_.remove(entry.path);
                  },
+                 [&](const local::Discard& draft) { own_.remove(draft.path); },
+                 [&](const local::Follow& follow) { reply->paths = follow.paths; },
                  [&](const local::MakeFolder&) { reply = tl::unexpected(ENOSYS); },
                  [&](const local::Remove& removal) { own_.remove(removal.path); }},
       request);

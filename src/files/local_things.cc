@@ -8,9 +8,12 @@
 #include <chrono>
 #include <csignal>
 #include <filesystem>
+#include <map>
+#include <mutex>
 
 #include "base/callbacks.h"
 #include "files/kernel_things.h"
+#include "files/links.h"
 #include "files/operations.h"
 
 namespace vproc::files {
@@ -42,6 +45,11 @@ class Handle {
     if (fd_ >= 0) close(fd_);
   }
 
+  static Handle failed(int error) {
+    errno = error;
+    return Handle(-1);
+  }
+
   int fd() const { return fd_; }
   int error() const { return error_; }  // Of the open.
   int close_now() { return close(std::exchange(fd_, -1)) == 0 ? 0 : errno; }
@@ -63,8 +71,7 @@ struct Spot {
     return found;
   }
   Handle open(int flags) const {
-    errno = folder.error();
-    return folder.error() != 0 ? Handle(-1) : Handle(folder.fd(), name, flags);
+    return folder.error() != 0 ? Handle::failed(folder.error()) : Handle(folder.fd(), name, flags);
   }
 };
 
@@ -197,7 +204,6 @@ bool have_same_bytes(const Handle& one, const Handle& other) {
 }
 
 int write_piece(const Handle& draft, const local::Put& put) {
-  if (draft.error() != 0) return draft.error();
   const auto end = static_cast<off_t>(put.offset + put.bytes.size());
   if (put.bytes.find_first_not_of('\0') == std::string::npos)
     return ftruncate(draft.fd(), end) == 0 ? 0 : errno;
@@ -209,6 +215,30 @@ int write_piece(const Handle& draft, const local::Put& put) {
   return 0;
 }
 
+// Drafts stay open between their pieces, since most have no name.
+class OpenDrafts {
+ public:
+  std::optional<Handle> take(const std::string& name) {
+    const std::scoped_lock guard(mutex_);
+    auto entry = drafts_.extract(name);
+    return entry ? std::optional(std::move(entry.mapped())) : std::nullopt;
+  }
+  void keep(const std::string& name, Handle draft) {
+    const std::scoped_lock guard(mutex_);
+    drafts_.emplace(name, std::move(draft));
+  }
+
+ private:
+  std::mutex mutex_;
+  std::map<std::string, Handle> drafts_;
+};
+OpenDrafts open_drafts;
+
+bool give_name(const Handle& draft, int folder, const std::string& name) {
+  return linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", draft.fd()).c_str(), folder, name.c_str(),
+                AT_SYMLINK_FOLLOW) == 0;
+}
+
 // Gives a finished draft its name.
 int publish(const Spot& spot, const Handle& draft, const local::Put& put) {
   const int folder = spot.folder.fd();
@@ -216,7 +246,7 @@ int publish(const Spot& spot, const Handle& draft, const local::Put& put) {
   const std::array times{modified, modified};
   if (fchmod(draft.fd(), put.entry.mode & 0777) != 0) return errno;
   futimens(draft.fd(), times.data());
-  if (linkat(folder, put.draft.c_str(), folder, spot.name.c_str(), 0) == 0) return 0;
+  if (give_name(draft, folder, spot.name)) return 0;
   if (errno != EEXIST) return errno;
 
   const auto older = spot.status();
@@ -226,14 +256,30 @@ int publish(const Spot& spot, const Handle& draft, const local::Put& put) {
   if (is_same && (put.may_replace || put.entry.size == 0)) return 0;
   if (!put.may_replace || age_of(older->stx_ctime) <= put.entry.age || is_open_elsewhere(other))
     return EEXIST;
+  if (!give_name(draft, folder, put.draft) && errno != EEXIST) return errno;
   return renameat(folder, put.draft.c_str(), folder, spot.name.c_str()) == 0 ? 0 : errno;
 }
 
+Handle open_draft(const Spot& spot, const local::Put& put) {
+  if (put.offset != 0) {
+    std::optional<Handle> kept = open_drafts.take(put.draft);
+    return kept ? std::move(*kept) : Handle::failed(ESTALE);
+  }
+  Handle nameless(spot.folder.fd(), ".", O_RDWR | O_TMPFILE, 0600);
+  if (nameless.error() != EOPNOTSUPP) return nameless;
+  return {spot.folder.fd(), put.draft, O_RDWR | O_CREAT | O_EXCL, 0600};
+}
+
 int put_file(const Spot& spot, const local::Put& put) {
-  const Handle draft(spot.folder.fd(), put.draft, put.offset == 0 ? O_RDWR | O_CREAT | O_EXCL : O_RDWR, 0600);
+  Handle draft = open_draft(spot, put);
+  if (draft.error() != 0) return draft.error();
   int error = write_piece(draft, put);
   if (error == 0 && put.is_last()) error = publish(spot, draft, put);
-  if (draft.error() == 0 && (error != 0 || put.is_last())) unlinkat(spot.folder.fd(), put.draft.c_str(), 0);
+  if (error != 0 || put.is_last()) {
+    unlinkat(spot.folder.fd(), put.draft.c_str(), 0);
+  } else {
+    open_drafts.keep(put.draft, std::move(draft));
+  }
   return error;
 }
 
@@ -266,6 +312,19 @@ Outcome carry_out(const local::Put& put) {
   if (error == 0) error = S_ISREG(put.entry.mode) ? put_file(spot, put) : put_other(spot, put.entry);
   if (error != 0) return failure(error);
   return {};
+}
+
+Outcome carry_out(const local::Discard& draft) {
+  const Spot spot = walk_to(draft.path);
+  open_drafts.take(spot.name);
+  unlinkat(spot.folder.fd(), spot.name.c_str(), 0);
+  return {};
+}
+
+Outcome carry_out(const local::Follow& follow) {
+  Reply reply;
+  std::ranges::transform(follow.paths, std::back_inserter(reply.paths), follow_links);
+  return reply;
 }
 
 Outcome carry_out(const local::Take& take) {
@@ -313,8 +372,11 @@ Tend Tend::of(local::Request request) {
     return take.entries.empty() ? "" : take.entries.front().path;
   };
   const auto of_put = [](const local::Put& put) { return put.entry.path; };
-  std::string path =
-      std::visit(Overloaded{of_look, of_take, of_put, [](const auto& other) { return other.path; }}, request);
+  const auto of_follow = [](const local::Follow& follow) {
+    return follow.paths.empty() ? "" : follow.paths.front();
+  };
+  std::string path = std::visit(
+      Overloaded{of_look, of_take, of_put, of_follow, [](const auto& other) { return other.path; }}, request);
   return {std::move(path), std::move(request)};
 }
 

@@ -61,6 +61,10 @@ void RealFiles::ask(const Job& job, PathOperation operation, FileCallback<std::s
   calls_->ask(*link, PathRequest{.operation = std::move(operation)}, path, std::move(done));
 }
 
+std::shared_ptr<void> RealFiles::keep_open(const Job& job) {
+  return agents_ != nullptr ? agents_->of(job).value_or(nullptr) : nullptr;
+}
+
 std::shared_ptr<void> RealFiles::abandonable(const std::function<void()>& make_call) {
   const CallId id = calls_ ? calls_->next_id() : 0;
   make_call();

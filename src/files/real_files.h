@@ -45,6 +45,7 @@ class RealFiles final : public FileSystem {
     ask(job, files::Tend::of(std::move(request)), files::decoding(std::move(done)));
   }
 
+  std::shared_ptr<void> keep_open(const Job& job) override;
   std::shared_ptr<void> abandonable(const std::function<void()>& make_call) override;
   // For each job that has had a call under way for so long, the oldest.
   std::vector<files::FileWait> waits_longer_than(Duration time) const;

@@ -118,6 +118,9 @@ class FileSystem {
     done(tl::unexpected(ENOSYS));
   }
 
+  // For as long as the result lives, the job keeps what `tend` has left open.
+  virtual std::shared_ptr<void> keep_open(const Job& /*job*/) { return nullptr; }
+
   // `make_call` makes one of the calls above. Destroying the result abandons that call: its callback need not
   // be called, and it is not made if it has not begun.
   virtual std::shared_ptr<void> abandonable(const std::function<void()>& make_call) {

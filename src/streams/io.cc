@@ -77,6 +77,8 @@ Io Io::load(std::string path, std::size_t limit) {
 }
 Io Io::home_of(std::string user) { return Io(on_path(Kind::home_of, std::move(user))); }
 
+Io Io::follow(const std::vector<std::string>& paths) { return Io(on_path(Kind::follow, encode(paths))); }
+
 Io Io::get_terminal(Stream stream) { return Io({GetTerminal{}}, std::move(stream)); }
 Io Io::set_foreground(Stream stream, std::uint32_t group, ForegroundStep step) {
   return Io({SetForeground{{group}, step}}, std::move(stream));

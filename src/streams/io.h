@@ -67,6 +67,8 @@ class Io {
   static Io resolve(std::string path);                  // realpath
   static Io load(std::string path, std::size_t limit);  // The start of a regular file.
   static Io home_of(std::string user);                  // For ~user.
+  // Gives `names`: where each path leads through links, whether or not anything is there.
+  static Io follow(const std::vector<std::string>& paths);
 
   // Until a process calls set_foreground, the whole job is in the foreground and Ctrl-C is the job's. So
   // only an interactive shell should call it. From then on, use from the background brings SIGTTIN, SIGTTOU

@@ -42,9 +42,10 @@ struct Read {
   std::uint64_t offset = 0, limit = 0;
 };
 
-// Makes an entry and the folders above it, following no link. A regular file is gathered under the name
-// `draft`, beside its own, until its last byte has come. EEXIST if something different has the name, unless
-// `may_replace` and that is a file of the user's which was last changed before the entry was made.
+// Makes an entry and the folders above it, following no link. A regular file is gathered in a draft
+// until its last byte has come. Where the file system allows, the draft has no name, and so ends with the
+// job's agent. Otherwise it is called `draft`, beside the file. EEXIST if something different has the name,
+// unless `may_replace` and that is a file of the user's which was last changed before the entry was made.
 struct Put {
   Entry entry;
   bool may_replace = false;
@@ -53,6 +54,16 @@ struct Put {
   std::string bytes;
 
   bool is_last() const { return offset + bytes.size() >= entry.size; }
+};
+
+// For a draft whose last piece will not come.
+struct Discard {
+  std::string path;  // The draft's name, in its folder.
+};
+
+// Gives Reply::paths: where each of these leads, through links.
+struct Follow {
+  std::vector<std::string> paths;
 };
 
 // Removes those that are still as they were surveyed, last first. Folders must be empty by then.
@@ -70,12 +81,13 @@ struct Remove {
   std::string path;
 };
 
-using Request = std::variant<Look, Survey, Read, Put, Take, MakeFolder, Remove>;
+using Request = std::variant<Look, Survey, Read, Put, Discard, Follow, Take, MakeFolder, Remove>;
 
 struct Reply {
   std::vector<std::uint8_t> exist;  // For each thing that was looked at.
   std::vector<Entry> entries;
   std::string bytes;
+  std::vector<std::string> paths;
 };
 
 }  // namespace vproc::local

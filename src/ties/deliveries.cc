@@ -49,7 +49,8 @@ void Deliveries::abandon(NodeId to, const std::string& draft) { post_.send(to, A
 void Deliveries::on(Incarnation from, Deliver delivery) {
   const local::Put& put = delivery.put;
   drafts_.erase(put.draft);
-  const Draft draft{from, delivery.job, std::filesystem::path(put.entry.path).parent_path() / put.draft};
+  const Draft draft{from, delivery.job, std::filesystem::path(put.entry.path).parent_path() / put.draft,
+                    files_.keep_open(delivery.job)};
   auto written = [this, draft, name = put.draft, is_last = put.is_last(),
                   ticket = delivery.ticket](const OrErrno<local::Reply>& reply) {
     post_.send(draft.from, Delivered{ticket, reply ? 0 : reply.error()});
@@ -63,7 +64,7 @@ void Deliveries::on(Incarnation from, Deliver delivery) {
 void Deliveries::discard(const std::string& draft) {
   if (const auto entry = drafts_.extract(draft)) {
     RARE("ties: half a file is discarded");
-    files_.tend(entry.mapped().job, local::Remove{entry.mapped().path}, [](const auto&) {});
+    files_.tend(entry.mapped().job, local::Discard{entry.mapped().path}, [](const auto&) {});
   }
 }
 

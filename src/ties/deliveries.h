@@ -35,6 +35,7 @@ class Deliveries {
     Incarnation from;
     Job job;
     std::string path;
+    std::shared_ptr<void> kept_open;
   };
 
   void on(Incarnation from, Deliver delivery);

@@ -18,6 +18,7 @@ constexpr std::uint64_t piece_size = 256 << 10;
 // The last closes of a process and its children may still be under way when it has ended.
 constexpr int most_surveys = 4;
 constexpr Duration survey_pause = 25ms;
+constexpr Duration longest_delay = 1s;  // Of a job's end, for what a killed process left.
 
 std::string describe(int error) {
   return error == EEXIST ? "something else has that name there" : std::generic_category().message(error);
@@ -53,6 +54,20 @@ void Estate::settle() {
     if (things_.empty()) return finish();
     find_heir();
   });
+}
+
+void Estate::hurry(std::function<void()> told) {
+  told_ = std::move(told);
+  overdue_.set(longest_delay);
+}
+
+// The copying goes on, and a failure is still told if the job lasts that long.
+void Estate::tell_of_delay() {
+  const std::string text = fmt::format(
+      "{} was left on machine {} by process {}, which was killed; a second later it had not yet been brought",
+      things_.begin()->first.describe(), context_.roster.machine(), pid_.number);
+  context_.kernel.add_notice(job_.id, {.text = text, .nodes = {context_.roster.here()}});
+  std::exchange(told_, nullptr)();
 }
 
 void Estate::offer(Bequest bequest, std::function<void(Result<NodeId>)> then) {
@@ -237,6 +252,7 @@ void Estate::finish() {
     context_.kernel.add_notice(
         job_.id, {.text = text, .forbids_success = had_heir, .nodes = {context_.roster.here()}});
   }
+  if (told_) std::exchange(told_, nullptr)();
   std::exchange(done_, nullptr)();
 }
 

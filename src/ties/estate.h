@@ -31,6 +31,7 @@ class Estate {
   // It keeps no reference to `process`. `done` may destroy it.
   Estate(const Context& context, const Vproc& process, NodeId home, std::function<void()> done);
   void settle();
+  void hurry(std::function<void()> told);  // See TieKeeper::hurry.
 
  private:
   struct Item {
@@ -57,6 +58,7 @@ class Estate {
   void clear_away();
   void complain(const std::string& what, std::string_view why);
   void finish();
+  void tell_of_delay();
 
   bool is_copied(const Thing& thing) const;
   bool is_needed_here() const;
@@ -80,6 +82,8 @@ class Estate {
   std::vector<std::string> complaints_;
   Timer next_step_;
   std::function<void()> on_timer_;
+  std::function<void()> told_;
+  Timer overdue_{context_.timers, [this] { tell_of_delay(); }};
   Lifetime lifetime_;
 };
 

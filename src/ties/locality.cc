@@ -98,24 +98,49 @@ void Locality::on(Vproc& process, const Executed& program) {
         Kernel::change_ties(process).remove(thing, process.memory());
     }
   }
-  // A file that is yet to be made needs its folder.
-  std::vector<std::string> paths = places_.named_in(program.arguments);
-  for (std::size_t i = paths.size(); i-- > 0;) {
-    if (places_.is_inside(folder_of(paths[i]))) paths.emplace_back(std::string(folder_of(paths[i])));
-  }
+  add_given(process, places_.named_in(program.arguments));
   for (const std::string_view variable : program.environment) {
     if (!variable.starts_with(temporary_folder)) continue;
     std::string folder = normal_path(variable.substr(temporary_folder.size()));
-    if (places_.is_inside(folder)) paths.push_back(std::move(folder));
+    if (places_.is_inside(folder)) add_given_path(process, std::move(folder));
   }
-  std::erase_if(paths, [](const std::string& path) { return path.size() > longest_name; });
-  for (std::string& path : paths) {
-    Ties& ties = Kernel::change_ties(process);
-    const Thing thing{Kind::file, std::move(path)};
-    if (ties.things() == nullptr || !ties.things()->contains(thing))
-      ties.add(thing, {.owner = process.pid()}, process.memory());
-    watch();
+  if (program.directory.empty() || program.directory.size() > longest_name) return;
+  std::vector<std::string> paths = places_.seeming_shared_in(program.arguments, program.directory);
+  if (!paths.empty()) Kernel::change_ties(process).unfollowed = std::move(paths);
+}
+
+// A file that is yet to be made needs its folder.
+void Locality::add_given(Vproc& process, const std::vector<std::string>& paths) {
+  for (const std::string& path : paths) {
+    add_given_path(process, path);
+    if (places_.is_inside(folder_of(path))) add_given_path(process, std::string(folder_of(path)));
   }
+}
+
+void Locality::add_given_path(Vproc& process, std::string path) {
+  if (path.size() > longest_name) return;
+  Ties& ties = Kernel::change_ties(process);
+  const Thing thing{Kind::file, std::move(path)};
+  if (ties.things() == nullptr || !ties.things()->contains(thing))
+    ties.add(thing, {.owner = process.pid()}, process.memory());
+  watch();
+}
+
+void Locality::check_after_links(Vproc& process, Purpose purpose, Verdict done) {
+  const std::vector<std::string> unfollowed = Kernel::change_ties(process).unfollowed;
+  if (unfollowed.empty()) return checks_.check(process, purpose, std::move(done));
+  auto followed = [=, this, pid = process.pid()](OrErrno<local::Reply> reply) {
+    Vproc* asker = kernel_.find(pid);
+    if (asker == nullptr) return done("it has ended");
+    if (!reply)
+      return done("its arguments cannot be checked: " + std::generic_category().message(reply.error()));
+    std::erase_if(reply->paths, [this](const std::string& path) { return !places_.ties(path); });
+    add_given(*asker, reply->paths);
+    std::vector<std::string>& now = Kernel::change_ties(*asker).unfollowed;
+    if (now == unfollowed) now.clear();
+    checks_.check(*asker, purpose, done);
+  };
+  context_.files.tend(process.job(), local::Follow{unfollowed}, lifetime_.guard(std::move(followed)));
 }
 
 // A process may make and remove files for days without ever being asked to move.
@@ -134,13 +159,13 @@ void Locality::sweep_if_grown(Vproc& process) {
 }
 
 void Locality::check(Vproc& process, Verdict done) {
-  checks_.check(process, Purpose::find_tie, std::move(done));
+  check_after_links(process, Purpose::find_tie, std::move(done));
 }
 
 void Locality::release(Vproc& process, Verdict done) {
   std::string reason = Kernel::change_ties(process).certain_reason();
   if (!reason.empty()) return done(std::move(reason));
-  checks_.check(process, Purpose::leave, std::move(done));
+  check_after_links(process, Purpose::leave, std::move(done));
 }
 
 void Locality::bequeath(Vproc& process, std::function<void()> done) {

@@ -30,6 +30,9 @@ class Locality final : public TieKeeper {
   void check(Vproc& process, Verdict done) override;
   void release(Vproc& process, Verdict done) override;
   void bequeath(Vproc& process, std::function<void()> done) override;
+  void hurry(Pid process, std::function<void()> told) override {
+    estates_.at(process)->hurry(std::move(told));
+  }
 
   // Whether stopping this node now would leave something half brought.
   bool is_carrying() const { return !estates_.empty() || deliveries_.size() != 0; }
@@ -45,6 +48,9 @@ class Locality final : public TieKeeper {
   void on(Vproc& process, Surroundings now);
   void on(Vproc& process, const Made& made);
   void on(Vproc& process, const Executed& program);
+  void add_given(Vproc& process, const std::vector<std::string>& paths);
+  void add_given_path(Vproc& process, std::string path);
+  void check_after_links(Vproc& process, Checks::Purpose purpose, Verdict done);
   void sweep_if_grown(Vproc& process);
   static NodeId home_of(const Vproc& process);
   // Empty while it is on its way.

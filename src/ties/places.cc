@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cctype>
 #include <filesystem>
+#include <set>
 
 namespace vproc::ties {
 namespace {
@@ -84,6 +85,26 @@ std::vector<std::string> Places::named_in(std::span<const std::string> arguments
       consider(without_option(argument.substr(start, end - start)));
       start = end + 1;
     }
+  }
+  return paths;
+}
+
+std::vector<std::string> Places::seeming_shared_in(std::span<const std::string> arguments,
+                                                   std::string_view directory) const {
+  constexpr std::size_t few = 8, most = 16, longest = 512;
+  std::vector<std::string> paths;
+  std::set<std::string> folders;
+  const auto consider = [&](std::string_view word) {
+    const bool is_number = word.find_first_not_of("0123456789") == std::string_view::npos;
+    if (is_number || word.starts_with('-') || word.size() > longest || paths.size() == most) return;
+    const std::filesystem::path path = std::filesystem::path(directory) / word;
+    const bool is_new_folder = folders.insert(path.parent_path()).second;
+    if ((is_new_folder || paths.size() < few) && !(word.starts_with('/') && is_local(normal_path(word))))
+      paths.push_back(path);
+  };
+  for (const std::string_view argument : arguments) {
+    const std::string_view value = argument.substr(argument.find('=') + 1);  // All of it, if there is no '='.
+    consider(value.find('/') != std::string_view::npos ? without_option(value) : value);
   }
   return paths;
 }

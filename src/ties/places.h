@@ -33,6 +33,10 @@ struct Places {
 
   // The paths that tie among a program's arguments, whole or as in "--out=/tmp/a" and "cat /tmp/a >b".
   std::vector<std::string> named_in(std::span<const std::string> arguments) const;
+  // Those that could be paths, and seem shared, made absolute. Of many, only the first in each of a few
+  // folders.
+  std::vector<std::string> seeming_shared_in(std::span<const std::string> arguments,
+                                             std::string_view directory) const;
 };
 
 }  // namespace vproc::ties

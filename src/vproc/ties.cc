@@ -65,6 +65,7 @@ Ties Ties::for_child(MemoryAccount& account) const {
   child.charge_ = charge_;
   child.surroundings = surroundings;
   child.home = home;
+  child.unfollowed = unfollowed;
   child.size_when_swept = size_when_swept;
   for (const Thing& thing : surroundings.open) {
     if (things_ == nullptr || !things_->contains(thing)) child.add(thing, {.use = Bond::Use::open}, account);
@@ -105,14 +106,14 @@ void Ties::write(Writer& out) const {
   const bool is_plain = !needs_care() && home == no_node;
   out(is_plain);
   if (is_plain) return;
-  out(surroundings, awaited, home, cannot_go_home, size_when_swept);
+  out(surroundings, awaited, unfollowed, home, cannot_go_home, size_when_swept);
   out.shared(things_, [&](const Things& things) { out(things); });
 }
 
 void Ties::read(Reader& in) {
   *this = {};
   if (in.take<bool>()) return;
-  in(surroundings, awaited, home, cannot_go_home, size_when_swept);
+  in(surroundings, awaited, unfollowed, home, cannot_go_home, size_when_swept);
   things_ = in.shared<Things>([&] { return std::make_shared<Things>(in.take<Things>()); });
   if (things_ != nullptr && things_->empty()) things_.reset();
 }

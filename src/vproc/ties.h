@@ -79,6 +79,7 @@ struct Made {
 struct Executed {
   std::vector<std::string> arguments, environment;
   bool is_parents_binary = false;
+  std::string directory;  // Of a real program. A shell follows the links in its own paths.
 };
 using TieNews = std::variant<Surroundings, Made, Executed>;
 
@@ -107,7 +108,7 @@ class Ties {
   Ties for_child(MemoryAccount& account) const;
   void leave_machine();
   // Whether there is anything to look at or flush before it leaves.
-  bool needs_care() const { return may_be_tied() || !surroundings.written.empty(); }
+  bool needs_care() const { return may_be_tied() || !surroundings.written.empty() || !unfollowed.empty(); }
   // Some of the things may have ended since anybody looked.
   bool may_be_tied() const { return things_ != nullptr || surroundings.ties() || !awaited.empty(); }
   // For the user. The first needs no look at the machine. Both are empty if there is no such reason.
@@ -120,6 +121,9 @@ class Ties {
 
   Surroundings surroundings;
   std::vector<Pid> awaited;  // Children whose things are being brought here.
+  // Paths among its arguments that seem shared, and may lead through a link into a local place. They are
+  // followed before it first leaves.
+  std::vector<std::string> unfollowed;
   // On the machine whose older local files the process means. If none, that is where its job began.
   NodeId home = no_node;
   bool cannot_go_home = false;
@@ -150,6 +154,9 @@ class TieKeeper {
   virtual void release(Vproc& process, Verdict done) = 0;
   // The process has ended. Gives what it leaves to its parent.
   virtual void bequeath(Vproc& process, std::function<void()> done) = 0;
+  // The process is being reported without waiting for that. Calls `told` within a second, when its things
+  // have been brought or named in a notice.
+  virtual void hurry(Pid process, std::function<void()> told) = 0;
 
  protected:
   ~TieKeeper() = default;

@@ -53,6 +53,36 @@ class LeftBehind(TiesTest):
                 self.assertEqual(self.rig.sh("cat /var/tmp/secret /tmp/out | sort -u").stdout, "old\n")
                 self.assertEqual(self.rig.on(2).sh("grep -rh . /tmp/out").stdout, "new\n")
 
+    def test_what_a_killed_child_cannot_bring_is_told_before_its_job_ends(self):
+        self.rig.sh("echo old >/tmp/out")
+        self.write("there", "echo $$; read _; truncate -s 20M /tmp/out; kill -9 $$")
+        client = self.held("-c", "dash there; :", node=1)
+        job = self.rig.process(client.pid)["job"]
+        self.assertFree(client.pid, to=2)
+        client.send("\n")
+        self.assertRegex(self.rig.vp("wait", job).stderr, "/tmp/out (stays|was left) on machine 198.18.0.2")
+
+    def test_half_a_file_has_no_name(self):
+        self.write("there", "truncate -s 1T /tmp/out")
+        self.job("(migrate 4; dash there); :", node=1)
+        self.addCleanup(self.rig.power_on, 4)
+        self.addCleanup(self.rig.power_off, 4)  # Which ends the copying.
+        eventually(lambda: self.rig.sh("stat -fc '%c - %d' /tmp | xargs expr").stdout != "1\n", "a draft to take an inode")
+        self.assertEqual(self.rig.sh("ls -A /tmp").stdout, "")
+
+    def test_a_folder_that_is_made_through_a_link_in_a_shared_one_is_brought(self):
+        self.rig.sh("ln -sfn /tmp cache")
+        self.assertRan(self.away("mkdir cache/empty; ln -s target cache/link", "ls /tmp"), 0, "empty\nlink\n")
+
+    def test_arguments_and_redirections_are_followed_through_such_a_link(self):
+        self.rig.sh("ln -sfn /tmp cache; echo scene >/tmp/scene")
+        frames = "sleep 600 & other=$!; for i in 1 2 3 4 5 6; do {} & all=\"$all $!\"; done; wait $all; kill $other"
+        for shell, frame in (("bash", "cat cache/scene"), ("vsh", "cat cache/scene"), ("vsh", "cat <cache/scene"),
+                             ("vsh", "[ -e cache/scene ] && echo scene")):
+            with self.subTest(shell=shell, frame=frame):
+                done = self.script(f"#!/bin/{shell}\n{frames.format(frame)}")
+                self.assertRan(done, 0, "scene\n" * 6)
+
     def test_work_that_was_done_meanwhile_is_not_overwritten(self):
         self.write("there", "echo child >/tmp/out; echo; sleep 1")
         done = self.rig.vp("run", "-c", "(migrate 2; dash there) | { read _; sleep 0.2; echo parent >/tmp/out; }; cat /tmp/out", node=1)

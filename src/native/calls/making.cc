@@ -7,7 +7,9 @@
 #include <sys/un.h>
 
 #include <cstring>
+#include <filesystem>
 
+#include "files/links.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 #include "native/process/surroundings.h"
@@ -56,26 +58,56 @@ Task seek(Syscall& call, Sought sought) {
   if (reply.error == Error::interrupted) co_await await_departure(call);
 }
 
+// On another thread, since it may wait for a file server.
+void follow_links_later(const Syscall& call, const std::shared_ptr<std::string>& path,
+                        const std::function<void()>& done) {
+  const auto follow = [given = *path] { return OrErrno<std::string>(files::follow_links(given)); };
+  call.process.services().agent.workers().run(std::hash<std::string>{}(*path), follow,
+                                              [path, done](OrErrno<std::string> found) {
+                                                if (found) *path = std::move(*found);
+                                                done();
+                                              });
+}
+
+// Follows the links on the way to a name. Leaves `path` empty unless that ties.
+Task locate(Syscall& call, std::string& path) {
+  const ties::Places& places = places_of(call);
+  const std::filesystem::path name(path);
+  if (!places.is_local(path)) {
+    const auto folder = std::make_shared<std::string>(name.parent_path());
+    co_await call.await([&](const std::function<void()>& done) { follow_links_later(call, folder, done); });
+    path = std::filesystem::path(*folder) / name.filename();
+  }
+  if (!places.is_inside(path) || places.is_untied(path)) path.clear();
+}
+
 Task make_name(Syscall& call, std::string path, Use use, bool whole) {
-  if (!places_of(call).is_inside(path) || places_of(call).is_untied(path)) co_return;
   co_await call.run();
-  if (call.result() == 0) call.self.note(Made{file_at(std::move(path)), use, whole});
+  if (call.result() != 0) co_return;
+  co_await locate(call, path);
+  if (!path.empty()) call.self.note(Made{file_at(std::move(path)), use, whole});
 }
 
 // A folder that only its owner may enter is taken to be for the maker alone, as those of mkdtemp are. One
 // that was there already is no less needed than if it had been made.
 Task make_folder(Syscall& call, std::string path, int mode) {
-  if (!places_of(call).is_inside(path) || places_of(call).is_untied(path)) co_return;
   co_await call.run();
-  if (call.result() == 0) call.self.note(Made{{Kind::file, path}, Use::made, (mode & 077) == 0});
-  if (call.result() == -EEXIST) call.self.note(Made{{Kind::file, std::move(path)}, Use::touched});
+  if (call.result() != 0 && call.result() != -EEXIST) co_return;
+  co_await locate(call, path);
+  if (path.empty()) co_return;
+  const bool is_new = call.result() == 0;
+  call.self.note(
+      Made{{Kind::file, std::move(path)}, is_new ? Use::made : Use::touched, is_new && (mode & 077) == 0});
 }
 
 Task make_node(Syscall& call, std::string path, int mode) {
   if (!S_ISFIFO(mode)) co_return co_await make_name(call, std::move(path), Use::made, false);
   if (places_of(call).is_untied(path)) co_return;
   co_await call.run();
-  if (call.result() == 0) call.self.note(Made{{Kind::fifo, std::move(path)}});
+  if (call.result() != 0) co_return;
+  std::string local_path = path;
+  co_await locate(call, local_path);
+  call.self.note(Made{{Kind::fifo, local_path.empty() ? path : local_path}});
 }
 
 Task make_numbered(Syscall& call, Kind kind) {
@@ -182,8 +214,10 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   const ties::Places& places = places_of(call);
   co_await call.run();
   if (call.result() == -ENOENT) {
-    const Sought sought{Sought::Aim::create, {Kind::file, path_argument(call, folder_index, path_index)}};
-    if (places.ties(sought.thing.name)) co_await seek(call, sought);
+    std::string path = path_argument(call, folder_index, path_index);
+    co_await locate(call, path);
+    const Sought sought{Sought::Aim::create, {Kind::file, path}};
+    if (!path.empty()) co_await seek(call, sought);
     co_return;
   }
   if (call.result() < 0) co_return;

@@ -422,7 +422,8 @@ bool Process::note_program(const Lineage& before, bool may_leave) {
   const ties::Places& places = *services_->places;
   const std::string binary = procfs::read_link(real_pid(), "exe");
   Executed program{.environment = procfs::strings_in(real_pid(), "environ"),
-                   .is_parents_binary = binary == before.parents_binary};
+                   .is_parents_binary = binary == before.parents_binary,
+                   .directory = procfs::read_link(real_pid(), "cwd")};
   if (!traits.is_to_be_managed) program.arguments = procfs::strings_in(real_pid(), "cmdline");
   if (!program.arguments.empty()) program.arguments.erase(program.arguments.begin());
   const bool names_local_path = !places.named_in(program.arguments).empty();

@@ -45,13 +45,33 @@ void go_to(Process& process, std::string_view path) {
   if (!locality->is_ready_for(process.self, path)) throw Suspended{};
 }
 
+std::string go_through_links(Process& process, std::string_view path) {
+  std::string whole = process.absolute(path);
+  const ties::Locality* locality = process.services.options.locality;
+  if (locality == nullptr || whole.starts_with("/dev/") ||
+      locality->places().is_local(ties::normal_path(whole)))
+    return whole;
+  const Answer& followed = process.ask([&] { return Io::follow({whole}); });
+  if (followed.names.empty() || !locality->places().is_local(followed.names.front())) return whole;
+  whole = followed.names.front();
+  if (!process.scratch().io) go_to(process, whole);
+  return whole;
+}
+
 void go_to_arguments(Process& process, std::span<const Text> words) {
   const ties::Locality* locality = process.services.options.locality;
-  if (locality == nullptr || process.scratch().io) return;
+  if (locality == nullptr) return;
+  const ties::Places& places = locality->places();
   std::vector<std::string> arguments;
   for (const Text& word : words) arguments.emplace_back(word.view());
-  const std::vector<std::string> paths = locality->places().named_in(arguments);
-  if (!paths.empty()) go_to(process, paths.front());
+  std::vector<std::string> paths = places.named_in(arguments);
+  const auto others =
+      places.seeming_shared_in(std::span(arguments).subspan(1), process.state.settings->directory);
+  if (paths.empty() && !others.empty()) {
+    paths = process.ask([&] { return Io::follow(others); }).names;
+    std::erase_if(paths, [&](const std::string& path) { return !places.ties(path); });
+  }
+  if (!paths.empty() && !process.scratch().io) go_to(process, paths.front());
 }
 
 void go_to_folders(Process& process, std::string_view search_path) {
@@ -87,6 +107,7 @@ void note_opened(Process& process, std::string_view path, int flags, const Answe
 void note_program(Process& process, Vproc& self, std::span<const Text> operands, bool is_shell) {
   if (process.services.options.locality == nullptr) return;
   Executed program{.is_parents_binary = is_shell};
+  if (!is_shell) program.directory = process.state.settings->directory;
   for (const Text& word : operands) program.arguments.emplace_back(word.view());
   for (const Variable* variable : process.state.variables.sorted(&Variable::exported, process.effort)) {
     if (variable->is_set)

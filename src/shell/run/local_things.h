@@ -5,10 +5,13 @@
 
 namespace vproc::shell {
 
-// These three throw Suspended while the shell is on its way to the machine whose files it means. They must
+// These four throw Suspended while the shell is on its way to the machine whose files it means. They must
 // come before the instruction changes anything, and not while it has a call under way.
 void go_to(Process& process, std::string_view path);
 void go_to_arguments(Process& process, std::span<const Text> words);
+// The same, for a path that may seem shared. Gives the local path that it leads to, or else its absolute
+// form.
+std::string go_through_links(Process& process, std::string_view path);
 // For a search that has failed here, and so starts over there.
 void go_to_folders(Process& process, std::string_view search_path);
 

@@ -133,6 +133,7 @@ bool Process::can_access(std::string_view path, int mode) {
 }
 
 const Answer& Process::open(std::string_view path, int flags) {
+  const std::string place = go_through_links(*this, path);
   if (scratch().io && has_signal()) scratch().io.interrupt();
   const Answer& opened = ask([&] {
     Io io = Io::open(reach(path), flags, 0666 & ~state.settings->umask, state.descriptors);
@@ -140,7 +141,7 @@ const Answer& Process::open(std::string_view path, int flags) {
     return io;
   });
   if (opened.error == EINTR) throw Interrupted{};
-  note_opened(*this, path, flags, opened);
+  note_opened(*this, place, flags, opened);
   return opened;
 }
 

@@ -10,7 +10,7 @@
 namespace vproc::streams {
 
 struct PathOperation {
-  enum class Kind : std::uint8_t { open, stat, link_stat, access, list, resolve, load, home_of };
+  enum class Kind : std::uint8_t { open, stat, link_stat, access, list, resolve, load, home_of, follow };
   Kind kind = Kind::open;
   std::string path;
   int flags = 0;           // open's flags, or access's mode.

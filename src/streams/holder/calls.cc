@@ -213,7 +213,8 @@ void Calls::ask_files(const std::shared_ptr<Call>& call, Vproc& self) {
     call->result.status.mode = Descriptions::type_of(*call->stream) | S_IRUSR | S_IWUSR;
     return call->end(0);
   }
-  if (op.path.empty() || op.path.find('\0') != std::string::npos) return call->end(ENOENT);
+  if (op.kind != Kind::follow && (op.path.empty() || op.path.find('\0') != std::string::npos))
+    return call->end(ENOENT);
   call->file_call = files_.abandonable([&] { call_files(call, op, self.job()); });
 }
 
@@ -234,6 +235,12 @@ void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& o
     case Kind::list: return files_.list(job, op.path, into(call, &IoResult::names));
     case Kind::resolve: return files_.resolve(job, op.path, into(call, &IoResult::data));
     case Kind::load: return files_.load(job, op.path, op.size, into(call, &IoResult::data));
+    case Kind::follow:
+      return files_.tend(
+          job, local::Follow{decode<std::vector<std::string>>(op.path).value_or(std::vector<std::string>{})},
+          [done = into(call, &IoResult::names)](const OrErrno<local::Reply>& reply) {
+            done(reply.map(&local::Reply::paths));
+          });
     case Kind::home_of: return files_.home_of(job, op.path, into(call, &IoResult::data));
   }
   call->end(EINVAL);

@@ -13,6 +13,7 @@ bool only_looks(const PathOperation& operation) {
     case Kind::list:
     case Kind::resolve:
     case Kind::load:
+    case Kind::follow:
     case Kind::home_of: return true;
     default: return false;
   }

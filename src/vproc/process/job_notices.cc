@@ -9,14 +9,18 @@ JobNotices::JobNotices(const Roster& roster, const KernelHooks& hooks, Presences
 
 // Invariant: a job ends by its leader's word only if no process was marked as having left something behind,
 // and otherwise only when no node claims it.
-void JobNotices::add(JobId job, const Notice& notice, std::function<void()> stored) {
-  if (!hooks_.noticed) return stored();
+std::function<void()> JobNotices::expect(JobId job) {
   Presence* presence = presences_.find(Scope::of(job));
-  if (presence == nullptr) return hooks_.noticed(job, notice, std::move(stored));
+  if (presence == nullptr) return [] {};
   for (Resident* resident : presence->residents) resident->pv.left_orphans = true;
   Presences::retain(*presence);
-  hooks_.noticed(job, notice, [this, presence, stored = std::move(stored)] {
-    presences_.release(*presence);
+  return [this, presence] { presences_.release(*presence); };
+}
+
+void JobNotices::add(JobId job, const Notice& notice, std::function<void()> stored) {
+  if (!hooks_.noticed) return stored();
+  hooks_.noticed(job, notice, [release = expect(job), stored = std::move(stored)] {
+    release();
     stored();
   });
 }

@@ -13,6 +13,8 @@ class JobNotices {
   JobNotices(const Roster& roster, const KernelHooks& hooks, Presences& presences);
 
   void add(JobId job, const Notice& notice, std::function<void()> stored);  // See Kernel::add_notice.
+  // For a notice that may yet come. The job is not seen to end until the result has been called.
+  std::function<void()> expect(JobId job);
   void note_doubt(JobId job);  // That some output of the job was not waited for, and may be lost.
 
  private:

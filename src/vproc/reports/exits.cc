@@ -59,7 +59,10 @@ void Exits::finish(Resident& process) {
   const Pid pid = process.pv.pid;
   bequeathing_[pid] = {closes, process.state.death() == Status::killed(SIGKILL)};
   hooks_.ties->bequeath(process, [this, pid] {
-    if (Resident* waiting = residents_.find(pid)) hurry(*waiting);
+    const auto waiting = bequeathing_.find(pid);
+    if (waiting == bequeathing_.end()) return;
+    waiting->second.is_settled = true;
+    if (Resident* ended = residents_.find(pid)) hurry(*ended);
   });
   resume(process);
 }
@@ -74,6 +77,7 @@ void Exits::hurry(Resident& process) {
 void Exits::resume(Resident& process) {
   const auto waiting = bequeathing_.find(process.pv.pid);
   if (waiting == bequeathing_.end() || !waiting->second.may_go) return;
+  if (!waiting->second.is_settled) hooks_.ties->hurry(process.pv.pid, job_notices_.expect(process.pv.job));
   conclude(process, bequeathing_.extract(waiting).mapped().closes);
 }
 

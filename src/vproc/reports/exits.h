@@ -58,6 +58,7 @@ class Exits {
   struct Bequeathing {
     KernelHooks::Confirm closes;
     bool may_go = false;
+    bool is_settled = false;  // What it left has been brought, or named.
   };
 
   void resume(Resident& process);

@@ -1,0 +1,12 @@
+// Where a path leads, through whatever links are on its way.
+#pragma once
+
+#include <string>
+
+namespace vproc::files {
+
+// `path` is absolute. Nothing need have the name, or its folder. Links in /proc are not followed, since they
+// would mean this process. It may wait for a file server.
+std::string follow_links(const std::string& path);
+
+}  // namespace vproc::files
