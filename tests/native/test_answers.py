@@ -119,6 +119,48 @@ time.sleep(600)
         self.assertEqual((move.status(), later_move.status()), (1, 1))  # No such process: with no fault, nothing is retryable.
 
 
+class OwnTerminal(ProgramTest):
+    """A program drives a shell on a pseudo-terminal of its own, as expect and tmux do."""
+    DRIVER = """
+import os, re, signal, sys, time
+for number in (signal.SIGINT, signal.SIGQUIT, signal.SIGHUP, signal.SIGTSTP):
+    signal.signal(number, signal.SIG_DFL)
+pid, terminal = os.forkpty()
+if pid == 0:
+    os.execlp("bash", "bash", "--norc")
+def say(keys, answer):
+    os.write(terminal, keys.encode())
+    seen = b""
+    while not re.search(answer.encode(), seen):
+        seen += os.read(terminal, 999)
+"""
+
+    def drive(self, steps, expected):
+        self.assertRan(self.cluster.vp("run", "--place", "here", PYTHON, "-c", self.DRIVER + steps), 0, expected, r"\A\Z")
+
+    def test_its_keys_reach_the_foreground_group(self):
+        self.drive("""
+say("sh -c 'echo $((6 * 7)); exec sleep 600'\\n", "42")
+assert os.tcgetpgrp(terminal) != pid
+say("\\x1a", "Stopped")
+say("kill -9 %1; sh -c 'echo $((7 * 7)) >/dev/tty; exec sleep 600' >/dev/null 2>&1\\n", "49")
+say("\\x03", "")
+say("echo status $?\\n", "status 130")
+print("ok")""", "ok\n")
+
+    def test_its_closing_hangs_up_the_session(self):
+        self.drive("""
+say("exec sh -c 'echo $((6 * 7)); exec sleep 600'\\n", "42")
+os.close(terminal)
+print(os.waitpid(pid, 0)[1])""", "1\n")
+
+    def test_the_end_of_its_leader_hangs_up_the_foreground_group(self):
+        self.drive("""
+say("sh -c 'echo $((6 * 7)); exec sleep 600'\\n", "42")
+os.kill(pid, signal.SIGKILL)
+print(os.waitpid(pid, 0)[1])""", "9\n")
+
+
 class ParentsNodeFails(ProgramTest):
     nodes = 4
 
@@ -186,9 +228,6 @@ class Refusals(ProgramTest):
 
     def test_ptrace(self):
         self.assertRan(self.python("import ctypes; print(ctypes.CDLL(None).ptrace(0, 0, 0, 0))"), 0, "-1\n", "python3 cannot use ptrace")
-
-    def test_a_terminal_of_its_own(self):
-        self.assertRan(self.python("import os; os.forkpty()[0] and os.wait()"), 0, "", "no job control")
 
     def test_a_sibling_far_from_the_parent(self):
         clone = "import ctypes; print(ctypes.CDLL(None).syscall(56, 0x8011, 0, 0, 0, 0))"

@@ -91,6 +91,12 @@ struct AdoptPipe {
   int same_pipe = -1;  // One of ListHomes's descriptors, if the pipe has a home already.
 };
 
+// From a pseudo-terminal that a program has made. SIGHUP also continues whoever is stopped.
+struct TerminalSignal {
+  Scope target;  // A process or a group.
+  std::uint8_t signal = 0;
+};
+
 // ---- Calls on streams. Each is one of Io's.
 
 namespace io {

@@ -121,7 +121,8 @@ Task make(Syscall& call);
 Task create(Syscall& call, int folder_index, int path_index, int flags);
 
 // direct.cc
-Task trap_all_transfers(Syscall& call);  // And then has the call made again.
+Task add_filter(Syscall& call, Address filter, unsigned short length);  // In place of the call.
+Task trap_all_transfers(Syscall& call);                                 // And then has the call made again.
 Task guard_direct(Syscall& call);
 Task add_own_filter(Syscall& call);
 

@@ -7,15 +7,18 @@
 
 namespace vproc::native::calls {
 
-Task trap_all_transfers(Syscall& call) {
-  const Address filter = call.stash(second_filter);
+Task add_filter(Syscall& call, Address filter, unsigned short length) {
   const Address program = filter - sizeof(sock_fprog);
-  call.tracee.store(program, sock_fprog{second_filter.size(), std::bit_cast<sock_filter*>(filter)});
+  call.tracee.store(program, sock_fprog{length, std::bit_cast<sock_filter*>(filter)});
   call.rewritten.set_call(SYS_seccomp);
   call.rewritten.set_arg(0, SECCOMP_SET_MODE_FILTER);
   call.rewritten.set_arg(1, SECCOMP_FILTER_FLAG_TSYNC | SECCOMP_FILTER_FLAG_SPEC_ALLOW);
   call.rewritten.set_arg(2, program);
   co_await call.run();
+}
+
+Task trap_all_transfers(Syscall& call) {
+  co_await add_filter(call, call.stash(second_filter), second_filter.size());
   if (call.result() != 0) co_return call.fail(EPERM);
   call.process.traits.untrapped = Untrapped::no_longer;
   call.restart();

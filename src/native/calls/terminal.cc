@@ -5,6 +5,7 @@
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
+#include "native/trace/filter.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -59,16 +60,50 @@ void report(Syscall& call, const TerminalState& state) {
   }
 }
 
-// A real terminal, such as one that the program made, knows only real groups. So it has no job control.
+Task take_terminal(Syscall& call, const RealFd& slave) {
+  OwnTerminals& terminals = call.process.services().own_terminals;
+  const std::uint32_t session = call.self.sid().number;
+  if (const auto* own = terminals.of_session(session))
+    co_return call.answer(own->device == OwnTerminals::device_of(slave) ? 0 : -EPERM);
+  if (session != call.self.pid().number) co_return call.fail(EPERM);
+  Traits& traits = call.process.traits;
+  if (traits.traps < TrapLevel::terminal && !traits.has_opens_filter) {
+    co_await add_filter(call, call.stash(opens_filter), opens_filter.size());
+    traits.has_opens_filter = call.result() == 0;
+    if (traits.has_opens_filter) co_return call.restart();
+  }
+  const std::string path = procfs::read_link(procfs::self, fmt::format("fd/{}", slave.get()));
+  co_await call.await(
+      [&](std::function<void()> done) { terminals.take(session, slave, path, std::move(done)); });
+  call.answer(terminals.of_session(session) != nullptr ? 0 : -EPERM);
+}
+
+// The kernel knows only real groups. A terminal that no session of ours has taken seems to be the caller's.
 Task on_real_terminal(Syscall& call) {
-  call.rewritten.set_arg(1, TIOCGWINSZ);
-  call.rewritten.set_arg(2, call.stash(winsize{}));
-  co_await call.run();
-  if (call.result() != 0) co_return;
-  if (call.int_arg(1) == TIOCSCTTY)
-    call.process.complain(
-        "made a terminal of its own. That has no job control: its keys and its closing send no signals");
-  report(call, {});
+  const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (!inode || inode->type != S_IFCHR) co_return call.fail(inode ? ENOTTY : EBADF);
+  const RealFd end = RealFd::borrow(call.process.real_pid(), call.int_arg(0));
+  const unsigned device = OwnTerminals::device_of(end);
+  if (device == 0) co_return call.fail(ENOTTY);
+  if (call.int_arg(1) == TIOCSCTTY) co_return co_await take_terminal(call, end);
+  OwnTerminals::Terminal* own = call.process.services().own_terminals.on_device(device);
+  if (own == nullptr) co_return report(call, {});
+  if (call.int_arg(1) != TIOCSPGRP)
+    co_return report(call, {.foreground = own->foreground, .session = own->session});
+  const auto group = call.tracee.load<std::uint32_t>(call.arg(2));
+  if (!group) co_return call.fail(EFAULT);
+  if (call.self.sid().number != own->session) co_return call.fail(ENOTTY);
+  own->foreground = *group;
+  call.answer(0);
+}
+
+// What /dev/tty means to the caller. Empty if it has no terminal.
+std::string controlling_terminal(const Syscall& call) {
+  const Services& services = call.process.services();
+  if (const auto* own = services.own_terminals.of_session(call.self.sid().number))
+    return own->device != 0 ? own->path : "";
+  const auto jobs = call.process.traits.traps == TrapLevel::terminal ? services.proxies.terminal() : nullptr;
+  return jobs != nullptr ? jobs->path() : "";
 }
 
 }  // namespace
@@ -103,13 +138,13 @@ Task finish_handing_over(Syscall& call) {
 
 Task open(Syscall& call, int path_index) {
   using Path = std::array<char, sizeof "/dev/tty">;
-  if (call.tracee.load<Path>(call.arg(path_index)) != std::to_array("/dev/tty") ||
-      call.process.traits.traps < TrapLevel::terminal)
+  if (call.tracee.load<Path>(call.arg(path_index)) != std::to_array("/dev/tty"))
     co_return co_await create(call, path_index - 1, path_index, call.int_arg(path_index + 1));
-  const auto terminal = call.process.services().proxies.terminal();
-  if (terminal == nullptr || terminal->path().empty()) co_return call.fail(ENXIO);
+  const std::string terminal = controlling_terminal(call);
+  if (terminal.empty() && call.process.traits.traps < TrapLevel::terminal) co_return;
+  if (terminal.empty()) co_return call.fail(ENXIO);
   std::array<char, 32> path{};
-  terminal->path().copy(path.data(), path.size() - 1);
+  terminal.copy(path.data(), path.size() - 1);
   call.rewritten.set_arg(path_index, call.stash(path));
   co_await call.run();
 }

@@ -3,6 +3,8 @@
 #include "base/invariant.h"
 #include "native/host/stand_in.h"
 
+#include <csignal>
+
 namespace vproc::stand_in {
 namespace {
 
@@ -167,6 +169,20 @@ bridge::AdoptFile::Answer JobAgent::on(const bridge::AdoptFile& question) {
 }
 
 void JobAgent::on(const bridge::NoteLock& message) { services_->streams.note_lock(stream(message.file)); }
+
+// It has only the rights of the job's user. The two highest bits keep clear of other callers' IDs.
+void JobAgent::on(const bridge::TerminalSignal& message) {
+  constexpr long most_under_way = 1024;
+  if (!is_signal(message.signal) || terminal_signals_.use_count() > most_under_way) return;
+  const Scope::Kind kind =
+      message.target.kind == Scope::Kind::group ? Scope::Kind::group : Scope::Kind::process;
+  const std::string name = encode(services_->node.roster().self()) + encode(services_->new_key());
+  const RequestId id{std::uint64_t{3} << 62 | std::hash<std::string>{}(name), 1};
+  const Kill kill{{kind, {message.target.id.number}},
+                  {.signal = message.signal, .uid = link_->job().uid},
+                  message.signal == SIGHUP};
+  services_->node.kernel().kill(id, kill, [counted = terminal_signals_](Result<>) {});
+}
 
 bridge::AdoptPipe::Answer JobAgent::on(const bridge::AdoptPipe& question) {
   auto end = services_->files.adopt(*link_, question.end);

@@ -59,6 +59,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
 
   void on(const bridge::Probe& probe);
   void on(const bridge::NoteLock& message);
+  void on(const bridge::TerminalSignal& message);
   void on(const bridge::GiveBack& message);
   bridge::OfferPipe::Answer on(const bridge::OfferPipe& offer);
   bridge::OpenNull::Answer on(const bridge::OpenNull& question);
@@ -98,6 +99,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   std::shared_ptr<Intake> intake_;
   bridge::Borrow borrowed_;
   std::map<std::uint64_t, StreamHooks::PipeUsers> looks_;
+  std::shared_ptr<const bool> terminal_signals_ = std::make_shared<bool>();  // Shared by those under way.
   std::set<std::pair<Vproc*, Debt>> waiters_;
   std::size_t probes_ = 0;  // That have no answer yet.
   Instant searched_at_;

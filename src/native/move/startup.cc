@@ -119,6 +119,7 @@ SpawnRequest Startup::prepare_request() {
   process_.traits.untrapped = request.traps.level == TrapLevel::processes ? Untrapped::all
                               : request.traps.direct == Traps{}.direct    ? Untrapped::none
                                                                           : Untrapped::direct;
+  process_.traits.has_opens_filter = false;
   process_.traits.has_bare_filter = furnishing_.has_value();
   process_.traits.uses_signalfd = !blueprint_->descriptors.event_files<SignalReader>().empty();
   return request;

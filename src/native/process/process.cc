@@ -218,6 +218,7 @@ bool Process::finish() {
   }
   std::erase_if(orphaned_calls_, [](const Io& io) { return !io.holds_up(); });
   if (!orphaned_calls_.empty()) return false;
+  services_->own_terminals.on_exit(self_->pid());
   if (end_) accounts.before_moves.add(end_->usage);
   self_->add_usage(accounts.before_moves);
   return true;

@@ -11,6 +11,7 @@
 #include "native/process/adjustments.h"
 #include "native/process/inflow.h"
 #include "native/process/outflow.h"
+#include "native/process/own_terminals.h"
 #include "native/process/pid_files.h"
 #include "native/process/proxies.h"
 #include "native/process/unlisted_locks.h"
@@ -53,6 +54,7 @@ struct Services {
   PidFiles pid_files{agent, daemon};
   Outflow outflow{*this};
   Inflow inflow{*this};
+  OwnTerminals own_terminals{agent.loop(), daemon};
   UnlistedLocks unlisted_locks{timers, [this] { return open_files(); }};
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.

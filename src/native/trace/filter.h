@@ -90,6 +90,15 @@ inline constexpr std::array<sock_filter, 11> second_filter{{
     BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
 }};
 
+// For the sake of /dev/tty.
+inline constexpr std::array<sock_filter, 5> opens_filter{{
+    BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_open, 2, 0),
+    BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_openat, 1, 0),
+    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE),
+}};
+
 inline constexpr unsigned map_droppable = 8;  // A type of mapping, from Linux 6.11, that comes with advice.
 
 unsigned filter_flags(bool has_listener);  // For the seccomp call.
