@@ -92,6 +92,11 @@ void Listeners::find(JobId job, const Thing& address, std::function<void(NodeId)
   post_.send(registrar_of(job), Find{roster_.view().number, last_ticket_, {job, address}});
 }
 
+void Listeners::share(JobId job, const Thing& file, Pid process, std::function<void(NodeId)> done) {
+  ours_[{job, file}].sharers.insert(process);
+  announce(job, file, [=, this] { find(job, file, done); });
+}
+
 void Listeners::answer(Incarnation asker, const Find& question) {
   if (!is_current(question.view)) return;
   const auto entry = table_.find(question.key);
@@ -104,8 +109,11 @@ void Listeners::answer(Incarnation asker, const Find& question) {
   const auto is_near = [&](NodeId node) {
     return roster_.find(node)->machine == roster_.find(asker.node)->machine;
   };
-  post_.send(asker, Found{question.ticket,
-                          std::ranges::any_of(entry->second, is_near) ? no_node : *entry->second.begin()});
+  const std::set<NodeId>& nodes = entry->second;
+  const bool is_satisfied =
+      question.key.second.kind != Thing::Kind::file && std::ranges::any_of(nodes, is_near);
+  const auto far = std::ranges::find_if_not(nodes, is_near);
+  post_.send(asker, Found{question.ticket, is_satisfied || far == nodes.end() ? no_node : *far});
 }
 
 void Listeners::start_view() {
@@ -137,7 +145,8 @@ void Listeners::withdraw_unused() {
       used.emplace(process->job().id, entry->first);
   }
   for (auto entry = ours_.begin(); entry != ours_.end();) {
-    if (!entry->second.is_listed || used.contains(entry->first)) {
+    std::erase_if(entry->second.sharers, [this](Pid sharer) { return kernel_.find(sharer) == nullptr; });
+    if (!entry->second.is_listed || !entry->second.sharers.empty() || used.contains(entry->first)) {
       ++entry;
       continue;
     }

@@ -19,6 +19,10 @@ class Listeners {
   void announce(JobId job, const Thing& address, std::function<void()> done);
   // Gives no_node if the job has no listener there, or has one on this machine.
   void find(JobId job, const Thing& address, std::function<void(NodeId)> done);
+  // For a file that `process` shares as memory, which is listed while that process is on this node. Gives a
+  // node of another machine where the job does the same, or no_node.
+  void share(JobId job, const Thing& file, Pid process, std::function<void(NodeId)> done);
+
   std::size_t size() const { return ours_.size() + table_.size() + questions_.size() + deferred_.size(); }
 
  private:
@@ -30,6 +34,7 @@ class Listeners {
   struct Found;
   struct Announcement {
     bool is_listed = false;
+    std::set<Pid> sharers;
     std::vector<std::function<void()>> waiters;
   };
   struct Question {

@@ -234,6 +234,18 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
     if (things == nullptr || !things->contains(sought.thing)) return done(false);
     return listeners_.announce(job, sought.thing, [done = std::move(done)] { done(false); });
   }
+  if (sought.aim == Sought::Aim::share) {
+    return listeners_.share(job, sought.thing, process.pid(), [=, this](NodeId other) {
+      if (other != no_node) {
+        kernel_.add_notice(
+            job, {.text = fmt::format(
+                      "{} is mapped as shared memory on more than one machine, where its users will not see "
+                      "each other's writes, and may damage it; `vp run --place here` keeps them together",
+                      sought.thing.name)});
+      }
+      done(false);
+    });
+  }
   if (sought.aim == Sought::Aim::create) {
     const bool is_ready = is_ready_for(process, sought.thing.name);
     if (is_ready) explain_absence(process, folder_of(sought.thing.name));

@@ -90,6 +90,7 @@ struct Sought {
     listen,   // The caller listens there, and others of its job should be able to find it.
     connect,  // Nothing listens there on this machine.
     create,   // This machine lacks the folder for a new file.
+    share,    // The caller has locked a shared file and mapped it for writing, as databases do.
   };
   Aim aim = Aim::listen;
   Thing thing;

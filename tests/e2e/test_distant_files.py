@@ -51,6 +51,13 @@ class DistantFiles(TiesTest):
         done = self.elsewhere(f"""{PYTHON} -c 'import mmap; held = open("/tmp/held", "w"); mmap.mmap(0, 0)'""")
         self.assertRan(done, 1, "", "cannot map a file that was opened on another node, since it cannot go there: .*/tmp/held")
 
+    def test_a_database_that_is_mapped_on_two_machines_is_named(self):
+        self.write("user.py", "import sqlite3; db = sqlite3.connect('db'); db.execute('pragma journal_mode=wal'); db.execute('select * from sqlite_master'); print(flush=True); input()")
+        for second, said in ((1, r"\A\Z"), (2, "db-shm is mapped as shared memory on more than one machine")):
+            first = f"""{{ until [ -e done{second} ]; do sleep 0.1; done; echo; }} | {PYTHON} user.py"""
+            script = f"""{first} | {{ read _; (migrate {second}; exec {PYTHON} user.py <user.py); : >done{second}; }}"""
+            self.assertRan(self.rig.vp("run", "--place", "here", "-c", script, node=1), 0, "\n", said)
+
     def converse(self, parent, child):
         self.write("child.py", CHILD + child)
         return self.rig.vp("run", PYTHON, "-c", PARENT, parent)

@@ -117,6 +117,7 @@ Task use_socket(Syscall& call);
 
 // making.cc
 Task make(Syscall& call);
+Task map_shared_file(Syscall& call);
 // `folder_index` is -1 for a call that takes no folder's descriptor.
 Task create(Syscall& call, int folder_index, int path_index, int flags);
 

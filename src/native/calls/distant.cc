@@ -155,6 +155,8 @@ Task map(Syscall& call) {
   if (const auto proxy = (flags & MAP_ANONYMOUS) == 0 ? proxy_for(call, S_IFREG, 4) : nullptr)
     co_return co_await go_home(call, proxy->stream(), ENODEV, "map a file");
   if ((flags & MAP_SHARED) != 0) co_await share_memory(call);
+  if ((flags & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED && (call.int_arg(2) & PROT_WRITE) != 0)
+    co_await map_shared_file(call);
 }
 
 // Only a socket pair gets a proxy, and neither of its ends has a name. Shells and runtimes ask at their

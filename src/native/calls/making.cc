@@ -235,6 +235,22 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   call.self.note(Made{file_at(std::move(path)), use});
 }
 
+// A lock shows that the memory is for talking to others. Caches and outputs are mapped without one.
+Task map_shared_file(Syscall& call) {
+  Services& services = call.process.services();
+  const pid_t tid = call.tracee.tid();
+  const int fd = call.int_arg(4);
+  const auto file = services.places ? procfs::inode_behind(tid, fd) : std::nullopt;
+  if (!file) co_return;
+  const bool is_locked = services.unlisted_locks.has(*file, call.process.real_pid()) ||
+                         procfs::read(tid, fmt::format("fdinfo/{}", fd)).find(" POSIX ") != std::string::npos;
+  const Sought sought{Sought::Aim::share, {Kind::file, procfs::read_link(tid, fmt::format("fd/{}", fd))}};
+  if (!is_locked || services.places->is_local(sought.thing.name) || sought.thing.name.ends_with(" (deleted)"))
+    co_return;
+  co_await call.run();
+  if (call.result() >= 0) co_await seek(call, sought);
+}
+
 Task make(Syscall& call) {
   constexpr int none = no_folder_argument;
   switch (call.number()) {
