@@ -53,7 +53,31 @@ We had taken this for Unix's own race. With no fault at all, a key typed 0 to 3 
 In the first the shell still has the terminal, and ignores the signal. In the second the job has it but is still stopped, and the SIGCONT that follows discards the signal.
 
 Sending SIGCONT first would earn a reader SIGTTIN, and sending the key again could run a handler twice. So the client keeps the key while the shell is acting on a line, and until the shell says that it has continued the job. It drops the key if the shell asks for another line instead.
-The same loop then lost 0 of 150. A real bash says nothing of the kind, and under it the second gap remains.
+The same loop then lost 0 of 150.
+
+A real shell says nothing of the kind, so its agent says it. If a process that has seen a child stop gives the terminal to another group, the client keeps the key until that process sends SIGCONT or waits for a child.
+The first gap is closed for any shell that leads its job. Since these are guesses about a program, a second Ctrl-Z is never kept. `EarlyCtrlZUnderBash` types the key 151 times within 3 ms of `fg`, or while the cluster is paused.
+A key typed before a *new* command of bash's has begun can still be ignored by that child, as on Linux.
+
+## Terminals that programs make
+
+`expect` sent Ctrl-C to its child and waited for ever, and a `tmux` pane could not be interrupted. The kernel sends a terminal's signals to a real process group, and all of a job's programs on a node must stay in one, for the fence.
+
+| Option | Trouble | |
+|---|---|---|
+| Fail `TIOCSCTTY` with a message | `script` and `unbuffer`, which need no signals, stop working | Reasoned only |
+| Watch the writes to the master for the keys | It repeats the line discipline, and traps every write | Reasoned only |
+| **Let a process of ours take the terminal, and pass on what it gets** | One more process for each terminal. A background read is not stopped | Built |
+
+## Locks
+
+`/proc` lists no lock of a FUSE file system that keeps its own, as the rig's does. A move there gave the program a new, unlocked descriptor. The agent now notes each lock that succeeds and does not show.
+We considered marking the open file itself, with `F_SETSIG`, which would be exact. But reading the mark means borrowing the descriptor, and closing that copy can wait for the file server.
+
+When a lock's home dies, its holders elsewhere usually make no call on it, so the `EIO` that they were owed told nobody. The loss is now a notice in itself. Having the deputy take the lock again was rejected:
+somebody else may have had it in between, and an NFS server keeps the dead machine's lock for longer than our verdict takes.
+
+`flock -n` just after `wait` failed in 3 runs of 24 on a busy machine. The agent noticed a proxy's last close only after it had reported the exit, and nobody waited for the home to hear, or for its close. Each of the three is now awaited, for locked files only.
 
 ## Real software under moves
 

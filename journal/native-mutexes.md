@@ -31,8 +31,16 @@ A program's own `exec` is now trapped, at one stop each; the one that starts it 
 
 **A mistake on the way.** A thread stops there even when it has been killed with SIGKILL. The daemon's last act was to kill its programs and wait for them, and so it never ended. The fencing tests found that.
 
-**What is left** (reasoned). If a process dies while one of its threads is stopped in a trapped call, the daemon may take the last stop for the earlier one and let the thread go unseen. A mutex that it shared with another process then stays locked.
-So it does if the daemon itself dies.
+**An owner that dies unseen.** The last stop is missed if the agent dies with the program, and a test once hung on a very busy machine with such a word, for a cause that we did not trace. The word then names a dead process for ever.
+
+| Option | Trouble | |
+|---|---|---|
+| Keep the agent alive until it has seen its programs end | The fence kills both with one signal of the kernel's, and an agent can be killed alone | Reasoned only |
+| Have the spawner repair the words afterwards | The dead program's memory, and so its list, is gone | Reasoned only |
+| **Let the waiter look** | A wait for a contended robust mutex is trapped | Built |
+
+Such a wait is recognised in the filter: it is not private, and its value has the bit for waiters. After 250 ms the waiter asks the core about the owner. If that has ended, the thread runs five instructions of ours that mark the word as the kernel would have, with a compare-and-swap, since several may do so at once.
+A program that only ever calls `pthread_mutex_trylock` makes no system call, and is not helped. Nor is a mutex whose owner was a later thread that had been moved.
 
 ## How it was checked
 

@@ -60,6 +60,18 @@ at each `bind` would cost 1,000 messages for every worker that binds. `bind` wai
 Shared files that a real program has open for writing are flushed by opening and closing them by path, in the same request as the look. The first version also tracked a managed shell's closes, which
 nobody waits for. That was deleted once agents came to flush each of a shell's writes.
 
+## Links, drafts and killed children
+
+**A link** such as `cache -> /tmp/cache` makes a local path look shared. Following every argument at every `exec` would put a file server's round trip on each program's start, so a real program's are followed only before it first leaves its machine.
+A `vsh` command may be elsewhere already, so it asks before each redirection, file test and program. A plain worker does none of these.
+
+**A draft** had a name, which stayed if the receiving daemon died. Sweeping old drafts would need somebody to come by later. It is now an `O_TMPFILE`, and the daemon keeps the agent alive between the pieces.
+
+**A killed child** is reported before its files are brought, so its job could end before a failure to bring them was known. Waiting for the copy would let a silent node hold up a second Ctrl-C. The job's end now waits one second, and then says what has not arrived.
+
+**SQLite in WAL mode lost 83 of 120 rows,** with status 0, when four writers ran on machines with NFS's caching. It keeps its index in a mapped file. By the time of the `mmap` the program holds a lock and cannot be moved to the others,
+and failing the call would break a program whose earlier user had closed the file but still lived. So the job is told at once, through the table that lists its sockets.
+
 ## What went wrong
 
 - **The simulator found a lost process in the second seed of its first test,** after every test on real machines had passed. The shared table was written with the codec's references to shared objects.
