@@ -17,4 +17,7 @@ the call fails and `vp run` says why. A socket's proxy answers only the question
 **Half a truth is worse than none.** Once `fstat` says "regular file", programs take other paths. `xz` seeks over zeros unless the file has `O_APPEND`, and `git` maps its input. So the flags and the mapping had to be right in the same change.
 The device and inode stay the proxy's, since `cp /dev/stdin x` compares them with what the path showed.
 
+**Pipes had two such faults.** `tail -f log | head` never ended, since tail polls its output only for an error, and we held the proxy's other end open. We now ask the home four times a second during such a poll, and close our end when the reader has gone.
+And `F_SETPIPE_SZ` promised a megabyte that no stream has, so a child that filled it before its parent read waited for ever. It now fails, as it does on Linux above the limit.
+
 **What it costs.** The new traps are only in the filter of a program that starts with such a proxy, and of its descendants. `pread` and `mmap` are trapped only if one of the files is readable, so a frame with a log keeps them at the kernel's speed.

@@ -58,6 +58,19 @@ class DistantFiles(TiesTest):
             script = f"""{first} | {{ read _; (migrate {second}; exec {PYTHON} user.py <user.py); : >done{second}; }}"""
             self.assertRan(self.rig.vp("run", "--place", "here", "-c", script, node=1), 0, "\n", said)
 
+    def test_a_poll_sees_that_a_distant_pipes_other_end_has_closed(self):
+        self.write("log", "line\n")
+        script = "(migrate 2; exec tail -f log) | { read _; sleep 0.5; }"
+        self.assertRan(self.rig.vp("run", "--place", "here", "-c", script, node=1), 0, "")
+        waiter = "import select; p = select.poll(); p.register(0, 0); print(p.poll()[0][1] == select.POLLHUP)"
+        script = f"{{ (migrate 2; exec {PYTHON} -c '{waiter}' <&3 3<&-) & cat >/dev/null; wait; }}"
+        self.assertRan(self.rig.vp("run", "--place", "here", "-c", f"sleep 1 | {script} 3<&0", node=1), 0, "True\n")
+
+    def test_a_distant_pipe_promises_no_room_that_it_lacks(self):
+        writer = "import fcntl; fcntl.fcntl(1, fcntl.F_SETPIPE_SZ, 1 << 20)"
+        done = self.rig.vp("run", "--place", "here", "-c", f"(migrate 2; exec {PYTHON} -c '{writer}') | cat", node=1)
+        self.assertRan(done, 0, "", "PermissionError")
+
     def converse(self, parent, child):
         self.write("child.py", CHILD + child)
         return self.rig.vp("run", PYTHON, "-c", PARENT, parent)

@@ -219,11 +219,12 @@ void take_back_pass(const Process& process, const Tracee& tracee) {
   }
 }
 
-// A proxy is known by its size.
+// A proxy is known by its size. A program that was promised more room than a stream has could wait for ever.
 Task resize_pipe(Syscall& call) {
   const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
-  if (proxy != nullptr && proxy->path().empty()) call.answer(std::max<long>(call.int_arg(2), page_size));
-  co_return;
+  constexpr long capacity = 64 << 10;
+  if (proxy == nullptr || !proxy->path().empty()) co_return;
+  call.answer(call.int_arg(2) > capacity ? -EPERM : std::max<long>(call.int_arg(2), page_size));
 }
 
 }  // namespace vproc::native::calls

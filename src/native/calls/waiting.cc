@@ -11,6 +11,7 @@ namespace {
 
 constexpr std::int64_t longest_sleep_s = std::int64_t{1} << 32;
 constexpr std::size_t most_polled = 1 << 20;
+constexpr Duration hang_up_interval = 250ms;  // A home announces only data and room.
 
 // Records when a sleep of `length` ends. If the sleep is one that a move interrupted, gives what is left of
 // it.
@@ -71,10 +72,12 @@ class Watches {
     if (!inode) return;
     const auto proxy = call_.process.services().proxies.find(*inode);
     if (proxy == nullptr && is_poller(fd, *inode)) return add_targets(fd);
+    if (proxy != nullptr) add_for_hang_up(proxy, events);
     for (const Direction direction : {Direction::in, Direction::out}) {
       if (proxy == nullptr || (events & (direction == Direction::in ? POLLIN : POLLOUT)) == 0) continue;
       const Stream& stream = proxy->stream();
       const bool is_usable = direction == Direction::in ? stream->is_readable() : stream->is_writable();
+      if (!is_usable && stream->kind() == Description::Kind::pipe) continue;
       if (!is_usable && RemoteStreams::type_of(stream) == S_IFSOCK) turned_socket = stream;
       proxy->pollers.insert(&call_.self);
       call_.process.services().inflow.close(*proxy);
@@ -103,7 +106,16 @@ class Watches {
       watch.io = Io::await(watch.proxy->stream(), watch.direction).without_waiting();
   }
   void await_unready() {
+    const Instant now = call_.process.services().timers.now();
+    const bool is_due = now >= next_look_;
+    if (is_due) next_look_ = now + hang_up_interval;
     for (Watch& watch : watches_) {
+      if (watch.only_hang_up) {
+        if (is_due && !watch.io)
+          watch.io = Io::await(watch.proxy->stream(), watch.direction).without_waiting();
+        call_.process.wake_within(next_look_ - now);
+        continue;
+      }
       if (!watch.io && !watch.proxy->shows_ready(watch.direction))
         watch.io = Io::await(watch.proxy->stream(), watch.direction);
     }
@@ -114,6 +126,8 @@ class Watches {
     for (Watch& watch : watches_) {
       if (!watch.io) continue;
       const auto answer = call_.process.services().streams.poll(watch.io, call_.self);
+      if (answer && answer->error == 0 && answer->count == 1 && is_own_side_of_pipe(watch))
+        call_.process.services().proxies.hang_up(*watch.proxy);
       if (answer || watch.io.is_stalled()) {
         watch.proxy->show_ready(watch.direction, answer && answer->error != EAGAIN);
       } else {
@@ -129,8 +143,27 @@ class Watches {
   struct Watch {
     std::shared_ptr<Proxy> proxy;
     Direction direction;
+    bool only_hang_up = false;
     Io io;
   };
+
+  static Direction side_of(const Stream& pipe) {
+    return pipe->is_readable() ? Direction::in : Direction::out;
+  }
+  static bool is_own_side_of_pipe(const Watch& watch) {
+    const Stream& stream = watch.proxy->stream();
+    return stream->kind() == Description::Kind::pipe && watch.direction == side_of(stream);
+  }
+
+  // `tail -f` watches its output for nothing else than the reader's end.
+  void add_for_hang_up(const std::shared_ptr<Proxy>& proxy, std::uint64_t events) {
+    Watch watch{proxy, side_of(proxy->stream()), true};
+    if (!is_own_side_of_pipe(watch) || (events & (watch.direction == Direction::in ? POLLIN : POLLOUT)) != 0)
+      return;
+    proxy->pollers.insert(&call_.self);
+    call_.process.services().inflow.close(*proxy);
+    watches_.push_back(std::move(watch));
+  }
 
   bool is_poller(int fd, const procfs::Inode& inode) const {
     return inode.type != S_IFIFO && inode.type != S_IFSOCK &&
@@ -140,6 +173,7 @@ class Watches {
   Syscall& call_;
   std::vector<Watch> watches_;
   std::set<int> pollers_;
+  Instant next_look_ = call_.process.services().timers.now() + hang_up_interval;
 };
 
 void watch_array(const Syscall& call, Watches& watches) {

@@ -22,7 +22,7 @@ Conduit::Conduit(Services& services, std::shared_ptr<Proxy> proxy, Hooks hooks)
 }
 
 bool Conduit::enlarge(Proxy& proxy, std::size_t capacity) {
-  if (!proxy.pollers.empty() || !proxy.path().empty()) return false;
+  if (!proxy.pollers.empty() || !proxy.path().empty() || proxy.is_hung_up()) return false;
   proxy.show_ready(proxy.direction(), proxy.direction() == Direction::out);  // It is then empty.
   return fcntl(proxy.our_end(), F_SETPIPE_SZ, capacity) > 0;
 }

@@ -40,7 +40,7 @@ Proxy::Proxy(boost::asio::io_context& loop, Stream stream, Direction direction)
 }
 
 RealFd Proxy::open(int flags) {
-  const int ours = our_end();
+  const int ours = handle();
   // Without O_CLOEXEC, which this call would leave in the description's flags, where fdinfo shows it for
   // good.
   if (is_pty_) return RealFd(ioctl(ours, TIOCGPTPEER, O_RDWR | O_NOCTTY | flags));
@@ -86,13 +86,42 @@ RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
 void Proxies::await_last_close(const std::shared_ptr<Proxy>& proxy) {
   const auto on_hang_up = [this, weak = std::weak_ptr(proxy)](const boost::system::error_code& error) {
     const std::shared_ptr<Proxy> proxy = weak.lock();
-    if (error || proxy == nullptr || proxy->is_conduit()) return;
+    if (error || proxy == nullptr || proxy->is_conduit() || proxy->is_hung_up()) return;
     pollfd ours{.fd = proxy->our_end_.native_handle()};
     if (poll(&ours, 1, 0) != 1) return await_last_close(proxy);  // It has been opened again.
     by_stream_.erase(proxy->stream().get());
     by_inode_.erase(proxy->inode());
   };
   proxy->our_end_.async_wait(proxy->our_end_.wait_error, on_hang_up);
+}
+
+void Proxies::hang_up(Proxy& proxy) {
+  if (proxy.is_hung_up() || proxy.is_conduit()) return;
+  proxy.show_ready(proxy.direction_, true);
+  proxy.place_ = RealFd::reopen(proxy.handle(), O_PATH);
+  if (!proxy.is_hung_up()) return;
+  proxy.our_end_.close();
+  drop_hung_up_later();
+}
+
+// Nothing tells us of the last close of those, so we open our end for an instant and look.
+void Proxies::drop_hung_up_later() {
+  if (std::exchange(will_look_, true)) return;
+  look_timer_.expires_after(500ms);
+  look_timer_.async_wait([this](const boost::system::error_code& error) {
+    if (error) return;
+    will_look_ = false;
+    std::erase_if(by_inode_, [this](const auto& entry) {
+      Proxy& proxy = *entry.second;
+      if (!proxy.is_hung_up()) return false;
+      const RealFd end = RealFd::reopen(
+          proxy.handle(), (proxy.direction_ == Direction::in ? O_WRONLY : O_RDONLY) | O_NONBLOCK);
+      pollfd ours{.fd = end.get()};
+      if (poll(&ours, 1, 0) == 1) return by_stream_.erase(proxy.stream().get()) != 0;
+      drop_hung_up_later();
+      return false;
+    });
+  });
 }
 
 void Proxies::drop_closed_files() {

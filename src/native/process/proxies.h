@@ -7,6 +7,7 @@
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <boost/asio/steady_timer.hpp>
 #include <map>
 #include <set>
 
@@ -32,8 +33,9 @@ class Proxy {
   // What poll is to say of it, unless it is a conduit.
   void show_ready(Direction direction, bool ready);
   bool shows_ready(Direction direction) const {
-    return direction != direction_ || filled_ == (direction == Direction::in);
+    return is_hung_up() || direction != direction_ || filled_ == (direction == Direction::in);
   }
+  bool is_hung_up() const { return static_cast<bool>(place_); }
   // Woken when it stops showing ready, which they may not have seen yet.
   std::multiset<Vproc*> pollers;
   int readers = 0;  // The trapped reads that are under way.
@@ -44,8 +46,11 @@ class Proxy {
 
  private:
   friend class Proxies;
+  int handle() { return is_hung_up() ? place_.get() : our_end(); }
+
   Stream stream_;
   boost::asio::posix::stream_descriptor our_end_;
+  RealFd place_;         // Instead, once we have hung up: it names the pipe, and is neither of its ends.
   Direction direction_;  // Of the programs' end. A pseudo-terminal is always writable.
   RealFd unwatched_;     // In its place.
   std::function<void()> await_last_close_;
@@ -56,20 +61,25 @@ class Proxy {
 
 class Proxies {
  public:
-  explicit Proxies(boost::asio::io_context& loop) : loop_(loop) {}
+  explicit Proxies(boost::asio::io_context& loop) : loop_(loop), look_timer_(loop) {}
 
   // `direction` is how the program is likelier to use it.
   RealFd open(const Stream& stream, Direction direction, int flags);
   std::shared_ptr<Proxy> find(const procfs::Inode& inode) const;
   std::shared_ptr<Proxy> behind(pid_t tid, int fd) const;
   std::shared_ptr<Proxy> terminal() const;
+  // Shows, for good, that the pipe's other end is closed. Programs then get POLLHUP or POLLERR.
+  void hang_up(Proxy& proxy);
   // At once, rather than when the event loop comes to them: those of regular files that no program has open.
   void drop_closed_files();
 
  private:
   void await_last_close(const std::shared_ptr<Proxy>& proxy);
+  void drop_hung_up_later();
 
   boost::asio::io_context& loop_;
+  boost::asio::steady_timer look_timer_;
+  bool will_look_ = false;
   std::map<const Description*, std::shared_ptr<Proxy>> by_stream_;
   std::map<procfs::Inode, std::shared_ptr<Proxy>> by_inode_;
 };
