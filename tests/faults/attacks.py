@@ -1,4 +1,4 @@
-"""What a hostile user runs during a campaign: shell text by name. Each needs `vsh` on its PATH, and ends only when it is signalled."""
+"""What a hostile user runs during a campaign: shell text by name. Each needs `vsh` on its PATH, and goes on until it is signalled or meets a limit."""
 import shlex
 
 

@@ -202,7 +202,7 @@ class BadInput(ClusterTest):
     @needs_root
     def test_a_caller_cannot_claim_to_be_root_or_a_node(self):
         expiry = 2 * (int(time.time()) + 1000)
-        door = self.greet(0, 1, 0, 0, 0, expiry, 0)  # A client, with root's claims.
+        door = self.greet(0, 1, 0, 0, 0, expiry, 1, 0, 0)  # A client, with root's claims.
         door.sendall(self.request(1, b"drain", encode(TARGET, 1)))
         self.assertRegex(next_frame(door), rb"(?s)\A\x01\x02.*only root")
         self.assertIsNone(self.greet(1, 1, TARGET, 0))  # Node 1.
