@@ -2,6 +2,9 @@
 
 #include <sys/mman.h>
 #include <ucontext.h>
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/common_interface_defs.h>
+#endif
 
 #include <atomic>
 #include <semaphore>
@@ -14,6 +17,27 @@ namespace {
 
 // The longest that the tracing thread waits for another.
 constexpr Duration patience = 1ms;
+
+struct StackBounds {
+  const void* bottom = nullptr;
+  std::size_t size = 0;
+};
+
+// AddressSanitizer must know which stack is in use, or it takes the frames that an exception left for
+// overflows.
+#ifdef __SANITIZE_ADDRESS__
+void before_switch(void** saved, StackBounds next) {
+  __sanitizer_start_switch_fiber(saved, next.bottom, next.size);
+}
+StackBounds after_switch(void* saved) {
+  StackBounds former;
+  __sanitizer_finish_switch_fiber(saved, &former.bottom, &former.size);
+  return former;
+}
+#else
+void before_switch(void** /*saved*/, StackBounds /*next*/) {}
+StackBounds after_switch(void* /*saved*/) { return {}; }
+#endif
 
 }  // namespace
 
@@ -41,9 +65,17 @@ class Strand::Fiber {
 
   void enter() {
     entered = this;
+    void* saved = nullptr;
+    before_switch(&saved, {stack_, stack_size});
     swapcontext(&outside_, &inside_);
+    after_switch(saved);
   }
-  void leave() { swapcontext(&inside_, &outside_); }
+  void leave() {
+    void* saved = nullptr;
+    before_switch(&saved, outside_stack_);
+    swapcontext(&inside_, &outside_);
+    outside_stack_ = after_switch(saved);
+  }
 
   std::function<void()> piece;  // Until it has ended.
 
@@ -52,6 +84,7 @@ class Strand::Fiber {
   static inline Fiber* entered = nullptr;
 
   static void serve() {
+    entered->outside_stack_ = after_switch(nullptr);
     for (Fiber& self = *entered;; self.leave()) {
       self.piece();
       self.piece = nullptr;
@@ -59,6 +92,7 @@ class Strand::Fiber {
   }
 
   void* stack_;
+  StackBounds outside_stack_;
   ucontext_t inside_{}, outside_{};
 };
 
