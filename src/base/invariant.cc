@@ -2,6 +2,7 @@
 
 #include <cstdio>
 #include <cstdlib>
+#include <utility>
 
 namespace vproc {
 namespace {
@@ -11,10 +12,22 @@ std::vector<RareBranch*>& branches() {
   return list;
 }
 
+std::function<void(const std::string&)> reporter;
+
 }  // namespace
 
+void report_broken_invariants_to(std::function<void(const std::string&)> report) {
+  reporter = std::move(report);
+}
+
 void invariant_failed(const char* file, int line, const char* condition, const std::string& why) {
-  fmt::print(stderr, "{}:{}: invariant broken: {} ({})\n", file, line, why, condition);
+  const std::string message = fmt::format("{}:{}: invariant broken: {} ({})", file, line, why, condition);
+  // The reporter is taken first, in case it breaks an invariant itself.
+  if (const auto report = std::exchange(reporter, nullptr)) {
+    report(message);
+  } else {
+    fmt::print(stderr, "{}\n", message);
+  }
   std::abort();
 }
 

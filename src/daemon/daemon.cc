@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <random>
 
+#include "base/invariant.h"
+#include "daemon/crash_report.h"
 #include "daemon/need_program.h"
 #include "daemon/services.h"
 #include "daemon/socket_line.h"
@@ -190,8 +192,13 @@ DataPathHooks Daemon::data_path_hooks() {
 void Daemon::run() {
   spdlog::info("vpd {}: node {} of machine {} listens at {}", net::release, number_of(config_.node),
                config_.machine, config_.address.text());
+  report_broken_invariants_to([this](const std::string& message) {
+    for (const std::string& line : crash_report(message, services_ ? &services_->node() : nullptr))
+      spdlog::critical("{}", line);
+  });
   await_signal();
   for (step(); phase_ != Phase::stopped; step()) wait();
+  report_broken_invariants_to(nullptr);
   net::Directory(config_.folder).withdraw(config_.node);
   spdlog::info("stopped");
 }

@@ -61,6 +61,14 @@ void Roster::install(View view) {
   machines_ = Machines(view_, share_memory_);
   INVARIANT(is_alive(self_), "view {} leaves out its own node", view_.number);
 
+  for (const Member& member : view_.members) {
+    if (member.since > previous.number) continue;
+    const auto before = std::ranges::lower_bound(previous.members, member.node, {}, &Member::node);
+    PROTOCOL_INVARIANT(
+        before != previous.members.end() && before->node == member.node && before->since == member.since,
+        "view {} brings node {} back after its verdict", view_.number, number_of(member.node));
+  }
+
   ViewChange change;
   for (const Member& member : previous.members) {
     if (!is_alive({member.node, member.since})) change.died.set(number_of(member.node));

@@ -45,6 +45,7 @@ bool Coordinator::on(const Heartbeat& heartbeat, const Peer& from) {
   if (!heartbeat.wants_answer) return true;
   const Duration lease = granted ? std::min(context_.timing().lease, mandate_.remaining()) : 0s;
   if (lease > 0s && !watch_.take_turn_to_answer(from.node, is_behind())) return true;
+  if (lease > 0s) watch_.note_grant(from.node, lease);
   context_.send(from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.is_steady(),
                                       watch_.packed_avoided(), watch_.sample_hints()});
   return true;

@@ -1,6 +1,7 @@
 #include "membership/lease.h"
 
 #include <algorithm>
+#include "base/invariant.h"
 
 namespace vproc::membership {
 
@@ -73,6 +74,8 @@ void Lease::extend() {
   std::ranges::sort(grants, std::greater{});
   const Instant end = grants[majority_of(grants.size()) - 1];
   if (end <= end_) return;
+  INVARIANT(end <= context_.now() + context_.timing().lease,
+            "this node takes its lease to be longer than any that is granted");
   end_ = end;
   if (context_.hooks.lease_extended && !wishes_.leaving) context_.hooks.lease_extended();
 }

@@ -6,6 +6,7 @@
 namespace vproc::membership {
 
 Duration Mandate::remaining() const {
+  INVARIANT(!proved_ || *proved_ <= context_.now(), "a mandate rests on a proof from the future");
   return proved_ ? std::max<Duration>(*proved_ + context_.timing().mandate - context_.now(), 0s) : 0s;
 }
 

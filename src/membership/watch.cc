@@ -49,7 +49,10 @@ void Watch::advance(Duration ran, Duration lease) {
     suspects_[number_of(node)] = watched.silence >= timing.suspicion;
     // Invariant: a vote follows the end of every lease that we granted, whatever the holder's clock.
     const bool lapsed = context_.now() - watched.granted_at >= MembershipTiming::outlasting(lease);
-    if (lapsed && (watched.is_cut_off || watched.held_against >= limit)) votes_.set(number_of(node));
+    if (!lapsed || (!watched.is_cut_off && watched.held_against < limit)) continue;
+    INVARIANT(context_.now() >= watched.granted_until, "we vote against node {} while our grant runs",
+              number_of(node));
+    votes_.set(number_of(node));
   }
   list_avoided();
   survey_loads();
@@ -74,6 +77,13 @@ bool Watch::take_turn_to_answer(NodeId node, bool behind) {
   if (behind && too_soon && !context_.charter.is_coordinator(node)) return false;
   answered_at = context_.now();
   return true;
+}
+
+void Watch::note_grant(NodeId node, Duration lease) {
+  INVARIANT(!votes_.test(number_of(node)), "node {} is granted a lease after our vote against it",
+            number_of(node));
+  Instant& until = members_.at(node).granted_until;
+  until = std::max(until, context_.now() + lease);
 }
 
 void Watch::hear_joiner(NodeId node) { break_silence(node, members_.at(node)); }

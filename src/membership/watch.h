@@ -13,6 +13,7 @@ class Watch {
     bool is_cut_off = false;  // By the charter.
     bool has_died = false;    // By its obituary.
     Instant granted_at;       // Or when the watch began, since an earlier one may have granted.
+    Instant granted_until = Instant::min();  // The latest end of a lease that we have sent it.
     Instant answered_at = Instant::min();
     Duration silence{};       // Counts only while this node runs,
     Duration held_against{};  // and this only while it also hears a majority of the coordinators.
@@ -31,6 +32,7 @@ class Watch {
   // A coordinator that is behind renews each lease no more often than it must. Otherwise late answers
   // would have every node asking all the time, and it would never catch up.
   bool take_turn_to_answer(NodeId node, bool behind);
+  void note_grant(NodeId node, Duration lease);
   void hear_joiner(NodeId node);
   void note_death(NodeId node);
   LoadHints sample_hints();

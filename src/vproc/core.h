@@ -116,7 +116,7 @@ struct Core {
   // moves/
   LargeImages large_images{roster, post, options.image_window};
   FullNodes full_nodes{timers, post, users, residents};
-  Departures departures{roster,       post,      barrier, hooks,     residents,
+  Departures departures{roster,       post,      barrier, hooks,     presences, residents,
                         child_tables, in_flight, debts,   kept_jobs, parents};
   Arrivals arrivals{roster,  timers, post,         options,   hooks,        hosts,
                     claims,  users,  presences,    scheduler, residents,    debts,

@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "base/invariant.h"
 #include "trio.h"
 
 namespace {
@@ -28,6 +29,8 @@ struct Damage {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  vproc::peers_keep_to_protocol =
+      false;  // A node that would stop on purpose goes on, and must still not crash.
   FuzzedDataProvider input(data, size);
   std::multimap<int, Damage> damages;  // By packet.
   while (input.remaining_bytes() > 0) {

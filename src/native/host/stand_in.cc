@@ -57,6 +57,7 @@ StandIn::~StandIn() {
 }
 
 void StandIn::join(std::shared_ptr<JobAgent> agent, bridge::Key key) {
+  INVARIANT(agent_ == nullptr, "program {} is started twice", self_->pid().number);
   agent_ = std::move(agent);
   state_.process = key;
   ios_.emplace(services_->streams, *agent_, *self_);
@@ -215,6 +216,7 @@ void StandIn::serve() {
 }
 
 void StandIn::run() {
+  INVARIANT(state_.order != Order::finish, "program {} is run after its end", self_->pid().number);
   run_again();
   if (is_gone_) return self_->exit(Status::killed(SIGKILL));
   if (!is_unstarted()) {
@@ -287,6 +289,7 @@ Pproc::Freeze StandIn::verdict() const {
 }
 
 Pproc::Freeze StandIn::freeze(NodeId to) {
+  INVARIANT(state_.order != Order::finish, "program {} is frozen after its end", self_->pid().number);
   if (is_unstarted()) return {};
   if (is_gone_) return {Freeze::State::refused, "it has ended"};
   if (state_.order != Order::freeze) {
@@ -303,6 +306,8 @@ Pproc::Freeze StandIn::freeze(NodeId to) {
 }
 
 void StandIn::save(Writer& image, NodeId /*to*/) {
+  INVARIANT(is_unstarted() || (state_.order == Order::freeze && is_ready_),
+            "program {} is saved while it may run", self_->pid().number);
   if (!is_unstarted()) await_move_step();
   std::vector<const Io*> calls;
   calls.reserve(unanswered_.size());
@@ -334,6 +339,8 @@ void StandIn::run_again() {
 }
 
 Pproc::Freeze StandIn::prepare() {
+  INVARIANT(is_unstarted() || state_.order == Order::prepare,
+            "a copy of program {} has run before its commit", self_->pid().number);
   if (is_unstarted() && std::holds_alternative<bridge::Launch>(image_->origin)) return {};
   if (is_unstarted()) {
     state_.order = Order::prepare;

@@ -5,6 +5,7 @@
 
 #include <span>
 
+#include "base/invariant.h"
 #include "native/calls/calls.h"
 #include "native/move/departure.h"
 #include "native/move/shell_exec.h"
@@ -63,6 +64,7 @@ void Process::kill_real() {
 }
 
 void Process::run() {
+  INVARIANT(!freezing_, "program {} is run while it is frozen", self_->pid().number);
   if (std::exchange(stopped_, false)) signals_.carry_on(signals_.state());
   if (startup_) startup_->begin();
   if (!std::exchange(owns_signals_, true)) signals_.take_over();
@@ -272,6 +274,8 @@ Pproc::Freeze Process::await_parking() {
 }
 
 bridge::Image Process::image() const {
+  INVARIANT(startup_ || (freezing_ && departure_ && !departure_->is_working()),
+            "the image of program {} is taken while it may run", self_->pid().number);
   return (startup_ ? startup_->blueprint() : departure_->blueprint()).image(threads_);
 }
 
@@ -282,6 +286,7 @@ void Process::thaw() {
 }
 
 Pproc::Freeze Process::prepare() {
+  INVARIANT(startup_ != nullptr, "a copy of program {} has run before its commit", self_->pid().number);
   if (startup_->blueprint().stage == Blueprint::Stage::unstarted) return {};
   hurry(startup_->is_original_frozen());
   startup_->begin();

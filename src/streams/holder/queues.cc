@@ -269,6 +269,8 @@ void Queues::on_credit(JobId job, const Credit& credit) {
 void Queues::tidy(JobId job) {
   const Queue& queue = *queues_.at(job);
   if (!queue.entries.empty()) return;
+  INVARIANT(queue.bytes == 0 && queue.on_streams == 0, "entries of job {} have gone unacknowledged",
+            job.number);
   if (queue.credit != 0 && std::max(queue.terminal_free_until, queue.busy_until) <= timers_.now()) {
     queues_.erase(job);
   } else {

@@ -46,6 +46,7 @@ void Arbiter::on_claim(Incarnation from, Claim claim) {
 }
 
 void Arbiter::decide(const StreamId& id, Case& open) {
+  INVARIANT(barrier_.is_settled(), "a stream is ruled on before all its holders and candidates are known");
   auto best = std::ranges::max_element(open.candidates, {}, [](const auto& entry) {
     return std::pair(entry.second.moves, entry.second.is_home);
   });

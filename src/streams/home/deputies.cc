@@ -183,6 +183,8 @@ void Deputies::on_updated(Incarnation from, const Updated& message) {
   const auto file = files_.find(message.id);
   if (file == files_.end() || file->second->moves != message.moves) return;
   const std::shared_ptr<Home> home = file->second;
+  PROTOCOL_INVARIANT(message.version <= home->open->copies.version,
+                     "a deputy of {} has a later record than its home", home->open->path);
   for (RecordCopies::Deputy& deputy : home->open->copies.deputies) {
     if (deputy.node == from) deputy.acknowledged = message.version;
   }

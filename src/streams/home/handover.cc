@@ -161,6 +161,9 @@ void Handover::send_offer(Home& home, const OrErrno<FilePlace>& place) {
   const Incarnation to = *home.moving_to;
   sent_[home.id] = to;
   if (!place) return conclude(to, {home.id, place.error()});
+  INVARIANT(barrier_.is_settled(), "a stream is offered in a view that has not settled");
+  INVARIANT(!home.open || home.open->reads_ahead == 0, "{} is offered before what was read ahead is put back",
+            home.open->path);
   Adopt offer{home.id,    roster_.view().number, home.moves + 1,      home.holders,
               home.bytes, home.served,           home.charge.payer(), home.account};
   if (home.open) offer.contents = Adopt::File{home.open->job, *place, home.open->record.answers};
@@ -177,6 +180,7 @@ void Handover::adopt(Incarnation from, Adopt offer) {
                                           .account = std::move(offer.account),
                                           .moved_from = from});
   const auto accept = [this, home, from] {
+    PROTOCOL_INVARIANT(homes_.find(home->id) == nullptr, "a stream is adopted by the node that is its home");
     homes_.arrive(home);
     post_.send(from, Adopted{home->id});
   };
@@ -206,6 +210,7 @@ void Handover::conclude(Incarnation to, const Adopted& outcome) {
   sent_.erase(offer);
   const auto home = homes_.find(outcome.id);
   INVARIANT(home != nullptr, "a home has gone while it was on offer");
+  INVARIANT(home->moving_to == to, "a home has served again while it was on offer");
   if (outcome.error == 0) {
     post_.send(to, Departed{outcome.id});
     homes_.depart(*home, {to, home->moves + 1});

@@ -65,6 +65,7 @@ void Recovery::report_if_noted() {
 void Recovery::on_ruling(const Ruling& ruling) {
   const auto home = homes_.find(ruling.id);
   if (home == nullptr || !home->awaits_ruling) return;
+  PROTOCOL_INVARIANT(!home->moving_to, "a ruling meets a home that is half moved");
   if (home->is_heir && !ruling.is_chosen) return homes_.give_up(*home, lost_stream);
   for (const auto& [node, claim] : ruling.claims) {
     if (!home->is_closed(claim.end.side)) home->holders[claim.end.side].insert(node);

@@ -51,10 +51,12 @@ Dispatcher::Dispatcher(const Roster& roster, const KernelHooks& hooks, const Res
       calls_(calls) {}
 
 void Dispatcher::dispatch(Pid target, const request::Any& request, ReturnAddress back) {
+  const auto* signal = std::get_if<request::Signal>(&request);
+  PROTOCOL_INVARIANT(signal == nullptr || signal->info.signal == 0 || !target.is_bare(),
+                     "a signal has come for whoever has number {}", target.number);
   if (Resident* resident = residents_.find(target)) {
     if (resident->state.has_died() && !concerns_the_dying(*resident, request)) {
       RARE("request for a dying process");
-      const auto* signal = std::get_if<request::Signal>(&request);
       if (signal != nullptr && signal->info.signal == SIGKILL && resident->takes(signal->info))
         exits_.hurry(*resident);
       courier_.answer(back,

@@ -1,4 +1,5 @@
 #include "vproc/calls/forks.h"
+#include "base/invariant.h"
 
 namespace vproc {
 
@@ -19,9 +20,19 @@ Result<Vproc*> Forks::start_job(Job job, std::unique_ptr<Pproc> leader) {
   if (const auto refusal = users_.refusal(users_.of(job.uid), residents_.size())) return fail(*refusal);
   const Result<Pid> pid = tracker_.allocate(job.uid);
   if (!pid) return fail(pid.error());
+  check_is_free(*pid);
   job.id = job_led_by(*pid);
   const Pvproc pv{.pid = *pid, .pgid = group_led_by(*pid), .sid = session_led_by(*pid), .job = job.id};
   return &residents_.start(pv, std::make_shared<const Job>(std::move(job)), std::move(leader));
+}
+
+// The tracker vouches for the whole cluster. This holds it to what this node knows for itself.
+void Forks::check_is_free(Pid pid) const {
+  INVARIANT(tracker_.can_allocate(), "PID {} is given out before this node has its records back", pid.number);
+  for (const Scope::Kind kind : {Scope::Kind::group, Scope::Kind::session}) {
+    PROTOCOL_INVARIANT(presences_.find_populated({kind, Pid{pid.number}}) == nullptr,
+                       "PID {} is given out while a group or a session has that number", pid.number);
+  }
 }
 
 Result<Pgid> Forks::group_for(Resident& parent, Pid child, const ForkOptions& options) const {
@@ -53,6 +64,7 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   const Result<Pid> pid = tracker_.allocate(caller.job().uid);
   if (!tracker_.can_allocate()) awaiting_pids_.insert(caller.pv.pid);
   if (!pid) return fail(pid.error());
+  check_is_free(*pid);
   const Result<Pgid> pgid = group_for(caller, *pid, options);
   if (!pgid) return fail(pgid.error());
 

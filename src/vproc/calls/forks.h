@@ -28,6 +28,7 @@ class Forks {
 
  private:
   using Entry = ChildTable::Entry;
+  void check_is_free(Pid pid) const;
   Result<Pgid> group_for(Resident& parent, Pid child, const ForkOptions& options) const;
 
   const Roster& roster_;

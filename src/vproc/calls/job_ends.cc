@@ -1,4 +1,5 @@
 #include "vproc/calls/job_ends.h"
+#include "base/invariant.h"
 
 namespace vproc {
 
@@ -26,6 +27,9 @@ JobEnds::JobEnds(const Roster& roster, Post& post, Tracker& tracker, Presences& 
   post.on<Ended>([this](Incarnation, const Ended& news) {
     const auto waiters = awaited_.extract(news.job);
     if (!waiters) return;
+    const Presence* here = presences_.find(Scope::of(news.job));
+    PROTOCOL_INVARIANT(here == nullptr || here->members() == 0,
+                       "job {} is said to have ended, but has processes here", news.job.number);
     for (const auto& done : waiters.mapped().all) done();
   });
 }

@@ -1,4 +1,5 @@
 #include "vproc/calls/slices.h"
+#include "base/invariant.h"
 
 namespace vproc {
 
@@ -14,6 +15,8 @@ Slices::Slices(Scheduler& scheduler, const Residents& residents, Debts& debts, E
       moves_(moves) {}
 
 void Slices::step(Resident& resident) {
+  INVARIANT(resident.state.is_resident(), "a copy of process {} that is not ours is given a slice",
+            resident.pv.pid.number);
   swap_pproc(resident);
   signals_.take_default_actions(resident);
   if (resident.state.has_died()) return exits_.finish(resident);

@@ -1,7 +1,8 @@
 #include "vproc/moves/arrivals.h"
 
-#include "base/callbacks.h"
 #include "base/invariant.h"
+#include "base/wait_group.h"
+#include "vproc/routing/relays.h"
 
 namespace vproc {
 namespace {
@@ -163,7 +164,10 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     KernelHooks::Confirm holdings;
     std::unique_ptr<Resident> copy = copy_for(from, commit, parcel, images, holdings);
     if (holdings) unconfirmed.push_back(std::move(holdings));
-    if (copy == nullptr) continue;  // No correct peer sends such a thing.
+    PROTOCOL_INVARIANT(copy != nullptr,
+                       "node {} commits process {}, which is here already or was never prepared",
+                       number_of(from.node), parcel.pv.pid.number);
+    if (copy == nullptr) continue;
     Resident& process = residents_.admit(std::move(copy), parcel.parent);
     if (dynamic_cast<const Unreadable*>(process.pproc.get()) != nullptr)
       exits_.begin(process, Status::killed(SIGKILL));
@@ -188,10 +192,24 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
     active_waves_.age_marks_later();
   }
 
-  const auto confirmed = after_all(
-      unconfirmed.size() + 1, [this, from, token = commit.token] { post_.send(from, move::Landed{token}); });
-  for (const auto& confirm : unconfirmed) confirm(confirmed);
-  claims_.confirm(origins, confirmed);
+  land_when_confirmed(from, commit.token, origins, unconfirmed);
+}
+
+// The source lets go of its claims and descriptors when it hears this.
+void Arrivals::land_when_confirmed(Incarnation source, std::uint64_t token, const NodeSet& origins,
+                                   const std::vector<KernelHooks::Confirm>& others) {
+  std::vector<std::pair<NodeId, Claims::Sequence>> claimed;
+  for (const NodeId origin : nodes_in(origins)) claimed.emplace_back(origin, claims_.sequence(origin));
+  const WaitGroup confirmed([this, source, token, claimed = std::move(claimed)] {
+    for (const auto& [origin, sequence] : claimed) {
+      INVARIANT(claims_.is_confirmed(origin, sequence),
+                "a move lands before the tracker of origin {} has our claims", number_of(origin));
+    }
+    post_.send(source, move::Landed{token});
+  });
+  for (const auto& confirm : others) confirm(confirmed.add());
+  claims_.confirm(origins, confirmed.add());
+  confirmed.close();
 }
 
 // Our claim on a PID that the source itself tracks needs no confirmation: it gets there ahead of Landed.

@@ -5,11 +5,12 @@
 namespace vproc {
 
 Departures::Departures(const Roster& roster, Post& post, Barrier& barrier, const KernelHooks& hooks,
-                       Residents& residents, ChildTables& child_tables, InFlight& in_flight,
-                       const Debts& debts, KeptJobs& kept_jobs, const Parents& parents)
+                       const Presences& presences, Residents& residents, ChildTables& child_tables,
+                       InFlight& in_flight, const Debts& debts, KeptJobs& kept_jobs, const Parents& parents)
     : roster_(roster),
       post_(post),
       hooks_(hooks),
+      presences_(presences),
       residents_(residents),
       child_tables_(child_tables),
       in_flight_(in_flight),
@@ -33,6 +34,7 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
   commit.parcels.reserve(processes.size());
   Departure& departure = departures_[commit.token] = {to, {}, std::move(landed)};
   for (Resident* process : processes) {
+    check_may_leave(*process, to);
     if (process->has_ties() && !roster_.is_on_this_machine(to.node)) process->extras->ties.leave_machine();
     commit.parcels.push_back(pack(*process, commit));
     commit.parcels.back().backlog = debts_.copy(*process);
@@ -45,6 +47,19 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
     departure.tokens.push_back(in_flight_.begin_departure(*process));
   }
   post_.send(to, commit);
+}
+
+// What the destination relies on, whichever part chose to send the process.
+void Departures::check_may_leave(const Resident& process, Incarnation to) const {
+  const Pid pid = process.pv.pid;
+  INVARIANT(!process.changing_group && !process.asking_to_stop && !in_flight_.pins(pid),
+            "process {} leaves in the middle of a change that does not travel", pid.number);
+  INVARIANT(presences_.unconfirmed_origins(process.presence).none(),
+            "process {} leaves a node that its waves may not know of", pid.number);
+  const ChildTable::Entry* entry = child_tables_.find(pid);
+  PROTOCOL_INVARIANT(entry == nullptr || entry->child.where.moving_to == to,
+                     "process {} leaves for node {}, and its parent has not been told", pid.number,
+                     number_of(to.node));
 }
 
 move::Parcel Departures::pack(const Resident& process, move::Commit& commit) const {

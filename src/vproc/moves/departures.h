@@ -15,6 +15,7 @@
 #include "vproc/process/debts.h"
 #include "vproc/process/in_flight.h"
 #include "vproc/process/kept_jobs.h"
+#include "vproc/process/presences.h"
 #include "vproc/process/resident.h"
 #include "vproc/process/residents.h"
 #include "vproc/reports/parents.h"
@@ -24,8 +25,8 @@ namespace vproc {
 class Departures {
  public:
   Departures(const Roster& roster, Post& post, Barrier& barrier, const KernelHooks& hooks,
-             Residents& residents, ChildTables& child_tables, InFlight& in_flight, const Debts& debts,
-             KeptJobs& kept_jobs, const Parents& parents);
+             const Presences& presences, Residents& residents, ChildTables& child_tables, InFlight& in_flight,
+             const Debts& debts, KeptJobs& kept_jobs, const Parents& parents);
 
   // `landed` also runs if the destination dies first: the process had moved, and shares its fate.
   void send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,
@@ -44,6 +45,7 @@ class Departures {
     std::vector<InFlight::Token> tokens;
   };
 
+  void check_may_leave(const Resident& process, Incarnation to) const;
   move::Parcel pack(const Resident& process, move::Commit& commit) const;
   void report_lost_orphans(const Departure& departure) const;
   void end(std::uint64_t token);
@@ -52,6 +54,7 @@ class Departures {
   const Roster& roster_;
   Post& post_;
   const KernelHooks& hooks_;
+  const Presences& presences_;
   Residents& residents_;
   ChildTables& child_tables_;
   InFlight& in_flight_;

@@ -1,4 +1,5 @@
 #include "vproc/process/child_tables.h"
+#include "base/invariant.h"
 
 namespace vproc {
 
@@ -16,6 +17,7 @@ ChildTables::Entry* ChildTables::entry_of(const Resident& parent, std::uint32_t 
 }
 
 ChildTables::Entry& ChildTables::enter(Resident& parent, const Child& child) {
+  PROTOCOL_INVARIANT(!entries_.contains(child.pid.number), "child {} is in two tables", child.pid.number);
   const auto hold = [&](Scope scope, Presence* parents) {
     return scope == parents->scope ? &Presences::retain(*parents)
                                    : &presences_.acquire(scope, parent.shared_job, child.sid);
@@ -36,6 +38,8 @@ void ChildTables::count_zombie(Resident& parent, const Entry& entry, int change)
 std::optional<Error> ChildTables::regroup_zombie(Pid zombie, Presence& group) {
   Entry* entry = find(zombie);
   if (entry == nullptr) return Error::no_such_process;
+  PROTOCOL_INVARIANT(entry->child.is_zombie(), "child {} is alive, so only its own node may change its group",
+                     zombie.number);
   --entry->group->zombies;
   presences_.release(*std::exchange(entry->group, &Presences::retain(group)));
   ++group.zombies;
@@ -44,6 +48,7 @@ std::optional<Error> ChildTables::regroup_zombie(Pid zombie, Presence& group) {
 }
 
 void ChildTables::reap(Resident& parent, Entry& entry) {
+  INVARIANT(entry.child.is_zombie(), "child {} is reaped before its end", entry.child.pid.number);
   count_zombie(parent, entry, -1);
   entries_.erase(entry.child.pid.number);
   if (parent.extras) parent.extras->zombie_users.erase(entry.child.pid.number);

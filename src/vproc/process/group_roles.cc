@@ -1,4 +1,5 @@
 #include "vproc/process/group_roles.h"
+#include "base/invariant.h"
 
 namespace vproc {
 
@@ -7,6 +8,8 @@ GroupRoles::GroupRoles(Claims& claims) : claims_(claims) {}
 void GroupRoles::update(Resident& process) {
   if (process.state.has_finished()) return;
   const Pvproc& pv = process.pv;
+  PROTOCOL_INVARIANT(!pv.owed_hang_up || pv.stopped_by != 0,
+                     "process {} is owed a hang-up, but is not stopped", pv.pid.number);
   set_claim(process, Role::stopped, pv.stopped_by != 0 || process.asking_to_stop);
   set_claim(process, Role::stranded, pv.stopped_by != 0 && !pv.owed_hang_up && !process.awaits_review);
   set_claim(process, Role::anchor,

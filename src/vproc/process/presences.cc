@@ -96,6 +96,8 @@ void Presences::leave_idle() {
       continue;
     }
     const Urgency urgency = presence->closing ? Urgency::prompt : Urgency::lazy;
+    INVARIANT(presence->members() == 0, "this node leaves the node set of {}, which has members here",
+              scope.id.number);
     leaving(*presence);
     presences_.erase(scope);
     claims_.release(claim_for(scope), urgency);

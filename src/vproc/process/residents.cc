@@ -72,6 +72,8 @@ std::unique_ptr<Resident> Residents::withdraw(Resident& resident) {
 }
 
 void Residents::let_go(Resident& withdrawn, bool reaped) {
+  INVARIANT(!withdrawn.state.is_resident(), "the claims of process {} go while it is here",
+            withdrawn.pv.pid.number);
   group_roles_.drop(withdrawn);
   const Claim claim{withdrawn.pv.pid, Role::host};
   if (reaped) {

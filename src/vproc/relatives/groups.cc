@@ -193,6 +193,8 @@ void Groups::once_confirmed(Change change, Step step) {
 
 // By the time the call returns, its kin know, and so do the groups that have gained or lost an anchor.
 void Groups::enter(Resident& process, Change& change) {
+  INVARIANT(presences_.unconfirmed_origins(std::array{change.group}).none(),
+            "process {} enters a group whose waves may miss this node", process.pv.pid.number);
   if (change.zombie) return end(change, child_tables_.regroup_zombie(*change.zombie, *change.group));
   Pvproc& pv = process.pv;
   // A call can outlive its caller, but must do nothing once that may have been waited for.

@@ -140,6 +140,8 @@ void Exits::leave_debt(Resident& process) {
 void Exits::announce(const Resident& process) {
   const Pvproc& pv = process.pv;
   if (pv.pid == leader_of(pv.job)) {
+    PROTOCOL_INVARIANT(pv.left_orphans || process.presence[Resident::in_job]->residents.size() == 1,
+                       "job {} is said to end with its leader, but has other processes here", pv.job.number);
     if (hooks_.leader_exited)
       hooks_.leader_exited({pv.job, *process.state.death(), !pv.left_orphans, process.job().uid});
   } else if (pv.pid == leader_of(pv.sid) && hooks_.session_leader_exited) {
@@ -151,6 +153,10 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   const Pvproc& pv = process.pv;
   if (process.awaits_adoption)
     return parents_.once_adopted(pv.pid, [this, &process, closes] { leave(process, closes); });
+  INVARIANT(!process.has_children() && !orphans_.has_untold_children(pv.pid),
+            "the exit of process {} is reported before its children are init's", pv.pid.number);
+  INVARIANT(process.group_roles == 0, "process {} has ended, and its group still counts on it",
+            pv.pid.number);
   const NodeId parent_node = parent_links_.node_of(pv.parent.pid);
   std::unique_ptr<Resident> ended = residents_.withdraw(process);
   process.next_pproc.reset();
@@ -193,6 +199,8 @@ void Exits::send(std::span<Unsent> siblings) {
   Resident* deepest_in_debt = siblings.front().process;
   for (Unsent& each : siblings) {
     if (each.process->debt > deepest_in_debt->debt) deepest_in_debt = each.process;
+    INVARIANT(claims_.holds({each.report.child, Role::host}),
+              "the status of process {} is let go before its parent has it", each.report.child.number);
     exited.reports.push_back(std::move(each.report));
     tokens.push_back(each.token);
   }

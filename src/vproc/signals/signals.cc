@@ -54,6 +54,8 @@ bool Signals::has_room(const Resident& target, int signal, bool interrupt) const
 }
 
 void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
+  INVARIANT(target.state.is_resident(), "a signal is given to a copy of process {} that is not ours",
+            target.pv.pid.number);
   info.signal = static_cast<std::uint8_t>(as_delivered(target, info.signal, interrupt));
   if (info.sender != 0 && !info.child) signalled_by_process();
   if (hooks_.signalled) hooks_.signalled(target, info);

@@ -151,7 +151,10 @@ std::optional<Tracker::Location> Tracker::find(Scope scope) const {
 
 void Tracker::locate(Scope scope, ViewNumber view, const std::function<void(Location)>& answer) {
   if (auto found = find(scope)) return answer(std::move(*found));
-  when_settled(view, [=, this] { answer(find(scope).value_or(Location{{scope.id.number, never_born}})); });
+  when_settled(view, [=, this] {
+    INVARIANT(barrier_.is_settled(), "ID {} may be called absent before all claims are in", scope.id.number);
+    answer(find(scope).value_or(Location{{scope.id.number, never_born}}));
+  });
 }
 
 void Tracker::when_settled(ViewNumber view, std::function<void()> answer) {

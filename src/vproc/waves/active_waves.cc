@@ -7,6 +7,8 @@ namespace {
 
 void count(Presence* presence, const Wave& wave, int change) {
   if (presence == nullptr) return;
+  INVARIANT(change > 0 || presence->waves > 0, "presence {} has lost count of its waves",
+            presence->scope.id.number);
   presence->waves += change;
   if (wave.is<purpose::List>()) presence->listings += change;
 }
@@ -251,11 +253,20 @@ void ActiveWaves::on_arrival(Resident& process, const std::function<const Marks&
       note_standing(active, process);
       const bool permitted = note_member(active, process.takes(wave.sender()));
       if (!permitted || !wave.is<purpose::Signal>()) continue;
+      PROTOCOL_INVARIANT(
+          is_marked(wave),
+          "{} has not been marked with an active wave, which its members would get again after a move",
+          wave.scope.id.number);
       if (had(wave.scope).covers(wave.id, wave.signal()->begun_in)) continue;
       RARE("wave reaches a member on arrival");
       signal(active, process, false);
     }
   }
+}
+
+bool ActiveWaves::is_marked(const Wave& wave) const {
+  const Presence* presence = presences_.find(wave.scope);
+  return presence != nullptr && presence->marks.covers(wave.id);
 }
 
 void ActiveWaves::on_zombie(const Resident& parent, const Child& child) {
@@ -374,6 +385,8 @@ void ActiveWaves::retire(RequestId id, WaveOutcome outcome, NodeId teller) {
     }
     forget(id);
   }
+  INVARIANT(order_of_.lower_bound({id.caller, 0}) == order_of_.upper_bound(id),
+            "a wave of caller {} stays active behind the mark of a later one", id.caller);
   Retired& mark = retired_[id.caller];
   if (mark.sequence < id.sequence) {
     mark = {id.sequence, outcome, lifetime};

@@ -106,6 +106,7 @@ class ActiveWaves {
   };
 
   void mark_active(Presence& presence) const;
+  bool is_marked(const Wave& wave) const;
   void apply(Active& active);
   void signal_members(Active& active, Presence& presence);
   void seek_anchor(Active& active, const Presence& group);

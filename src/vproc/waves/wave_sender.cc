@@ -93,6 +93,8 @@ RequestId WaveSender::fresh_id() {
 void WaveSender::signal(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
   Wave wave{id, request.target, purpose::Probe{request.info}};
   if (request.info.signal != 0) {
+    INVARIANT(!request.target.id.is_bare(), "a signal is sent to whoever has number {}",
+              request.target.id.number);
     if (const auto outcome = active_waves_.retired(id)) {
       RARE("repeated wave is answered from memory");
       return done(result_of(*outcome));
@@ -199,6 +201,7 @@ void WaveSender::ask_nodes(Key key, Sending& sending) {
 }
 
 void WaveSender::on(Incarnation from, const AskNodes& question) {
+  INVARIANT(barrier_.is_settled(), "a node set is given out before all claims are in");
   Wave wave = question.wave;
   Nodes answer{question.key, question.question, wave.scope.id};
   if (wave.scope.kind == Scope::Kind::cluster) {
@@ -258,6 +261,8 @@ WaveTree::Progress WaveSender::gather(Key key, std::function<void(Sending&)> on_
 // One round proves that every member was reached, but not that there were none: a member can slip from a
 // node that has yet to answer to one that has. Absence, and a full list, take a flush and then a collection.
 void WaveSender::end_round(Key key, Sending& sending) {
+  INVARIANT(sending.wave.view == roster_.view().number, "a round of view {} is counted in view {}",
+            sending.wave.view, roster_.view().number);
   const bool known = has_proof(sending.wave, sending.findings);
   if (!known && sending.round != Round::collect) {
     sending.round = sending.round == Round::deliver ? Round::flush : Round::collect;
