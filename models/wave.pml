@@ -54,7 +54,7 @@ byte moves, forks, hops;
 byte stranger = NONE;      // Where another job is acting on the signal.
 bool begun, succeeded, effect_sent;
 
-// Each node's Presence, Departures and Waves.
+// Each node's Presence, Departures and ActiveWaves.
 bool present[N], confirmed[N], marked[N], is_active[N], crosses[N], retired[N];
 byte told[N], subscribers[N];  // Bits.
 byte departures[N * N];        // By source and destination: how many have not landed,
