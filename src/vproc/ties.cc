@@ -38,7 +38,8 @@ Things& Ties::own_things(MemoryAccount& account) {
 void Ties::add(const Thing& thing, Bond bond, MemoryAccount& account) {
   const Thing countless{Thing::Kind::countless};
   const bool is_short = account.is_full() && things_ != nullptr && things_->size() > always_listed;
-  if (is_short && things_.use_count() > 1) things_.reset();  // Rather than copy it.
+  // The account has no room for a copy of a shared table, so the table is dropped.
+  if (is_short && things_.use_count() > 1) things_.reset();
   Things& things = own_things(account);
   const bool fits = !is_short && (things.size() < most_things || things.contains(thing));
   if (!fits) bond.use = Bond::Use::made;

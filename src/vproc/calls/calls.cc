@@ -82,7 +82,8 @@ Finisher Calls::finisher_for(Pid caller, std::uint64_t call) {
 }
 
 void Calls::finish(Resident& caller, const Vproc::CallResult& result) {
-  ++caller.pv.calls;  // So that a second copy of the result ends nothing.
+  // The call number moves on, so that a second copy of the result ends nothing.
+  ++caller.pv.calls;
   caller.ensure_extras().call.reset();
   caller.extras->result = result;
   scheduler_.wake(caller);
@@ -208,7 +209,7 @@ void Calls::run(Resident& caller) {
 
 SignalInfo Calls::as_sent(const Resident& sender, Scope target, SignalInfo info) const {
   if (info.signal != SIGSTOP || !sender.children || target.kind > Scope::Kind::group) return info;
-  // One on another node is best, as it may outlive the sender.
+  // An anchor on another node is best, as it may outlive the sender.
   const auto settles_it = [&](const ChildTable::Entry& entry) {
     if (!is_anchor_in(sender, entry.child, target)) return false;
     info.anchor = entry.child.pid;
@@ -222,7 +223,7 @@ SignalInfo Calls::as_sent(const Resident& sender, Scope target, SignalInfo info)
   return info;
 }
 
-// One ID serves them all, since each process keeps its own marks.
+// One request ID serves all the targets, since each process keeps its own marks.
 void Calls::signal_each(const Resident& caller, RequestId id, const Call::SignalEach& kill,
                         const Finisher& done) {
   const auto result = std::make_shared<Vproc::CallResult>();

@@ -57,7 +57,8 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   Resident* parent = options.as_sibling ? residents_.find(caller.ppid()) : &caller;
   if (parent == nullptr && caller.ppid() != init_pid) return fail(Error::refused);
   if (options.as_sibling && parent != nullptr && parent->state.has_finished())
-    parent = nullptr;  // It has left all to init.
+    // A parent that has finished has left all its children to init.
+    parent = nullptr;
   const Presence& job = *caller.presence[Resident::in_job];
   if (job.full || job.members() >= caller.job().max_processes) return fail(Error::limit_reached);
   if (const auto refusal = users_.refusal(*job.user, residents_.size())) return fail(*refusal);

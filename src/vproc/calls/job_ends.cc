@@ -50,7 +50,8 @@ void JobEnds::on(Incarnation from, const Watch& request) {
   if (nodes.empty()) return post_.send(from, Ended{request.job});
   auto& watchers = watched_[request.job];
   watchers.all.push_back(from);
-  if (!request.leader_gone || std::exchange(watchers.leader_gone, true)) return;
+  if (!request.leader_gone || watchers.leader_gone) return;
+watchers.leader_gone = true;
   for (const NodeId node : nodes) post_.send(node, Closing{request.job}, Urgency::prompt, Bearing::none());
 }
 

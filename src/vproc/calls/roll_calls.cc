@@ -42,7 +42,7 @@ RollCalls::Answer RollCalls::answer(const Ask& ask) const {
   std::erase(given.others, roster_.here());
   const Presence* job = presences_.find(Scope::of(ask.job));
   if (job == nullptr || job->residents.empty()) return given;
-  // One that has no children is the likeliest to be what the others are waiting for.
+  // A process that has no children is the likeliest to be what the others are waiting for.
   const Resident& one = **std::ranges::min_element(job->residents, {}, &Resident::has_children);
   given.roll.processes = job->residents.size();
   given.roll.example = {.pid = one.pv.pid, .node = roster_.here(), .command = one.pproc->command()};

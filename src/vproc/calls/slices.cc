@@ -24,7 +24,8 @@ void Slices::step(Resident& resident) {
   if (!resident.state.is(Stage::settled) || resident.state.hold() != ProcessState::Hold::none) return;
 
   const bool held = resident.must_yield();
-  if (std::exchange(resident.pproc_stopped, held) != held) {
+  if (resident.pproc_stopped != held) {
+resident.pproc_stopped = held;
     if (held) {
       resident.pproc->stop();
     } else {
@@ -40,7 +41,7 @@ void Slices::step(Resident& resident) {
   resident.pproc->run();
   swap_pproc(resident);
   if (resident.pproc->is_busy()) scheduler_.note_busy(resident);
-  // Its handlers may have returned, which lets a default action that waited for them go ahead.
+  // The process's handlers may have returned, which lets a default action that waited for them go ahead.
   signals_.take_default_actions(resident);
   if (resident.state.has_died()) exits_.finish(resident);
 }

@@ -41,8 +41,9 @@ class SystemCalls::Caller final : public Resident {
   }
 
   void exec(std::unique_ptr<Pproc> replacement) override {
-    // Not by set_disposition, which would discard a pending SIGCHLD: pending signals outlast an exec.
-    if ((std::exchange(pv.caught, 0) & pending()) != 0) wake();
+    // Pending signals outlast an exec, so this avoids set_disposition, which would discard a pending SIGCHLD.
+    if ((pv.caught & pending()) != 0) wake();
+pv.caught = 0;
     set_child_flags(false, false);
     note_exec();
     if (!replacement) return;

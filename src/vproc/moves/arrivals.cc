@@ -186,7 +186,7 @@ void Arrivals::on(Incarnation from, move::Commit&& commit) {
   if (placement) {
     for (const auto& [id, job] : commit.jobs) full_nodes_.on_placed(from.node, job.uid);
   }
-  // Only now: had they gone into the presences first, an arrival would look as if it had had our waves.
+  // The marks go into the presences last. Otherwise an arrival would look as if it had had our waves.
   for (const auto& [scope, marks] : commit.marks) {
     if (Presence* presence = presences_.find(scope)) presence->marks.merge(marks);
     active_waves_.age_marks_later();

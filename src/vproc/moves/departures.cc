@@ -82,7 +82,7 @@ move::Parcel Departures::pack(const Resident& process, move::Commit& commit) con
   return parcel;
 }
 
-// They have no parent to do it, and their destination may not have told anybody that it had them.
+// An orphan has no parent to report its loss, and the destination may not have told anybody that it had it.
 void Departures::report_lost_orphans(const Departure& departure) const {
   for (const auto& copy : departure.copies) {
     if (copy->is_orphan()) hooks_.perhaps_lost(copy->pv.job, departure.to.node);
@@ -113,7 +113,7 @@ void Departures::check_draining() {
     std::exchange(on_none_for_draining_, nullptr)();
 }
 
-// Not at the verdict: the dead node may have passed a process on, to one whose claims are still in flight.
+// Departures to a dead node end only now, and not at its verdict. That node may have passed a process on, to one whose claims were still in flight.
 void Departures::on_settled() {
   std::vector<std::uint64_t> lost;
   for (const auto& [token, departure] : departures_) {

@@ -156,7 +156,7 @@ void Moves::consent(Pid pid, move::Attempt attempt) {
 
 void Moves::freeze(Resident& process) {
   Move& move = moves_.at(process.pv.pid);
-  // It may have been granted room since the move began.
+  // The process may have been granted room since the move began.
   if (would_leave_its_room(process, move.purpose)) return postpone(process);
   move.step = Move::Step::freezing;
   process.state.become(Stage::frozen, process.pv.pid);

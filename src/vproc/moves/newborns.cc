@@ -41,8 +41,10 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
 }
 
 void Newborns::send() {
-  if (std::exchange(added_, 0) >= burst && waiting_.size() < most_held) return;
-  if (!std::exchange(has_news_, false)) return;
+  const bool awaits_rest_of_burst = is_bursting() && waiting_.size() < most_held;
+added_ = 0;
+if (awaits_rest_of_burst || !has_news_) return;
+has_news_ = false;
   absl::btree_map<NodeId, Batch> batches;
   NodeSet awaited;
   // A turn must stay short, or on a starved machine our heartbeats would wait for it.
@@ -124,7 +126,7 @@ NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
   return peer != no_node ? peer : roster.here();
 }
 
-// Its parent's table must record both ends, and can do so without a message only while it is here.
+// The parent's table must record both ends of the move, which needs no message only if that table is here.
 bool Newborns::can_leave(const Resident& child, NodeId to) const {
   const Member* member = roster_.find(to);
   if (to == roster_.here() || member == nullptr || !member->is_open() ||
@@ -178,7 +180,8 @@ void Newborns::depart(Incarnation to, move::Commit commit, const std::vector<Res
   for (Resident* child : children) {
     if (auto* entry = child_tables_.find(child->pv.pid)) {
       entry->child.where.moving_to = to;
-      entry->child.version = ++child->pv.report_version;  // Outdates any report made before it first ran.
+      // The new version outdates any report that the child made before it first ran.
+      entry->child.version = ++child->pv.report_version;
     }
   }
   std::function<void()> landed;
@@ -222,7 +225,7 @@ void Newborns::keep(const Resident& child) {
   }
 }
 
-// Their children start here instead.
+// Children that were bound for a silent node start here instead.
 void Newborns::give_up_on_silent_nodes() {
   std::vector<LargeImages::Number> stuck;
   for (const auto& [number, shipment] : shipments_) {
@@ -238,7 +241,8 @@ Resident* Newborns::find_newborn(Pid pid) const {
 }
 
 void Newborns::await_confirmation(const NodeSet& origins) {
-  retry_.set_within(100ms);  // By when a silent tracker may have become a suspect.
+  // By the time of the retry, a silent tracker may have become a suspect.
+  retry_.set_within(100ms);
   const NodeSet fresh = origins & ~confirming_;
   if (fresh.none()) return;
   confirming_ |= fresh;

@@ -44,7 +44,8 @@ void JobSizes::on(NodeId from, const Share& share) {
   tally.total += share.members;
   tally.total -= std::exchange(tally.shares[from], share.members);
   const bool full = tally.total > share.limit;
-  if (std::exchange(tally.full, full) == full) return;
+  if (tally.full == full) return;
+tally.full = full;
   for (const NodeId node : tracker_.holders(leader_of(share.job), Role::job)) {
     post_.send(node, Full{share.job, full, share.view});
   }

@@ -85,7 +85,8 @@ std::optional<Vproc::CallResult> Resident::take_result() {
 
 bool Resident::is_sending_stop() const {
   if (!extras || !extras->call) return false;
-  if (has_had_sigkill && extras->call->runs_at == Incarnation{}) return false;  // It never began.
+  // A process that has had SIGKILL does not wait for a call that has not begun.
+  if (has_had_sigkill && extras->call->runs_at == Incarnation{}) return false;
   const auto* one = std::get_if<Call::Signal>(&extras->call->what);
   const auto* each = std::get_if<Call::SignalEach>(&extras->call->what);
   return (one != nullptr && one->request.info.signal == SIGSTOP) ||

@@ -114,7 +114,8 @@ bool Scheduler::run(std::size_t slices, Runner& runner) {
 void Scheduler::rest_after(Presence& job, Duration slice) {
   const Instant ended = now();
   job.takes_long_steps_until = ended + lately;
-  if (rest_.is_set()) return;  // Or a stream of new jobs could keep the resting ones from ever running.
+  // A rest is never made longer, or a stream of new jobs could keep the resting ones from ever running.
+  if (rest_.is_set()) return;
   const Duration turn_so_far = std::max<Duration>(ended - timers_.now(), 0s);  // Timers count from its start.
   rest_.set(turn_so_far + std::min(slice, longest_rest));
 }

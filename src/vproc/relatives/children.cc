@@ -144,7 +144,8 @@ void Children::regroup(Resident& parent, Entry& entry, const request::Report& re
   entry.regrouped = true;
   entry.child.pgid = report.pgid;
   entry.child.sid = report.sid;
-  scheduler_.wake(parent);  // It may be waiting for the group that the child has left.
+  // The parent may be waiting for the group that the child has left.
+  scheduler_.wake(parent);
 }
 
 void Children::record(Resident& parent, Entry& entry, Status news) {
@@ -226,7 +227,7 @@ void Children::adopt(Resident& parent, const std::vector<Child>& table) {
     active_waves_.on_zombie(parent, child);
   }
   if (parent.children) parent.children->sort_news();
-  // Its source may not have seen every verdict. Only now, so that a loss is ordered after all the older news.
+  // The parent's source may not have seen every verdict. This check comes last, so that a loss is ordered after all the older news.
   check_all_alive(parent);
 }
 

@@ -67,7 +67,8 @@ void Groups::set_zombies_group(Resident& parent, Pid zombie, std::uint32_t pgid,
   // Nobody knows whether a child that was lost with its node had executed a program.
   if (entry == nullptr || entry->child.news == Status::node_failure()) return done({Error::no_such_process});
   const Child& child = entry->child;
-  if (child.regrouped_by >= call) {  // It may not return before the parent can fork into the group.
+  // The call has taken effect already. Its repeat still must not return before the parent can fork into the group.
+  if (child.regrouped_by >= call) {
     parent.changing_group = true;
     return once_confirmed({parent.pv.pid, std::move(done), &Presences::retain(*entry->group)},
                           [this](Resident&, Change& repeated) { end(repeated, std::nullopt); });
@@ -165,7 +166,7 @@ void Groups::found_session(Resident& leader, Change& change) {
   catch_up_and_enter(change, false);
 }
 
-// It stays here until a distant tracker has the news, which that of its exit could otherwise overtake.
+// A child that is born as an anchor stays on this node until a distant tracker has heard of that. Otherwise the news of its exit could arrive first.
 void Groups::on_forked_into_group(Resident& child) {
   if (!child.claims_as(Role::anchor)) return;
   if (child.pv.pgid.origin() == roster_.here()) return orphaned_groups_.on_born_anchor(child, [] {});
@@ -216,7 +217,8 @@ void Groups::enter(Resident& process, Change& change) {
   pv.pgid = group_led_by(change.group->scope.id);
   if (change.session != nullptr) pv.sid = session_led_by(pv.pid);
   change.group->session = pv.sid;
-  change.group->marks.merge_calls(left.group->marks);  // It may come back to a group, and a call be repeated.
+  // The marks go with the process, since it may come back to a group whose signal is then repeated.
+  change.group->marks.merge_calls(left.group->marks);
   transfer(process, Resident::in_group, *change.group);
   if (change.session != nullptr) transfer(process, Resident::in_session, *change.session);
   orphaned_groups_.on_joined(process, told.add());

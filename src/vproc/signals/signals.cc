@@ -62,7 +62,8 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (target.state.has_died() && info.signal == SIGKILL) exits_.hurry(target);
   if (info.signal == SIGKILL) {
     target.has_had_sigkill = true;
-    scheduler_.wake(target);  // It may be dying already, and waiting for a silent client.
+    // The target may be dying already, and waiting for a silent client, which SIGKILL does not.
+    scheduler_.wake(target);
   }
   if (target.state.has_died()) return;
 

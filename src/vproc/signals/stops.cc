@@ -28,12 +28,13 @@ Stops::Change& Stops::change_of(Pid pid) {
 void Stops::begin(Resident& process, int signal, bool as_anchor) {
   if (process.pv.stopped_by != 0 || process.state.has_died()) return;
   Change& change = change_of(process.pv.pid);
-  // Its parent lived to send the signal, and we to get it. Only our own change of group could have come
-  // first.
+  // The parent was alive when it sent the signal, and so anchored the group then, unless the process had already changed group by itself.
   const Pvproc& pv = process.pv;
   const bool lost_parent = pv.parent.pid == init_pid && pv.sid != session_led_by(pv.pid);
   change.sent_while_anchored |= as_anchor && (process.claims_as(Role::anchor) || lost_parent);
-  if (std::exchange(change.unconditional, signal == SIGSTOP)) return;
+  const bool is_being_decided = change.unconditional;
+change.unconditional = signal == SIGSTOP;
+if (is_being_decided) return;
   process.asking_to_stop = true;
   scheduler_.wake(process);
   group_roles_.update(process);
@@ -88,11 +89,15 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
 void Stops::resume(Resident& process) {
   if (process.signals) {
     process.signals->discard(terminal_stops);
-    process.signals->ticks_waited = 0;  // Its handlers could not run while it was stopped.
+    // The wait for its handlers starts afresh, since they could not run while the process was stopped.
+    process.signals->ticks_waited = 0;
   }
   if (!process.must_yield()) return;
   const Pid pid = process.pv.pid;
-  if (std::exchange(process.asking_to_stop, false)) drop_question(pid);  // The tracker may be slow.
+  if (process.asking_to_stop) { // The stop is cancelled without waiting for the tracker, which may be slow.
+process.asking_to_stop = false;
+drop_question(pid);
+}
   const bool was_stopped = std::exchange(process.pv.stopped_by, 0) != 0;
   process.pv.owed_hang_up = false;
   scheduler_.wake(process);

@@ -40,7 +40,7 @@ void Claims::release(const Claim& claim, Urgency urgency) {
   if (count_down(claim)) tell(claim, ClaimChange::Op::drop, urgency);
 }
 
-// If it is not the last, a frozen copy still holds the claim, and drops it soon.
+// If this release is not the last, a frozen copy of the process still holds the claim, and drops it soon.
 void Claims::release_reaped(const Claim& claim) {
   if (count_down(claim)) tell(claim, ClaimChange::Op::reap, Urgency::lazy);
 }

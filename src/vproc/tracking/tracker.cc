@@ -183,7 +183,8 @@ void Tracker::on_view(const ViewChange& change) {
 
 void Tracker::on_settled() {
   recovered_ = true;
-  if (std::exchange(has_dead_holders_, false)) {
+  if (has_dead_holders_) {
+has_dead_holders_ = false;
     std::vector<Claim> dead;
     for (const auto& [id, record] : records_) {
       for (const Holder& holder : record.holders) {

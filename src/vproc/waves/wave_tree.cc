@@ -106,7 +106,8 @@ void WaveTree::on(Visited&& reply) {
   Pass& pass = found->second;
   pass.pending &= ~set_of(reply.nodes);
   const bool complete = pass.pending.none();
-  const Progress progress = pass.progress;  // It may start or cancel passes.
+  // The callback is copied, since it may start or cancel passes.
+  const Progress progress = pass.progress;
   if (complete) passes_.erase(found);
   progress(std::move(reply.findings), complete);
 }
