@@ -67,7 +67,7 @@ Locality::Locality(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
 }
 
 std::size_t Locality::size() const {
-  return checks_.size() + listeners_.size() + deliveries_.size() + estates_.size();
+  return checks_.size() + listeners_.size() + deliveries_.size() + leftovers_.size();
 }
 
 void Locality::note(Vproc& process, TieNews news) {
@@ -171,11 +171,11 @@ void Locality::release(Vproc& process, Verdict done) {
 void Locality::bequeath(Vproc& process, std::function<void()> done) {
   const Pid pid = process.pid();
   auto settled = [this, pid, done = std::move(done)] {
-    estates_.erase(pid);
+    leftovers_.erase(pid);
     done();
   };
-  estates_[pid] = std::make_unique<Estate>(context_, process, home_of(process), std::move(settled));
-  estates_[pid]->settle();
+  leftovers_[pid] = std::make_unique<Leftovers>(context_, process, home_of(process), std::move(settled));
+  leftovers_[pid]->settle();
 }
 
 NodeId Locality::home_of(const Vproc& process) {

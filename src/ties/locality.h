@@ -3,7 +3,7 @@
 #pragma once
 
 #include "ties/checks.h"
-#include "ties/estate.h"
+#include "ties/leftovers.h"
 #include "ties/listeners.h"
 
 namespace vproc::ties {
@@ -31,11 +31,11 @@ class Locality final : public TieKeeper {
   void release(Vproc& process, Verdict done) override;
   void bequeath(Vproc& process, std::function<void()> done) override;
   void hurry(Pid process, std::function<void()> told) override {
-    estates_.at(process)->hurry(std::move(told));
+    leftovers_.at(process)->hurry(std::move(told));
   }
 
   // Whether stopping this node now would leave something half brought.
-  bool is_carrying() const { return !estates_.empty() || deliveries_.size() != 0; }
+  bool is_carrying() const { return !leftovers_.empty() || deliveries_.size() != 0; }
   // Of all its tables. It reaches 0 some time after the last job has ended.
   std::size_t size() const;
 
@@ -64,8 +64,8 @@ class Locality final : public TieKeeper {
   Checks checks_;
   Listeners listeners_;
   Deliveries deliveries_;
-  Estate::Context context_;
-  std::map<Pid, std::unique_ptr<Estate>> estates_;
+  Leftovers::Context context_;
+  std::map<Pid, std::unique_ptr<Leftovers>> leftovers_;
   std::map<Pid, Trip> trips_;
   Lifetime lifetime_;
 };

@@ -80,7 +80,7 @@ void StandIn::start() {
 
 void StandIn::send_start(Image image) {
   is_outline_ = image.is_outline;
-  if (state_.order == Order::prepare && !is_outline_ && !haste_) haste_.emplace();
+  if (state_.order == Order::prepare && !is_outline_ && !boost_) boost_.emplace();
   bridge::Start start{state_.process, self_->pid(), self_->node(), handling_of(*self_),
                       std::move(image.origin)};
   std::map<Stream, std::uint64_t> numbers;
@@ -299,7 +299,7 @@ Pproc::Freeze StandIn::freeze(NodeId to) {
     state_.destination = to;
     ++state_.freezes;
     await_move_step();
-    haste_.emplace();
+    boost_.emplace();
   }
   if (!is_ready_ && !refusal_) serve();
   return verdict();
@@ -333,7 +333,7 @@ void StandIn::run_again() {
   is_ready_ = false;
   unanswered_.clear();
   image_.reset();
-  haste_.reset();
+  boost_.reset();
   is_outline_ = false;
   chunks_wanted_ = 0;
 }

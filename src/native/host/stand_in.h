@@ -4,7 +4,7 @@
 
 #include "native/host/image.h"
 #include "native/host/relayed_ios.h"
-#include "native/trace/haste.h"
+#include "native/trace/priority_boost.h"
 
 namespace vproc::stand_in {
 
@@ -162,7 +162,7 @@ class StandIn final : public Pproc {
   std::optional<std::string> refusal_;  // Of the move under way.
   bool is_ready_ = false;               // For that move: frozen, or prepared.
   std::vector<bridge::IoKey> unanswered_;
-  std::optional<native::Haste> haste_;
+  std::optional<native::PriorityBoost> boost_;
   Peer peer_;
   std::uint64_t chunks_wanted_ = 0;
   bool is_outline_ = false;  // The image is one, at either end.

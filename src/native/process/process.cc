@@ -189,11 +189,11 @@ void Process::on_signalled(int signal) {
 }
 
 void Process::hurry(bool hurried) {
-  if (hurried == haste_.has_value()) return;
+  if (hurried == boost_.has_value()) return;
   if (hurried) {
-    haste_.emplace();
+    boost_.emplace();
   } else {
-    haste_.reset();
+    boost_.reset();
   }
   for (const auto& thread : threads_) set_hurried(thread->tracee.tid(), hurried);
 }

@@ -12,7 +12,7 @@
 #include "native/process/thread.h"
 #include "native/process/throttle.h"
 #include "native/trace/filter.h"
-#include "native/trace/haste.h"
+#include "native/trace/priority_boost.h"
 #include "vproc/pproc.h"
 
 namespace vproc::native {
@@ -209,7 +209,7 @@ class Process final : public Pproc {
   std::vector<std::unique_ptr<Thread>> threads_;
   std::unique_ptr<Startup> startup_;
   std::unique_ptr<Departure> departure_;
-  std::optional<Haste> haste_;  // While it is frozen for a move, at either end.
+  std::optional<PriorityBoost> boost_;  // While it is frozen for a move, at either end.
   Reply awaited_reply_;
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;

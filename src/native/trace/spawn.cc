@@ -9,7 +9,7 @@
 #include "base/lifetime.h"
 #include "base/wire.h"
 #include "native/trace/child.h"
-#include "native/trace/haste.h"
+#include "native/trace/priority_boost.h"
 #include "native/trace/tracee.h"
 
 namespace vproc::native {

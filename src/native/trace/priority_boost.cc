@@ -1,4 +1,4 @@
-#include "native/trace/haste.h"
+#include "native/trace/priority_boost.h"
 
 #include <sched.h>
 #include <sys/syscall.h>
@@ -38,14 +38,14 @@ void set_hurried(pid_t tid, bool hurried) {
   syscall(SYS_sched_setattr, tid, &attributes, 0);
 }
 
-Haste::Haste() {
+PriorityBoost::PriorityBoost() {
   if (hastes++ > 0) return;
   is_batch_thread = sched_getscheduler(0) == SCHED_BATCH;
   switch_policy(SCHED_OTHER);
   set_hurried(0, true);
 }
 
-Haste::~Haste() {
+PriorityBoost::~PriorityBoost() {
   if (--hastes > 0) return;
   set_hurried(0, false);
   switch_policy(SCHED_BATCH);

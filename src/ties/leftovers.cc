@@ -1,4 +1,4 @@
-#include "ties/estate.h"
+#include "ties/leftovers.h"
 
 #include <fmt/core.h>
 #include <sys/stat.h>
@@ -28,7 +28,7 @@ bool is_ipc(const Thing& thing) { return thing.kind > Kind::port; }
 
 }  // namespace
 
-Estate::Estate(const Context& context, const Vproc& process, NodeId home, std::function<void()> done)
+Leftovers::Leftovers(const Context& context, const Vproc& process, NodeId home, std::function<void()> done)
     : context_(context),
       job_(process.job()),
       pid_(process.pid()),
@@ -43,7 +43,7 @@ Estate::Estate(const Context& context, const Vproc& process, NodeId home, std::f
                        [this](const auto& entry) { return entry.second.is_left_by(pid_); });
 }
 
-void Estate::settle() {
+void Leftovers::settle() {
   local::Look look;
   for (const auto& [thing, bond] : things_) look.things.push_back(thing);
   if (look.things.empty()) return finish();
@@ -56,13 +56,13 @@ void Estate::settle() {
   });
 }
 
-void Estate::hurry(std::function<void()> told) {
+void Leftovers::hurry(std::function<void()> told) {
   told_ = std::move(told);
   overdue_.set(longest_delay);
 }
 
 // The copying goes on, and a failure is still told if the job lasts that long.
-void Estate::tell_of_delay() {
+void Leftovers::tell_of_delay() {
   const std::string text = fmt::format(
       "{} was left on machine {} by process {}, which was killed; a second later it had not yet been brought",
       things_.begin()->first.describe(), context_.roster.machine(), pid_.number);
@@ -70,12 +70,12 @@ void Estate::tell_of_delay() {
   std::exchange(told_, nullptr)();
 }
 
-void Estate::offer(Bequest bequest, std::function<void(Result<NodeId>)> then) {
+void Leftovers::offer(Bequest bequest, std::function<void(Result<NodeId>)> then) {
   bequest.child = pid_;
   context_.kernel.bequeath(parent_, std::move(bequest), lifetime_.guard(std::move(then)));
 }
 
-void Estate::find_heir() {
+void Leftovers::find_heir() {
   if (parent_ == init_pid) return leave_to_home();
   offer({.machine = context_.roster.machine(), .things = things_, .asks_to_stay = true},
         [this](Result<NodeId> node) {
@@ -87,7 +87,7 @@ void Estate::find_heir() {
 }
 
 // What a living descendant may be using is better left where it is, since nobody waits for it.
-void Estate::leave_to_home() {
+void Leftovers::leave_to_home() {
   parent_ = init_pid;
   if (context_.roster.is_on_this_machine(home_) || is_needed_here()) return finish();
   if (context_.roster.is_up(home_)) return survey(home_);
@@ -98,12 +98,12 @@ void Estate::leave_to_home() {
 }
 
 // A FIFO on a shared path has its name everywhere. A socket is of no use without its listener.
-bool Estate::is_copied(const Thing& thing) const {
+bool Leftovers::is_copied(const Thing& thing) const {
   return thing.kind <= Kind::semaphore && context_.places.is_local(thing.name);
 }
 
 // A folder that others merely put their own files in is not thereby theirs.
-bool Estate::is_needed_here() const {
+bool Leftovers::is_needed_here() const {
   const auto shares_a_thing = [this](const Vproc* other) {
     const Ties* ties = Kernel::ties_of(*other);
     if (other->job().id != job_.id || other->must_yield() || ties == nullptr || ties->things() == nullptr)
@@ -116,7 +116,7 @@ bool Estate::is_needed_here() const {
   return std::ranges::any_of(context_.kernel.residents(), shares_a_thing);
 }
 
-void Estate::survey(NodeId heir) {
+void Leftovers::survey(NodeId heir) {
   heir_ = heir;
   if (const Member* member = context_.roster.find(heir)) heirs_machine_ = member->machine;
   items_.clear();
@@ -127,7 +127,7 @@ void Estate::survey(NodeId heir) {
   survey_next(things_.begin());
 }
 
-void Estate::survey_next(Things::const_iterator thing) {
+void Leftovers::survey_next(Things::const_iterator thing) {
   while (thing != things_.end() && !is_copied(thing->first)) ++thing;
   if (thing == things_.end()) return review();
   tend(local::Survey{thing->first.name, thing->second.whole}, [this, thing](Answer reply) {
@@ -138,7 +138,7 @@ void Estate::survey_next(Things::const_iterator thing) {
   });
 }
 
-void Estate::review() {
+void Leftovers::review() {
   const auto path_of = [](const Item& item) -> const std::string& { return item.entry.path; };
   std::ranges::stable_sort(items_, {}, path_of);
   items_.erase(std::ranges::unique(items_, {}, path_of).begin(), items_.end());
@@ -157,7 +157,7 @@ void Estate::review() {
   carry_next();
 }
 
-void Estate::fetch_parent() {
+void Leftovers::fetch_parent() {
   RARE("ties: a parent is fetched to what its child left");
   has_fetched_parent_ = true;
   offer({}, [this](Result<NodeId>) {
@@ -166,7 +166,7 @@ void Estate::fetch_parent() {
   });
 }
 
-void Estate::carry_next() {
+void Leftovers::carry_next() {
   for (; next_item_ < items_.size(); ++next_item_) {
     const auto& [entry, bond, has_arrived] = items_[next_item_];
     if (entry.error != 0) {
@@ -182,7 +182,7 @@ void Estate::carry_next() {
   hand_over();
 }
 
-void Estate::carry_piece(local::Put put) {
+void Leftovers::carry_piece(local::Put put) {
   put.entry.age = items_[next_item_].entry.age + (context_.timers.now() - surveyed_at_);
   const std::uint64_t size = std::min(piece_size, put.entry.size - put.offset);
   const auto send = [this, put, size](Answer reply) mutable {
@@ -200,7 +200,7 @@ void Estate::carry_piece(local::Put put) {
   tend(local::Read{put.entry.path, put.offset, size}, send);
 }
 
-void Estate::on_delivered(local::Put put, int error) {
+void Leftovers::on_delivered(local::Put put, int error) {
   if (error == Deliveries::node_lost) {
     RARE("ties: an heir's node dies while it is brought things");
     complaints_.clear();
@@ -213,7 +213,7 @@ void Estate::on_delivered(local::Put put, int error) {
   carry_next();
 }
 
-void Estate::hand_over() {
+void Leftovers::hand_over() {
   if (parent_ == init_pid) return clear_away();
   Things things = things_;
   std::erase_if(things, [](const auto& entry) { return entry.first.kind > Kind::semaphore; });
@@ -227,7 +227,7 @@ void Estate::hand_over() {
 }
 
 // Others may count on a file that was there before, and on a folder that was not made for this process alone.
-void Estate::clear_away() {
+void Leftovers::clear_away() {
   local::Take take;
   for (const auto& [entry, bond, has_arrived] : items_) {
     const bool is_ours = S_ISDIR(entry.mode) ? bond.whole : bond.use >= Bond::Use::made;
@@ -237,12 +237,12 @@ void Estate::clear_away() {
   tend(std::move(take), [this](const Answer&) { finish(); });
 }
 
-void Estate::complain(const std::string& what, std::string_view why) {
+void Leftovers::complain(const std::string& what, std::string_view why) {
   complaints_.push_back(fmt::format("{} stays on machine {}, where process {} left it: {}", what,
                                     context_.roster.machine(), pid_.number, why));
 }
 
-void Estate::finish() {
+void Leftovers::finish() {
   if (!complaints_.empty()) {
     const std::size_t more = complaints_.size() - 1;
     const std::string text =

@@ -17,7 +17,7 @@
 
 namespace vproc::ties {
 
-class Estate {
+class Leftovers {
  public:
   struct Context {
     Roster& roster;
@@ -29,7 +29,7 @@ class Estate {
   };
 
   // It keeps no reference to `process`. `done` may destroy it.
-  Estate(const Context& context, const Vproc& process, NodeId home, std::function<void()> done);
+  Leftovers(const Context& context, const Vproc& process, NodeId home, std::function<void()> done);
   void settle();
   void hurry(std::function<void()> told);  // See TieKeeper::hurry.
 

@@ -10,11 +10,11 @@ namespace vproc::native {
 void set_hurried(pid_t tid, bool hurried);  // 0 is the caller.
 
 // Hurries the calling thread for as long as there is one of these, even if it is a batch thread.
-class Haste {
+class PriorityBoost {
  public:
-  Haste();
-  Haste(const Haste&) = delete;
-  ~Haste();
+  PriorityBoost();
+  PriorityBoost(const PriorityBoost&) = delete;
+  ~PriorityBoost();
 };
 
 }  // namespace vproc::native
