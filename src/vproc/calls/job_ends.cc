@@ -51,7 +51,7 @@ void JobEnds::on(Incarnation from, const Watch& request) {
   auto& watchers = watched_[request.job];
   watchers.all.push_back(from);
   if (!request.leader_gone || watchers.leader_gone) return;
-watchers.leader_gone = true;
+  watchers.leader_gone = true;
   for (const NodeId node : nodes) post_.send(node, Closing{request.job}, Urgency::prompt, Bearing::none());
 }
 

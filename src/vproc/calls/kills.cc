@@ -28,7 +28,8 @@ void Kills::kill(RequestId id, const Kill& request, std::function<void(Result<>)
                                kill(id, request, std::move(done));
                              });
   }
-  // A wave is sent even to a target that has no member now, since its tracker may remember how an earlier attempt at this call ended.
+  // A wave is sent even to a target that has no member now, since its tracker may remember how an earlier
+  // attempt at this call ended.
   if (target.kind != Scope::Kind::process) return lanes_.add(id, request, std::move(done));
   if (target.id.birth == never_born) return done(fail(Error::no_such_process));
   courier_.send(target.id, request::Signal{id, info, interrupt},

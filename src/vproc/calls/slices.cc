@@ -25,7 +25,7 @@ void Slices::step(Resident& resident) {
 
   const bool held = resident.must_yield();
   if (resident.pproc_stopped != held) {
-resident.pproc_stopped = held;
+    resident.pproc_stopped = held;
     if (held) {
       resident.pproc->stop();
     } else {

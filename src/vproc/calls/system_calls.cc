@@ -43,7 +43,7 @@ class SystemCalls::Caller final : public Resident {
   void exec(std::unique_ptr<Pproc> replacement) override {
     // Pending signals outlast an exec, so this avoids set_disposition, which would discard a pending SIGCHLD.
     if ((pv.caught & pending()) != 0) wake();
-pv.caught = 0;
+    pv.caught = 0;
     set_child_flags(false, false);
     note_exec();
     if (!replacement) return;

@@ -113,7 +113,8 @@ void Departures::check_draining() {
     std::exchange(on_none_for_draining_, nullptr)();
 }
 
-// Departures to a dead node end only now, and not at its verdict. That node may have passed a process on, to one whose claims were still in flight.
+// Departures to a dead node end only now, and not at its verdict. That node may have passed a process on, to
+// one whose claims were still in flight.
 void Departures::on_settled() {
   std::vector<std::uint64_t> lost;
   for (const auto& [token, departure] : departures_) {

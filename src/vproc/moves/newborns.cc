@@ -42,9 +42,9 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
 
 void Newborns::send() {
   const bool awaits_rest_of_burst = is_bursting() && waiting_.size() < most_held;
-added_ = 0;
-if (awaits_rest_of_burst || !has_news_) return;
-has_news_ = false;
+  added_ = 0;
+  if (awaits_rest_of_burst || !has_news_) return;
+  has_news_ = false;
   absl::btree_map<NodeId, Batch> batches;
   NodeSet awaited;
   // A turn must stay short, or on a starved machine our heartbeats would wait for it.

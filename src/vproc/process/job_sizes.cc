@@ -45,7 +45,7 @@ void JobSizes::on(NodeId from, const Share& share) {
   tally.total -= std::exchange(tally.shares[from], share.members);
   const bool full = tally.total > share.limit;
   if (tally.full == full) return;
-tally.full = full;
+  tally.full = full;
   for (const NodeId node : tracker_.holders(leader_of(share.job), Role::job)) {
     post_.send(node, Full{share.job, full, share.view});
   }

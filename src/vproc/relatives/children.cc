@@ -227,7 +227,8 @@ void Children::adopt(Resident& parent, const std::vector<Child>& table) {
     active_waves_.on_zombie(parent, child);
   }
   if (parent.children) parent.children->sort_news();
-  // The parent's source may not have seen every verdict. This check comes last, so that a loss is ordered after all the older news.
+  // The parent's source may not have seen every verdict. This check comes last, so that a loss is ordered
+  // after all the older news.
   check_all_alive(parent);
 }
 

@@ -67,7 +67,8 @@ void Groups::set_zombies_group(Resident& parent, Pid zombie, std::uint32_t pgid,
   // Nobody knows whether a child that was lost with its node had executed a program.
   if (entry == nullptr || entry->child.news == Status::node_failure()) return done({Error::no_such_process});
   const Child& child = entry->child;
-  // The call has taken effect already. Its repeat still must not return before the parent can fork into the group.
+  // The call has taken effect already. Its repeat still must not return before the parent can fork into the
+  // group.
   if (child.regrouped_by >= call) {
     parent.changing_group = true;
     return once_confirmed({parent.pv.pid, std::move(done), &Presences::retain(*entry->group)},
@@ -166,7 +167,8 @@ void Groups::found_session(Resident& leader, Change& change) {
   catch_up_and_enter(change, false);
 }
 
-// A child that is born as an anchor stays on this node until a distant tracker has heard of that. Otherwise the news of its exit could arrive first.
+// A child that is born as an anchor stays on this node until a distant tracker has heard of that. Otherwise
+// the news of its exit could arrive first.
 void Groups::on_forked_into_group(Resident& child) {
   if (!child.claims_as(Role::anchor)) return;
   if (child.pv.pgid.origin() == roster_.here()) return orphaned_groups_.on_born_anchor(child, [] {});

@@ -44,7 +44,8 @@ void Exits::begin(Resident& process, Status status) {
 
 void Exits::finish(Resident& process) {
   if (process.state.has_finished()) return resume(process);
-  // The process's exit may orphan the group that it is stopping, which is owed a hang-up only if the stop came first.
+  // The process's exit may orphan the group that it is stopping, which is owed a hang-up only if the stop
+  // came first.
   if (process.children && process.is_sending_stop()) {
     RARE("exit waits for its stop to be decided");
     return;
@@ -106,7 +107,8 @@ bool Exits::awaits_debt(Resident& process) {
   return debts_.holds_up(process, passes ? Debts::IfStalled::pass : Debts::IfStalled::wait);
 }
 
-// A process may leave its debt to its parent only if nobody else will hear of its end. So the last line of a job is safe before the job's status is told.
+// A process may leave its debt to its parent only if nobody else will hear of its end. So the last line of a
+// job is safe before the job's status is told.
 bool Exits::can_leave_debt(Resident& process) const {
   const Pvproc& pv = process.pv;
   if (debts_.is_safe(process) || pv.parent.pid == init_pid || pv.is_relied_on || process.has_subreapers() ||
@@ -175,7 +177,8 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   Unsent unsent{pv.parent.pid, parent_node, token, std::move(report), &process};
   reporting_.emplace_hint(reporting_.end(), token.order, std::move(ended));
   if (!closes) return unsent_.push_back(std::move(unsent));
-  // The parent must not hear of the exit while the process's descriptors are open anywhere. If the process has only just moved here, its source holds them until our claims are confirmed.
+  // The parent must not hear of the exit while the process's descriptors are open anywhere. If the process
+  // has only just moved here, its source holds them until our claims are confirmed.
   const NodeSet origins = presences_.unconfirmed_origins(process.presence);
   closes([=, this] { claims_.confirm(origins, [=, this] { unsent_.push_back(unsent); }); });
 }

@@ -28,13 +28,14 @@ Stops::Change& Stops::change_of(Pid pid) {
 void Stops::begin(Resident& process, int signal, bool as_anchor) {
   if (process.pv.stopped_by != 0 || process.state.has_died()) return;
   Change& change = change_of(process.pv.pid);
-  // The parent was alive when it sent the signal, and so anchored the group then, unless the process had already changed group by itself.
+  // The parent was alive when it sent the signal, and so anchored the group then, unless the process had
+  // already changed group by itself.
   const Pvproc& pv = process.pv;
   const bool lost_parent = pv.parent.pid == init_pid && pv.sid != session_led_by(pv.pid);
   change.sent_while_anchored |= as_anchor && (process.claims_as(Role::anchor) || lost_parent);
   const bool is_being_decided = change.unconditional;
-change.unconditional = signal == SIGSTOP;
-if (is_being_decided) return;
+  change.unconditional = signal == SIGSTOP;
+  if (is_being_decided) return;
   process.asking_to_stop = true;
   scheduler_.wake(process);
   group_roles_.update(process);
@@ -94,10 +95,10 @@ void Stops::resume(Resident& process) {
   }
   if (!process.must_yield()) return;
   const Pid pid = process.pv.pid;
-  if (process.asking_to_stop) { // The stop is cancelled without waiting for the tracker, which may be slow.
-process.asking_to_stop = false;
-drop_question(pid);
-}
+  if (process.asking_to_stop) {  // The stop is cancelled without waiting for the tracker, which may be slow.
+    process.asking_to_stop = false;
+    drop_question(pid);
+  }
   const bool was_stopped = std::exchange(process.pv.stopped_by, 0) != 0;
   process.pv.owed_hang_up = false;
   scheduler_.wake(process);

@@ -184,7 +184,7 @@ void Tracker::on_view(const ViewChange& change) {
 void Tracker::on_settled() {
   recovered_ = true;
   if (has_dead_holders_) {
-has_dead_holders_ = false;
+    has_dead_holders_ = false;
     std::vector<Claim> dead;
     for (const auto& [id, record] : records_) {
       for (const Holder& holder : record.holders) {

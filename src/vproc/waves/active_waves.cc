@@ -357,7 +357,7 @@ void ActiveWaves::let_cross_jobs(Active& active) {
   const Wave& wave = active.wave;
   if (wave.scope.kind != Scope::Kind::job || !wave.is<purpose::Signal>()) return;
   if (active.crosses_jobs) return;
-active.crosses_jobs = true;
+  active.crosses_jobs = true;
   RARE("a job's wave may have touched another job");
   active.told.reset();
   for (Listener& listener : listeners_) listener.up_to = 0;
@@ -379,7 +379,7 @@ void ActiveWaves::retire(RequestId id, WaveOutcome outcome, NodeId teller) {
   std::uint32_t target = 0;
   if (const auto order = order_of_.find(id); order != order_of_.end()) {
     const Active& active = active_.at(order->second);
-    if (!active.wave.is<purpose::Signal>()) lifetime = 2;        // A late copy would only look.
+    if (!active.wave.is<purpose::Signal>()) lifetime = 2;  // A late copy would only look.
     // The mark of a caller's first wave stands for no earlier one, so it concerns this target alone.
     if (id.sequence == 1) target = active.wave.scope.id.number;
     for (const NodeId node : active.subscribers) {

@@ -213,7 +213,8 @@ void WaveSender::on(Incarnation from, const AskNodes& question) {
     answer.nodes = tracker_.holders(*id, role_of(wave.scope.kind));
     active_waves_.activate(wave);
   } else if (wave.is<purpose::Signal>()) {
-    // The target has no members. The wave is retired at once, so that whoever founds the group next hears that it is over.
+    // The target has no members. The wave is retired at once, so that whoever founds the group next hears
+    // that it is over.
     active_waves_.retire(wave.id, active_waves_.findings(wave.id, false).outcome);
   }
   answer.outcome = active_waves_.findings(wave.id, false).outcome;
@@ -236,7 +237,7 @@ void WaveSender::on(const Nodes& answer) {
   // A member may have gone to a node that the flush did not visit, and exited before that node heard of us.
   if (sending.round == Round::collect && (set_of(answer.nodes) & ~sending.targets).any() &&
       !sending.flushed_again) {
-sending.flushed_again = true;
+    sending.flushed_again = true;
     RARE("wave flushes nodes that joined meanwhile");
     sending.round = Round::flush;
   }
