@@ -57,7 +57,8 @@ void Departures::check_may_leave(const Resident& process, Incarnation to) const 
   INVARIANT(presences_.unconfirmed_origins(process.presence).none(),
             "process {} leaves a node that its waves may not know of", pid.number);
   const ChildTable::Entry* entry = child_tables_.find(pid);
-  PROTOCOL_INVARIANT(entry == nullptr || entry->child.where.moving_to == to,
+  const bool is_parent_here = entry != nullptr && entry->parent->pv.pid == process.ppid();
+  PROTOCOL_INVARIANT(!is_parent_here || entry->child.where.moving_to == to,
                      "process {} leaves for node {}, and its parent has not been told", pid.number,
                      number_of(to.node));
 }

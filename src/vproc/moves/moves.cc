@@ -93,6 +93,8 @@ void Moves::begin(Resident& process, const request::Move& request, ReturnAddress
   // The user is waiting for it to end, and its children's exits would have to chase it.
   if (was_just_interrupted(process, timers_.now()) && !is_waiting_to_go_to(process, request.to))
     return courier_.bounce(back);
+  // A subreaper would ignore the report of this move until it has the process in its table.
+  if (process.awaits_adoption) return courier_.bounce(back);
   if (would_leave_its_room(process, request.purpose)) return move_with_need(process, request, back);
 
   const move::Attempt attempt = ++last_attempt_;

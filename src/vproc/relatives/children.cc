@@ -150,9 +150,10 @@ void Children::regroup(Resident& parent, Entry& entry, const request::Report& re
 
 void Children::record(Resident& parent, Entry& entry, Status news) {
   INVARIANT(!entry.child.is_zombie(), "child {} has news after its end", entry.child.pid.number);
-  PROTOCOL_INVARIANT(!news.is_final() || residents_.find(entry.child.pid) == nullptr,
-                     "child {} is said to have ended ({}), but is here", entry.child.pid.number,
-                     news.reason());
+  // The children of a parent that has finished may have stopped telling it where they are.
+  PROTOCOL_INVARIANT(
+      !news.is_final() || parent.state.has_finished() || residents_.find(entry.child.pid) == nullptr,
+      "child {} is said to have ended ({}), but is here", entry.child.pid.number, news.reason());
   const SignalInfo signal{SIGCHLD, entry.child.pid.number, parent.user_ids_of(entry.child).real, news};
   const bool ignores = (parent.pv.ignored & bit_of(SIGCHLD)) != 0;
   parent.children->set_news(entry, news);
