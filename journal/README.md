@@ -5,6 +5,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 ## The core
 
 - [What we kept from OpenSSI's layering, and what we changed](layering.md)
+- [Untying the core: layers, events and assertions](core-layers.md)
 - [Resend in one place, and recover at one barrier](reliable-post.md)
 - [Tracking by claims](tracking.md)
 - [Group signals: waves, with the marks kept by node](waves.md)
