@@ -25,8 +25,8 @@ upward, and they became events. There are now 44 parts in nine layers and no cyc
 The simulator replays a seed exactly, so a restructuring can be held to more than "the tests pass". For 1,000 seeds, half of each workload, the trace of every message, call, signal and fault, with its time,
 was **identical** before and after the layers, `InFlight` and `ProcessState` went in (messages' sizes were left out of the comparison).
 
-Giving each purpose of a wave its own struct then changed 324 of those traces. It changes the size of the wave's messages, and the simulated network's timing depends on size. We did not prove that this is the only cause, so that step
-rests on the checkers alone: 38,000 random schedules, the scenarios and the plants.
+Giving each purpose of a wave its own struct then changed 324 of those traces, since it changes the size of the wave's messages. We first blamed the simulated network, whose timing depends on a packet's size, but 317 still
+differed without that. The larger cause is that a third of the schedules cut batches into pieces of 48 bytes. With both effects taken out of the simulator, on both sides, all 1,000 traces are identical again.
 
 The main job (1,000 nodes on one 32-core machine, 800,000 processes) was run four times on each side, alternately, with 20 trials a run. "After" has the layers and the assertions, and no other change.
 
