@@ -102,12 +102,12 @@ def script_with(worker):
 
 
 class Shot:
-    def __init__(self, system, rng, workers, groups, entry=None, worker=None):
+    def __init__(self, system, rng, workers, groups, entry=None, worker=None, script=None):
         self.system, self.seed, self.sizes = system, rng.randrange(10007), zipf(rng, workers, groups)
         self.counts, self.reports, self.changed = collections.Counter(), [], threading.Condition()
         self.rows, self.pid, self.job, self.closed, self.entry = [], None, None, False, entry
         environment = dict(os.environ, **({"VP_NODE": str(entry)} if entry else {}))
-        script = script_with(worker) if worker else [SCRIPT]
+        script = script or (script_with(worker) if worker else [SCRIPT])
         self.started = now()
         self.process = subprocess.Popen(
             [*system.launcher, *script, str(self.seed), *map(str, self.sizes)], env=environment,

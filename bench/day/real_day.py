@@ -260,6 +260,11 @@ def main():
     parser.add_argument("--scheduling", default=Slurm.SCHEDULING, help="Slurm's SchedulerParameters")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
+    # Slurm signals the process groups of jobs that have ended, whose numbers a stranger may have by then.
+    if options.system != "vproc" and "DAY_IS_APART" not in os.environ:
+        os.environ["DAY_IS_APART"] = "1"
+        reaper = ["sh", "-c", '"$@"; exit $?', "sh"]
+        os.execvp("unshare", ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", *reaper, sys.executable, "-B", *sys.argv])
 
     HOME.mkdir(exist_ok=True)
     folder = Path(tempfile.mkdtemp(prefix="day-", dir=HOME))

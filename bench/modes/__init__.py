@@ -1,5 +1,5 @@
 """Each mode takes a Farm and the options, checks every answer, and returns its figures."""
-from modes import capacity, faults, moves, shapes, signals, stopping
+from modes import capacity, faults, moves, shapes, signals, stopping, waiting
 
 MODES = {
     "main": stopping.main,
@@ -12,6 +12,7 @@ MODES = {
     "churn": capacity.churn,
     "throughput": capacity.throughput,
     "memory": capacity.memory,
+    "waiting": waiting.waiting,
     "moves": moves.moves,
     "lopsided": moves.lopsided,
 }

@@ -26,6 +26,6 @@ class Modes(ClusterTest):
         self.assertGreater(self.bench("fault")["reported_lost"], 0)
 
     def test_the_other_modes(self):
-        for mode in ("together", "shapes", "big-group", "small-signals", "flood", "churn", "throughput", "moves"):
+        for mode in ("together", "shapes", "big-group", "small-signals", "flood", "churn", "throughput", "waiting", "moves"):
             with self.subTest(mode):
                 self.assertEqual(self.bench(mode)["mode"], mode)
