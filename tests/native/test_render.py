@@ -50,12 +50,15 @@ class Render(ProgramTest):
         eventually(lambda: self.cluster.process(doomed["pid"], node=1)["state"] == "stopped", "the frame to stop")
         self.addCleanup(self.cluster.admin, "restart", doomed["node"])
         self.cluster.admin("kill", doomed["node"])
-        moved = 0
+        moved, due = 0, {}  # A frame is moved to the end, but it gets some work done between moves.
         for node in itertools.cycle(range(1, 6)):
             if client.process.poll() is not None:
                 break
-            for row in renderers() if moved < 3 else []:
-                moved += row["node"] != node and self.cluster.vp("migrate", row["pid"], node).returncode == 0
+            for row in renderers():
+                is_due = row["node"] != node and (row["cpu_seconds"] or 0) >= due.get(row["pid"], 0)
+                if is_due and self.cluster.vp("migrate", row["pid"], node).returncode == 0:
+                    moved += 1
+                    due[row["pid"]] = (row["cpu_seconds"] or 0) + 1.5
 
         status, progress = client.finish()
         self.assertEqual((status, re.findall(r"(?m)^\[(\d)/4\] frame \d is done$", progress)), (0, list("1234")))
