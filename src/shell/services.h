@@ -6,7 +6,7 @@
 #include "shell/code/library.h"
 #include "shell/host.h"
 #include "shell/state/scratch.h"
-#include "shell/state/variables.h"
+#include "shell/state/state.h"
 
 namespace vproc::shell {
 
@@ -20,6 +20,8 @@ struct Services {
   Library library;
   Interner<Environment> environments;
   RecentEnvironments recent_environments;
+  std::array<std::weak_ptr<Settings>, 16> waiters_settings;  // The latest first. See start_need.
+  std::shared_ptr<Functions> no_functions = std::make_shared<Functions>();
   std::unique_ptr<Scratch> spare_scratch;
   std::uint32_t weighings = 0;  // See Scales.
   // Values of $WAIT_REASON, by kind of status and signal.

@@ -4,6 +4,7 @@
 #include "shell/run/control.h"
 #include "shell/run/jobs.h"
 #include "shell/run/local_things.h"
+#include "shell/run/programs.h"
 #include "shell/run/start.h"
 
 namespace vproc::shell {
@@ -26,6 +27,30 @@ std::unique_ptr<Pproc> speaker(Services& services, State state, std::string_view
       make_arguments(std::array{Text(message), Text::of(status), Text::of(status == 0 ? 1 : 2)});
   set_code(state, services, R"({ printf '%s\n' "$1" >&"$3"; exit "$2"; })");
   return std::make_unique<Shell>(services, std::move(state));
+}
+
+// A `need` that a real program started has settings and functions of its own, where those of one script share
+// their parent's. Of these, a command that is not the shell's own uses only what a program inherits.
+void share_with_other_waiters(State& state, Services& services) {
+  state.functions = services.no_functions;
+  const auto inherited = [](const Settings& of) {
+    return std::tuple(of.name.view(), std::string_view(of.directory), of.umask, of.niceness,
+                      of.ignored_on_entry, encode(of.limits));
+  };
+  const auto wanted = inherited(*state.settings);
+  auto& recent = services.waiters_settings;
+  auto same = std::ranges::find_if(recent, [&](const std::weak_ptr<Settings>& entry) {
+    const std::shared_ptr<Settings> settings = entry.lock();
+    return settings != nullptr && inherited(*settings) == wanted;
+  });
+  if (same == recent.end()) {
+    Settings& own = unshare(state.settings);
+    own.command = own.name;
+    own.shell_pid = 0;
+    *--same = state.settings;
+  }
+  state.settings = same->lock();
+  std::rotate(recent.begin(), same, same + 1);
 }
 
 // Signals that stop a process are left to do so, or Ctrl-Z would leave the retrier running.
@@ -59,6 +84,8 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
   const bool is_own = !only_programs && (find_builtin(command.front()) != nullptr ||
                                          state.functions->find(command.front()) != nullptr);
   state.arguments = make_arguments(command);
+  if (!is_own && last_component(state.settings->name) == "need")
+    share_with_other_waiters(state, process.services);
   set_code(state, process.services, is_own ? R"("$@")" : R"(exec -- "$@")");
   return make_waiter(process.services,
                      {std::move(state), {.need = std::move(options->need), .retries = options->retries}});

@@ -106,6 +106,16 @@ class Basics(RoomTest):
         base = int(self.run_text("nice").stdout)
         self.assertEqual(sorted(done.stdout.splitlines()), [f"{i} {min(base + i, 19)}" for i in (1, 2, 3)])
 
+    def test_frames_that_wait_together_keep_their_own_directory_mask_and_limits(self):
+        (self.cluster.files / "inner").mkdir()
+        full = self.fill()
+        client = self.job("""bash -c 'show() { need sh -c "echo $1 \\$(umask) \\$(ulimit -n) \\${PWD##*/}"; }; umask 22; ulimit -n 500
+            show a & show b & (umask 77; show c) & (ulimit -n 99; show d) & (cd inner; show e) & wait'""")
+        self.await_rows(client.job, 5, "queued")
+        full.signal(signal.SIGINT)
+        self.assertEqual(sorted(client.finish()[1].splitlines()),
+                         ["a 0022 500 files", "b 0022 500 files", "c 0077 500 files", "d 0022 99 files", "e 0022 500 inner"])
+
     def test_counted_things_are_never_exceeded(self):
         self.assertEqual(self.cluster.ask("count", "nuke", 2), [{"name": "nuke", "count": 2, "held": 0}])
         client = self.job("for i in 1 2 3 4 5; do need -r nuke=1 sleep 1000 & done; wait")
