@@ -31,7 +31,7 @@ void print_jobs(const std::vector<client::JobRow>& rows, bool json) {
               json);
   for (const auto& [job, waiting_for, activity] : rows) {
     const bool attached = !job.ended && !job.client.is_detached();
-    const Tally& total = job.progress.total;
+    const Tally& total = job.progress.or_blank().total;
     table.add(
         {job.id.number, unless_empty(job.name), user_name(job.uid), job.ended ? "finished" : "running",
          job.ended ? Cell(job.exit_code()) : Cell(), unless_empty(job.ended ? job.status->reason() : ""),
@@ -68,7 +68,7 @@ int list_failures(const Options& options) {
   if (!row.activity)
     return complain(try_again, "the coordinators are not answering, so the list may be short");
   const auto nodes = client::ask(client::ListNodes{}).value_or(std::vector<NodeRow>());
-  const Progress& progress = row.record.progress;
+  const Progress& progress = row.record.progress.or_blank();
   Table table({"pid", "node", "machine", "status", "reason", "command"}, options.json);
   for (const auto& [pid, need] : progress.failures.by_pid) {
     const auto node = std::ranges::find(nodes, need.node, &NodeRow::node);

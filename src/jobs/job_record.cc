@@ -18,7 +18,7 @@ void JobRecord::merge(const JobRecord& other) {
   if (other.is_opened()) retries = std::min(retries, other.retries);
   if (other.successor) successor = std::min(*other.successor, successor.value_or(*other.successor));
   if (plan.empty()) plan = other.plan;
-  progress.merge(other.progress);
+  if (other.progress) progress.ensure().merge(*other.progress);
   client = std::max(client, other.client);
   if (other.kill_after) kill_after = std::min(*other.kill_after, kill_after.value_or(*other.kill_after));
   notices.merge(other.notices);

@@ -7,6 +7,7 @@
 #include <tuple>
 #include <vector>
 
+#include "base/box.h"
 #include "base/ids.h"
 #include "jobs/progress.h"
 #include "vproc/notice.h"
@@ -56,9 +57,9 @@ struct JobRecord {
   std::optional<WallTime> kill_after;  // The length of a grace that has begun, and so must end in SIGKILL.
   Notices notices;
   std::string output;  // The file that it goes to, for a job that was started detached.
-  std::optional<JobScratch> scratch;
-  std::string name;  // Its user's label, if any.
-  Progress progress;
+  Box<JobScratch> scratch;
+  std::string name;        // Its user's label, if any.
+  Box<Progress> progress;  // Only of a job that has had a need or a real program.
 
   // How often a detached job may yet be run again, should node failure kill its first process.
   std::uint32_t retries = 0;

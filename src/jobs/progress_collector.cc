@@ -54,7 +54,7 @@ struct Collector::Reply {
 
 // Coordinators may differ over a dead node's last moment, so the account that is on record stands.
 void Summary::apply_to(JobRecord& record) const {
-  Progress& progress = record.progress;
+  Progress& progress = record.progress.ensure();
   progress.failures.merge(failures);
   for (const auto& [node, share] : departed) {
     const bool is_new = progress.departed.try_emplace(node, share.tally).second;
@@ -175,9 +175,10 @@ void Collector::save(JobId job) {
     }
     entry.has_unsaved_loss = false;
     if (!record) return;
-    const Progress before = record->progress;
+    const Progress before = record->progress.or_blank();
     summarize(entry, true).apply_to(*record);
-    if (record->progress != before) ledger_.amend({.id = job, .progress = std::move(record->progress)});
+    if (record->progress.or_blank() != before)
+      ledger_.amend({.id = job, .progress = std::move(record->progress)});
   });
 }
 

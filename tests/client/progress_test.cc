@@ -51,7 +51,7 @@ TEST(Progress, TheCountsAreThoseThatTheParentSawWhicheverNodesDieOrDrain) {
     const std::string& said = client.devices.output;
     for (const Duration later : {Duration(100ms), Duration(100s)}) {
       cluster.run_for(later);
-      const Progress progress = row_of(cluster, home, *client.job).record.progress;
+      const Progress progress = row_of(cluster, home, *client.job).record.progress.or_blank();
       EXPECT_EQ(progress.total.done, count_of(said, "=0\n"));
       EXPECT_EQ(progress.total.failed, 60 - progress.total.done);
       EXPECT_EQ(progress.failures.by_pid.size(), progress.total.failed);

@@ -23,7 +23,7 @@ Farm::Job describe(const client::JobRow& row, observe::Census& census) {
                 .age = std::chrono::duration_cast<std::chrono::seconds>((record.ended ? *record.ended : now) -
                                                                         record.started),
                 .share = census.jobs[record.id.number],
-                .total = record.progress.total,
+                .total = record.progress.or_blank().total,
                 .activity = row.activity.value_or(Activity())};
   if (job.ended && record.status) {
     const Status status = *record.status;

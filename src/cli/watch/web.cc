@@ -62,7 +62,7 @@ Json json_of(const std::map<std::uint32_t, Group>& groups) {
 
 Json details_of(const JobRecord& job) {
   Json details{{"failures", Json::array()}, {"notices", job.notices.describe()}, {"output", job.output}};
-  for (const auto& [pid, need] : job.progress.failures.by_pid) {
+  for (const auto& [pid, need] : job.progress.or_blank().failures.by_pid) {
     details["failures"].push_back({{"pid", pid.number},
                                    {"node", number_of(need.node)},
                                    {"status", need.status.shell_code()},

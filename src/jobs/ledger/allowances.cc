@@ -16,8 +16,8 @@ std::size_t weight_of(const JobRecord& record) {
   constexpr std::size_t fixed_part = 200, per_departed_node = 30;
   return fixed_part + record.command.size() + record.output.size() + record.plan.size() +
          record.notices.all().size() * Notices::max_text +
-         record.progress.failures.by_pid.size() * FailedNeeds::longest_command +
-         record.progress.departed.size() * per_departed_node;
+         record.progress.or_blank().failures.by_pid.size() * FailedNeeds::longest_command +
+         record.progress.or_blank().departed.size() * per_departed_node;
 }
 
 }  // namespace

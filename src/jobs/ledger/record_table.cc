@@ -67,7 +67,7 @@ JobPage RecordTable::list(JobId from) const {
     } else if (each->second.stored.is_opened()) {
       JobRecord& row = page.records.emplace_back(each->second.stored);
       row.plan.clear();
-      row.progress.failures = {};
+      if (row.progress) row.progress->failures = {};
     }
   }
   return page;

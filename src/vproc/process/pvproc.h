@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/box.h"
 #include "vproc/process/marks.h"
 #include "vproc/tenancy.h"
 #include "vproc/vproc.h"
@@ -96,12 +97,12 @@ struct PvprocExtras {
   Usage usage;
   std::vector<SignalInfo>
       withheld_signals;  // SIGCHLDs, until the output that came with the statuses is safe.
-  std::optional<Call> call;
-  std::optional<Vproc::CallResult> result;
+  Box<Call> call;
+  Box<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;
   bool is_subreaper = false;
   std::vector<Pid> subreapers;  // Those of its ancestors that have been, the nearest first.
-  std::optional<Tenancy> tenancy;
+  Box<Tenancy> tenancy;
   std::optional<UserIds> user;                    // If they are not the job's.
   std::map<std::uint32_t, UserIds> zombie_users;  // Of its zombies, likewise, by their numbers.
   Ties ties;

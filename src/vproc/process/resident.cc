@@ -80,7 +80,7 @@ void Resident::set_parent_death_signal(int signal) {
 }
 
 std::optional<Vproc::CallResult> Resident::take_result() {
-  return extras ? std::exchange(extras->result, std::nullopt) : std::nullopt;
+  return extras ? extras->result.take() : std::nullopt;
 }
 
 bool Resident::is_sending_stop() const {
