@@ -5,7 +5,6 @@ The work is that of day.cc. Frames sleep, so that one host can stand for a farm,
 the frames themselves write. It prints one JSON object. docs/room.md says what the figures mean.
 """
 import argparse
-import bisect
 import collections
 import dataclasses
 import json
@@ -208,11 +207,18 @@ def quantile(values, fraction):
     return sorted(values)[int(fraction * (len(values) - 1))] if values else math.nan
 
 
+def is_refill(previous, start):
+    """Whether a frame that was already waiting has taken the place that the node's previous event freed. One that needs more
+    than that place may have had the node kept for it."""
+    fits = start.shot.cores <= previous.shot.cores and start.shot.gib <= previous.shot.gib
+    return not previous.began and fits and start.shot.submitted + 1 < previous.time
+
+
 def figures(options, events, start, end):
     farm = sum(map(cores_of, range(1, options.nodes + 1)))
     cores, gib, shares = (collections.Counter() for _ in range(3))  # By user.
     held = collections.Counter()
-    ends, refills, newcomers = collections.defaultdict(list), [], []
+    latest, refills, newcomers = {}, [], []
     finished = licences = most_licences = 0
     before = start
     for event in events:
@@ -225,22 +231,21 @@ def figures(options, events, start, end):
         gib[shot.user] += sign * shot.gib
         licences += sign * shot.licences
         most_licences = max(most_licences, licences)
-        if not event.began:
-            ends[event.node].append(event.time)
+        previous, latest[event.node] = latest.get(event.node), event
         if not start <= event.time <= end:
             continue
         if not event.began:
             finished += shot.cores * event.length
         elif shot.user == GUEST:
             newcomers.append(event.time - shot.submitted)
-        elif bisect.bisect(ends[event.node], shot.submitted + 1) < len(ends[event.node]):
-            refills.append(event.time - ends[event.node][-1])
+        elif previous and is_refill(previous, event):
+            refills.append(event.time - previous.time)
     span, artists = end - start, [shares[user] for user in range(ARTISTS)]
     result = {"cores_percent": 100 * held["cores"] / farm / span,
               "memory_percent": 100 * held["gib"] / GIB_A_CORE / farm / span,
               "finished_core_seconds_an_hour": finished * 3600 / span,
               "finished_frames": sum(not event.began and start <= event.time <= end for event in events),
-              "end_to_start_ms": {f"p{rank}": round(1000 * quantile(refills, rank / 100), 1) for rank in (50, 90, 99)},
+              "refill_ms": {f"p{rank}": round(1000 * quantile(refills, rank / 100), 1) for rank in (50, 90, 99)},
               "spread_percent": 100 * (max(artists) / min(artists) - 1) if min(artists) else None,
               "newcomer_s": {f"p{rank}": round(quantile(newcomers, rank / 100), 2) for rank in (50, 100)}}
     if options.licences:

@@ -65,7 +65,7 @@ bool Books::remove(HoldId id, NodeBook& node) {
 
 void Books::keep(NodeBook& node, Backlog& backlog) {
   node.kept_for = &backlog;
-  node.last_change = timers_.now();
+  node.kept_since = node.last_change = timers_.now();
   backlog.kept.push_back(node.member->node);
   backlog.cores_passed = 0;
   kept_.push_back(&node);

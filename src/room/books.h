@@ -29,6 +29,7 @@ struct NodeBook {
   Amount free;
   std::set<HoldId> holds;
   Backlog* kept_for = nullptr;
+  Instant kept_since;
   std::vector<Obstacle> movable;  // While it is kept.
   std::optional<HoldId> leaving;  // One at a time, since they share its network.
   bool is_short = false;          // Of memory, so it is given nothing.

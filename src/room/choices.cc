@@ -14,6 +14,9 @@ constexpr double lag_per_obstacle = 0.3;
 // It is kept ahead of a user's own later work once that has had this many times its cores for each need in
 // the way.
 constexpr double passes_per_obstacle = 8;
+// Needs that are in the way have this long to end by themselves, before they take room that waiting work
+// could use.
+constexpr Duration patience_with_obstacles = 20s;
 
 // About how many of the node's needs must end before `wanted` fits.
 double obstacles(const NodeBook& node, Amount wanted) {
@@ -113,10 +116,11 @@ void Matcher::grant_wishes() {
   });
 }
 
-bool Matcher::take_from_kept_node(NodeBook& node) {
+bool Matcher::take_from_kept_node(NodeBook& node, bool has_other_use) {
   if (!may_move_) return false;
   for (NodeBook* kept : books_.kept()) {
-    if (kept->leaving) continue;
+    if (kept->leaving || (has_other_use && timers_.now() - kept->kept_since < patience_with_obstacles))
+      continue;
     const auto could_come = [&](const Obstacle& obstacle) {
       if (!node.free.covers({obstacle.cores, obstacle.memory}) || timers_.now() < obstacle.movable_from)
         return false;

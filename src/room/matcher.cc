@@ -185,7 +185,7 @@ bool Matcher::fill(NodeBook& node, bool may_keep) {
       continue;
     }
     const Choice choice = choose(node);
-    if (!choice.is_for_newcomer && take_from_kept_node(node)) continue;
+    if (!choice.is_for_newcomer && take_from_kept_node(node, choice.backlog != nullptr)) continue;
     if (choice.backlog == nullptr) break;
     if (choice.is_to_keep && !may_keep) return false;
     if (choice.is_to_keep) {

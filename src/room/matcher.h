@@ -51,7 +51,7 @@ class Matcher {
   void note_passing(const Backlog& served, const NodeBook& node);
 
   void grant_wishes();
-  bool take_from_kept_node(NodeBook& node);
+  bool take_from_kept_node(NodeBook& node, bool has_other_use);
   bool could_take(const NodeBook& node, HoldId id, const Booking& booking) const;
   void book_move(HoldId id, NodeId source, NodeBook& to);
 

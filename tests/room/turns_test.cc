@@ -166,6 +166,16 @@ TEST_F(Turns, RunningNeedsAreMovedToOpenANode) {
   EXPECT_TRUE(ends_within(start(2, "need -c 4 true"), 30s));
 }
 
+TEST_F(Turns, NoNeedIsMovedIntoWantedRoomIfTheNodeSoonOpensByItself) {
+  build(3, 8);
+  for (const NodeId node : farm_->cluster().nodes())
+    farm_->cluster().node(node)->room().hooks().departed = [](Vproc&) {
+      ADD_FAILURE() << "a need was moved";
+    };
+  start(1, narrow);
+  EXPECT_TRUE(ends_within(start(2, "need -c 8 true"), 60s));
+}
+
 TEST_F(Turns, WaitingProcessesFollowTheirParentAndOutliveOtherNodes) {
   build(5, 1);
   const JobId job = start(1, frames(50, "sleep 1000"));
