@@ -48,3 +48,8 @@ An injected `mincore` says which exist, even those that only a child has touched
 
 **A trap:** glibc makes a named semaphore under a temporary name, links it and deletes the first. Its mapping therefore reads "(deleted)" while anybody can still open it.
 A mapping gives no count of links, so its folder is searched for the inode.
+
+## A glance at /proc
+
+A JVM looks at its cgroup's files again and again, each time for some microseconds. Those cannot be opened again elsewhere, so a move that fell in such a moment would be refused, for no reason that a user could act on.
+This was reasoned: 200 moves of a JVM had not met it. The freeze now lets such a process run for a few milliseconds, and looks again, up to eight times.

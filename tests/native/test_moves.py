@@ -77,6 +77,19 @@ class Moves(ProgramTest):
         self.assertSameAfterMoves("dash", "-c", "echo $$; exec 5</proc/sys/kernel/ostype\n"
                                   "while read -r n; do :; done; cat <&5")
 
+    def test_a_program_that_keeps_glancing_at_proc_is_given_a_moment_to_finish(self):
+        client = self.launch(PYTHON, "-uc", """
+import os, select, time
+print(os.getpid())
+while not select.select([0], [], [], 0.001)[0]:
+    with open("/proc/meminfo"):
+        time.sleep(0.001)
+print("ok")""")
+        nodes = itertools.islice(self.other_nodes(client.pid), 40)
+        refusals = sum(self.cluster.vp("migrate", client.pid, node).returncode for node in nodes)
+        self.assertLess(refusals, 8)  # It has the file open half the time, so a few moves may find it so every time.
+        self.assertEndsWell(client)
+
     def test_bash(self):
         self.assertSameAfterMoves("bash", "-c", SHELL)
 
@@ -272,6 +285,7 @@ print("ok" if hashlib.md5(heap).digest() == before else "changed")""")
             "memfd:mapped": "os.memfd_create('mapped'); os.write(held, b'x'); m = mmap.mmap(held, 1); share(m); m.close()",
             "the destination has only": "os.memfd_create('vast'); os.truncate(held, 1 << 44);"
                                         "m = mmap.mmap(held, 0, mmap.MAP_PRIVATE, mmap.PROT_READ)",
+            "/proc/meminfo": "open('/proc/meminfo')",
             "inotify": "c.inotify_init()",
             "a lock on .*/locked": "open('locked', 'w'); fcntl.flock(held, fcntl.LOCK_EX)",
             "the device /dev/ptmx": "os.openpty()",

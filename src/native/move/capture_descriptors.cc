@@ -279,7 +279,10 @@ class Capture {
     if (held.may_go_along) {
       if (auto source = taken_along(held)) return std::move(*source);
     }
-    if (const std::string obstacle = obstacle_in(held); !obstacle.empty()) throw Refusal(obstacle);
+    if (const std::string obstacle = obstacle_in(held); !obstacle.empty()) {
+      if (held.name.starts_with("/proc") || held.name.starts_with("/sys/")) throw PassingRefusal(obstacle);
+      throw Refusal(obstacle);
+    }
     switch (held.inode.type) {
       case S_IFIFO:
         return held.is_shared || !held.is_pipe() ? stream_end(export_pipe(held), held) : private_pipe(held);

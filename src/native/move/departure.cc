@@ -114,6 +114,7 @@ Task Departure::capture(bool has_just_executed) {
     }
   } catch (const Refusal& refusal) {
     refusal_ = refusal.what();
+    may_pass_ = dynamic_cast<const PassingRefusal*>(&refusal) != nullptr;
   }
   process_.self().wake();
 }

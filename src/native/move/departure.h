@@ -15,6 +15,7 @@ class Departure {
   // While it is, the threads are not to be touched. The process is woken afterwards.
   bool is_working() const { return task_ && !task_->is_done(); }
   const std::string& refusal() const { return refusal_; }
+  bool may_refusal_pass() const { return may_pass_; }
   const Blueprint& blueprint() const { return blueprint_; }
   void cancel();  // The process has been killed.
 
@@ -37,6 +38,7 @@ class Departure {
   Tracee& leader_;
   Blueprint blueprint_;
   std::string refusal_;
+  bool may_pass_ = false;
   Rendezvous next_turn_;
   Timer turn_timer_;
   std::optional<Task> task_;

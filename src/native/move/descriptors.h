@@ -17,6 +17,11 @@ namespace vproc::native {
 class Process;
 struct Blueprint;
 
+// For what programs mostly hold only for a moment. The process may run on a little, and be asked again.
+struct PassingRefusal : Refusal {
+  using Refusal::Refusal;
+};
+
 struct DescriptorImage {
   // A pipe that no other process holds simply goes along.
   struct PrivatePipe {

@@ -8,6 +8,7 @@
 #include "base/invariant.h"
 #include "native/calls/calls.h"
 #include "native/move/departure.h"
+#include "native/move/setting.h"
 #include "native/move/shell_exec.h"
 #include "native/move/startup.h"
 #include "native/process/surroundings.h"
@@ -18,6 +19,8 @@ namespace {
 constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
                                      "/top", "/pstree", "/killall", "/killall5"};
 constexpr int cannot_execute = 126;
+constexpr int most_respites = 8;
+constexpr Duration respite = 1ms, longest_starvation = 1s;
 constexpr Pproc::Freeze::State not_yet = Pproc::Freeze::State::not_yet;
 
 // The kernel closes the memory of a program that its user may not read, even to its tracer.
@@ -243,7 +246,7 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
     throttle_ = {};
     advance();
     // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
-    if (departure_ || lineage.borrows_memory || is_killed_) return {not_yet};
+    if (departure_ || lineage.borrows_memory || is_killed_ || is_in_respite()) return {not_yet};
     freezing_ = true;
     if (has_shortcut(Direction::in)) services_->inflow.close();
     hurry(!placing_);
@@ -259,7 +262,28 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
   if (departure_->is_working() ||
       std::ranges::any_of(threads_, [](const auto& thread) { return thread->unanswered.holds_up(); }))
     return {not_yet};
+  if (departure_->may_refusal_pass() && !placing_ && !stopped_ && respites_.given < most_respites)
+    return give_respite();
   return departure_->refusal().empty() ? Freeze{} : Freeze{Freeze::State::refused, departure_->refusal()};
+}
+
+// A JVM, for one, keeps looking at its cgroup's files.
+Pproc::Freeze Process::give_respite() {
+  const int given = respites_.given + 1;
+  thaw();
+  respites_ = {given, services_->timers.now() + given * respite, time_used_by(real_pid())};
+  self_->wake();
+  return {not_yet};
+}
+
+// A respite is of no use until the process has had a processor.
+bool Process::is_in_respite() {
+  if (respites_.given == 0) return false;
+  const Duration over = services_->timers.now() - respites_.until;
+  const bool has_run = !is_busy() || time_used_by(real_pid()) != respites_.used;
+  if (over >= 0ns && (has_run || over >= longest_starvation)) return false;
+  wake_within(respite);
+  return true;
 }
 
 // A leader that has ended before the other threads never parks, and nothing reports its end.
@@ -280,6 +304,7 @@ bridge::Image Process::image() const {
 }
 
 void Process::thaw() {
+  respites_ = {};
   freezing_ = false;
   hurry(false);
   signals_.carry_on(signals_.state());

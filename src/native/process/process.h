@@ -197,6 +197,8 @@ class Process final : public Pproc {
   void pace();
   void hurry(bool hurried);
   Freeze await_parking();
+  Freeze give_respite();
+  bool is_in_respite();
   void retire(Thread& thread);
   bool is_memory_contended() const;
 
@@ -210,6 +212,13 @@ class Process final : public Pproc {
   std::unique_ptr<Startup> startup_;
   std::unique_ptr<Departure> departure_;
   std::optional<PriorityBoost> boost_;  // While it is frozen for a move, at either end.
+  // In one freeze, the process may be let run several times, so as to close what keeps it here.
+  struct Respites {
+    int given = 0;
+    Instant until;
+    Usage used;  // When the last began.
+  };
+  Respites respites_;
   Reply awaited_reply_;
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;
