@@ -17,7 +17,7 @@ constexpr int restore_timer_ids = 77;  // PR_TIMER_CREATE_RESTORE_IDS, since Lin
 constexpr int restore_off = 0, restore_on = 1, restore_query = 2;
 constexpr unsigned long set_ticks = _IOW('T', 0, std::uint64_t);  // TFD_IOC_SET_TICKS
 
-constexpr int most_looks = 4;
+constexpr int most_looks = 32;
 constexpr int most_ids_skipped = 10'000;
 constexpr std::int64_t longest_s = std::int64_t{1} << 32;
 constexpr std::string_view setting_timers = "its timers";
@@ -178,6 +178,7 @@ TimerFileState read_timer_file(pid_t pid, int fd) {
   const Duration lead = lead_of(pid, CLOCK_MONOTONIC);
   TimerFileState state;
   for (int look = 0; look < most_looks; ++look) {
+    const Duration began = read_clock(CLOCK_MONOTONIC);
     itimerspec setting{};
     if (timerfd_gettime(timer.get(), &setting) != 0)
       throw Refusal(fmt::format("cannot read its timerfd: {}", std::strerror(errno)));
@@ -188,8 +189,11 @@ TimerFileState read_timer_file(pid_t pid, int fd) {
         .countdown = {left > 0ns ? std::optional(now + left) : std::nullopt, length_of(setting.it_interval)},
         .ticks = procfs::field(info, "ticks:"),
         .is_cancelled_on_set = (procfs::field(info, "settime flags:", 8) & TFD_TIMER_CANCEL_ON_SET) != 0};
-    if (left == 0ns || info.find("it_value: (0, 0)") == info.npos) break;
+    const bool is_exact = read_clock(CLOCK_MONOTONIC) - began < left;
+    if (is_exact || (left == 0ns && state.countdown.interval == 0ns)) return state;
   }
+  // The count may include the expiry that was due, and a tick must never come early.
+  if (state.countdown.due) *state.countdown.due += state.countdown.interval;
   return state;
 }
 
@@ -198,7 +202,7 @@ void read_again(pid_t pid, int fd, TimerFileState& state) {
   const std::uint64_t ticks_before = state.ticks;
   state = read_timer_file(pid, fd);
   if (!state.countdown.due && state.countdown.interval > 0ns && state.ticks > ticks_before)
-    state.countdown.due = monotonic_time_of(pid);
+    state.countdown.due = monotonic_time_of(pid) + state.countdown.interval;
 }
 
 void arm_timer_files(pid_t copy, const TimerFiles& files) {
