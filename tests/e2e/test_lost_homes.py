@@ -73,8 +73,18 @@ END
         self.assertEqual(client.status(), 1)
 
     def test_no_move_loses_a_lock_that_the_kernel_does_not_list(self):
-        holder = "import fcntl, os; f = open('held', 'w'); fcntl.flock(f, fcntl.LOCK_EX); print(os.getpid()); input(); fcntl.flock(f, fcntl.LOCK_UN); print(); input()"
-        client = self.start("run", "python3", "-uc", holder, node=1)
+        holder = """import fcntl, os
+with open("listed", "w") as other:  # The kernel does list this file system's record locks.
+    fcntl.lockf(other, fcntl.LOCK_EX)
+held = open("held", "w")
+fcntl.flock(held, fcntl.LOCK_EX)
+os.system("flock -u 8 8>held")  # It holds nothing.
+print(os.getpid())
+input()
+fcntl.flock(held, fcntl.LOCK_UN)
+print()
+input()"""
+        client = self.start("run", "--place", "here", "python3", "-uc", holder, node=1)
         pid = int(client.line())
         self.assertRan(self.rig.vp("migrate", pid, 2), 1, "", "holds a lock")
         client.send("\n")

@@ -34,19 +34,21 @@ struct Change {
   enum class Kind : std::uint8_t { lock_all, lock_some, unlock_all };  // The first keeps everybody else out.
   Kind kind;
   pid_t owner;
+  std::string label;  // In /proc.
 };
 
 // Lets the kernel make the call, and notes a lock that /proc will not show.
-Task change_lock(Syscall& call, Change change) {
+Task change_lock(Syscall& call, const Change& change) {
   UnlistedLocks& unlisted = call.process.services().unlisted_locks;
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  if (!file || !unlisted.may_hide_locks(*file)) co_return;
-  if (change.kind == Change::Kind::unlock_all) co_return unlisted.give_up(*file, change.owner);
+  if (!file || !unlisted.may_hide(*file, change.label)) co_return;
+  if (change.kind == Change::Kind::unlock_all)
+    co_return unlisted.give_up(*file, change.owner, call.process.real_pid());
   co_await call.run();
   if (call.result() != 0) co_return;
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
-  if (info.find("\nlock:") != info.npos) co_return unlisted.on_listed(*file);
-  unlisted.add(*file, change.owner, change.kind == Change::Kind::lock_all);
+  if (info.find(change.label) != info.npos) co_return unlisted.on_listed(*file, change.label);
+  unlisted.add(*file, change.owner, call.process.real_pid(), change.kind == Change::Kind::lock_all);
 }
 
 Task test_record_lock(Syscall& call) {
@@ -75,7 +77,7 @@ Task flock(Syscall& call) {
   // The agent may be closing a locked file whose last holder has ended.
   co_await call.await(
       [&](std::function<void()> done) { call.process.services().streams.after_closes(std::move(done)); });
-  Change change{Change::Kind::lock_some, UnlistedLocks::open_file};
+  Change change{Change::Kind::lock_some, UnlistedLocks::open_file, " FLOCK "};
   if (how == LOCK_EX) change.kind = Change::Kind::lock_all;
   if (how == LOCK_UN) change.kind = Change::Kind::unlock_all;
   co_await change_lock(call, change);
@@ -97,7 +99,8 @@ Task lock_record(Syscall& call) {
   const bool is_whole = lock->l_whence == SEEK_SET && lock->l_start == 0 && lock->l_len == 0;
   if (lock->l_type == F_UNLCK && !is_whole) co_return;
   const bool is_files = command == F_OFD_SETLK || command == F_OFD_SETLKW;
-  Change change{Change::Kind::lock_some, is_files ? UnlistedLocks::open_file : call.process.real_pid()};
+  Change change{Change::Kind::lock_some, call.process.real_pid(), " POSIX "};
+  if (is_files) change = {Change::Kind::lock_some, UnlistedLocks::open_file, " OFDLCK "};
   if (is_whole && lock->l_type == F_WRLCK) change.kind = Change::Kind::lock_all;
   if (lock->l_type == F_UNLCK) change.kind = Change::Kind::unlock_all;
   if (const Stream stream = is_files && lock->l_type != F_UNLCK ? file_at_home_in(call) : nullptr)

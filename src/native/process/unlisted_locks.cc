@@ -10,14 +10,15 @@ constexpr Duration look_interval = 1s;
 UnlistedLocks::UnlistedLocks(Timers& timers, OpenFiles open_files)
     : open_files_(std::move(open_files)), look_timer_(timers, [this] { forget_closed(); }) {}
 
-void UnlistedLocks::add(const procfs::Inode& file, pid_t owner, bool is_exclusive) {
-  locks_[{file, owner}] = {.may_have_other_holders = owner == open_file && !is_exclusive};
+void UnlistedLocks::add(const procfs::Inode& file, pid_t owner, pid_t taker, bool is_exclusive) {
+  locks_[{file, owner}] = {.taker = taker, .may_have_other_holders = owner == open_file && !is_exclusive};
   look_timer_.set_within(look_interval);
 }
 
-void UnlistedLocks::give_up(const procfs::Inode& file, pid_t owner) {
+void UnlistedLocks::give_up(const procfs::Inode& file, pid_t owner, pid_t caller) {
   const auto lock = locks_.find({file, owner});
-  if (lock != locks_.end() && !lock->second.may_have_other_holders) locks_.erase(lock);
+  if (lock != locks_.end() && lock->second.taker == caller && !lock->second.may_have_other_holders)
+    locks_.erase(lock);
 }
 
 void UnlistedLocks::forget_closed() {

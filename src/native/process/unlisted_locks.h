@@ -20,23 +20,27 @@ class UnlistedLocks {
 
   UnlistedLocks(Timers& timers, OpenFiles open_files);
 
-  // False once a lock on that file system has been seen in /proc.
-  bool may_hide_locks(const procfs::Inode& file) const { return !listing_devices_.contains(file.device); }
-  void on_listed(const procfs::Inode& file) { listing_devices_.insert(file.device); }
+  // False once such a lock on that file system has been seen in /proc, where its kind is called `label`.
+  bool may_hide(const procfs::Inode& file, const std::string& label) const {
+    return !listed_.contains({file.device, label});
+  }
+  void on_listed(const procfs::Inode& file, const std::string& label) { listed_.emplace(file.device, label); }
 
-  void add(const procfs::Inode& file, pid_t owner, bool is_exclusive);
-  void give_up(const procfs::Inode& file, pid_t owner);
+  void add(const procfs::Inode& file, pid_t owner, pid_t taker, bool is_exclusive);
+  // Anybody but its taker may be unlocking another opening of the file, which holds nothing.
+  void give_up(const procfs::Inode& file, pid_t owner, pid_t caller);
   bool has(const procfs::Inode& file, pid_t owner) const { return locks_.contains({file, owner}); }
 
  private:
   struct Lock {
+    pid_t taker = 0;
     bool may_have_other_holders = false;  // So one's unlocking does not end it.
     bool was_closed = false;              // At the last look, which a renumbering may have misled.
   };
   void forget_closed();
 
   OpenFiles open_files_;
-  std::set<std::uint64_t> listing_devices_;
+  std::set<std::pair<std::uint64_t, std::string>> listed_;  // By device.
   std::map<std::pair<procfs::Inode, pid_t>, Lock> locks_;
   Timer look_timer_;
 };
