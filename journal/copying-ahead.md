@@ -60,3 +60,21 @@ Over TLS each daemon spends about 1.3 s of processor time on a GiB: 41% in the k
 so the rest is waiting for a processor with a small window. Giving them short scheduler slices for the whole copy did nothing that could be seen (2.7 s against 2.3, four moves each), and was taken out again;
 the last two rows above were measured with it in. What is left to try is fewer copies of each byte, of which each daemon makes about six, or a connection of its own for bulk data.
 On a link slower than that cap, the move should keep pace with a plain copy, but that too is only reasoned.
+
+With a few of those copies gone, on an otherwise idle machine at c23a40f, 2 GiB moved over TLS in 3.3 s, which is **still 2.0 times** a plain copy. It was frozen for 7.3 ms at the median of five moves, and 13.9 at worst.
+Rewritten at 2 GiB/s it moved in 9.4 s, frozen for 25 and 27 ms. Between two virtual machines, whose plain copy ran at 200 MiB/s, 512 MiB took 4.7 s, or 1.8 times that. It was frozen for 11 ms in one direction and 73 in the other,
+twice each, and we did not find out why. Two moves of 2 GiB there took 16.8 and 15.5 s, frozen for 207 and 18 ms. After a move of 2.1 GiB on a busy machine, frozen for 43 ms, Blender again made the same picture. The guess that a slow link would hide our costs was wrong, at least for a link that itself uses the processors.
+
+## Reads that go straight into memory
+
+A read with `O_DIRECT` takes hold of its pages when it begins, which is when they count as written, and the device fills them later. A page that was protected and copied in between was wrong for good. The first defence was to freeze
+a program that had such a file open, and it missed one that opened the file only meanwhile.
+
+| Option | Trouble | |
+|---|---|---|
+| Trap every open with `O_DIRECT` | It lengthens every program's filter, and misses a FUSE file system that is direct by its own choice | Reasoned only |
+| Watch `read_bytes` in `/proc` | Any read from a disk would then freeze the program for the whole copy | Reasoned only |
+| **Protect a whole round's pages, have each thread stop once, and only then read** | A page that is written between the round's start and its turn is now sent twice | Built |
+
+A thread that has stopped is in no call, so whatever takes hold of a page after that is seen. An asynchronous read outlasts its call, but its context has a mapping, and pages that were protected while there is one are sent again in the freeze.
+Programs that use `O_DIRECT` are now copied ahead like any other. The test of this found a wrong word in one of four runs of the old code, and in none of four of the new. Its first version kept the file open nearly all the time, and so could not fail.

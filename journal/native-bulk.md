@@ -56,7 +56,6 @@ With the debt set to nothing, the test of a silent client fails, and with the pa
 - An allowance of 192 KiB would have lasted a program that trickles for most of a minute, and kept SIGPIPE from it. Found by reading. The agent now asks at least every 10 ms.
 - A pause was first counted from the start of the last write, so a distant client, where this matters most, would never have seen a succession. Found by reading.
 
-## Not done
+## What followed
 
-Nothing is written behind to a pipe on another node, and no input is lent to a real program. A full pipe must accept an exiting writer's bytes, and real programs at a pipe's home use it unseen, so they would overtake both
-those bytes and a loan. A read ahead into the reader's daemon alone was estimated to gain a third, as the hops to the agent remain.
+Pipes to other nodes and input were left for [the next step](conduits.md), which also built the real pipe that the second table rejects.

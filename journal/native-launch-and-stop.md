@@ -57,3 +57,6 @@ The last run waited a hundred times as long for its host, and bash slowed too. W
 
 **What is left.** The kernel compiles the seccomp filter afresh for each program, which is 8% of a launch. Inheriting it from the zygote would need a zygote for each kind of filter, and one listener for all its programs.
 The agent's own work is a third of a launch, and much of that is paths under `/proc`.
+
+A later run of the same kind, at c23a40f, was worse: launch 1,039 ms against bash's 1,080 (0.96), stop 248 against 296 (0.84), and for the `sleep`s 1.53 and 0.93. It waited 7.5 s for its host, and much had been added to each start
+and each exit since. We did not separate the two.

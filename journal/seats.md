@@ -57,6 +57,16 @@ These runs were small, on a machine of 32 processors with a load of 50 to 100, s
 
 The largest cost was not placement. A job that holds the client's streams had all its reads trapped, those of header files too. The daemon and the agent used 1.6 s for 100 files, and 0.8 s when `make`'s streams were
 `/dev/null`. The shortcut, which was made for pipes, removes most of that. The rest, 11 to 16 ms a file for three programs, has not been profiled. Four machines were 3.0 and 3.2 times as fast as one, where Linux
-on the same cores was 3.0 and 2.6. Eight machines of four cores have not been run.
+on the same cores was 3.0 and 2.6.
+
+On an otherwise idle machine of 32 cores, at c23a40f, with `--files 64 600 --rounds 1`:
+
+| Seconds | Linux, 4 cores | One machine | Linux, 32 cores | Eight machines |
+|---|---|---|---|---|
+| 64 C++ files | 65.8 | 68.2 (1.04 times) | 17.1 | 18.6 (3.7 times as fast as one) |
+| 600 small C files | 10.7 | **19.7 (1.84 times)** | 2.2 | **7.8 (2.5 times as fast)** |
+
+With only two C++ files for each core, Linux itself gained just 3.8 times, so that row cannot show the aim of five. The small files used 1.34 times Linux's processor time and left the four cores idle for 30% of the build.
+So most of their loss is waiting, and that has not been traced.
 
 The benchmark's first count of processor time gave 0.02 of Linux's. Programs had become children of a zygote that ignores SIGCHLD, so nobody inherits their time. It now asks the job.

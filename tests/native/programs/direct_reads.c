@@ -1,14 +1,22 @@
 // direct_reads FILE: keeps reading that file past the page cache, and checks what each buffer holds long
 // after.
 //
-// The file is open only during a read. The program prints its PID, and ends with "ok" when its input does.
+// The file is open only during a read, a third of the time. The program prints its PID, and ends with "ok"
+// when its input does.
 #include <fcntl.h>
 #include <poll.h>
 #include <stdint.h>
+#include <time.h>
 
 #include "check.h"
 
-enum { BLOCK = 4 << 20, WORDS = BLOCK / 8, BLOCKS = 7, BUFFERS = 12 };
+enum { BLOCK = 1 << 20, WORDS = BLOCK / 8, BLOCKS = 7, BUFFERS = 64 };
+
+static long microseconds(void) {
+  struct timespec now;
+  clock_gettime(CLOCK_MONOTONIC, &now);
+  return now.tv_sec * 1000000 + now.tv_nsec / 1000;
+}
 
 int main(int count, char** arguments) {
   CHECK(count == 2);
@@ -23,9 +31,12 @@ int main(int count, char** arguments) {
     if (turn == BUFFERS) announce(getpid());
     for (uint64_t i = 0; turn >= BUFFERS && i < WORDS; i += 64)
       CHECK(buffer[i] == (uint64_t)((turn - BUFFERS) % BLOCKS) * WORDS + i + 1);
+    const long began = microseconds();
     fd = open(arguments[1], O_RDONLY | O_DIRECT);
     if (fd < 0 && errno == EINVAL) fd = open(arguments[1], O_RDONLY);  // This file system has no such thing.
     CHECK(pread(fd, buffer, BLOCK, turn % BLOCKS * BLOCK) == BLOCK && close(fd) == 0);
+    const long ended = microseconds();
+    while (microseconds() - ended < 2 * (ended - began) && microseconds() - ended < 5000) continue;
   }
   puts("ok");
 }
