@@ -67,6 +67,7 @@ On an otherwise idle machine of 32 cores, at c23a40f, with `--files 64 600 --rou
 | 600 small C files | 10.7 | **19.7 (1.84 times)** | 2.2 | **7.8 (2.5 times as fast)** |
 
 With only two C++ files for each core, Linux itself gained just 3.8 times, so that row cannot show the aim of five. The small files used 1.34 times Linux's processor time and left the four cores idle for 30% of the build.
-So most of their loss is waiting, and that has not been traced.
+So most of their loss is waiting. One small compilation is trapped about 160 times: 57 reads, 26 changes of a signal's action, 18 seeks, 12 writes and some 50 ptrace stops.
+That would make 0.4 ms for each, far more than a trap costs alone, and where the rest goes has not been traced.
 
 The benchmark's first count of processor time gave 0.02 of Linux's. Programs had become children of a zygote that ignores SIGCHLD, so nobody inherits their time. It now asks the job.
