@@ -29,9 +29,10 @@ Deadlines are kept on the process's own monotonic clock, which a move carries on
 **A timerfd has a blind moment.** Between its deadline and the interrupt that counts the expiry, both `timerfd_gettime` and `/proc` show no time left and no ticks, exactly as for a timer that is disarmed.
 A one-shot that was copied then would never fire. (A POSIX timer shows 1 ns in that moment.) Nothing without privilege tells the two apart, so a timerfd that seems disarmed is read again 2 ms later.
 An interrupt that is later than that, on a virtual machine whose processor has been taken away, could still lose the expiry.
-The first version took a periodic timer that was seen twice in that moment to be due at once. Its count had by then included that expiry, so it ticked once too often, in 2 of some 45 runs of 100 moves.
-Mending that left 1 in 126: `/proc` reads the time left under the timer's lock, but the count after it, so its own two figures can disagree.
-Now a reading counts only if it was over, by the clock, before the timer was due.
+This is reasoned from how the kernel keeps a timerfd, and no test forces it: without the second reading, 800 moves of `tests/native/programs/timers.c` lost nothing.
+
+**A periodic timerfd ticked once too often,** in 2 of about 45 runs of 100 moves. The first guess was a timer that had been seen twice in the blind moment, and taken to be due at once. Mending that left 1 failure in 126 runs.
+The second was that `/proc` reads the time left under the timer's lock and the count after it, so that its own two figures can disagree. A reading now counts only if it was over, by the clock, before the timer was due, and 224 runs passed.
 
 ## Contents travel as memory
 
