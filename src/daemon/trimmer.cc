@@ -1,9 +1,11 @@
 #include "daemon/trimmer.h"
 
 #include <malloc.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cstdint>
 #include <utility>
 
 #include "daemon/small_objects.h"
@@ -14,6 +16,15 @@ namespace {
 constexpr std::size_t least_fall = 256;    // Processes: about half a MiB.
 constexpr std::size_t least_growth = 256;  // Pages: 1 MiB.
 constexpr int quiet_beats_needed = 10;
+
+// Reading a socket leaves its buffer's pages on the stack, far below the frames that are in use now.
+// For the main thread only: the kernel maps nothing else within a MiB of its stack.
+void trim_stack() {
+  constexpr std::uintptr_t grain = 4096, margin = 2 * grain, depth = 256 << 10;
+  char* const frame = static_cast<char*>(__builtin_frame_address(0));
+  char* const end = frame - reinterpret_cast<std::uintptr_t>(frame) % grain - margin;
+  madvise(end - depth, depth, MADV_DONTNEED);  // It does what is mapped, and then fails for the rest.
+}
 
 }  // namespace
 
@@ -40,6 +51,7 @@ std::size_t Trimmer::pages_touched() {
 void Trimmer::trim() {
   if (SmallObjects::for_new_here != nullptr) SmallObjects::for_new_here->trim();
   malloc_trim(0);
+  trim_stack();
 }
 
 }  // namespace vproc

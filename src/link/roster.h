@@ -2,6 +2,7 @@
 #pragma once
 
 #include <bitset>
+#include <boost/container/flat_set.hpp>
 #include <functional>
 #include <map>
 #include <set>
@@ -18,18 +19,19 @@ struct Capacity {
   static constexpr std::size_t most_tags = 12;  // So that a request to join fits a datagram.
   std::uint32_t cores = 1;
   std::uint64_t memory = std::uint64_t{1} << 30;
-  std::set<std::string> tags;
+  boost::container::flat_set<std::string> tags;
   bool copies_ahead = false;  // Otherwise a real program is frozen for the whole of a move from it.
   bool operator==(const Capacity&) const = default;
 };
 
+// Every node holds two of these for each member, so their size counts.
 struct Member {
   NodeId node{};
   ViewNumber since = 0;
   bool draining = false;
+  bool takes_work = true;  // Otherwise it only serves clients, for as long as this incarnation lasts.
   std::string machine;
   std::string address;
-  bool takes_work = true;  // Otherwise it only serves clients, for as long as this incarnation lasts.
   Capacity capacity;
 
   // Whether processes, streams and duties may be sent to it.

@@ -1,6 +1,7 @@
 // The record in the store from which views are made: a view, and what is needed to change it safely.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 #include <optional>
 
@@ -37,7 +38,7 @@ struct Charter {
   // the jobs' records, and a commit crosses the network twice less.
   NodeId nearest_to_store = no_node;
   std::map<std::string, std::string> settings;
-  std::map<NodeId, Enrolment> nodes;
+  boost::container::flat_map<NodeId, Enrolment> nodes;
 
   const Enrolment* find_alive(NodeId node) const;
   bool is_coordinator(NodeId node) const;

@@ -212,8 +212,12 @@ bool Coordinator::apply_joins(Charter& next) const {
   for (const auto& [node, applicant] : applicants_) {
     if (!is_admissible(node, applicant)) continue;
     const Join& join = applicant.join;
-    const Member member{node,         0, join.draining, join.machine, applicant.address, join.takes_work,
-                        join.capacity};
+    const Member member{.node = node,
+                        .draining = join.draining,
+                        .takes_work = join.takes_work,
+                        .machine = join.machine,
+                        .address = applicant.address,
+                        .capacity = join.capacity};
     next.admit(member, join.nonce, join.lease).is_beside_store = join.is_beside_store;
     changed = true;
   }

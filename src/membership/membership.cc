@@ -231,9 +231,12 @@ void Membership::Agent::admit_self() {
   const MembershipOptions& options = context.options;
   Charter next = context.charter.successor();
   if (next.number == 1) next.cluster = context.random();
-  const Member member{
-      options.node,    0, wishes.draining, options.machine, options.address, options.takes_work,
-      options.capacity};
+  const Member member{.node = options.node,
+                      .draining = wishes.draining,
+                      .takes_work = options.takes_work,
+                      .machine = options.machine,
+                      .address = options.address,
+                      .capacity = options.capacity};
   next.admit(member, nonce_, options.lease).is_beside_store = options.is_beside_store;
   if (!next.is_coordinator(options.node)) next.appoint({options.node});
   next.choose_lease();
