@@ -78,6 +78,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [The flight recorder](flight-recorder.md)
 - [The main job on forty machines, and the length of the lease](farm-figures.md)
 - [On fifty machines](real-machines.md)
+- [The main job on a farm: a second pass, failures at Ctrl-C, and 160 machines](farm-second-pass.md)
 - [Placement: how long a run?](placement.md)
 - [The balancer and the drain](balancer.md)
 - [Silence causes a probe, never a resend](links.md)
