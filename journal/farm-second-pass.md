@@ -101,3 +101,37 @@ No node is a suspect by then. A machine's 25 nodes are declared dead in 6 to 11 
 
 The 120 added machines had 2 cores. The bare network took 17.9 at the median, and 40 at the 99th percentile. A Ctrl-C took **45.6** (83 at worst, of 75), and Erlang's stop **56.4** (90 at worst, of 60).
 The launch took 150, and a Ctrl-C in mid-launch 109 (171 at worst). The run of cb58ec3 beside it failed to start, through a mistake in our script, so those two have nothing to be compared with.
+
+## The result
+
+One sitting on 40 machines, at full size, in this order, with the code of 903c627 on a slightly earlier base. Every status was right. The network was much worse than an hour before, when its floor was 9.7 / 16.1.
+
+| | Trials | Ctrl-C p50 / p99 / worst | Mid-launch p50 / worst | Launch p50 |
+|---|---|---|---|---|
+| The bare network | 300 | 14.9 / 24.8 / 43 | | |
+| **25 nodes a machine** | 300 | **41.3 / 93.8** / 138 | 72.5 / 129 (p99 125) | 102.5 |
+| The bare network | 300 | 16.6 / 29.2 / 51 | | |
+| The same farm at cb58ec3 | 30 | 91.8 / - / 136 | 134 / 194 | 171.9 |
+| **One node a machine** | 45 | **45.2** / - / 72 | 58.8 / 78 | 102.2 |
+| The same at cb58ec3 | 30 | 56.8 / - / 109 | 66.8 / 84 | 87.0 |
+| Erlang | 40 | 51.6 / - / 81 | | |
+
+Against the reading before it, Ctrl-C took 2.8 times the network's median, which meets the aim of 3.5, and **3.8 times its 99th percentile, which misses 3.** A slower network flatters both ratios.
+The launch took 0.60 of cb58ec3's, which is the aim exactly, from one run of each.
+
+On one machine, three alternating runs of 24 trials gave the following. Only the first and the last had their processors to themselves.
+
+| | Launch p50 | Ctrl-C p50 / worst | Idle KiB a node | Idle cores in all | Waited for the host, s |
+|---|---|---|---|---|---|
+| cb58ec3 | **64.2** | 20.9 / 23.3 | 1,588 | 0.54 | 1.3 |
+| Now | 76.0 | 23.2 / 31.0 | 1,675 | 0.54 | 7.5 |
+| cb58ec3 | 80.8 | 25.9 / 31.1 | 1,599 | 0.69 | 12.6 |
+| Now | 97.6 | 27.5 / 68.1 | 1,682 | 0.75 | 44.5 |
+| cb58ec3 | 89.2 | 28.8 / 36.3 | 1,594 | 0.66 | 37.2 |
+| Now | **75.5** | 22.2 / 25.6 | 1,662 | 0.56 | 1.3 |
+
+Idle processor time is level, and idle memory is 5% above cb58ec3's, where it was 26%.
+
+**The launch is still 17 to 18% slower than at cb58ec3, on one machine and with one node a machine.** So the agent was not the whole cause, as we had supposed, and we have not found the rest.
+With one node a machine and no other load, 7 of the 15 ms pass before the job's first line, where a job from another machine still waits for its agent.
+On one machine we suspect the limit of 24 nodes a turn, which was measured only on the farm: a node that has more than 40 sleepers to wake shares that work out, and now never has so many. We have not tested that.
