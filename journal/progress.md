@@ -41,6 +41,12 @@ For work that asked for nothing, our first thought was to hold every node to its
 so that would kill programs that harm nobody. It yields only to what needs on the same node are really using.
 
 A program could enter its cgroup before it executes, which would charge everything. That needs a cgroup that the user may write to, and so may leave. The daemon
-moves it instead, on a thread, after checking that the PID which the agent gave is that user's and is in one of our cgroups. The cgroup path was written on a
-machine that had no subtree to give it; `tests/e2e/test_cgroups.py` skips there.
-Its plumbing was tried by hand against a folder of ordinary files.
+moves it instead, on a thread, after checking that the PID which the agent gave is that user's and is in one of our cgroups. `tests/e2e/test_cgroups.py` skips unless it is given a subtree.
+The only machines on which we could have one bind the memory controller to version 1, so the daemon now takes either version. The first real run found that a need's cgroup stayed behind
+whenever its last program was still dying at the release, until some later need ended. Its removal is now tried again. Version 2 differs in three file names and in how the subtree is prepared, and has still not run.
+
+## A machine that runs short
+
+Nodes' stated memory says nothing of a neighbour outside vproc, so each daemon reads the machine's available memory with its heartbeat, or every eighth while it has no real program.
+We first meant to tell the matcher how much is missing, and have it grant only what really fits. But by default a node states all of the machine's memory, so some is always missing, and the
+last core's need would never fit (reasoned). So a node says only whether it is short. The tests cover `/proc/meminfo` with a file; no machine has really been run out of memory for this.

@@ -35,8 +35,17 @@ Asking more often would shorten that and cost more messages; we did not tune it.
 
 ## Moves to open a node
 
-With 10-minute frames on 1,000 nodes, moves cut the median time to open a node for a wide need from 510 s to 137 s. Cores running fell from 97.9% to 97.3%, and 16% of the frames were moved.
+At first a frame in the way was moved as soon as there was a gap for it. With 10-minute frames on 1,000 nodes, moves then cut the median time to open a node for a wide need from 510 s to 137 s. Cores running fell from 97.9% to 97.3%, and 16% of the frames were moved.
 A move takes no time in the simulator, so the gain is an upper bound. With 20 s frames on 40 nodes they gain nothing (18 s with, 14 s without). Openings also became more than twice as frequent; we do not know why.
+
+New seeds then put 40 nodes at the edge of the target, and showed that eager moves were the cause. To make none is no answer, since a node that is kept behind one long frame then starves its user.
+So a frame now takes room that waiting work could use only after 20 s. The time is absolute because a real move's cost is. These are five seeds with 20 s frames; docs/room.md has three others.
+
+| | 40 nodes: cores running | Spread | Moves | 8 nodes: cores running |
+|---|---|---|---|---|
+| Move at once | 94.9 to 96.1 | 2.6 to 5.7 | 2,700 to 3,200 | 88.6 to 92.7 |
+| Never move | 96.3 to 97.1 | 1.4 to 89 | 0 | 89.9 to 93.5 |
+| **Move after 20 s** | 96.5 to 97.3 | 2.3 to 3.9 | 117 to 234 | 93.3 to 94.4 |
 
 ## Turns: what we tried
 
@@ -64,11 +73,26 @@ hit the bound together (both reasoned).
   and wait there for ever. A running need could have overbooked it. The random-fault test found it within 300 runs. Moves to room now name the incarnation.
 - A former matcher kept its users' leads for ever.
 - A newcomer lost its place at the front as soon as a node was kept for it, and then waited 8 s on 8 nodes. We first blamed the benchmark's clock, wrongly.
-- **Not solved:** on a day with one licence for each of 40 nodes, 20% of the cores run and some user gets nothing at all. We first blamed the order in which nodes are filled, and licences are now
-  saved for a user who has been passed over; that did not change it. Our second guess is that a lead gained early takes the whole day to work off while shares are so small. Measuring a fair share
-  against what is held brought the spread from infinite to 530%, but took 8 nodes from 91% of the cores to 88% (one seed), so we left it out.
-- On 8 nodes the spread is erratic: 7% for three seeds of the final rule, but 26 to 35% for one seed of rules that differ only slightly. One wide, long frame is nearly half of a user's day there.
+- On 8 nodes the spread is 9 to 40% in eight seeds, and none of the three rules for moves brings it under 10%. A wide, long frame is 32 of 288 cores for 200 s, which is 44% of a user's share of the day,
+  and frames are not interrupted. Over ten times as long it is 6%.
 - Looking for frames to move off kept nodes took two thirds of the time at 1,000 nodes. Each kept node now has its list ready.
+
+## Short licences
+
+On a day with one licence for each of 40 nodes, some user got nothing at all. Licences went in the order of users' standing in the whole farm. A user with a shot that wanted no licence
+filled the idle cores, gained the greatest lead, and had to work it off at the pace of users who held one small frame each.
+
+| Option | Outcome |
+|---|---|
+| Save a licence for a user who has been passed over | No change: only those *ahead* in the order were ever passed over |
+| Measure a fair share against what is held | Spread 530%, and 8 nodes fell from 91% of the cores to 88% (one seed) |
+| A share of the licences themselves | Not built: users with wider frames would get more cores, which is not what a share means |
+| **A standing for each counted thing, from the needs that take it** | All licences in use. Over 1,000 median frames the worst-served user gets 0.85 to 0.98 of the median's licensed work (three seeds) |
+
+Over 100 frames the worst can still get next to none. We believe that such a user is paying for a wide, long frame, which is worth hours of a median user's licences; we did not trace it.
+
+Two tests of the new rule found ways for a licence to lie idle for ever. A kept node booked its need's licences while it waited for a long frame. It now books none, and has the first claim once it is empty.
+And a newcomer who could get no cores held the claim without end. An idle claim now counts as use.
 
 ## The cost of waiting
 
@@ -80,5 +104,10 @@ On a real cluster of 4 nodes, with 8 KB of environment and `FRAME=N` in front of
 | 20,000 `need` from `vsh` | 1.8 | 1.0 | 118 ms |
 | 2,500 `need` from bash | 4.8 | 0.8 | 114 ms |
 
-Shells whose environments have the same names and differ in up to eight values now share one copy. Before, a shell from bash cost about 14 KiB. What is left above 2.5 KiB was not broken down:
-each has its own limits, descriptors and record of usage.
+Shells whose environments have the same names and differ in up to eight values now share one copy. Before, a shell from bash cost about 14 KiB. A heap profile then showed 3.2 KB live for each waiter from bash: 840 bytes of settings and functions,
+which a script's children share but each `need` from bash had to itself, and 688 for the rare parts of a process's record, made only to hold its processor time. Waiters with equal settings now share them,
+and the three largest rare parts are on the heap. With 10,000 from bash, the daemon grows by 2.1 KiB each.
+
+## Beside Slurm
+
+Slurm's `proctrack/pgid` signals the process group of a job that has ended. Where PIDs are reused within seconds that may be a stranger's, so the benchmark gives Slurm a PID namespace.
