@@ -71,6 +71,8 @@ void CoreShares::settle_debt(const PartyId& id, Party& party, Duration span) con
   const auto on_its_cores = [cores](Duration time) {
     return std::chrono::duration_cast<Duration>(time * cores);
   };
+  // On a crowded machine, work that asked for nothing may get very little and still be in a need's way.
+  if (hold == nullptr && wants_processor(party)) party.debt += 2 * on_its_cores(span);
   const Duration bound = on_its_cores(longest_memory);
   party.debt = std::clamp(party.debt - on_its_cores(span), -bound, std::max(bound, longest_memory));
 }
