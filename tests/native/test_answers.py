@@ -148,6 +148,27 @@ say("\\x03", "")
 say("echo status $?\\n", "status 130")
 print("ok")""", "ok\n")
 
+    def test_a_new_session_gets_it_by_opening_it_unless_it_asks_not_to(self):
+        script = """
+import os, signal
+signal.signal(signal.SIGINT, signal.SIG_DFL)
+for flags in (os.O_RDWR, os.O_RDWR | os.O_NOCTTY):
+    master, slave = os.openpty()
+    if (pid := os.fork()) == 0:
+        os.setsid()
+        opened = os.open(os.ttyname(slave), flags)
+        try:
+            os.write(os.open("/dev/tty", os.O_WRONLY), b"y")
+        except OSError:
+            os.write(opened, b"n")
+            os._exit(0)
+        while True:
+            signal.pause()
+    print(os.read(master, 1).decode())
+    os.write(master, b"\\x03")
+    print(os.waitpid(pid, 0)[1])"""
+        self.assertRan(self.cluster.vp("run", "--place", "here", PYTHON, "-c", script), 0, "y\n2\nn\n0\n", r"\A\Z")
+
     def test_its_closing_hangs_up_the_session(self):
         self.drive("""
 say("exec sh -c 'echo $((6 * 7)); exec sleep 600'\\n", "42")

@@ -139,5 +139,6 @@ Task resize_pipe(Syscall& call);
 Task ioctl(Syscall& call);
 Task finish_handing_over(Syscall& call);  // Answers nothing.
 Task open(Syscall& call, int path_index);
+Task prepare_for_session(Syscall& call);  // It may have the call made again.
 
 }  // namespace vproc::native::calls

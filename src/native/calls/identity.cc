@@ -134,6 +134,8 @@ Task setpgid(Syscall& call) {
 }
 
 Task setsid(Syscall& call) {
+  co_await prepare_for_session(call);
+  if (call.result() == restart_always) co_return;
   co_await call.ask([&] { call.self.setsid(); });
   if (call.result() == 0) call.answer(call.self.pid().number);
 }

@@ -60,21 +60,32 @@ void report(Syscall& call, const TerminalState& state) {
   }
 }
 
+// Has the call made again, if it adds a filter.
+Task trap_opens(Syscall& call) {
+  Traits& traits = call.process.traits;
+  if (traits.traps >= TrapLevel::terminal || traits.has_opens_filter) co_return;
+  co_await add_filter(call, call.stash(opens_filter), opens_filter.size());
+  traits.has_opens_filter = call.result() == 0;
+  if (traits.has_opens_filter) call.restart();
+}
+
+Task give_to_session(Syscall& call, const RealFd& slave) {
+  OwnTerminals& terminals = call.process.services().own_terminals;
+  const std::string path = procfs::read_link(procfs::self, fmt::format("fd/{}", slave.get()));
+  co_await call.await([&](std::function<void()> done) {
+    terminals.take(call.self.sid().number, slave, path, std::move(done));
+  });
+}
+
 Task take_terminal(Syscall& call, const RealFd& slave) {
   OwnTerminals& terminals = call.process.services().own_terminals;
   const std::uint32_t session = call.self.sid().number;
   if (const auto* own = terminals.of_session(session))
     co_return call.answer(own->device == OwnTerminals::device_of(slave) ? 0 : -EPERM);
   if (session != call.self.pid().number) co_return call.fail(EPERM);
-  Traits& traits = call.process.traits;
-  if (traits.traps < TrapLevel::terminal && !traits.has_opens_filter) {
-    co_await add_filter(call, call.stash(opens_filter), opens_filter.size());
-    traits.has_opens_filter = call.result() == 0;
-    if (traits.has_opens_filter) co_return call.restart();
-  }
-  const std::string path = procfs::read_link(procfs::self, fmt::format("fd/{}", slave.get()));
-  co_await call.await(
-      [&](std::function<void()> done) { terminals.take(session, slave, path, std::move(done)); });
+  co_await trap_opens(call);
+  if (call.result() == restart_always) co_return;
+  co_await give_to_session(call, slave);
   call.answer(terminals.of_session(session) != nullptr ? 0 : -EPERM);
 }
 
@@ -106,7 +117,38 @@ std::string controlling_terminal(const Syscall& call) {
   return jobs != nullptr ? jobs->path() : "";
 }
 
+// Either end of a pseudo-terminal that is not the proxy of the job's terminal.
+bool is_own_pseudo_terminal(const Syscall& call, int fd) {
+  const std::string path = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
+  return (path == "/dev/ptmx" || path.starts_with("/dev/pts/")) &&
+         call.process.services().proxies.behind(call.tracee.tid(), fd) == nullptr;
+}
+
+// A session's leader that has no terminal gets the first one that it opens for reading, as screen expects.
+Task open_slave(Syscall& call, int flags) {
+  if (!call.process.traits.may_open_terminal || call.self.sid().number != call.self.pid().number) co_return;
+  if ((flags & (O_NOCTTY | O_PATH)) != 0 || (flags & O_ACCMODE) == O_WRONLY) co_return;
+  if (call.process.services().own_terminals.of_session(call.self.sid().number) != nullptr) co_return;
+  co_await call.run();
+  const int fd = static_cast<int>(call.result());
+  if (fd < 0 || !is_own_pseudo_terminal(call, fd)) co_return;
+  const RealFd slave = RealFd::borrow(call.process.real_pid(), fd);
+  unsigned number = 0;
+  const bool is_master = ::ioctl(slave.get(), TIOCGPTN, &number) == 0;
+  if (!is_master) co_await give_to_session(call, slave);
+}
+
 }  // namespace
+
+// Most new sessions never have a terminal, so opens are trapped only in those whose leader holds an end of
+// one.
+Task prepare_for_session(Syscall& call) {
+  if (call.self.pgid().number == call.self.pid().number) co_return;  // Its setsid will fail.
+  const std::vector<int> descriptors = procfs::numbers_in(call.tracee.tid(), "fd");
+  call.process.traits.may_open_terminal =
+      std::ranges::any_of(descriptors, [&](int fd) { return is_own_pseudo_terminal(call, fd); });
+  if (call.process.traits.may_open_terminal) co_await trap_opens(call);
+}
 
 Task ioctl(Syscall& call) {
   const int request = call.int_arg(1);
@@ -138,7 +180,10 @@ Task finish_handing_over(Syscall& call) {
 
 Task open(Syscall& call, int path_index) {
   using Path = std::array<char, sizeof "/dev/tty">;
-  if (call.tracee.load<Path>(call.arg(path_index)) != std::to_array("/dev/tty"))
+  const std::optional<Path> start = call.tracee.load<Path>(call.arg(path_index));
+  if (start && std::string_view(start->data(), start->size()) == "/dev/pts/")
+    co_return co_await open_slave(call, call.int_arg(path_index + 1));
+  if (start != std::to_array("/dev/tty"))
     co_return co_await create(call, path_index - 1, path_index, call.int_arg(path_index + 1));
   const std::string terminal = controlling_terminal(call);
   if (terminal.empty() && call.process.traits.traps < TrapLevel::terminal) co_return;

@@ -65,7 +65,8 @@ struct Traits {
   std::array<Shortcut, 2> shortcuts{};  // By the call's number.
   bool has_advised = false;             // Some mapping may have advice that a move must keep.
   bool has_bare_filter = false;         // Beneath its real one, since its memory was copied ahead.
-  bool has_opens_filter = false;        // Above its real one, since its session has a terminal of its own.
+  bool has_opens_filter = false;        // Above its real one, since its session may have its own terminal.
+  bool may_open_terminal = false;       // It held an end of a pseudo-terminal when it called setsid.
   Untrapped untrapped = Untrapped::all;
   OwnAnswers own_answers;
   Address pi_routine = 0;  // Where calls/locks.cc last mapped its code.
