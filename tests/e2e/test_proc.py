@@ -208,6 +208,11 @@ class Machines(Scripts, RigTest):
         self.assertRan(self.cluster.vp("run", "--place", "here", "-c", script, node=1, user=ALICE), 0,
                        "sleep\nsleep\n2\n2\n2*[sleep\nsleep sleep\n143\n143\n")
 
+    def test_fuser_says_that_it_cannot_see_every_holder(self):
+        self.write("scene", "")
+        self.assertRan(self.cluster.vp("run", "-c", "exec 3<scene; fuser scene 3<&-; echo $?"), 0, "1\n",
+                       "fuser does not see the open files of the job's programs on other machines, nor those of vsh")
+
     def test_later_mounts_reach_a_running_program(self):
         place = self.rig.files / "later"
         place.mkdir()

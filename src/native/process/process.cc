@@ -18,6 +18,8 @@ namespace {
 
 constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
                                      "/top", "/pstree", "/killall", "/killall5"};
+// These say nothing of a process whose descriptors they may not see.
+constexpr std::array descriptor_listers{"/lsof", "/fuser"};
 constexpr int cannot_execute = 126;
 constexpr int most_respites = 8;
 constexpr Duration respite = 1ms, longest_starvation = 1s;
@@ -135,6 +137,8 @@ void Process::check_program() {
     complain(
         "sees only this machine's processes, under PIDs that mean nothing in a job: use `vp ps` and `vp "
         "kill`");
+  if (std::ranges::any_of(descriptor_listers, [&](const char* name) { return program.ends_with(name); }))
+    complain("does not see the open files of the job's programs on other machines, nor those of vsh");
   if (procfs::program_wants_other_rights(real_pid(), static_cast<uid_t>(self_->job().uid)))
     complain("is a set-user-ID program, and ran without that privilege");
 }
