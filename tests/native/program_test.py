@@ -1,4 +1,5 @@
 """What the tests of real programs share. To run one file:  cd tests/native && python3 -B -m unittest -v test_moves"""
+import contextlib
 import itertools
 import shutil
 import sys
@@ -10,6 +11,21 @@ from harness import PATIENCE, ROOT, VP, VSH, ClusterTest, eventually, needs_root
 BUILD = Path(VP).parents[1]
 PYTHON = "/usr/bin/python3"
 NOBODY = 65534
+
+
+def status_of(pid):
+    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
+    return {name: value.split() for name, _, value in (line.partition(":") for line in lines)}
+
+
+def programs_in(folder, name):
+    """The real PIDs of those that have that name and work in that folder."""
+    found = []
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (process / "cwd").readlink() == folder and (process / "exe").readlink().name.startswith(name):
+                found.append(int(process.name))
+    return found
 
 
 class ProgramTest(ClusterTest):

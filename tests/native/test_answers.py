@@ -7,8 +7,9 @@ import signal
 import socket
 import subprocess
 import unittest
+from pathlib import Path
 
-from program_test import NOBODY, PYTHON, VP, ProgramTest, eventually, needs_root
+from program_test import NOBODY, PYTHON, VP, ProgramTest, eventually, needs_root, programs_in, status_of
 
 # Prints its PID, and then what its parent's death sends it.
 ORPHAN = """
@@ -36,6 +37,33 @@ class Answers(ProgramTest):
             client = self.launch(self.program("mutexes"), kind)
             self.move(client.pid, 10)
             self.assertEndsWell(client)
+
+    def test_a_robust_list_that_runs_in_a_circle_is_read_once(self):
+        self.write("circle.py", """
+import ctypes, os, threading, time
+link = ctypes.c_size_t()
+link.value = ctypes.addressof(link)
+head = (ctypes.c_size_t * 3)(link.value, 0, 0)
+print(os.getpid(), flush=True)
+input()
+for _ in range(50):
+    threading.Thread(target=ctypes.CDLL(None).syscall, args=(273, head, ctypes.c_size_t(24))).start()  # set_robust_list
+while len(os.listdir("/proc/self/task")) > 1:
+    time.sleep(0.1)
+print("ended", flush=True)
+input()""")
+        client = self.launch(PYTHON, "circle.py")
+        program, = programs_in(self.cluster.files, "python")
+        counts = Path(f"/proc/{status_of(program)['TracerPid'][0]}/io")
+        if not counts.exists():
+            self.skipTest("this kernel does not count reads")
+        reads = lambda: int(counts.read_text().partition("syscr:")[2].split()[0])
+        before = reads()
+        client.send("\n")
+        client.expect("ended\n")
+        self.assertLess(reads() - before, 50 * 2048)  # A walk to the limit takes three reads for each of 2,048 links.
+        client.send("\n")
+        self.assertEqual(client.status(), 0)
 
     def test_what_signals_interrupt(self):
         self.assertAsOnLinux("interruptions")

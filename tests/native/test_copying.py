@@ -3,9 +3,8 @@ import contextlib
 import ctypes
 import os
 import signal
-from pathlib import Path
 
-from program_test import NOBODY, PYTHON, ProgramTest, eventually, needs_root
+from program_test import NOBODY, PYTHON, ProgramTest, eventually, needs_root, programs_in, status_of
 
 RETRYABLE = 75
 ALL_WAYS = ("store", "zero", "kernel", "drop", "map", "mremap", "mprotect", "fork", "file")
@@ -25,21 +24,6 @@ for line in sys.stdin:
     exec(line)
     print(shown, flush=True)
 """
-
-
-def status_of(pid):
-    lines = Path(f"/proc/{pid}/status").read_text().splitlines()
-    return {name: value.split() for name, _, value in (line.partition(":") for line in lines)}
-
-
-def programs_in(folder, name):
-    """The real PIDs of those that have that name and work in that folder."""
-    found = []
-    for process in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError):
-            if (process / "cwd").readlink() == folder and (process / "exe").readlink().name.startswith(name):
-                found.append(int(process.name))
-    return found
 
 
 class Hold:

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <bit>
+#include <set>
 
 namespace vproc::native {
 namespace {
@@ -25,7 +26,8 @@ RobustList::RobustList(const Tracee& tracee, std::uint32_t id) : tracee_(tracee)
   const long word_offset = tracee.load<long>(head + offsetof(robust_list_head, futex_offset)).value_or(0);
   follow(head + offsetof(robust_list_head, list_op_pending), word_offset);
   Address link = head;
-  for (int count = 0; count < ROBUST_LIST_LIMIT && link != 0; ++count) {
+  std::set<Address> visited;  // A program's list may run in a circle that misses its head.
+  while (link != 0 && visited.size() < ROBUST_LIST_LIMIT && visited.insert(link).second) {
     if ((tracee.load<Address>(link).value_or(0) & ~pi_bit) == head) return;
     link = follow(link, word_offset);
   }
