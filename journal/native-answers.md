@@ -77,7 +77,8 @@ We considered marking the open file itself, with `F_SETSIG`, which would be exac
 When a lock's home dies, its holders elsewhere usually make no call on it, so the `EIO` that they were owed told nobody. The loss is now a notice in itself. Having the deputy take the lock again was rejected:
 somebody else may have had it in between, and an NFS server keeps the dead machine's lock for longer than our verdict takes.
 
-`flock -n` just after `wait` failed in 3 runs of 24 on a busy machine. The agent noticed a proxy's last close only after it had reported the exit, and nobody waited for the home to hear, or for its close. Each of the three is now awaited, for locked files only.
+`flock -n` just after `wait` failed in 3 runs of 24 on a busy machine. The agent noticed a proxy's last close only after it had reported the exit, and nobody waited for the home to hear, or for its close. We made each of the three be awaited, for locked files only, and it still failed in 3 runs of 16 at a load of 140. By reading, the order to close can queue behind other calls in the agent.
+The first two waits stay. In place of the third, a refusal on a file that this agent has held for others is believed only after 2 s. That is a delay and no proof, and it slows a true refusal.
 
 ## Real software under moves
 

@@ -13,6 +13,8 @@
 namespace vproc::native::calls {
 namespace {
 
+constexpr Duration release_patience = 2s;
+
 std::shared_ptr<Proxy> file_proxy_in(const Syscall& call) {
   auto proxy = proxy_for(call, S_IFREG);
   return proxy != nullptr ? proxy : proxy_for(call, S_IFDIR);
@@ -37,14 +39,33 @@ struct Change {
   std::string label;  // In /proc.
 };
 
+// The agent's own copy of a locked file is closed several steps after its last holder has ended, and a script
+// that has waited for that holder must not find it locked. So such a refusal is believed only if it lasts.
+bool is_worth_retrying(const Syscall& call, const procfs::Inode& file) {
+  Services& services = call.process.services();
+  const auto lent = services.lent_locks.find(file);
+  if (lent == services.lent_locks.end()) return false;
+  std::optional<Instant>& until = lent->second;
+  const Instant now = services.timers.now();
+  if (call.result() == -EWOULDBLOCK && now < until.value_or(Instant::max())) {
+    until = until.value_or(now + release_patience);
+    return true;
+  }
+  if (!is_restart(call.result())) until.reset();
+  return false;
+}
+
 // Lets the kernel make the call, and notes a lock that /proc will not show.
 Task change_lock(Syscall& call, const Change& change) {
   UnlistedLocks& unlisted = call.process.services().unlisted_locks;
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
-  if (!file || !unlisted.may_hide(*file, change.label)) co_return;
+  if (!file) co_return;
+  const bool may_be_ours = call.number() == SYS_flock && call.process.services().lent_locks.contains(*file);
+  if (!may_be_ours && !unlisted.may_hide(*file, change.label)) co_return;
   if (change.kind == Change::Kind::unlock_all)
     co_return unlisted.give_up(*file, change.owner, call.process.real_pid());
   co_await call.run();
+  if (may_be_ours && is_worth_retrying(call, *file)) co_return co_await await_departure(call);
   if (call.result() != 0) co_return;
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
   if (info.find(change.label) != info.npos) co_return unlisted.on_listed(*file, change.label);
@@ -74,9 +95,6 @@ Task flock(Syscall& call) {
     co_await call.perform(std::move(io), false, result);
     co_return call.answer(result.error == EINTR ? restart_if_asked : -result.error);
   }
-  // The agent may be closing a locked file whose last holder has ended.
-  co_await call.await(
-      [&](std::function<void()> done) { call.process.services().streams.after_closes(std::move(done)); });
   Change change{Change::Kind::lock_some, UnlistedLocks::open_file, " FLOCK "};
   if (how == LOCK_EX) change.kind = Change::Kind::lock_all;
   if (how == LOCK_UN) change.kind = Change::Kind::unlock_all;

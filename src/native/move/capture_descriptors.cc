@@ -378,7 +378,10 @@ class Capture {
 
   Stream export_description(const Held& held) {
     Stream stream = held.stream != nullptr ? held.stream : adopt(RealFd::borrow(pid_, held.fd()), held);
-    if (held.is_locked) services_.streams.note_lock(stream);
+    if (held.is_locked) {
+      services_.streams.note_lock(stream);
+      services_.lent_locks.try_emplace(held.inode);
+    }
     return stream;
   }
 

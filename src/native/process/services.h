@@ -56,6 +56,9 @@ struct Services {
   Inflow inflow{*this};
   OwnTerminals own_terminals{agent.loop(), daemon};
   UnlistedLocks unlisted_locks{timers, [this] { return open_files(); }};
+  // Files whose locked description we have held for processes elsewhere. Each has the time until which a
+  // flock that it has refused is tried again, if there is one.
+  std::map<procfs::Inode, std::optional<Instant>> lent_locks;
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
   bool may_copy_ahead = false;

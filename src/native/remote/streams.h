@@ -35,7 +35,6 @@ class RemoteStreams {
   Stream adopt(RealFd file, std::uint32_t type, int flags);
   // Tells the home of `file`, which is this node, that its description has a lock.
   void note_lock(const Stream& file) { daemon_.tell(bridge::NoteLock{key_of(file)}); }
-  void after_closes(std::function<void()> start) { files_.after_closes(std::move(start)); }
   // `same_pipe` is the one of `homes` that is an end of the same pipe, or -1.
   Stream adopt_pipe(RealFd end, Direction side, int same_pipe);
 
