@@ -43,6 +43,7 @@ Ledger::Parts::Parts(Context given) : context(std::move(given)) {
   context.on<Submit>([this](NodeId from, const Submit& submit) {
     if (record_server) record_server->on(from, submit);
     allowances.note_submission(submit.record.id);
+    if (lost_jobs) lost_jobs->watch_if_unopened(submit.record.id);
     if (lost_jobs && submit.record.status == Status::node_failure())
       lost_jobs->consider_rerun(submit.record.id);
   });

@@ -256,6 +256,16 @@ TEST_F(LedgerTest, PagesHoldEveryJobOnceThoughTheCoordinatorsHaveHeardOfDifferen
   EXPECT_EQ(listed, std::vector(jobs.begin(), jobs.end()));
 }
 
+TEST_F(LedgerTest, ANoticeForAJobThatIsNotOnRecordIsNotKeptForEver) {
+  options.retention = 60s;
+  form();
+  const JobId job = start(others[0], {});
+  cluster->run_for(120s);  // Its record has expired.
+  cluster->on(others[1], [job](Node& node) { node.kernel().add_notice(job, {.text = "late"}); });
+  cluster->run_for(120s);
+  expect_nothing_left();
+}
+
 TEST_F(LedgerTest, FinishedJobsExpireByNumberAndByAgeAndRunningOnesNever) {
   options.max_finished = 2;
   options.retention = 60s;

@@ -55,6 +55,13 @@ void LostJobs::consider_rerun(JobId job) const {
     listeners_.rerun_owed(entry->record());
 }
 
+// News can come of a job whose start is not on record. Nobody else would end the record that it makes, which
+// would then be kept until the next view.
+void LostJobs::watch_if_unopened(JobId job) {
+  const JobRecord* record = find_unfinished(job);
+  if (record != nullptr && !record->is_opened() && context_.barrier.is_settled()) watch(*record);
+}
+
 void LostJobs::watch(const JobRecord& record) {
   const JobId job = record.id;
   if (empty_.contains(job) || !watched_.insert(job).second) return;

@@ -23,6 +23,7 @@ class LostJobs {
   void on_view_change();
   // A death always brings a view, so the jobs unfinished at its settling are all that it can have hurt.
   void on_settled();
+  void watch_if_unopened(JobId job);
   void consider_rerun(JobId job) const;
   void on(const ClientSought& answer);
 
