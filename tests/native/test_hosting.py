@@ -21,6 +21,11 @@ class Hosting(ProgramTest):
         for place in ("here", "random"):
             self.assertRan(self.cluster.vp("run", "--place", place, family), 0, "ok\n")
 
+    def test_a_placed_program_is_named_after_its_script_or_link(self):
+        self.write("frame.sh", "#!/bin/sh\nread name </proc/self/comm; echo $name\n")
+        script = "chmod +x frame.sh; ln -s /bin/cat show; for i in 1 2 3 4; do ./frame.sh; ./show /proc/self/comm; done"
+        self.assertRan(self.bash(script), 0, "frame.sh\nshow\n" * 4)
+
     def test_blocked_signals_are_read_and_discarded_as_on_linux(self):
         blocked = self.program("blocked")
         self.assertRan(subprocess.run([blocked], capture_output=True, text=True), 0, "ok\n")

@@ -26,7 +26,7 @@ std::unique_ptr<Blueprint> unstarted(Program program) {
 bridge::Image Blueprint::image(const std::vector<std::unique_ptr<Thread>>& threads) const {
   bridge::Image image;
   Writer body(image.body);
-  body(format_version, stage, setting, descriptors, traits, accounts, snapshot, memory, local_program);
+  body(format_version, stage, setting, descriptors, traits, accounts, snapshot, memory, local_program, name);
   for (const Stream& stream : streams) image.streams.push_back(RemoteStreams::key_of(stream));
   image.is_outline = stage == Stage::outlined;
   if (stage != Stage::running) return image;
@@ -44,7 +44,7 @@ std::unique_ptr<Blueprint> Blueprint::from(bridge::Origin origin, std::vector<St
   if (body.take<std::uint8_t>() != format_version) return nullptr;
   auto read = std::make_unique<Blueprint>();
   body(read->stage, read->setting, read->descriptors, read->traits, read->accounts, read->snapshot,
-       read->memory, read->local_program);
+       read->memory, read->local_program, read->name);
   read->streams = std::move(streams);
   read->unanswered = std::move(unanswered);
   const std::size_t threads = read->snapshot ? read->snapshot->threads.size() : 0;

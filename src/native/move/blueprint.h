@@ -106,7 +106,8 @@ struct Blueprint {
   std::optional<Snapshot> snapshot;          // When running.
   std::uint64_t memory = 0;                  // Its own bytes, when outlined.
   std::optional<FileVersion> local_program;  // When executed, if its file is in a local place.
-  std::vector<Io> unanswered;                // Of each thread. Only at the destination.
+  std::string name;  // When executed: what ps calls it, after the link or script that it was started by.
+  std::vector<Io> unanswered;  // Of each thread. Only at the destination.
 
   bridge::Image image(const std::vector<std::unique_ptr<Thread>>& threads) const;
   // Null if the image is damaged, or of another version.

@@ -109,6 +109,7 @@ Task Departure::capture(bool has_just_executed) {
         throw Refusal("it has signals pending");
       blueprint_.accounts.before_moves.add(time_used_by(leader_.tid()));
       blueprint_.local_program = local_program_of(process_);
+      blueprint_.name = procfs::read(leader_.tid(), "comm");
     } else {
       co_await capture_state(blueprint_.snapshot.emplace());
     }

@@ -1,6 +1,7 @@
 #include "native/move/startup.h"
 
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include "native/move/restore.h"
 
@@ -24,6 +25,21 @@ Stream standard_error(const Blueprint& blueprint) {
     }
   }
   return nullptr;
+}
+
+// The kernel has named the new process after its binary. `name` ends in a newline, as in /proc.
+Task restore_name(Tracee& tracee, std::string name) {
+  if (name.empty() || name == procfs::read(tracee.tid(), "comm")) co_return;
+  name.back() = '\0';
+  const Injector injector(tracee, procfs::brief_mappings(tracee.tid()));
+  co_await Injector::park(tracee);
+  const Registers at_start = tracee.registers();
+  const Address below_stack = at_start.rsp - name.size();
+  if (!tracee.write_at_once(below_stack, name)) throw Refusal("it cannot be given its name");
+  auto set_name = RemoteCall::to(SYS_prctl, PR_SET_NAME, below_stack);
+  co_await injector.call(tracee, set_name);
+  co_await Injector::park(tracee);
+  tracee.set_registers(at_start);
 }
 
 }  // namespace
@@ -70,6 +86,8 @@ Task Startup::bring_up() {
       co_await restore_ahead(process_, *blueprint_, furnish);
     } else if (blueprint_->snapshot) {
       co_await restore(process_, *blueprint_);
+    } else {
+      co_await restore_name(leader.tracee, blueprint_->name);
     }
     for (std::size_t i = 0; i < blueprint_->unanswered.size(); ++i)
       process_.threads()[i]->unanswered = std::move(blueprint_->unanswered[i]);
