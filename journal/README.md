@@ -103,5 +103,6 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [What the running system got wrong](faults-found.md)
 - [Floods, and other things that the main job never does](floods.md)
 - [The promises, checked from outside](promise-check.md)
+- [Twenty programs, tried by somebody else](twenty-programs.md)
 - [A reading of the tree, and a newcomer's first hour](review.md)
 - [Counting frames, running a job again, and limits on memory](progress.md)
