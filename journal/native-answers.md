@@ -72,6 +72,7 @@ A key typed before a *new* command of bash's has begun can still be ignored by t
 ## Locks
 
 `/proc` lists no lock of a FUSE file system that keeps its own, as the rig's does. A move there gave the program a new, unlocked descriptor. Eight workers that counted to 40 under `flock`, while being moved, reached 16 to 31 in six runs, with nothing said; they now reach 40 in all six. The agent now notes each lock that succeeds and does not show. Our first version took one listed lock to mean that its file system lists them all, but the rig's lists record locks and not `flock`s.
+It also missed the locks that the agent takes itself, on a file that a managed shell opened: once the shell had executed a program, a move dropped such a lock. [A campaign found that](promise-check.md).
 We considered marking the open file itself, with `F_SETSIG`, which would be exact. But reading the mark means borrowing the descriptor, and closing that copy can wait for the file server.
 
 When a lock's home dies, its holders elsewhere usually make no call on it, so the `EIO` that they were owed told nobody. The loss is now a notice in itself. Having the deputy take the lock again was rejected:

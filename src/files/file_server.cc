@@ -58,6 +58,13 @@ int FileServer::lend(int fd) {
   return file == files_.end() ? fd : file->second.descriptor->lend();
 }
 
+std::vector<int> FileServer::descriptors() const {
+  std::vector<int> all;
+  all.reserve(files_.size());
+  for (const auto& [fd, file] : files_) all.push_back(fd);
+  return all;
+}
+
 // `done` is given the result, and whether it is still wanted.
 template <class Work, class Done>
 void FileServer::run_on_path(CallId id, std::string_view path, Work work, Done done) {
@@ -127,20 +134,22 @@ void FileServer::serve_waiting(int fd) {
       continue;
     }
     file.is_busy = true;
-    const bool is_lock = std::holds_alternative<Lock>(request.operation);
-    auto start = [this, fd, &file, request = std::move(request)]() mutable {
+    std::optional<Lock> lock;
+    if (const auto* asked = std::get_if<Lock>(&request.operation)) lock = *asked;
+    auto start = [this, fd, &file, lock, request = std::move(request)]() mutable {
       agent_.workers().run(
           file.lane,
           [operation = std::move(request.operation), held = file.descriptor] {
             return perform(operation, *held);
           },
-          [this, fd, &file, id = request.id](const OrErrno<std::string>& result) {
+          [this, fd, &file, lock, id = request.id](const OrErrno<std::string>& result) {
+            if (lock && result) on_lock(fd, lock->how);
             answer(id, result);
             file.is_busy = false;
             serve_waiting(fd);
           });
     };
-    if (is_lock) {
+    if (lock) {
       after_closes(std::move(start));
     } else {
       start();

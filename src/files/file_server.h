@@ -28,6 +28,10 @@ class FileServer {
   void after_closes(std::function<void()> start);
   // Makes the file whose File::kernel_descriptor is `fd` fit to be given to a program, and returns `fd`.
   int lend(int fd);
+  std::vector<int> descriptors() const;
+
+  // Called once a lock on one of its files has been taken or given up. `how` is as for flock.
+  std::function<void(int fd, int how)> on_lock = [](int, int) {};
 
  private:
   struct Served {

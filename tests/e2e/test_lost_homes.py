@@ -90,3 +90,14 @@ input()"""
         client.send("\n")
         client.line()
         self.assertRan(self.rig.vp("migrate", pid, 2), 0)
+
+    def test_no_move_loses_such_a_lock_that_a_shell_has_left_to_a_program(self):
+        # The lock is older than the agent's looks for closed files, and the shell's own hold ends with its exec.
+        script = "exec 9>>left; flock 9; sleep 2.5; exec sh -c 'echo $$; read go'"
+        client = self.start("run", "--place", "here", "-c", script, node=1)
+        self.assertRan(self.rig.vp("migrate", client.line(), 2), 1, "", "holds a lock")
+        probe = "flock -n left true"
+        self.assertEqual(self.rig.on(3).sh(probe).returncode, 1)
+        client.send("\n")
+        self.assertEqual(client.status(), 0)
+        eventually(lambda: self.rig.on(3).sh(probe).returncode == 0, "the lock to be free")

@@ -26,7 +26,9 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
       streams(daemon, files),
       proxies(agent.loop()),
       zygote(agent),
+      files_(files),
       alarm_(agent.loop()) {
+  files.on_lock = lifetime_.guard([this](int fd, int how) { unlisted_locks.note_served(fd, how); });
   agent::Channel& channel = agent.channel();
   channel.on_urgent<bridge::Start>([this](bridge::Start start) {
     if (!places) places = std::move(start.places);
@@ -109,6 +111,9 @@ std::shared_ptr<void> Services::make_token(std::function<void()> then) {
 
 std::set<procfs::Inode> Services::open_files() const {
   std::set<procfs::Inode> files;
+  for (const int fd : files_.descriptors()) {
+    if (const auto file = procfs::inode_behind(procfs::self, fd)) files.insert(*file);
+  }
   for (const auto& [self, process] : processes) {
     if (!process->is_running()) continue;
     const pid_t tid = process->threads().back()->tracee.tid();

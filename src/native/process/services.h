@@ -76,6 +76,7 @@ struct Services {
   void turn();
   void set_alarm();
 
+  const files::FileServer& files_;
   std::optional<Tracer> tracer_;
   std::map<bridge::Key, std::unique_ptr<RemoteVproc>> vprocs_;
   std::vector<bridge::Key> runnable_;

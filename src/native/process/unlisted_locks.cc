@@ -1,5 +1,8 @@
 #include "native/process/unlisted_locks.h"
 
+#include <fmt/format.h>
+#include <sys/file.h>
+
 namespace vproc::native {
 namespace {
 
@@ -19,6 +22,17 @@ void UnlistedLocks::give_up(const procfs::Inode& file, pid_t owner, pid_t caller
   const auto lock = locks_.find({file, owner});
   if (lock != locks_.end() && lock->second.taker == caller && !lock->second.may_have_other_holders)
     locks_.erase(lock);
+}
+
+void UnlistedLocks::note_served(int fd, int how) {
+  const std::string label = " FLOCK ";
+  const pid_t taker = -fd;  // Each opening counts as a taker of its own, and as no process.
+  const auto file = procfs::inode_behind(procfs::self, fd);
+  if (!file || !may_hide(*file, label)) return;
+  if ((how & LOCK_UN) != 0) return give_up(*file, open_file, taker);
+  if (procfs::read(procfs::self, fmt::format("fdinfo/{}", fd)).find(label) != std::string::npos)
+    return on_listed(*file, label);
+  add(*file, open_file, taker, (how & LOCK_EX) != 0);
 }
 
 void UnlistedLocks::forget_closed() {

@@ -1,8 +1,8 @@
 // The locks that a job's programs hold on this node and that /proc does not show. A FUSE file system that
 // keeps its own locks tells the kernel nothing of them, so we note them as they are taken.
 //
-// Nothing announces a close. So a lock is taken to be held until it is given up, or until no program here has
-// its file open.
+// Nothing announces a close. So a lock is taken to be held until it is given up, or until neither a program
+// here nor the agent has its file open.
 #pragma once
 
 #include <map>
@@ -14,7 +14,7 @@ namespace vproc::native {
 
 class UnlistedLocks {
  public:
-  using OpenFiles = std::function<std::set<procfs::Inode>()>;  // Of all the job's programs on this node.
+  using OpenFiles = std::function<std::set<procfs::Inode>()>;  // Of the job, on this node.
   // A record lock's owner is a real process. Other locks belong to an open file, whoever has it.
   static constexpr pid_t open_file = 0;
 
@@ -29,6 +29,8 @@ class UnlistedLocks {
   void add(const procfs::Inode& file, pid_t owner, pid_t taker, bool is_exclusive);
   // Anybody but its taker may be unlocking another opening of the file, which holds nothing.
   void give_up(const procfs::Inode& file, pid_t owner, pid_t caller);
+  // The agent has called flock on a file that it serves. A program may be left as that file's only holder.
+  void note_served(int fd, int how);
   bool has(const procfs::Inode& file, pid_t owner) const { return locks_.contains({file, owner}); }
 
  private:
