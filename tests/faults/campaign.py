@@ -158,6 +158,7 @@ def run_locally(options, size, history):
     finally:
         neighbours.remove_mount()
         shutil.copytree(scratch / "cluster/private/logs", options.folder / "logs", dirs_exist_ok=True)
+        history.add_logs(options.folder / "logs")
         if not options.keep:
             vp("cluster", "down")
             shutil.rmtree(scratch)

@@ -34,7 +34,9 @@ NODES_EACH, CORES, LICENCES = 2, 2, 7
 COLLEAGUE = 61021  # A second user, who runs half the jobs.
 PATIENCE = 170
 KINDS = ("talkers", "talkers", "talkers", "pipeline", "pipeline", "torrent", "bash_pipeline", "leavings", "leavings", "scribbler",
-         "needs", "needs", *["shared_log"] * 5, *["read_loop"] * 4)  # One client repeats each.
+         "needs", "needs", "funnel", "funnel", "turns", "adoption", "watchers", "lockers", "event_loop",
+         *["shared_log"] * 5, *["read_loop"] * 4)  # One client repeats each.
+ALWAYS_MOVED, NEVER_MOVED = ("scribbler", "bash_pipeline", "event_loop"), ("leavings", "shared_log", "read_loop")
 
 
 class Faults(MachineFaults):
@@ -79,6 +81,9 @@ class Clients:
     def _arguments(self, rng, kind, nodes):
         return {"talkers": [2000, *nodes], "leavings": nodes, "scribbler": nodes[:1], "read_loop": [self.home],
                 "pipeline": [rng.randrange(1 << 30), 150, *nodes[:4]], "bash_pipeline": [rng.randrange(1 << 30), 150],
+                "funnel": [2000, rng.choice(("cat", "copy_lines")), nodes[0], rng.choice((nodes[0], self.other_spared)), *nodes[2:]],
+                "turns": [200, 150000, *nodes[:3]], "adoption": [rng.choice((nodes[0], self.home)), *nodes[1:]],
+                "watchers": [600, *nodes[:4]], "lockers": nodes[:4], "event_loop": nodes[:1],
                 "torrent": [verdicts.TORRENT, *nodes[:3]],
                 "shared_log": [rng.choice((">", ">>")), nodes[0], self.home, self.other_spared],
                 "needs": [f"{rng.randint(1, CORES)}:{rng.choice((0, 0, 1, 2))}" for _ in range(24)]}[kind]
@@ -86,13 +91,13 @@ class Clients:
     def _job(self, rng, kind):
         nodes = rng.sample(self.exposed, 6)
         arguments, start = self._arguments(rng, kind, nodes), now()
-        is_moved = kind in ("scribbler", "bash_pipeline") or (kind in ("talkers", "pipeline", "torrent", "needs") and rng.random() < 0.5)
+        is_moved = kind in ALWAYS_MOVED or (kind not in NEVER_MOVED and rng.random() < 0.5)
         if kind == "read_loop":
             with open(self.rig.plain / "numbers") as numbers:
                 workstation = self.rig.on(self.rig.machines[-1] + 1)
                 client, folder = self._open(workstation, kind, arguments, self.rig.plain, nodes[0], stdin=numbers)
         else:
-            shared = rng.choice((self.rig.files, self.rig.plain)) if kind == "shared_log" else self.rig.plain
+            shared = rng.choice((self.rig.files, self.rig.plain)) if kind in ("shared_log", "lockers") else self.rig.plain
             client, folder = self._open(self.rig, kind, arguments, shared, self.home, rng.choice((None, COLLEAGUE)))
         first = client.stdout.readline() if select.select([client.stdout], [], [], PATIENCE)[0] else b""
         job = int(first.split()[1]) if first else None
@@ -106,7 +111,7 @@ class Clients:
             output, errors = client.communicate()
         self.movable.discard(job)
         self.history.add("job", kind=kind, id=job, start=start, arguments=arguments, moved=is_moved, opener=nodes[0],
-                         children={"talkers": 6, "leavings": 6, "scribbler": 1, "needs": 24}.get(kind),
+                         children={"talkers": 6, "funnel": 4, "leavings": 6, "scribbler": 1, "event_loop": 1, "needs": 24}.get(kind),
                          status=client.returncode, stdout=(first + output).decode(errors="replace"), stderr=errors.decode(),
                          files={path.name: path.read_text() for path in folder.iterdir()})
         shutil.rmtree(folder)
@@ -193,6 +198,7 @@ def run(options):
     finally:
         for machine in rig.machines:
             shutil.copytree(rig.folder_of(machine) / "private/logs", options.folder / "logs", dirs_exist_ok=True)
+        history.add_logs(options.folder / "logs")
         rig.down()
 
 

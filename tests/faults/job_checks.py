@@ -132,6 +132,12 @@ def neighbours_get_their_due(record):
 
 
 @check
+def no_daemon_aborts(record):
+    for log in record.events["log"]:
+        yield unless(not log.last_words, f"{log.name} has {log.last_words}")
+
+
+@check
 def everything_finishes(record):
     """Once the faults stop, each call is answered and each job ends: so no fork escaped its group's signal."""
     yield from (f"still waiting for {hang.what}" for hang in record.events["hang"])

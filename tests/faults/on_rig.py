@@ -176,6 +176,7 @@ def run(options, size):
     finally:
         for machine in rig.machines:
             shutil.copytree(rig.folder_of(machine) / "private/logs", options.folder / "logs", dirs_exist_ok=True)
+        history.add_logs(options.folder / "logs")
         rig.down()
 
 

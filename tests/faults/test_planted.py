@@ -185,6 +185,10 @@ PLANTS = {
         "an attack that worked": lambda h: h.events.append(
             {"event": "neighbour", "t": h.record.end, "start": h.record.end, "what": "kill", "saw": 0, "right": [1], "if_nodes_died": [75]}),
     },
+    "no_daemon_aborts": {
+        "a broken invariant": lambda h: h.events.append(
+            {"event": "log", "t": h.record.end, "name": "node-1.log", "last_words": ["waves.cc:1: invariant broken"]}),
+    },
     "nothing_leaks": {
         "memory": lambda h: h.leak("kib", 10000),
         "a file": lambda h: h.leak("files", 1),
@@ -197,7 +201,7 @@ class Planted(unittest.TestCase):
     def test_the_history_as_recorded_breaks_nothing(self):
         for name, (cases, complaints) in report.verdicts(Tampering().record).items():
             self.assertEqual(complaints, [])
-            self.assertTrue(cases or name in ("nothing_leaks", "neighbours_get_their_due"), name)
+            self.assertTrue(cases or name in ("nothing_leaks", "neighbours_get_their_due", "no_daemon_aborts"), name)
 
     def test_each_check_catches_its_errors(self):
         for check in CHECKS:

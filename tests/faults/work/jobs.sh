@@ -52,6 +52,83 @@ torrent() { # COUNT NODE NODE NODE
 	{ go "$2"; exec seq "$1"; } | { go "$3"; exec cat; } | { go "$4"; exec sha256sum; }
 }
 
+copy_lines() { while read -r line; do echo "$line"; done; }
+
+# The talkers and their parent share one pipe. Its reader may stay, or go on to a node that is spared.
+funnel() { # COUNT READER FIRST_NODE LATER_NODE NODE...
+	set -o pipefail
+	count=$1 reader=$2 first=$3 later=$4
+	shift 4
+	talkers "$count" "$@" | { go "$first"; sleep 0.5; go "$later"; $reader; }
+}
+
+take_lines() {
+	read -r first || exit
+	last=$first
+	while [ "$last" -lt $((first + $1 - 1)) ]; do
+		read -r next && [ "$next" = $((last += 1)) ] || exit 3
+	done
+	echo "took $first $last"
+}
+
+# Readers on different nodes take turns at one pipe. Each is lent more than it reads.
+turns() { # FEW MANY NODE...
+	few=$1 many=$2
+	shift 2
+	seq 1000000 9999999 | for node; do
+		(go "$node"; take_lines "$few"; sleep 0.3)
+		echo "turn $few $?"
+		(go "$node"; exec $worker take "$many")
+		echo "turn $many $?"
+	done
+}
+
+# A subreaper, whose grandchildren are orphaned on other nodes.
+adoption() { # REAPER_NODE NODE...
+	node=$1
+	shift
+	(go "$node"; exec $worker adopt "$0" forebears "$folder" "$@")
+	echo "reaper $?"
+}
+
+forebears() { # NODE... REAPER
+	eval "reaper=\${$#}"
+	while [ $# -gt 2 ]; do
+		{ go "$1"; { go "$2"; exec $worker orphan "$reaper"; } & sleep 1; } &
+		shift
+	done
+}
+
+# Each talker is watched through a pidfd, from another node.
+watchers() { # COUNT NODE...
+	count=$1 children=0
+	shift
+	while [ $# -gt 1 ]; do
+		children=$((children + 1))
+		{ go "$1"; exec $worker talk $children "$count"; } &
+		talker=$!
+		{ go "$2"; exec $worker watch $talker $children; } &
+		shift
+	done
+	wait
+}
+
+lockers() { # NODE...
+	for node; do
+		for round in 1 2; do
+			(go "$node"; exec 9>>"$folder/lock"; flock 9 && $worker occupy "$folder/hold-$VPID")
+		done &
+	done
+	wait
+}
+
+event_loop() { # NODE
+	{ go "$1"; exec $worker loop 6; } &
+	eval "name_$!=1"
+	children=1
+	reap
+}
+
 bash_pipeline() { # SEED BLOCKS
 	bash -o pipefail -c "$worker pour $1 $2 | gzip -1 | gzip -d | sha256sum"
 }

@@ -25,6 +25,10 @@ def jobs(events, *kinds):
     return [job for job in events["job"] if job["id"] and (not kinds or job["kind"] in kinds)]
 
 
+def whole_funnels(events):
+    return [job for job in jobs(events, "funnel") if job["status"] == 0]
+
+
 def reaped(job):
     return {name: (int(status), reason) for name, status, reason in re.findall(r"^reaped (\S+) (\d+) (.*)$", job["stdout"], re.M)}
 
@@ -48,7 +52,7 @@ def written(job):
 
 @check
 def output_is_a_prefix(events):
-    for job in jobs(events, "talkers"):
+    for job in jobs(events, "talkers", "funnel", "watchers"):
         for writer, lines in written(job)[0].items():
             wrong = [(number, line) for number, line in enumerate(lines, 1) if line != line_of(writer, number)]
             yield unless(not wrong, job, f"writer {writer} has {wrong[:2]}")
@@ -56,7 +60,7 @@ def output_is_a_prefix(events):
 
 @check
 def success_means_all_output(events):
-    for job in jobs(events, "talkers"):
+    for job in jobs(events, "talkers", "funnel"):
         before = written(job)[0]
         for writer, (status, _) in reaped(job).items():
             if status == 0:
@@ -65,7 +69,7 @@ def success_means_all_output(events):
 
 @check
 def output_precedes_its_effects(events):
-    for job in jobs(events, "talkers"):
+    for job in jobs(events, "talkers") + whole_funnels(events):
         before = written(job)[0]
         for name, text in job["files"].items():
             writer, mark = name.removeprefix("marks-"), max(map(int, text.split()), default=0)
@@ -74,7 +78,7 @@ def output_precedes_its_effects(events):
 
 @check
 def the_dead_are_silent(events):
-    for job in jobs(events, "talkers"):
+    for job in jobs(events, "talkers", "funnel"):
         after = written(job)[1]
         for writer, (_, reason) in reaped(job).items():
             if reason == LOST:
@@ -96,8 +100,8 @@ def a_killed_daemons_programs_end_first(events):
 
 @check
 def children_succeed_or_are_lost(events):
-    """This is the check of the scribbler's memory too. A need is tried again, so it always succeeds."""
-    for job in jobs(events, "talkers", "leavings", "scribbler", "needs"):
+    """This is the check of the scribbler's memory and of the event loop too. A need is tried again, so it always succeeds."""
+    for job in jobs(events, "talkers", "leavings", "scribbler", "event_loop", "needs") + whole_funnels(events):
         endings = reaped(job)
         yield unless(len(endings) == job["children"], job, f"{len(endings)} children were reported")
         for name, ending in endings.items():
@@ -131,6 +135,59 @@ def torrents_are_whole(events):
     for job in jobs(events, "torrent"):
         if job["status"] == 0:
             yield unless(job["stdout"].splitlines()[1:] == [f"{right}  -"], job, f"it gave {job['stdout']!r}")
+
+
+@check
+def readers_skip_nothing(events):
+    """A reader goes on just where the last one stopped. One that was lost before it told may have read up to its share."""
+    for job in jobs(events, "turns"):
+        least = most = 1000000
+        has_told = False
+        for word, *rest in (line.split() for line in job["stdout"].splitlines()[1:]):
+            if word == "took":
+                yield unless(least <= int(rest[0]) <= most, job, f"a reader began at {rest[0]}, and not from {least} to {most}")
+                least = most = int(rest[1]) + 1
+            else:
+                is_excused = rest[1] == "137" and "node failure" in job["stderr"] and met_a_fault(events, job)
+                yield unless(rest[1] == "0" and has_told or is_excused, job, f"a turn ended with {rest}")
+                most += 0 if has_told else int(rest[0])
+            has_told = word == "took"
+
+
+@check
+def subreapers_collect_once(events):
+    for job in jobs(events, "adoption"):
+        collected = re.findall(r"^collected (\d+) (-?\d+)$", job["stdout"], re.M)
+        yield unless(len(dict(collected)) == len(collected), job, f"it collected {collected}")
+        if "reaper 0\n" not in job["stdout"]:
+            yield unless("reaper 137\n" in job["stdout"] and "node failure" in job["stderr"], job, f"it gave {job['stdout']!r}")
+            continue
+        orphans = re.findall(r"^(adopted|abandoned) (\d+)$", job["stdout"], re.M)
+        yield unless(len(orphans) == 4 or "node failure" in job["stderr"], job, f"its orphans were {orphans}")
+        for fate, pid in orphans:
+            right = [str(int(pid) % 100), *(["-9"] if "node failure" in job["stderr"] else [])]
+            yield unless(fate == "adopted" and dict(collected).get(pid) in right, job, f"{pid} was {fate}, and it collected {collected}")
+
+
+@check
+def pidfds_are_ready_only_at_the_end(events):
+    for job in jobs(events, "watchers"):
+        before, after = written(job)
+        yield unless(len(reaped(job)) == 3 or "node failure" in job["stderr"], job, f"the watchers saw {reaped(job)}")
+        for writer in reaped(job):
+            is_whole = len(before[writer]) == job["arguments"][0] or "node failure" in job["stderr"]
+            yield unless(is_whole and not after[writer], job, f"writer {writer} gave {len(before[writer])} lines, and then {after[writer][:2]}")
+
+
+@check
+def locks_exclude_or_their_loss_is_told(events):
+    for job in jobs(events, "lockers"):
+        moments = (list(map(float, text.split())) for text in job["files"].values())
+        spans = sorted((ticks[0], ticks[-1]) for ticks in moments if ticks)
+        was_told = job["status"] != 0 and "lock" in job["stderr"] and met_a_fault(events, job)
+        yield unless(len(spans) == 8 or "node failure" in job["stderr"], job, f"the lock was held {len(spans)} times")
+        for earlier, later in zip(spans, spans[1:]):
+            yield unless(earlier[1] < later[0] or was_told, job, f"the lock was held in {earlier} and in {later}")
 
 
 def survivals(events, kind, right):
@@ -202,6 +259,12 @@ def neighbours_get_their_due(events):
     for seen in events["neighbour"]:
         is_excused = seen["saw"] in seen["if_nodes_died"] and met_a_fault(events, seen)
         yield None if seen["saw"] in seen["right"] or is_excused else str(seen)
+
+
+@check
+def no_daemon_aborts(events):
+    for log in events["log"]:
+        yield f"{log['name']} has {log['last_words']}" if log["last_words"] else None
 
 
 @check

@@ -1,9 +1,16 @@
 """The real programs of farm_work.py. The first argument says which."""
+import ctypes
 import mmap
 import os
 import random
+import select
+import signal
+import socket
 import sys
 import time
+
+PR_SET_CHILD_SUBREAPER = 36
+RECORD = len("1000000\n")
 
 
 def line_of(writer, number):
@@ -27,6 +34,75 @@ def pour(seed, blocks):
         time.sleep(0.02)
 
 
+def say(text):
+    os.write(1, f"{text}\n".encode())
+
+
+def take(count):
+    """Reads just so many numbers, which must be consecutive."""
+    data, size = bytearray(), int(count) * RECORD
+    while len(data) < size:
+        data += os.read(0, min(size - len(data), 32768)) or sys.exit(4)
+    first = int(data[:RECORD])
+    if data != "".join(f"{number}\n" for number in range(first, first + int(count))).encode():
+        sys.exit(3)
+    say(f"took {first} {first + int(count) - 1}")
+    time.sleep(0.3)
+
+
+def adopt(*command):
+    assert ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0) == 0
+    os.posix_spawnp("vsh", ["vsh", *command, str(os.getpid())], os.environ)
+    try:
+        while True:
+            pid, status = os.wait()
+            say(f"collected {pid} {os.waitstatus_to_exitcode(status)}")
+    except ChildProcessError:
+        pass
+
+
+def orphan(reaper):
+    while (parent := os.getppid()) not in (1, int(reaper)):
+        time.sleep(0.05)
+    say(f"{'abandoned' if parent == 1 else 'adopted'} {os.getpid()}")
+    time.sleep(1)
+    sys.exit(os.getpid() % 100)
+
+
+def watch(pid, writer):
+    while True:
+        try:
+            select.select([os.pidfd_open(int(pid))], [], [])
+            break
+        except ProcessLookupError:
+            break
+        except BlockingIOError:  # Its node cannot be reached just now.
+            time.sleep(0.2)
+    say(f"reaped {writer} 0 seen through a pidfd")
+
+
+def loop(seconds):
+    """Leaves each number in a socket pair, an eventfd and a memfd while it sleeps in epoll, and must find it there."""
+    (sender, receiver), counter, poller = socket.socketpair(), os.eventfd(0), select.epoll()
+    notes, end, number = os.memfd_create("notes"), time.monotonic() + float(seconds), 0
+    poller.register(receiver, select.EPOLLIN)
+    poller.register(counter, select.EPOLLIN)
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.007, 0.007)
+    while time.monotonic() < end:
+        number += 1
+        record = number.to_bytes(8, "big")
+        was_quiet = not poller.poll(0.005)
+        sender.send(record)
+        os.eventfd_write(counter, number)
+        os.write(notes, record)
+        signal.pause()
+        found = len(poller.poll()), receiver.recv(64), os.eventfd_read(counter), os.pread(notes, 64, 8 * number - 8)
+        if not was_quiet or found != (2, record, number, record):
+            sys.exit(3)
+    signal.setitimer(signal.ITIMER_REAL, 0)
+
+
 def leave(name):
     os.mkdir(f"/tmp/{name}")
     with open(f"/tmp/{name}/file", "w") as file:
@@ -40,6 +116,14 @@ def tick(path, seconds, label):
         host, moment = os.uname().nodename, time.monotonic()
         if host == os.uname().nodename:
             os.write(file, f"{moment:.4f} {host} {label}\n".encode())
+        time.sleep(0.02)
+
+
+def occupy(path):
+    """Notes the wall clock, since a moved program's monotonic clock is its own."""
+    file = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+    for _ in range(20):
+        os.write(file, f"{time.time():.4f}\n".encode())
         time.sleep(0.02)
 
 
