@@ -61,3 +61,21 @@ All 77 plants are still caught. **Nine are now caught first by an assertion**, a
 | `stale-report-wins` | Later, when the child next moves and its parent's table is found wrong |
 
 That is fewer than we expected. Most plants leave something out (a wake-up, a wait, a mark), and break a promise that no single node can see to be broken. For those the simulator's model is still the only judge.
+
+## What confused a newcomer
+
+A reader who had not seen the code was given the README, `CONTRIBUTING.md`, the architecture and the glossary, and two tasks. The first was to follow a Ctrl-C from the key to the prompt. Every function that the reader looked up
+from its diagram was there. The second was to add a call that gives the session of a whole group. It took 21 lines in seven files, and compiled and passed its unit test at the first try.
+It was then thrown away, and was never raced against moves or failures. The layers gave no trouble: `Calls` needed `WaveSender`, which is below it. The documents gave some, and have been mended.
+
+| What was confusing | What we changed |
+|---|---|
+| The architecture said that `RemoteVproc` "gives an error" for a call that real programs do not use. It aborts the agent | It says so |
+| The Ctrl-C began with a diagram that used five of our own words, and did not mention a second Ctrl-C or the length of the grace | A plain account comes first |
+| The message `Wave` is the struct `Learn`, while the struct `Wave` is something else. `AskNodeSet` is `AskNodes` | The reader is told to search for the name in quotes. The structs keep their names |
+| `SignalLanes` was in the diagram, and nowhere in the text | It has a sentence |
+| "Test it" described only scenarios, which need changes in three folders of `sim/`. Nothing said how to write a unit test, or what target builds it | It names a test to copy, and the target |
+| Nothing said whether a group's bare number may be given to a wave, that a call's result travels, or which of two versions is "the protocol's" | "Adding a call" says all three |
+| The glossary lacked *relay*, *client*, *shot*, *drain*, *managed process* and *real program*, and defined *claim* by *stake*, which it did not define | They are there |
+
+One awkwardness remains in the code. A call that only the shell will use must still be given a body in `RemoteVproc`, since shells and real programs share one interface.
