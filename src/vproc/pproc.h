@@ -65,6 +65,9 @@ class Pproc {
   // Job control. `run` is not called between the two.
   virtual void stop() {}
   virtual void resume() {}
+  // Calls `then` once it has really stopped, with all that it had written either arrived or in its debt.
+  virtual void once_stopped(std::function<void()> then) { then(); }
+  virtual void on_woken_while_stopped() {}
 
   // The process has exited or been killed. False until it can do nothing more and what it wrote has
   // reached its streams' homes: only then is the exit reported.

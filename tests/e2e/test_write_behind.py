@@ -54,3 +54,16 @@ class WriteBehind(ClusterTest):
         finally:
             client.process.send_signal(signal.SIGCONT)
         self.assertEqual(client.finish(), (0, "last\n"))
+
+    def test_no_line_of_a_program_follows_the_report_of_its_stop(self):
+        script = """set -m; { migrate 2; exec bash -c 'while :; do echo line; done'; } & p=$!
+            for round in $(seq 25); do
+                sleep 0.02; kill -STOP $p; wait $p; echo stopped; sleep 0.02; echo going; kill -CONT $p
+            done; kill -KILL $p"""
+        output = self.sh('"$0" run --place here -c "$1"', "migrate 1; " + script)
+        self.assertEqual(output.count("stopped\ngoing\n"), 25)
+
+    def test_a_shell_writes_behind_to_a_program_that_reads_slowly_on_another_node(self):
+        script = """{ migrate 3; sleep 0.2; for round in 1 2 3 4; do
+                while read -r line; do echo "$line"; done <list; done; } | { sh -c :; exec bash -c 'sleep 1; cat'; }"""
+        self.assertEqual(self.sh('"$0" run --place here -c "$1"', script), LIST * 4)

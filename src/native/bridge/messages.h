@@ -249,6 +249,7 @@ struct State {
   std::vector<IoNews> ios;
   bool wants_look = false;    // Stands for Pproc::look_around,
   bool wants_weight = false;  // and this for Pproc::weigh.
+  bool wants_halted = false;
 };
 
 // A signal has just reached the process, and the agent must stop it before handling any later message, which
@@ -494,6 +495,11 @@ struct Exit {
 struct AddUsage {
   Key process = 0;
   Usage usage;
+};
+
+// The agent has obeyed the State that asked for this, and has sent all that the process had written by then.
+struct Halted {
+  Key process = 0;
 };
 
 // The real process is gone, and the agent has forgotten it.

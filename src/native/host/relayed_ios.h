@@ -23,6 +23,7 @@ class RelayedIos {
   std::vector<bridge::IoNews> abandon();
 
   bool holds_up() const;
+  bool has_output_in_flight() const;  // To a pipe or a client: a file system may never answer.
   bool awaits_core() const;
 
  private:

@@ -141,6 +141,7 @@ void StandIn::send_state() {
   state_.ios.clear();
   state_.wants_look = false;
   state_.wants_weight = false;
+  state_.wants_halted = false;
 }
 
 void StandIn::weigh() {
@@ -217,6 +218,7 @@ void StandIn::serve() {
 
 void StandIn::run() {
   INVARIANT(state_.order != Order::finish, "program {} is run after its end", self_->pid().number);
+  end_stopping();
   run_again();
   if (is_gone_) return self_->exit(Status::killed(SIGKILL));
   if (!is_unstarted()) {
@@ -243,11 +245,41 @@ void StandIn::stop() {
   if (agent_ != nullptr) send_state();
 }
 
+// A program runs on until its agent has heard of the stop, and may write meanwhile.
+void StandIn::once_stopped(std::function<void()> then) {
+  if (agent_ == nullptr || is_gone_ || state_.order != Order::run) return then();
+  once_stopped_ = std::move(then);
+  asks_again_ = awaits_halted_;
+  if (!awaits_halted_) ask_if_halted();
+}
+
+void StandIn::ask_if_halted() {
+  awaits_halted_ = true;
+  state_.wants_halted = true;
+  owes_state_ = true;
+  send_state();
+}
+
+void StandIn::on(const bridge::Halted& /*halted*/) {
+  awaits_halted_ = false;
+  if (std::exchange(asks_again_, false)) return ask_if_halted();
+  on_woken_while_stopped();
+}
+
+void StandIn::on_woken_while_stopped() {
+  if (!once_stopped_ || awaits_halted_ || ios_->has_output_in_flight()) return;
+  if (self_->must_yield()) take_on_debt();
+  end_stopping();
+}
+
+void StandIn::end_stopping() {
+  if (once_stopped_) std::exchange(once_stopped_, nullptr)();
+}
+
 // The wake brings the State for which the agent then waits.
 void StandIn::on_signalled(const SignalInfo& info) {
   owes_state_ = true;
   if (info.child || !may_act()) return;
-  if (info.signal == SIGSTOP) take_on_debt();
   agent_->link().send(bridge::Hold{state_.process, info.signal});
   agent_->link().keep_in_step();
   self_->wake();
@@ -290,6 +322,7 @@ Pproc::Freeze StandIn::verdict() const {
 
 Pproc::Freeze StandIn::freeze(NodeId to) {
   INVARIANT(state_.order != Order::finish, "program {} is frozen after its end", self_->pid().number);
+  if (is_ready_ && !ios_->holds_up()) end_stopping();
   if (is_unstarted()) return {};
   if (is_gone_) return {Freeze::State::refused, "it has ended"};
   if (state_.order != Order::freeze) {

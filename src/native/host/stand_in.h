@@ -20,6 +20,8 @@ class StandIn final : public Pproc {
   void run() override;
   bool is_busy() const override { return is_busy_; }
   void stop() override;
+  void once_stopped(std::function<void()> then) override;
+  void on_woken_while_stopped() override;
   void look_around() override;
   Footprint footprint() const override { return footprint_; }
   std::string why_it_stays() const override { return obstacle_.empty() ? last_refusal_ : obstacle_; }
@@ -59,6 +61,7 @@ class StandIn final : public Pproc {
   void on(const bridge::AddUsage& more);
   void on(bridge::AddNotice notice);
   void on(bridge::Note note);
+  void on(const bridge::Halted& halted);
   void on(const bridge::Finished& finished);
   void on(bridge::Verdict verdict);
 
@@ -108,6 +111,8 @@ class StandIn final : public Pproc {
   void serve();
   Debt debt() const { return std::max(own_debt_, agent_->shared_debt()); }
   void take_on_debt();
+  void ask_if_halted();
+  void end_stopping();
   bool may_start_call();
   bool awaits_intake() const;
   void start_call(const bridge::Call& call);
@@ -158,6 +163,9 @@ class StandIn final : public Pproc {
   std::shared_ptr<Visit> visit_;
   std::string obstacle_, last_refusal_;  // For listings.
   bool has_last_debt_ = false;
+  std::function<void()> once_stopped_;
+  bool awaits_halted_ = false;
+  bool asks_again_ = false;  // It has been stopped again since it asked.
 
   std::optional<std::string> refusal_;  // Of the move under way.
   bool is_ready_ = false;               // For that move: frozen, or prepared.

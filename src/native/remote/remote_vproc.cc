@@ -59,6 +59,7 @@ void RemoteVproc::on(bridge::State state) {
   copying_ = state.copying;
   destination_ = state.destination;
   must_yield_ = state.must_yield;
+  owes_halted_ |= state.wants_halted;
   pending_ = state.next_signal ? bit_of(state.next_signal->info.signal) | state.next_signal->others : 0;
   next_signal_ = state.signals_taken == signals_taken_ ? state.next_signal : std::nullopt;
   if (state.result) result_ = std::move(state.result);
@@ -113,6 +114,7 @@ bool RemoteVproc::advance() {
   if (!has_exited_ && order_ != Order::finish && !awaits_state_) obey();
   if (is_shell_) return false;
   if (has_exited_ || order_ == Order::finish) return !finish();
+  if (!awaits_state_ && std::exchange(owes_halted_, false)) services_.daemon.tell(bridge::Halted{key_});
   send_handling();
   send_facts(sent_facts_.is_busy);
   busy_timer_.set_within(busy_delay);

@@ -125,6 +125,7 @@ class RemoteVproc final : public Vproc {
   std::uint64_t signals_taken_ = 0;
   std::optional<CallResult> result_;
   bool awaits_state_ = false;  // After a Hold or a Start.
+  bool owes_halted_ = false;
 
   bridge::SignalHandling handling_, sent_handling_;
   bridge::Facts sent_facts_;

@@ -32,7 +32,7 @@ void Slices::step(Resident& resident) {
       resident.pproc->resume();
     }
   }
-  if (held) return;
+  if (held) return resident.pproc->on_woken_while_stopped();
   // A real program can act where we cannot hold it back, so it does not start while it has a debt.
   if (resident.debt != 0 && !resident.can_bear_debt() && debts_.holds_up(resident, Debts::IfStalled::wait))
     return;

@@ -79,12 +79,18 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
   }
   if (pv.stopped_by != 0) {
     ++pv.changes;
-    debts_.after(pv.job, process->debt, Debts::IfStalled::pass, [this, pid] {
-      Resident* stopped = residents_.find(pid);
-      if (stopped != nullptr && !stopped->state.has_died()) parents_.report(*stopped);
-    });
+    process->pproc->once_stopped([this, pid] { report_after_debt(pid); });
   }
   drop_question(pid);
+}
+
+void Stops::report_after_debt(Pid pid) {
+  const Resident* process = residents_.find(pid);
+  if (process == nullptr) return;
+  debts_.after(process->pv.job, process->debt, Debts::IfStalled::pass, [this, pid] {
+    Resident* stopped = residents_.find(pid);
+    if (stopped != nullptr && !stopped->state.has_died()) parents_.report(*stopped);
+  });
 }
 
 void Stops::resume(Resident& process) {

@@ -47,6 +47,7 @@ class Stops {
   Change& change_of(Pid pid);  // Begins one if there is none.
   void ask(Resident& process);
   void decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned);
+  void report_after_debt(Pid pid);
   void drop_question(Pid pid);
   void end_if_done(Pid pid);
 
