@@ -102,6 +102,8 @@ struct ForkOptions {
   bool as_sibling = false;
   bool place = false;     // May start on another node. The child must then be ready to save at once.
   NodeId node = no_node;  // With `place`: on this one, rather than where KernelHooks::place says.
+  bool follows_sibling =
+      false;  // With `place`: where the caller's previous child goes, if that is placed now too.
 };
 
 inline constexpr std::uint16_t whole_farm = 0xffff;

@@ -40,7 +40,8 @@ std::string describe_status(Status status) {
 // Adds a child to `job`, in the job's own process group if `grouped`.
 Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job, bool grouped, bool place) {
   refresh_ties(process);
-  ForkOptions options{.place = place};
+  // A pipeline's stages start together, so that its bytes cross no network.
+  ForkOptions options{.place = place, .follows_sibling = !job.members.empty()};
   if (grouped) options.group = job.group == 0 ? ForkOptions::Group::lead : ForkOptions::Group::join;
   options.join = job.group;
   const Result<Vproc*> forked = process.self.fork(std::move(child), options, process.state.in_handler);

@@ -8,7 +8,7 @@
 namespace vproc::streams {
 namespace {
 
-constexpr Duration stray_delay = 5ms;  // Most pipes that a reader leaves are closed by then.
+constexpr Duration stray_delay = 5ms;  // Most pipes that a reader leaves to their writers are closed by then.
 constexpr Duration stray_interval = 250ms;
 
 }  // namespace
@@ -56,7 +56,8 @@ Handover::Handover(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
   });
   homes.on_stray_pipe([this](const StreamId& id) {
     strays_.insert(id);
-    stray_timer_.set_within(stray_delay);
+    const bool is_used_here = homes_.find(id)->is_held_by(roster_.self());
+    stray_timer_.set_within(is_used_here ? stray_delay : 0ns);
   });
   roster.on_change([this](const ViewChange&) { on_view_change(); });
   barrier.add_participant([this](Barrier::Done done) {

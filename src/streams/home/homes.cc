@@ -125,7 +125,7 @@ void Homes::serve(Incarnation from, Request request) {
   if (!home->open && waits_for_warnings(*home, from, request)) return;
   if (delivery != nullptr && home->account.has_gap_before(from, *delivery))
     return reply(from, request.ticket, {.error = out_of_turn});
-  if (delivery == nullptr && from != roster_.self() && is_in_debt(*home))
+  if (from != roster_.self() && could_show_debt(*home, request.operation))
     return await_debt(home, from, request);
   if (home->open) return perform_on_file(home, from, std::move(request));
   if (delivery != nullptr) return deliver_to_pipe(*home, from, request);
@@ -228,6 +228,12 @@ bool Homes::is_used_only_here(const Home& home) const {
 
 Backlogs::Standing Homes::debt_standing(const Home& home) const {
   return home.debt == 0 ? Backlogs::Standing::safe : backlogs->standing(home.debtor, home.debt);
+}
+
+// That a write to a pipe is taken shows nothing of its readers, since nobody knows how much a pipe holds.
+bool Homes::could_show_debt(const Home& home, const Operation& operation) const {
+  if (std::holds_alternative<Deliver>(operation) || !is_in_debt(home)) return false;
+  return home.open || home.in_kernel || home.is_broken() || !std::holds_alternative<Write>(operation);
 }
 
 void Homes::await_debt(const std::shared_ptr<Home>& home, Incarnation from, const Request& request) {

@@ -109,6 +109,7 @@ class Homes {
   void wake_for_pipe(Home& pipe, bool everyone = false);
   void after_release(Home& home);
   void age_forwards();
+  bool could_show_debt(const Home& home, const Operation& operation) const;
   void await_debt(const std::shared_ptr<Home>& home, Incarnation from, const Request& request);
 
   // behind.cc

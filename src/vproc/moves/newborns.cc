@@ -35,7 +35,7 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
   scheduler_.forget(child);
   const Birth birth{parent.pv.pid, options.group == ForkOptions::Group::lead,
                     static_cast<std::uint32_t>(parent.children->entries().size()), parent.pv.share};
-  waiting_.push_back({child.pv.pid, birth, options.node});
+  waiting_.push_back({child.pv.pid, birth, options.node, nullptr, options.follows_sibling});
   has_news_ = true;
   ++added_;
 }
@@ -117,7 +117,11 @@ NodeId Newborns::choose_node(Resident& child, Newborn& newborn) {
     birth.family = std::max(birth.family, static_cast<std::uint32_t>(parent->children->entries().size()));
   }
   child.pv.share = static_cast<std::uint16_t>(birth.parent_share / birth.family);
-  const NodeId wanted = newborn.to != no_node ? newborn.to : hooks_.place(child, birth);
+  NodeId wanted = newborn.to;
+  if (wanted == no_node && newborn.follows_sibling && last_choice_.first == birth.parent)
+    wanted = last_choice_.second;
+  if (wanted == no_node) wanted = hooks_.place(child, birth);
+  last_choice_ = {birth.parent, wanted};
   const Roster& roster = roster_;
   const bool is_tied = newborn.is_tied != nullptr && newborn.is_tied->value_or(true);
   if (!is_tied || roster.is_on_this_machine(wanted)) return wanted;

@@ -58,6 +58,7 @@ class Newborns {
     NodeId to;  // no_node until chosen.
     // Once the keeper of ties has been asked, and holding a value once it has answered.
     std::shared_ptr<std::optional<bool>> is_tied;
+    bool follows_sibling = false;
   };
 
   using Batch = std::vector<std::pair<Resident*, Birth>>;
@@ -97,6 +98,7 @@ class Newborns {
   const FullNodes& full_nodes_;
   Departures& departures_;
   std::deque<Newborn> waiting_;
+  std::pair<Pid, NodeId> last_choice_;  // For a child of that parent.
   std::map<LargeImages::Number, Shipment> shipments_;
   bool has_news_ = false;  // Since `send` last looked at them.
   NodeSet confirming_;
