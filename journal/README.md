@@ -71,6 +71,7 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [A thousand nodes on one machine: where the time went](one-machine.md)
 - [The second pass at Ctrl-C](cold-wakeups.md)
 - [What every job pays: the commit, and vp's start and exit](fixed-tail.md)
+- [Writing behind to pipes, and loans from pipes and files](pipes-behind.md)
 - [Scripts that are not the main job](other-shapes.md)
 - [A grid, so that a job meets no cold connection](grid.md)
 - [One connection for each pair of machines](gateways.md)

@@ -59,5 +59,30 @@ The first test of a lost lock failed on the rig. We asked the kernel whether the
 for itself. The home now also remembers the locks that it took. That left a real program's lock at the home unseen, so `flock` is now always trapped, and the home takes it. We did not test for a lock by trying to take it, since that would
 make another program's attempt fail.
 
-A lost pipe's reader is killed even when only a dead writer's own bytes were in it, where an end of file would do. To know that, another node would have to hear of every writer's exit before its parent does, and the pipe
-would have to be rebuilt for the writers that live. We left it: the error is loud, and needs a pipe that is still on the dead node.
+A repeated request could be told to wait, for the debts of the new home's own readers, before anybody looked whether the old home had served it. Its caller then made it afresh, and a line was doubled.
+The simulator found that only once writers came in bursts. A repetition is now answered before anything else is considered.
+
+An append was looked for in all that the file had gained since it was last measured, which could be minutes before. Another writer's identical line from that time was then taken for ours. The home now measures the file just before each
+shared append, at the price of one more call to its agent. What remains cannot be decided: our line and another's, appended during the silence, leave the same file. Letting each writer's own node append would remove the question, but on NFS
+appends from two machines overwrite each other. Failing every such write would ruin the common case to protect a rare one. So the write counts as made, and `vp run` says that it was presumed.
+
+## Pipes that die anyway: whose bytes were in them?
+
+At first every reader of a pipe that had died with its home was killed, even if the pipe was empty, or held only bytes of a writer that died with it. The usual case is a real producer, which keeps the pipe in its node's kernel.
+The contract gives that reader an end of file. The options were reasoned about, and the last was built.
+
+| Option | Trouble |
+|---|---|
+| An end of file whenever the dead node held the write end | `{ cat part; sleep 99; } \| reader` loses the bytes of `cat`, which had succeeded, in silence |
+| Writers vouch for their bytes when they claim the pipe | A writer that has ended claims nothing, and its node has forgotten the pipe |
+| Copy unread bytes to a deputy | Doubles the traffic, and a real program's writes are not seen |
+| **The home tells its readers while it holds nothing but its own living writers' bytes, and warns them before that ends** | One round trip when a quiet pipe with readers elsewhere gets a write from another node, or loses a writer |
+
+A writer's exit or move must wait for those warnings. We did not add another thing for the core to wait for: the leaving process gets a debt, an empty write that the home answers after the warnings.
+A reader that has heard nothing counts as warned, so ignorance kills and never truncates.
+
+## A FIFO's opener that hung
+
+The kernel does not say when a FIFO's other end is opened, so an opener asks its agent again on a timer. The timer was set when the question was asked, and woke those who had been told to wait. When the agent answered after the timer had rung,
+the opener joined the waiters with no timer set, and hung for good. The first mend kept a list of questions in flight and set the timer again while there were any, which was a poll on top of a poll. The timer is now set when the opener
+is run with its answer, however late that comes.

@@ -20,8 +20,7 @@ can see takes on the debt, and other nodes' calls on it wait in its place.
 **Loans end by themselves.** Calling a loan in needs the client to address a node, and to know when one is dead. A loan that lasts 10 ms needs neither: other readers wait it out, and the next to ask
 tells the client if the borrower has died.
 
-**Not built:** writing behind to a pipe on another node. It needs credit to be called in before a last reader's exit is reported, and the backlog to have more than one destination. Real programs still wait for
-each write. Sweeping their pipes would add entries to the same backlog at the places that now ask for a process's debt.
+[Pipes and files on other nodes](pipes-behind.md) came later, on the same backlog.
 
 ## What it gave
 
@@ -71,7 +70,13 @@ We thought of only noting a doubt when the other node dies, but that fails jobs 
 | Every node adds the line to its own backlog at the death | A parent hears of a death at once, before the view settles, so its own line is there first |
 | **Every gateway is given the line inside the view's barrier, and pauses until then** | A message to each node, but only when the very node that the process moved to has died. Built |
 
-The pause ends after a second even if the view has not settled, or a second silent node would hold every job's output beyond the promised 10 s. The order can therefore still be broken, if the old node is also silent for that second.
+At first the pause ended after a second even if the view had not settled, or a second silent node would have held every job's output beyond the promised 10 s. That let the order break if the old node was also silent for that second.
+But only a client that has been silent, or has reconnected, can have let a move pass its output. So those clients now pause until the view has settled, however long that takes, and the rest do not pause at all.
 
-**Left as they are.** A node's first write after `vp run | head` has closed succeeds, as a write does into any pipe that has a `cat` behind it; knowing sooner would cost each worker's first line a round trip.
-When SIGKILL passes output, `vp wait` prints the doubt but keeps the status, since only the job's own client can know whether anything was lost.
+**A node's first write after `vp run | head` had closed used to succeed,** and we had left it, since knowing sooner would cost each worker's first line a round trip. That was wrong once some process had seen SIGPIPE: a loop
+that put each `echo` on another node went on, and with a pause between them it could go on for ever, as nodes forget a job that has left them. Telling all 1,000 nodes would cost a message each, and they would not know when to forget. So the
+knowledge travels with what could act on it: exit reports, moves and placements. A signal does not carry it.
+
+**A program's last lines could follow the report of its SIGSTOP,** because the core reported the stop when it had decided it, and the program ran on until its agent heard. The report now waits for the agent's word, and then for the debt.
+
+**Left as it is.** When SIGKILL passes output, `vp wait` prints the doubt but keeps the status, since only the job's own client can know whether anything was lost.

@@ -101,3 +101,15 @@ input()"""
         client.send("\n")
         self.assertEqual(client.status(), 0)
         eventually(lambda: self.rig.on(3).sh(probe).returncode == 0, "the lock to be free")
+
+    def test_a_reader_gets_the_end_when_its_writer_dies_with_their_pipe_unless_another_writers_bytes_were_in_it(self):
+        def pipeline(writing):
+            return self.begin(f"""exec 3<&0 4>&1; {{ migrate 4; bash -c '{writing}; echo set >&4; exec tail -f /dev/null' |
+                {{ read first; migrate 2; echo set; read go <&3; read more; echo end $?; }}; }} & wait; :""")
+        alone = pipeline("echo a")
+        after_another = pipeline('echo a; bash -c "echo b"')
+        for client in (alone, after_another):
+            client.expect("set\nset\n")
+        self.lose_machine_4(alone, after_another)
+        self.assertEqual(alone.finish(), (0, "end 1\n"))
+        self.assertNotIn("end 1", after_another.finish()[1])
