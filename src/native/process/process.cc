@@ -163,6 +163,12 @@ bool Process::is_busy() const {
   });
 }
 
+bool Process::may_be_writing() const {
+  return !startup_ && std::ranges::any_of(threads_, [](const auto& thread) {
+    return !thread->is_in_hand() && procfs::status(thread->tracee.tid()).state == 'R';
+  });
+}
+
 void Process::stop() {
   stopped_ = true;
   hurry(false);

@@ -115,6 +115,7 @@ class Process final : public Pproc {
   void bind(Vproc& self) override;
   void run() override;
   bool is_busy() const override;
+  bool may_be_writing() const;  // After `stop`: some thread has yet to finish the call that it was making.
   void stop() override;
   void look_around() override;
   bool finish() override;

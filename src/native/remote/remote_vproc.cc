@@ -114,11 +114,18 @@ bool RemoteVproc::advance() {
   if (!has_exited_ && order_ != Order::finish && !awaits_state_) obey();
   if (is_shell_) return false;
   if (has_exited_ || order_ == Order::finish) return !finish();
-  if (!awaits_state_ && std::exchange(owes_halted_, false)) services_.daemon.tell(bridge::Halted{key_});
+  if (owes_halted_ && !awaits_state_) tell_if_halted();
   send_handling();
   send_facts(sent_facts_.is_busy);
   busy_timer_.set_within(busy_delay);
   return true;
+}
+
+// A thread that falls asleep in the kernel before it has stopped wakes nobody, hence the timer.
+void RemoteVproc::tell_if_halted() {
+  if (is_stopped_ && process_->may_be_writing()) return wait_timer_.set_within(busy_delay);
+  owes_halted_ = false;
+  services_.daemon.tell(bridge::Halted{key_});
 }
 
 void RemoteVproc::obey() {

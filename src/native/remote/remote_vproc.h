@@ -99,6 +99,7 @@ class RemoteVproc final : public Vproc {
   void adopt(std::unique_ptr<Process> process);
   void attend_to_wait();
   bool advance();
+  void tell_if_halted();
   void obey();
   void run();
   void conclude_move(const Pproc::Freeze& freeze);
