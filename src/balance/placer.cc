@@ -9,6 +9,7 @@ namespace vproc::balance {
 namespace {
 
 constexpr std::uint32_t longest_run = 32;
+constexpr double dense_share = 0.25;  // Of a node: the parent is one of several that each node has.
 constexpr int crowded_nodes_passed = 4;
 constexpr std::size_t parents_remembered = 896;
 
@@ -153,6 +154,11 @@ NodeId Placer::place_automatically(const Birth& birth) {
   Run& run = run_of(birth.parent);
   if (is_churning(run, birth)) {
     if (const NodeId partner = partner_for(birth.parent); partner != no_node) return partner;
+  }
+  const bool is_first_and_only = birth.is_workers_child && run.placed == 0 && birth.family == 1;
+  if (is_first_and_only && nodes_in_share(birth) <= dense_share && has_room(roster_.here())) {
+    ++run.placed;
+    return roster_.here();
   }
   const bool still_good = has_room(run.node);
   // An only child follows its predecessor, whose node has the code and an open link.

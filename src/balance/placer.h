@@ -4,6 +4,9 @@
 // Runs are as short as it takes for a family to cover its parent's share of the farm, so a few busy
 // workers get a node each, and a large job uses few pairs of nodes.
 //
+// A first and only child stays beside a worker whose generation already covers the farm several times. To
+// send it away would spread nothing, and would cost a batch each way for one process.
+//
 // A parent that gets through short-lived children one at a time has no run to batch. It sends them to one of
 // this node's two partners, so that they share packets with other parents' however large the farm is.
 //

@@ -115,8 +115,9 @@ struct Birth {
   bool leads_group = false;
   std::uint32_t family = 1;  // The parent's unreaped children, this one included.
   std::uint16_t parent_share = whole_farm;
-  bool is_program = false;  // A real one, which travels alone.
-  NodeId seat = no_node;    // Where the program that it succeeds ran, if there was one.
+  bool is_program = false;        // A real one, which travels alone.
+  NodeId seat = no_node;          // Where the program that it succeeds ran, if there was one.
+  bool is_workers_child = false;  // Its parent does not lead a process group.
 };
 
 struct WaitFor {

@@ -41,6 +41,20 @@ struct Site {
   Placer placer;
 };
 
+TEST(Placer, KeepsOnlyTheFirstChildOfOneAmongManyParentsBesideIt) {
+  const int nodes = 100;
+  Site site(NodeId{1}, view_of(nodes));
+  const auto is_kept = [&](std::uint32_t parent, std::uint32_t family, int generation) {
+    Birth birth{Pid{parent, 1}, false, family, static_cast<std::uint16_t>(whole_farm / generation)};
+    birth.is_workers_child = true;
+    return site.placer.place(PlacePolicy::automatic, birth) == site.roster.here();
+  };
+  EXPECT_TRUE(is_kept(1, 1, 2000));
+  EXPECT_FALSE(is_kept(1, 1, 2000));
+  EXPECT_FALSE(is_kept(2, 5, 2000));
+  EXPECT_FALSE(is_kept(3, 1, nodes));
+}
+
 TEST(Placer, GivesAFewWorkersANodeEach) {
   for (const int nodes : {8, 10, 1000}) {
     EXPECT_EQ(Site(NodeId{1}, view_of(nodes)).place_children(8).size(), 8U) << nodes << " nodes";

@@ -26,6 +26,14 @@ TEST(PipesBehind, ALoopThatReadsAndPrintsAnotherNodesFileMakesFewRequests) {
   EXPECT_EQ(farm.devices.output, numbered("in", 5000));
 }
 
+TEST(PipesBehind, TheStagesOfABackgroundPipelineStartOnOneNode) {
+  ShellCluster farm({.nodes = 6});
+  farm.start(
+      "for i in 1 2 3 4 5 6 7 8; do whereami | { read -r node; echo $((node - $(whereami))); } & done; wait");
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "0\n0\n0\n0\n0\n0\n0\n0\n");
+}
+
 // The parent keeps each of them open on node 1, and reads on from where its child stopped.
 TEST(PipesBehind, ALoopThatReadsWhatAnotherNodeHoldsTooMakesFewRequestsAndTakesNoMoreThanItRead) {
   const std::string reader = R"({ (migrate 2; until [ "$x" = "in 4990" ]; do read -r x; done); copy; })";

@@ -33,8 +33,9 @@ void Newborns::add(Resident& child, const Resident& parent, const ForkOptions& o
   if ((options.node == no_node && !may_choose) || child.state.has_died()) return;
   child.state.become(Stage::newborn, child.pv.pid);
   scheduler_.forget(child);
-  const Birth birth{parent.pv.pid, options.group == ForkOptions::Group::lead,
-                    static_cast<std::uint32_t>(parent.children->entries().size()), parent.pv.share};
+  Birth birth{parent.pv.pid, options.group == ForkOptions::Group::lead,
+              static_cast<std::uint32_t>(parent.children->entries().size()), parent.pv.share};
+  birth.is_workers_child = leader_of(parent.pv.pgid) != parent.pv.pid;
   waiting_.push_back({child.pv.pid, birth, options.node, nullptr, options.follows_sibling});
   has_news_ = true;
   ++added_;
