@@ -60,7 +60,7 @@ Ratios to `shot.sh`, which launched in 96 ms and stopped in 37 with no other sho
 | Launch | **3.1** | **3.3** | 1.0 | 1.6 | **5.9** | **2.2** |
 | Ctrl-C | 1.9 | **3.1** | 1.4 | **3.2** | 1.8 | 1.6 |
 
-`fed` and `logged` were within twice on one machine. Both use pipes between nodes, whose calls still wait for a round trip each; we take that to be the cause, and did not trace it.
+`fed` and `logged` were within twice on one machine. Both use pipes between nodes, whose calls still wait for a round trip each; we take that to be the cause, and did not trace it. [It was traced and mended later](other-shapes.md#on-40-machines).
 
 Churn finished 123,000 processes a second with children at their parent's partners, and 71,000 at random nodes, as Erlang's go.
 

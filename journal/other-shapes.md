@@ -53,6 +53,29 @@ To bring one parent within twice would take a fork or a report that costs its no
 Two scripts changed after the first run. `list.sh` printed "no such process" for most of its PIDs, rightly, so its `kill` now has the usual `2>/dev/null`;
 that did not change its ratio (3.0 before). The groups of `chatty.sh` were also made to ignore a second SIGTERM, which could have cut their `wait` short.
 
+## On 40 machines
+
+On 1,000 nodes of 40 virtual machines, [six of the twelve ratios were over 2](farm-figures.md), and `fed.sh` launched in 5.9 times `shot.sh`'s time. We had put that down to round trips on pipes, and meant to mend it by
+[writing behind](pipes-behind.md). Reading the code showed two causes in placement too, which we mended in the same step, so the share of each is not known.
+
+- **The stages of an `&` pipeline were placed one by one,** each on another node, and their pipe stayed for its first 5 ms on the node of the shell that forked them. So `fed.sh`'s 300 pipes began on one node. The stages now start together, as a foreground
+  pipeline's do, and a pipe that nobody at its home holds follows its reader at once. The price is that an `&` pipeline of busy programs starts on one node, until the balancer parts it.
+- **A write from another node waited until the pipe's reader had had its own output acknowledged.** `logged.sh`'s readers print all the time, so writes were told to wait and came again. But a write that is taken shows nothing of the reader, since nobody knows how much a pipe holds.
+- **Each of `chatty.sh`'s 20,000 `sleep`s was sent alone to another node.** A profile of its stop on one machine showed no busy node, only much work on all of them. A worker's first and only child now stays beside it, if there are at least four such workers to a node.
+  Our first rule kept a group leader's only child too, and failed the test that half of any shot's processes are away from their parents. The figures below were taken with that first rule, which differs only for a group of one worker.
+
+Medians of 9 trials with no other shots, in which `shot.sh` launched in 89 ms and stopped in 35. The earlier sitting's ratios are in brackets; other work on the main job came between the two.
+
+| | flat | list | nested | chatty | fed | logged |
+|---|---|---|---|---|---|---|
+| Launch | **2.9** (3.1) | **4.0** (3.3) | 1.0 (1.0) | 1.0 (1.6) | 1.3 (5.9) | 1.5 (2.2) |
+| Ctrl-C | **2.2** (1.9) | **3.5** (3.1) | 1.4 (1.4) | 1.7 (3.2) | 1.5 (1.8) | 1.6 (1.6) |
+
+**What still misses is one parent with 20,000 children.** A new profile of that parent's daemon is as flat as the first: no function of ours has over 5.3%, and it spends about 8 µs on a child from fork to report. No other design was built.
+`flat.sh`'s stop and both of `list.sh`'s figures are worse than in the earlier sitting, and we do not know whether that is noise.
+
+On one of those machines, `bench/lines.py` took 0.25 to 0.64 of dash's time for its six loops of 20,000 lines.
+
 ## Churn with both placements
 
 Erlang's children go to random nodes, and ours go by default to their parent's partners. `bench/suite.py` therefore runs churn both ways, and the target
