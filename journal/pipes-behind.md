@@ -26,6 +26,7 @@ We thought of moving a file's home to its only reader instead, as a pipe's moves
 ## What we got wrong
 
 - A file's home read a block and then sought back. A measurement for the deputies fell between the two, the home died, and its heir went on from the end of the block: 119 lines of 120 were skipped. An older random test caught it.
+- A write to a pipe that only this node uses need not wait for its debt. But the pipe's home could arrive while the writer's own lines were still on their way to the old one, and later lines then overtook them. The campaign found it, in the 31st of 400 new seeds.
 - Extending the model, we left out the rule that a reader ends its node's loan before it moves. The search found a reader that was killed for lost input after its old node died. The code had the rule already.
 
 ## Checks

@@ -83,24 +83,30 @@ TEST(PipesBehind, EverythingWaitsForThePipesLinesThatCameBeforeIt) {
   }
 }
 
-TEST(PipesBehind, EveryLineComesOnceAndInOrderWhileWritersReadersAndHomesMove) {
-  for_seeds(30, [](const ClusterOptions& options) {
-    ShellCluster farm(options);
-    farm.disk.create("/tmp/list")->bytes = numbered("f", 1500);
-    farm.start(
-        tools +
-        R"(trickle() { while read -r line; do echo "$line"; case $line in *0) sleep 0.0003; esac; done; }
+void check_order_while_everything_moves(const ClusterOptions& options) {
+  ShellCluster farm(options);
+  farm.disk.create("/tmp/list")->bytes = numbered("f", 1500);
+  farm.start(tools +
+             R"(trickle() { while read -r line; do echo "$line"; case $line in *0) sleep 0.0003; esac; done; }
       { for w in a b; do numbered $w 1500 | trickle & done; trickle <list; wait; } | trickle | copy)");
-    farm.shuffle(3ms);
-    farm.shuffle_homes(5ms);
-    for (const NodeId from : farm.cluster().nodes())
-      farm.cluster().network().slow(from, farm.cluster().any_node(), farm.cluster().random().any_scale(10ms));
-    if (options.seed % 3 == 0) farm.cluster().after(30ms, [&] { farm.stop_client(1200ms); });
-    expect_clean_end(farm);
-    auto lines = by_writer(farm.devices.output);
-    for (const std::string who : {"a", "b", "f"}) EXPECT_EQ(lines[who], numbered(who, 1500));
-    EXPECT_TRUE(farm.notices().all().empty());
-  });
+  farm.shuffle(3ms);
+  farm.shuffle_homes(5ms);
+  for (const NodeId from : farm.cluster().nodes())
+    farm.cluster().network().slow(from, farm.cluster().any_node(), farm.cluster().random().any_scale(10ms));
+  if (options.seed % 3 == 0) farm.cluster().after(30ms, [&] { farm.stop_client(1200ms); });
+  expect_clean_end(farm);
+  auto lines = by_writer(farm.devices.output);
+  for (const std::string who : {"a", "b", "f"}) EXPECT_EQ(lines[who], numbered(who, 1500));
+  EXPECT_TRUE(farm.notices().all().empty());
+}
+
+TEST(PipesBehind, EveryLineComesOnceAndInOrderWhileWritersReadersAndHomesMove) {
+  for_seeds(30, check_order_while_everything_moves);
+}
+
+// With this seed a pipe's home reaches its only writer's node while that node's lines are on their way to it.
+TEST(PipesBehind, AWriteAtAPipesNewHomeDoesNotOvertakeThoseSentToItsOldOne) {
+  check_order_while_everything_moves(options_for(5030, false));
 }
 
 // Each writer tells the client how far it has got. Whatever dies, the reader has a prefix of its lines, and

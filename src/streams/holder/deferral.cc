@@ -107,6 +107,8 @@ bool Deferral::pass_debt_through(const Call& call, Vproc& self, const Holding& h
   kernel_.add_debt(self, home->debt);
   const Debt debt = kernel_.debt_of(self);
   if (debt == 0 || !is_shell(self)) return false;
+  // The home has come here since those writes left for its old node, and this one must not overtake them.
+  if (holding.written_behind != 0) return false;
   const bool is_unseen =
       call.operation<Read>() != nullptr ? homes_.is_read_only_here(*home) : homes_.is_used_only_here(*home);
   if (is_unseen) home->add_debt(self.job().id, debt);
