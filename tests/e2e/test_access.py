@@ -38,6 +38,14 @@ class AccessTest(RigTest):
         self.assertEqual(client.finish(), (3, "cleaned up\n"))
 
 
+class NoWork(RigTest):
+    machines, plan_options = 4, ("--no-work", "4")
+
+    def test_root_is_squashed_by_default_only_on_a_machine_that_takes_no_work(self):
+        self.assertEqual(self.rig.on(4).must("run", "id", "-u"), f"{NOBODY}\n")
+        self.assertEqual(self.rig.on(1).must("run", "id", "-u"), "0\n")
+
+
 class Rules(AccessTest):
     def configure(self, machine, settings):
         config = self.private(machine) / f"node-{machine}.toml"

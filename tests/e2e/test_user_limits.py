@@ -28,10 +28,10 @@ class Neighbours(ClusterTest):
         config.write_text("user_memory_mib = 256\nuser_connections = 50\n" + config.read_text())
         cls.cluster.admin("restart", LIMITED)
         cls.cluster.await_all_up()
-        cls.cluster.must("balance", "off")  # It may move the bystander away from the node that is attacked.
 
     def setUp(self):
-        self.bystander = self.job(f"migrate {LIMITED}; echo there; read line; whereami", user=BOB, node=1)
+        # `--place here` keeps the balancer from moving it off the node that is attacked.
+        self.bystander = self.job(f"migrate {LIMITED}; echo there; read line; whereami", "--place", "here", user=BOB, node=1)
         self.bystander.expect("there\n")
 
     def attack(self, script):
