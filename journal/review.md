@@ -241,3 +241,37 @@ Running the streams' random tests on 300 seeds, and not their usual 25 or 40, ga
 After that reading, the listing in the test of ties gets 5 s and not 60, and the test of the render example again makes sure that its frame has stopped and leaves the node dead. It still stops moving frames after three moves.
 
 The local campaign's clean-up used to raise an exception if its stalling mount had gone, and now records that as a broken promise. A second reader found it as strict: the run fails either way, and the record is now judged too.
+
+## The changed checks since 48d1f53
+
+A second reader, who had written none of them, read every change to an existing test, checker, model, plant and benchmark. These are verdicts from reading, except where a run is named.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `models/write_behind.py` (unlisted) | The *reference* lets a file's reader be killed for lost input, if any node crashed before its first read | **An excuse for a broken promise.** A shared file must go on at the right offset. See below |
+| `test_user_limits`, `Neighbours` | The balancer was turned off after the bystander was found on another node | The old one was wrong. In a run beside the fork bomb, the balancer moved both of two bystanders, and neither when it was off. But the change was wider than its reason: the balancer is on again, and only the bystander is pinned |
+| `test_detached`, `Workstation` | Its rig sets `root_squash = false` | Sound, but the default that it steps around had no test. `test_access` now has one |
+| `Failures.AReaderIsKilled…` | Three tests replace it | The old one was wrong: it wanted the reader of an empty pipe killed. Stricter, with eleven exact answers, and six of them still a kill |
+| `Races.AReaderToldToWait…` | The pipe is exposed first | The same race and assertion. It is no longer staged for a pipe whose readers hold assurances, where the hand-over waits |
+| The packet fuzzer | It switches off `PROTOCOL_INVARIANT` | As strict. All those assertions are new, no older one became one, and the simulator keeps them on. The fuzzer now shows that a damaged packet crashes nothing *past* them; a real daemon would stop there |
+| The rig's `stall` (unlisted) | It returns once the mount has stopped | Stricter: a call could slip through before |
+| The campaigns' attacks | One list for both | No check changed. The local campaign has twelve kinds where it had seven, so it stalls a mount and kills an agent less often, though still once in each round |
+| `test_moves`, what cannot move; `test_ties`, a deleted file | The things are shared with a child | Sound: private ones now move, and are tested doing so. There are more refusals than before |
+| A record lock from another node, subreapers, a program's own terminal | Tests of the feature replace tests of its refusal | Stricter. The test of a prompt message provokes it with `ptrace` |
+| `test_render` | Frames move until the shot ends | Stricter |
+| `test_user_limits`, placement (unlisted) | A class of its own | Stricter: no child on the full node, where two were allowed |
+| The session fuzzer, the liar, `test_bench`, `test_shell`, `farm_work`, the campaigns' logs (most unlisted) | More cases and checks | Stricter. `no_daemon_aborts` has no case in the recorded history, but has a plant |
+| Plants | Their patches follow the restructured code | The same bugs, and each still fits its file. `doubter-leaves` and `stop-outlives-cont` are worded anew, to the same effect |
+| `test_bad_input`, `security_test`, `test_cgroups`, `progress_test`, `ledger_test`, `test_operations`, the killed agent, statements in `sim/` | New fields and names, moved helpers, one write for a line | The same assertions, and the same order of random draws |
+| The benchmark of a node's fault (unlisted) | Its victim must be a daemon of the local machine | No check changed |
+| The real day's refill time (unlisted) | It counts only a frame that fits the place just freed | Not a check, but a narrower figure: it leaves out waits for a node that is kept for a wide need |
+
+**What the model's excuse hid.** A node that alone holds a file borrows its next lines, and tells the home its count only when the loan ends. A child that had not read could leave that node with the descriptor while the loan was out.
+If the node then died, the home gave the file up, and the child was killed for lost input, although its own node, the home and the file were all sound. This script did so in 8 runs of 8, with node 5 killed as `go` appeared:
+
+```sh
+{ exec <list; migrate 5; sleep 0.3; read a; read a; read a; (migrate 3; echo go; sleep 1; read c; echo $c); } & wait
+```
+
+Without the excuse, the model finds the same in `R@0: wait A | A<R@1: read, read, fork B, pause | B<A@1: move 2, say b, read, say c`. It finds nothing wrong, in that job or in 36 others,
+once every move or fork from the borrowing node waits for the loan to end. The daemon did not yet do that at this reading.
