@@ -259,6 +259,7 @@ A second reader, who had written none of them, read every change to an existing 
 | `test_moves`, what cannot move; `test_ties`, a deleted file | The things are shared with a child | Sound: private ones now move, and are tested doing so. There are more refusals than before |
 | A record lock from another node, subreapers, a program's own terminal | Tests of the feature replace tests of its refusal | Stricter. The test of a prompt message provokes it with `ptrace` |
 | `test_render` | Frames move until the shot ends | Stricter |
+| `PipesBehind.EveryLineComesOnce…` (unlisted) | Its body is a function, which seed 5030 also runs | Stricter. The system was mended, and the seed that failed is kept |
 | `test_user_limits`, placement (unlisted) | A class of its own | Stricter: no child on the full node, where two were allowed |
 | The session fuzzer, the liar, `test_bench`, `test_shell`, `farm_work`, the campaigns' logs (most unlisted) | More cases and checks | Stricter. `no_daemon_aborts` has no case in the recorded history, but has a plant |
 | Plants | Their patches follow the restructured code | The same bugs, and each still fits its file. `doubter-leaves` and `stop-outlives-cont` are worded anew, to the same effect |
