@@ -141,7 +141,7 @@ void Listeners::withdraw_unused() {
     const Ties* ties = Kernel::ties_of(*process);
     if (ties == nullptr || ties->things() == nullptr || !seen.insert(ties->things().get()).second) continue;
     const Things& things = *ties->things();
-    for (auto entry = things.lower_bound({Thing::Kind::socket}); entry != things.end(); ++entry)
+    for (auto entry = things.lower_bound({Thing::Kind::fifo}); entry != things.end(); ++entry)
       used.emplace(process->job().id, entry->first);
   }
   for (auto entry = ours_.begin(); entry != ours_.end();) {

@@ -213,6 +213,19 @@ class Machines(Scripts, RigTest):
         self.assertRan(self.cluster.vp("run", "-c", "exec 3<scene; fuser scene 3<&-; echo $?"), 0, "1\n",
                        "fuser does not see the open files of the job's programs on other machines, nor those of vsh")
 
+    def test_a_file_watcher_is_said_to_see_one_machine(self):
+        watcher = shutil.copy("/bin/true", self.rig.plain / "inotifywait")
+        self.assertRan(self.cluster.vp("run", watcher), 0, "", "inotifywait is told only of changes made on its own machine")
+
+    def test_a_writer_that_does_not_wait_goes_to_its_fifos_maker(self):
+        self.write("supervise.py", "import os\nos.mkfifo('orders')\nprint(flush=True)\nos.read(0, 1)")
+        self.write("order.py", "import os, socket\n"
+                   "try: os.open('orders', os.O_WRONLY | os.O_NONBLOCK)\n"
+                   "except OSError as error: print(error.errno, socket.gethostname())")
+        script = f"""exec 3<&0; (migrate 2; exec {PYTHON} supervise.py <&3) | {{ read made; migrate 3; {PYTHON} order.py; }}"""
+        client = self.start("run", "--place", "here", "-c", script, node=1)
+        self.assertEqual(client.line(), "6 render2")  # ENXIO, since it has no reader there either.
+
     def test_later_mounts_reach_a_running_program(self):
         place = self.rig.files / "later"
         place.mkdir()

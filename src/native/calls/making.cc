@@ -107,7 +107,16 @@ Task make_node(Syscall& call, std::string path, int mode) {
   if (call.result() != 0) co_return;
   std::string local_path = path;
   co_await locate(call, local_path);
-  call.self.note(Made{{Kind::fifo, local_path.empty() ? path : local_path}});
+  const Sought sought{Sought::Aim::listen, {Kind::fifo, local_path.empty() ? path : local_path}};
+  co_await seek(call, sought);
+}
+
+// A FIFO that has no reader here may have one on its maker's machine. Supervisors take their orders so.
+Task open_without_waiting(Syscall& call, int folder_index, int path_index) {
+  co_await call.run();
+  if (call.result() != -ENXIO) co_return;
+  const Sought sought{Sought::Aim::connect, {Kind::fifo, path_argument(call, folder_index, path_index)}};
+  co_await seek(call, sought);
 }
 
 Task make_numbered(Syscall& call, Kind kind) {
@@ -210,7 +219,10 @@ Task connect(Syscall& call) {
 
 // The name is read back from the descriptor, so that a link into a local place is seen through.
 Task create(Syscall& call, int folder_index, int path_index, int flags) {
-  if (!call.process.services().places || (flags & O_CREAT) == 0) co_return;
+  if (!call.process.services().places) co_return;
+  if ((flags & (O_CREAT | O_ACCMODE | O_NONBLOCK)) == (O_WRONLY | O_NONBLOCK))
+    co_return co_await open_without_waiting(call, folder_index, path_index);
+  if ((flags & O_CREAT) == 0) co_return;
   const ties::Places& places = places_of(call);
   co_await call.run();
   if (call.result() == -ENOENT) {

@@ -20,6 +20,8 @@ constexpr std::array process_listers{"/ps",  "/pgrep",  "/pkill",   "/pidwait",
                                      "/top", "/pstree", "/killall", "/killall5"};
 // These say nothing of a process whose descriptors they may not see.
 constexpr std::array descriptor_listers{"/lsof", "/fuser"};
+// These have no other way to learn of a change.
+constexpr std::array file_watchers{"/inotifywait", "/inotifywatch", "/entr"};
 constexpr int cannot_execute = 126;
 constexpr int most_respites = 8;
 constexpr Duration respite = 1ms, longest_starvation = 1s;
@@ -130,15 +132,18 @@ void Process::check_program() {
     return self_->exit(Status::exited(cannot_execute));
   }
   const std::string program = procfs::read_link(real_pid(), "exe");
-  traits.lists_processes =
-      services_->agent.proc_root() < 0 &&
-      std::ranges::any_of(process_listers, [&](const char* name) { return program.ends_with(name); });
+  const auto is_one_of = [&](const auto& names) {
+    return std::ranges::any_of(names, [&](const char* name) { return program.ends_with(name); });
+  };
+  traits.lists_processes = services_->agent.proc_root() < 0 && is_one_of(process_listers);
   if (traits.lists_processes)
     complain(
         "sees only this machine's processes, under PIDs that mean nothing in a job: use `vp ps` and `vp "
         "kill`");
-  if (std::ranges::any_of(descriptor_listers, [&](const char* name) { return program.ends_with(name); }))
+  if (is_one_of(descriptor_listers))
     complain("does not see the open files of the job's programs on other machines, nor those of vsh");
+  if (services_->places && is_one_of(file_watchers))
+    complain("is told only of changes made on its own machine; `vp run --place here` keeps a job on one");
   if (procfs::program_wants_other_rights(real_pid(), static_cast<uid_t>(self_->job().uid)))
     complain("is a set-user-ID program, and ran without that privilege");
 }

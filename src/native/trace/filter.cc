@@ -204,6 +204,9 @@ void trap_making(Rules& rules) {
   for (const int call : making_calls) rules.trap({call});
   rules.trap({SYS_open}, {{1, SCMP_CMP_MASKED_EQ, O_CREAT, O_CREAT}});
   rules.trap({SYS_openat}, {{2, SCMP_CMP_MASKED_EQ, O_CREAT, O_CREAT}});
+  // For a FIFO whose reader is on another machine.
+  rules.trap({SYS_open}, {{1, SCMP_CMP_MASKED_EQ, O_ACCMODE | O_NONBLOCK, O_WRONLY | O_NONBLOCK}});
+  rules.trap({SYS_openat}, {{2, SCMP_CMP_MASKED_EQ, O_ACCMODE | O_NONBLOCK, O_WRONLY | O_NONBLOCK}});
 }
 
 // Goes ahead of the rules, which have no way to make an exception.
