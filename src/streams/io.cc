@@ -109,10 +109,13 @@ std::string_view Io::path_being_opened() const {
              : "";
 }
 
-bool Io::in_flight() const { return call_ != nullptr && call_->task.stage == Task::Stage::in_flight; }
+bool Io::in_flight() const {
+  if (call_ == nullptr) return false;
+  return call_->task.stage == Task::Stage::in_flight || (is_waiting() && call_->must_collect());
+}
 
 bool Io::holds_up() const {
-  return in_flight() && !call_->stalled && call_->patience != Call::Patience::over;
+  return in_flight() && !is_waiting() && !call_->stalled && call_->patience != Call::Patience::over;
 }
 
 bool Io::is_waiting() const {

@@ -25,12 +25,19 @@ inline constexpr int lost_answer = -3;   // The pipe had left it, but it may hav
 // For a Deliver that has reached a node ahead of the stretch before it. It is to be sent again.
 inline constexpr int out_of_turn = -4;
 
+struct RequestName {
+  Incarnation node;
+  Ticket ticket = 0;
+  auto operator<=>(const RequestName&) const = default;
+};
+
 struct Read {
   std::uint32_t limit = 0;
   Until until = Until::any;
-  std::uint32_t loan = 0;       // The home may lend up to this much of what follows.
-  bool may_share_loan = false;  // Even if other nodes hold the end too.
-  bool takes_ahead = false;     // For an Intake. EBUSY if it may not.
+  std::uint32_t loan = 0;               // The home may lend up to this much of what follows.
+  bool may_share_loan = false;          // Even if other nodes hold the end too.
+  bool takes_ahead = false;             // For an Intake. EBUSY if it may not.
+  std::optional<RequestName> collects;  // Its bytes were read already: see Answer::kept_as.
 };
 struct Write {
   std::string data;
@@ -64,12 +71,6 @@ struct HangUp {};
 // request whose caller has gone, and only fetches the answer, which may have a loan to be ended.
 struct Keep {
   Ticket ticket = 0;
-};
-
-struct RequestName {
-  Incarnation node;
-  Ticket ticket = 0;
-  auto operator<=>(const RequestName&) const = default;
 };
 
 // The `count` of an answer to an Intake is the block's offset in the loan, plus this many times the moves
@@ -119,6 +120,8 @@ struct Answer {
   std::string loan;
   bool is_loan_exclusive = false;       // From a node: see Account::Loan.
   std::optional<Incarnation> borrower;  // From a client: why a read must wait.
+  // With EAGAIN: the read was made, and the home keeps its bytes under this name until they may be seen.
+  std::optional<RequestName> kept_as;
 
   bool is_wait() const { return error == EAGAIN || background; }
 };
@@ -172,11 +175,6 @@ struct Reply {
   static constexpr std::string_view name = "StreamReply";
   Ticket ticket = 0;
   Answer answer;
-};
-// The read has been made, but its answer must wait for a silent client.
-struct Delayed {
-  static constexpr std::string_view name = "StreamDelayed";
-  Ticket ticket = 0;
 };
 struct Ready {
   static constexpr std::string_view name = "StreamReady";

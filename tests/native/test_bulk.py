@@ -1,5 +1,6 @@
 """Programs that read and write a great deal: their shortcuts past the filter, and output that is written behind."""
 import contextlib
+import itertools
 import os
 import random
 import signal
@@ -165,3 +166,32 @@ class Bulk(ProgramTest):
         with self.silent_client(f"migrate 2; {victim}; read victim <victim; ./talk 3>&1 >&4 | {killer}; wait"):
             self.write("hush", "")
             eventually((self.cluster.files / "seen").exists, "the victim to be collected")
+
+    def test_a_silent_client_holds_up_no_drain_while_the_answer_to_a_read_waits(self):
+        """After /bin/true, the pipe may have a real reader on node 2, so a read of it cannot be undone."""
+        writer = "{ until [ -e ready ]; do :; done; ./talk 'echo hello >&3' 3>&1 >&4; }"
+        reads = ": >ready; read x; echo $x >seen"
+        for reader, node in itertools.product((reads, f"exec bash -c '{reads}'"), (3, 2)):
+            with self.subTest(reader=reader, node=node):
+                (self.cluster.files / "ready").unlink(missing_ok=True)
+                with self.silent_client(f"(migrate 2; {writer} | (/bin/true; migrate 3; {reader}))"):
+                    self.write("hush", "")
+                    time.sleep(1)
+                    try:
+                        self.cluster.must("drain", node)
+                    finally:
+                        self.cluster.must("undrain", node)
+                    if node == 3:
+                        self.assertFalse((self.cluster.files / "seen").exists())
+                self.assertEqual((self.cluster.files / "seen").read_text(), "hello\n")
+
+    def test_a_silent_client_holds_up_no_drain_while_a_signal_waits(self):
+        talk = 'exec ./talk "kill -USR1 $$ || echo failed >>seen"'
+        script = f"trap 'echo got >>seen' USR1; (migrate 2; {talk}) & wait; wait"
+        with self.silent_client(script):
+            self.write("hush", "")
+            time.sleep(1)
+            self.addCleanup(self.cluster.must, "undrain", 2)
+            self.cluster.must("drain", 2)
+            self.assertFalse((self.cluster.files / "seen").exists())
+        self.assertEqual((self.cluster.files / "seen").read_text(), "got\n")

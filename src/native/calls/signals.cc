@@ -55,6 +55,15 @@ void follow_interrupts(const Syscall& call, Address handler) {
   lineage.has_set_interrupts |= handler != default_handler;
 }
 
+// The daemon hands back a signal that waits for a silent client when its sender is to be moved.
+Task ask_to_kill(Syscall& call, Scope target, int signal, std::optional<std::uint64_t> value,
+                 bool& was_made) {
+  Vproc::CallResult reply;
+  co_await call.ask([&] { call.self.kill(target, signal, value); }, &reply);
+  was_made = reply.error != Error::interrupted;
+  if (!was_made) call.restart();
+}
+
 }  // namespace
 
 Task kill(Syscall& call) {
@@ -89,7 +98,9 @@ Task kill(Syscall& call) {
   if (pid < -1) target = Scope::of(Pgid{static_cast<std::uint32_t>(-pid)});
   if (pid == -1)
     target = Scope::of(call.self.job().id);  // Not every process of the user's on the whole farm.
-  co_await call.ask([&] { call.self.kill(target, signal, value); });
+  bool was_made = false;
+  co_await ask_to_kill(call, target, signal, value, was_made);
+  if (!was_made) co_return;
   const bool is_own = target.kind == Scope::Kind::group ? target.id.number == call.self.pgid().number
                                                         : target.id == call.self.pid();
   if (is_own) call.process.signals().deliver_at_once(call.thread, signal);
@@ -109,7 +120,9 @@ Task pidfd_send_signal(Syscall& call) {
     if (!queued) co_return call.fail(queued.error());
     value = *queued;
   }
-  co_await call.ask([&] { call.self.kill(Scope::of(pid), signal, value); });
+  bool was_made = false;
+  co_await ask_to_kill(call, Scope::of(pid), signal, value, was_made);
+  if (!was_made) co_return;
   files.on_signalled(pid);
   if (pid.matches(call.self.pid())) call.process.signals().deliver_at_once(call.thread, signal);
 }
@@ -136,8 +149,9 @@ Task kill_thread(Syscall& call) {
     co_return call.answer(-call.process.signals().send_to(*thread, signal, value));
   }
   const Pid target = thread != nullptr ? call.self.pid() : Pid{static_cast<std::uint32_t>(pid)};
-  co_await call.ask([&] { call.self.kill(Scope::of(target), signal, value); });
-  if (thread != nullptr) call.process.signals().deliver_at_once(call.thread, signal);
+  bool was_made = false;
+  co_await ask_to_kill(call, Scope::of(target), signal, value, was_made);
+  if (was_made && thread != nullptr) call.process.signals().deliver_at_once(call.thread, signal);
 }
 
 Task sigaction(Syscall& call) {

@@ -192,12 +192,17 @@ void StandIn::on_intake_ended(Debt debt) {
   self_->wake();
 }
 
-// SIGKILL does not wait for a silent client.
+// SIGKILL does not wait for a silent client. Nor does a move: the program makes its call again afterwards.
 bool StandIn::may_start_call() {
   const auto* kill = std::get_if<bridge::call::Kill>(&queued_call_->what);
   const Backlogs::Standing standing = agent_->await(debt_of_call_, *self_);
-  if (standing == Backlogs::Standing::stalled) return kill != nullptr && kill->signal == SIGKILL;
-  return standing == Backlogs::Standing::safe;
+  if (standing != Backlogs::Standing::stalled) return standing == Backlogs::Standing::safe;
+  if (kill != nullptr && kill->signal == SIGKILL) return true;
+  if (state_.order == Order::freeze) {
+    queued_call_.reset();
+    state_.result = Vproc::CallResult{.error = Error::interrupted};
+  }
+  return false;
 }
 
 // The core takes one call at a time from a process, and calls on a terminal make some of their own.

@@ -25,13 +25,14 @@ Operation Call::next_request() const {
 
 void Call::accept(Answer answer, Waiters& waiters) {
   stalled.reset();
-  is_delayed = false;
   task.repeats.reset();
   is_presumed |= answer.is_presumed;
   if (answer.is_wait()) {
     waiters.add(*this);
     if (answer.background) return move_to(Stage::background);
-    if (task.may_wait) return move_to(Stage::blocked);
+    auto* read = std::get_if<Read>(std::get_if<Operation>(&task.what));
+    if (read != nullptr && answer.kept_as) read->collects = answer.kept_as;
+    if (task.may_wait || must_collect()) return move_to(Stage::blocked);
     return end(result.count == 0 ? EAGAIN : 0);
   }
   if (answer.error != 0) return end(answer.error);

@@ -58,6 +58,8 @@ struct Call : WaiterHook {
   const Op* operation() const {
     return std::get_if<Op>(std::get_if<Operation>(&task.what));
   }
+  // A read whose bytes its home keeps for it. Nothing can interrupt it, but it can move.
+  bool must_collect() const { return operation<Read>() != nullptr && operation<Read>()->collects; }
   // What to ask next. It stays the same until the answer comes.
   Operation next_request() const;
   // Takes the home's answer. If it says to wait, the call joins `waiters`.
@@ -79,7 +81,6 @@ struct Call : WaiterHook {
     Ticket ticket;
   };
   std::optional<Stalled> stalled;
-  bool is_delayed = false;                                            // Its home has said Delayed.
   enum class Patience : std::uint8_t { endless, running_out, over };  // Of a process that has been killed.
   Patience patience = Patience::endless;
   std::shared_ptr<void> file_call;  // From FileSystem::abandonable.

@@ -83,7 +83,7 @@ Calls::Calls(Timers& timers, FileSystem& files, Descriptions& descriptions, Hold
 
 void Calls::lose_patience(const std::shared_ptr<Call>& call) {
   const bool is_on_file = call->stream == nullptr || S_ISREG(Descriptions::type_of(*call->stream));
-  if ((!is_on_file && !call->is_delayed) || call->patience != Call::Patience::endless) return;
+  if (!is_on_file || call->patience != Call::Patience::endless) return;
   call->patience = Call::Patience::running_out;
   impatient_.back().push_back(call);
   patience_timer_.set_within(patience_period);
@@ -126,7 +126,7 @@ bool Calls::step(const std::shared_ptr<Call>& call, Vproc& self) {
       }
       return true;
     case Stage::blocked:
-      if (task.interrupted) {
+      if (task.interrupted && !call->must_collect()) {
         call->end(EINTR);
         return true;
       }

@@ -82,7 +82,7 @@ bool Deferral::defer(Call& call, Vproc& self, const std::shared_ptr<Holding>& ho
     call.end(0);
     return true;
   }
-  if (!loans_.has_loan(job, holding)) return false;
+  if (call.must_collect() || !loans_.has_loan(job, holding)) return false;
   if ((!loans_.is_shared(job, holding) || may_join_backlog()) && read_from_loan(call, self, holding))
     return true;
   loans_.end(job, holding);

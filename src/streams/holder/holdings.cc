@@ -37,13 +37,6 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
       }) {
   homes.on_local_reply([this](Reply reply) { on_reply(std::move(reply)); });
   post.on<Reply>([this](Incarnation, Reply reply) { on_reply(std::move(reply)); });
-  post.on<Delayed>([this](Incarnation, Delayed message) {
-    const auto request = requests_.find(message.ticket);
-    const auto call = request == requests_.end() ? nullptr : request->second.call.lock();
-    if (call == nullptr) return;
-    call->is_delayed = true;
-    call->wake();
-  });
   post.on<Held>([this](Incarnation, Held message) { drop_hold(message.ticket); });
   post.on<Redirect>([this](Incarnation, Redirect message) { on_redirect(message); });
   post.on<Ready>([this](Incarnation, Ready message) {

@@ -36,7 +36,11 @@ Queues::Queues(Roster& roster, Timers& timers, Post& post, ClientRoutes& routes,
       routes_(routes),
       holdings_(holdings),
       hooks_(std::move(hooks)),
-      idle_timer_(timers, [this] { forget_idle(); }) {
+      idle_timer_(timers, [this] { forget_idle(); }),
+      drain_timer_(timers, [this] { wake_stalled(); }) {
+  roster.on_change([this](const ViewChange&) {
+    if (roster_.is_draining(roster_.here())) drain_timer_.set(0s);
+  });
   routes.set_keeper(*this);
   holdings.set_keeper(*this);
   post.on<Flush>([this](Incarnation, Flush message) {
@@ -214,6 +218,16 @@ std::vector<std::function<void()>> Queues::take_waiters(Queue& queue, Debt after
   for (auto waiter = first; waiter != last; ++waiter) due.push_back(std::move(waiter->second));
   queue.waiters.erase(first, last);
   return due;
+}
+
+// Some of what waits for a silent client does not on a node that is draining.
+void Queues::wake_stalled() {
+  std::vector<std::function<void()>> due;
+  for (const auto& [job, queue] : queues_) {
+    std::ranges::move(take_waiters(*queue, 0, is_dammed(*queue) ? last_place_ : queue->stalled),
+                      std::back_inserter(due));
+  }
+  for (const auto& changed : due) changed();
 }
 
 void Queues::on_delivered(JobId job, Debt last, int error) {

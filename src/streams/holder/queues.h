@@ -90,6 +90,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
   static std::vector<std::function<void()>> take_waiters(Queue& queue, Debt after, Debt up_to);
   void tidy(JobId job);
   void forget_idle();
+  void wake_stalled();
 
   Deliver delivery(JobId job, Debt after, Debt last) override;
   void on_delivered(JobId job, Debt last, int error) override;
@@ -104,7 +105,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
   Hooks hooks_;
   absl::btree_map<JobId, std::unique_ptr<Queue>> queues_;
   Debt last_place_ = 0;
-  Timer idle_timer_;
+  Timer idle_timer_, drain_timer_;
 };
 
 }  // namespace vproc::streams

@@ -26,6 +26,7 @@ struct Account {
       last_deferred;                       // Of the calls made on each, by whichever node they came.
   absl::btree_set<Incarnation> creditors;  // The nodes that may be writing behind.
   std::optional<Loan> loan;
+  absl::btree_map<RequestName, std::string> kept;  // See Answer::kept_as.
 
   // What a stretch of a backlog does to the stream.
   struct Effect {

@@ -108,7 +108,11 @@ struct Home {
     if (in_kernel && in_kernel->has_real_reader) return in_kernel->is_broken;
     return is_closed(Direction::in);
   }
-  std::size_t size() const { return bytes.size() + (in_kernel ? in_kernel->inflow.size() : 0); }
+  std::size_t size() const {
+    std::size_t total = bytes.size() + (in_kernel ? in_kernel->inflow.size() : 0);
+    for (const auto& [read, data] : account.kept) total += data.size();
+    return total;
+  }
   bool is_held_by(Incarnation node) const { return holders.in.contains(node) || holders.out.contains(node); }
 };
 

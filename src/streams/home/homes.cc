@@ -155,6 +155,8 @@ bool Homes::answer_repetition(Home& home, Incarnation from, const Request& reque
 void Homes::serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Request request) {
   const Direction side = side_of(request.operation);
   if (pipe->watchers[side].woken == from) pipe->watchers[side].woken.reset();
+  if (const auto* read = std::get_if<Read>(&request.operation); read != nullptr && read->collects)
+    return give_kept(pipe, from, request);
   if (is_for_intake(request) && !admit_intake(*pipe, from, request)) return;
   if (side == Direction::in && waits_for_loan(*pipe, from, request)) return;
   if (pipe->in_kernel && (side == Direction::out || pipe->bytes.empty()))
@@ -470,8 +472,8 @@ bool Homes::redirect(Incarnation to, Ticket ticket, const StreamId& id) {
 void Homes::arrive(const std::shared_ptr<Home>& home) {
   forwards_.erase(home->id);
   homes_[home->id] = home;
-  buffered_ += home->bytes.size();
-  home->charge.set(bytes_per_pipe + home->bytes.size());
+  buffered_ += home->size();
+  home->charge.set(bytes_per_pipe + home->size());
   drop_dead_holders(*home);
 }
 

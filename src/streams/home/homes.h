@@ -96,6 +96,7 @@ class Homes {
     std::function<void(Answer)> give;
   };
   void give_after(Debt debt, const std::shared_ptr<Home>& pipe, KernelAnswer due);
+  void give_kept(const std::shared_ptr<Home>& pipe, Incarnation from, const Request& request);
   void look_for_real_users(Home& pipe);
   void pour(Home& pipe);
   void stop_fetching(Home& pipe, bool has_everything);

@@ -149,18 +149,24 @@ void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation fro
 // What an answer shows may be a real program's doing, and must not be seen before what that program had
 // written behind. A write that is taken shows nothing, since the pipe might have been larger. If the client
 // falls silent, the call is undone and its caller is told to wait. But bytes cannot be put back under a real
-// reader, so then the caller is told only that it need not wait to be killed.
+// reader, so then they are kept for the caller, which may move meanwhile.
 void Homes::give_after(Debt debt, const std::shared_ptr<Home>& pipe, KernelAnswer due) {
   using Standing = Backlogs::Standing;
   const KernelPipe& kernel = *pipe->in_kernel;
   const Standing standing = debt == 0 ? Standing::safe : backlogs->standing(kernel.job, debt);
   const bool can_undo = due.answer.data.empty() || !kernel.has_real_reader;
-  if (standing == Standing::pending || (standing == Standing::stalled && !can_undo)) {
-    if (standing == Standing::stalled) post_.send(due.request.node, Delayed{due.request.ticket});
+  if (standing == Standing::pending) {
     return backlogs->await(kernel.job, debt,
                            [this, debt, weak = std::weak_ptr(pipe), due = std::move(due)]() mutable {
                              if (const auto home = weak.lock()) give_after(debt, home, std::move(due));
                            });
+  }
+  if (standing == Standing::stalled && !can_undo) {
+    buffered_ += due.answer.data.size();
+    pipe->account.kept[due.request] = std::move(due.answer.data);
+    pipe->add_debt(kernel.job, debt);
+    due.give({.error = EAGAIN, .kept_as = due.request});
+    return wake_all(*pipe, Direction::in);  // The caller's next request awaits the debt.
   }
   const bool overtakes =
       due.side == Direction::in && !pipe->bytes.empty();  // Those of a read that was undone.
@@ -169,6 +175,17 @@ void Homes::give_after(Debt debt, const std::shared_ptr<Home>& pipe, KernelAnswe
   buffered_ += due.answer.data.size();
   if (standing != Standing::safe) pipe->add_debt(kernel.job, debt);
   due.give({.error = EAGAIN});
+}
+
+void Homes::give_kept(const std::shared_ptr<Home>& pipe, Incarnation from, const Request& request) {
+  if (is_in_debt(*pipe)) return await_debt(pipe, from, request);
+  auto kept = pipe->account.kept.extract(*std::get<Read>(request.operation).collects);
+  if (!kept) return reply(from, request.ticket, {.error = lost_answer});
+  buffered_ -= kept.mapped().size();
+  pipe->charge.set(bytes_per_pipe + pipe->size());
+  pipe->served[from] = std::max(pipe->served[from], request.ticket);
+  reply(from, request.ticket, {.data = std::move(kept.mapped())});
+  wake_for_pipe(*pipe);
 }
 
 // Moves the inflow into the kernel as that has room.
