@@ -312,7 +312,9 @@ void Streams::leader_exited(const LeaderExit& exit) {
   parts_->clients.ask(call, exit.job, Channel::terminal, std::nullopt);
 }
 
-void Streams::evacuate(const std::function<NodeId()>& choose) { parts_->handover.evacuate(choose); }
+void Streams::evacuate(const std::function<NodeId()>& choose) {
+  parts_->handover.evacuate(choose, parts_->queues.ends_that_no_process_holds());
+}
 
 std::vector<std::string> Streams::homes_here() const { return parts_->handover.homes_here(); }
 

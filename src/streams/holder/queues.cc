@@ -121,6 +121,19 @@ Debt Queues::add_output(JobId job, Pid writer, const Target& target, Channel cha
   return entry.place;
 }
 
+absl::btree_set<End> Queues::ends_that_no_process_holds() const {
+  absl::btree_set<End> ends;
+  absl::btree_map<End, long> uses;
+  for (const auto& [job, queue] : queues_) {
+    for (const Entry& entry : queue->entries) {
+      if (entry.target == nullptr) continue;
+      const End& end = entry.target->reference.end;
+      if (++uses[end] == entry.target.use_count()) ends.insert(end);
+    }
+  }
+  return ends;
+}
+
 Debt Queues::debt_of_programs(JobId job) const {
   const Queue* queue = find(job);
   return queue == nullptr || standing(job, queue->of_programs) == Standing::safe ? 0 : queue->of_programs;

@@ -36,6 +36,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
   Debt end_loan(JobId job, const Target& target, std::uint64_t untold);
   Debt give_back(JobId job, const Target& target, std::string_view unread);  // At the end of an intake.
   void share_among_programs(JobId job, Debt debt) { queues_.at(job)->of_programs = debt; }
+  absl::btree_set<End> ends_that_no_process_holds() const;  // Only calls in a backlog keep them open.
   Debt debt_of_programs(JobId job) const;  // Of all the job's real programs here. 0 if it is safe.
   // What real programs may still write behind to the client. For a while, the credit that comes with any
   // answer is then remembered.

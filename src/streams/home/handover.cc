@@ -84,10 +84,8 @@ bool Handover::can_move(const Home& home) const {
 // they run.
 bool Handover::may_have_real_user(const Home& home, const absl::btree_set<JobId>& jobs_with_programs) const {
   if (!home.open && !home.in_kernel) return false;
-  if (home.in_kernel && !home.in_kernel->has_real_reader && !home.in_kernel->has_real_writer)
-    return home.is_held_by(roster_.self());
-  return home.is_held_by(roster_.self()) ||
-         jobs_with_programs.contains(home.open ? home.open->job.id : home.in_kernel->job);
+  if (home.in_kernel && !home.in_kernel->has_real_reader && !home.in_kernel->has_real_writer) return false;
+  return jobs_with_programs.contains(home.open ? home.open->job.id : home.in_kernel->job);
 }
 
 const Member* Handover::suitable(NodeId node) const {
@@ -101,10 +99,15 @@ const Member* Handover::suitable_holder(const Home& home, Direction side) const 
   return nullptr;
 }
 
-void Handover::evacuate(const std::function<NodeId()>& choose) {
+// A backlog may wait for a silent client, so the ends that only it holds do not keep a home here.
+void Handover::evacuate(const std::function<NodeId()>& choose, const absl::btree_set<End>& held_by_backlogs) {
   const absl::btree_set<JobId> jobs = homes_.jobs_with_programs();
   for (const auto& [id, home] : Homes::Table(homes_.all())) {
-    if (!can_move(*home) || home->is_held_by(roster_.self()) || may_have_real_user(*home, jobs)) continue;
+    const auto is_in_use = [&, &stream = *home](Direction side) {
+      return stream.holders[side].contains(roster_.self()) && !held_by_backlogs.contains({stream.id, side});
+    };
+    if (!can_move(*home) || std::ranges::any_of(both_sides, is_in_use) || may_have_real_user(*home, jobs))
+      continue;
     const Member* to = suitable_holder(*home, Direction::in);
     if (to == nullptr) to = suitable_holder(*home, Direction::out);
     if (to == nullptr) to = suitable(choose());
@@ -120,7 +123,8 @@ void Handover::follow_readers() {
     strays_.insert(id);
     stray_timer_.set_within(stray_interval);
     if (pipe->in_kernel && !jobs) jobs = homes_.jobs_with_programs();
-    if (!can_move(*pipe) || (pipe->in_kernel && may_have_real_user(*pipe, *jobs))) continue;
+    if (!can_move(*pipe)) continue;
+    if (pipe->in_kernel && (pipe->is_held_by(roster_.self()) || may_have_real_user(*pipe, *jobs))) continue;
     if (const Member* to = suitable_holder(*pipe, Direction::in)) offer(pipe, *to);
   }
 }

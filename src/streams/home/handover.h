@@ -18,7 +18,7 @@ class Handover {
   Handover(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes, FileSystem& files,
            MemoryOf memory_of);
 
-  void evacuate(const std::function<NodeId()>& choose);
+  void evacuate(const std::function<NodeId()>& choose, const absl::btree_set<End>& held_by_backlogs = {});
   std::vector<std::string> homes_here() const;
 
  private:
