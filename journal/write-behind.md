@@ -80,3 +80,19 @@ knowledge travels with what could act on it: exit reports, moves and placements.
 **A program's last lines could follow the report of its SIGSTOP,** because the core reported the stop when it had decided it, and the program ran on until its agent heard. The report now waits for the agent's word, and then for the debt.
 
 **Left as it is.** When SIGKILL passes output, `vp wait` prints the doubt but keeps the status, since only the job's own client can know whether anything was lost.
+
+## Three ways in which a silent client still held up a drain
+
+**A read that cannot be undone.** When a pipe may have a real reader at its home, bytes that were read for another caller cannot be put back, and their answer waited for the client with the call in flight. Such a caller cannot be moved.
+
+| Option | Verdict |
+|---|---|
+| Give the answer when a node is draining | Reasoned only. The reader's output could reach the client ahead of the output that caused it |
+| Put the bytes in front of the pipe, for whoever asks its home next | Reasoned only. The real reader would get later bytes first, and would never see these if the caller was interrupted |
+| **The home keeps the bytes under the request's name, and the caller collects them** | Built. The call waits, cannot be interrupted, and moves with its process. The bytes move with the pipe. Those of a killed caller stay until the pipe is closed |
+
+**A pipe that only the backlog holds.** The test for the first also drained the writer's node, which kept the pipe. We guessed that waits which began before the drain were never looked at again.
+That was so for a close, and they are now woken, but it was not the cause. The empty write that stands for a pipe's warnings was queued behind the client's output, and held the write end as if it were a process.
+A drain now hands over a stream whose ends are held there only by a backlog.
+
+**A signal.** A real program's `kill` waited in the daemon for its sender's output. It is now handed back unmade when the sender is frozen, and the program makes the call again.
