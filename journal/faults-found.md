@@ -95,6 +95,28 @@ A copy made since the last start, or of the whole machine, still passed. The mar
 
 *Why the simulator missed it:* its store is a map that never forgets.
 
+## A node that was removed long after its path had healed
+
+About one simulated schedule in a million ended with "a minute after the faults stopped, X does not end". We took it for a lost exit or a stuck move, since in most of the traces X had moved or
+been forked across a broken path. Nothing hung. All ten seeds that we traced had one course:
+
+1. A node lost its [data path](data-paths.md), and said so. A coordinator proposed the view that marks it, but the store was stalled or out of reach.
+2. The path healed, and the node withdrew its word. The faults stopped, the cluster came to rest, and the checker drew up its list of the lost.
+3. The coordinators learnt of the marking view only now. Nothing could clear a mark, so four seconds later a node that had long been well was declared dead, with its processes.
+   The loss was reported correctly, but the checker, which allows none after rest, waited for X to exit.
+
+| Option | |
+|---|---|
+| Let the checker wait until no view is unknown | The schedules would pass, and healthy nodes would still lose their work |
+| Take the proposal back | A commit that has timed out cannot be recalled |
+| Clear the mark when the node stops saying that it is cut off | It also stops when nobody complains, and others avoid a suspect. A broken node could be marked and cleared for ever |
+| **Clear the mark on proof** | Built; the others were only reasoned. The proof is the one that a removed node gives to come back |
+
+Clearing is safe for the lease, because votes count only in the view in which they were cast. In the first six seeds the mark now stands for 1.1 to 1.7 s, and all ten pass with the checker unchanged.
+Tests: `ANodeWhosePathHealsWhileTheStoreStallsStays` and `ANodeWhosePathHealsJustAfterItsLossIsRecordedStays`, which both fail without the clearing.
+
+*Why it was so rare:* we knew that a marked node was removed even if it healed, and the checker accepts any death during a fault's aftermath. It objected only when the mark came after rest.
+
 ## What other workloads found
 
 The campaigns kept passing ([with new seeds too](promise-check.md#new-seeds)), so we changed the load instead of the seed: 25 short scripts with known output,

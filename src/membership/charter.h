@@ -17,7 +17,7 @@ struct Enrolment {
   bool is_beside_store = false;  // A member of the store runs on its machine.
   bool alive = false;
   enum class Fate : std::uint8_t { silent, left, daemon_died } fate = Fate::silent;  // If it is not alive.
-  // It has no data path. While alive it gets no lease; once dead, it must prove its path to come back.
+  // It has no data path. It gets no lease, and once dead cannot come back, until it has proved its path.
   bool cut_off = false;
   ViewNumber changed = 0;
 };

@@ -187,6 +187,12 @@ bool Coordinator::apply_wishes(Charter& next) const {
       next.amend(node).cut_off = true;
       changed = true;
     }
+    // Votes count only in their own view, so those already cast lapse with the mark.
+    if (wish.is_mended && !wish.cut_off && watched.is_cut_off && next.nodes.at(node).alive) {
+      RARE("a node proved its path before its verdict");
+      next.amend(node).cut_off = false;
+      changed = true;
+    }
     if (wish.draining != next.nodes.at(node).member.draining) {
       next.amend(node).member.draining = wish.draining;
       changed = true;

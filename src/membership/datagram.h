@@ -33,7 +33,8 @@ struct Heartbeat {
   bool deaf = false;  // This coordinator's answers are not arriving.
   bool draining = false;
   bool leaving = false;
-  bool cut_off = false;  // It has found that it has no data path.
+  bool cut_off = false;    // It has found that it has no data path.
+  bool is_mended = false;  // The charter says so too, but it has since proved its path.
   std::optional<std::pair<std::string, std::string>> setting;
 };
 struct Acknowledgement {

@@ -20,7 +20,8 @@ void Lease::beat() {
                       .load = context_.hooks.load ? context_.hooks.load() : Load{},
                       .draining = wishes_.draining,
                       .leaving = wishes_.leaving,
-                      .cut_off = wishes_.cut_off};
+                      .cut_off = wishes_.cut_off,
+                      .is_mended = wishes_.is_mended};
   if (!wishes_.settings.empty()) heartbeat.setting = *wishes_.settings.begin();
 
   // Answering is most of a coordinator's work, so while all is well they take turns.

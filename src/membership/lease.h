@@ -10,6 +10,7 @@ struct Wishes {
   bool draining = false;
   bool leaving = false;
   bool cut_off = false;
+  bool is_mended = false;
   std::map<std::string, std::string> settings;
 };
 

@@ -60,6 +60,7 @@ class Membership::Agent {
   void follow_charter();
   void revise_will();
   void follow_path_check();
+  void appeal();
   void end_incarnation();
   void join();
   Join application(bool invited) const;
@@ -146,7 +147,10 @@ void Membership::Agent::follow_charter() {
     join_timer_.cancel();
     may_replace_coordinators_ = false;
     expect_coordinators();
-    lease.emplace(context, self->member.since, wishes, [this] { path_check_.complain(); });
+    lease.emplace(context, self->member.since, wishes, [this] {
+      path_check_.complain();
+      appeal();
+    });
     if (context.hooks.admitted) context.hooks.admitted({context.here(), self->member.since});
   }
   if (!charter.is_coordinator(context.here())) {
@@ -179,6 +183,15 @@ void Membership::Agent::revise_will() {
 void Membership::Agent::follow_path_check() {
   wishes.cut_off = path_check_.is_cut_off();
   voice_wishes();
+}
+
+// The path may heal before the verdict, or even before the view that records its loss, if the store is slow.
+// That nobody complains any more is no proof, since nobody sends to a suspect.
+void Membership::Agent::appeal() {
+  const bool has_grounds = is_cut_off() && !path_check_.is_cut_off();
+  if (has_grounds) path_check_.seek_proof();
+  const bool is_mended = has_grounds && path_check_.has_proof();
+  if (std::exchange(wishes.is_mended, is_mended) != is_mended) voice_wishes();
 }
 
 void Membership::Agent::end_incarnation() {

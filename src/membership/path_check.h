@@ -3,7 +3,8 @@
 // A node whose data has waited a second for a peer complains to it, and if the peer hears that, both check
 // themselves. A check exchanges full-size probes with one witness, and with several if that one is blocked.
 // The node is *cut off* if the probes are blocked with most of the witnesses, these reach each other, and
-// the data has still found no way round. Its heartbeats then say so, and the coordinators remove it.
+// the data has still found no way round. Its heartbeats then say so, and the coordinators remove it,
+// unless it proves its path before the verdict.
 #pragma once
 
 #include "membership/path_probes.h"
@@ -17,7 +18,7 @@ class PathCheck {
 
   // Tells the peers that our data has long been waiting for. Called at each heartbeat.
   void complain();
-  // For a node that was removed: checks, until a second after the last call, whether it may come back.
+  // For a node that the charter has as cut off: tries its path until a second after the last call.
   void seek_proof();
 
   bool is_cut_off() const { return is_cut_off_; }

@@ -114,6 +114,41 @@ TEST(DataPath, ANodeWithoutOneIsRemovedInTimeStaysOutAndComesBackWhenItIsMended)
   });
 }
 
+// The view that records the loss waits in the store, and lands when the path has long been well.
+TEST(DataPath, ANodeWhosePathHealsWhileTheStoreStallsStays) {
+  for_each_seed(Seeds::fresh(40), [](std::uint64_t seed, bool trace) {
+    Farm farm({.nodes = static_cast<int>(3 + seed % 7), .seed = seed, .trace = trace});
+    const NodeId victim = farm.cluster.any_node();
+    const NodeId peer = farm.cluster.random().pick(farm.all_but({victim}));
+    farm.cluster.stall_store(12s);
+    farm.cut_data({victim}, farm.all_but({victim}));
+    farm.send(peer, victim);
+    farm.cluster.run_for(7s);
+    farm.cluster.network().heal();
+    ASSERT_TRUE(farm.cluster.run_until([&] { return farm.cluster.membership(victim).is_cut_off(); }, 20s));
+    farm.cluster.run_for(20s);
+    EXPECT_EQ(farm.removed(), std::vector<NodeId>());
+    EXPECT_TRUE(farm.cluster.is_ready());
+  });
+}
+
+TEST(DataPath, ANodeWhosePathHealsJustAfterItsLossIsRecordedStays) {
+  for_each_seed(Seeds::fresh(40), [](std::uint64_t seed, bool trace) {
+    Farm farm({.nodes = static_cast<int>(3 + seed % 7), .seed = seed, .trace = trace});
+    const NodeId victim = farm.cluster.any_node();
+    const NodeId peer = farm.cluster.random().pick(farm.all_but({victim}));
+    farm.cut_data({victim}, farm.all_but({victim}));
+    farm.send(peer, victim);
+    ASSERT_TRUE(
+        farm.cluster.run_until([&] { return farm.cluster.membership(victim).is_cut_off(); }, promised));
+    farm.cluster.network().heal();
+    farm.cluster.run_for(20s);
+    EXPECT_EQ(farm.removed(), std::vector<NodeId>());
+    EXPECT_TRUE(farm.cluster.is_ready());
+    EXPECT_TRUE(farm.delivers(peer, victim, 4s));
+  });
+}
+
 TEST(DataPath, ANodeThatOneOtherCanReachIsRoutedRoundAndStays) {
   for_each_seed(Seeds::fresh(60), [](std::uint64_t seed, bool trace) {
     Farm farm({.nodes = static_cast<int>(4 + seed % 12), .seed = seed, .trace = trace});
