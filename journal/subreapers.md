@@ -19,6 +19,9 @@ A child whose exit crosses its parent's is handed on in the same way, and its ow
 **A wrong turn.** The exiting parent at first kept its claims on all its children until the last was settled. Schedule 8 of the test with faults then hung: a child had died with its node,
 but the parent's own claim made the tracker say that it existed, so the request to it was never answered "no such process".
 
+**What [a campaign](promise-check.md) found.** After a node failure, `getppid` and listings [ask whether a parent still lives](lost-parents.md), and they answered 1 if it did not, though a subreaper was about to adopt the child.
+They now ask after each subreaper in turn, and name the first that lives.
+
 `tests/node/subreaper_test.cc` grows random families in the simulated cluster, with nested subreapers that change their minds, and checks that each member is waited for once and that every table empties.
 
 ## pidfds

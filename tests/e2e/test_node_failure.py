@@ -3,7 +3,7 @@ import json
 import signal
 import time
 
-from faults import HOME, KILLED, PROMISED, REPORT, VICTIM, FaultTest, child_on
+from faults import HOME, KILLED, PROMISED, REPORT, VICTIM, FaultTest, child_on, go_to
 from harness import RETRYABLE, eventually
 
 
@@ -16,6 +16,30 @@ class Workers(FaultTest):
         self.assertLess(time.monotonic() - crashed, PROMISED)
         self.assertEqual(client.finish(), (0, ""))
         self.assertEqual(self.cluster.ask("nodes")[VICTIM - 1]["state"], "down")
+
+    def test_a_lost_parents_child_is_never_said_to_be_inits_if_it_has_a_subreaper(self):
+        self.write("reaper.py", """import ctypes, os, sys
+ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)  # PR_SET_CHILD_SUBREAPER
+print(os.getpid(), flush=True)
+os.posix_spawnp("vsh", ["vsh", "-c", sys.argv[1]], os.environ)
+os.wait(), os.wait()""")
+        self.write("orphan.py", """import os, time
+parent = os.getppid()
+print(os.getpid(), flush=True)
+while (seen := os.getppid()) == parent:
+    pass
+print(seen, flush=True)
+time.sleep(1000)""")
+        # The parent's origin dies with it, so that the question of its fate has to wait for recovery.
+        family = f"{go_to(VICTIM)}; {{ {{ {go_to(3)}; exec python3 orphan.py; }} & wait; }} & wait"
+        client = self.start("run", "--place", "here", "python3", "reaper.py", family, node=HOME)
+        reaper, orphan = int(client.line()), int(client.line())
+        self.crash(VICTIM)
+        listed = eventually(lambda: self.cluster.vp("ps", "--json", "--job", reaper, node=HOME).stdout, "a listing")
+        self.assertEqual(int(client.line()), reaper)
+        self.assertEqual({row["pid"]: row["ppid"] for row in json.loads(listed)}[orphan], reaper)
+        self.cluster.must("kill", orphan)
+        self.assertEqual(client.status(), 0)
 
     def test_a_node_that_was_declared_dead_runs_nothing_old(self):
         log = self.cluster.files / "managed"

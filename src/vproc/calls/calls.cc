@@ -196,9 +196,8 @@ void Calls::run(Resident& caller) {
             });
           },
           [&](const Call::AskForPpid&) {
-            parents_.check_alive(pv.parent.pid, [done, parent = pv.parent.pid](bool alive) {
-              done({.ppid = (alive ? parent : init_pid).number});
-            });
+            parents_.find_living(Parents::succession_of(caller),
+                                 [done](Pid parent) { done({.ppid = parent.number}); });
           },
           [&](const Call::AskIfOrphaned&) {
             orphaned_groups_.ask(pv.pgid, [done](bool orphaned) { done({.orphaned = orphaned}); });

@@ -111,8 +111,8 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
 void Dispatcher::inspect(const Resident& target, ReturnAddress back) {
   ProcessRow row = rows_.of(target);
   if (!parents_.is_in_doubt(target.ppid())) return courier_.answer(back, {std::nullopt, row});
-  parents_.check_alive(target.ppid(), [this, back, row](bool alive) mutable {
-    if (!alive) row.ppid = init_pid.number;
+  parents_.find_living(Parents::succession_of(target), [this, back, row](Pid parent) mutable {
+    row.ppid = parent.number;
     courier_.answer(back, {std::nullopt, row});
   });
 }

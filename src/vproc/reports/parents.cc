@@ -171,6 +171,23 @@ void Parents::check_alive(Pid parent, std::function<void(bool)> done) {
   courier_.send(parent, request::AskParent{}, heard);
 }
 
+std::vector<Pid> Parents::succession_of(const Resident& child) {
+  std::vector<Pid> succession{child.ppid()};
+  if (!child.has_subreapers()) return succession;
+  std::ranges::remove_copy(child.extras->subreapers, std::back_inserter(succession), child.ppid());
+  return succession;
+}
+
+void Parents::find_living(std::vector<Pid> succession, std::function<void(Pid)> done) {
+  if (succession.empty()) return done(init_pid);
+  const Pid first = succession.front();
+  succession.erase(succession.begin());
+  check_alive(first, [this, first, rest = std::move(succession), done = std::move(done)](bool alive) {
+    if (alive) return done(first);
+    find_living(rest, done);
+  });
+}
+
 void Parents::tell_children(Pid parent, const ParentInfo& news) {
   if (news.pid == init_pid) RARE("children find that their parent is gone");
   for (Resident* child : parent_links_.children_of(parent)) learn(*child, parent, news);

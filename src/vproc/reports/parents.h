@@ -48,6 +48,11 @@ class Parents {
   void check_alive(
       Pid parent, std::function<void(bool alive)> done = [](bool) {});
 
+  // Its parent, and then each subreaper that would take that one's place.
+  static std::vector<Pid> succession_of(const Resident& child);
+  // Finds the first of them that lives, or else init. `done` may run at once.
+  void find_living(std::vector<Pid> succession, std::function<void(Pid)> done);
+
   void on_view(const ViewChange& change);
   std::size_t size() const { return waiting_.size(); }
 

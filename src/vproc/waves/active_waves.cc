@@ -192,7 +192,7 @@ void ActiveWaves::list(Active& active, const Resident& process) {
   if (process.is_in(scope)) {
     rows.push_back(rows_.of(process));
     if (parents_.is_in_doubt(process.ppid()))
-      active.findings.as<ListFindings>().doubts.push_back({process.pid(), process.ppid()});
+      active.findings.as<ListFindings>().doubts.push_back({process.pid(), Parents::succession_of(process)});
   }
   if (!process.children) return;
   for (const auto& entry : process.children->entries()) {

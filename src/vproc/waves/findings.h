@@ -35,7 +35,8 @@ struct AnchorFindings {
 
 struct ListFindings {
   struct Doubt {
-    Pid child, parent;
+    Pid child;
+    std::vector<Pid> succession;  // Its parent first: see Parents::succession_of.
   };
   std::vector<ProcessRow> rows;
   std::vector<Doubt> doubts;  // Rows whose parent may have been lost with its node.

@@ -39,10 +39,10 @@ ProcessRow* find_living(std::vector<ProcessRow>& rows, Pid pid) {
   return row != rows.end() && row->pid == pid && row->state != RunState::zombie ? &*row : nullptr;
 }
 
-void give_to_init(std::vector<ProcessRow>& rows, const std::vector<Pid>& children) {
+void give_to(Pid heir, std::vector<ProcessRow>& rows, const std::vector<Pid>& children) {
   RARE("listing finds that a parent is gone");
   for (const Pid child : children) {
-    if (ProcessRow* row = find_living(rows, child)) row->ppid = init_pid.number;
+    if (ProcessRow* row = find_living(rows, child)) row->ppid = heir.number;
   }
 }
 
@@ -284,9 +284,10 @@ void WaveSender::end_round(Key key, Sending& sending) {
 void WaveSender::settle_doubts(Key key, Sending& sending) {
   std::vector<ProcessRow>& rows = sending.findings.as<ListFindings>().rows;
   rows = once_each(std::move(rows));
-  absl::btree_map<Pid, std::vector<Pid>> families;
-  for (const auto& [child, parent] : std::exchange(sending.findings.as<ListFindings>().doubts, {})) {
-    if (find_living(rows, parent) == nullptr) families[parent].push_back(child);
+  absl::btree_map<std::vector<Pid>, std::vector<Pid>> families;
+  for (const auto& [child, succession] : std::exchange(sending.findings.as<ListFindings>().doubts, {})) {
+    if (!succession.empty() && find_living(rows, succession.front()) == nullptr)
+      families[succession].push_back(child);
   }
   const auto current = [this, key, question = sending.question = ++last_number_]() -> Sending* {
     const auto found = sendings_.find(key);
@@ -295,12 +296,13 @@ void WaveSender::settle_doubts(Key key, Sending& sending) {
   const auto one_less = after_all(families.size() + 1, [this, key, current] {
     if (current() != nullptr) finish(key);
   });
-  for (const auto& [parent, children] : families) {
-    parents_.check_alive(parent, [current, one_less, children = children](bool alive) {
-      if (Sending* listing = current(); listing != nullptr && !alive)
-        give_to_init(listing->findings.as<ListFindings>().rows, children);
-      one_less();
-    });
+  for (const auto& [succession, children] : families) {
+    parents_.find_living(succession,
+                         [current, one_less, parent = succession.front(), children = children](Pid living) {
+                           if (Sending* listing = current(); listing != nullptr && living != parent)
+                             give_to(living, listing->findings.as<ListFindings>().rows, children);
+                           one_less();
+                         });
   }
   one_less();
 }
