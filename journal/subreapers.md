@@ -21,6 +21,8 @@ but the parent's own claim made the tracker say that it existed, so the request 
 
 **What [a campaign](promise-check.md) found.** After a node failure, `getppid` and listings [ask whether a parent still lives](lost-parents.md), and they answered 1 if it did not, though a subreaper was about to adopt the child.
 They now ask after each subreaper in turn, and name the first that lives.
+The test for that showed a second fault: the subreaper's `wait` could give `ECHILD` in the same moment, since a loss is reported before the lost process's children hear of it. Holding the report back would put the promised 10 s at risk.
+So after a failure, a subreaper that has no child left lists its job, and gets `ECHILD` only if no process is on its way to it (`relatives/strays.h`). Without a failure nothing changes.
 
 `tests/node/subreaper_test.cc` grows random families in the simulated cluster, with nested subreapers that change their minds, and checks that each member is waited for once and that every table empties.
 

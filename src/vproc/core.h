@@ -35,6 +35,7 @@
 #include "vproc/relatives/children.h"
 #include "vproc/relatives/groups.h"
 #include "vproc/relatives/reviews.h"
+#include "vproc/relatives/strays.h"
 #include "vproc/reports/exits.h"
 #include "vproc/reports/orphaned_groups.h"
 #include "vproc/reports/orphans.h"
@@ -112,6 +113,7 @@ struct Core {
                 residents, child_tables, in_flight,    courier,     orphaned_groups,
                 parents,   stops,        active_waves, wave_sender, children};
   Reviews reviews{roster, timers, post, barrier, tracker, active_waves, wave_sender};
+  Strays strays{roster, timers, scheduler, residents, child_tables, wave_sender};
 
   // moves/
   LargeImages large_images{roster, post, options.image_window};
@@ -138,8 +140,8 @@ struct Core {
                         courier,  orphaned_groups, parents,   exits,        stops,
                         children, groups,          moves,     kills,        calls};
   Slices slices{scheduler, residents, debts, exits, signals, children, newborns, moves};
-  SystemCalls system_calls{roster, hooks,   scheduler, child_tables, job_notices, parents,
-                           exits,  signals, children,  groups,       forks,       calls};
+  SystemCalls system_calls{roster,  hooks,    scheduler, child_tables, job_notices, parents, exits,
+                           signals, children, groups,    strays,       forks,       calls};
 };
 
 }  // namespace vproc

@@ -251,6 +251,7 @@ std::map<std::string, std::size_t> Kernel::census() const {
           {"reviews", core.reviews.size()},
           {"roll_calls", core.roll_calls.size()},
           {"stops", core.stops.size()},
+          {"strays", core.strays.size()},
           {"waves sent", core.wave_sender.size()},
           {"waves", core.active_waves.active()}};
 }

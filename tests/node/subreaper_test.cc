@@ -33,6 +33,7 @@ class Relative final : public Pproc {
   void save(Writer& out, NodeId /*to*/) override { out(image_); }
 
   void run() override {
+    EXPECT_FALSE(all_.has_root_ended) << "the subreaper was told too soon that it had no children";
     Random& random = cluster_.random();
     if (!std::exchange(image_.has_begun, true)) self_->set_subreaper(image_.depth == 0 || random.percent(20));
     if (image_.is_calling && !self_->take_result()) return;

@@ -54,7 +54,9 @@ class SystemCalls::Caller final : public Resident {
   void exit(Status status) override { parts_.exits_.begin(*this, status); }
 
   Result<std::optional<Waited>> wait(const WaitFor& what) override {
-    return parts_.children_.wait(*this, what);
+    Result<std::optional<Waited>> found = parts_.children_.wait(*this, what);
+    if (!found && parts_.strays_.may_come_to(*this)) return std::nullopt;
+    return found;
   }
 
   void set_disposition(int signal, Disposition disposition) override {
@@ -66,8 +68,9 @@ class SystemCalls::Caller final : public Resident {
   void set_subreaper(bool is_subreaper) override {
     PvprocExtras& own = ensure_extras();
     const bool was_one = std::exchange(own.is_subreaper, is_subreaper);
-    if (is_subreaper && !was_one)
-      parts_.parents_.tell_of_subreaper(*this, {pv.pid, static_cast<std::uint32_t>(own.subreapers.size())});
+    if (!is_subreaper || was_one) return;
+    if (!children) own.no_strays_in = parts_.roster_.view().number;
+    parts_.parents_.tell_of_subreaper(*this, {pv.pid, static_cast<std::uint32_t>(own.subreapers.size())});
   }
 
   void add_notice(const Notice& notice) override {
@@ -132,8 +135,8 @@ class SystemCalls::Caller final : public Resident {
 
 SystemCalls::SystemCalls(const Roster& roster, const KernelHooks& hooks, Scheduler& scheduler,
                          const ChildTables& child_tables, JobNotices& job_notices, Parents& parents,
-                         Exits& exits, Signals& signals, Children& children, Groups& groups, Forks& forks,
-                         Calls& calls)
+                         Exits& exits, Signals& signals, Children& children, Groups& groups, Strays& strays,
+                         Forks& forks, Calls& calls)
     : roster_(roster),
       hooks_(hooks),
       scheduler_(scheduler),
@@ -144,6 +147,7 @@ SystemCalls::SystemCalls(const Roster& roster, const KernelHooks& hooks, Schedul
       signals_(signals),
       children_(children),
       groups_(groups),
+      strays_(strays),
       forks_(forks),
       calls_(calls) {}
 

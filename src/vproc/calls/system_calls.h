@@ -11,6 +11,7 @@
 #include "vproc/process/scheduler.h"
 #include "vproc/relatives/children.h"
 #include "vproc/relatives/groups.h"
+#include "vproc/relatives/strays.h"
 #include "vproc/reports/exits.h"
 #include "vproc/reports/parents.h"
 #include "vproc/signals/signals.h"
@@ -21,7 +22,8 @@ class SystemCalls {
  public:
   SystemCalls(const Roster& roster, const KernelHooks& hooks, Scheduler& scheduler,
               const ChildTables& child_tables, JobNotices& job_notices, Parents& parents, Exits& exits,
-              Signals& signals, Children& children, Groups& groups, Forks& forks, Calls& calls);
+              Signals& signals, Children& children, Groups& groups, Strays& strays, Forks& forks,
+              Calls& calls);
 
   // Every resident is made here, so that its host's calls lead here.
   std::unique_ptr<Resident> make_resident(const Pvproc& record, std::shared_ptr<const Job> job);
@@ -39,6 +41,7 @@ class SystemCalls {
   Signals& signals_;
   Children& children_;
   Groups& groups_;
+  Strays& strays_;
   Forks& forks_;
   Calls& calls_;
 };

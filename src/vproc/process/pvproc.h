@@ -101,6 +101,7 @@ struct PvprocExtras {
   Box<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;
   bool is_subreaper = false;
+  ViewNumber no_strays_in = 0;  // For a subreaper: see Strays.
   std::vector<Pid> subreapers;  // Those of its ancestors that have been, the nearest first.
   Box<Tenancy> tenancy;
   std::optional<UserIds> user;                    // If they are not the job's.
