@@ -389,6 +389,21 @@ TEST(Behind, NoLineComesAfterWordOfItsWritersDeathHoweverLongItsOldNodeIsSilent)
   EXPECT_EQ(farm.devices.output, "set\nlast\nkilled by node failure\n");
 }
 
+// A slow node keeps the view from settling.
+TEST(Behind, AClientThatHasCaughtUpAfterASilenceHearsOfADeathAtOnce) {
+  ShellCluster farm({.nodes = 6});
+  Cluster& cluster = farm.cluster();
+  farm.start("{ migrate 5; echo set; sleep 1; echo late; sleep 99; } & wait $!; echo $WAIT_REASON");
+  ASSERT_TRUE(await_output(farm, "set\n"));
+  farm.stop_client(3s);
+  ASSERT_TRUE(await_output(farm, "set\nlate\n"));
+  cluster.run_for(1s);
+  cluster.crash(NodeId{5});
+  for (const NodeId to : cluster.nodes()) cluster.network().slow_data(NodeId{6}, to, 1s);
+  ASSERT_TRUE(await_output(farm, "set\nlate\nkilled by node failure\n"));
+  EXPECT_FALSE(cluster.node(NodeId{1})->barrier().is_settled());
+}
+
 // Each writer is on a node that has not written yet. The first write finds the pipe closed only as it
 // returns.
 TEST(Behind, OnceAWriteHasFoundTheClientsPipeClosedThoseThatFollowItOnOtherNodesGetSigpipe) {

@@ -1,5 +1,7 @@
 #include "streams/home/gateway.h"
 
+#include <algorithm>
+
 #include "streams/protocol.h"
 
 namespace vproc::streams {
@@ -54,6 +56,7 @@ class Gateway::Client final : public Attachment {
       gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)}, Urgency::prompt,
                            Bearing::of(job_));
     }
+    if (gateway_ != nullptr && gateway_->awaits_last_words_) send_frame();  // It may have caught up.
     return true;
   }
 
@@ -70,11 +73,16 @@ class Gateway::Client final : public Attachment {
   struct Owed {
     std::size_t replies = 0;
     bool wake_up = false;
+    bool is_overdue = false;  // That node has been told of a silence, and some reply is still owed.
     Ticket last = 0;
   };
 
-  // Only a client that has been silent or away can have let a process move ahead of its output.
-  bool is_paused() const { return may_lack_words_ && gateway_->awaits_last_words_; }
+  // Only a client that has been silent or away can have let a process move ahead of its output. One
+  // that has since answered everything has that output.
+  bool is_paused() const {
+    const auto is_overdue = [](const auto& entry) { return entry.second.is_overdue; };
+    return gateway_->awaits_last_words_ && (may_lack_words_ || std::ranges::any_of(owed_, is_overdue));
+  }
 
   void send_last_words() {
     owes_last_words_ = false;
@@ -86,10 +94,10 @@ class Gateway::Client final : public Attachment {
   void report_silence() {
     if (gateway_ == nullptr) return;
     const bool was_heard = std::exchange(was_heard_, false);
-    for (const auto& [node, owed] : owed_) {
+    for (auto& [node, owed] : owed_) {
       if (owed.replies == 0) continue;
       if (was_heard) return silence_.set(client_patience);
-      may_lack_words_ = true;
+      owed.is_overdue = true;
       gateway_->post_.send(node, ClientSilent{job_, owed.last});
     }
   }
@@ -99,6 +107,9 @@ class Gateway::Client final : public Attachment {
     if (entry == owed_.end()) return;
     Owed& owed = entry->second;
     if (item.reply && owed.replies > 0) --owed.replies;
+    if (item.reply && item.reply->answer.error == ESTALE)
+      may_lack_words_ |= owed.is_overdue;  // It took nothing.
+    if (owed.replies == 0) owed.is_overdue = false;
     owed.wake_up = item.reply && (owed.wake_up || item.reply->answer.is_wait());
     if (owed.replies == 0 && !owed.wake_up) owed_.erase(entry);
   }
