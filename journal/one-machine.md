@@ -112,3 +112,22 @@ These were on a host that kept the machine waiting for its processors, so the ta
 On a quiet host afterwards, three alternating runs gave p99s of 25.4, 26.4 and 24.1 ms for cb58ec3 and 24.3, 25.0 and 24.7 for 43abd3e, and launches of 64 to 67 against 72 to 75. Mid-launch was level.
 
 **An idle node costs more:** 1,993 KiB of its own memory against 1,587, and 1,000 of them use 0.93 of a core against 0.70. We have not found where either goes.
+
+## A busy writer wakes only one node
+
+The launch had become 11 ms slower than at cb58ec3, and sparing the job its agent had not cured that. A profile of all daemons showed the same processor time as
+before, so the loss had to be on the critical path. We then read each daemon's own time over a launch. The job's first node had the most, and a quarter of it went on waking others:
+it answers about 3,400 batches. It shared that work out only when over 40 nodes were asleep at once, and now that output is acknowledged as it comes, and children leave
+24 nodes at a time, that seldom happens.
+
+Now a node that has more than four to wake hands them all to the first, which wakes them or shares them out as before. These are medians of 24 launches of the main job's shape on 1,000 nodes with
+no other shots, in three alternating runs on an idle machine of 32 cores. The variants were switches in one build.
+
+| | Launch, ms | The first node's processor time, ms | Ctrl-C, ms |
+|---|---|---|---|
+| cb58ec3 | 60.5, 91.5, 61.4 | 38, 43, 35 | 19.6, 28.1, 19.0 |
+| As it was | 60.6, 65.8, 63.8 | 39, 38, 40 | 19.2, 19.1, 19.2 |
+| **One node wakes the rest** | 53.4, 62.1, 57.4 | 29, 32, 31 | 19.0, 20.8, 19.5 |
+| The same, and children leave all at once | 72.1, 65.1, 61.4 | 34, 34, 33 | 23.5, 19.8, 19.6 |
+
+The host was short of processors in cb58ec3's second run, and for some of our first. We had guessed that sending children 24 nodes at a time was the cause; the last row says that it helps here too.

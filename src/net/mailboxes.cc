@@ -37,6 +37,14 @@ std::optional<int> take_run(std::atomic<std::uint64_t>& taken, std::size_t cells
   }
 }
 
+int count_of(std::span<const std::uint32_t> blocks) {
+  int count = 0;
+  for (const std::uint32_t nodes : blocks) {
+    if (nodes != 0) count += std::popcount(nodes);
+  }
+  return count;
+}
+
 // Nobody can guess it before it exists, and so make it first.
 std::string name_for(const Credentials& credentials) {
   const Key key = credentials.lasting_name(fmt::format("mailboxes {}", wire_version));
@@ -53,10 +61,12 @@ struct alignas(64) Mailboxes::Header {
   std::atomic<ViewNumber> since;
   std::atomic<bool> asleep;
   std::atomic<std::uint32_t> shelves_with_mail;
-  std::atomic<std::uint32_t> to_rouse;  // Nodes of its own block that a busy writer has left for it to wake.
+  std::atomic<bool> has_sleepers;
   std::array<Cells, shelves> cells;
+  // The nodes that a busy writer has left for this one to wake.
+  std::array<std::atomic<std::uint32_t>, std::tuple_size_v<Blocks>> sleepers;
 
-  bool has_news() const { return shelves_with_mail != 0 || to_rouse != 0; }
+  bool has_news() const { return shelves_with_mail != 0 || has_sleepers; }
 };
 
 // Every node's first shelf comes first, and is usually enough. So a writer's page tables stay small.
@@ -143,20 +153,45 @@ bool Mailboxes::send(Incarnation to, std::string_view packet) {
   return false;
 }
 
-// Waking a node costs far more than writing to it. So of many sleepers we wake one in each block of 32, and
-// it wakes the rest. In case it is paused or dead, we look again a moment later.
+// Waking a node costs far more than writing to it, and a node that writes to many is usually the one that its
+// job is waiting for. So it wakes one of them, which wakes the rest.
 void Mailboxes::flush() {
   const Blocks sleepers = std::exchange(sleepers_, {});
-  int count = 0;
-  for (const std::uint32_t nodes : sleepers) count += std::popcount(nodes);
-  constexpr int most_alone = 40;
-  for (std::size_t block = 0; block < sleepers.size() && count != 0; ++block) {
-    const std::uint32_t others = count > most_alone ? sleepers[block] & (sleepers[block] - 1) : 0;
-    if (others != 0) arena_->headers[block * 32 + std::countr_zero(sleepers[block])].to_rouse |= others;
-    entrusted_[block] |= others;
-    rouse(block, sleepers[block] & ~others);
+  constexpr int most_alone = 4;
+  if (count_of(sleepers) <= most_alone) return share_out(sleepers);
+  entrust(sleepers);
+}
+
+// Of very many sleepers, one in each block wakes the rest of its block.
+void Mailboxes::share_out(const Blocks& sleepers) {
+  constexpr int most_unshared = 40;
+  const bool are_many = count_of(sleepers) > most_unshared;
+  for (std::size_t block = 0; block < sleepers.size(); ++block) {
+    if (are_many && std::popcount(sleepers[block]) > 1) {
+      Blocks one_block{};
+      one_block[block] = sleepers[block];
+      entrust(one_block);
+    } else {
+      rouse(block, sleepers[block]);
+    }
   }
-  if (count <= most_alone || std::exchange(rechecking_, true)) return;
+}
+
+// The first of them gets the others to wake. In case it is paused or dead, we look again a moment later.
+void Mailboxes::entrust(Blocks sleepers) {
+  const std::size_t first_block = std::ranges::find_if(sleepers, std::identity()) - sleepers.begin();
+  const int first = std::countr_zero(sleepers[first_block]);
+  sleepers[first_block] &= ~(1U << first);
+  Header& header = arena_->headers[first_block * 32 + first];
+  for (std::size_t block = first_block; block < sleepers.size(); ++block) {
+    if (sleepers[block] == 0) continue;
+    header.sleepers[block] |= sleepers[block];
+    entrusted_[block] |= sleepers[block];
+  }
+  header.has_sleepers = true;
+  rouse(first_block, 1U << first);
+
+  if (std::exchange(rechecking_, true)) return;
   recheck_.expires_after(2ms);
   recheck_.async_wait([this](boost::system::error_code cancelled) {
     if (cancelled) return;
@@ -176,7 +211,13 @@ void Mailboxes::rouse(std::size_t block, std::uint32_t nodes) {
 
 void Mailboxes::receive(const std::function<void(std::string_view)>& on_packet) {
   Header& header = arena_->headers[number_of(self_)];
-  if (header.to_rouse != 0) rouse(number_of(self_) / 32, header.to_rouse.exchange(0));
+  if (header.has_sleepers && header.has_sleepers.exchange(false)) {
+    Blocks sleepers{};
+    for (std::size_t block = 0; block < sleepers.size(); ++block) {
+      if (header.sleepers[block] != 0) sleepers[block] = header.sleepers[block].exchange(0);
+    }
+    share_out(sleepers);
+  }
   if (header.shelves_with_mail == 0) return;
   for (std::uint32_t left = header.shelves_with_mail.exchange(0); left != 0; left &= left - 1) {
     const int shelf = std::countr_zero(left);

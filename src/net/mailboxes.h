@@ -45,6 +45,8 @@ class Mailboxes {
   Mailboxes(boost::asio::io_context& loop, NodeId self, std::string name, Arena* arena);
   Bell::endpoint bell_of(NodeId node) const;
   void listen();
+  void share_out(const Blocks& sleepers);
+  void entrust(Blocks sleepers);
   void rouse(std::size_t block, std::uint32_t nodes);
   void ring(NodeId node);
 
