@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sim/cluster/faults.h"
+#include "vproc/process/resident.h"
 
 namespace vproc::sim {
 namespace {
@@ -163,6 +164,80 @@ TEST(Subreaper, UnderFaultsNoneIsWaitedForTwiceOrForEver) {
     ASSERT_TRUE(family.cluster.await_ready(120s));
     family.expect_end();
   }
+}
+
+// It does only what the test does with it.
+class Puppet final : public Pproc {
+ public:
+  HostKind kind() const override { return HostKind::probe; }
+  std::string command() const override { return "puppet"; }
+  void bind(Vproc& /*self*/) override {}
+  void save(Writer& /*out*/, NodeId /*to*/) override {}
+  void run() override {}
+};
+
+// A line of processes on one node, each the parent of the next.
+class Line : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(cluster.await_ready());
+    act([this](Node& node) {
+      line.push_back(node.kernel().start_job({}, std::make_unique<Puppet>()).value());
+    });
+  }
+  void act(const std::function<void(Node&)>& deed) {
+    cluster.on(NodeId{1}, deed);
+    cluster.run_for(100ms);
+  }
+  void lengthen() { line.push_back(line.back()->fork(std::make_unique<Puppet>(), {}).value()); }
+  std::size_t known_to_last() const { return static_cast<Resident*>(line.back())->extras->subreapers.size(); }
+
+  Cluster cluster{{.nodes = 3, .balancing = false}};
+  std::vector<Vproc*> line;
+};
+
+TEST_F(Line, ASubreaperThatKeepsChangingItsMindTellsItsChildOnce) {
+  act([this](Node& node) {
+    lengthen();
+    const auto under_way = [&] {
+      std::size_t sum = 0;
+      for (const auto& [table, size] : node.kernel().census()) sum += size;
+      return sum;
+    };
+    const std::size_t before = under_way();
+    for (int change = 0; change < 1000; ++change) line.front()->set_subreaper(change % 2 == 0);
+    EXPECT_LE(under_way(), before + 1);
+  });
+}
+
+TEST_F(Line, AChildBornBetweenTwoSpellsOfASubreaperIsAdopted) {
+  act([this](Node&) {
+    line.front()->set_subreaper(true);
+    line.front()->set_subreaper(false);
+    lengthen();
+    lengthen();
+    line.front()->set_subreaper(true);
+    line[1]->exit(Status::exited(0));
+  });
+  EXPECT_EQ(line.back()->ppid(), line.front()->pid());
+}
+
+TEST_F(Line, AChildInheritsOnlyAFewSubreapers) {
+  act([this](Node&) {
+    while (line.size() < 50) {
+      line.back()->set_subreaper(true);
+      lengthen();
+    }
+  });
+  EXPECT_EQ(known_to_last(), PvprocExtras::most_subreapers);
+}
+
+TEST_F(Line, ADescendantHearsOfOnlyAFewSubreapers) {
+  act([this](Node&) {
+    while (line.size() < 50) lengthen();
+    for (Vproc* process : line) process->set_subreaper(true);
+  });
+  EXPECT_EQ(known_to_last(), PvprocExtras::most_subreapers);
 }
 
 }  // namespace

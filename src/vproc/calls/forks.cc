@@ -93,9 +93,10 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   if (caller.extras && (caller.has_ties() || caller.extras->ties.home != no_node))
     child.ensure_extras().ties = caller.extras->ties.for_child(child.memory());
   if (caller.has_subreapers()) child.ensure_extras().subreapers = caller.extras->subreapers;
-  if (caller.extras && caller.extras->is_subreaper && !options.as_sibling) {
+  if (caller.extras && caller.extras->has_been_subreaper && !options.as_sibling) {
     std::vector<Pid>& subreapers = child.ensure_extras().subreapers;
     subreapers.insert(subreapers.begin(), caller.pv.pid);
+    if (subreapers.size() > PvprocExtras::most_subreapers) subreapers.pop_back();
   }
   child.debt = caller.debt;
   if (options.group == ForkOptions::Group::join || options.as_sibling) groups_.on_forked_into_group(child);

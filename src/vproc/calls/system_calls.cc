@@ -70,6 +70,7 @@ class SystemCalls::Caller final : public Resident {
     const bool was_one = std::exchange(own.is_subreaper, is_subreaper);
     if (!is_subreaper || was_one) return;
     if (!children) own.no_strays_in = parts_.roster_.view().number;
+    if (std::exchange(own.has_been_subreaper, true)) return;
     parts_.parents_.tell_of_subreaper(*this, {pv.pid, static_cast<std::uint32_t>(own.subreapers.size())});
   }
 

@@ -93,6 +93,9 @@ struct Pvproc {
 
 // The parts of a pvproc that most processes never have.
 struct PvprocExtras {
+  // Each subreaper costs a message to every descendant, and a place in its record.
+  static constexpr std::size_t most_subreapers = 8;
+
   Marks marks;  // Of signals addressed to this process alone.
   Usage usage;
   std::vector<SignalInfo>
@@ -101,8 +104,9 @@ struct PvprocExtras {
   Box<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;
   bool is_subreaper = false;
-  ViewNumber no_strays_in = 0;  // For a subreaper: see Strays.
-  std::vector<Pid> subreapers;  // Those of its ancestors that have been, the nearest first.
+  bool has_been_subreaper = false;  // Its descendants know of it from then on.
+  ViewNumber no_strays_in = 0;      // For a subreaper: see Strays.
+  std::vector<Pid> subreapers;      // Those of its ancestors that have been, the nearest first.
   Box<Tenancy> tenancy;
   std::optional<UserIds> user;                    // If they are not the job's.
   std::map<std::uint32_t, UserIds> zombie_users;  // Of its zombies, likewise, by their numbers.

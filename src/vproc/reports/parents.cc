@@ -137,7 +137,7 @@ void Parents::once_adopted(Pid child, std::function<void()> done) {
 
 void Parents::add_subreaper(Resident& descendant, const request::NewSubreaper& news) {
   std::vector<Pid>& known = descendant.ensure_extras().subreapers;
-  if (std::ranges::count(known, news.subreaper) != 0) return;
+  if (known.size() >= PvprocExtras::most_subreapers || std::ranges::count(known, news.subreaper) != 0) return;
   known.insert(known.end() - std::min<std::ptrdiff_t>(news.above, std::ssize(known)), news.subreaper);
   tell_of_subreaper(descendant, news);
 }
