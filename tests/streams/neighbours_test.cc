@@ -22,6 +22,21 @@ TEST(LargeImages, ASignalOvertakesOneOnTheSameLink) {
   EXPECT_TRUE(farm.devices.output.ends_with("moved 2 33554432\n")) << farm.devices.output;
 }
 
+TEST(ChildSignals, MergeOnceAStoppedParentsQueueIsFull) {
+  ClusterOptions options{.nodes = 3};
+  options.node.kernel.signal_queue = 20;
+  ShellCluster farm(options);
+  farm.start(R"(n=0; trap 'n=$((n + 1))' CHLD; parent=$VPID
+      sleep 99 & child=$!
+      { sleep 1; kill -STOP $parent
+        while [ $((i += 1)) -le 100 ]; do kill -STOP $child; sleep 0.01; kill -CONT $child; sleep 0.01; done
+        kill -CONT $parent; sleep 99; } & helper=$!
+      until [ $n -gt 1 ]; do sleep 2; done; echo $n; kill $child $helper)");
+  expect_clean_end(farm);
+  EXPECT_GE(std::stoi(farm.devices.output), 20);
+  EXPECT_LT(std::stoi(farm.devices.output), 30);
+}
+
 TEST(LargeImages, AShellOfOverAHundredMegabytesMoves) {
   ShellCluster farm({.balancing = false});
   farm.start(tools + "widen 32000000; a=a$pad b=b$pad c=c$pad; migrate 2; echo $? $(whereami) ${#a} ${#c}");

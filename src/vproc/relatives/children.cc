@@ -4,6 +4,12 @@
 #include "base/wait_group.h"
 
 namespace vproc {
+namespace {
+
+constexpr std::size_t most_withheld =
+    64;  // Only a real program's SIGCHLDs are withheld, and those may merge.
+
+}  // namespace
 
 // A child was moving between the receiver and a node that is now dead. The receiver has seen the verdict by
 // the time it reads this, so its answer is final: no image can come from the dead node any more.
@@ -175,7 +181,11 @@ bool Children::withholds_news(Resident& parent) const {
   return parent.debt != 0 && !parent.can_bear_debt() && !debts_.is_safe(parent);
 }
 
+// A child cannot be told that its parent's queue is full, so its SIGCHLD then merges with one that is
+// waiting.
 void Children::tell_of_child(Resident& parent, const SignalInfo& signal) {
+  if ((parent.pending() & bit_of(SIGCHLD)) != 0 && !signals_.has_room(parent, SIGCHLD)) return;
+  if (withholds_news(parent) && parent.ensure_extras().withheld_signals.size() >= most_withheld) return;
   if (withholds_news(parent)) return parent.ensure_extras().withheld_signals.push_back(signal);
   tell_withheld(parent);
   signals_.deliver(parent, signal);
