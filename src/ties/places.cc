@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <cctype>
-#include <filesystem>
 #include <set>
 
 namespace vproc::ties {
@@ -24,12 +23,26 @@ std::string_view without_option(std::string_view word) {
   return has_option ? word.substr(2) : word;
 }
 
+// Scripts choose these paths, and std::filesystem::path allocates memory for each name in one.
+std::string_view take_name(std::string_view& path) {
+  const std::string_view name = path.substr(0, path.find('/'));
+  path.remove_prefix(std::min(name.size() + 1, path.size()));
+  return name;
+}
+
 }  // namespace
 
 std::string normal_path(std::string_view path) {
-  std::string normal = std::filesystem::path(path).lexically_normal();
-  if (normal.size() > 1 && normal.ends_with('/')) normal.pop_back();
-  return normal;
+  if (!path.starts_with('/')) return std::string(path);
+  std::string normal;
+  while (!path.empty()) {
+    const std::string_view name = take_name(path);
+    if (name == ".." && !normal.empty()) normal.resize(normal.rfind('/'));
+    if (name.empty() || name == "." || name == "..") continue;
+    normal += '/';
+    normal += name;
+  }
+  return normal.empty() ? "/" : normal;
 }
 
 std::optional<std::string> objection_to_local_place(std::string_view path) {
@@ -61,7 +74,8 @@ bool Places::is_inside(std::string_view path) const {
 }
 
 bool Places::is_untied(std::string_view path) const {
-  for (const std::filesystem::path& name : std::filesystem::path(path)) {
+  while (!path.empty()) {
+    const std::string name(take_name(path));
     const auto matches = [&](const std::string& pattern) {
       return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
     };
@@ -93,14 +107,15 @@ std::vector<std::string> Places::seeming_shared_in(std::span<const std::string> 
                                                    std::string_view directory) const {
   constexpr std::size_t few = 8, most = 16, longest = 512;
   std::vector<std::string> paths;
-  std::set<std::string> folders;
+  std::set<std::string_view> folders;
+  const std::string start = std::string(directory) + (directory.ends_with('/') ? "" : "/");
   const auto consider = [&](std::string_view word) {
     const bool is_number = word.find_first_not_of("0123456789") == std::string_view::npos;
     if (is_number || word.starts_with('-') || word.size() > longest || paths.size() == most) return;
-    const std::filesystem::path path = std::filesystem::path(directory) / word;
-    const bool is_new_folder = folders.insert(path.parent_path()).second;
-    if ((is_new_folder || paths.size() < few) && !(word.starts_with('/') && is_local(normal_path(word))))
-      paths.push_back(path);
+    if (is_local(normal_path(word))) return;
+    const bool is_new_folder = folders.insert(word.substr(0, word.rfind('/') + 1)).second;
+    if (is_new_folder || paths.size() < few)
+      paths.push_back(word.starts_with('/') ? std::string(word) : start + std::string(word));
   };
   for (const std::string_view argument : arguments) {
     const std::string_view value = argument.substr(argument.find('=') + 1);  // All of it, if there is no '='.

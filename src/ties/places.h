@@ -9,7 +9,7 @@
 
 namespace vproc::ties {
 
-// Without ".", ".." or a final slash.
+// Without ".", ".." or a final slash. A relative path is left as it is.
 std::string normal_path(std::string_view path);
 
 // What is wrong with a setting's normal path, if anything: the end of a sentence that begins with its name.

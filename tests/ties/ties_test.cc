@@ -57,6 +57,56 @@ TEST(Ties, FreeCommandsGoHomeForAnOlderFile) {
   });
 }
 
+// Were the open files looked at for each folder, this would keep a daemon busy for many minutes.
+TEST(Ties, AMissingCommandIsNotSoughtAtHomeOnceForEachLocalFolderOfItsPath) {
+  on_four_machines(1, [](ShellCluster& farm) {
+    farm.start(R"(d=./; while [ ${#d} -lt 2000 ]; do d=$d$d; done
+      for fd in 3 4 5 6 7 8 9; do eval "exec $fd>/local/$d/f"; done
+      p=/local:; while [ ${#p} -lt 6000000 ]; do p=$p$p; done
+      PATH=$p; /missing; echo $?)");
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, "127\n");
+  });
+}
+
+// Finds no ties, but gives its last word only when the test says so.
+struct SlowKeeper final : TieKeeper {
+  void note(Vproc&, TieNews) override {}
+  void seek(Vproc&, const Sought&, std::function<void(bool)> done) override { done(false); }
+  void watch() override {}
+  void check(Vproc&, Verdict done) override { done({}); }
+  void release(Vproc& process, Verdict done) override {
+    Kernel::change_ties(process).unfollowed.clear();
+    last_word = std::move(done);
+  }
+  void bequeath(Vproc&, std::function<void()> done) override { done(); }
+  void hurry(Pid, std::function<void()> told) override { told(); }
+
+  Verdict last_word;
+};
+
+TEST(Ties, AClientThatComesBackWhileTheyAreReleasedPutsTheMoveOff) {
+  SlowKeeper keeper;
+  ShellCluster farm({.nodes = 3, .balancing = false});
+  Cluster& cluster = farm.cluster();
+  farm.start("echo set; sleep 1; read x; whereami");
+  ASSERT_TRUE(await_output(farm, "set\n"));
+  farm.stop_client(5s);
+  cluster.run_for(2s);
+  cluster.on(NodeId{1}, [&](Node& node) {
+    Kernel& kernel = node.kernel();
+    kernel.hooks().ties = &keeper;
+    Kernel::change_ties(*kernel.find(leader_of(farm.job()))).unfollowed = {"/shared/scene"};
+    kernel.migrate(root_uid, leader_of(farm.job()), NodeId{2}, [](const MoveResult&) {});
+  });
+  ASSERT_TRUE(cluster.run_until([&] { return keeper.last_word != nullptr; }, 1s));
+  farm.reconnect(NodeId{1});
+  cluster.run_for(100ms);
+  cluster.on(NodeId{1}, [&](Node&) { keeper.last_word({}); });
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "set\n2\n");
+}
+
 TEST(Bringing, ReachesAParentThatKeepsMoving) {
   on_four_machines(20, [](ShellCluster& farm) {
     farm.start(leave + R"(for n in 2 3 5 7; do (leave $n f$n) & done; wait

@@ -75,8 +75,15 @@ void go_to_arguments(Process& process, std::span<const Text> words) {
 }
 
 void go_to_folders(Process& process, std::string_view search_path) {
+  const ties::Locality* locality = process.services.options.locality;
+  if (locality == nullptr) return;
+  // All such folders lead to the same machine.
+  const std::vector<std::string_view> folders = split(search_path, ':');
+  const auto tying = std::ranges::find_if(
+      folders, [&](std::string_view folder) { return locality->places().ties(ties::normal_path(folder)); });
+  if (tying == folders.end()) return;
   try {
-    for (const std::string_view folder : split(search_path, ':')) go_to(process, folder);
+    go_to(process, *tying);
   } catch (const Suspended&) {
     process.forget_answers();
     throw;

@@ -178,7 +178,12 @@ void Moves::advance(Resident& process) {
     return copy_ahead(process);
   if (!move.heeds_ties || !process.has_ties()) return send_image(process);
   move.step = Move::Step::releasing;
-  hooks_.ties->release(process, unless_tied(process.pv.pid, std::bind_front(&Moves::send_image, this)));
+  const auto released = [this, to = move.to.node](Resident& frozen) {
+    // A call that had stalled is in flight again if its client has come back meanwhile.
+    if (frozen.pproc->freeze(to).state == Pproc::Freeze::State::not_yet) return postpone(frozen);
+    send_image(frozen);
+  };
+  hooks_.ties->release(process, unless_tied(process.pv.pid, released));
 }
 
 void Moves::send_image(Resident& process) {
