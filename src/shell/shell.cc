@@ -106,7 +106,11 @@ bool Shell::is_held_up() const {
          (scratch->io.holds_up() || (!scratch->effects.empty() && scratch->effects.front().io.holds_up()));
 }
 
-void Shell::look_around() { note_surroundings(state_, *self_, services_); }
+// One listing looks at every shell of the node in a single turn, so a costly one shows what was last noted.
+void Shell::look_around() {
+  if (has_small_surroundings(state_, awaits_room()))
+    note_surroundings(state_, *self_, services_, awaits_room());
+}
 
 bool Shell::finish() {
   if (is_held_up()) {
@@ -131,7 +135,7 @@ bool Shell::finish() {
 }
 
 Pproc::Freeze Shell::freeze(NodeId /*to*/) {
-  look_around();
+  note_surroundings(state_, *self_, services_, awaits_room());
   return {is_held_up() ? Freeze::State::not_yet : Freeze::State::frozen};
 }
 

@@ -140,8 +140,6 @@ void Waiter::fail(std::string_view reason, int status) {
   self_->exec(speaker(services_, std::move(state_), message, status));
 }
 
-void Waiter::look_around() { note_surroundings(state_, *self_, services_, /*awaits_room=*/true); }
-
 bool Waiter::finish() {
   place_.leave();
   return Shell::finish();

@@ -18,12 +18,12 @@ class Waiter : public Shell {
   bool is_handling_signals() const override { return false; }
   void stop() override { place_.leave(); }
   void on_parent_moved() override { self_->wake(); }
-  void look_around() override;
   bool finish() override;
   Freeze freeze(NodeId to) override;
   void save(Writer& image, NodeId to) override;
 
  protected:
+  bool awaits_room() const override { return true; }
   std::string command_words() const;
   // False if it has failed instead, for want of memory.
   bool settle_in();

@@ -71,7 +71,7 @@ TEST(Ties, AMissingCommandIsNotSoughtAtHomeOnceForEachLocalFolderOfItsPath) {
 
 // Finds no ties, but gives its last word only when the test says so.
 struct SlowKeeper final : TieKeeper {
-  void note(Vproc&, TieNews) override {}
+  void note(Vproc&, TieNews) override { ++notes; }
   void seek(Vproc&, const Sought&, std::function<void(bool)> done) override { done(false); }
   void watch() override {}
   void check(Vproc&, Verdict done) override { done({}); }
@@ -83,6 +83,7 @@ struct SlowKeeper final : TieKeeper {
   void hurry(Pid, std::function<void()> told) override { told(); }
 
   Verdict last_word;
+  int notes = 0;
 };
 
 TEST(Ties, AClientThatComesBackWhileTheyAreReleasedPutsTheMoveOff) {
@@ -105,6 +106,26 @@ TEST(Ties, AClientThatComesBackWhileTheyAreReleasedPutsTheMoveOff) {
   cluster.on(NodeId{1}, [&](Node&) { keeper.last_word({}); });
   expect_clean_end(farm);
   EXPECT_EQ(farm.devices.output, "set\n2\n");
+}
+
+TEST(Ties, AListingLooksOnlyAtShellsThatCostLittleToLookAt) {
+  for (const int length : {2, 2000}) {
+    SlowKeeper keeper;
+    ShellCluster farm({.nodes = 3}, {}, ShellCluster::Machines::separate);
+    farm.start(fmt::format("exec 3>/local/{0} 4>/local/{0}; echo set; sleep 9; :", std::string(length, 'a')));
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    farm.cluster().run_for(1s);
+    bool is_listed = false;
+    farm.cluster().on(NodeId{1}, [&](Node& node) {
+      node.kernel().hooks().ties = &keeper;
+      node.kernel().list(Scope::cluster(), 5s, false, [&](const Result<Listing>& listing) {
+        EXPECT_TRUE(listing->rows.at(0).why.starts_with("it has /local/aa")) << listing->rows.at(0).why;
+        is_listed = true;
+      });
+    });
+    ASSERT_TRUE(farm.cluster().run_until([&] { return is_listed; }, 1s));
+    EXPECT_EQ(keeper.notes > 0, length == 2);
+  }
 }
 
 TEST(Bringing, ReachesAParentThatKeepsMoving) {

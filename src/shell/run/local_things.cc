@@ -23,6 +23,20 @@ void add(Surroundings& seen, const Services& services, const Stream& stream) {
   }
 }
 
+// Whether `accept` is true of each stream that the shell holds.
+template <class Accept>
+bool all_streams(const State& state, Accept accept) {
+  if (!std::ranges::all_of(state.descriptors.entries(), accept, &Descriptors::Entry::stream)) return false;
+  for (const auto& frame : state.frames) {
+    const auto* scope = std::get_if<Scope>(&frame);
+    if (scope != nullptr && !std::ranges::all_of(scope->descriptors, accept, &Scope::Replaced::stream))
+      return false;
+  }
+  const Scratch* scratch = state.scratch.get();
+  return scratch == nullptr || !state.started ||
+         std::ranges::all_of(scratch->answers, accept, &Answer::stream);
+}
+
 // A job's first process may be sent away before it has run.
 void add_command_line(Surroundings& seen, const ties::Places& places, const State& state) {
   if (places.ties(state.settings->directory)) seen.directory = state.settings->directory;
@@ -123,6 +137,22 @@ void note_program(Process& process, Vproc& self, std::span<const Text> operands,
   self.note(std::move(program));
 }
 
+bool has_small_surroundings(const State& state, bool awaits_room) {
+  constexpr std::size_t most_bytes = 2 << 10, bytes_per_item = 8;
+  std::size_t bytes = 0;
+  const auto fits = [&](std::string_view text) {
+    bytes += text.size() + bytes_per_item;
+    return bytes <= most_bytes;
+  };
+  if (!state.started && !fits(state.settings->directory)) return false;
+  if ((awaits_room || !state.started) && !std::ranges::all_of(state.arguments.list(), fits, &Text::view))
+    return false;
+  if (const Scratch* scratch = state.scratch.get();
+      scratch != nullptr && !fits(scratch->io.path_being_opened()))
+    return false;
+  return all_streams(state, [&](const Stream& stream) { return fits(Streams::path_of(stream)); });
+}
+
 void note_surroundings(const State& state, Vproc& self, Services& services, bool awaits_room) {
   if (services.options.locality == nullptr) return;
   const Ties* known = Kernel::ties_of(self);
@@ -133,16 +163,11 @@ void note_surroundings(const State& state, Vproc& self, Services& services, bool
     seen.given = services.options.locality->places().named_in(
         std::vector<std::string>(operands.begin(), operands.end()));
   }
-  for (const Descriptors::Entry& entry : state.descriptors.entries()) add(seen, services, entry.stream);
-  for (const auto& frame : state.frames) {
-    if (const auto* scope = std::get_if<Scope>(&frame)) {
-      for (const Scope::Replaced& replaced : scope->descriptors) add(seen, services, replaced.stream);
-    }
-  }
+  all_streams(state, [&](const Stream& stream) {
+    add(seen, services, stream);
+    return true;
+  });
   if (const Scratch* scratch = state.scratch.get()) {
-    for (const Answer& answer : scratch->answers) {
-      if (state.started) add(seen, services, answer.stream);
-    }
     const std::string opening = ties::normal_path(scratch->io.path_being_opened());
     if (state.started && services.options.locality->places().ties(opening))
       seen.open.push_back({Thing::Kind::file, opening});

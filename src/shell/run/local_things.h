@@ -21,6 +21,8 @@ void note_opened(Process& process, std::string_view path, int flags, const Answe
 void note_program(Process& process, Vproc& self, std::span<const Text> operands, bool is_shell);
 // A shell that `awaits_room` has the command that it is to run as its arguments.
 void note_surroundings(const State& state, Vproc& self, Services& services, bool awaits_room = false);
+// Whether noting them takes only microseconds.
+bool has_small_surroundings(const State& state, bool awaits_room);
 
 // Before a fork or an exec. A shell with no record of ties has opened nothing that could have been closed.
 inline void refresh_ties(Process& process) {
