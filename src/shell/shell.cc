@@ -135,7 +135,16 @@ bool Shell::finish() {
 }
 
 Pproc::Freeze Shell::freeze(NodeId /*to*/) {
-  note_surroundings(state_, *self_, services_, awaits_room());
+  if (has_small_surroundings(state_, awaits_room())) {
+    note_surroundings(state_, *self_, services_, awaits_room());
+  } else if (long_look_ == LongLook::none) {
+    // Many moves may begin in one turn, so a costly look waits for a slice of the shell's own.
+    long_look_ = LongLook::due;
+    self_->wake();
+    return {Freeze::State::not_yet};
+  } else if (std::exchange(long_look_, LongLook::taken) == LongLook::due) {
+    note_surroundings(state_, *self_, services_, awaits_room());
+  }
   return {is_held_up() ? Freeze::State::not_yet : Freeze::State::frozen};
 }
 

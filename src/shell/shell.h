@@ -21,6 +21,7 @@ class Shell : public Pproc {
   void look_around() override;
   bool finish() override;
   Freeze freeze(NodeId to) override;
+  void thaw() override { long_look_ = LongLook::none; }
   bool takes_long_steps() const override;
   void save(Writer& image, NodeId to) override;
 
@@ -34,6 +35,8 @@ class Shell : public Pproc {
   State state_;
 
  private:
+  enum class LongLook : std::uint8_t { none, due, taken };  // At its surroundings, for the move under way.
+
   bool is_due_for_weighing() const;
   void fail_for_memory(Process& process);
   bool is_held_up() const;
@@ -49,6 +52,7 @@ class Shell : public Pproc {
     of_user
   } excess_ = Excess::none;    // Not yet reported.
   std::uint8_t warnings_ = 0;  // How many times in a row an interactive shell has grown beyond a limit.
+  LongLook long_look_ = LongLook::none;
   bool has_taken_long_step_ = false;  // In its last slice.
   bool is_waiting_ = false;           // For something that may take any time.
 };

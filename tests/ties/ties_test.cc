@@ -1,5 +1,6 @@
 // Ties on simulated machines, each with two nodes and a /local of its own, under moves and failures.
 #include "streams/scripts.h"
+#include "vproc/process/resident.h"
 
 namespace vproc::sim {
 namespace {
@@ -126,6 +127,22 @@ TEST(Ties, AListingLooksOnlyAtShellsThatCostLittleToLookAt) {
     ASSERT_TRUE(farm.cluster().run_until([&] { return is_listed; }, 1s));
     EXPECT_EQ(keeper.notes > 0, length == 2);
   }
+}
+
+TEST(Ties, AShellThatCostsMuchToLookAtIsFrozenInItsOwnSliceAndStillMoves) {
+  on_four_machines(2, [](ShellCluster& farm) {
+    farm.start(fmt::format("exec 3>/tmp/{0} 4>/tmp/{0}; echo set; sleep 9; migrate 5; whereami",
+                           std::string(2000, 'a')));
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    farm.cluster().run_for(1s);
+    farm.cluster().on(NodeId{1}, [&](Node& node) {
+      Pproc& shell = *static_cast<Resident*>(node.kernel().find(leader_of(farm.job())))->pproc;
+      EXPECT_EQ(shell.freeze(NodeId{5}).state, Pproc::Freeze::State::not_yet);
+      shell.thaw();
+    });
+    expect_clean_end(farm);
+    EXPECT_EQ(farm.devices.output, "set\n5\n");
+  });
 }
 
 TEST(Bringing, ReachesAParentThatKeepsMoving) {
