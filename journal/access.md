@@ -66,7 +66,7 @@ Each daemon was held to 3 GiB. No way to root, or to another user's job, was fou
 | Attack | What happened | Mend |
 |---|---|---|
 | A parent of 3,000 turns `PR_SET_CHILD_SUBREAPER` on and off in a loop | Each turn sent a message to every child, and nothing awaited them. The daemon ran out of memory in under 4 s | Descendants are told once, and children born later inherit the name whether or not the duty is on |
-| 1,000 children of a stopped shell keep stopping and continuing | SIGCHLD ignored the limits on a queue of signals. The daemon grew by 10 MiB a second | When the queue is full, a SIGCHLD merges with one that is in it |
+| 1,000 children of a stopped shell keep stopping and continuing | SIGCHLD ignored the limits on a queue of signals. The daemon grew by 10 MiB a second | When the queue is full, a SIGCHLD that comes with no zombie merges with one that is in it. Merging all of them broke the simulator's promise of one for each exit |
 | `/bin/true` with 131,072 arguments, in a folder 1,024 deep | The folder was taken apart for each argument. The node was declared dead | Paths are strings, and one is built only if it is kept |
 | A missing command, with `/tmp` 262,144 times in `PATH` and seven deep files open | The open files were looked at for each folder. The node was declared dead | Only the first local folder counts, since all lead to one machine |
 | `vp ps`, beside 200 waiting needs with a megabyte of arguments each | A listing looked at all their arguments in one turn. The bystander got no answer in 5 s | A listing looks only at shells with under 2 KiB of paths, and shows what was last noted of the others |
@@ -77,8 +77,8 @@ Telling descendants only once does not bound a line of nested subreapers, each o
 
 Four of these have one cause: work whose size a script chooses was done outside its fuel, or outside its slice. The fuzzers miss that, since their inputs are short and the cost is a product of two long things.
 
-**What held.** About 1,500 jobs of a program that calls `fork`, `CLONE_PARENT`, `prctl`, `setsid`, `setpgid`, pidfds, signals and `exec` at random, half of them also with pipes, socket pairs, locks, `pread`, `splice` and a client that is stopped,
-broke no invariant under 27,000 moves. Three writers on 1,500 unread pipes cost a daemon under 5 MiB. Sixty programs that kept executing with 1.8 MB of local paths delayed the bystander by under 0.2 s.
+**What held.** About 1,800 jobs of a program that calls `fork`, `CLONE_PARENT`, `prctl`, `setsid`, `setpgid`, pidfds, signals and `exec` at random, half of them also with pipes, socket pairs, locks, `pread`, `splice` and a client that is stopped,
+broke no invariant under 40,000 moves. Three writers on 1,500 unread pipes cost a daemon under 5 MiB. Sixty programs that kept executing with 1.8 MB of local paths delayed the bystander by under 0.2 s.
 An agent's messages, the calls on distant files and the script that a client sends were only read: no forged message was sent beyond those of `tests/agent/liar_test.cc` and the client fuzzer.
 
 **What is left.** One command with megabytes of deep local paths still makes a slice of some tenths of a second. A client may send a script of up to 8 MiB, which nobody is charged for until its job's first slice.

@@ -182,10 +182,12 @@ bool Children::withholds_news(Resident& parent) const {
 }
 
 // A child cannot be told that its parent's queue is full, so its SIGCHLD then merges with one that is
-// waiting.
+// waiting. Those that come with a zombie need not, since zombies are limited.
 void Children::tell_of_child(Resident& parent, const SignalInfo& signal) {
-  if ((parent.pending() & bit_of(SIGCHLD)) != 0 && !signals_.has_room(parent, SIGCHLD)) return;
-  if (withholds_news(parent) && parent.ensure_extras().withheld_signals.size() >= most_withheld) return;
+  if (!signal.child->is_final() || parent.pv.no_zombies) {
+    if ((parent.pending() & bit_of(SIGCHLD)) != 0 && !signals_.has_room(parent, SIGCHLD)) return;
+    if (withholds_news(parent) && parent.ensure_extras().withheld_signals.size() >= most_withheld) return;
+  }
   if (withholds_news(parent)) return parent.ensure_extras().withheld_signals.push_back(signal);
   tell_withheld(parent);
   signals_.deliver(parent, signal);
