@@ -29,7 +29,7 @@ class Job:
         self.calls, self.parent = {}, {}
         self.start = dict(history=(), input=("1", "2", "3"), dead=frozenset(), doomed=frozenset(), borrower=None,
                           arrived=frozenset(), reports=frozenset(), pipe=(), closed=False, creditors=frozenset(),
-                          is_exclusive=False, lost=False)
+                          is_exclusive=False)
         for head, body in (part.strip().split(":") for part in text.split("|")):
             p = head[0]
             self.calls[p] = [(call.split() + [None])[:2] for call in body.split(",") if call.strip()] + [("exit", None)]
@@ -42,9 +42,6 @@ class Job:
     def call(self, s, p):
         op, argument = self.calls[p][s["next", p]]
         return op, argument + s["knows", p] if op in ("say", "file", "put") else argument
-
-    def has_read(self, s, p):
-        return ["read", None] in self.calls[p][:s["next", p]]
 
     def readers(self, s):
         """The nodes that hold the input as a file. A process that is yet to be forked has it through its parent."""
@@ -140,11 +137,6 @@ def reference(job, crashed):
                 t = dict(s)
                 end(t, p, "node failure")
                 yield t
-            # It may have been given the file by a node that then died with the only knowledge of its offset.
-            if alive(s, p) and crashed and job.call(s, p)[0] == "read" and not job.has_read(s, p):
-                t = dict(s)
-                end(t, p, "lost input")
-                yield t
     return {history for history, _ in search(job.start, steps, deaths)[0]}
 
 
@@ -210,17 +202,15 @@ class Design:
         carries = op == "move" and self.without == "only an exit carries"
         if op in ("file", "signal", "kill", "move", "take", "close") and owed and self.without != f"{op} waits" and not carries:
             return False
-        is_sole_borrower = s["is_exclusive"] and s["borrower"] == s["node", p] and self.job.has_read(s, p)
-        if op == "move" and is_sole_borrower and self.without != "a reader leaves no loan behind":
+        is_sole_borrower = s["is_exclusive"] and s["borrower"] == s["node", p]
+        takes_file = ["read", None] in self.job.calls[p]
+        if op == "move" and is_sole_borrower and takes_file and self.without != "a late count precedes a move":
             return False
         if op == "exit":
             s["dying", p] = "ok" + s["knows", p]
             return True
         if op == "say":
             self.defer(s, p, "say", argument)
-        elif op == "read" and s["lost"]:
-            s["dying", p] = "lost input"
-            return True
         elif op in ("get", "read"):
             result = self.get(s, p, op)
         elif op == "put":
@@ -321,8 +311,6 @@ class Design:
             t["creditors"] -= {node}
             if s["borrower"] == node:
                 t["borrower"], t["is_exclusive"] = None, False
-                t["lost"] = s["is_exclusive"] and self.without not in ("a late count is not guessed",
-                                                                       "only a sole holder counts late")
                 t["input"] = () if self.without == "a dead node's loan is kept" else s["input"]
             yield t
 
@@ -353,8 +341,7 @@ DEPARTURES = {  # Each rule, and a job that goes wrong without it.
     "a dead node's loan is kept": "R@0: wait A, get, say r | A<R@1: get, pause",
     "targets take turns": "R@0: take, take, say r | A<R@1: put p, say a, put q",
     "credit is recalled": "R@0: take, close, signal A, wait A, say r | A<R@1: put p, pause, put q",
-    "a late count is not guessed": "R@0: wait A | A<R@1: read, read, file a, fork B, pause | B<A@1: move 2, read, say b",
-    "a reader leaves no loan behind": "R@0: wait A, say r | A<R@1: read, file a, move 2, read",
+    "a late count precedes a move": "R@0: wait A | A<R@1: read, read, fork B, pause | B<A@1: move 2, say b, read, say c",
     "only a sole holder counts late": "R@0: wait A, read, say r | A<R@1: read, read, file a, pause",
 }
 OTHERS = [  # The main job's shape; siblings; a loan that meets a fork, a move and a second reader.
@@ -362,6 +349,9 @@ OTHERS = [  # The main job's shape; siblings; a loan that meets a fork, a move a
     "S@0: wait R, file status | R<S@1: wait A, wait B, say r | A<R@2: say a | B<R@2: say b, move 3, say c",
     "R@0: wait A, get, say r | A<R@1: get, fork B, move 2, wait B, get, say a | B<A@1: get, file b",
     "R@0: wait A, wait B, get, say r | A<R@1: get, say a, get, file c | B<R@2: get, say b",
+    # A sole borrower's child leaves with the file; the borrower itself does.
+    "R@0: wait A | A<R@1: read, read, file a, fork B, pause | B<A@1: move 2, read, say b",
+    "R@0: wait A, say r | A<R@1: read, file a, move 2, read",
     # Two writers, one of which moves; a loop from a file to a pipe and the client.
     "R@0: take, take, take, say r | A<R@1: put a, put b, move 2, put c, say d | B<R@3: put e, put f",
     "R@0: take, take, close, wait A, say r | A<R@1: read, put a, read, put b, say c, move 2, read, put d",

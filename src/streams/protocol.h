@@ -36,6 +36,7 @@ struct Read {
   Until until = Until::any;
   std::uint32_t loan = 0;               // The home may lend up to this much of what follows.
   bool may_share_loan = false;          // Even if other nodes hold the end too.
+  bool must_share_loan = false;         // Another node may hold it, though the home may not have heard.
   bool takes_ahead = false;             // For an Intake. EBUSY if it may not.
   std::optional<RequestName> collects;  // Its bytes were read already: see Answer::kept_as.
 };
@@ -91,6 +92,7 @@ struct Deferred {
   std::string output;            // Or, at the end of an Intake, what was not read.
   std::uint64_t bytes_read = 0;  // Of that node's loan.
   bool ends_loan = false;
+  bool shares_loan = false;  // The count is now complete, and the node counts every later read.
 };
 struct Deliver {              // A stretch of the sender's backlog.
   std::uint64_t follows = 0;  // Unless 0, the `last` of the stretch before it, which is not yet acknowledged.

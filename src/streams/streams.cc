@@ -235,7 +235,12 @@ bool Streams::is_on_this_machine(const Stream& stream) const {
   return parts_->roster.is_on_this_machine(reference.address.home.node);
 }
 
-void Streams::save(Writer& image, const Stream& stream) const { Descriptions::save(image, stream); }
+void Streams::save(Writer& image, const Stream& stream) const {
+  if (stream != nullptr && as_plain(*stream) == nullptr)
+    parts_->loans.share(std::static_pointer_cast<Holding>(stream));
+  Descriptions::save(image, stream);
+}
+
 Stream Streams::restore_stream(Reader& image) { return parts_->descriptions.restore(image); }
 
 void Streams::save(Writer& image, const Descriptors& descriptors) const {

@@ -27,6 +27,9 @@ class Backlogs {
   virtual Standing standing(JobId job, Debt debt) const = 0;
   // Whether a stalled backlog has not even reached a gateway, so that later output could overtake it.
   virtual bool is_stranded(JobId job) const = 0;
+  // What must be safe before an image that has just been made of one of the job's processes may leave: the
+  // count of what this node has read, and not yet told, from streams that are in images.
+  virtual Debt debt_of_images(JobId job) const = 0;
   // For a debt that is not safe. Calls `changed` once, later, when it has become safe or has stalled.
   virtual void await(JobId job, Debt debt, std::function<void()> changed) = 0;
 

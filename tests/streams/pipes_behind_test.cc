@@ -176,6 +176,51 @@ TEST(PipesBehind, AFilesOnlyReaderReadsEachLineOnceThoughItsHomeDiesWhileItHasAL
   });
 }
 
+// The child has read nothing when it leaves node 5, by a move or by being placed. That node then dies.
+TEST(PipesBehind, AChildReadsOnAtTheRightOffsetThoughItsParentsNodeDiesWithALoan) {
+  for (const std::string leave : {"(migrate 3; child)", "for i in 1 2 3 4 5 6 7; do sleep 1 & done; "
+                                  "{ [ $(whereami) != 5 ] || migrate 3; child; } <&4 & wait"}) {
+    for_seeds(10, [&](const ClusterOptions& options) {
+      ShellCluster farm(options);
+      farm.disk.create("/tmp/list")->bytes = numbered("in", 2000);
+      farm.start("child() { echo go; sleep 20; read c; echo $c; }; "
+                 "(exec <list 4<&0; migrate 5; sleep 1; read a; read a; read a; " + leave + "; :); sleep 40");
+      ASSERT_TRUE(await_output(farm, "go\n"));
+      farm.cluster().crash(NodeId{5});
+      expect_clean_end(farm);
+      EXPECT_EQ(farm.devices.output, "go\nin 3\n") << leave;
+    });
+  }
+}
+
+// The parent reads on while its child leaves, so loans and counts are on their way at that moment.
+TEST(PipesBehind, AChildThatLeavesABusyReaderGoesOnAfterAllThatWasSeen) {
+  for_seeds(40, [](const ClusterOptions& options) {
+    ShellCluster farm(options);
+    farm.disk.create("/tmp/list")->bytes = numbered("in", 20000);
+    farm.start(fmt::format(R"((exec <list; migrate 5; sleep 1; exec 4<&0; while read -r x n; do echo "$x $n"
+        if [ $n = {} ]; then {{ migrate 3; echo go; sleep 20; read x n; echo next $n; }} <&4 & fi
+        sleep 0.0002; done); sleep 40)",
+                           farm.cluster().random().between(0, 60)));
+    ASSERT_TRUE(await_output(farm, "go\n"));
+    farm.cluster().run_for(farm.cluster().random().between(0ms, 3ms));
+    farm.cluster().crash(NodeId{5});
+    expect_clean_end(farm);
+    auto lines = by_writer(farm.devices.output);
+    const auto seen = std::ranges::count(lines["in"], '\n');
+    ASSERT_FALSE(lines["next"].empty());
+    EXPECT_GE(std::stoi(lines["next"].substr(5)), seen);
+    EXPECT_LE(std::stoi(lines["next"].substr(5)), seen + 1);
+  });
+}
+
+TEST(PipesBehind, ChildrenThatDoNotInheritTheListLeaveItsLoanAlone) {
+  ShellCluster farm({.nodes = 4});
+  farm.disk.create("/tmp/list")->bytes = numbered("in", 1000);
+  EXPECT_LT(requests_of(farm, "exec <list; migrate 2; sleep 1; while read -r x; do sleep 1 & echo $x; done; wait"), 100);
+  EXPECT_EQ(farm.devices.output, numbered("in", 1000));
+}
+
 TEST(PipesBehind, AReaderOfAnotherNodesFileSeesWhatItWritesThere) {
   ShellCluster farm({.nodes = 3});
   farm.disk.create("/tmp/list")->bytes = numbered("in", 400);

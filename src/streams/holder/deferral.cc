@@ -137,6 +137,8 @@ void Deferral::prepare_for_home(Call& call, Vproc& self) {
     const bool is_small = read->until == Until::newline || read->limit <= chunk_size / 4;
     read->loan = is_small && !reference.writable ? loans_.appetite(self.job().id, holding) : 0;
     read->may_share_loan = is_shell(self);
+    read->must_share_loan = holding->has_been_exported;
+    holding->has_asked_for_loan |= read->loan != 0;
   } else if (!reference.is_file && reference.writable && is_shell(self) &&
              holdings_.was_just_answered(*holding)) {
     holding->window = std::max<std::uint32_t>(holding->window, chunk_size);

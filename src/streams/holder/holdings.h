@@ -38,6 +38,10 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
   bool may_close = false;  // Its close has waited for the backlog, and no process has had it since.
   absl::btree_set<Ticket> unanswered;
 
+  // For an end that may be lent to this node.
+  bool has_asked_for_loan = false;
+  bool has_been_exported = false;  // It is in a process's image, so another node may hold it by now.
+
   // For a pipe's read end.
   std::unique_ptr<Assurance> assurance;
   bool is_in_mid_write = false;  // Its last read may have taken only part of a write that must stay whole.

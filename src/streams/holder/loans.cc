@@ -49,9 +49,24 @@ std::uint32_t Loans::appetite(JobId job, const Source& source) {
 
 void Loans::accept(JobId job, const Source& source, std::string_view bytes, bool is_exclusive) {
   Reader& reader = readers_[key_of(job, source)];
+  is_exclusive = is_exclusive && !source->has_been_exported;
   reader = {.has_loan = true, .source = source, .is_exclusive = is_exclusive, .since = timers_.now()};
   reader.bytes.push(bytes);
   timer_.set_within(loan_life);
+}
+
+void Loans::share(const Source& source) {
+  if (std::exchange(source->has_been_exported, true) || !source->has_asked_for_loan) return;
+  const JobId job = source->reference.job;
+  std::uint64_t untold = 0;
+  if (has_loan(job, source) && !is_shared(job, source)) {
+    Reader& loan = readers_.at(key_of(job, source));
+    loan.is_exclusive = false;
+    untold = loan.taken;
+  } else if (source->unanswered.empty() && queues_.end_of(job) == 0) {
+    return;  // No loan is on its way here, and no count is on its way back.
+  }
+  queues_.share_loan(job, source, untold);
 }
 
 Debt Loans::end(const Key& key) {

@@ -27,6 +27,10 @@ class Loans {
   std::uint32_t appetite(JobId job, const Source& source);
   void accept(JobId job, const Source& source, std::string_view bytes, bool is_exclusive);
 
+  // For an end that is being put in a process's image. This node will not be its only holder, though its home
+  // may not hear so for a while. So what has been read is told now, and every later read is counted.
+  void share(const Source& source);
+
   // Each gives the debt that a process has until the home knows, or 0 if there was no such loan.
   Debt end(JobId job, const Source& source) { return end(key_of(job, source)); }
   Debt end_all_read_by(JobId job, Pid reader);

@@ -160,6 +160,18 @@ Debt Queues::end_loan(JobId job, const Target& target, std::uint64_t untold) {
   return entry.place;
 }
 
+void Queues::share_loan(JobId job, const Target& target, std::uint64_t untold) {
+  Entry& entry = open_entry(job, {}, target, std::nullopt);
+  entry.call.bytes_read += untold;
+  entry.call.shares_loan = true;
+  queues_.at(job)->of_images = entry.place;
+}
+
+Debt Queues::debt_of_images(JobId job) const {
+  const Queue* queue = find(job);
+  return queue == nullptr ? 0 : queue->of_images;
+}
+
 Debt Queues::give_back(JobId job, const Target& target, std::string_view unread) {
   Deferred call{.name = {roster_.self(), last_place_ + 1}, .output = std::string(unread), .ends_loan = true};
   return append(job, queue_for(job), {}, target, std::move(call)).place;

@@ -34,6 +34,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
   Debt add_output(JobId job, Pid writer, const Target& target, Channel channel, std::string_view bytes);
   Debt add_reading(JobId job, Pid reader, const Target& target, std::uint64_t count);
   Debt end_loan(JobId job, const Target& target, std::uint64_t untold);
+  void share_loan(JobId job, const Target& target, std::uint64_t untold);  // It is the debt of images.
   Debt give_back(JobId job, const Target& target, std::string_view unread);  // At the end of an intake.
   void share_among_programs(JobId job, Debt debt) { queues_.at(job)->of_programs = debt; }
   absl::btree_set<End> ends_that_no_process_holds() const;  // Only calls in a backlog keep them open.
@@ -48,6 +49,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
 
   Standing standing(JobId job, Debt debt) const override;
   bool is_stranded(JobId job) const override;
+  Debt debt_of_images(JobId job) const override;
   void await(JobId job, Debt debt, std::function<void()> changed) override;
   bool can_carry(JobId job, Debt debt, Pid child, Pid parent) const override;
   void bequeath(JobId job, Pid child, Pid parent) override;
@@ -72,7 +74,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
     std::size_t bytes = 0;                   // Of the others.
     std::size_t carried_bytes = 0;           // Of those. They were written under other nodes' credit.
     Debt sent = 0, sealed = 0, stalled = 0;  // An entry that has been sent or copied must not grow.
-    Debt of_programs = 0;
+    Debt of_programs = 0, of_images = 0;
     bool is_flush_due = false;
     bool is_output_closed = false;  // The client can write no more.
     bool is_stranded = false;

@@ -22,6 +22,8 @@ Account::Effect Account::enter(Incarnation from, const Deliver& delivery) {
     const std::uint64_t count = std::min(call.bytes_read, loan->left);
     loan->left -= count;
     effect.bytes_read += count;
+    const bool is_intake = loan->taken.has_value();
+    if (call.shares_loan && !is_intake) loan->is_exclusive = false;
     if (call.ends_loan) loan.reset();
   }
   return effect;

@@ -16,6 +16,10 @@ std::string_view part_to_lend(std::string_view following, const Read& read) {
   return read.until == Until::newline ? part.substr(0, part.rfind('\n') + 1) : part;
 }
 
+bool is_loan_exclusive(const Home& home, const Read& read) {
+  return home.holders.in.size() == 1 && !read.must_share_loan;
+}
+
 }  // namespace
 
 void Homes::deliver_to_pipe(Home& pipe, Incarnation from, const Request& request) {
@@ -72,7 +76,7 @@ void Homes::recall_credit(Home& pipe) {
 // A real program cannot be made to wait for the count of each read, so it borrows only what is its node's
 // alone.
 bool Homes::may_lend(const Home& home, Incarnation to, const Read& read) const {
-  const bool is_exclusive = home.holders.in.size() == 1;
+  const bool is_exclusive = is_loan_exclusive(home, read);
   if (read.loan == 0 || to == roster_.self() || home.account.loan || !(is_exclusive || read.may_share_loan))
     return false;
   if (!home.open) return !home.in_kernel || !home.in_kernel->has_real_reader;
@@ -95,11 +99,12 @@ bool Homes::admit_intake(Home& pipe, Incarnation to, const Request& request) {
   return true;
 }
 
-void Homes::lend(Home& home, const RequestName& name, std::string_view bytes, Answer& answer) {
+void Homes::lend(Home& home, const RequestName& name, const Read& read, std::string_view following, Answer& answer) {
+  const std::string_view bytes = part_to_lend(following, read);
   if (bytes.empty()) return;
   RARE("streams: a home lends");
   answer.loan = bytes;
-  answer.is_loan_exclusive = home.holders.in.size() == 1;
+  answer.is_loan_exclusive = is_loan_exclusive(home, read);
   home.account.loan = {name, bytes.size(), answer.is_loan_exclusive};
 }
 
@@ -108,7 +113,7 @@ void Homes::lend_from_pipe(Home& pipe, Incarnation to, const Request& request, A
   const auto* read = std::get_if<Read>(&request.operation);
   if (read == nullptr || answer.data.empty() || !may_lend(pipe, to, *read)) return;
   if (std::exchange(pipe.is_contended, false)) return;
-  lend(pipe, {to, request.ticket}, part_to_lend(pipe.bytes.view(), *read), answer);
+  lend(pipe, {to, request.ticket}, *read, pipe.bytes.view(), answer);
 }
 
 // The block is read and put back at once, so the file's offset and its record are always the true ones.
@@ -128,7 +133,7 @@ void Homes::read_and_lend(const std::shared_ptr<Home>& home, const RequestName& 
       if (still_open == nullptr) return;
       if (!offset) answer = {.error = offset.error()};
       if (offset && still_open->is_held_by(name.node) && may_lend(*still_open, name.node, read))
-        lend(*still_open, name, part_to_lend(following.view(), read), answer);
+        lend(*still_open, name, read, following.view(), answer);
       still_open->open->is_fetching = false;
       give(std::move(answer));
       resume(*still_open);
@@ -155,9 +160,8 @@ void Homes::deliver_to_file(const std::shared_ptr<Home>& home, Incarnation from,
   });
 }
 
-// The next reader goes on from the borrower's last count. But a borrower that was alone has not been giving
-// any, and a node that got the end from it since then cannot know where to go on. False if that has ended
-// the stream.
+// The next reader goes on from the borrower's last count. But nobody can know where to go on after an intake,
+// or if the end left a sole borrower whose count had stalled. False if that has ended the stream.
 bool Homes::end_loan_of_dead_borrower(Home& home) {
   if (!home.account.loan || roster_.is_alive(home.account.loan->read.node)) return true;
   const bool was_exclusive = std::exchange(home.account.loan, std::nullopt)->is_exclusive;

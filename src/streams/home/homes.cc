@@ -175,7 +175,7 @@ bool Homes::waits_for_warnings(Home& pipe, Incarnation from, const Request& requ
     return false;
   }
   const auto is_count = [](const Deferred& call) {
-    return call.output.empty() && (call.bytes_read != 0 || call.ends_loan);
+    return call.output.empty() && (call.bytes_read != 0 || call.ends_loan || call.shares_loan);
   };
   const auto* delivery = std::get_if<Deliver>(&request.operation);
   const bool exposes = std::holds_alternative<Write>(request.operation) ||

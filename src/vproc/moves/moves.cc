@@ -195,6 +195,7 @@ void Moves::send_image(Resident& process) {
   std::string image;
   Writer out(image);
   process.pproc->save(out, to);
+  if (move.step != Move::Step::copying && debts_.holds_up_image(process)) return postpone(process);
   move.image = process.charge_for_image(image.size());
   if (!large_images_.is_large(image)) return post_image(process, image);
   // The process outlasts the sending, since `undo` cancels that.

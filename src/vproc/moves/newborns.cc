@@ -166,6 +166,7 @@ void Newborns::send(NodeId to, const Batch& batch) {
     if (charge.has_account()) charges.push_back(std::move(charge));
   }
   if (saved.empty()) return;
+  if (put_off_for_debt(to, batch, saved)) return;
   if (!large_images_.is_large(images))
     return depart(destination, {.images = images}, saved, std::move(charges));
 
@@ -178,6 +179,20 @@ void Newborns::send(NodeId to, const Batch& batch) {
       large_images_.send(destination, std::move(images), std::bind_front(&Newborns::conclude, this));
   shipments_.emplace(number, std::move(shipment));
   watch_.set_within(watch_interval);
+}
+
+// Images share their parts, so either all of the saved children wait, or none.
+bool Newborns::put_off_for_debt(NodeId to, const Batch& batch, const std::vector<Resident*>& saved) {
+  bool must_wait = false;
+  for (Resident* child : saved) must_wait |= debts_.holds_up_image(*child);
+  if (!must_wait) return false;
+  for (const auto& [child, birth] : batch) {
+    if (std::ranges::count(saved, child) == 0) continue;
+    child->pproc->thaw();
+    waiting_.push_back({child->pv.pid, birth, to});
+  }
+  has_news_ = true;
+  return true;
 }
 
 void Newborns::depart(Incarnation to, move::Commit commit, const std::vector<Resident*>& children,

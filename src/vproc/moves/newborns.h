@@ -75,6 +75,7 @@ class Newborns {
   bool can_leave(const Resident& child, NodeId to) const;
   bool is_hopeless(const NodeSet& origins) const;
   void send(NodeId to, const Batch& batch);
+  bool put_off_for_debt(NodeId to, const Batch& batch, const std::vector<Resident*>& saved);
   void depart(Incarnation to, move::Commit commit, const std::vector<Resident*>& children,
               std::vector<Charge> charges);
   void conclude(LargeImages::Number number);

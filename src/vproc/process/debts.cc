@@ -28,6 +28,13 @@ bool Debts::await(Resident& process, IfStalled if_stalled) {
   return true;
 }
 
+bool Debts::holds_up_image(Resident& saved) const {
+  const Debt debt = hooks_.backlogs == nullptr ? 0 : backlogs().debt_of_images(saved.pv.job);
+  if (may_go_on(saved.pv.job, debt, IfStalled::pass)) return false;
+  saved.add_debt(debt);
+  return true;
+}
+
 void Debts::after(JobId job, Debt debt, IfStalled if_stalled, std::function<void()> then) {
   if (may_go_on(job, debt, if_stalled)) return then();
   backlogs().await(job, debt, [=, this, then = std::move(then)] { after(job, debt, if_stalled, then); });
