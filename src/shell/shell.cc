@@ -106,6 +106,25 @@ bool Shell::is_held_up() const {
          (scratch->io.holds_up() || (!scratch->effects.empty() && scratch->effects.front().io.holds_up()));
 }
 
+bool Shell::has_output_in_flight() const {
+  const Scratch* scratch = state_.scratch.get();
+  return scratch != nullptr && (scratch->io.holds_up_stop() ||
+                                (!scratch->effects.empty() && scratch->effects.front().io.holds_up_stop()));
+}
+
+void Shell::once_stopped(std::function<void()> then) {
+  if (!has_output_in_flight()) return then();
+  once_stopped_ = std::make_unique<std::function<void()>>(std::move(then));
+}
+
+void Shell::on_woken_while_stopped() {
+  if (!has_output_in_flight()) end_stopping();
+}
+
+void Shell::end_stopping() {
+  if (const auto then = std::move(once_stopped_)) (*then)();
+}
+
 // One listing looks at every shell of the node in a single turn, so a costly one shows what was last noted.
 void Shell::look_around() {
   if (has_small_surroundings(state_, awaits_room()))
@@ -135,6 +154,7 @@ bool Shell::finish() {
 }
 
 Pproc::Freeze Shell::freeze(NodeId /*to*/) {
+  if (!has_output_in_flight()) end_stopping();
   if (has_small_surroundings(state_, awaits_room())) {
     note_surroundings(state_, *self_, services_, awaits_room());
   } else if (long_look_ == LongLook::none) {

@@ -18,6 +18,9 @@ class Shell : public Pproc {
   void run() override;
   bool is_handling_signals() const override;
   void stop() override { state_.waits_through_stops = true; }
+  void resume() override { end_stopping(); }
+  void once_stopped(std::function<void()> then) override;
+  void on_woken_while_stopped() override;
   void look_around() override;
   bool finish() override;
   Freeze freeze(NodeId to) override;
@@ -40,8 +43,11 @@ class Shell : public Pproc {
   bool is_due_for_weighing() const;
   void fail_for_memory(Process& process);
   bool is_held_up() const;
+  bool has_output_in_flight() const;
+  void end_stopping();
   void restore_in_place();
 
+  std::unique_ptr<std::function<void()>> once_stopped_;
   Charge charge_;  // For what it holds alone.
   // A new shell is weighed after its first slice, since it may hold what its parent has let go of.
   std::uint32_t unweighed_fuel_ = 1U << 30;

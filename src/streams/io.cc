@@ -118,6 +118,10 @@ bool Io::holds_up() const {
   return in_flight() && !is_waiting() && !call_->stalled && call_->patience != Call::Patience::over;
 }
 
+bool Io::holds_up_stop() const {
+  return holds_up() && footprint() != 0 && stream()->kind() != Description::Kind::file;
+}
+
 bool Io::is_waiting() const {
   return call_ != nullptr && call_->task.stage == Task::Stage::blocked && call_->is_linked();
 }

@@ -90,6 +90,8 @@ class Io {
   // In flight, and not to a client that has fallen silent. While true, Pproc::freeze and Pproc::finish must
   // say "not yet". The process is woken when it changes.
   bool holds_up() const;
+  // A write that holds up, other than to a file, whose disk may hang. The report of a stop waits for it.
+  bool holds_up_stop() const;
   bool is_stalled() const { return in_flight() && !holds_up(); }
   bool is_waiting() const;  // For data or room, and it has not been woken since.
   // While true, a Vproc call that it made for a terminal is outstanding.

@@ -83,6 +83,17 @@ TEST(PipesBehind, EverythingWaitsForThePipesLinesThatCameBeforeIt) {
   }
 }
 
+// Node 2 has no credit, so its write is in flight when it is stopped. Its parent's is by a faster way.
+TEST(PipesBehind, AShellsStopIsReportedAfterItsWriteInFlight) {
+  ShellCluster farm({.nodes = 4});
+  farm.start(tools + R"(migrate 1; { migrate 3; set -m; { migrate 2; sleep 1; echo a; sleep 1; } & p=$!
+    { migrate 3; sleep 1.05; kill -STOP $p; } & fg %1 >/dev/null; echo b; kill -KILL $p; } | { migrate 4; copy; })");
+  farm.cluster().run_for(800ms);
+  farm.cluster().network().slow(NodeId{2}, NodeId{4}, 200ms);
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "a\nb\n");
+}
+
 void check_order_while_everything_moves(const ClusterOptions& options) {
   ShellCluster farm(options);
   farm.disk.create("/tmp/list")->bytes = numbered("f", 1500);

@@ -146,10 +146,7 @@ bool RelayedIos::holds_up() const {
 }
 
 bool RelayedIos::has_output_in_flight() const {
-  return std::ranges::any_of(entries_, [](const auto& entry) {
-    const Io& io = entry.second.io;
-    return io.holds_up() && io.footprint() != 0 && io.stream()->kind() != Description::Kind::file;
-  });
+  return std::ranges::any_of(entries_, [](const auto& entry) { return entry.second.io.holds_up_stop(); });
 }
 
 bool RelayedIos::awaits_core() const {
