@@ -276,3 +276,13 @@ If the node then died, the home gave the file up, and the child was killed for l
 
 Without the excuse, the model finds the same in `R@0: wait A | A<R@1: read, read, fork B, pause | B<A@1: move 2, say b, read, say c`. It finds nothing wrong, in that job or in 36 others,
 once every move or fork from the borrowing node waits for the loan to end. The daemon did not yet do that at this reading.
+
+**The mend.** The model's rule, taken literally, would not have been enough. There a move is one step. In the daemon the home hears of the new holder a round trip or two after the process has left,
+and a busy parent can be given a new exclusive loan in between. Ending every loan of the job at each placement would also cost a round trip for children that never inherit the end, as in `while read x; do work & done <list`.
+So the end is noticed where it is written into an image. Its loan becomes a shared one, by an entry that carries the count so far, and the image is thrown away and made again once that entry is safe.
+The node asks for no exclusive loan of that end again while it holds it. That is the price: a loop that reads and prints, and has once sent a child away with its input, makes a round trip a line even after that child has ended.
+
+The excuse is gone from the model, and so is its rule "a late count is not guessed", which no job can reach now. The home keeps that rule for two cases that the model leaves out: a real program's intake, and a count that has stalled.
+Two new tests in `PipesBehind` fail without the mend at their first seed. A third counts the requests of a loop whose children do not inherit the list.
+
+A shell's write that was waiting for its answer could also arrive after the report of its stop, so that its parent's next line came first. Shells now wait for it as real programs do.

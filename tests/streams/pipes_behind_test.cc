@@ -189,13 +189,16 @@ TEST(PipesBehind, AFilesOnlyReaderReadsEachLineOnceThoughItsHomeDiesWhileItHasAL
 
 // The child has read nothing when it leaves node 5, by a move or by being placed. That node then dies.
 TEST(PipesBehind, AChildReadsOnAtTheRightOffsetThoughItsParentsNodeDiesWithALoan) {
-  for (const std::string leave : {"(migrate 3; child)", "for i in 1 2 3 4 5 6 7; do sleep 1 & done; "
+  for (const std::string leave : {"(migrate 3; child)",
+                                  "for i in 1 2 3 4 5 6 7; do sleep 1 & done; "
                                   "{ [ $(whereami) != 5 ] || migrate 3; child; } <&4 & wait"}) {
     for_seeds(10, [&](const ClusterOptions& options) {
       ShellCluster farm(options);
       farm.disk.create("/tmp/list")->bytes = numbered("in", 2000);
-      farm.start("child() { echo go; sleep 20; read c; echo $c; }; "
-                 "(exec <list 4<&0; migrate 5; sleep 1; read a; read a; read a; " + leave + "; :); sleep 40");
+      farm.start(
+          "child() { echo go; sleep 20; read c; echo $c; }; "
+          "(exec <list 4<&0; migrate 5; sleep 1; read a; read a; read a; " +
+          leave + "; :); sleep 40");
       ASSERT_TRUE(await_output(farm, "go\n"));
       farm.cluster().crash(NodeId{5});
       expect_clean_end(farm);
@@ -228,7 +231,9 @@ TEST(PipesBehind, AChildThatLeavesABusyReaderGoesOnAfterAllThatWasSeen) {
 TEST(PipesBehind, ChildrenThatDoNotInheritTheListLeaveItsLoanAlone) {
   ShellCluster farm({.nodes = 4});
   farm.disk.create("/tmp/list")->bytes = numbered("in", 1000);
-  EXPECT_LT(requests_of(farm, "exec <list; migrate 2; sleep 1; while read -r x; do sleep 1 & echo $x; done; wait"), 100);
+  EXPECT_LT(
+      requests_of(farm, "exec <list; migrate 2; sleep 1; while read -r x; do sleep 1 & echo $x; done; wait"),
+      100);
   EXPECT_EQ(farm.devices.output, numbered("in", 1000));
 }
 

@@ -34,7 +34,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
   Debt add_output(JobId job, Pid writer, const Target& target, Channel channel, std::string_view bytes);
   Debt add_reading(JobId job, Pid reader, const Target& target, std::uint64_t count);
   Debt end_loan(JobId job, const Target& target, std::uint64_t untold);
-  void share_loan(JobId job, const Target& target, std::uint64_t untold);  // It is the debt of images.
+  void share_loan(JobId job, const Target& target, std::uint64_t untold);    // It is the debt of images.
   Debt give_back(JobId job, const Target& target, std::string_view unread);  // At the end of an intake.
   void share_among_programs(JobId job, Debt debt) { queues_.at(job)->of_programs = debt; }
   absl::btree_set<End> ends_that_no_process_holds() const;  // Only calls in a backlog keep them open.

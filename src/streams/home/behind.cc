@@ -99,7 +99,8 @@ bool Homes::admit_intake(Home& pipe, Incarnation to, const Request& request) {
   return true;
 }
 
-void Homes::lend(Home& home, const RequestName& name, const Read& read, std::string_view following, Answer& answer) {
+void Homes::lend(Home& home, const RequestName& name, const Read& read, std::string_view following,
+                 Answer& answer) {
   const std::string_view bytes = part_to_lend(following, read);
   if (bytes.empty()) return;
   RARE("streams: a home lends");

@@ -121,7 +121,8 @@ class Homes {
   void recall_credit(Home& pipe);
   bool may_lend(const Home& home, Incarnation to, const Read& read) const;
   bool admit_intake(Home& pipe, Incarnation to, const Request& request);
-  static void lend(Home& home, const RequestName& name, const Read& read, std::string_view following, Answer& answer);
+  static void lend(Home& home, const RequestName& name, const Read& read, std::string_view following,
+                   Answer& answer);
   void lend_from_pipe(Home& pipe, Incarnation to, const Request& request, Answer& answer);
   void read_and_lend(const std::shared_ptr<Home>& home, const RequestName& name, const Read& read,
                      const std::function<void(Answer)>& give);

@@ -28,7 +28,8 @@ class Debts {
   void add_last_debt(Resident& leaving) const {
     if (hooks_.last_debt) leaving.add_debt(hooks_.last_debt(leaving));
   }
-  // For a process that has just been saved. If so, it has a new debt, and must be thawed and saved again later.
+  // For a process that has just been saved. If so, it has a new debt, and must be thawed and saved again
+  // later.
   bool holds_up_image(Resident& saved) const;
   // Calls `then`, perhaps at once, when `debt` no longer holds things up.
   void after(JobId job, Debt debt, IfStalled if_stalled, std::function<void()> then);
