@@ -3,9 +3,11 @@
 output, shared files, local things and room. The jobs are in work/jobs.sh, and the checks in work/verdicts.py.
 
 The faults and the neighbours are those of on_rig.py, and daemons also get a bare SIGKILL. The last two machines are spared.
+Meanwhile the farm's secret is changed.
 The balancer is off, so that a job which must run only there does. The other jobs' processes are moved at random.
 """
 import argparse
+import concurrent.futures
 import contextlib
 import json
 import os
@@ -23,7 +25,7 @@ import unittest
 from pathlib import Path
 
 from history import History, load, now
-from on_rig import CALM, SKIPPED, MachineFaults, Rig
+from on_rig import CALM, ETCD_MACHINES, SKIPPED, MachineFaults, Rig
 from rig_neighbours import Neighbours
 
 WORK = Path(__file__).resolve().with_name("work")
@@ -40,6 +42,55 @@ ALWAYS_MOVED, NEVER_MOVED = ("scribbler", "bash_pipeline", "event_loop"), ("leav
 
 
 class Faults(MachineFaults):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.choosing = threading.Lock()
+
+    def _strike(self, kind):
+        with self.choosing:
+            super()._strike(kind)
+
+    @contextlib.contextmanager
+    def _left_alone(self, machine):
+        """Waits until no fault has that machine, nor another member of etcd, and keeps new ones away."""
+        rivals = set(ETCD_MACHINES if machine in ETCD_MACHINES else [machine]) - set(self.rig.machines[-2:])
+        while True:
+            with self.choosing:
+                if self.busy.isdisjoint(rivals):
+                    self.busy |= rivals
+                    break
+            time.sleep(0.1)
+        try:
+            yield
+        finally:
+            self.busy -= rivals
+
+    def change_the_secret(self):
+        """The three steps of SECURITY.md, while other machines fail. This is no fault, and excuses nothing."""
+        source, start = self.rig.folder_of(self.rig.machines[-1]) / "private", now()
+        for step in (1, 2, 3):
+            while (done := self.rig.on(self.rig.machines[-1]).vp("cluster", "rekey", source)).returncode != 0:
+                if now() > start + 2 * PATIENCE:
+                    return self.history.add("hang", what=f"step {step} of a change of the secret: {done.stderr}")
+                time.sleep(1)
+            for machine in self.rig.machines:
+                with self._left_alone(machine):
+                    self._install_secret(source, machine)
+            self.history.add("secret", step=step)
+            time.sleep(CALM)
+
+    def _install_secret(self, source, machine):
+        for name in ("credentials", "etcd.crt", "etcd.key"):
+            with contextlib.suppress(shutil.SameFileError):
+                shutil.copy(source / name, self.rig.folder_of(machine) / "private")
+        self.rig.on(machine).must("cluster", "reload")
+        if machine in ETCD_MACHINES:
+            self.rig.on(machine).must("cluster", "restart", f"etcd{machine}")
+        if machine == self.rig.machines[-1]:
+            ticket = self.rig.root / f"ticket-{machine + 1}"
+            self.rig.on(machine).admin("ticket", f"{ticket}.new")
+            os.replace(f"{ticket}.new", ticket)
+
     @contextlib.contextmanager
     def _killed(self, node):
         rows = self.rig.on(self.rig.machine_of(node)).ask("cluster", "status")
@@ -194,7 +245,10 @@ def run(options):
         with Clients(rig, history, random.Random(rng.random())):
             time.sleep(CALM)
             with Neighbours(rig.on(rig.machines[-1]), history, random.Random(rng.random())):
-                faults.campaign(options.faults, options.seconds)
+                with concurrent.futures.ThreadPoolExecutor() as beside:
+                    changing = beside.submit(faults.change_the_secret)
+                    faults.campaign(options.faults, options.seconds)
+                    changing.result()
     finally:
         for machine in rig.machines:
             shutil.copytree(rig.folder_of(machine) / "private/logs", options.folder / "logs", dirs_exist_ok=True)

@@ -282,6 +282,7 @@ def judge(record):
     print("faults:", dict(collections.Counter(fault["kind"] for fault in events["fault"])))
     print("jobs, by status:", dict(sorted(collections.Counter(f"{job['kind']} {job['status']}" for job in events["job"]).items())))
     print("moves:", dict(collections.Counter(answer for moves in events["moves"] for answer in moves["answers"])))
+    print("steps of the change of the secret:", len(events["secret"]))
     for kind in ("shared_log", "read_loop"):
         struck = [job for job in jobs(events, kind) if any(
             death["node"] == job["opener"] and job["start"] < death["t"] < job["t"] for death in events["canary"])]
