@@ -404,6 +404,28 @@ TEST(Behind, AClientThatHasCaughtUpAfterASilenceHearsOfADeathAtOnce) {
   EXPECT_FALSE(cluster.node(NodeId{1})->barrier().is_settled());
 }
 
+// The talker dies while the output is paused. Its parent's word of that is among the last words of a later
+// move, which are sent first.
+TEST(Behind, LastWordsDoNotBringWordOfADeathAheadOfTheLinesThatWereHeld) {
+  for (const Attaching attaching : {Attaching::first, Attaching::again}) {
+    ShellCluster farm({.nodes = 20, .balancing = false});
+    Cluster& cluster = farm.cluster();
+    farm.start(R"({ migrate 5; while sleep 0.1; do echo tick; done; } & echo set; wait $!; echo $WAIT_REASON
+                  sleep 1; { migrate 4; sleep 99; } & wait)");
+    ASSERT_TRUE(await_output(farm, "set\ntick\n"));
+    if (attaching == Attaching::again) farm.reconnect(NodeId{1});
+    cluster.run_for(1s);
+    farm.stop_client(5s);
+    // Each crashes before the verdict on the last, so no view settles.
+    for (const NodeId victim : {NodeId{3}, NodeId{7}, NodeId{5}, NodeId{8}, NodeId{9}, NodeId{4}}) {
+      cluster.crash(victim);
+      cluster.run_for(2500ms);
+    }
+    expect_clean_end(farm);
+    EXPECT_TRUE(farm.devices.output.ends_with("tick\nkilled by node failure\n")) << farm.devices.output;
+  }
+}
+
 // Each writer is on a node that has not written yet. The first write finds the pipe closed only as it
 // returns.
 TEST(Behind, OnceAWriteHasFoundTheClientsPipeClosedThoseThatFollowItOnOtherNodesGetSigpipe) {

@@ -1,7 +1,5 @@
 #include "streams/home/gateway.h"
 
-#include <algorithm>
-
 #include "streams/protocol.h"
 
 namespace vproc::streams {
@@ -25,21 +23,32 @@ class Gateway::Client final : public Attachment {
   ~Client() override { detach(); }
 
   void forward(Incarnation from, std::string_view request) {
-    if (frame_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
-    if (frame_.size() >= 4 * chunk_size) full_frames_.push_back(std::exchange(frame_, {}));
-    Writer out(frame_);
-    out(FrameToClient{from, request});
     Owed& owed = owed_[from];
     ++owed.replies;
     owed.last = Reader(request).take<Ticket>();
     if (!silence_.is_set()) silence_.set(client_patience);
-    if (frame_.size() >= 4 * chunk_size) send_frame();
+    if (is_paused()) {
+      held_.emplace_back(from, request);
+    } else {
+      add_to_frame(from, request);
+    }
+  }
+
+  // What a node sent during the pause is lost if it has died since, as the last words may tell of its death.
+  void resume() {
+    for (const auto& [from, request] : std::exchange(held_, {})) {
+      if (gateway_ == nullptr) return;
+      if (gateway_->roster_.is_alive(from)) {
+        add_to_frame(from, request);
+      } else {
+        owed_.erase(from);
+      }
+    }
   }
 
   void send_frame() {
-    if (frame_.empty() || is_paused()) return;
+    if (frame_.empty()) return;
     if (owes_last_words_) send_last_words();
-    for (std::string& frame : std::exchange(full_frames_, {})) send_(std::move(frame));
     send_(std::exchange(frame_, {}));
   }
 
@@ -56,7 +65,6 @@ class Gateway::Client final : public Attachment {
       gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)}, Urgency::prompt,
                            Bearing::of(job_));
     }
-    if (gateway_ != nullptr && gateway_->awaits_last_words_) send_frame();  // It may have caught up.
     return true;
   }
 
@@ -73,15 +81,17 @@ class Gateway::Client final : public Attachment {
   struct Owed {
     std::size_t replies = 0;
     bool wake_up = false;
-    bool is_overdue = false;  // That node has been told of a silence, and some reply is still owed.
     Ticket last = 0;
   };
 
-  // Only a client that has been silent or away can have let a process move ahead of its output. One
-  // that has since answered everything has that output.
-  bool is_paused() const {
-    const auto is_overdue = [](const auto& entry) { return entry.second.is_overdue; };
-    return gateway_->awaits_last_words_ && (may_lack_words_ || std::ranges::any_of(owed_, is_overdue));
+  // On a client's first connection, whatever a move has passed is already ahead of any word of a death.
+  bool is_paused() const { return may_lack_words_ && gateway_->awaits_last_words_; }
+
+  void add_to_frame(Incarnation from, std::string_view request) {
+    if (frame_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
+    Writer out(frame_);
+    out(FrameToClient{from, request});
+    if (frame_.size() >= 4 * chunk_size) send_frame();
   }
 
   void send_last_words() {
@@ -94,10 +104,9 @@ class Gateway::Client final : public Attachment {
   void report_silence() {
     if (gateway_ == nullptr) return;
     const bool was_heard = std::exchange(was_heard_, false);
-    for (auto& [node, owed] : owed_) {
+    for (const auto& [node, owed] : owed_) {
       if (owed.replies == 0) continue;
       if (was_heard) return silence_.set(client_patience);
-      owed.is_overdue = true;
       gateway_->post_.send(node, ClientSilent{job_, owed.last});
     }
   }
@@ -107,9 +116,6 @@ class Gateway::Client final : public Attachment {
     if (entry == owed_.end()) return;
     Owed& owed = entry->second;
     if (item.reply && owed.replies > 0) --owed.replies;
-    if (item.reply && item.reply->answer.error == ESTALE)
-      may_lack_words_ |= owed.is_overdue;  // It took nothing.
-    if (owed.replies == 0) owed.is_overdue = false;
     owed.wake_up = item.reply && (owed.wake_up || item.reply->answer.is_wait());
     if (owed.replies == 0 && !owed.wake_up) owed_.erase(entry);
   }
@@ -117,9 +123,9 @@ class Gateway::Client final : public Attachment {
   Gateway* gateway_;  // Null once another client has taken its place.
   JobId job_;
   std::function<void(std::string)> send_;
-  bool may_lack_words_;
+  const bool may_lack_words_;
   std::string frame_;
-  std::vector<std::string> full_frames_;  // Those before it, during a pause.
+  std::vector<std::pair<Incarnation, std::string>> held_;  // The requests that have come during a pause.
   bool owes_last_words_ = true;
   absl::btree_map<Incarnation, Owed> owed_;
   Timer silence_;
@@ -130,6 +136,7 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
     : roster_(roster), timers_(timers), post_(post) {
   roster.on_change([this](const ViewChange& change) {
     if (change.died.none()) return;
+    for_each_client(&Client::send_frame);  // It may have lines of the dead, which no last words may pass.
     absl::erase_if(last_words_, [&](const auto& words) { return !roster_.is_alive(words.first.source); });
     awaits_last_words_ = true;
   });
@@ -161,10 +168,14 @@ Gateway::~Gateway() {
 
 void Gateway::resume() {
   awaits_last_words_ = false;
+  for_each_client(&Client::resume);
+}
+
+void Gateway::for_each_client(void (Client::*action)()) {
   std::vector<JobId> jobs;
   for (const auto& [job, client] : clients_) jobs.push_back(job);
   for (const JobId job : jobs) {
-    if (const auto client = clients_.find(job); client != clients_.end()) client->second->send_frame();
+    if (const auto client = clients_.find(job); client != clients_.end()) (client->second->*action)();
   }
 }
 

@@ -25,6 +25,7 @@ class Gateway {
   struct SendFrame;
 
   void resume();
+  void for_each_client(void (Client::*action)());
 
   Roster& roster_;
   Timers& timers_;
