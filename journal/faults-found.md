@@ -117,6 +117,28 @@ Tests: `ANodeWhosePathHealsWhileTheStoreStallsStays` and `ANodeWhosePathHealsJus
 
 *Why it was so rare:* we knew that a marked node was removed even if it healed, and the checker accepts any death during a fault's aftermath. It objected only when the mark came after rest.
 
+## Last words that passed a dead process's lines
+
+A short campaign (seed 896240320, at about `b8366fe`) broke promise 5: eight lines of a process reached the client after its parent's report of its death. Nodes failed so often that no view settled for 13 s,
+and the gateway [held the client's output](../docs/write-behind.md#a-client-that-does-not-answer) all that time. The order of the lines in the record gave the course:
+
+1. A child wrote, and its lines were held. Its node died.
+2. The parent reported the death, and that line was held too. Then a process moved away from the parent's node, with that line in its debt.
+3. That process's new node died, so its old one gave the backlog to the gateway as last words.
+4. The view settled. The gateway sent the last words first, with the report in them, and then what it had held.
+
+| Option | |
+|---|---|
+| Pause fewer clients | Done too: a client's first connection is never paused. But one that has reconnected must be |
+| Drop what is held from a node when it dies | Built first (`8965542`). It mends the order, but a process may have moved because the gateway had its line. When both its nodes died, the client was told of the move and never got the line |
+| Send last words after all that is held | Only reasoned. What is held may report their own writer's death |
+| **Send them where their writer's death falls among the held frames** | Kept. Each frame holds the requests of one view, and knows who was alive in it |
+
+Last words were written before their node knew of that death, so they can report only earlier ones, and those writers' lines are in earlier frames. Word of the death itself is sent in a view that has it, and so is in a later frame.
+Tests: `LastWordsDoNotPassTheHeldLineOfAProcessWhoseDeathTheyReport` gave the campaign's wrong order before, and `AHeldLineArrivesOnceItsWriterWasSeenToMoveThoughBothItsNodesDie` fails if held lines are dropped.
+
+*Why it was so rare:* it takes a paused client and three deaths with no settled view between them. The tests of last words had one death each.
+
 ## What other workloads found
 
 The campaigns kept passing ([with new seeds too](promise-check.md#new-seeds)), so we changed the load instead of the seed: 25 short scripts with known output,

@@ -74,7 +74,7 @@ At first the pause ended after a second even if the view had not settled, or a s
 But only a client that has been silent, or has reconnected, can have let a move pass its output. So those clients now pause until the view has settled, however long that takes, and the rest do not pause at all.
 One silence of 250 ms at first marked a client for good. In [a campaign](promise-check.md), overlapping faults then held such a client's output for 18 s, and with it a report of a death. The mark was next made to end when the client had answered all that it was sent.
 The following campaign showed that the pause itself could break the order: a third node died during it, and its parent's report of that was among the last words, which overtook the dead process's held lines.
-So a gateway now drops what it holds from a node that has died. And only a reconnected client pauses: on a first connection, what a move has passed is already ahead of any report.
+So last words now take [their place among what is held](faults-found.md#last-words-that-passed-a-dead-processs-lines). And only a reconnected client pauses: on a first connection, what a move has passed is already ahead of any report.
 
 **A node's first write after `vp run | head` had closed used to succeed,** and we had left it, since knowing sooner would cost each worker's first line a round trip. That was wrong once some process had seen SIGPIPE: a loop
 that put each `echo` on another node went on, and with a pause between them it could go on for ever, as nodes forget a job that has left them. Telling all 1,000 nodes would cost a message each, and they would not know when to forget. So the

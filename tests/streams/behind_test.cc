@@ -389,6 +389,58 @@ TEST(Behind, NoLineComesAfterWordOfItsWritersDeathHoweverLongItsOldNodeIsSilent)
   EXPECT_EQ(farm.devices.output, "set\nlast\nkilled by node failure\n");
 }
 
+// The gateway holds everything from node 6's death on, since its client has reconnected and no view settles.
+// Meanwhile a child writes and dies, its parent says so and moves, and the parent's new node dies too. The
+// parent's last words must come after the child's line, and before word of its own death.
+TEST(Behind, LastWordsDoNotPassTheHeldLineOfAProcessWhoseDeathTheyReport) {
+  ShellCluster farm({.nodes = 7});
+  Cluster& cluster = farm.cluster();
+  const NodeId gateway{2};
+  farm.start(R"({ migrate 3; { migrate 5; echo set; sleep 10; echo last; sleep 99; } & wait $!
+      echo child $WAIT_REASON; migrate 4; sleep 99; } & wait $!; echo parent $WAIT_REASON)");
+  ASSERT_TRUE(await_output(farm, "set\n"));
+  farm.reconnect(gateway);
+  Barrier::Done settle;
+  cluster.on(gateway, [&](Node& node) {
+    node.barrier().add_participant([&](Barrier::Done done) { settle = std::move(done); });
+  });
+  cluster.crash(NodeId{6});
+  cluster.run_for(15s);
+  cluster.crash(NodeId{5});
+  cluster.run_for(15s);
+  ASSERT_EQ(cluster.node(NodeId{4})->kernel().resident_count(), 1);
+  cluster.crash(NodeId{4});
+  cluster.run_for(15s);
+  ASSERT_EQ(farm.devices.output, "set\n");
+  cluster.on(gateway, [&](Node&) { settle(); });
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "set\nlast\nchild killed by node failure\nparent killed by node failure\n");
+}
+
+// The line is held as above, and its writer is moved because the gateway has it. Then both its nodes die.
+TEST(Behind, AHeldLineArrivesOnceItsWriterWasSeenToMoveThoughBothItsNodesDie) {
+  ShellCluster farm({.nodes = 7});
+  Cluster& cluster = farm.cluster();
+  const NodeId gateway{2};
+  farm.start(R"({ migrate 5; echo set; sleep 10; echo last; sleep 99; } & sleep 12
+      migrate $! 4 && echo moved; wait $!; echo $WAIT_REASON)");
+  ASSERT_TRUE(await_output(farm, "set\n"));
+  farm.reconnect(gateway);
+  Barrier::Done settle;
+  cluster.on(gateway, [&](Node& node) {
+    node.barrier().add_participant([&](Barrier::Done done) { settle = std::move(done); });
+  });
+  cluster.crash(NodeId{6});
+  cluster.run_for(15s);
+  cluster.crash(NodeId{5});
+  cluster.crash(NodeId{4});
+  cluster.run_for(15s);
+  ASSERT_EQ(farm.devices.output, "set\n");
+  cluster.on(gateway, [&](Node&) { settle(); });
+  expect_clean_end(farm);
+  EXPECT_EQ(farm.devices.output, "set\nlast\nmoved\nkilled by node failure\n");
+}
+
 // A slow node keeps the view from settling.
 TEST(Behind, AClientThatHasCaughtUpAfterASilenceHearsOfADeathAtOnce) {
   ShellCluster farm({.nodes = 6});

@@ -1,5 +1,7 @@
 #include "streams/home/gateway.h"
 
+#include <algorithm>
+
 #include "streams/protocol.h"
 
 namespace vproc::streams {
@@ -10,6 +12,16 @@ constexpr Duration client_patience = 250ms;
 struct Gateway::SendFrame {
   static constexpr std::string_view name = "SendClientFrame";
   JobId job;
+};
+
+// Who was alive in one view.
+struct Gateway::Living {
+  ViewNumber view = 0;
+  std::vector<Incarnation> members;  // In order.
+
+  bool had_died(Incarnation node) const {
+    return node.since <= view && !std::ranges::binary_search(members, node);
+  }
 };
 
 class Gateway::Client final : public Attachment {
@@ -23,33 +35,36 @@ class Gateway::Client final : public Attachment {
   ~Client() override { detach(); }
 
   void forward(Incarnation from, std::string_view request) {
+    if (frames_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
+    const auto& living = gateway_->living();
+    if (frames_.empty() || frames_.back().is_full() || frames_.back().living != living)
+      frames_.push_back({living});
+    Writer out(frames_.back().bytes);
+    out(FrameToClient{from, request});
     Owed& owed = owed_[from];
     ++owed.replies;
     owed.last = Reader(request).take<Ticket>();
     if (!silence_.is_set()) silence_.set(client_patience);
-    if (is_paused()) {
-      held_.emplace_back(from, request);
-    } else {
-      add_to_frame(from, request);
-    }
+    if (frames_.back().is_full()) send_frame();
   }
 
-  // What a node sent during the pause is lost if it has died since, as the last words may tell of its death.
-  void resume() {
-    for (const auto& [from, request] : std::exchange(held_, {})) {
-      if (gateway_ == nullptr) return;
-      if (gateway_->roster_.is_alive(from)) {
-        add_to_frame(from, request);
-      } else {
-        owed_.erase(from);
-      }
-    }
-  }
-
+  // Last words go where their writer's death falls among the frames. A later frame may tell of that death,
+  // and the words may tell of the death of one who wrote in an earlier frame.
   void send_frame() {
-    if (frame_.empty()) return;
-    if (owes_last_words_) send_last_words();
-    send_(std::exchange(frame_, {}));
+    if (frames_.empty() || is_paused()) return;
+    auto words = take_owed_words();
+    for (Frame& frame : std::exchange(frames_, {})) {
+      for (auto next = words.begin(); next != words.end();) {
+        if (frame.living->had_died(next->first.destination)) {
+          send_(std::move(next->second));
+          next = words.erase(next);
+        } else {
+          ++next;
+        }
+      }
+      send_(std::move(frame.bytes));
+    }
+    for (auto& [name, frame] : words) send_(std::move(frame));
   }
 
   void note_last_words() { owes_last_words_ = true; }
@@ -78,6 +93,11 @@ class Gateway::Client final : public Attachment {
   void abandon() { gateway_ = nullptr; }
 
  private:
+  struct Frame {
+    std::shared_ptr<const Living> living;  // In the view in which all of it came.
+    std::string bytes;
+    bool is_full() const { return bytes.size() >= 4 * chunk_size; }
+  };
   struct Owed {
     std::size_t replies = 0;
     bool wake_up = false;
@@ -87,18 +107,13 @@ class Gateway::Client final : public Attachment {
   // On a client's first connection, whatever a move has passed is already ahead of any word of a death.
   bool is_paused() const { return may_lack_words_ && gateway_->awaits_last_words_; }
 
-  void add_to_frame(Incarnation from, std::string_view request) {
-    if (frame_.empty()) gateway_->post_.send(gateway_->roster_.here(), SendFrame{job_});
-    Writer out(frame_);
-    out(FrameToClient{from, request});
-    if (frame_.size() >= 4 * chunk_size) send_frame();
-  }
-
-  void send_last_words() {
-    owes_last_words_ = false;
+  absl::btree_map<LastWordsName, std::string> take_owed_words() {
+    absl::btree_map<LastWordsName, std::string> owed;
+    if (!std::exchange(owes_last_words_, false)) return owed;
     const auto& all = gateway_->last_words_;
     for (auto words = all.lower_bound({job_}); words != all.end() && words->first.job == job_; ++words)
-      send_(words->second);
+      owed.insert(*words);
+    return owed;
   }
 
   void report_silence() {
@@ -124,8 +139,7 @@ class Gateway::Client final : public Attachment {
   JobId job_;
   std::function<void(std::string)> send_;
   const bool may_lack_words_;
-  std::string frame_;
-  std::vector<std::pair<Incarnation, std::string>> held_;  // The requests that have come during a pause.
+  std::vector<Frame> frames_;  // Not yet sent.
   bool owes_last_words_ = true;
   absl::btree_map<Incarnation, Owed> owed_;
   Timer silence_;
@@ -136,7 +150,6 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
     : roster_(roster), timers_(timers), post_(post) {
   roster.on_change([this](const ViewChange& change) {
     if (change.died.none()) return;
-    for_each_client(&Client::send_frame);  // It may have lines of the dead, which no last words may pass.
     absl::erase_if(last_words_, [&](const auto& words) { return !roster_.is_alive(words.first.source); });
     awaits_last_words_ = true;
   });
@@ -166,16 +179,21 @@ Gateway::~Gateway() {
   for (const auto& [job, client] : clients_) client->abandon();
 }
 
-void Gateway::resume() {
-  awaits_last_words_ = false;
-  for_each_client(&Client::resume);
+const std::shared_ptr<const Gateway::Living>& Gateway::living() {
+  const View& view = roster_.view();
+  if (living_ != nullptr && living_->view == view.number) return living_;
+  Living living{view.number};
+  for (const Member& member : view.members) living.members.push_back({member.node, member.since});
+  living_ = std::make_shared<const Living>(std::move(living));
+  return living_;
 }
 
-void Gateway::for_each_client(void (Client::*action)()) {
+void Gateway::resume() {
+  awaits_last_words_ = false;
   std::vector<JobId> jobs;
   for (const auto& [job, client] : clients_) jobs.push_back(job);
   for (const JobId job : jobs) {
-    if (const auto client = clients_.find(job); client != clients_.end()) (client->second->*action)();
+    if (const auto client = clients_.find(job); client != clients_.end()) client->second->send_frame();
   }
 }
 

@@ -22,14 +22,16 @@ class Gateway {
 
  private:
   class Client;
+  struct Living;
   struct SendFrame;
 
+  const std::shared_ptr<const Living>& living();
   void resume();
-  void for_each_client(void (Client::*action)());
 
   Roster& roster_;
   Timers& timers_;
   Post& post_;
+  std::shared_ptr<const Living> living_;
   absl::btree_map<JobId, Client*> clients_;
   absl::btree_map<LastWordsName, std::string> last_words_;  // Each is a frame.
   bool awaits_last_words_ = false;                          // From a node's death until the view has settled.
