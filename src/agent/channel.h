@@ -50,6 +50,7 @@ class Handlers {
  public:
   template <class Message, class Handler>
   void add(Handler handler) {
+    wire::note_local<Message>();
     const auto decode_and_handle = [handler = std::move(handler)](Context... context,
                                                                   std::string_view bytes) mutable {
       auto message = decode<Message>(bytes);

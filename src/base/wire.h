@@ -41,6 +41,17 @@ concept Array = requires(T& items) {
   items.fill(items[0]);
 };
 
+// These do nothing. Each use leaves a name in the program's symbol table that spells out how something is
+// read, and tests/layout holds those to the protocol's version.
+template <class Struct, class Fields>
+[[gnu::used, gnu::retain]] void note_struct() {}
+template <class Enum, class Number>
+[[gnu::used, gnu::retain]] void note_enum() {}
+template <class... Values>
+[[gnu::used, gnu::retain]] void note_sequence() {}
+template <class Message>
+[[gnu::used, gnu::retain]] void note_local() {}  // Only this same program reads it, so it needs no version.
+
 }  // namespace wire
 
 class Writer {
@@ -140,6 +151,7 @@ class Reader {
 
   template <class... T>
   void operator()(T&... values) {
+    wire::note_sequence<T...>();
     (get(values), ...);
   }
   template <class T>
@@ -176,6 +188,7 @@ class Reader {
     if constexpr (requires { value.read(*this); }) {
       value.read(*this);
     } else if constexpr (std::is_enum_v<T>) {
+      wire::note_enum<T, std::underlying_type_t<T>>();
       value = static_cast<T>(take<std::underlying_type_t<T>>());
     } else if constexpr (std::is_unsigned_v<T>) {
       const std::uint64_t wide = varint();
@@ -205,6 +218,7 @@ class Reader {
       value.clear();
       for (std::size_t left = length(); left > 0 && ok_; --left) get_item(value);
     } else if constexpr (!std::is_empty_v<T>) {
+      wire::note_struct<T, decltype(boost::pfr::structure_tie(value))>();
       boost::pfr::for_each_field(value, [this](auto& field) { this->get(field); });
     }
   }
