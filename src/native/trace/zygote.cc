@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sched.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -73,17 +74,20 @@ class Berth {
 
   // False, with errno set, if there is no child. An older kernel shares no memory across time namespaces.
   bool start() {
-    if (may_share_memory && clone_with(CLONE_VM | CLONE_CHILD_CLEARTID)) return true;
+    if (may_share_memory && start_in_our_memory()) return true;
     is_occupied_ = 0;
-    return clone_with(0);
+    // With a copy of the memory, the child stays on this stack, which is the only one that a sanitizer knows.
+    const long child = syscall(SYS_clone, parent_ | SIGCHLD, nullptr, nullptr, nullptr, nullptr);
+    if (child == 0) child_.become();
+    return child > 0;
   }
   bool is_vacant() const { return is_occupied_ == 0; }
 
  private:
-  bool clone_with(int flags) {
+  bool start_in_our_memory() {
     const auto enter = [](void* child) -> int { static_cast<Child*>(child)->become(); };
-    return clone(enter, stack_.end(), flags | parent_ | SIGCHLD, &child_, nullptr, nullptr, &is_occupied_) >
-           0;
+    const int flags = CLONE_VM | CLONE_CHILD_CLEARTID | parent_ | SIGCHLD;
+    return clone(enter, stack_.end(), flags, &child_, nullptr, nullptr, &is_occupied_) > 0;
   }
 
   int parent_;
