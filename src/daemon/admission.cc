@@ -44,7 +44,7 @@ std::optional<std::string> AccessRules::ban_on(const net::Identity& caller) cons
                      user);
 }
 
-std::optional<std::string> lapse_of(const net::Claims& ticket, const net::Credentials& credentials,
+std::optional<std::string> lapse_of(const net::TicketClaims& ticket, const net::Credentials& credentials,
                                     const View& view) {
   const auto says = [](std::string_view what) {
     return fmt::format("the ticket {}; run `vp cluster ticket` on a machine of the cluster", what);

@@ -22,7 +22,7 @@ struct AccessRules {
 };
 
 // Why a ticket that once was good no longer is, if it is not.
-std::optional<std::string> lapse_of(const net::Claims& ticket, const net::Credentials& credentials,
+std::optional<std::string> lapse_of(const net::TicketClaims& ticket, const net::Credentials& credentials,
                                     const View& view);
 
 // Whether the process at the other end of a Unix socket belongs to a job, of any node of this machine, or we

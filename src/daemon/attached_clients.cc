@@ -25,14 +25,14 @@ std::uint64_t number_of(ClientToken client) { return static_cast<std::uint64_t>(
 
 struct AttachedClients::Client {
   ~Client() {
-    for (const Ledger::Ticket question : questions) ledger.cancel(question);
+    for (const Ledger::Token question : questions) ledger.cancel(question);
   }
 
   Ledger& ledger;
   JobRecord job;  // As we submitted it, so its client is ours.
   JobCall call;
   std::unique_ptr<Attachment> streams;
-  std::vector<Ledger::Ticket> questions;
+  std::vector<Ledger::Token> questions;
   bool is_watching_first_process = false;
   std::unique_ptr<Timer> sent_away;
   bool is_left_behind = false;  // A drain waits for it no longer.

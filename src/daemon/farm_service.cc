@@ -107,14 +107,14 @@ void FarmService::revoke(const Caller& caller, RevokeTickets request, const Clie
 }
 
 void FarmService::watch(const ClientCall<WatchEvents>& call) {
-  const auto ticket = events_.watch([call, dropped = std::uint64_t{0}](const observe::Event& event) mutable {
+  const auto token = events_.watch([call, dropped = std::uint64_t{0}](const observe::Event& event) mutable {
     if (call.backlog() > most_unread_events) {
       ++dropped;
     } else {
       call.send({event, std::exchange(dropped, 0)});
     }
   });
-  call.on_abandoned([this, ticket] { events_.unwatch(ticket); });
+  call.on_abandoned([this, token] { events_.unwatch(token); });
 }
 
 observe::Measures FarmService::measure() const {

@@ -315,7 +315,7 @@ void JobService::wait(Session&, WaitJob request, const ClientCall<WaitJob>& call
 }
 
 void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call) {
-  const auto cancel_with_call = [this, call](Ledger::Ticket question) {
+  const auto cancel_with_call = [this, call](Ledger::Token question) {
     call.on_abandoned([this, question] { ledger_.cancel(question); });
   };
   const auto go_on = [this, call](Result<JobRecord> ended) {

@@ -19,9 +19,9 @@ class ListingQueue {
   template <class Request>
   void add(Uid user, const ClientCall<Request>& call, Start start) {
     Queue& queue = queues_[user];
-    const std::uint64_t ticket = ++last_ticket_;
-    queue.waiting.emplace(ticket, std::move(start));
-    call.on_abandoned([&queue, ticket] { queue.waiting.erase(ticket); });
+    const std::uint64_t token = ++last_token_;
+    queue.waiting.emplace(token, std::move(start));
+    call.on_abandoned([&queue, token] { queue.waiting.erase(token); });
     start_next(queue);
   }
 
@@ -47,7 +47,7 @@ class ListingQueue {
 
   Node& node_;
   std::map<Uid, Queue> queues_;
-  std::uint64_t last_ticket_ = 0;
+  std::uint64_t last_token_ = 0;
 };
 
 }  // namespace vproc

@@ -24,7 +24,7 @@ struct Ledger::Parts {
   void on_view_change();
   void recover(const Barrier::Done& done);
   void on_leader_exit(const LeaderExit& exit);
-  Ticket ask_about_job(Question question, std::optional<Duration> patience, Answer done);
+  Token ask_about_job(Question question, std::optional<Duration> patience, Answer done);
 
   Context context;
   Submitter submitter{context};
@@ -114,8 +114,7 @@ void Ledger::Parts::on_leader_exit(const LeaderExit& exit) {
   context.kernel.await_job_end(exit.job, true, report_end);
 }
 
-Ledger::Ticket Ledger::Parts::ask_about_job(Question question, std::optional<Duration> patience,
-                                            Answer done) {
+Ledger::Token Ledger::Parts::ask_about_job(Question question, std::optional<Duration> patience, Answer done) {
   return query_sender.ask(question, patience, [done = std::move(done)](Result<JobPage> page) {
     if (!page) return done(fail(page.error()));
     // Of two jobs with one number, the later is meant.
@@ -152,24 +151,24 @@ void Ledger::amend(const JobRecord& record, std::function<void()> stored) {
   parts_->submitter.submit(record, std::move(stored));
 }
 
-Ledger::Ticket Ledger::get(JobId job, Duration patience, Answer done) {
+Ledger::Token Ledger::get(JobId job, Duration patience, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::client, .job = job}, patience, std::move(done));
 }
 
-Ledger::Ticket Ledger::list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done) {
+Ledger::Token Ledger::list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done) {
   return parts_->query_sender.ask({.kind = Question::Kind::list, .job = from}, patience, std::move(done));
 }
 
-Ledger::Ticket Ledger::await_end(JobId job, Answer done) {
+Ledger::Token Ledger::await_end(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::end, .job = job}, std::nullopt, std::move(done));
 }
 
-Ledger::Ticket Ledger::await_client(JobId job, const ClientAttachment& attachment, Answer done) {
+Ledger::Token Ledger::await_client(JobId job, const ClientAttachment& attachment, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::client, .job = job, .after = attachment},
                                std::nullopt, std::move(done));
 }
 
-Ledger::Ticket Ledger::await_news(const JobRecord& known, Answer done) {
+Ledger::Token Ledger::await_news(const JobRecord& known, Answer done) {
   const Question question{.kind = Question::Kind::client,
                           .job = known.id,
                           .after = known.client,
@@ -177,11 +176,11 @@ Ledger::Ticket Ledger::await_news(const JobRecord& known, Answer done) {
   return parts_->ask_about_job(question, std::nullopt, std::move(done));
 }
 
-Ledger::Ticket Ledger::await_status(JobId job, Answer done) {
+Ledger::Token Ledger::await_status(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::status, .job = job}, std::nullopt, std::move(done));
 }
 
-Ledger::Ticket Ledger::await_rerun(JobId job, Answer done) {
+Ledger::Token Ledger::await_rerun(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::rerun, .job = job}, std::nullopt, std::move(done));
 }
 
@@ -189,7 +188,7 @@ Excess Ledger::excess_of(Uid user) const { return parts_->allowances.excess_of(u
 
 const LedgerOptions& Ledger::options() const { return parts_->context.options; }
 
-void Ledger::cancel(Ticket ticket) { parts_->query_sender.cancel(ticket); }
+void Ledger::cancel(Token token) { parts_->query_sender.cancel(token); }
 
 void Ledger::on_abandoned(std::function<void(const JobRecord&)> listener) {
   parts_->listeners.abandoned = std::move(listener);

@@ -50,7 +50,7 @@ struct LedgerOptions {
 class Ledger {
  public:
   using Answer = std::function<void(Result<JobRecord>)>;
-  enum class Ticket : std::uint64_t {};  // Names a question, for `cancel`.
+  enum class Token : std::uint64_t {};  // Names a question, for `cancel`.
 
   // Adds itself to KernelHooks::leader_exited, after whatever is there.
   Ledger(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, Store& store,
@@ -69,21 +69,21 @@ class Ledger {
 
   // These two give `unavailable` after `patience`. The list is in order of IDs, begins at {}, and leaves
   // failed needs out.
-  Ticket get(JobId job, Duration patience, Answer done);
-  Ticket list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done);
+  Token get(JobId job, Duration patience, Answer done);
+  Token list(JobId from, Duration patience, std::function<void(Result<JobPage>)> done);
   // Answers once no process of the job is left. The status is final: every later answer has the same.
   // Ask early, so that the answer is already on its way when the job ends.
-  Ticket await_end(JobId job, Answer done);
+  Token await_end(JobId job, Answer done);
   // Answers once the job has an attachment that supersedes `attachment`, or has ended. With {}, that is at
   // once.
-  Ticket await_client(JobId job, const ClientAttachment& attachment, Answer done);
+  Token await_client(JobId job, const ClientAttachment& attachment, Answer done);
   // The same, or once the job has more prompt notices than `known` has.
-  Ticket await_news(const JobRecord& known, Answer done);
+  Token await_news(const JobRecord& known, Answer done);
   // Answers once the first process has a status, though others may outlive it.
-  Ticket await_status(JobId job, Answer done);
+  Token await_status(JobId job, Answer done);
   // Answers once the job has ended, and either has its successor or will have none.
-  Ticket await_rerun(JobId job, Answer done);
-  void cancel(Ticket ticket);
+  Token await_rerun(JobId job, Answer done);
+  void cancel(Token token);
 
   // Called on one coordinator when a job's client was lost with its node and has not come back, and again
   // on another if that one dies before the job ends. The listener hangs the job up.

@@ -43,12 +43,12 @@ std::string name_hindrance(const std::map<Incarnation, Share>& shares) {
 
 struct Collector::Ask {
   static constexpr std::string_view name = "AskProgress";
-  std::uint64_t ticket;
+  std::uint64_t token;
   std::optional<JobId> job;
 };
 struct Collector::Reply {
   static constexpr std::string_view name = "Progress";
-  std::uint64_t ticket;
+  std::uint64_t token;
   Summaries summaries;
 };
 
@@ -72,13 +72,13 @@ Collector::Collector(Roster& roster, Timers& timers, Post& post, Ledger& ledger)
     : roster_(roster), timers_(timers), post_(post), ledger_(ledger) {
   post.on<Report>([this](Incarnation from, const Report& report) { on(from, report); });
   post.on<Ask>([this](Incarnation from, const Ask& ask) {
-    Reply reply{ask.ticket};
+    Reply reply{ask.token};
     for (const auto& [job, entry] : jobs_) {
       if (!ask.job || *ask.job == job) reply.summaries[job] = summarize(entry, ask.job.has_value());
     }
     post_.send(from, reply, Urgency::prompt, Bearing::none());
   });
-  post.on<Reply>([this](Incarnation, const Reply& reply) { answer(reply.ticket, &reply.summaries); });
+  post.on<Reply>([this](Incarnation, const Reply& reply) { answer(reply.token, &reply.summaries); });
   roster.on_change([this](const ViewChange&) { on_view_change(); });
 }
 
@@ -189,16 +189,16 @@ void Collector::forget(JobId job) {
 }
 
 void Collector::ask(std::optional<JobId> job, std::function<void(const Summaries*)> done) {
-  const std::uint64_t ticket = ++last_ticket_;
-  Asker& asker = askers_[ticket];
+  const std::uint64_t token = ++last_token_;
+  Asker& asker = askers_[token];
   asker.done = std::move(done);
-  asker.patience.emplace(timers_, [this, ticket] { answer(ticket, nullptr); });
+  asker.patience.emplace(timers_, [this, token] { answer(token, nullptr); });
   asker.patience->set(ask_patience);
-  post_.send(roster_.heard_coordinator(), Ask{ticket, job}, Urgency::prompt, Bearing::none());
+  post_.send(roster_.heard_coordinator(), Ask{token, job}, Urgency::prompt, Bearing::none());
 }
 
-void Collector::answer(std::uint64_t ticket, const Summaries* summaries) {
-  const auto asker = askers_.extract(ticket);
+void Collector::answer(std::uint64_t token, const Summaries* summaries) {
+  const auto asker = askers_.extract(token);
   if (asker) asker.mapped().done(summaries);
 }
 

@@ -57,7 +57,7 @@ class Collector {
   void save_within(Entry& entry, Duration delay) const;
   void save(JobId job);
   void forget(JobId job);
-  void answer(std::uint64_t ticket, const Summaries* summaries);
+  void answer(std::uint64_t token, const Summaries* summaries);
   std::optional<std::size_t> rank() const;  // Among the coordinators.
 
   Roster& roster_;
@@ -66,7 +66,7 @@ class Collector {
   Ledger& ledger_;
   std::map<JobId, Entry> jobs_;
   std::map<std::uint64_t, Asker> askers_;
-  std::uint64_t last_ticket_ = 0;
+  std::uint64_t last_token_ = 0;
 };
 
 }  // namespace vproc::progress

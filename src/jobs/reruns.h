@@ -26,7 +26,7 @@ class Reruns {
  private:
   struct Owed {
     std::string plan;
-    Ledger::Ticket question{};
+    Ledger::Token question{};
     std::optional<JobRecord> ended;
   };
 

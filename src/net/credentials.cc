@@ -74,14 +74,14 @@ Key Signer::sign(std::string_view bytes) const {
   return signature;
 }
 
-std::string key_name_of(const Claims& claims) {
+std::string key_name_of(const TicketClaims& claims) {
   const std::string bytes = encode(claims);
   Key hash{};
   SHA256(bytes_of(bytes), bytes.size(), hash.data());
   return with_secret("ticket:" + hex_of(hash), claims.secret);
 }
 
-bool has_expired(const Claims& claims) { return claims.expires < seconds_since_1970(0s); }
+bool has_expired(const TicketClaims& claims) { return claims.expires < seconds_since_1970(0s); }
 
 Outcome<> Credentials::create(const std::filesystem::path& path) {
   if (std::error_code ignored; exists(path, ignored))
@@ -186,7 +186,7 @@ std::uint64_t Credentials::fingerprint() const {
 }
 
 Ticket Credentials::issue(Identity identity, ViewNumber view) const {
-  const Claims claims{std::move(identity), seconds_since_1970(ticket_life), view, secrets_.front().id};
+  const TicketClaims claims{std::move(identity), seconds_since_1970(ticket_life), view, secrets_.front().id};
   return {claims, key(key_name_of(claims))};
 }
 

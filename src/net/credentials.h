@@ -30,7 +30,7 @@ class Signer {
 };
 
 // What a node vouches for about a user that it has met on a Unix socket.
-struct Claims {
+struct TicketClaims {
   Identity identity;
   std::int64_t expires = 0;  // Seconds since 1970.
   ViewNumber issued_in = 0;
@@ -40,13 +40,13 @@ struct Claims {
 // The key is derived from a hash of the claims, so it opens a TLS connection under those claims and no
 // others. It never crosses the network.
 struct Ticket {
-  Claims claims;
+  TicketClaims claims;
   Key key{};
 };
 
 inline constexpr std::string_view heartbeat_key_name = "heartbeat";
 // The names of the keys for TLS end with the ID of their secret.
-std::string key_name_of(const Claims& claims);
+std::string key_name_of(const TicketClaims& claims);
 
 class Credentials {
  public:
@@ -96,6 +96,6 @@ class Credentials {
   Key names_;
 };
 
-bool has_expired(const Claims& claims);
+bool has_expired(const TicketClaims& claims);
 
 }  // namespace vproc::net

@@ -16,7 +16,7 @@ struct Listeners {
 
 struct ProvenClient {
   Identity identity;
-  std::optional<Claims> ticket;  // Empty for a caller on a Unix socket.
+  std::optional<TicketClaims> ticket;  // Empty for a caller on a Unix socket.
   bool wants_passport = false;
   bool could_read_passport = true;
 };

@@ -17,8 +17,8 @@ namespace vproc::net {
 inline constexpr std::uint32_t oldest_client_greeting = 3;
 
 struct ClientHello {
-  std::optional<Claims> claims;  // Over TLS: those of the ticket whose key opened the connection.
-  bool wants_passport = false;   // Even from a cluster that is all on this machine.
+  std::optional<TicketClaims> claims;  // Over TLS: those of the ticket whose key opened the connection.
+  bool wants_passport = false;         // Even from a cluster that is all on this machine.
 };
 
 struct NodeHello {

@@ -53,12 +53,12 @@ std::uint64_t Events::watch(Listener listener) {
     for (const Member& member : roster_.view().members) post_.send(member.node, Interest{true});
     suspicion_poll_.set(suspicion_pace);
   }
-  listeners_[++last_ticket_] = std::move(listener);
-  return last_ticket_;
+  listeners_[++last_token_] = std::move(listener);
+  return last_token_;
 }
 
-void Events::unwatch(std::uint64_t ticket) {
-  if (listeners_.erase(ticket) == 0 || !listeners_.empty()) return;
+void Events::unwatch(std::uint64_t token) {
+  if (listeners_.erase(token) == 0 || !listeners_.empty()) return;
   for (const Member& member : roster_.view().members) post_.send(member.node, Interest{false}, Urgency::lazy);
   suspicion_poll_.cancel();
 }
@@ -68,7 +68,7 @@ void Events::publish(const Event& event) {
 }
 
 void Events::tell_listeners(const Event& event) const {
-  for (const auto& [ticket, listener] : listeners_) listener(event);
+  for (const auto& [token, listener] : listeners_) listener(event);
 }
 
 std::map<NodeId, Events::Standing> Events::standings() const {

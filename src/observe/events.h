@@ -21,7 +21,7 @@ class Events {
 
   // The result is for `unwatch`, which a listener must not call.
   std::uint64_t watch(Listener listener);
-  void unwatch(std::uint64_t ticket);
+  void unwatch(std::uint64_t token);
 
   // Counted on this node, watched or not.
   std::uint64_t arrivals() const { return arrivals_; }
@@ -44,7 +44,7 @@ class Events {
   Post& post_;
   std::set<NodeId> watchers_;  // Nodes that want our events.
   std::map<std::uint64_t, Listener> listeners_;
-  std::uint64_t last_ticket_ = 0, arrivals_ = 0, losses_ = 0;
+  std::uint64_t last_token_ = 0, arrivals_ = 0, losses_ = 0;
   std::map<NodeId, Standing> standings_;  // As the listeners last heard.
   Timer suspicion_poll_;
 };

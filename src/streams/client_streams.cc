@@ -61,38 +61,38 @@ class ClientStreams::Home {
   // Invariant: an answer is kept until its node says that it will not ask again. A node repeats whatever
   // was unanswered when a gateway was lost, and cannot know which of those we had done.
   struct Asker {
-    Ticket oldest = 0;
-    absl::btree_map<Ticket, Answer> answers;
+    Token oldest = 0;
+    absl::btree_map<Token, Answer> answers;
     std::uint64_t delivered = 0;  // How far it has sent us its backlog, with no gap.
-    Ticket last_deferred = 0;     // Of the calls made there, by whichever node they came.
+    Token last_deferred = 0;      // Of the calls made there, by whichever node they came.
   };
 
   void serve(Incarnation from, ClientRequest& request) {
     Asker& asker = askers_[from];
-    asker.oldest = std::max(asker.oldest, request.ticket - request.age);
+    asker.oldest = std::max(asker.oldest, request.token - request.age);
     asker.answers.erase(asker.answers.begin(), asker.answers.lower_bound(asker.oldest));
-    if (request.ticket < asker.oldest) return tell(from, Reply{request.ticket, {.error = EIO}});
+    if (request.token < asker.oldest) return tell(from, Reply{request.token, {.error = EIO}});
 
     if (request.dead_borrower && request.dead_borrower == borrower_) end_loan();
     if (const auto* delivery = std::get_if<Deliver>(&request.operation))
-      return tell(from, Reply{request.ticket, deliver(from, *delivery)});
+      return tell(from, Reply{request.token, deliver(from, *delivery)});
     if (const auto* keep = std::get_if<Keep>(&request.operation)) {
-      if (const Answer* answer = recall({from, keep->ticket}))
-        kept_.try_emplace({from, keep->ticket}, Answer(*answer));
-      const Answer* given_up = recall({from, request.ticket});
-      return tell(from, Reply{request.ticket, {.loan = given_up != nullptr ? given_up->loan : ""}});
+      if (const Answer* answer = recall({from, keep->token}))
+        kept_.try_emplace({from, keep->token}, Answer(*answer));
+      const Answer* given_up = recall({from, request.token});
+      return tell(from, Reply{request.token, {.loan = given_up != nullptr ? given_up->loan : ""}});
     }
 
-    const Answer* earlier = recall(request.repeats.value_or(RequestName{from, request.ticket}));
+    const Answer* earlier = recall(request.repeats.value_or(RequestName{from, request.token}));
     const bool fresh = earlier == nullptr;
     Answer given = fresh ? perform(request) : *earlier;
     if (request.repeats) given.loan.clear();  // A loan is the node's that asked first.
     if (fresh && !request.repeats) lend(from, request, given);
     if (std::holds_alternative<Write>(request.operation)) given.credit = credit();
     if (request.repeats) kept_.try_emplace(*request.repeats, fresh ? given : *earlier);
-    if (!request.repeats) asker.answers[request.ticket] = given;
+    if (!request.repeats) asker.answers[request.token] = given;
     const Answer& answer = given;
-    tell(from, Reply{request.ticket, answer});
+    tell(from, Reply{request.token, answer});
     if (!fresh) RARE("streams: the client answers a repeated request");
     if (!answer.is_wait()) return;
     if (fresh) {
@@ -107,9 +107,9 @@ class ClientStreams::Home {
     if (delivery.follows > askers_[from].delivered) return {.error = ESTALE};
     askers_[from].delivered = std::max(askers_[from].delivered, delivery.last);
     for (const Deferred& call : delivery.calls) {
-      Ticket& last = askers_[call.name.node].last_deferred;
-      if (call.name.ticket <= last || call.channel > Channel::terminal) continue;
-      last = call.name.ticket;
+      Token& last = askers_[call.name.node].last_deferred;
+      if (call.name.token <= last || call.channel > Channel::terminal) continue;
+      last = call.name.token;
       if (!call.output.empty()) enqueue(call.channel, call.output);
       if (borrower_ != call.name.node) continue;
       consume(call.bytes_read);
@@ -164,7 +164,7 @@ class ClientStreams::Home {
     if (const auto kept = kept_.find(name); kept != kept_.end()) return &kept->second;
     const auto asker = askers_.find(name.node);
     if (asker == askers_.end()) return nullptr;
-    const auto answer = asker->second.answers.find(name.ticket);
+    const auto answer = asker->second.answers.find(name.token);
     return answer == asker->second.answers.end() ? nullptr : &answer->second;
   }
 

@@ -16,7 +16,7 @@ namespace vproc::streams {
 inline constexpr std::size_t chunk_size = 64 << 10;
 inline constexpr std::size_t bulk_size = 256 << 10;  // The same, for a real program's busy stream.
 
-using Ticket = std::uint64_t;  // Numbers a node's requests, upward.
+using Token = std::uint64_t;  // Numbers a node's requests, upward.
 
 // In place of an errno, after the death of a home. Calls::survives_loss says what a process sees of each.
 inline constexpr int lost_stream = -1;   // No node can carry on for that home.
@@ -27,7 +27,7 @@ inline constexpr int out_of_turn = -4;
 
 struct RequestName {
   Incarnation node;
-  Ticket ticket = 0;
+  Token token = 0;
   auto operator<=>(const RequestName&) const = default;
 };
 
@@ -71,7 +71,7 @@ struct HangUp {};
 // For a client: another node may repeat this request of ours, at any time. For a node: it stands for a
 // request whose caller has gone, and only fetches the answer, which may have a loan to be ended.
 struct Keep {
-  Ticket ticket = 0;
+  Token token = 0;
 };
 
 // The `count` of an answer to an Intake is the block's offset in the loan, plus this many times the moves
@@ -164,10 +164,10 @@ struct Address {
 
 struct Request {
   static constexpr std::string_view name = "StreamRequest";
-  Ticket ticket = 0;
+  Token token = 0;
   StreamId stream;
   Operation operation;
-  Ticket oldest = 0;  // This node has the answer to each request on the stream before that one.
+  Token oldest = 0;  // This node has the answer to each request on the stream before that one.
   bool is_repeat = false;
   std::uint32_t credit =
       0;  // For a pipe's write end: how far the node would like to be ahead of the readers.
@@ -175,7 +175,7 @@ struct Request {
 };
 struct Reply {
   static constexpr std::string_view name = "StreamReply";
-  Ticket ticket = 0;
+  Token token = 0;
   Answer answer;
 };
 struct Ready {
@@ -184,17 +184,17 @@ struct Ready {
 };
 struct Hold {
   static constexpr std::string_view name = "HoldStream";
-  Ticket ticket = 0;
+  Token token = 0;
   End end;
 };
 struct Held {
   static constexpr std::string_view name = "StreamHeld";
-  Ticket ticket = 0;
+  Token token = 0;
 };
 struct Release {
   static constexpr std::string_view name = "ReleaseStream";
   End end;
-  Ticket ticket = 0;  // Unless 0, it is answered with Held.
+  Token token = 0;  // Unless 0, it is answered with Held.
 };
 // The pipe has lost its last reader, so no more may be written behind.
 struct RecallCredit {
@@ -208,7 +208,7 @@ struct CreditReturned {
 // From a former home, for a Request or a Hold that it has not acted on.
 struct Redirect {
   static constexpr std::string_view name = "StreamRedirect";
-  Ticket ticket = 0;
+  Token token = 0;
   Address address;
 };
 // To each node that the new home counts as a holder.
@@ -222,16 +222,16 @@ struct Rehomed {
 // Redirect.
 struct Claim {
   static constexpr std::string_view name = "ClaimStream";
-  Ticket ticket = 0;
+  Token token = 0;
   ViewNumber view = 0;
   End end;
   std::uint32_t moves = 0;
-  std::vector<std::pair<Ticket, std::string>> writes;  // To a file, which the dead home has not answered.
-  bool is_assured = false;                             // For a pipe's read end: see Exposure.
+  std::vector<std::pair<Token, std::string>> writes;  // To a file, which the dead home has not answered.
+  bool is_assured = false;                            // For a pipe's read end: see Exposure.
 };
 struct ClaimNoted {
   static constexpr std::string_view name = "StreamClaimNoted";
-  Ticket ticket = 0;
+  Token token = 0;
   ViewNumber view = 0;
 };
 struct Lost {
@@ -249,8 +249,8 @@ struct TerminalUser {
 };
 
 struct ClientRequest {
-  Ticket ticket = 0;  // First, for the gateway to see.
-  Ticket age = 0;     // No request before `ticket - age` will be repeated, so their answers can be forgotten.
+  Token token = 0;  // First, for the gateway to see.
+  Token age = 0;    // No request before `token - age` will be repeated, so their answers can be forgotten.
   Channel channel = Channel::input;
   std::optional<TerminalUser> user;
   Operation operation;
@@ -276,7 +276,7 @@ struct ClientNotHere {
 struct ClientSilent {
   static constexpr std::string_view name = "ClientSilent";
   JobId job;
-  Ticket up_to = 0;
+  Token up_to = 0;
 };
 
 // A frame is a run of these, in its direction.

@@ -33,7 +33,7 @@ Checks::Checks(Timers& timers, Kernel& kernel, FileSystem& files)
       start_timer_(timers, [this] { start_all(); }),
       review_timer_(timers, [this] { review(); }) {}
 
-void Checks::check(Vproc& process, Purpose purpose, TieKeeper::Verdict done) {
+void Checks::check(Vproc& process, Purpose purpose, TieKeeper::OnChecked done) {
   const Ties& ties = Kernel::change_ties(process);
   const bool flushes = purpose == Purpose::leave && !ties.surroundings.written.empty();
   if (ties.things() == nullptr && !flushes) return done({});

@@ -24,7 +24,7 @@ class Checks {
 
   Checks(Timers& timers, Kernel& kernel, FileSystem& files);
 
-  void check(Vproc& process, Purpose purpose, TieKeeper::Verdict done);
+  void check(Vproc& process, Purpose purpose, TieKeeper::OnChecked done);
   // Keeps up the reviews, for as long as some process here has things.
   void watch() { review_timer_.set_within(review_interval); }
   std::size_t size() const { return waiting_.size() + under_way_; }
@@ -34,7 +34,7 @@ class Checks {
 
   struct Asker {
     Pid process;
-    TieKeeper::Verdict done;
+    TieKeeper::OnChecked done;
   };
   struct Batch {
     Job job;

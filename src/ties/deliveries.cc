@@ -10,13 +10,13 @@ namespace vproc::ties {
 
 struct Deliveries::Deliver {
   static constexpr std::string_view name = "DeliverThing";
-  std::uint64_t ticket;
+  std::uint64_t token;
   Job job;
   local::Put put;
 };
 struct Deliveries::Delivered {
   static constexpr std::string_view name = "ThingDelivered";
-  std::uint64_t ticket;
+  std::uint64_t token;
   int error;
 };
 struct Deliveries::Abandon {
@@ -28,20 +28,20 @@ Deliveries::Deliveries(Roster& roster, Post& post, FileSystem& files)
     : roster_(roster), post_(post), files_(files) {
   post.on<Deliver>([this](Incarnation from, Deliver delivery) { on(from, std::move(delivery)); });
   post.on<Delivered>([this](Incarnation, const Delivered& receipt) {
-    if (const auto delivery = unanswered_.extract(receipt.ticket)) delivery.mapped().done(receipt.error);
+    if (const auto delivery = unanswered_.extract(receipt.token)) delivery.mapped().done(receipt.error);
   });
   post.on<Abandon>([this](Incarnation, const Abandon& order) { discard(order.draft); });
   roster.on_change([this](const ViewChange&) { on_view_change(); });
 }
 
 std::string Deliveries::new_draft() {
-  return fmt::format(".vp-{}-{}-{}", number_of(roster_.here()), roster_.self().since, ++last_ticket_);
+  return fmt::format(".vp-{}-{}-{}", number_of(roster_.here()), roster_.self().since, ++last_token_);
 }
 
 void Deliveries::deliver(NodeId to, const Job& job, local::Put put, Done done) {
   if (!roster_.is_up(to)) return done(node_lost);
-  unanswered_[++last_ticket_] = {roster_.incarnation_of(to), std::move(done)};
-  post_.send(to, Deliver{last_ticket_, job, std::move(put)});
+  unanswered_[++last_token_] = {roster_.incarnation_of(to), std::move(done)};
+  post_.send(to, Deliver{last_token_, job, std::move(put)});
 }
 
 void Deliveries::abandon(NodeId to, const std::string& draft) { post_.send(to, Abandon{draft}); }
@@ -52,8 +52,8 @@ void Deliveries::on(Incarnation from, Deliver delivery) {
   const Draft draft{from, delivery.job, std::filesystem::path(put.entry.path).parent_path() / put.draft,
                     files_.keep_open(delivery.job)};
   auto written = [this, draft, name = put.draft, is_last = put.is_last(),
-                  ticket = delivery.ticket](const OrErrno<local::Reply>& reply) {
-    post_.send(draft.from, Delivered{ticket, reply ? 0 : reply.error()});
+                  token = delivery.token](const OrErrno<local::Reply>& reply) {
+    post_.send(draft.from, Delivered{token, reply ? 0 : reply.error()});
     if (is_last || !reply) return;
     drafts_[name] = draft;
     if (!roster_.is_alive(draft.from)) discard(name);
@@ -72,9 +72,9 @@ void Deliveries::on_view_change() {
   for (const auto& [name, draft] : std::map(drafts_)) {
     if (!roster_.is_alive(draft.from)) discard(name);
   }
-  for (const auto& [ticket, delivery] : std::map(unanswered_)) {
+  for (const auto& [token, delivery] : std::map(unanswered_)) {
     if (roster_.is_alive(delivery.to)) continue;
-    unanswered_.erase(ticket);
+    unanswered_.erase(token);
     delivery.done(node_lost);
   }
 }

@@ -45,7 +45,7 @@ class Deliveries {
   Roster& roster_;
   Post& post_;
   FileSystem& files_;
-  std::uint64_t last_ticket_ = 0;
+  std::uint64_t last_token_ = 0;
   std::map<std::uint64_t, Unanswered> unanswered_;
   std::map<std::string, Draft> drafts_;  // Here, and waiting for their next piece.
   Lifetime lifetime_;

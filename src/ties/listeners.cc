@@ -27,12 +27,12 @@ struct Listeners::Withdraw {
 struct Listeners::Find {
   static constexpr std::string_view name = "FindListener";
   ViewNumber view;
-  std::uint64_t ticket;
+  std::uint64_t token;
   Key key;
 };
 struct Listeners::Found {
   static constexpr std::string_view name = "ListenerFound";
-  std::uint64_t ticket;
+  std::uint64_t token;
   NodeId node;
 };
 
@@ -52,7 +52,7 @@ Listeners::Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrie
   });
   post.on<Find>([this](Incarnation from, const Find& question) { answer(from, question); });
   post.on<Found>([this](Incarnation, const Found& found) {
-    if (const auto question = questions_.extract(found.ticket)) question.mapped().done(found.node);
+    if (const auto question = questions_.extract(found.token)) question.mapped().done(found.node);
   });
   roster.on_change([this](const ViewChange&) { start_view(); });
   barrier.add_participant([this](Barrier::Done done) {
@@ -88,8 +88,8 @@ void Listeners::on(const Listed& listed) {
 }
 
 void Listeners::find(JobId job, const Thing& address, std::function<void(NodeId)> done) {
-  questions_[++last_ticket_] = {{job, address}, std::move(done)};
-  post_.send(registrar_of(job), Find{roster_.view().number, last_ticket_, {job, address}});
+  questions_[++last_token_] = {{job, address}, std::move(done)};
+  post_.send(registrar_of(job), Find{roster_.view().number, last_token_, {job, address}});
 }
 
 void Listeners::share(JobId job, const Thing& file, Pid process, std::function<void(NodeId)> done) {
@@ -101,7 +101,7 @@ void Listeners::answer(Incarnation asker, const Find& question) {
   if (!is_current(question.view)) return;
   const auto entry = table_.find(question.key);
   if (entry == table_.end()) {
-    if (barrier_.is_settled()) return post_.send(asker, Found{question.ticket, no_node});
+    if (barrier_.is_settled()) return post_.send(asker, Found{question.token, no_node});
     deferred_.emplace_back([this, asker, question] { answer(asker, question); });
     return;
   }
@@ -113,7 +113,7 @@ void Listeners::answer(Incarnation asker, const Find& question) {
   const bool is_satisfied =
       question.key.second.kind != Thing::Kind::file && std::ranges::any_of(nodes, is_near);
   const auto far = std::ranges::find_if_not(nodes, is_near);
-  post_.send(asker, Found{question.ticket, is_satisfied || far == nodes.end() ? no_node : *far});
+  post_.send(asker, Found{question.token, is_satisfied || far == nodes.end() ? no_node : *far});
 }
 
 void Listeners::start_view() {
@@ -125,8 +125,8 @@ void Listeners::start_view() {
     announcement.is_listed = false;
     post_.send(registrar_of(key.first), Listen{view, key});
   }
-  for (const auto& [ticket, question] : questions_)
-    post_.send(registrar_of(question.key.first), Find{view, ticket, question.key});
+  for (const auto& [token, question] : questions_)
+    post_.send(registrar_of(question.key.first), Find{view, token, question.key});
 }
 
 void Listeners::finish_recovery() {

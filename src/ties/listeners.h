@@ -56,7 +56,7 @@ class Listeners {
   Kernel& kernel_;
   std::map<Key, Announcement> ours_;
   std::map<std::uint64_t, Question> questions_;
-  std::uint64_t last_ticket_ = 0;
+  std::uint64_t last_token_ = 0;
   Barrier::Done on_recovered_;
   Timer sweep_timer_;
 

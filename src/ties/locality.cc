@@ -126,7 +126,7 @@ void Locality::add_given_path(Vproc& process, std::string path) {
   watch();
 }
 
-void Locality::check_after_links(Vproc& process, Purpose purpose, Verdict done) {
+void Locality::check_after_links(Vproc& process, Purpose purpose, OnChecked done) {
   const std::vector<std::string> unfollowed = Kernel::change_ties(process).unfollowed;
   if (unfollowed.empty()) return checks_.check(process, purpose, std::move(done));
   auto followed = [=, this, pid = process.pid()](OrErrno<local::Reply> reply) {
@@ -158,11 +158,11 @@ void Locality::sweep_if_grown(Vproc& process) {
   });
 }
 
-void Locality::check(Vproc& process, Verdict done) {
+void Locality::check(Vproc& process, OnChecked done) {
   check_after_links(process, Purpose::find_tie, std::move(done));
 }
 
-void Locality::release(Vproc& process, Verdict done) {
+void Locality::release(Vproc& process, OnChecked done) {
   std::string reason = Kernel::change_ties(process).certain_reason();
   if (!reason.empty()) return done(std::move(reason));
   check_after_links(process, Purpose::leave, std::move(done));

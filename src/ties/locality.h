@@ -27,8 +27,8 @@ class Locality final : public TieKeeper {
   void note(Vproc& process, TieNews news) override;
   void seek(Vproc& process, const Sought& sought, std::function<void(bool is_moving)> done) override;
   void watch() override { checks_.watch(); }
-  void check(Vproc& process, Verdict done) override;
-  void release(Vproc& process, Verdict done) override;
+  void check(Vproc& process, OnChecked done) override;
+  void release(Vproc& process, OnChecked done) override;
   void bequeath(Vproc& process, std::function<void()> done) override;
   void hurry(Pid process, std::function<void()> told) override {
     leftovers_.at(process)->hurry(std::move(told));
@@ -50,7 +50,7 @@ class Locality final : public TieKeeper {
   void on(Vproc& process, const Executed& program);
   void add_given(Vproc& process, const std::vector<std::string>& paths);
   void add_given_path(Vproc& process, std::string path);
-  void check_after_links(Vproc& process, Checks::Purpose purpose, Verdict done);
+  void check_after_links(Vproc& process, Checks::Purpose purpose, OnChecked done);
   void sweep_if_grown(Vproc& process);
   static NodeId home_of(const Vproc& process);
   // Empty while it is on its way.

@@ -143,16 +143,16 @@ class Vproc;
 class TieKeeper {
  public:
   // Empty if nothing keeps the process here.
-  using Verdict = std::function<void(std::string reason)>;
+  using OnChecked = std::function<void(std::string reason)>;
 
   virtual void note(Vproc& process, TieNews news) = 0;
   virtual void seek(Vproc& process, const Sought& sought, std::function<void(bool is_moving)> done) = 0;
   // Some process here has been given ties by the core: it has arrived with them, or inherited them.
   virtual void watch() = 0;
   // Looks whether the things that the process depends on are still there. The process may be running.
-  virtual void check(Vproc& process, Verdict done) = 0;
+  virtual void check(Vproc& process, OnChecked done) = 0;
   // The last word, on a process that is frozen or has never run. It also flushes what the process wrote.
-  virtual void release(Vproc& process, Verdict done) = 0;
+  virtual void release(Vproc& process, OnChecked done) = 0;
   // The process has ended. Gives what it leaves to its parent.
   virtual void bequeath(Vproc& process, std::function<void()> done) = 0;
   // The process is being reported without waiting for that. Calls `told` within a second, when its things

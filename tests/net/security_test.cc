@@ -29,7 +29,7 @@ class SecurityTest : public testing::Test {
     return outcome;
   }
   Channel locally() { return Channel(connect_local(address_of(n1))); }
-  Channel with_key(const Claims& claims, const Key& key) {
+  Channel with_key(const TicketClaims& claims, const Key& key) {
     return {connect_tcp(address), Tls::client(key_name_of(claims), key)};
   }
 
@@ -38,7 +38,7 @@ class SecurityTest : public testing::Test {
   Station node{loop, n1, credentials, true};
   Address address = *Address::parse(address_of(n1));
   Ticket ticket = credentials.issue({Uid{1234}, 100, {7, 8}}, 1);
-  Claims root{{root_uid}, ticket.claims.expires, 1, ticket.claims.secret};
+  TicketClaims root{{root_uid}, ticket.claims.expires, 1, ticket.claims.secret};
 };
 
 TEST_F(SecurityTest, ALocalClientIsWhoTheKernelSaysWhateverItClaims) {
@@ -65,7 +65,7 @@ TEST_F(SecurityTest, ATicketDoesNotMakeANode) {
 }
 
 TEST_F(SecurityTest, AnExpiredTicketIsRefused) {
-  const Claims old{ticket.claims.identity, 1, 1, ticket.claims.secret};
+  const TicketClaims old{ticket.claims.identity, 1, 1, ticket.claims.secret};
   EXPECT_TRUE(greet(with_key(old, credentials.key(key_name_of(old))), {.caller = ClientHello{old}})
                   .starts_with("the ticket has expired"));
 }

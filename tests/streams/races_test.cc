@@ -165,7 +165,7 @@ TEST(ClientRaces, AWordToTryAgainThatWasLostWithTheConnectionIsRepeated) {
   ClientStreams client(devices, [&](const std::string& frame) { sent += frame; });
   const Incarnation node{NodeId{1}, 1};
   const std::string request =
-      encode(FrameToClient{node, encode(ClientRequest{.ticket = 1, .operation = Read{9}})});
+      encode(FrameToClient{node, encode(ClientRequest{.token = 1, .operation = Read{9}})});
   const std::string wait_then_retry =
       encode(FrameFromClient{node, Reply{1, {.error = EAGAIN}}}) + encode(FrameFromClient{node});
 

@@ -257,7 +257,7 @@ TEST(Recovery, AWriteIsFoundInATailOnlyAsAWholeOrAtItsEnd) {
     for (const std::string& data : writes) unanswered[{{}, unanswered.size()}] = data;
     std::vector<std::uint64_t> found(writes.size());
     for (const auto& [name, answer] : streams::find_appended(tail, unanswered))
-      found[name.ticket] = answer.count;
+      found[name.token] = answer.count;
     return found;
   };
   using Counts = std::vector<std::uint64_t>;

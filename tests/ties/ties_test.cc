@@ -75,15 +75,15 @@ struct SlowKeeper final : TieKeeper {
   void note(Vproc&, TieNews) override { ++notes; }
   void seek(Vproc&, const Sought&, std::function<void(bool)> done) override { done(false); }
   void watch() override {}
-  void check(Vproc&, Verdict done) override { done({}); }
-  void release(Vproc& process, Verdict done) override {
+  void check(Vproc&, OnChecked done) override { done({}); }
+  void release(Vproc& process, OnChecked done) override {
     Kernel::change_ties(process).unfollowed.clear();
     last_word = std::move(done);
   }
   void bequeath(Vproc&, std::function<void()> done) override { done(); }
   void hurry(Pid, std::function<void()> told) override { told(); }
 
-  Verdict last_word;
+  OnChecked last_word;
   int notes = 0;
 };
 

@@ -76,7 +76,7 @@ struct Question {
   static constexpr std::string_view name = "AskLedger";
   enum class Kind : std::uint8_t { client, status, end, rerun, list };
   ViewNumber view;
-  Ledger::Ticket ticket;
+  Ledger::Token token;
   Kind kind;
   JobId job;  // Or where a list begins.
   ClientAttachment after;
@@ -85,7 +85,7 @@ struct Question {
 struct Reply {
   static constexpr std::string_view name = "LedgerReply";
   ViewNumber view;
-  Ledger::Ticket ticket;
+  Ledger::Token token;
   // No record means that the job is not listed here. The question then stays open, as its record may be on
   // its way.
   JobPage page;  // Only what the store holds.
@@ -96,7 +96,7 @@ struct Reply {
 struct Withdraw {
   static constexpr std::string_view name = "WithdrawQuestion";
   ViewNumber view;
-  Ledger::Ticket ticket;
+  Ledger::Token token;
 };
 
 // From the first coordinator, to a node on the machine of a client whose own node has died.

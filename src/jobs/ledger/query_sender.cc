@@ -6,23 +6,23 @@ QuerySender::QuerySender(Context& context) : context_(context) {
   context.on<Reply>([this](NodeId from, const Reply& reply) { on_reply(from, reply); });
 }
 
-Ledger::Ticket QuerySender::ask(Question question, std::optional<Duration> patience, Done done) {
-  const Ledger::Ticket ticket{++last_ticket_};
+Ledger::Token QuerySender::ask(Question question, std::optional<Duration> patience, Done done) {
+  const Ledger::Token token{++last_token_};
   question.view = context_.view();
-  question.ticket = ticket;
-  Inquiry& inquiry = open_[ticket];
+  question.token = token;
+  Inquiry& inquiry = open_[token];
   inquiry.question = question;
   inquiry.done = std::move(done);
   if (patience) {
-    inquiry.patience.emplace(context_.timers, [this, ticket] { finish(ticket, fail(Error::unavailable)); });
+    inquiry.patience.emplace(context_.timers, [this, token] { finish(token, fail(Error::unavailable)); });
     inquiry.patience->set(*patience);
   }
   context_.tell_coordinators(question);
-  return ticket;
+  return token;
 }
 
 void QuerySender::ask_again() {
-  for (auto& [ticket, inquiry] : open_) {
+  for (auto& [token, inquiry] : open_) {
     inquiry.question.view = context_.view();
     inquiry.answered = inquiry.denied = inquiry.heard_more = {};
     inquiry.records.clear();
@@ -31,8 +31,8 @@ void QuerySender::ask_again() {
   }
 }
 
-void QuerySender::cancel(Ledger::Ticket ticket) {
-  if (open_.erase(ticket) != 0) context_.tell_coordinators(Withdraw{context_.view(), ticket}, Urgency::lazy);
+void QuerySender::cancel(Ledger::Token token) {
+  if (open_.erase(token) != 0) context_.tell_coordinators(Withdraw{context_.view(), token}, Urgency::lazy);
 }
 
 bool QuerySender::is_settled(const Inquiry& inquiry) const {
@@ -50,7 +50,7 @@ bool QuerySender::is_settled(const Inquiry& inquiry) const {
 }
 
 void QuerySender::on_reply(NodeId from, const Reply& reply) {
-  const auto found = open_.find(reply.ticket);
+  const auto found = open_.find(reply.token);
   if (found == open_.end()) return;
   Inquiry& inquiry = found->second;
   const bool is_list = inquiry.question.kind == Question::Kind::list;
@@ -62,18 +62,18 @@ void QuerySender::on_reply(NodeId from, const Reply& reply) {
     inquiry.records.try_emplace(record.id, JobRecord{.id = record.id}).first->second.merge(record);
   if (const auto next = reply.page.next) inquiry.next = std::min(*next, inquiry.next.value_or(*next));
   if (!is_settled(inquiry)) return;
-  if (inquiry.answered.none()) return finish(reply.ticket, fail(Error::no_such_process));
+  if (inquiry.answered.none()) return finish(reply.token, fail(Error::no_such_process));
 
   JobPage page{.next = inquiry.next};
   for (auto& [job, record] : inquiry.records) {
     if (!page.next || job < *page.next) page.records.push_back(std::move(record));
   }
-  finish(reply.ticket, std::move(page));
+  finish(reply.token, std::move(page));
 }
 
-void QuerySender::finish(Ledger::Ticket ticket, Result<JobPage> answer) {
-  const Done done = std::move(open_.at(ticket).done);
-  cancel(ticket);
+void QuerySender::finish(Ledger::Token token, Result<JobPage> answer) {
+  const Done done = std::move(open_.at(token).done);
+  cancel(token);
   done(std::move(answer));
 }
 

@@ -15,9 +15,9 @@ class QuerySender {
 
   explicit QuerySender(Context& context);
 
-  Ledger::Ticket ask(Question question, std::optional<Duration> patience, Done done);
+  Ledger::Token ask(Question question, std::optional<Duration> patience, Done done);
   void ask_again();
-  void cancel(Ledger::Ticket ticket);
+  void cancel(Ledger::Token token);
   std::size_t size() const { return open_.size(); }
 
  private:
@@ -32,11 +32,11 @@ class QuerySender {
   };
   bool is_settled(const Inquiry& inquiry) const;
   void on_reply(NodeId from, const Reply& reply);
-  void finish(Ledger::Ticket ticket, Result<JobPage> answer);
+  void finish(Ledger::Token token, Result<JobPage> answer);
 
   Context& context_;
-  std::map<Ledger::Ticket, Inquiry> open_;
-  std::uint64_t last_ticket_ = 0;
+  std::map<Ledger::Token, Inquiry> open_;
+  std::uint64_t last_token_ = 0;
 };
 
 }  // namespace vproc::ledger

@@ -41,7 +41,7 @@ void RecordServer::on(NodeId from, const Stored& stored) {
 
 void RecordServer::on(NodeId from, const Question& question) {
   Asker asker{question};
-  if (!answer(from, asker)) askers_[{from, question.ticket}] = asker;
+  if (!answer(from, asker)) askers_[{from, question.token}] = asker;
 }
 
 void RecordServer::respond() {
@@ -69,7 +69,7 @@ bool RecordServer::acknowledge(const Receipt& receipt) {
 // What we hold is true at any time. That we hold nothing more is true only once the view has settled.
 bool RecordServer::answer(NodeId node, Asker& asker) {
   const Question& question = asker.question;
-  Reply reply{context_.view(), question.ticket, {}};
+  Reply reply{context_.view(), question.token, {}};
   if (question.kind == Question::Kind::list) {
     if (!context_.barrier.is_settled()) return false;
     reply.page = record_table_.list(question.job);
@@ -94,7 +94,7 @@ bool RecordServer::answer_from(const RecordTable::Entry& entry, NodeId node, Ask
   if (has_heard_more && asker.was_told_of_more) return false;
 
   asker.was_told_of_more = has_heard_more;
-  Reply reply{.view = context_.view(), .ticket = question.ticket, .has_heard_more = has_heard_more};
+  Reply reply{.view = context_.view(), .token = question.token, .has_heard_more = has_heard_more};
   if (has_answer) reply.page.records.emplace_back(stored).plan.clear();
   context_.post.send(node, reply);
   return !has_heard_more;

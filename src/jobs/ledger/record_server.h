@@ -18,7 +18,7 @@ class RecordServer {
   void on(NodeId from, const Submit& submit);
   void on(NodeId from, const Stored& stored);
   void on(NodeId from, const Question& question);
-  void on(NodeId from, const Withdraw& withdraw) { askers_.erase({from, withdraw.ticket}); }
+  void on(NodeId from, const Withdraw& withdraw) { askers_.erase({from, withdraw.token}); }
 
   std::size_t size() const { return askers_.size() + receipts_.size(); }
 
@@ -44,7 +44,7 @@ class RecordServer {
   Archive archive_;
   std::function<void()> recovered_;
   std::vector<Receipt> receipts_;
-  std::map<std::pair<NodeId, Ledger::Ticket>, Asker> askers_;
+  std::map<std::pair<NodeId, Ledger::Token>, Asker> askers_;
   Lifetime lifetime_;
 };
 

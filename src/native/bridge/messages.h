@@ -517,7 +517,7 @@ struct Image {
 };
 
 // The end of Order::freeze or of Order::prepare.
-struct Verdict {
+struct MoveReply {
   Key process = 0;
   std::uint64_t freezes = 0;
   std::optional<std::string> refusal;

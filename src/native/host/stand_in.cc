@@ -318,7 +318,7 @@ void StandIn::on_timer() {
   has_asked_spawner_ = true;
 }
 
-Pproc::Freeze StandIn::verdict() const {
+Pproc::Freeze StandIn::freeze_state() const {
   if (refusal_) return {Freeze::State::refused, *refusal_};
   if (!is_ready_ || ios_->holds_up() || agent_->is_borrowing_for(state_.process))
     return {Freeze::State::not_yet};
@@ -340,7 +340,7 @@ Pproc::Freeze StandIn::freeze(NodeId to) {
     boost_.emplace();
   }
   if (!is_ready_ && !refusal_) serve();
-  return verdict();
+  return freeze_state();
 }
 
 void StandIn::save(Writer& image, NodeId /*to*/) {
@@ -384,7 +384,7 @@ Pproc::Freeze StandIn::prepare() {
     state_.order = Order::prepare;
     start();
   }
-  return verdict();
+  return freeze_state();
 }
 
 bool StandIn::complete(Reader& rest, NodeId from) {
@@ -448,30 +448,30 @@ void StandIn::on(bridge::Note note) {
 // An honest agent has given the status already.
 void StandIn::on(const bridge::Finished& /*finished*/) { end(Status::killed(SIGKILL), "it has ended"); }
 
-void StandIn::on(bridge::Verdict verdict) {
+void StandIn::on(bridge::MoveReply reply) {
   const bool is_moving = state_.order == Order::freeze || state_.order == Order::prepare;
-  if (!is_moving || verdict.freezes != state_.freezes || is_ready_ || refusal_) return;
-  const bool is_out_of_turn = is_outline_ || (verdict.image.is_outline && state_.copying != 0);
-  if (is_out_of_turn && !verdict.refusal) return agent_->reject("a move's steps out of order");
+  if (!is_moving || reply.freezes != state_.freezes || is_ready_ || refusal_) return;
+  const bool is_out_of_turn = is_outline_ || (reply.image.is_outline && state_.copying != 0);
+  if (is_out_of_turn && !reply.refusal) return agent_->reject("a move's steps out of order");
   self_->wake();
-  if (verdict.refusal) {
-    refusal_ = verdict.refusal->substr(0, longest_refusal);
+  if (reply.refusal) {
+    refusal_ = reply.refusal->substr(0, longest_refusal);
     return;
   }
   if (state_.order == Order::freeze) {
-    Image image{command_, std::move(verdict.image.body)};
-    for (const bridge::StreamKey key : verdict.image.streams) image.streams.push_back(agent_->stream(key));
+    Image image{command_, std::move(reply.image.body)};
+    for (const bridge::StreamKey key : reply.image.streams) image.streams.push_back(agent_->stream(key));
     // Each call is saved once, or a short list could make a long image.
-    std::vector<bridge::IoKey> calls = verdict.image.unanswered;
+    std::vector<bridge::IoKey> calls = reply.image.unanswered;
     std::erase(calls, 0);
     std::ranges::sort(calls);
     if (std::ranges::count(image.streams, nullptr) != 0 || std::ranges::adjacent_find(calls) != calls.end() ||
-        std::max(image.streams.size(), verdict.image.unanswered.size()) > bridge::most_descriptors) {
+        std::max(image.streams.size(), reply.image.unanswered.size()) > bridge::most_descriptors) {
       return agent_->reject("a damaged image");
     }
-    is_outline_ = image.is_outline = verdict.image.is_outline;
+    is_outline_ = image.is_outline = reply.image.is_outline;
     image_ = std::move(image);
-    unanswered_ = std::move(verdict.image.unanswered);
+    unanswered_ = std::move(reply.image.unanswered);
     move_waits_since_.reset();  // Until it is saved, the move waits for its ties or its debt.
     take_on_debt();
   }

@@ -63,7 +63,7 @@ class StandIn final : public Pproc {
   void on(bridge::Note note);
   void on(const bridge::Halted& halted);
   void on(const bridge::Finished& finished);
-  void on(bridge::Verdict verdict);
+  void on(bridge::MoveReply reply);
 
   // calls.cc: what it may say only while the process `may_act`.
   void act(bridge::Executed executed);
@@ -122,7 +122,7 @@ class StandIn final : public Pproc {
   bool is_in_transit() const {
     return state_.order == bridge::Order::prepare || (state_.order == bridge::Order::freeze && is_ready_);
   }
-  Freeze verdict() const;
+  Freeze freeze_state() const;
 
   std::shared_ptr<Services> services_;
   Vproc* self_ = nullptr;

@@ -135,9 +135,9 @@ void RemoteVproc::obey() {
   if (order_ == Order::run) return run();
   if (order_ == Order::freeze && !frozen_for_) {
     frozen_for_ = freezes_;
-    has_given_verdict_ = false;
+    has_replied_ = false;
   }
-  if (!has_given_verdict_)
+  if (!has_replied_)
     conclude_move(order_ == Order::freeze ? process_->freeze(destination_) : process_->prepare());
 }
 
@@ -151,19 +151,19 @@ void RemoteVproc::run() {
 
 void RemoteVproc::conclude_move(const Pproc::Freeze& freeze) {
   if (freeze.state == Pproc::Freeze::State::not_yet) return;
-  has_given_verdict_ = true;
-  bridge::Verdict verdict{key_, frozen_for_.value_or(0)};
+  has_replied_ = true;
+  bridge::MoveReply reply{key_, frozen_for_.value_or(0)};
   if (freeze.state == Pproc::Freeze::State::refused) {
-    verdict.refusal = freeze.reason;
+    reply.refusal = freeze.reason;
   } else if (frozen_for_) {
-    verdict.image = process_->image();
+    reply.image = process_->image();
   }
-  if (verdict.image.body.size() > largest_image || verdict.image.streams.size() > bridge::most_descriptors) {
-    verdict.refusal = "it has too many mappings, threads or descriptors";
-    verdict.image = {};
+  if (reply.image.body.size() > largest_image || reply.image.streams.size() > bridge::most_descriptors) {
+    reply.refusal = "it has too many mappings, threads or descriptors";
+    reply.image = {};
   }
   send_handling();
-  services_.daemon.tell(verdict);
+  services_.daemon.tell(reply);
 }
 
 // The process goes first, so that the daemon has its streams back before it reports the exit.

@@ -138,7 +138,7 @@ class RemoteVproc final : public Vproc {
 
   // What the Process has been told.
   std::optional<std::uint64_t> frozen_for_;
-  bool has_given_verdict_ = false;
+  bool has_replied_ = false;
   bool is_stopped_ = false;
   bool has_exited_ = false;
   bool is_shell_ = false;

@@ -78,7 +78,7 @@ struct Call : WaiterHook {
   // In flight to a client that may never answer. Nothing that is asked later can overtake it.
   struct Stalled {
     JobId job;
-    Ticket ticket;
+    Token token;
   };
   std::optional<Stalled> stalled;
   enum class Patience : std::uint8_t { endless, running_out, over };  // Of a process that has been killed.

@@ -37,7 +37,7 @@ ClientRoutes::ClientRoutes(Roster& roster, Timers& timers, Post& post, const Str
     if (route == nullptr) return;
     route->pause = {};
     if (message.reply) {
-      answer(*route, message.reply->ticket, std::move(message.reply->answer));
+      answer(*route, message.reply->token, std::move(message.reply->answer));
     } else {
       route->waiters.wake_all();
     }
@@ -84,51 +84,51 @@ std::shared_ptr<ClientRoutes::Route> ClientRoutes::route_for(JobId job) {
 
 Task ClientRoutes::bequeath(const Call& call) {
   RARE("streams: a process moves while its client is silent");
-  const auto [job, ticket] = *call.stalled;
+  const auto [job, token] = *call.stalled;
   Task task = call.task;
   task.stage = Task::Stage::ready;
   if (task.repeats) return task;
-  task.repeats = {roster_.self(), ticket};
-  if (const auto route = find(job); route->to_keep.insert(ticket).second) open(*route, {.keeps = ticket});
+  task.repeats = {roster_.self(), token};
+  if (const auto route = find(job); route->to_keep.insert(token).second) open(*route, {.keeps = token});
   return task;
 }
 
 void ClientRoutes::open(Route& route, OpenRequest request) {
-  const Ticket ticket = next_ticket_++;
-  route.requests.emplace(ticket, std::move(request));
+  const Token token = next_token_++;
+  route.requests.emplace(token, std::move(request));
   if (!route.place) return;
   const bool is_stale = route.place->state == State::attached ? !roster_.is_up(route.place->node)
                                                               : timers_.now() - route.learned > absence_life;
   if (is_stale) {
     lose(route);
   } else {
-    send(route, ticket);
+    send(route, token);
   }
 }
 
-void ClientRoutes::send(Route& route, Ticket ticket) {
-  const OpenRequest& open = route.requests.at(ticket);
+void ClientRoutes::send(Route& route, Token token) {
+  const OpenRequest& open = route.requests.at(token);
   const auto call = open.call.lock();
   // A call that was given up is asked about only for its answer, which may have a loan for this node to end.
   Operation operation = call != nullptr  ? call->next_request()
                         : open.last != 0 ? Operation(keeper_->delivery(route.job, open.after, open.last))
                                          : Keep{open.keeps};
   if (route.place->state != State::attached)
-    return answer(route, ticket, answer_without_client(route.place->state, operation));
+    return answer(route, token, answer_without_client(route.place->state, operation));
 
-  Ticket oldest = route.requests.begin()->first;
+  Token oldest = route.requests.begin()->first;
   if (!route.to_keep.empty()) oldest = std::min(oldest, *route.to_keep.begin());
   if (call != nullptr) call->stalled.reset();
   const bool has_borrower_died = route.borrower && !roster_.is_alive(*route.borrower);
   const std::string request =
-      encode(ClientRequest{ticket, ticket - oldest, open.channel, open.user, std::move(operation),
+      encode(ClientRequest{token, token - oldest, open.channel, open.user, std::move(operation),
                            call != nullptr ? call->task.repeats : std::nullopt,
                            has_borrower_died ? route.borrower : std::nullopt});
   post_.send(route.place->node, ToClient{route.job, request}, Urgency::prompt, Bearing::of(route.job));
 }
 
-void ClientRoutes::answer(Route& route, Ticket ticket, Answer answer) {
-  const auto found = route.requests.find(ticket);
+void ClientRoutes::answer(Route& route, Token token, Answer answer) {
+  const auto found = route.requests.find(token);
   if (found == route.requests.end()) return;  // The answer to a repetition.
   if (found->second.last != 0 && answer.error == ESTALE) {
     RARE("streams: a stretch of a backlog overtakes a lost one");
@@ -148,19 +148,19 @@ void ClientRoutes::answer(Route& route, Ticket ticket, Answer answer) {
   if (has_borrower_died) route.waiters.wake_all();
 }
 
-void ClientRoutes::stall(Route& route, Ticket up_to) {
-  for (const auto& [ticket, request] : route.requests) {
+void ClientRoutes::stall(Route& route, Token up_to) {
+  for (const auto& [token, request] : route.requests) {
     const auto call = request.call.lock();
-    if (ticket > up_to || call == nullptr || call->stalled) continue;
-    call->stalled = {route.job, ticket};
+    if (token > up_to || call == nullptr || call->stalled) continue;
+    call->stalled = {route.job, token};
     call->move_to(Call::Stage::in_flight);  // Its exit or its move may be waiting.
   }
 }
 
-void ClientRoutes::stall_backlog(const Route& route, Ticket up_to, bool is_stranded) {
+void ClientRoutes::stall_backlog(const Route& route, Token up_to, bool is_stranded) {
   Debt last = 0;
-  for (const auto& [ticket, request] : route.requests) {
-    if (ticket <= up_to) last = std::max(last, request.last);
+  for (const auto& [token, request] : route.requests) {
+    if (token <= up_to) last = std::max(last, request.last);
   }
   if (last != 0) keeper_->on_stalled(route.job, last, is_stranded);
 }
@@ -172,7 +172,7 @@ void ClientRoutes::lose(Route& route) {
   route.place.reset();
   route.timer.set(route.pause);
   route.pause = std::clamp(route.pause * 2, first_pause, longest_pause);
-  if (route.pause == longest_pause) stall_backlog(route, next_ticket_, true);
+  if (route.pause == longest_pause) stall_backlog(route, next_token_, true);
 }
 
 void ClientRoutes::on_timer(JobId job) {
@@ -198,15 +198,15 @@ void ClientRoutes::settle_at(Route& route, ClientPlace place) {
   route.learned = timers_.now();
   route.timer.set(route_life);
   if (place.state == State::attached && !roster_.is_up(place.node)) {
-    stall(route, next_ticket_);
-    stall_backlog(route, next_ticket_, true);
+    stall(route, next_token_);
+    stall_backlog(route, next_token_, true);
     return lose(route);
   }
   route.waiters.wake_all();
-  for (const auto& [ticket, request] : decltype(route.requests)(route.requests)) {
-    if (!route.place || !route.requests.contains(ticket)) continue;
+  for (const auto& [token, request] : decltype(route.requests)(route.requests)) {
+    if (!route.place || !route.requests.contains(token)) continue;
     RARE("streams: a request is sent after looking for the client");
-    send(route, ticket);
+    send(route, token);
   }
 }
 

@@ -33,7 +33,7 @@ class ClientRoutes {
     std::weak_ptr<Call> call;
     Channel channel;
     std::optional<TerminalUser> user;
-    Ticket keeps = 0;          // Unless 0, it has no call, and is a Keep.
+    Token keeps = 0;           // Unless 0, it has no call, and is a Keep.
     Debt after = 0, last = 0;  // Unless `last` is 0, it has no call, and is a Deliver.
   };
   struct Route {
@@ -44,8 +44,8 @@ class ClientRoutes {
     Instant learned{};
     Duration pause{};  // Before the next question to the ledger.
     Timer timer;       // Asks that question, or forgets a route that is not in use.
-    absl::btree_map<Ticket, OpenRequest> requests;
-    absl::btree_set<Ticket> to_keep;  // The client must not forget their answers before it has the Keep.
+    absl::btree_map<Token, OpenRequest> requests;
+    absl::btree_set<Token> to_keep;  // The client must not forget their answers before it has the Keep.
     Waiters waiters;
     std::optional<Incarnation> borrower;  // As the client last said.
   };
@@ -53,10 +53,10 @@ class ClientRoutes {
   std::shared_ptr<Route> find(JobId job) const;
   std::shared_ptr<Route> route_for(JobId job);
   void open(Route& route, OpenRequest request);
-  void send(Route& route, Ticket ticket);
-  void answer(Route& route, Ticket ticket, Answer answer);
-  static void stall(Route& route, Ticket up_to);
-  void stall_backlog(const Route& route, Ticket up_to, bool is_stranded);
+  void send(Route& route, Token token);
+  void answer(Route& route, Token token, Answer answer);
+  static void stall(Route& route, Token up_to);
+  void stall_backlog(const Route& route, Token up_to, bool is_stranded);
   void lose(Route& route);
   void locate(Route& route);
   void settle_at(Route& route, ClientPlace place);
@@ -70,7 +70,7 @@ class ClientRoutes {
   BacklogKeeper* keeper_ = nullptr;
   std::function<void(JobId, std::string_view)> loan_;
   absl::btree_map<JobId, std::shared_ptr<Route>> routes_;
-  Ticket next_ticket_ = 1;
+  Token next_token_ = 1;
 };
 
 }  // namespace vproc::streams

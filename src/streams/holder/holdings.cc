@@ -37,7 +37,7 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
       }) {
   homes.on_local_reply([this](Reply reply) { on_reply(std::move(reply)); });
   post.on<Reply>([this](Incarnation, Reply reply) { on_reply(std::move(reply)); });
-  post.on<Held>([this](Incarnation, Held message) { drop_hold(message.ticket); });
+  post.on<Held>([this](Incarnation, Held message) { drop_hold(message.token); });
   post.on<Redirect>([this](Incarnation, Redirect message) { on_redirect(message); });
   post.on<Ready>([this](Incarnation, Ready message) {
     if (Holding* holding = find(message.end)) holding->waiters.wake_all();
@@ -60,14 +60,14 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
     send_release(message.end, message.address.home);
   });
   post.on<ClaimNoted>([this](Incarnation, ClaimNoted message) {
-    if (message.view == roster_.view().number) drop_hold(message.ticket);
+    if (message.view == roster_.view().number) drop_hold(message.token);
   });
   post.on<Lost>([this](Incarnation, Lost message) { on_lost(message); });
   roster.on_change([this](const ViewChange&) { on_view_change(); });
   // What a dead node passed to us must be counted as ours before it stops being counted as theirs.
   barrier.add_participant([this](Barrier::Done done) {
-    std::vector<Ticket> all;
-    for (const auto& [ticket, hold] : holds_) all.push_back(ticket);
+    std::vector<Token> all;
+    for (const auto& [token, hold] : holds_) all.push_back(token);
     confirm(all, std::move(done));
   });
 }
@@ -91,7 +91,7 @@ Stream Holdings::share(const Reference& reference) {
   auto holding = known != nullptr ? known->shared_from_this() : std::make_shared<Holding>(*this, reference);
   holding->may_close = false;
   holding->reference.is_locked |= reference.is_locked;
-  if (known == nullptr) send_hold(holding->hold = next_ticket_++, *holding);
+  if (known == nullptr) send_hold(holding->hold = next_token_++, *holding);
   if (watched_ && holds_.contains(holding->hold)) watched_->push_back(holding->hold);
   return holding;
 }
@@ -151,38 +151,38 @@ void Holdings::close_after(Debt debt, std::shared_ptr<Holding> holding, std::sha
 void Holdings::close(const Reference& reference) {
   const Incarnation home = reference.address.home;
   if (reference.is_locked && home != roster_.self() && roster_.is_alive(home)) {
-    const Ticket ticket = next_ticket_++;
-    if (watched_) watched_->push_back(ticket);
-    holds_[ticket] = {.end = reference.end, .home = home, .unlocks_for = reference.job};
-    return post_.send(home, Release{reference.end, ticket});
+    const Token token = next_token_++;
+    if (watched_) watched_->push_back(token);
+    holds_[token] = {.end = reference.end, .home = home, .unlocks_for = reference.job};
+    return post_.send(home, Release{reference.end, token});
   }
   const bool is_reader = reference.type == S_IFIFO && reference.readable;
   if (!watched_ || !is_reader || !roster_.is_alive(home)) return send_release(reference.end, home);
   const auto pipe = home == roster_.self() ? homes_.find(reference.end.stream) : nullptr;
   if (pipe != nullptr && pipe->account.creditors.empty()) return send_release(reference.end, home);
-  const Ticket ticket = watched_->emplace_back(next_ticket_++);
-  holds_[ticket] = {reference.end, home};
-  if (home == roster_.self()) return homes_.release(home, {reference.end, ticket});
-  post_.send(home, Release{reference.end, ticket});
+  const Token token = watched_->emplace_back(next_token_++);
+  holds_[token] = {reference.end, home};
+  if (home == roster_.self()) return homes_.release(home, {reference.end, token});
+  post_.send(home, Release{reference.end, token});
 }
 
-void Holdings::send_hold(Ticket ticket, const Holding& holding) {
+void Holdings::send_hold(Token token, const Holding& holding) {
   const Incarnation home = holding.reference.address.home;
-  const Hold message{ticket, holding.reference.end};
-  if (holding.reference.failure != 0) return drop_hold(ticket);
-  OpenHold& open = holds_[ticket];
+  const Hold message{token, holding.reference.end};
+  if (holding.reference.failure != 0) return drop_hold(token);
+  OpenHold& open = holds_[token];
   open.end = message.end;
   open.home = home;
-  if (!roster_.is_alive(home)) return send_claim(ticket, holding);
+  if (!roster_.is_alive(home)) return send_claim(token, holding);
   if (home == roster_.self()) return homes_.hold(home, message);
   post_.send(home, message);
 }
 
-void Holdings::send_claim(Ticket ticket, const Holding& holding) {
+void Holdings::send_claim(Token token, const Holding& holding) {
   const Reference& reference = holding.reference;
-  Claim claim{ticket, roster_.view().number, reference.end, reference.address.moves};
+  Claim claim{token, roster_.view().number, reference.end, reference.address.moves};
   claim.is_assured = holding.is_assured();
-  for (const Ticket request : holding.unanswered) {
+  for (const Token request : holding.unanswered) {
     const OpenRequest& open = requests_.at(request);
     const auto call = open.call.lock();
     if (!S_ISREG(reference.type) || call == nullptr || !is_with_dead_home(open)) continue;
@@ -195,7 +195,7 @@ void Holdings::send_claim(Ticket ticket, const Holding& holding) {
 // Unless it is claiming already, or its Hold is on the way to a former home that will redirect it.
 void Holdings::claim(Holding& holding) {
   if (holds_.contains(holding.hold)) return;
-  holding.hold = next_ticket_++;
+  holding.hold = next_token_++;
   send_hold(holding.hold, holding);
 }
 
@@ -207,29 +207,29 @@ void Holdings::send_release(const End& end, Incarnation home) {
 KernelHooks::Confirm Holdings::watch(const std::function<void()>& action) {
   watched_.emplace();
   action();
-  std::vector<Ticket> tickets = *std::exchange(watched_, std::nullopt);
-  if (tickets.empty() && watched_closes_.empty()) return nullptr;
-  return [this, tickets = std::move(tickets),
+  std::vector<Token> tokens = *std::exchange(watched_, std::nullopt);
+  if (tokens.empty() && watched_closes_.empty()) return nullptr;
+  return [this, tokens = std::move(tokens),
           closes = std::exchange(watched_closes_, {})](std::function<void()> done) {
     const auto one_less = after_all(closes.size() + 1, std::move(done));
     for (const std::shared_ptr<LateClose>& close : closes) {
       close->done = one_less;
       if (close->is_done) one_less();
     }
-    confirm(tickets, one_less);
+    confirm(tokens, one_less);
   };
 }
 
 void Holdings::watch_unlocks(JobId job) {
-  for (const auto& [ticket, hold] : holds_) {
-    if (watched_ && hold.unlocks_for == job) watched_->push_back(ticket);
+  for (const auto& [token, hold] : holds_) {
+    if (watched_ && hold.unlocks_for == job) watched_->push_back(token);
   }
 }
 
-void Holdings::confirm(const std::vector<Ticket>& tickets, std::function<void()> done) {
-  const auto answered = after_all(tickets.size() + 1, std::move(done));
-  for (const Ticket ticket : tickets) {
-    const auto hold = holds_.find(ticket);
+void Holdings::confirm(const std::vector<Token>& tokens, std::function<void()> done) {
+  const auto answered = after_all(tokens.size() + 1, std::move(done));
+  for (const Token token : tokens) {
+    const auto hold = holds_.find(token);
     if (hold == holds_.end()) {
       answered();
     } else {
@@ -239,8 +239,8 @@ void Holdings::confirm(const std::vector<Ticket>& tickets, std::function<void()>
   answered();
 }
 
-void Holdings::drop_hold(Ticket ticket) {
-  const auto hold = holds_.extract(ticket);
+void Holdings::drop_hold(Token token) {
+  const auto hold = holds_.extract(token);
   if (!hold) return;
   for (const auto& answered : hold.mapped().on_answer) answered();
 }
@@ -258,25 +258,25 @@ void Holdings::deliver(JobId job, std::shared_ptr<Holding> holding, Debt after, 
 }
 
 void Holdings::open(OpenRequest request) {
-  const Ticket ticket = next_ticket_++;
+  const Token token = next_token_++;
   const Incarnation home = request.holding->reference.address.home;
-  request.holding->unanswered.insert(ticket);
-  requests_.emplace(ticket, std::move(request));
-  if (roster_.is_alive(home)) send_request(ticket);
+  request.holding->unanswered.insert(token);
+  requests_.emplace(token, std::move(request));
+  if (roster_.is_alive(home)) send_request(token);
 }
 
 // A count of what was read from a file waits for a file system, which must not hold up SIGKILL.
 void Holdings::stall_counts() {
   std::vector<std::pair<JobId, Debt>> overdue;
-  for (const auto& [ticket, request] : requests_) {
+  for (const auto& [token, request] : requests_) {
     if (request.last == 0 || !request.holding->reference.is_file) continue;
-    if (ticket < overdue_) {
+    if (token < overdue_) {
       overdue.emplace_back(request.job, request.last);
     } else {
       count_timer_.set_within(count_patience);
     }
   }
-  overdue_ = next_ticket_;
+  overdue_ = next_token_;
   for (const auto& [job, last] : overdue) keeper_->on_stalled(job, last, true);
 }
 
@@ -291,7 +291,7 @@ std::vector<Assurance> Holdings::assurances_of_dead_homes() const {
 
 bool Holdings::has_call_in_flight(const Holding& holding) const {
   return std::ranges::any_of(holding.unanswered,
-                             [this](Ticket ticket) { return requests_.at(ticket).last == 0; });
+                             [this](Token token) { return requests_.at(token).last == 0; });
 }
 
 bool Holdings::was_just_answered(const Holding& holding) const {
@@ -307,13 +307,13 @@ bool Holdings::is_with_dead_home(const OpenRequest& open) const {
   return open.home != Incarnation{} && !roster_.is_alive(open.home);
 }
 
-void Holdings::send_request(Ticket ticket) {
-  OpenRequest& open = requests_.at(ticket);
+void Holdings::send_request(Token token) {
+  OpenRequest& open = requests_.at(token);
   const Reference& reference = open.holding->reference;
   const Incarnation home = reference.address.home;
   const auto call = open.call.lock();
   open.is_repeat |= is_with_dead_home(open);
-  Request request{ticket,         reference.end.stream, Keep{}, *open.holding->unanswered.begin(),
+  Request request{token,          reference.end.stream, Keep{}, *open.holding->unanswered.begin(),
                   open.is_repeat, open.holding->window};
   if (open.last != 0) {
     request.operation = keeper_->delivery(open.job, open.after, open.last);
@@ -321,25 +321,25 @@ void Holdings::send_request(Ticket ticket) {
     request.operation = call->next_request();
     if (home == roster_.self() && call->operation<Write>() != nullptr) request.writer = call->caller;
   } else if (!open.is_repeat) {
-    return on_reply({ticket});
+    return on_reply({token});
   }
   open.home = home;
   if (home == roster_.self()) return homes_.serve(home, std::move(request));
   post_.send(home, request);
 }
 
-std::optional<Holdings::OpenRequest> Holdings::take_request(Ticket ticket) {
-  auto request = requests_.extract(ticket);
+std::optional<Holdings::OpenRequest> Holdings::take_request(Token token) {
+  auto request = requests_.extract(token);
   if (!request) return std::nullopt;
-  request.mapped().holding->unanswered.erase(ticket);
+  request.mapped().holding->unanswered.erase(token);
   return std::move(request.mapped());
 }
 
 void Holdings::on_reply(Reply reply) {
-  const auto found = requests_.find(reply.ticket);
+  const auto found = requests_.find(reply.token);
   if (found == requests_.end()) return;
-  if (found->second.last != 0 && reply.answer.error == out_of_turn) return on_overtaking(reply.ticket);
-  const auto open = take_request(reply.ticket);
+  if (found->second.last != 0 && reply.answer.error == out_of_turn) return on_overtaking(reply.token);
+  const auto open = take_request(reply.token);
   Holding& holding = *open->holding;
   holding.last_answer = timers_.now();
   holding.credit = reply.answer.credit.value_or(Credit{}).bytes;
@@ -363,30 +363,28 @@ void Holdings::on_reply(Reply reply) {
 }
 
 // A stretch has reached a new home ahead of one that went to the old. It is sent again once that is answered.
-void Holdings::on_overtaking(Ticket ticket) {
+void Holdings::on_overtaking(Token token) {
   RARE("streams: a stretch of a backlog overtakes one that was redirected");
-  OpenRequest& open = requests_.at(ticket);
+  OpenRequest& open = requests_.at(token);
   open.home = {};
   Holding& holding = *open.holding;
-  const auto is_earlier_stretch = [&](Ticket other) {
-    return other < ticket && requests_.at(other).last != 0;
-  };
+  const auto is_earlier_stretch = [&](Token other) { return other < token && requests_.at(other).last != 0; };
   if (std::ranges::none_of(holding.unanswered, is_earlier_stretch)) resume_requests(holding);
 }
 
 void Holdings::on_redirect(const Redirect& redirect) {
-  if (const auto request = requests_.find(redirect.ticket); request != requests_.end()) {
+  if (const auto request = requests_.find(redirect.token); request != requests_.end()) {
     const std::shared_ptr<Holding> holding = request->second.holding;
-    request->second.home = {};  // It keeps its ticket, since it may be a repetition.
+    request->second.home = {};  // It keeps its token, since it may be a repetition.
     readdress(*holding, redirect.address);
     resume_requests(*holding);
-  } else if (const auto hold = holds_.find(redirect.ticket); hold != holds_.end()) {
+  } else if (const auto hold = holds_.find(redirect.token); hold != holds_.end()) {
     Holding* found = find(hold->second.end);
-    if (found == nullptr) return drop_hold(redirect.ticket);
+    if (found == nullptr) return drop_hold(redirect.token);
     const std::shared_ptr<Holding> holding = found->shared_from_this();
     if (redirect.address.moves > holding->reference.address.moves)
       holding->reference.address = redirect.address;
-    send_hold(redirect.ticket, *holding);
+    send_hold(redirect.token, *holding);
     holding->waiters.wake_all();
     resume_requests(*holding);
   }
@@ -406,13 +404,13 @@ void Holdings::resume_requests(Holding& holding) {
   const Reference& reference = holding.reference;
   if (reference.failure == 0 && !roster_.is_alive(reference.address.home)) return;
   const std::shared_ptr<Holding> kept = holding.shared_from_this();
-  for (const Ticket ticket : absl::btree_set<Ticket>(holding.unanswered)) {
-    const auto open = requests_.find(ticket);
+  for (const Token token : absl::btree_set<Token>(holding.unanswered)) {
+    const auto open = requests_.find(token);
     if (open == requests_.end()) continue;
     if (reference.failure != 0) {
-      on_reply({ticket, {.error = reference.failure}});
+      on_reply({token, {.error = reference.failure}});
     } else if (!roster_.is_alive(open->second.home)) {
-      send_request(ticket);
+      send_request(token);
     }
   }
 }
@@ -427,16 +425,16 @@ void Holdings::on_lost(const Lost& lost) {
 }
 
 void Holdings::on_view_change() {
-  std::vector<Ticket> stale;  // The claims of earlier views are among these, since they name the dead home.
-  for (const auto& [ticket, hold] : holds_) {
-    if (!roster_.is_alive(hold.home)) stale.push_back(ticket);
+  std::vector<Token> stale;  // The claims of earlier views are among these, since they name the dead home.
+  for (const auto& [token, hold] : holds_) {
+    if (!roster_.is_alive(hold.home)) stale.push_back(token);
   }
-  for (const Ticket ticket : stale) {
-    const Holding* holding = find(holds_.at(ticket).end);
-    if (holding != nullptr && holding->hold == ticket) {
-      send_hold(ticket, *holding);
+  for (const Token token : stale) {
+    const Holding* holding = find(holds_.at(token).end);
+    if (holding != nullptr && holding->hold == token) {
+      send_hold(token, *holding);
     } else {
-      drop_hold(ticket);
+      drop_hold(token);
     }
   }
   std::vector<std::shared_ptr<Holding>> all;

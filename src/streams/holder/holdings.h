@@ -34,9 +34,9 @@ struct Holding final : Description, std::enable_shared_from_this<Holding> {
   Holdings* owner;  // Null once that is destroyed.
   Reference reference;
   Waiters waiters;
-  Ticket hold = 0;
+  Token hold = 0;
   bool may_close = false;  // Its close has waited for the backlog, and no process has had it since.
-  absl::btree_set<Ticket> unanswered;
+  absl::btree_set<Token> unanswered;
 
   // For an end that may be lent to this node.
   bool has_asked_for_loan = false;
@@ -120,25 +120,25 @@ class Holdings {
   };
 
   Holding* find(const End& end) const;
-  void confirm(const std::vector<Ticket>& tickets, std::function<void()> done);
+  void confirm(const std::vector<Token>& tokens, std::function<void()> done);
   bool must_wait(JobId job, Debt debt, bool is_for_exit) const;
   bool put_off_close(const Holding& closed);
   void close_after(Debt debt, std::shared_ptr<Holding> holding, std::shared_ptr<LateClose> watched);
   void close(const Reference& reference);
-  void send_hold(Ticket ticket, const Holding& holding);
+  void send_hold(Token token, const Holding& holding);
   void send_release(const End& end, Incarnation home);
-  void drop_hold(Ticket ticket);
+  void drop_hold(Token token);
   void on_reply(Reply reply);
   void on_redirect(const Redirect& redirect);
   void readdress(Holding& holding, const Address& address);
   bool is_with_dead_home(const OpenRequest& open) const;
   void open(OpenRequest request);
-  void send_request(Ticket ticket);
-  void on_overtaking(Ticket ticket);
+  void send_request(Token token);
+  void on_overtaking(Token token);
   void stall_counts();
-  std::optional<OpenRequest> take_request(Ticket ticket);
+  std::optional<OpenRequest> take_request(Token token);
   void claim(Holding& holding);
-  void send_claim(Ticket ticket, const Holding& holding);
+  void send_claim(Token token, const Holding& holding);
   void resume_requests(Holding& holding);
   void on_lost(const Lost& lost);
   void on_view_change();
@@ -150,12 +150,12 @@ class Holdings {
   BacklogKeeper* keeper_ = nullptr;
   OnLoan loan_;
   absl::btree_map<End, Holding*> holdings_;
-  Ticket next_ticket_ = 1;
-  absl::btree_map<Ticket, OpenRequest> requests_;
-  absl::btree_map<Ticket, OpenHold> holds_;
-  std::optional<std::vector<Ticket>> watched_;  // The holds that the action under way relies on.
+  Token next_token_ = 1;
+  absl::btree_map<Token, OpenRequest> requests_;
+  absl::btree_map<Token, OpenHold> holds_;
+  std::optional<std::vector<Token>> watched_;  // The holds that the action under way relies on.
   std::vector<std::shared_ptr<LateClose>> watched_closes_;
-  Ticket overdue_ = 0;  // When the timer next rings, the requests before this one have taken too long.
+  Token overdue_ = 0;  // When the timer next rings, the requests before this one have taken too long.
   Timer count_timer_;
 };
 

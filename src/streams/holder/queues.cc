@@ -384,9 +384,9 @@ Debt Queues::adopt(JobId job, std::string_view bytes, Pid owner) {
   Queue& queue = queue_for(job);
   for (auto& [reference, call] : copy->entries) {
     if (call.name.node == roster_.self() || (reference && reference->end.side > Direction::out)) continue;
-    Ticket& last = queue.adopted[call.name.node];
-    if (call.name.ticket <= last) continue;
-    last = call.name.ticket;
+    Token& last = queue.adopted[call.name.node];
+    if (call.name.token <= last) continue;
+    last = call.name.token;
     if (!reference) queue.carried_bytes += cost_of(call);
     Target target = reference ? std::static_pointer_cast<Holding>(holdings_.share(*reference)) : nullptr;
     append(job, queue, owner, std::move(target), std::move(call));

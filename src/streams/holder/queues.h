@@ -78,7 +78,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
     bool is_flush_due = false;
     bool is_output_closed = false;  // The client can write no more.
     bool is_stranded = false;
-    absl::btree_map<Incarnation, Ticket> adopted;  // The last of each other node's calls that came here.
+    absl::btree_map<Incarnation, Token> adopted;  // The last of each other node's calls that came here.
     std::uint32_t credit = standing_credit, bulk_credit = 0;
     Instant terminal_free_until{}, busy_until{};
     absl::btree_multimap<Debt, std::function<void()>> waiters;

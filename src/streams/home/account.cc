@@ -13,9 +13,9 @@ Account::Effect Account::enter(Incarnation from, const Deliver& delivery) {
   Effect effect;
   delivered[from] = std::max(delivered[from], delivery.last);
   for (const Deferred& call : delivery.calls) {
-    Ticket& last = last_deferred[call.name.node];
-    if (call.name.ticket <= last) continue;
-    last = call.name.ticket;
+    Token& last = last_deferred[call.name.node];
+    if (call.name.token <= last) continue;
+    last = call.name.token;
     if (!call.output.empty() && call.ends_loan) effect.unread = call.output;
     if (!call.output.empty() && !call.ends_loan) effect.output.emplace_back(call.output);
     if (!loan || loan->read.node != call.name.node) continue;

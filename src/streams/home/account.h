@@ -22,7 +22,7 @@ struct Account {
 
   absl::btree_map<Incarnation, std::uint64_t>
       delivered;  // How far each node's backlog has come, with no gap.
-  absl::btree_map<Incarnation, Ticket>
+  absl::btree_map<Incarnation, Token>
       last_deferred;                       // Of the calls made on each, by whichever node they came.
   absl::btree_set<Incarnation> creditors;  // The nodes that may be writing behind.
   std::optional<Loan> loan;

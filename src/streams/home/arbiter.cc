@@ -32,11 +32,11 @@ Arbiter::Arbiter(Roster& roster, Post& post, Barrier& barrier)
 }
 
 void Arbiter::on_claim(Incarnation from, Claim claim) {
-  const ClaimNoted noted{claim.ticket, claim.view};
+  const ClaimNoted noted{claim.token, claim.view};
   if (barrier_.is_settled()) {
     const auto chosen = chosen_.find(claim.end.stream);
     if (chosen != chosen_.end() && chosen->second.moves > claim.moves)
-      return post_.send(from, Redirect{claim.ticket, chosen->second});
+      return post_.send(from, Redirect{claim.token, chosen->second});
     post_.send(from, Lost{claim.end, lost_stream});
   } else {
     const End end = claim.end;

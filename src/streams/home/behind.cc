@@ -41,7 +41,7 @@ void Homes::deliver_to_pipe(Home& pipe, Incarnation from, const Request& request
   }
   pipe.charge.set(bytes_per_pipe + pipe.size());
   exposure_.review(pipe);
-  reply(from, request.ticket, {.credit = give_credit(pipe, from, request.credit)});
+  reply(from, request.token, {.credit = give_credit(pipe, from, request.credit)});
   if (was_lent && !pipe.account.loan) wake_all(pipe, Direction::in);
   wake_for_pipe(pipe);
 }
@@ -65,7 +65,7 @@ std::optional<Credit> Homes::give_credit(Home& pipe, Incarnation to, std::uint32
 void Homes::recall_credit(Home& pipe) {
   if (pipe.account.creditors.empty() || !pipe.is_broken()) {
     for (const RequestName& close : std::exchange(pipe.unanswered_closes, {}))
-      post_.send(close.node, Held{close.ticket});
+      post_.send(close.node, Held{close.token});
   } else if (!pipe.is_recalling) {
     RARE("streams: a pipe's credit is recalled");
     pipe.is_recalling = true;
@@ -90,12 +90,12 @@ bool Homes::admit_intake(Home& pipe, Incarnation to, const Request& request) {
   const bool is_alone = pipe.holders.in.size() == 1 && pipe.holders.in.contains(to);
   if (is_alone && has_real_reader()) look_for_real_users(pipe);
   if (!is_alone || has_real_reader()) {
-    reply(to, request.ticket, {.error = EBUSY});
+    reply(to, request.token, {.error = EBUSY});
     return false;
   }
   if (!pipe.account.loan)
     pipe.account.loan = {
-        .read = {to, request.ticket}, .is_exclusive = true, .taken = pipe.moves * longest_intake};
+        .read = {to, request.token}, .is_exclusive = true, .taken = pipe.moves * longest_intake};
   return true;
 }
 
@@ -114,7 +114,7 @@ void Homes::lend_from_pipe(Home& pipe, Incarnation to, const Request& request, A
   const auto* read = std::get_if<Read>(&request.operation);
   if (read == nullptr || answer.data.empty() || !may_lend(pipe, to, *read)) return;
   if (std::exchange(pipe.is_contended, false)) return;
-  lend(pipe, {to, request.ticket}, *read, pipe.bytes.view(), answer);
+  lend(pipe, {to, request.token}, *read, pipe.bytes.view(), answer);
 }
 
 // The block is read and put back at once, so the file's offset and its record are always the true ones.

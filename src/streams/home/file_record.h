@@ -43,7 +43,7 @@ struct RecordCopies {
   // Something that waits until the deputies know how the file stands.
   struct Waiter {
     std::optional<RequestName> call;  // Whose answer it is to give, if any.
-    Ticket oldest = 0;
+    Token oldest = 0;
     Answer answer;
     std::function<void(Answer)> proceed;
     std::uint64_t version = 0;  // Of the first record that includes it.

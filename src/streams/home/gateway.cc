@@ -43,7 +43,7 @@ class Gateway::Client final : public Attachment {
     out(FrameToClient{from, request});
     Owed& owed = owed_[from];
     ++owed.replies;
-    owed.last = Reader(request).take<Ticket>();
+    owed.last = Reader(request).take<Token>();
     if (!silence_.is_set()) silence_.set(client_patience);
     if (frames_.back().is_full()) send_frame();
   }
@@ -101,7 +101,7 @@ class Gateway::Client final : public Attachment {
   struct Owed {
     std::size_t replies = 0;
     bool wake_up = false;
-    Ticket last = 0;
+    Token last = 0;
   };
 
   // On a client's first connection, whatever a move has passed is already ahead of any word of a death.

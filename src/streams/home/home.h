@@ -17,7 +17,7 @@ namespace vproc::streams {
 
 using Holders = BySide<absl::btree_set<Incarnation>>;
 
-using LastServed = absl::btree_map<Incarnation, Ticket>;
+using LastServed = absl::btree_map<Incarnation, Token>;
 
 // Keeps an end open for holders that the arbiter may yet name. It is dropped as a dead node is.
 inline constexpr Incarnation unknown_holder{};

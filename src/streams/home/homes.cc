@@ -84,7 +84,7 @@ void Homes::give_up(Home& home, int error) {
 
 void Homes::remove(Home& home) {
   buffered_ -= home.size();
-  for (const RequestName& close : home.unanswered_closes) post_.send(close.node, Held{close.ticket});
+  for (const RequestName& close : home.unanswered_closes) post_.send(close.node, Held{close.token});
   deputies_.dismiss(home);
   exposure_.forget(home);
   const auto deferred = std::exchange(home.exposure.deferred, {});
@@ -111,7 +111,7 @@ StreamId Homes::add_file(OpenFile file) {
 void Homes::serve(Incarnation from, Request request) {
   const auto home = find(request.stream);
   if (home == nullptr) {
-    if (!redirect(from, request.ticket, request.stream)) reply(from, request.ticket, {.error = lost_stream});
+    if (!redirect(from, request.token, request.stream)) reply(from, request.token, {.error = lost_stream});
     return;
   }
   if (!home->is_serving()) return home->deferred.push_back([=, this] { serve(from, request); });
@@ -124,7 +124,7 @@ void Homes::serve(Incarnation from, Request request) {
   if (answer_repetition(*home, from, request)) return;
   if (!home->open && waits_for_warnings(*home, from, request)) return;
   if (delivery != nullptr && home->account.has_gap_before(from, *delivery))
-    return reply(from, request.ticket, {.error = out_of_turn});
+    return reply(from, request.token, {.error = out_of_turn});
   if (from != roster_.self() && could_show_debt(*home, request.operation))
     return await_debt(home, from, request);
   if (home->open) return perform_on_file(home, from, std::move(request));
@@ -134,20 +134,19 @@ void Homes::serve(Incarnation from, Request request) {
 
 // A request that a former home has served must not be told to wait, for its caller would then make it afresh.
 bool Homes::answer_repetition(Home& home, Incarnation from, const Request& request) {
-  const RequestName name{from, request.ticket};
+  const RequestName name{from, request.token};
   if (home.open) {
     const auto earlier = home.open->record.answers.find(name);
     if (earlier == home.open->record.answers.end()) return false;
     RARE("streams: a file's new home answers a repeated request");
-    reply(from, request.ticket, earlier->second);
+    reply(from, request.token, earlier->second);
     return true;
   }
   const auto last = home.served_elsewhere.find(from);
-  if (!request.is_repeat || last == home.served_elsewhere.end() || request.ticket > last->second)
-    return false;
+  if (!request.is_repeat || last == home.served_elsewhere.end() || request.token > last->second) return false;
   if (std::holds_alternative<Deliver>(request.operation)) return false;  // The account knows what it has had.
   if (home.account.loan && home.account.loan->read == name) home.account.loan.reset();
-  reply(from, request.ticket, {.error = lost_answer});
+  reply(from, request.token, {.error = lost_answer});
   wake_for_pipe(home);
   return true;
 }
@@ -192,7 +191,7 @@ bool Homes::waits_for_loan(Home& home, Incarnation from, const Request& request)
     return false;
   home.is_contended |= from != home.account.loan->read.node;
   add_watcher(home, Direction::in, from);
-  reply(from, request.ticket, {.error = EAGAIN});
+  reply(from, request.token, {.error = EAGAIN});
   return true;
 }
 
@@ -207,9 +206,9 @@ void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, 
   }
   if (answer.is_wait()) add_watcher(pipe, side_of(request.operation), to);
   if (!answer.is_wait() && !std::holds_alternative<Await>(request.operation))
-    pipe.served[to] = std::max(pipe.served[to], request.ticket);
+    pipe.served[to] = std::max(pipe.served[to], request.token);
   exposure_.review(pipe);
-  reply(to, request.ticket, std::move(answer));
+  reply(to, request.token, std::move(answer));
   wake_for_pipe(pipe);
 }
 
@@ -241,7 +240,7 @@ bool Homes::could_show_debt(const Home& home, const Operation& operation) const 
 void Homes::await_debt(const std::shared_ptr<Home>& home, Incarnation from, const Request& request) {
   RARE("streams: a request waits for the debts of a home's own readers");
   add_watcher(*home, side_of(request.operation), from);
-  reply(from, request.ticket, {.error = EAGAIN});
+  reply(from, request.token, {.error = EAGAIN});
   if (home->awaits_debt) return;
   home->awaits_debt = true;
   backlogs->await(home->debtor, home->debt, [this, weak = std::weak_ptr(home)] {
@@ -284,7 +283,7 @@ Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
 }
 
 void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request) {
-  const RequestName name{from, request.ticket};
+  const RequestName name{from, request.token};
   if (waits_for_loan(*home, from, request)) return;
   const auto weak = std::weak_ptr(home);
   if (std::holds_alternative<Write>(request.operation) && !home->open->copies.deputies.empty()) {
@@ -292,7 +291,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   }
   const auto give = [=, this, side = side_of(request.operation)](Answer answer) {
     if (const auto still_open = weak.lock())
-      answer_from_file(*still_open, side, from, name.ticket, std::move(answer));
+      answer_from_file(*still_open, side, from, name.token, std::move(answer));
   };
   const auto record = [=, this, oldest = request.oldest](Answer answer) {
     if (const auto still_open = weak.lock())
@@ -336,17 +335,17 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
                              [give](OrErrno<std::string> seen) { give(answer_for(std::move(seen))); });
                  },
                  [&](AwaitWriter&) {
-                   file.check_writer([this, from, ticket = request.ticket, weak](OrErrno<void> found) {
-                     if (!weak.expired()) reply(from, ticket, answer_for(found));
+                   file.check_writer([this, from, token = request.token, weak](OrErrno<void> found) {
+                     if (!weak.expired()) reply(from, token, answer_for(found));
                    });
                  },
-                 [&](auto&) { reply(from, request.ticket, {.error = ENOTTY}); }},
+                 [&](auto&) { reply(from, request.token, {.error = ENOTTY}); }},
       request.operation);
 }
 
-void Homes::answer_from_file(Home& home, Direction side, Incarnation to, Ticket ticket, Answer answer) {
+void Homes::answer_from_file(Home& home, Direction side, Incarnation to, Token token, Answer answer) {
   const bool waits = answer.is_wait();
-  reply(to, ticket, std::move(answer));
+  reply(to, token, std::move(answer));
   if (!waits) return;
   add_watcher(home, side, to);
   home.open->file->watch(side, [this, side, weak = std::weak_ptr(find(home.id))] {
@@ -354,9 +353,9 @@ void Homes::answer_from_file(Home& home, Direction side, Incarnation to, Ticket 
   });
 }
 
-void Homes::reply(Incarnation to, Ticket ticket, Answer answer) {
-  if (to == roster_.self()) return local_reply_({ticket, std::move(answer)});
-  post_.send(to, Reply{ticket, std::move(answer)});
+void Homes::reply(Incarnation to, Token token, Answer answer) {
+  if (to == roster_.self()) return local_reply_({token, std::move(answer)});
+  post_.send(to, Reply{token, std::move(answer)});
 }
 
 void Homes::add_watcher(Home& home, Direction side, Incarnation node) {
@@ -404,7 +403,7 @@ void Homes::wake_for_pipe(Home& pipe, bool everyone) {
 
 void Homes::hold(Incarnation from, const Hold& message) {
   const auto home = find(message.end.stream);
-  if (home == nullptr && redirect(from, message.ticket, message.end.stream)) return;
+  if (home == nullptr && redirect(from, message.token, message.end.stream)) return;
   if (home != nullptr && home->moving_to) return home->deferred.push_back([=, this] { hold(from, message); });
   // Only a copy whose move was given up can come too late, and it never runs. But the kernel's end may
   // be held again, and another process then shares that copy's holding.
@@ -416,20 +415,20 @@ void Homes::hold(Incarnation from, const Hold& message) {
     if (home->open->record.is_lent) deputies_.refresh(home);
   }
   if (home != nullptr && message.end.side == Direction::in) exposure_.assure(*home, from);
-  post_.send(from, Held{message.ticket});
+  post_.send(from, Held{message.token});
 }
 
 void Homes::release(Incarnation from, const Release& message) {
   const End& end = message.end;
   const auto home = find(end.stream);
   if (home == nullptr) {  // If it has moved, Rehomed will make the holder say so again.
-    if (message.ticket != 0) post_.send(from, Held{message.ticket});
+    if (message.token != 0) post_.send(from, Held{message.token});
     return;
   }
   if (home->moving_to) return home->deferred.push_back([=, this] { release(from, message); });
   home->holders[end.side].erase(from);
   if (end.side == Direction::out) home->account.creditors.erase(from);
-  if (message.ticket != 0) home->unanswered_closes.push_back({from, message.ticket});
+  if (message.token != 0) home->unanswered_closes.push_back({from, message.token});
   std::erase(home->watchers[end.side].queue, from);
   after_release(*home);
 }
@@ -461,11 +460,11 @@ void Homes::drop_dead_holders(Home& home) {
   after_release(home);
 }
 
-bool Homes::redirect(Incarnation to, Ticket ticket, const StreamId& id) {
+bool Homes::redirect(Incarnation to, Token token, const StreamId& id) {
   const auto forward = forwards_.find(id);
   if (forward == forwards_.end()) return false;
   RARE("streams: a former home redirects");
-  post_.send(to, Redirect{ticket, forward->second.address});
+  post_.send(to, Redirect{token, forward->second.address});
   return true;
 }
 

@@ -83,8 +83,8 @@ class Homes {
   void serve_pipe(const std::shared_ptr<Home>& pipe, Incarnation from, Request request);
   bool waits_for_warnings(Home& pipe, Incarnation from, const Request& request);
   bool waits_for_loan(Home& home, Incarnation from, const Request& request);
-  void reply(Incarnation to, Ticket ticket, Answer answer);
-  bool redirect(Incarnation to, Ticket ticket, const StreamId& id);
+  void reply(Incarnation to, Token token, Answer answer);
+  bool redirect(Incarnation to, Token token, const StreamId& id);
   std::size_t pipe_capacity(const Home& pipe) const;
   Answer perform_on_pipe(Home& pipe, const Operation& operation) const;
   void answer_for_pipe(Home& pipe, Incarnation to, const Request& request, Answer answer);
@@ -103,7 +103,7 @@ class Homes {
   void empty_kernel_pipe(const std::shared_ptr<Home>& pipe);
   bool seems_ready_in_kernel(const Home& pipe, Direction side);
   void perform_on_file(const std::shared_ptr<Home>& home, Incarnation from, Request request);
-  void answer_from_file(Home& home, Direction side, Incarnation to, Ticket ticket, Answer answer);
+  void answer_from_file(Home& home, Direction side, Incarnation to, Token token, Answer answer);
   static void add_watcher(Home& home, Direction side, Incarnation node);
   void wake_all(Home& home, Direction side);
   bool is_ready_or_watched(const Home& pipe, Direction side);

@@ -142,7 +142,7 @@ void Homes::perform_in_kernel(const std::shared_ptr<Home>& pipe, Incarnation fro
             if (home == nullptr) return;
             const bool has_written = std::holds_alternative<Write>(asked->operation) && answer.count != 0;
             const Debt debt = answer.is_wait() || has_written ? 0 : debt_of_programs(home->in_kernel->job);
-            give_after(debt, home, {{from, asked->ticket}, side, std::move(answer), give});
+            give_after(debt, home, {{from, asked->token}, side, std::move(answer), give});
           });
 }
 
@@ -180,11 +180,11 @@ void Homes::give_after(Debt debt, const std::shared_ptr<Home>& pipe, KernelAnswe
 void Homes::give_kept(const std::shared_ptr<Home>& pipe, Incarnation from, const Request& request) {
   if (is_in_debt(*pipe)) return await_debt(pipe, from, request);
   auto kept = pipe->account.kept.extract(*std::get<Read>(request.operation).collects);
-  if (!kept) return reply(from, request.ticket, {.error = lost_answer});
+  if (!kept) return reply(from, request.token, {.error = lost_answer});
   buffered_ -= kept.mapped().size();
   pipe->charge.set(bytes_per_pipe + pipe->size());
-  pipe->served[from] = std::max(pipe->served[from], request.ticket);
-  reply(from, request.ticket, {.data = std::move(kept.mapped())});
+  pipe->served[from] = std::max(pipe->served[from], request.token);
+  reply(from, request.token, {.data = std::move(kept.mapped())});
   wake_for_pipe(*pipe);
 }
 

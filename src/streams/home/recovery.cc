@@ -95,8 +95,8 @@ void Recovery::inherit(const std::shared_ptr<Home>& home, const Ruling& ruling) 
   OpenFile& open = *home->open;
   UnansweredWrites writes;
   for (const auto& [node, claim] : ruling.claims) {
-    for (const auto& [ticket, data] : claim.writes) {
-      const RequestName name{node, ticket};
+    for (const auto& [token, data] : claim.writes) {
+      const RequestName name{node, token};
       if (open.record.begun.contains(name) && !open.record.answers.contains(name)) writes[name] = data;
     }
   }

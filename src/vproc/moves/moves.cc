@@ -123,7 +123,7 @@ void Moves::move_with_need(Resident& tenant, const request::Move& request, Retur
   });
 }
 
-TieKeeper::Verdict Moves::unless_tied(Pid pid, std::function<void(Resident&)> go_on) {
+TieKeeper::OnChecked Moves::unless_tied(Pid pid, std::function<void(Resident&)> go_on) {
   return [this, pid, attempt = moves_.at(pid).attempt, go_on = std::move(go_on)](const std::string& reason) {
     Resident* process = moving(pid, attempt);
     if (process == nullptr) return;

@@ -71,7 +71,7 @@ class Moves {
   NodeSet unconfirmed_origins(const Resident& process) const;
   Resident* moving(Pid pid, move::Attempt attempt) const;
   void consent(Pid pid, move::Attempt attempt);
-  TieKeeper::Verdict unless_tied(Pid pid, std::function<void(Resident&)> go_on);
+  TieKeeper::OnChecked unless_tied(Pid pid, std::function<void(Resident&)> go_on);
   void freeze(Resident& process);
   void send_image(Resident& process);
   void copy_ahead(Resident& process);
