@@ -139,6 +139,10 @@ Tests: `LastWordsDoNotPassTheHeldLineOfAProcessWhoseDeathTheyReport` gave the ca
 
 *Why it was so rare:* it takes a paused client and three deaths with no settled view between them. The tests of last words had one death each.
 
+**The pause can still make a report late.** Of twelve short campaigns at `65af94b`, six at a time under a load average of about 80, none broke the order, but one (seed 716822341) showed a death after 10.7 s.
+The verdict took 0.5 s. All the job's output stopped with it, while five more faults overlapped. That is what the pause does to a client that has reconnected, as this one may have after a stall of the whole cluster; the record does not say.
+Such a client is paused at every later death, however long ago it came back. The gateway could end that once every node has confirmed that it sends the job's output there, which is not built.
+
 ## What other workloads found
 
 The campaigns kept passing ([with new seeds too](promise-check.md#new-seeds)), so we changed the load instead of the seed: 25 short scripts with known output,
