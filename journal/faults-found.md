@@ -139,9 +139,11 @@ Tests: `LastWordsDoNotPassTheHeldLineOfAProcessWhoseDeathTheyReport` gave the ca
 
 *Why it was so rare:* it takes a paused client and three deaths with no settled view between them. The tests of last words had one death each.
 
-**The pause can still make a report late.** Of twelve short campaigns at `65af94b`, six at a time under a load average of about 80, none broke the order, but one (seed 716822341) showed a death after 10.7 s.
+**The pause made a report late.** Of twelve short campaigns at `65af94b`, six at a time under a load average of about 80, none broke the order, but one (seed 716822341) showed a death after 10.7 s.
 The verdict took 0.5 s. All the job's output stopped with it, while five more faults overlapped. That is what the pause does to a client that has reconnected, as this one may have after a stall of the whole cluster; the record does not say.
-Such a client is paused at every later death, however long ago it came back. The gateway could end that once every node has confirmed that it sends the job's output there, which is not built.
+Such a client was paused at every later death, however long ago it came back. Now its gateway asks every member twice: whether any earlier connection has closed, and then whether the job's backlog is safe. After that the client is never paused.
+One round would not do, since a node that had answered could still write to the old gateway and hear from it that the client is silent.
+`AClientThatHasCaughtUpAfterReconnectingHearsOfADeathBeforeTheViewSettles` checks it. A death that is declared before all have answered still pauses the client until a view settles.
 
 ## What other workloads found
 

@@ -441,6 +441,29 @@ TEST(Behind, AHeldLineArrivesOnceItsWriterWasSeenToMoveThoughBothItsNodesDie) {
   EXPECT_EQ(farm.devices.output, "set\nlast\nmoved\nkilled by node failure\n");
 }
 
+// The second time, a death interrupts the catching up, which starts again when that view has settled.
+TEST(Behind, AClientThatHasCaughtUpAfterReconnectingHearsOfADeathBeforeTheViewSettles) {
+  for (const bool is_interrupted : {false, true}) {
+    ShellCluster farm({.nodes = 7, .balancing = false});
+    Cluster& cluster = farm.cluster();
+    const NodeId gateway{2};
+    farm.start("{ migrate 5; echo set; sleep 99; } & wait $!; echo $WAIT_REASON");
+    ASSERT_TRUE(await_output(farm, "set\n"));
+    farm.reconnect(gateway);
+    if (is_interrupted) cluster.crash(NodeId{6});
+    cluster.run_for(15s);
+    Barrier::Done settle;
+    cluster.on(gateway, [&](Node& node) {
+      node.barrier().add_participant([&](Barrier::Done done) { settle = std::move(done); });
+    });
+    cluster.crash(NodeId{5});
+    cluster.run_for(10s);
+    EXPECT_EQ(farm.devices.output, "set\nkilled by node failure\n");
+    cluster.on(gateway, [&](Node&) { settle(); });
+    expect_clean_end(farm);
+  }
+}
+
 // A slow node keeps the view from settling.
 TEST(Behind, AClientThatHasCaughtUpAfterASilenceHearsOfADeathAtOnce) {
   ShellCluster farm({.nodes = 6});

@@ -17,6 +17,9 @@ LastWords::LastWords(Roster& roster, Post& post, Barrier& barrier, Queues& backl
     --unacknowledged_;
     report_if_kept();
   });
+  post.on<ConfirmBacklog>([this](Incarnation from, ConfirmBacklog message) {
+    confirm_when_safe(from, message, backlogs_.end_of(message.job));
+  });
 }
 
 LastWordsName LastWords::name_of(const Key& key) const {
@@ -40,6 +43,12 @@ void LastWords::forget_when_safe(const Key& key) {
       post_.send(member.node, ForgetLastWords{name_of(key)}, Urgency::lazy, Bearing::none());
   }
   moves_.erase(key);
+}
+
+void LastWords::confirm_when_safe(Incarnation gateway, ConfirmBacklog question, Debt debt) {
+  if (backlogs_.standing(question.job, debt) == Backlogs::Standing::safe)
+    return post_.send(gateway, RoundConfirmed{question.job, question.round});
+  backlogs_.await(question.job, debt, [=, this] { confirm_when_safe(gateway, question, debt); });
 }
 
 // Again in each view, which may have new members.

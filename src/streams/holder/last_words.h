@@ -35,6 +35,23 @@ struct ForgetLastWords {
   static constexpr std::string_view name = "ForgetLastWords";
   LastWordsName words;
 };
+// A gateway whose client has reconnected asks every member these two, one after the other. Then whatever a
+// move has passed is ahead of any word of a death, as on a first connection.
+struct ConfirmNoClient {  // Once no earlier connection of the job's client is open there.
+  static constexpr std::string_view name = "ConfirmNoClient";
+  JobId job;
+  Token round = 0;
+};
+struct ConfirmBacklog {  // Once all that is now in the job's backlog there is safe.
+  static constexpr std::string_view name = "ConfirmBacklog";
+  JobId job;
+  Token round = 0;
+};
+struct RoundConfirmed {
+  static constexpr std::string_view name = "RoundConfirmed";
+  JobId job;
+  Token round = 0;
+};
 
 class LastWords {
  public:
@@ -52,6 +69,7 @@ class LastWords {
 
   LastWordsName name_of(const Key& key) const;
   void forget_when_safe(const Key& key);
+  void confirm_when_safe(Incarnation gateway, ConfirmBacklog question, Debt debt);
   void give_to_gateways();
   void report_if_kept();
 

@@ -69,6 +69,24 @@ class Gateway::Client final : public Attachment {
 
   void note_last_words() { owes_last_words_ = true; }
 
+  // Finds out when the client has all that earlier connections were given. A death interrupts this, since
+  // the dead node may have passed its backlog to one that has already answered.
+  void catch_up() {
+    if (may_lack_words_ && !round_ && !gateway_->awaits_last_words_) ask_members<ConfirmNoClient>();
+  }
+  void stop_catching_up() { round_.reset(); }
+
+  void note_confirmation(NodeId from, Token round) {
+    if (!round_ || round_->number != round) return;
+    round_->awaited.reset(number_of(from));
+    if (round_->awaited.any()) return;
+    if (!round_->is_last) return ask_members<ConfirmBacklog>();
+    round_.reset();
+    may_lack_words_ = false;
+  }
+
+  void confirm_on_detach(Incarnation gateway, Token round) { successors_[gateway] = round; }
+
   bool receive(std::string_view frame) override {
     was_heard_ = true;
     Reader in(frame);
@@ -87,6 +105,7 @@ class Gateway::Client final : public Attachment {
   void detach() {
     if (gateway_ == nullptr) return;
     for (const auto& [node, owed] : owed_) gateway_->post_.send(node, ClientNotHere{job_});
+    for (const auto& [node, round] : successors_) gateway_->post_.send(node, RoundConfirmed{job_, round});
     std::exchange(gateway_, nullptr)->clients_.erase(job_);
   }
 
@@ -103,8 +122,22 @@ class Gateway::Client final : public Attachment {
     bool wake_up = false;
     Token last = 0;
   };
+  struct Round {
+    Token number = 0;
+    bool is_last = false;
+    NodeSet awaited;
+  };
 
-  // On a client's first connection, whatever a move has passed is already ahead of any word of a death.
+  template <class Question>
+  void ask_members() {
+    round_ = Round{++gateway_->last_round_, std::is_same_v<Question, ConfirmBacklog>, {}};
+    for (const Member& member : gateway_->roster_.view().members) {
+      round_->awaited.set(number_of(member.node));
+      gateway_->post_.send(member.node, Question{job_, round_->number});
+    }
+  }
+
+  // On a first connection, or one that has caught up, what a move has passed is ahead of any word of a death.
   bool is_paused() const { return may_lack_words_ && gateway_->awaits_last_words_; }
 
   absl::btree_map<LastWordsName, std::string> take_owed_words() {
@@ -138,8 +171,10 @@ class Gateway::Client final : public Attachment {
   Gateway* gateway_;  // Null once another client has taken its place.
   JobId job_;
   std::function<void(std::string)> send_;
-  const bool may_lack_words_;
-  std::vector<Frame> frames_;  // Not yet sent.
+  bool may_lack_words_;
+  std::optional<Round> round_;                      // Of catching up.
+  absl::btree_map<Incarnation, Token> successors_;  // Gateways that wait for this connection to end.
+  std::vector<Frame> frames_;                       // Not yet sent.
   bool owes_last_words_ = true;
   absl::btree_map<Incarnation, Owed> owed_;
   Timer silence_;
@@ -148,10 +183,11 @@ class Gateway::Client final : public Attachment {
 
 Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
     : roster_(roster), timers_(timers), post_(post) {
-  roster.on_change([this](const ViewChange& change) {
-    if (change.died.none()) return;
+  roster.on_change([this](const ViewChange&) {
+    if (roster_.last_loss() != roster_.view().number) return;
     absl::erase_if(last_words_, [&](const auto& words) { return !roster_.is_alive(words.first.source); });
     awaits_last_words_ = true;
+    for (const auto& [job, client] : clients_) client->stop_catching_up();
   });
   barrier.on_settled([this] { resume(); });
   post.on<KeepLastWords>([this](Incarnation from, KeepLastWords message) {
@@ -164,6 +200,16 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
   });
   post.on<ForgetLastWords>(
       [this](Incarnation, ForgetLastWords message) { last_words_.erase(message.words); });
+  post.on<ConfirmNoClient>([this](Incarnation from, ConfirmNoClient message) {
+    const auto client = clients_.find(message.job);
+    if (client == clients_.end() || from == roster_.self())
+      return post_.send(from, RoundConfirmed{message.job, message.round});
+    client->second->confirm_on_detach(from, message.round);
+  });
+  post.on<RoundConfirmed>([this](Incarnation from, RoundConfirmed message) {
+    if (const auto client = clients_.find(message.job); client != clients_.end())
+      client->second->note_confirmation(from.node, message.round);
+  });
   post.on<ToClient>([this](Incarnation from, ToClient message) {
     const auto client = clients_.find(message.job);
     if (client == clients_.end()) return post_.send(from, ClientNotHere{message.job});
@@ -190,6 +236,7 @@ const std::shared_ptr<const Gateway::Living>& Gateway::living() {
 
 void Gateway::resume() {
   awaits_last_words_ = false;
+  for (const auto& [job, client] : clients_) client->catch_up();
   std::vector<JobId> jobs;
   for (const auto& [job, client] : clients_) jobs.push_back(job);
   for (const JobId job : jobs) {
@@ -202,6 +249,7 @@ std::unique_ptr<Attachment> Gateway::attach(JobId job, std::function<void(std::s
   if (const auto previous = clients_.find(job); previous != clients_.end()) previous->second->detach();
   auto client = std::make_unique<Client>(*this, job, std::move(send), attaching);
   clients_[job] = client.get();
+  client->catch_up();
   return client;
 }
 

@@ -34,7 +34,8 @@ class Gateway {
   std::shared_ptr<const Living> living_;
   absl::btree_map<JobId, Client*> clients_;
   absl::btree_map<LastWordsName, std::string> last_words_;  // Each is a frame.
-  bool awaits_last_words_ = false;                          // From a node's death until the view has settled.
+  Token last_round_ = 0;
+  bool awaits_last_words_ = false;  // From a node's death until the view has settled.
 };
 
 }  // namespace vproc::streams
