@@ -90,7 +90,7 @@ void Uplink::adopt(net::Dialed dialed) {
   if (line_) former_.push_back({node_, std::move(line_->channel)});
   if (former_.size() > max_former) former_.pop_front();
   node_ = dialed.node;
-  is_out_of_touch_ = false;
+  is_out_of_touch_ = found_nobody_ = false;
   // Were our kernel to give the line up, it would later reset it, and the node take that for our exit. Its
   // probes also tell the node that this machine lives, while we are stopped.
   net::make_patient(dialed.channel->fd());
@@ -103,7 +103,7 @@ void Uplink::await_input() {
   line_->watch.async_wait(stream_descriptor::wait_read, [this, line = std::weak_ptr(line_)](auto) {
     if (line.expired()) return;
     silent_for_ = searching_for_ = {};
-    is_out_of_touch_ = false;
+    is_out_of_touch_ = found_nobody_ = false;
     if (!line_->channel->receive(listener_.on_frame)) {
       line_.reset();
       return await_tick({});
@@ -166,6 +166,12 @@ bool Uplink::move_on() {
   for (const net::Dialed& left : former_) wanted.avoid.push_back(left.node);
   const Instant began = net::now();
   auto dialed = dialer_.connect(wanted);
+  // Nobody answered until now, so the whole cluster may have stalled, and our own node be about to answer
+  // too.
+  if (dialed && line_ && options_.outwait_stalls && std::exchange(found_nobody_, false)) {
+    silent_for_ = ping_after;
+    return false;
+  }
   if (dialed) {
     adopt(std::move(*dialed));
     listener_.on_reconnect();
@@ -173,7 +179,7 @@ bool Uplink::move_on() {
   }
   // A search that gave way early has shown nothing.
   if (!line_ || (silent_for_ >= ping_after && net::now() - began >= dial_timeout)) {
-    is_out_of_touch_ = true;
+    is_out_of_touch_ = found_nobody_ = true;
     listener_.on_out_of_touch();
   }
   if (line_ && options_.outwait_stalls) return false;

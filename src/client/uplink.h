@@ -56,6 +56,7 @@ class Uplink {
   Duration silent_for_{}, searching_for_{};
   bool is_out_of_touch_ = false;
   int yield_to_ = -1;
+  bool found_nobody_ = false;  // In the last search.
 };
 
 }  // namespace vproc::client

@@ -74,6 +74,19 @@ class Clients(FaultTest):
         client.signal(signal.SIGKILL)
         self.assertRan(self.cluster.vp("wait", client.job), 129)
 
+    def test_a_client_stays_with_a_node_that_is_the_last_to_wake_from_a_stall(self):
+        client = self.echo_job()
+        daemons = {row["node"]: row["pid"] for row in self.cluster.ask("cluster", "status")}
+        self.pause("1-5")
+        time.sleep(5)
+        for node in range(1, VICTIM + 1):
+            os.kill(daemons[node], signal.SIGCONT)
+            time.sleep(0.05)
+        client.send("between\n")
+        self.assertEqual(client.line(), "<between>")
+        self.assertEqual(self.cluster.job(client.job)["client"], VICTIM)
+        self.check_carries_on(client)
+
     def test_a_stall_of_the_whole_cluster_kills_nobody(self):
         client = self.echo_job()
         self.pause("1-5")
