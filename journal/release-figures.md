@@ -30,6 +30,8 @@ Three alternating runs of 100 trials, with 1,000 nodes on 32 idle cores.
 The 99th percentile is the same. The launch is 9% slower, the median Ctrl-C 5% slower, and the whole run used 10% more processor time. [Waking fewer nodes](one-machine.md#a-busy-writer-wakes-only-one-node) halved
 the gap in the launch. With no other shots that gap is gone, so what remains probably grows with the processes that a node holds. We have not found it.
 
+Against the baseline, 3fd4f9a, in three alternating runs of 30 trials: the launch took 69, 67 and 66 against 188, 178 and 180, and the median Ctrl-C 21.5, 21.4 and 21.4 against 33.5, 32.5 and 31.4.
+
 ## The package under systemd
 
 Four virtual machines, each with systemd 252 in a PID namespace, installed the package and followed [the guide](../docs/operations.md). An ordinary user's bash script ran eight real
@@ -39,6 +41,9 @@ programs under `need`, while one machine had the package installed again, was dr
 
 Writing the test of a build that cannot join showed a way for it to do harm. A coordinator takes its place back through the store alone, so a build of another protocol would have been counted in
 a majority that it could not talk to. The record in the store now begins with the protocol's version. We found that by reading, and did not run the test without the check.
+
+That test failed once in `make test`, and then in most of twenty runs side by side. It was wrong: it killed node 3 as soon as all were up, which may be before the second and third coordinators
+have been appointed, and so it sometimes killed the only one. It now waits until every machine reports three, and its checks are unchanged.
 
 ## Layouts
 

@@ -8,7 +8,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from harness import ROOT, VP, VPD, VSH, Cluster
+from harness import ROOT, VP, VPD, VSH, Cluster, eventually
 
 SETUP = ROOT / "packaging/vpd-setup"
 
@@ -73,3 +73,6 @@ class InstalledFarm(unittest.TestCase):
             machine.start_service("etcd")
             machine.start_service("vpd")
         self.first.await_up(3)
+        for machine in self.first_three:  # A farm begins with one coordinator, whose loss it could not survive.
+            machine.await_up(3)
+            eventually(lambda: [row["role"] for row in machine.ask("nodes")] == ["coordinator"] * 3, "three coordinators")

@@ -43,8 +43,6 @@ class Upgrade(InstalledFarm):
     def test_a_build_that_cannot_join_says_so_and_harms_nothing(self):
         """The node is a coordinator on record, and so would take its place back without asking the others."""
         last = self.first_three[2]
-        since = self.first.ask("nodes")[2]
-        self.assertEqual(since["role"], "coordinator")
         last.stop_service("vpd", signal.SIGKILL)
         last.install(f"{VPD}-incompatible")
         last.start_service("vpd")
