@@ -286,3 +286,15 @@ The excuse is gone from the model, and so is its rule "a late count is not guess
 Two new tests in `PipesBehind` fail without the mend at their first seed. A third counts the requests of a loop whose children do not inherit the list.
 
 A shell's write that was waiting for its answer could also arrive after the report of its stop, so that its parent's next line came first. Shells now wait for it as real programs do.
+
+## The last changes to checks before 0.2.0
+
+Another reader, who had written none of them, read the changes after 6f045ef and ran nothing.
+
+| Check | Change | Verdict |
+|---|---|---|
+| `installed.py`, `test_upgrade.py` | The fixture waits until every machine lists three coordinators | The old form was wrong, since it could kill the only coordinator. The new one is as strict. These tests no longer meet a loss during start-up |
+| `test_user_limits.py` | The balancer is on, and the bystander is pinned | The old form was wrong, and the new one is as strict |
+| `write_behind.py` | A file's reader may no longer be killed for lost input, and one rule replaces two | Stricter. Both old jobs are still searched |
+| `farm_work.py` | The secret is changed during the campaign | Stricter. Faults avoid a machine while it takes the secret, and nothing asserts that a step overlapped a fault |
+| `plants.txt` | One pattern follows its source line | The same bug is planted |
