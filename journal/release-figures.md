@@ -60,3 +60,9 @@ With the first mended, the five failures that we repeated passed. `make test-san
 ## The fuzzer of packets
 
 A run on another machine found what ours had not: a damaged packet left a record with no birth, and `kill` then asked for its owner until the stack overflowed. After the mend, 490,000 runs found nothing, nor did five more minutes on f94fbda.
+
+## Ten million schedules
+
+A first campaign of about ten million, at bed092c, had 14 failures. The ten that we traced had [one cause](faults-found.md), which is mended. A second, of 10,080,000 at f2f102a, had **one failure, which is not mended.**
+With seed 1007400026096346, a stopped process is moved into another group by its parent. Another process joins that group and leaves it by `setsid`, and the first is left stopped in an orphaned group.
+Linux hangs up no group for `setpgid` or `setsid`, but we say that we do. We have not established whether the core or the model is at fault.
