@@ -249,3 +249,55 @@ A node's log gives the time of each verdict:
 Each fault began before the last had been settled, and none took over 8 s by itself. So for 22 s some member was always out of reach. The calls returned within half a second of the first moment at which none was.
 A call that has met a node's death may say "that is all" only in a view that every member has confirmed, so it also waits for faults that began after it did. The next longest waits, of 12 s, were also through overlapping faults.
 We did not go back to the earlier runs, so that they had the same cause is only likely.
+
+## Pipes, locks and subreapers (5 January 2027)
+
+Another independent check. **It found five faults, and one thing that is not explained.** The checker also wrote most of the mends, each with a test that failed without it.
+Each run was made once unless listed twice, beside other work at load averages from 16 to 120.
+
+**What was added.** `faults-work` gained six kinds of job: writers that share one pipe, readers that take turns at one, a subreaper, watchers with pidfds, holders of one lock, and an event loop that is moved.
+It also changes the farm's secret while machines fail. Nine errors were planted by hand in a record of those jobs, and each was caught. All three campaigns now search the daemons' logs for a broken invariant.
+**No run had one,** and the kernel's log, which we watched on the host from the second run on and read on the real machines, showed no fatal fault.
+
+| Run | Commit | Seed | Faults | Worst report | Broken |
+|---|---|---|---|---|---|
+| `faults-work`, without the new jobs | About 04b6432 | 74001 | 45 | | None |
+| `faults-work`, a trial of 25 s | About 04b6432 | 74002 | 6 | | **Two held one lock (1).** Two mistakes in the new checks |
+| `faults-rig`, with `--others 2000` | About 04b6432 | 74003 | 45 | 4.1 s | None |
+| `faults-work` | About 1c4622b | 74004 | 45 | | **Three orphans saw parent 1 (2)** |
+| `faults` | About 1c4622b | 74005 | 143 | 10.5 s (18.1 s) | **A late report (4)** |
+| `faults-work` | 1c4622b | 74006 | 45 | | **Two orphans saw parent 1 (2)** |
+| `faults-work` | About 03b44c6 | 74007 | 45 | | None |
+| 1,000 nodes on 40 real machines, with 220,000 workers | About 03b44c6 | 74011 | 126 | 4.2 s | None |
+| `faults-work`, from here on with a change of the secret | 03b44c6 | 74009 | 45 | | None |
+| `faults` | 03b44c6 | 74010 | 134 | 5.0 s (22.0 s) | **Lines after two deaths (5). Agents left on one node** |
+| `faults` | 8965542 | 74012 | 135 | 8.3 s (24.8 s) | None |
+| `faults` | 8965542 | 74013 | 138 | 21.1 s (20.6 s) | **Two late reports (4)** |
+| `faults-work` | f2f102a | 74031 | 45 | | None |
+| `faults` | f2f102a | 74032 | 137 | 20.1 s (15.2 s) | **Six late reports (4)** |
+| `faults-rig` | f2f102a | 74033 | 45 | 4.0 s | None |
+| `faults` | f2f102a with fb74c06's change | 74032 | 137 | 4.4 s (9.3 s) | None |
+| `faults` | The same | 74041 | 138 | 4.6 s (10.0 s) | None |
+| `faults` | c33e70b | 74051 | 138 | 9.9 s (11.9 s) | None |
+| `faults-work` | c33e70b | 74052 | 45 | | None |
+| `faults` | fb74c06 | 74071 | 137 | 4.0 s (10.2 s) | None |
+| `faults-work` | fb74c06 | 74072 | 45 | | None |
+
+The times in brackets are of reports made while etcd or the coordinators had no majority. Five runs are void. On the real machines, seed 74008 never got its load going, since its `witness` was in `/tmp`, which tied the job to one machine.
+Seeds 74021 and 74022 were stopped because they had been started on the wrong commit. Seeds 74061 and 74062, on fb74c06, lost their records when the host's disk filled.
+
+1. **A move dropped a lock, with no failure.** After `exec 9>lock; flock 9` in a managed shell, the agent held the lock, and the shell's `exec` left it to a real program. The rig's file system does not list its locks, and
+   the agent noted only those that programs took themselves. So the program was moved, with a new and unlocked descriptor. We first blamed the moved program's clock, wrongly. Mended just before 1c4622b.
+2. **An orphan whose parent was lost saw `getppid` give 1,** though its subreaper then collected it. Listings had the same code.
+3. **That subreaper's `wait` could give `ECHILD`** while the orphan lived. The test for the last fault showed this one. [Both are mended](subreapers.md).
+4. **Deaths reached the terminal up to 21 s late,** though the verdicts that we looked up took 4 s or less. The gateway held all the job's output until a view settled, and overlapping faults kept views from settling.
+   It did so for ever after a client had once been silent for 250 ms, or had reconnected. Our first mend covered only silence. But a client also left its node at the end of a stall of the whole cluster, if another node woke first.
+   Now a first connection never pauses, a later one only [until it has caught up](faults-found.md#last-words-that-passed-a-dead-processs-lines), and a client whose last search found nobody gives its own node another 1.5 s.
+   A death just after a true reconnection can still be shown late.
+5. **A dead process's lines came after the report of its death,** [when that pause ended](faults-found.md#last-words-that-passed-a-dead-processs-lines). Our mend dropped the held lines, which a second reader showed to be wrong too, and replaced.
+
+**Not explained.** After the run with seed 74010, one node of 40 still had 45 idle agents, 30 s after the last job. Its daemon had never been restarted by a fault, ran under libfaketime, and had had its wall clock moved.
+So its timer for ending idle agents may have been set wrongly, but that is a guess: the cluster was gone before we looked. No other run left an agent.
+
+**Not checked.** `faults-farm`, `faults-scripts` and the soak. `faults-rig` after f2f102a, and real machines after 03b44c6. Revoked tickets, record locks, robust mutexes and timerfds while nodes fail.
+Whether the jobs `funnel` and `turns` really made a pipe outlive its home, or had bytes lent at a death: the record shows only that their answers were right.
