@@ -66,3 +66,8 @@ A run on another machine found what ours had not: a damaged packet left a record
 A first campaign of about ten million, at bed092c, had 14 failures. The ten that we traced had [one cause](faults-found.md), which is mended. A second, of 10,080,000 at f2f102a, had **one failure, which is not mended.**
 With seed 1007400026096346, a stopped process is moved into another group by its parent. Another process joins that group and leaves it by `setsid`, and the first is left stopped in an orphaned group.
 Linux hangs up no group for `setpgid` or `setsid`, but we say that we do. We have not established whether the core or the model is at fault.
+
+## A stalled path that was not named
+
+In one run of `make test`, `vp jobs` named no path for a stalled write. Run 28 times side by side, that test failed 4 times, and each time the path was named 0.7 s later. A node told only the first coordinator,
+so we suspected a change of which one is first. It now tells them all, and 32 runs of 32 passed. The test is unchanged.

@@ -46,8 +46,10 @@ Stalls::Stalls(Roster& roster, Timers& timers, Post& post)
   post.on<Reply>([this](Incarnation, const Reply& reply) { answer(reply.table); });
 }
 
+// To every coordinator, since a new view or a suspicion changes which one is asked.
 void Stalls::report(JobId job, std::string_view path) {
-  post_.send(roster_.heard_coordinator(), Report{job, path.substr(0, longest_path)});
+  const Report report{job, path.substr(0, longest_path)};
+  for (const NodeId coordinator : roster_.view().coordinators) post_.send(coordinator, report);
 }
 
 void Stalls::age() {
