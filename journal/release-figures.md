@@ -16,7 +16,7 @@ One sitting, in this order. Two machines were lost together in a first run with 
 | cb58ec3, one node a machine | 30 | 47.8 / - / 64 | 55.2 / 90 | 79.7 |
 | cb58ec3, 25 nodes a machine | 24 | 65.5 / - / 79 | 99.3 / 145 | 127.4 |
 
-Of the moves aimed at the shot, 7,844 were made and 14,656 found their process gone. That share is higher than at cb58ec3, since [a move now waits for 200 ms after a Ctrl-C](farm-second-pass.md).
+Of the moves aimed at the shot, 7,844 were made and 14,656 found their process gone. That share is higher than at cb58ec3, presumably because [a move now waits for 200 ms after a Ctrl-C](farm-second-pass.md).
 
 ## One machine
 
@@ -27,8 +27,8 @@ Three alternating runs of 100 trials, with 1,000 nodes on 32 idle cores.
 | cb58ec3 | 60.6, 59.2, 61.3 | 20.4, 19.6, 20.1 | 27.2, 25.3, 24.7 | 29.8, 53.3, 25.0 | 44.2, 37.9, 35.7 |
 | f94fbda | 68.4, 63.5, 65.9 | 21.4, 20.9, 21.2 | 26.0, 24.3, 26.1 | 26.5, 25.7, 26.7 | 33.1, 33.0, 35.8 |
 
-The 99th percentile is the same. The launch is 9% slower, the median Ctrl-C 5% slower, and the whole run used 10% more processor time. [Waking fewer nodes](one-machine.md#a-busy-writer-wakes-only-one-node) halved
-the gap in the launch. With no other shots that gap is gone, so what remains probably grows with the processes that a node holds. We have not found it.
+The 99th percentile is the same. The launch is 9% slower, the median Ctrl-C 5% slower, and the whole run used 10% more processor time. [Waking fewer nodes](one-machine.md#a-busy-writer-wakes-only-one-node) seems to have halved
+the gap in the launch, which was 11 ms in another sitting. With no other shots that gap is gone, so what remains probably grows with the processes that a node holds. We have not found it.
 
 Against the baseline, 3fd4f9a, in three alternating runs of 30 trials: the launch took 69, 67 and 66 against 188, 178 and 180, and the median Ctrl-C 21.5, 21.4 and 21.4 against 33.5, 32.5 and 31.4.
 
@@ -36,13 +36,14 @@ Against the baseline, 3fd4f9a, in three alternating runs of 30 trials: the launc
 
 Four virtual machines, each with systemd 252 in a PID namespace, installed the package and followed [the guide](../docs/operations.md). An ordinary user's bash script ran eight real
 programs under `need`, while one machine had the package installed again, was drained and had its service restarted. All eight gave status 0.
+We did not check that one of them was on that machine. The package was built before the last fixes.
 
 ## Upgrades
 
 Writing the test of a build that cannot join showed a way for it to do harm. A coordinator takes its place back through the store alone, so a build of another protocol would have been counted in
 a majority that it could not talk to. The record in the store now begins with the protocol's version. We found that by reading, and did not run the test without the check.
 
-That test failed once in `make test`, and then in most of twenty runs side by side. It was wrong: it killed node 3 as soon as all were up, which may be before the second and third coordinators
+That test failed once in `make test`, and of twenty runs side by side, nine failed, ten ran out of time and one passed. It was wrong: it killed node 3 as soon as all were up, which may be before the second and third coordinators
 have been appointed, and so it sometimes killed the only one. It now waits until every machine reports three, and its checks are unchanged.
 
 ## Layouts
@@ -53,9 +54,10 @@ It cannot see two fields of one type change places.
 
 ## Sanitizers
 
-The first run of real clusters under AddressSanitizer reported ten overflows of the stack, all false: an agent changes stacks, and had not told it. With that mended, 52 files of tests ran to their end with no report,
+The first run of real clusters under AddressSanitizer reported ten faults on the stack. We take them to be false: an agent changes stacks, and had not told it. With that mended, 52 files of tests ran to their end with no report,
 but nine had failures. We traced two causes, and both were the sanitizers' own. A starting program ran on a stack that AddressSanitizer did not know, and the check of virtual calls writes to a pipe, which is trapped.
-With the first mended, the five failures that we repeated passed. `make test-sanitized` has not been run in full since.
+With the first mended, five of the six failures that we repeated passed, and the sixth showed the second cause. The mend for that has not been built or run, and `make test-sanitized` has never passed in full.
+Nor have we run `make check`, or built the presets `debug` and `coverage`.
 
 ## The fuzzer of packets
 
@@ -63,7 +65,7 @@ A run on another machine found what ours had not: a damaged packet left a record
 
 ## Ten million schedules
 
-A first campaign of about ten million, at bed092c, had 14 failures. The ten that we traced had [one cause](faults-found.md), which is mended. A second, of 10,080,000 at f2f102a, had **one failure, which is not mended.**
+A first campaign of about ten million, at bed092c, had 14 failures by the time we last looked, when five machines had not finished. The ten that we traced had [one cause](faults-found.md), which is mended. A second, of 10,080,000 at f2f102a, had **one failure, which is not mended.**
 With seed 1007400026096346, a stopped process is moved into another group by its parent. Another process joins that group and leaves it by `setsid`, and the first is left stopped in an orphaned group.
 Linux hangs up no group for `setpgid` or `setsid`, but we say that we do. We have not established whether the core or the model is at fault.
 
