@@ -53,6 +53,8 @@ void Lease::on(Acknowledgement ack, NodeId from) {
   const Instant sent(ack.sent);
   if (ack.since != since_ || found == grantors_.end() || sent > context_.now()) return;
   Grantor& grantor = found->second;
+  // It counts us as silent until a heartbeat says that we hear it again.
+  if (grantor.is_deaf_to()) next_beat_.set_within(context_.timing().heartbeat / 10);
   grantor.unanswered = 0;
   hints_ = std::move(ack.hints);
   const NodeSet suspects = ack.suspects.unpack().reset(number_of(context_.here()));

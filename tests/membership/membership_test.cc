@@ -144,6 +144,20 @@ TEST_F(MembershipTest, ANodeThatIsHeardButCannotHearGetsAVerdictAndIsNotLetBackI
   EXPECT_TRUE(becomes_whole(6s));
 }
 
+// Its first heartbeat after the cut says that it is deaf, and so counts as silence.
+TEST_F(MembershipTest, ANodeThatHearsAgainSaysSoAtOnce) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    form({.seed = seed});
+    const NodeId victim = fleet->any_bystander();
+    const Membership& coordinator = fleet->membership(coordinators()[0]);
+    fleet->split({victim});
+    fleet->run_for(2500ms);
+    fleet->network().heal();
+    EXPECT_TRUE(fleet->run_until(
+        [&] { return coordinator.table()[number_of(victim) - 1].state == NodeState::up; }, 650ms));
+  }
+}
+
 TEST_F(MembershipTest, ACoordinatorCutOffFromTheNodesButNotFromTheStoreIsTheOnlyOneToDie) {
   form({});
   const NodeId victim = coordinators()[0];
