@@ -53,7 +53,7 @@ class Mover {
       const bool in_doubt =
           !outcome && outcome.error().error == Error::unavailable && reconnections_ != reconnections_before;
       if (!in_doubt) return finish(move, outcome);
-      if (retries == max_retries)
+      if (retries == max_retries || cluster_.is_out_of_touch())
         return finish(move, client::failure(Error::outcome_unknown, outcome.error().message));
       const auto pause = std::make_shared<boost::asio::steady_timer>(cluster_.loop(), retry_delay);
       pause->async_wait([=, this, keep = pause](auto) { send(move, reconnections_before, retries + 1); });

@@ -28,7 +28,7 @@ Client::Client(const ClientOptions& options)
                                     .needs_verdict = [this] { return needs_verdict(); },
                                     .on_reconnect = [this] { reconnected(); },
                                     .on_out_of_touch = [this] { on_out_of_touch_(); },
-                                    .on_give_up = [this](const Failure& why) { fail_all(why); }})) {}
+                                    .on_search_failed = std::bind_front(&Client::on_search_failed, this)})) {}
 
 Client::~Client() = default;
 
@@ -43,13 +43,16 @@ void Client::wait() { uplink_->loop().run_one(); }
 void Client::move_on() { uplink_->move_on(); }
 bool Client::is_out_of_touch() const { return uplink_->is_out_of_touch(); }
 void Client::yield_to(int fd) { uplink_->yield_to(fd); }
-void Client::send(std::string_view frame) { uplink_->send(frame); }
+bool Client::send(std::string_view frame) { return uplink_->send(frame); }
 
 tl::unexpected<Failure> Client::damaged() {
   return failure(Error::outcome_unknown, "the node's answer was damaged");
 }
 
 void Client::handle(std::string_view frame) {
+  if (std::exchange(is_adrift_, false)) {  // A node that was only silent has spoken.
+    for (auto& [id, call] : pending_) call.adrift.reset();
+  }
   const auto answer = decode<AnswerFrame>(frame);
   if (!answer) return fail_all(damaged().value());
   if (answer->kind == AnswerFrame::Kind::failure) {
@@ -79,11 +82,24 @@ void Client::reconnected() {
   }
   const CallId last_before = last_call_;
   if (on_reconnect_) on_reconnect_();
-  for (const auto& [id, call] : pending_) {
-    if (is_repeated(call.if_lost) && id <= last_before) send(call.frame);
+  for (auto& [id, call] : pending_) {
+    call.adrift.reset();
+    if (is_repeated(call.if_lost) && id <= last_before) call.was_sent |= send(call.frame);
   }
   for (const CallId id : lost)
     finish(id, failure(Error::outcome_unknown, "the node was lost before it answered"));
+}
+
+void Client::on_search_failed(Duration spent, Duration persistence, const std::string& why) {
+  is_adrift_ = true;
+  std::map<CallId, Error> due;
+  for (auto& [id, call] : pending_) {
+    call.adrift = call.adrift ? *call.adrift + spent : Duration::zero();
+    if (*call.adrift < persistence) continue;
+    const bool did_nothing = call.if_lost == IfLost::repeat_after_verdict && !call.was_sent;
+    due[id] = did_nothing ? Error::unavailable : Error::outcome_unknown;
+  }
+  for (const auto& [id, error] : due) finish(id, failure(error, why));
 }
 
 void Client::finish(CallId id, Answer<std::string_view> answer) {

@@ -21,7 +21,7 @@ namespace vproc::client {
 struct ClientOptions {
   // How long a node may leave a ping unanswered before we leave it.
   Duration silence = 1500ms;
-  // How long to look for another node. After that, unanswered calls fail with `outcome_unknown`.
+  // How long each call waits for another node to be found. It then fails with `outcome_unknown`.
   Duration persistence = 12s;
   // Stay for as long as it takes with a node that is silent but still connected, if no other answers.
   // Its own link may then be down for minutes, too.
@@ -35,7 +35,7 @@ class Uplink;
 // work, so until the call has had an item we leave it only once another node says that it is down.
 enum class IfLost : std::uint8_t {
   repeat,  // It is sent again, so its items start again: see Client::on_reconnect.
-  repeat_after_verdict,
+  repeat_after_verdict,  // If no node is found, and none ever had it, it fails with `unavailable`.
   fail,    // With `outcome_unknown`.
   forget,  // It fails likewise, but means nothing beyond its connection.
 };
@@ -103,7 +103,9 @@ class Client {
     std::function<bool(std::string_view)> on_item;  // False if the item is damaged.
     std::function<void(Answer<std::string_view>)> on_answer;
     std::string frame;
+    bool was_sent = false;
     bool has_begun = false;  // It has had an item.
+    std::optional<Duration> adrift;  // How long it has waited since a search for a node first failed.
   };
 
   explicit Client(const ClientOptions& options);
@@ -121,22 +123,24 @@ class Client {
   CallId begin(const Request& request, Pending pending) {
     const CallId id = ++last_call_;
     pending.frame = request_frame(id, request);
-    send(pending.frame);
+    pending.was_sent = send(pending.frame);
     pending_.emplace(id, std::move(pending));
     return id;
   }
   static tl::unexpected<Failure> damaged();
 
-  void send(std::string_view frame);
+  bool send(std::string_view frame);
   void handle(std::string_view frame);
   bool needs_verdict() const;
   void reconnected();
+  void on_search_failed(Duration spent, Duration persistence, const std::string& why);
   void finish(CallId id, Answer<std::string_view> answer);
   void fail_all(const Failure& why);
 
   std::unique_ptr<Uplink> uplink_;
   std::map<CallId, Pending> pending_;
   CallId last_call_ = no_call;
+  bool is_adrift_ = false;  // Some call may be.
   std::function<void()> on_reconnect_;
   std::function<void()> on_out_of_touch_ = [] {};
 };

@@ -95,14 +95,14 @@ void Uplink::adopt(net::Dialed dialed) {
   // probes also tell the node that this machine lives, while we are stopped.
   net::make_patient(dialed.channel->fd());
   line_ = std::make_shared<Line>(loop_, std::move(dialed.channel));
-  silent_for_ = searching_for_ = {};
+  silent_for_ = {};
   await_input();
 }
 
 void Uplink::await_input() {
   line_->watch.async_wait(stream_descriptor::wait_read, [this, line = std::weak_ptr(line_)](auto) {
     if (line.expired()) return;
-    silent_for_ = searching_for_ = {};
+    silent_for_ = {};
     is_out_of_touch_ = found_nobody_ = false;
     if (!line_->channel->receive(listener_.on_frame)) {
       line_.reset();
@@ -113,13 +113,14 @@ void Uplink::await_input() {
 }
 
 // All that one handler sends leaves in one write.
-void Uplink::send(std::string_view frame) {
-  if (!line_) return;
+bool Uplink::send(std::string_view frame) {
+  if (!line_) return false;
   line_->channel->queue(frame);
-  if (std::exchange(line_->flush_due, true)) return;
+  if (std::exchange(line_->flush_due, true)) return true;
   boost::asio::post(loop_, [this, line = std::weak_ptr(line_)] {
     if (!line.expired()) flush();
   });
+  return true;
 }
 
 void Uplink::flush() {
@@ -183,13 +184,14 @@ bool Uplink::move_on() {
     listener_.on_out_of_touch();
   }
   if (line_ && options_.outwait_stalls) return false;
-  searching_for_ += tick_period + std::min(net::now() - began, dial_timeout);
+  // The time is bounded, so that none that we spent stopped is held against the cluster.
+  const Instant ended = net::now();
+  const Duration spent = std::min(ended - std::exchange(last_search_ended_, ended), tick_period + dial_timeout);
   const bool has_link = dialer_.passport().has_value();
   const Duration persistence = options_.outwait_stalls && has_link ? link_persistence : options_.persistence;
-  if (dialed.error().retryable && searching_for_ < persistence) return false;
-  searching_for_ = {};
-  listener_.on_give_up({Error::outcome_unknown, fmt::format("lost node {}, and found no other: {}",
-                                                            number_of(node_), dialed.error().reason)});
+  listener_.on_search_failed(
+      spent, dialed.error().retryable ? persistence : Duration::zero(),
+      fmt::format("lost node {}, and found no other: {}", number_of(node_), dialed.error().reason));
   return false;
 }
 

@@ -17,7 +17,9 @@ class Uplink {
     std::function<bool()> needs_verdict;  // Silence alone is no reason to leave just now.
     std::function<void()> on_reconnect;
     std::function<void()> on_out_of_touch;
-    std::function<void(const Failure&)> on_give_up;  // The search goes on, for the sake of later calls.
+    // After each search that failed: the time since the one before, and how long a call should wait in all.
+    // The searches go on in any case, for the sake of later calls.
+    std::function<void(Duration spent, Duration persistence, const std::string& why)> on_search_failed;
   };
 
   Uplink(const ClientOptions& options, Listener listener);
@@ -26,7 +28,7 @@ class Uplink {
   Answer<void> connect();
   NodeId node() const { return node_; }
   boost::asio::io_context& loop() { return loop_; }
-  void send(std::string_view frame);  // Dropped while there is no line.
+  bool send(std::string_view frame);  // False if it was dropped, since there is no line.
   bool move_on();                     // False if no node answered.
   bool is_out_of_touch() const { return is_out_of_touch_; }
   void yield_to(int fd) { yield_to_ = fd; }
@@ -52,8 +54,8 @@ class Uplink {
   // Lines that we left stay open. Closing one would tell its node that we had vanished, and it might hang
   // up our job before it learned that we are elsewhere.
   std::deque<net::Dialed> former_;
-  // Both count ticks, so that time that we spent stopped is not held against the node.
-  Duration silent_for_{}, searching_for_{};
+  Duration silent_for_{};  // Counts ticks, so that time that we spent stopped is not held against the node.
+  Instant last_search_ended_{};
   bool is_out_of_touch_ = false;
   int yield_to_ = -1;
   bool found_nobody_ = false;  // In the last search.
