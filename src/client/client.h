@@ -34,10 +34,10 @@ class Uplink;
 // What becomes of a call whose node is lost. For the middle two, a node that is merely silent may yet do the
 // work, so until the call has had an item we leave it only once another node says that it is down.
 enum class IfLost : std::uint8_t {
-  repeat,  // It is sent again, so its items start again: see Client::on_reconnect.
+  repeat,                // It is sent again, so its items start again: see Client::on_reconnect.
   repeat_after_verdict,  // If no node is found, and none ever had it, it fails with `unavailable`.
-  fail,    // With `outcome_unknown`.
-  forget,  // It fails likewise, but means nothing beyond its connection.
+  fail,                  // With `outcome_unknown`.
+  forget,                // It fails likewise, but means nothing beyond its connection.
 };
 
 class Client {
@@ -104,7 +104,7 @@ class Client {
     std::function<void(Answer<std::string_view>)> on_answer;
     std::string frame;
     bool was_sent = false;
-    bool has_begun = false;  // It has had an item.
+    bool has_begun = false;          // It has had an item.
     std::optional<Duration> adrift;  // How long it has waited since a search for a node first failed.
   };
 

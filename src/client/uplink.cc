@@ -186,7 +186,8 @@ bool Uplink::move_on() {
   if (line_ && options_.outwait_stalls) return false;
   // The time is bounded, so that none that we spent stopped is held against the cluster.
   const Instant ended = net::now();
-  const Duration spent = std::min(ended - std::exchange(last_search_ended_, ended), tick_period + dial_timeout);
+  const Duration spent =
+      std::min(ended - std::exchange(last_search_ended_, ended), tick_period + dial_timeout);
   const bool has_link = dialer_.passport().has_value();
   const Duration persistence = options_.outwait_stalls && has_link ? link_persistence : options_.persistence;
   listener_.on_search_failed(
