@@ -1,0 +1,108 @@
+"""Other users, lasting faults, file servers and slow readers."""
+import re
+
+from . import judge
+from .answers import Lives
+from .failures import canaries_in_place
+from .streams import first_gap
+
+
+def was_starved(story, start, end):
+    return any(fault.kind == "starvation" for fault in story.faults_in(start, end))
+
+
+@judge(12, 13, 18, 53)
+def healthy_nodes_are_served(story, findings):
+    faults = {fault.victims.get("fault"): fault for fault in story.faults}
+    for call in story.calls.values():
+        for note in call.noted("served"):
+            fault = faults[note["trial"]]
+            promises = 53 if fault.kind == "stalled files" else (12, 13) if note["wish"] == "Ctrl-C" else 18
+            if not note["in_time"] and was_starved(story, note["t"] - 10, note["t"]):
+                findings.excuse(promises, "a daemon or the check got no processor")
+            else:
+                findings.expect(promises, note["in_time"], f"{call}: {note['wish']} waited 30 s for {fault}, in which it had no share. {call.complaints[-200:]}")
+
+
+@judge(40, 77)
+def jobs_end_through_a_stall(story, findings):
+    for job in story.of_script("sleeper"):
+        for note in job.noted("released"):
+            if not story.doomed(job.start, min(job.end, note["t"])):
+                findings.expect((40, 77), note["in_time"] and job.status == 0,
+                                f"{job}: it was released while etcd stalled, and had not given 0 by {note['t']:.0f}. {job.complaints}")
+
+
+@judge(21, 54, 56, 62)
+def nobody_gains_a_right(story, findings):
+    for job in story.of_script("rights"):
+        user = str(job.facts["user"])
+        for line in job.lines:
+            if line.word == "is" and line.rest:
+                findings.expect(54, line.rest == [user, user], f"{job}: a program of user {user} had the user and groups {line.rest}")
+            elif line.word == "trespass":
+                findings.broke(56 if "stranger" in line.rest else 54, f"{job}: {' '.join(line.rest)}")
+    for call in story.of_kind("trespass"):
+        promise, got_output = 62 if call.words[0] in ("drain", "balance") else 56, call.words[0] == "attach" and call.out
+        if call.status in (0, 1) or got_output:
+            findings.expect(promise, call.status == 1 and not got_output, f"{call} was a stranger's, and was not refused")
+    for call in story.of_kind("visit"):
+        for note in call.noted("render"):
+            findings.expect((21, 54), note["kept"], f"{call} was a stranger's, and removed the artist's files from a folder with the name of the job's old TMPDIR")
+
+
+@judge(20, 118)
+def caches_hide_nothing(story, findings):
+    for job in story.of_script("appends"):
+        frames, lines = job["root"].said("frames"), sorted((job.file("log") or "").splitlines())
+        if job.status == 0 and frames and frames.rest == ["0"]:
+            findings.expect(20, lines == [f"frame {k}" for k in range(1, 9)],
+                            f"{job}: eight frames appended a line each, and the log has {lines}. " + story.describe_faults(job.start, job.end))
+    for job in story.of_script("rereads"):
+        for line in job["root"].all("counted"):
+            how, written, *found = line.rest
+            if found:  # Else the answer was lost with the node of the subshell that held it.
+                findings.expect(118, found == [written], f"{job}: {written} lines were written, and a process that was then {how} found {found[0]}. "
+                                f"It said: {job.complaints or 'nothing'}. " + story.describe_faults(job.start, line.t))
+
+
+@judge(77, 103)
+def slow_readers_get_everything(story, findings):
+    for call in story.of_kind("slow reader"):
+        if call.signals and not call.was_killed:
+            numbers = [int(line) if line.isdigit() else -1 for _, line in call.out]
+            findings.expect((77, 103), not first_gap(numbers) and (call.status != 0 or len(numbers) == call.facts["count"]),
+                            f"{call} gave {call.status} after {call.signals[0]['signal']}, and its reader got {len(numbers)} of {call.facts['count']} lines")
+
+
+@judge(69)
+def drains_say_what_stays(story, findings):
+    for call in story.commands("drain"):
+        if call.status in (0, 1):
+            findings.expect(69, call.status == 0 or call.err or call.out, f"{call} gave 1, and named nothing")
+
+
+@judge(68, 75)
+def drained_nodes_stay_empty(story, findings):
+    for call in story.commands("ps"):
+        if "emptied" in call.facts and call.rows is not None:
+            there = [row for row in call.rows if row.node == call.facts["emptied"] and row.state != "zombie" and row.pid != 1]
+            findings.expect((68, 75), not there, f"{call}: the drain of node {call.facts['emptied']} had returned 0, and it has {there[:3]}")
+
+
+def named_gaps(text):
+    return {node for first, last in re.findall(r"(\d+)(?:-(\d+))?", text) for node in range(int(first), int(last or first) + 1)}
+
+
+@judge(65)
+def partial_listings_name_their_gaps(story, findings):
+    """A canary that stays on one node, and is seen before and after a listing, is in it, or else its node is named."""
+    lives, canaries = Lives(story), list(canaries_in_place(story))
+    for call in story.commands("ps"):
+        if "--partial" not in call.words or call.status != 0 or call.rows is None:
+            continue
+        listed, gaps = {row.pid for row in call.rows}, named_gaps(call.complaints)
+        for job, canary, node, _, moved in canaries:
+            if canary.ready_before(call.start) and call.end < min(moved, lives.existed.get((job.id, canary.pid), 0)):
+                findings.expect(65, canary.pid in listed or node in gaps,
+                                lambda: f"{call} leaves out {canary.pid} on node {node}, and said: {call.complaints or 'nothing'}")

@@ -1,0 +1,163 @@
+"""Faults that last until work which has no share in them has been served, or has waited so long that only the repair could serve it."""
+import signal
+import time
+
+from .farm import ARTIST, ETCD, ETCD_PORT
+from .nemesis import Nemesis
+from .record import now
+from .world import Job
+
+SETTLING_SECONDS = 12  # By then the cluster has given its verdicts.
+PATIENCE_SECONDS = 30
+
+
+class Trials(Nemesis):
+    def plot_lasting_drain(self, draw):
+        return [(0, self.keep_drained, {})]
+
+    def plot_etcd_stalls_as_jobs_end(self, draw):
+        return [(0, self.stall_etcd, {})]
+
+    def plot_stalled_files(self, draw):
+        return [(0, self.stall_files, {})]
+
+    def plot_coordinator_without_etcd(self, draw):
+        return [(0, self.part_coordinator_from_etcd, {})] * (self.farm.rig == "machines")
+
+    def plot_one_coordinator_in_reach(self, draw):
+        return [(0, self.hide_two_coordinators, {})] * (self.farm.rig == "machines")
+
+    def plot_deaf_coordinator(self, draw):
+        return [(0, self.deafen_coordinator, {})] * (self.farm.rig == "machines")
+
+    def finish_later(self, *jobs):
+        self.world.lingering += [self.world.thread(job.finish, 10) for job in jobs]
+
+    def seats(self, draw):
+        """The coordinators, as they are now."""
+        rows = self.world.insist(draw, "nodes", "--json").rows
+        return [row["node"] for row in rows if row["role"] == "coordinator"]
+
+    def bystander(self, draw, nodes):
+        """A job whose client and processes are all on these nodes, once they are in place."""
+        via, *others = draw.sample(nodes, min(len(nodes), 12))
+        job = Job(self.world, draw, "bystander", *others, options=["--place", "here"], movable=None, place=(self.farm.machine_of[via], via))
+        return job, lambda: len(job.said["ready"]) == len(others)
+
+    def serve(self, draw, number, job):
+        """While the fault lasts, the whole farm can be listed, and Ctrl-C ends the bystander."""
+        job.press(signal.SIGINT)
+        end = now() + PATIENCE_SECONDS
+        while True:
+            listing = self.world.ask(draw, "ps", "--json", place=(job.machine, None), seconds=max(1, end - now()))
+            if listing.status == 0 or now() > end:
+                break
+            time.sleep(0.3)
+        listing.note("served", trial=number, wish="a listing", in_time=listing.status == 0)
+        job.note("served", trial=number, wish="Ctrl-C", in_time=job.wait(max(0, end - now())))
+
+    def lasting_fault(self, draw, kind, machine, strike, spent=()):
+        """`strike` is a generator that makes the fault, yields when it has lasted a while, and mends it."""
+        struck = self.farm.nodes_on(machine)
+        job, is_ready = self.bystander(draw, [node for node in self.farm.nodes if node not in (*struck, *spent)])
+        if job.until(is_ready, PATIENCE_SECONDS):
+            with self.fault(kind, out=struck, doomed=struck, hindered=[machine]) as number:
+                for _ in strike(number):
+                    self.serve(draw, number, job)
+        else:
+            job.press(signal.SIGINT)
+        self.finish_later(job)
+
+    def hide_two_coordinators(self, draw):
+        seats = [self.farm.machine_of[node] for node in self.seats(draw)]
+        plain = [machine for machine in self.farm.machines if machine not in seats and set(ETCD).isdisjoint(self.farm.members_on(machine))]
+        if not plain:
+            return
+        machine, hidden = draw.choice(plain), draw.sample(seats, 2)
+
+        def strike(number):
+            ways = [(machine, other) for other in hidden] + [(other, machine) for other in hidden]
+            last_port = ETCD_PORT + 1 + len(self.farm.nodes_on(machine))
+            with self.dropping(f"{number}_early", *(f"iifname port{machine} oifname port{other} udp sport {last_port}" for other in hidden)):
+                time.sleep(2)  # So that the machine's nodes do not all fail in one instant.
+                with self.dropping(number, *(f"iifname port{one} oifname port{other}" for one, other in ways)):
+                    time.sleep(SETTLING_SECONDS)
+                    yield
+
+        self.lasting_fault(draw, "one coordinator in reach", machine, strike)
+
+    def deafen_coordinator(self, draw):
+        """It hears no heartbeats, and another coordinator hiccups twice."""
+        deaf, other = self.seats(draw)[:2]
+        machine = self.farm.machine_of[deaf]
+
+        def strike(number):
+            with self.dropping(number, f"oifname port{machine} ip protocol udp"):
+                time.sleep(3)
+                for _ in range(2):
+                    self.hold("brief pause", [other], 1, [])
+                    time.sleep(0.3)
+                time.sleep(SETTLING_SECONDS - 3)
+                yield
+
+        self.lasting_fault(draw, "deaf coordinator", machine, strike)
+
+    def part_coordinator_from_etcd(self, draw):
+        """Then a plain node is restarted, so that the view must change."""
+        seats = self.seats(draw)
+        machine = self.farm.machine_of[draw.choice(seats)]
+        plain = draw.choice([node for node in self.farm.nodes if node not in seats and self.farm.machine_of[node] != machine])
+
+        def strike(number):
+            self.farm.shell_on(machine, "nft 'add table inet firewall; add chain inet firewall out { type filter hook output priority 0; };"
+                                        f"add rule inet firewall out tcp dport {ETCD_PORT} drop'").check_returncode()
+            time.sleep(2)
+            with self.fault("restart", out=[plain], doomed=[plain], crashed=[plain]):
+                self.farm.restart(plain, "--no-wait")
+            time.sleep(SETTLING_SECONDS - 2)
+            yield
+            self.farm.shell_on(machine, "nft delete table inet firewall")
+
+        self.lasting_fault(draw, "coordinator without etcd", machine, strike, spent=[plain])
+
+    def keep_drained(self, draw):
+        """Nodes are tried until one can be emptied. It is left so for a few seconds of other people's launches and moves."""
+        for node in draw.sample(self.farm.nodes, 3):
+            with self.fault("drain", drained=[node]):
+                is_empty = self.world.ask(draw, "drain", "--timeout", 4, node).status == 0
+                for _ in range(6 * is_empty):
+                    self.world.ask(draw, "ps", "--json", emptied=node)
+                    time.sleep(0.5)
+                self.world.insist(draw, "undrain", node)
+            if is_empty:
+                return
+
+    def stall_files(self, draw):
+        """Two jobs work on a file server that stalls, and a newcomer that does not must still run on every node."""
+        sharers = [Job(self.world, draw, "sharer", mount="slow")]
+        sharers[0].until(lambda: len(sharers[0].said["ready"]) == 5, PATIENCE_SECONDS)
+        with self.fault("stalled files") as number:
+            self.farm.send(self.farm.file_servers["slow"], signal.SIGSTOP)
+            sharers.append(Job(self.world, draw, "sharer", mount="slow"))
+            time.sleep(6)
+            job, is_ready = self.bystander(draw, self.farm.nodes)
+            job.note("served", trial=number, wish="a start", in_time=job.until(is_ready, PATIENCE_SECONDS))
+            self.serve(draw, number, job)
+            self.farm.send(self.farm.file_servers["slow"], signal.SIGCONT)
+        self.finish_later(job, *sharers)
+
+    def stall_etcd(self, draw):
+        """Many jobs of one user exit while every member of etcd is stopped."""
+        jobs = [Job(self.world, draw, "sleeper", user=ARTIST, movable=None) for _ in range(40)]
+        end = now() + PATIENCE_SECONDS
+        ready = [job for job in jobs if job.until(lambda: job.job, max(0, end - now()))]
+        stall = self.world.thread(self.hold, "stall", list(ETCD), draw.uniform(2.5, 4), [])
+        time.sleep(0.3)
+        for thread in [self.world.thread(job.kill, "USR2") for job in ready] + [stall]:
+            thread.join()
+        end = now() + PATIENCE_SECONDS
+        for job in ready:
+            job.note("released", in_time=job.wait(max(0, end - now())))
+        for job in set(jobs) - set(ready):
+            job.press(signal.SIGINT)
+        self.finish_later(*jobs)
