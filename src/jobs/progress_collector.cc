@@ -13,6 +13,34 @@ constexpr Duration deference = 1s;          // Of each coordinator to the one be
 constexpr Duration memory_span = 30s;       // After a job's end. A report cannot be this late.
 constexpr Duration ask_patience = 500ms, ledger_patience = 10s;
 
+// Other stages of a pipeline may stand between the two. Those that share a pipe's end are side by side
+// instead.
+bool may_be_in_series(StandardPipes one, StandardPipes other) {
+  const bool share_an_end =
+      (one.input != 0 && one.input == other.input) || (one.output != 0 && one.output == other.output);
+  return !share_an_end && ((one.output != 0 && other.input != 0) || (one.input != 0 && other.output != 0));
+}
+
+std::string name_distant_partner(const std::map<Incarnation, Share>& shares) {
+  std::map<Pid, StandardPipes> queued;
+  for (const auto& [node, share] : shares) {
+    if (queued.size() < Idlers::most) queued.insert(share.idlers.queued.begin(), share.idlers.queued.end());
+  }
+  for (const auto& [node, share] : shares) {
+    for (const auto& [holder, pipes] : share.idlers.asleep) {
+      for (const auto& [partner, its_pipes] : queued) {
+        if (!may_be_in_series(pipes, its_pipes)) continue;
+        return fmt::format(
+            "process {}, which is queued while {} on node {} holds room and sleeps; if they are in one "
+            "pipeline, "
+            "put both under one need",
+            partner.number, holder.number, number_of(node.node));
+      }
+    }
+  }
+  return {};
+}
+
 std::string name_hindrance(const std::map<Incarnation, Share>& shares) {
   std::map<std::uint64_t, Pid> queued_readers, queued_writers;
   for (const auto& [node, share] : shares) {
@@ -36,7 +64,7 @@ std::string name_hindrance(const std::map<Incarnation, Share>& shares) {
           partner.number, pid.number, number_of(node.node));
     }
   }
-  return {};
+  return name_distant_partner(shares);
 }
 
 }  // namespace

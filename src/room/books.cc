@@ -13,6 +13,12 @@ std::uint64_t count_of(const Counts& counts, const std::string& name) {
 
 }  // namespace
 
+Demand Booking::as_granted() const {
+  Demand granted = demand;
+  granted.need.memory = nodes.begin()->second.memory;
+  return granted;
+}
+
 void Books::start_view(bool is_matcher) {
   nodes_.clear();
   bookings_.clear();
@@ -71,8 +77,8 @@ void Books::keep(NodeBook& node, Backlog& backlog) {
   kept_.push_back(&node);
   for (const HoldId id : node.holds) {
     const Booking& booking = bookings_.at(id);
-    const Need& need = booking.demand.need;
-    const Duration copying = 1ms * (booking.nodes.at(node.member->node).memory / bytes_copied_per_ms);
+    const Need need = booking.as_granted().need;
+    const Duration copying = 1ms * (need.memory / bytes_copied_per_ms);
     if (!booking.was_asked_to_move && need.cores < backlog.demand->need.cores)
       node.movable.push_back({id, need.cores, need.memory, booking.since + copying});
   }

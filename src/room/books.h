@@ -14,13 +14,16 @@ struct Booking {
   std::map<NodeId, Amount> nodes;  // Several while it moves. Its counted things are booked only once.
   NodeId offered_to = no_node;     // The waiting node that has yet to answer.
   bool was_asked_to_move = false;  // To empty its node. That is tried once.
+
+  // What it must have wherever it moves. Memory that it was given by default stays its own.
+  Demand as_granted() const;
 };
 
 // A need that is in the way on a kept node.
 struct Obstacle {
   HoldId id;
   std::uint32_t cores;
-  std::uint64_t memory;  // As in its Need.
+  std::uint64_t memory;
   Instant movable_from;
 };
 

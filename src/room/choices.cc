@@ -11,6 +11,8 @@ namespace {
 
 // A node is kept for a user who is behind by this much of a fair share for each need that is in the way.
 constexpr double lag_per_obstacle = 0.3;
+// No more is asked than a user can come to be owed, or a node with many needs would never be kept.
+constexpr double most_lag_asked = Turns::greatest_lag * 2 / 3;
 // It is kept ahead of a user's own later work once that has had this many times its cores for each need in
 // the way.
 constexpr double passes_per_obstacle = 8;
@@ -54,7 +56,8 @@ Matcher::Choice Matcher::choose(const NodeBook& node) {
       }
       if (account->is_newcomer) return {.backlog = backlog, .is_for_newcomer = true};
       const auto claim = [&, its_standing = standing](const Passed& one) {
-        return its_standing - one.standing - lag_per_obstacle * one.obstacles * turns_.fair_share();
+        const double lag_asked = std::min(lag_per_obstacle * one.obstacles, most_lag_asked);
+        return its_standing - one.standing - lag_asked * turns_.fair_share();
       };
       const auto strongest = std::ranges::max_element(passed, {}, claim);
       if (strongest != passed.end() && claim(*strongest) > 0) return {strongest->backlog, true};
@@ -76,7 +79,7 @@ void Matcher::note_passing(const Backlog& served, const NodeBook& node) {
 }
 
 bool Matcher::could_take(const NodeBook& node, HoldId id, const Booking& booking) const {
-  const Need& need = booking.demand.need;
+  const Need need = booking.as_granted().need;
   const Capacity& capacity = node.member->capacity;
   const bool has_room = !node.is_short && need.suits(capacity) && node.has_room_for(need);
   return roster_.accepts_work(node.member->node) && (node.holds.contains(id) || has_room);
@@ -86,11 +89,11 @@ void Matcher::book_move(HoldId id, NodeId source, NodeBook& to) {
   const Booking& booking = *books_.find(id);
   const Duration age = timers_.now() - booking.since;
   const bool is_booked = to.holds.contains(id);
-  books_.add(id, booking.demand, to, booking.demand.need.on(to.member->capacity), age);
+  const Demand demand = booking.as_granted();
+  books_.add(id, demand, to, demand.need.on(to.member->capacity), age);
   post_.send(
       to.member->node,
-      Reserve{
-          roster_.view().number, roster_.incarnation_of(source), {id, booking.demand, true}, age, is_booked});
+      Reserve{roster_.view().number, roster_.incarnation_of(source), {id, demand, true}, age, is_booked});
 }
 
 // A need that is to leave its node goes before any waiting work.

@@ -23,6 +23,17 @@ bool Claims::could_claim(const Backlog& backlog) const {
          std::ranges::any_of(roster_.view().members, would_do);
 }
 
+// Work that leaves the things idle passes the turn to its user's other work, as it does to other users'.
+const Backlog* Claims::first_of(const Account& account, const std::string& name) const {
+  const Backlog* first = nullptr;
+  for (const Backlog* backlog : account.lineup) {
+    if (first != nullptr && first->idle_claims <= backlog->idle_claims) continue;
+    if (wanted_by(*backlog, name) != 0 && backlog->available > backlog->kept.size() && could_claim(*backlog))
+      first = backlog;
+  }
+  return first;
+}
+
 const Backlog* Claims::next_for(const std::string& name) {
   const std::vector<Turns::Contender>& contenders = turns_.contenders();
   // A node that has been emptied for a need must not stand idle for long.
@@ -37,12 +48,9 @@ const Backlog* Claims::next_for(const std::string& name) {
     const Account& account = *contender.account;
     const std::pair rank(!account.is_newcomer || account.was_charged, turns_.standing_for(account, name));
     if (next != nullptr && rank >= best_rank) continue;
-    const auto first = std::ranges::find_if(account.lineup, [&](const Backlog* backlog) {
-      return wanted_by(*backlog, name) != 0 && backlog->available > backlog->kept.size() &&
-             could_claim(*backlog);
-    });
-    if (first == account.lineup.end()) continue;
-    next = *first;
+    const Backlog* first = first_of(account, name);
+    if (first == nullptr) continue;
+    next = first;
     best_rank = rank;
   }
   return next;

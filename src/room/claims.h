@@ -25,6 +25,7 @@ class Claims {
 
  private:
   const Backlog* next_for(const std::string& name);
+  const Backlog* first_of(const Account& account, const std::string& name) const;
   bool could_claim(const Backlog& backlog) const;
 
   const Roster& roster_;

@@ -87,6 +87,16 @@ void Holds::settle(HoldId id, Incarnation source) {
   release_if_unused(id);
 }
 
+void Holds::set_elders_at(HoldId id, Incarnation node, bool are_there) {
+  const auto found = holds_.find(id);
+  if (found == holds_.end()) return;
+  if (are_there) {
+    found->second.elders_at.insert(node);
+  } else {
+    found->second.elders_at.erase(node);
+  }
+}
+
 void Holds::release_if_unused(HoldId id) {
   const Hold& hold = holds_.at(id);
   if (!hold.tenants.empty() || !hold.awaited.empty()) return;

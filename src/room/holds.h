@@ -17,6 +17,7 @@ struct Hold {
   Instant since;
   absl::btree_set<Pid> tenants;
   std::multiset<Incarnation> awaited;  // Nodes that have yet to say Settle. This one is among them in a move.
+  std::set<Incarnation> elders_at;     // Nodes that have some of its tenants, which have moved ahead of ours.
 };
 
 class Holds {
@@ -33,6 +34,7 @@ class Holds {
   // Keeps a hold, with or without tenants, until `settle` is called for this node.
   void pin(HoldId id);
   void settle(HoldId id, Incarnation source);
+  void set_elders_at(HoldId id, Incarnation node, bool are_there);
 
   std::function<void(HoldId)> on_released;
 

@@ -11,12 +11,19 @@ namespace vproc::room {
 namespace {
 
 constexpr Duration review_period = 20ms;
-constexpr Duration weighing_patience = 2s;  // After that, a program is taken at its resident size.
+constexpr Duration weighing_patience = 2s;  // After that, only what is certain of a program counts.
 constexpr Duration weighing_pause = 500ms;  // Weighing a large program is costly.
 constexpr std::size_t evictions_remembered = 256;
 // A machine is short of memory with less than a sixteenth of it available, or this much if that is less.
 constexpr std::uint64_t greatest_reserve = std::uint64_t{4} << 30;
 constexpr std::uint64_t least_relief = 32 << 20;  // To end a smaller program would not save a machine.
+
+// The least that it can be, since nothing says how much of the files is mapped.
+std::uint64_t bytes_in(const Weight& weight) {
+  std::uint64_t in_files = 0;
+  for (const auto& [inode, bytes] : weight.files) in_files += bytes;
+  return weight.anonymous + std::max(weight.shared, in_files);
+}
 
 }  // namespace
 
@@ -103,15 +110,19 @@ bool MemoryWatch::advance(Group group, Inquiry& inquiry) {
 }
 
 bool MemoryWatch::judge(Group group, Inquiry& inquiry) {
-  std::uint64_t sum = 0;
+  Weight all;
   std::pair<std::uint64_t, Pid> largest;
   for (Vproc* program : programs_in(group)) {
-    const std::optional<std::uint64_t> weight = kernel_.pproc_of(*program).weight();
+    const Pproc& pproc = kernel_.pproc_of(*program);
+    const std::optional<Weight> weight = pproc.weight();
     if (!weight && timers_.now() < inquiry.deadline) return true;
-    const std::uint64_t bytes = weight.value_or(resident_.at(program->pid()));
-    sum += bytes;
-    largest = std::max(largest, {bytes, program->pid()});
+    largest = std::max(largest, {weight ? bytes_in(*weight) : pproc.anonymous_memory(), program->pid()});
+    if (!weight) continue;  // It may share all that it has with the others.
+    all.anonymous += weight->anonymous;
+    all.shared += weight->shared;
+    all.files.insert(weight->files.begin(), weight->files.end());
   }
+  const std::uint64_t sum = std::max(bytes_in(all), largest.first);
   if (!is_too_much(group, sum, largest.first)) {
     inquiry = {.deadline = timers_.now() + weighing_pause};
     return true;

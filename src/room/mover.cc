@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "room/queue.h"
 
 namespace vproc::room {
 namespace {
@@ -46,6 +47,17 @@ bool Mover::is_tied(const Hold& hold) const {
   });
 }
 
+// A move gives each program its own copy of the pages that it has shared with others since a fork.
+bool Mover::would_outgrow(const Hold& hold) const {
+  std::uint64_t sum = 0, largest = 0;
+  for (const Pid tenant : hold.tenants) {
+    const std::uint64_t bytes = kernel_.pproc_of(*kernel_.find(tenant)).anonymous_memory();
+    sum += bytes;
+    largest = std::max(largest, bytes);
+  }
+  return sum > largest && sum > hold.amount.memory;
+}
+
 void Mover::move(HoldId id, NodeId to, bool force, Done done) {
   const Hold* hold = holds_.find(id);
   if (hold == nullptr || !hold->awaited.empty()) return done(std::nullopt);
@@ -60,6 +72,11 @@ void Mover::send_back(HoldId id, NodeId to) {
   RARE("part of a need is sent back");
   begin(id, {.reach = {.node = to}, .force = true, .is_return = true});
   ask(id);
+}
+
+void Mover::on_departed(HoldId id) {
+  if (const auto move = moves_.find(id); move != moves_.end() && move->second.to != Incarnation{})
+    holds_.set_elders_at(id, move->second.to, true);
 }
 
 void Mover::begin(HoldId id, Move move) {
@@ -99,9 +116,15 @@ void Mover::step(HoldId id) {
   if (move.moved > move.tenants_at_start + most_newcomers)
     return finish(id, refusal("its need starts processes faster than they can be moved"));
 
-  // The oldest goes first, as it is the likeliest to fork more.
+  if (move.moved == 0 && !move.is_return && would_outgrow(*holds_.find(id)))
+    return finish(id,
+                  refusal("its need's programs share memory, and would outgrow the need with a copy each"));
+
+  // The oldest goes first, as it is the likeliest to fork more. So a parent is never behind its child, which
+  // Room::on_child_lost relies on.
+  const auto seniority = [this](Pid tenant) { return seniority_of(*kernel_.find(tenant)); };
   const bool is_trial = !move.untried.empty();
-  const Pid pid = is_trial ? move.untried.back() : std::ranges::min(tenants, {}, seniority_of);
+  const Pid pid = is_trial ? move.untried.back() : std::ranges::min(tenants, {}, seniority);
   if (is_trial) move.untried.pop_back();
   const auto answered = [this, id, pid, is_trial](const MoveResult& result) {
     Move& going = moves_.at(id);
@@ -120,7 +143,8 @@ void Mover::step(HoldId id) {
 
 void Mover::finish(HoldId id, const MoveResult& result) {
   const Move move = std::move(moves_.extract(id).mapped());
-  if (move.to != Incarnation{}) post_.send(move.to, Settle{id, !result && move.moved > 0 && !move.is_return});
+  if (move.to != Incarnation{})
+    post_.send(move.to, Settle{id, !result && move.moved > 0 && !move.is_return, result.has_value()});
   holds_.settle(id, roster_.self());
   move.done(result);
 }

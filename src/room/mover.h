@@ -22,6 +22,9 @@ class Mover {
   void on(Incarnation from, const Grant& grant);
   void send_back(HoldId id, NodeId to);
 
+  // A tenant has left this node alive.
+  void on_departed(HoldId id);
+
   bool is_moving(HoldId id) const { return moves_.contains(id); }
   std::size_t size() const { return moves_.size(); }
 
@@ -41,6 +44,7 @@ class Mover {
   void step(HoldId id);
   void finish(HoldId id, const MoveResult& result);
   bool is_tied(const Hold& hold) const;
+  bool would_outgrow(const Hold& hold) const;
 
   Roster& roster_;
   Post& post_;

@@ -35,14 +35,18 @@ struct Demand {
   std::int8_t niceness = 0;
   Need need;
   Reach reach;
+  bool is_attempt = false;  // Of `need --retry`.
 
   bool suits(const Member& node) const { return need.suits(node.capacity) && reach.includes(node); }
   auto operator<=>(const Demand&) const = default;
 };
 
-// Orders processes by when they were forked, if one node forked them.
-using Seniority = std::uint64_t;
-constexpr Seniority seniority_of(Pid pid) { return std::uint64_t{pid.birth} << 32 | pid.number; }
+// Orders processes by when they were forked, if one node or one parent forked them.
+struct Seniority {
+  std::uint64_t birth_order = 0;
+  std::uint32_t pid = 0;
+  auto operator<=>(const Seniority&) const = default;
+};
 
 // Invariant: a message to or from the matcher counts only in the view that it names. So whatever a node has
 // booked is in its Holdings for the next view, or was booked by the matcher of that view.
@@ -52,7 +56,7 @@ struct Waiting {
   struct Row {
     Demand demand;
     std::uint32_t count = 0;
-    Seniority first = 0;
+    Seniority first;
   };
   ViewNumber view;
   JobId job;
@@ -105,7 +109,8 @@ struct Reserve {
 struct Settle {
   static constexpr std::string_view name = "SettleRoom";
   HoldId hold;
-  bool send_back = false;  // Only some of a need's processes could come.
+  bool send_back = false;   // Only some of a need's processes could come.
+  bool is_vacated = false;  // The sender has moved the need, and has none of its processes left.
 };
 
 struct Released {

@@ -7,8 +7,10 @@
 namespace vproc::room {
 namespace {
 
-// Of one job on this node. The matcher hears of its other demands as these are met.
+// The matcher is told of so many of the oldest demands of one job on this node. They may all be unable to
+// run, so it is also told of as many of the others, which take turns.
 constexpr std::size_t most_rows = 32;
+constexpr Duration turn_length = 500ms;
 constexpr Duration rest = 250ms;
 
 Demand before_all_of(JobId job) { return {.job = job, .niceness = INT8_MIN}; }
@@ -31,7 +33,8 @@ Queue::Queue(Roster& roster, Timers& timers, Post& post, Kernel& kernel, Holds& 
       kernel_(kernel),
       holds_(holds),
       report_timer_(timers, [this] { report(); }),
-      rest_timer_(timers, [this] { end_rests(); }) {
+      rest_timer_(timers, [this] { end_rests(); }),
+      turn_timer_(timers, [this] { next_turn(); }) {
   roster.on_change([this](const ViewChange&) {
     for (const auto& [demand, line] : lines_) note_change(demand);
   });
@@ -69,7 +72,7 @@ std::map<Pid, StandardPipes> Queue::first_on_pipes(JobId job) const {
 void Queue::join(Place& place, Vproc& process, const Demand& demand, Seniority seniority) {
   INVARIANT(!place.is_in_line(), "process {} is in the queue twice", process.pid().number);
   place.line_ = lines_.try_emplace(demand).first;
-  while (!place.line_->second.places.try_emplace(seniority, &place).second) ++seniority;
+  while (!place.line_->second.places.try_emplace(seniority, &place).second) ++seniority.pid;
   place.queue_ = this;
   place.process_ = &process;
   place.seniority_ = seniority;
@@ -140,6 +143,11 @@ void Queue::end_rests() {
   }
 }
 
+void Queue::next_turn() {
+  ++turn_;
+  for (const auto& [job, user] : std::exchange(crowded_, {})) note_change({job, user});
+}
+
 Queue::News& Queue::note_change(const Demand& demand) {
   report_timer_.set_within(0s);
   return news_.try_emplace(demand.job, News{demand.user}).first->second;
@@ -153,11 +161,18 @@ void Queue::report() {
       if (!line->second.is_resting) lines.push_back(&*line);
     }
     const auto first_of = [](const Lines::value_type* line) { return line->second.places.begin()->first; };
-    if (lines.size() > most_rows) {
-      std::ranges::nth_element(lines, lines.begin() + most_rows, {}, [&](const auto* line) {
-        return std::pair(line->first.niceness, first_of(line));
-      });
-      lines.resize(most_rows);
+    if (lines.size() > 2 * most_rows) {
+      const auto rank = [&](const auto* line) { return std::pair(line->first.niceness, first_of(line)); };
+      const auto others = lines.begin() + most_rows;
+      const auto passed = static_cast<std::ptrdiff_t>(turn_ % ((lines.size() - 1) / most_rows) * most_rows);
+      const auto chosen = std::min(others + passed, lines.end() - most_rows);
+      std::ranges::nth_element(lines, others, {}, rank);
+      std::ranges::nth_element(others, chosen, lines.end(), {}, rank);
+      std::ranges::nth_element(chosen, chosen + most_rows, lines.end(), {}, rank);
+      lines.erase(others, chosen);
+      lines.resize(2 * most_rows);
+      crowded_[job] = news.user;
+      turn_timer_.set_within(turn_length);
     }
     Waiting waiting{roster_.view().number, job, news.user, {}, std::move(news.answered)};
     for (const auto* line : lines)

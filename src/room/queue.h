@@ -10,6 +10,10 @@
 
 namespace vproc::room {
 
+inline Seniority seniority_of(const Vproc& resident) {
+  return {Kernel::birth_order_of(resident), resident.pid().number};
+}
+
 class Queue;
 class Place;
 struct Line {
@@ -41,7 +45,7 @@ class Place {
   Queue* queue_ = nullptr;
   Lines::iterator line_;
   Vproc* process_ = nullptr;
-  Seniority seniority_ = 0;
+  Seniority seniority_;
   std::shared_ptr<Range> range_;  // Shared with the move that follows a grant, which may outlast the process.
 };
 
@@ -73,6 +77,7 @@ class Queue {
   void take_back(Pid process, const Demand& demand, NodeId to, const MoveError& why, Place::Range& range);
   News& note_change(const Demand& demand);
   void end_rests();
+  void next_turn();
   void report();
 
   Roster& roster_;
@@ -82,7 +87,9 @@ class Queue {
   Lines lines_;  // Those of one job are neighbours.
   std::size_t size_ = 0;
   std::map<JobId, News> news_;
-  Timer report_timer_, rest_timer_;
+  std::map<JobId, Uid> crowded_;  // They have more demands than the matcher is told of at once.
+  std::size_t turn_ = 0;
+  Timer report_timer_, rest_timer_, turn_timer_;
 };
 
 }  // namespace vproc::room

@@ -42,14 +42,17 @@ Room::Room(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel&
     queue_.on(from, grant);
   });
   post.on<Settle>([this](Incarnation from, const Settle& settle) {
+    if (settle.is_vacated) holds_.set_elders_at(settle.hold, from, false);
     holds_.settle(settle.hold, from);
     if (settle.send_back) mover_.send_back(settle.hold, from.node);
   });
   post.on<TellOccupancy>([this](Incarnation, const TellOccupancy& told) {
     if (told.round == survey_round_) answer_surveys(told.occupancy);
   });
-  roster.on_change([this](const ViewChange&) {
+  roster.on_change([this](const ViewChange& change) {
     if (!surveys_.empty()) ask_matcher();
+    if (change.died.none()) return;
+    for (const auto& [id, hold] : holds_.all()) end_if_beheaded(hold);
   });
 }
 
@@ -61,6 +64,7 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
   if (place.is_in_line()) return {};
   Demand demand{process.job().id, process.job().uid, static_cast<std::int8_t>(request.niceness),
                 request.need};
+  demand.is_attempt = request.is_attempt;
   if (place.range() != Place::Range::farm) demand.reach.machine = roster_.machine();
   if (place.range() == Place::Range::node) demand.reach.node = roster_.here();
   if (std::string reason = obstacle(demand, request.is_first); !reason.empty()) {
@@ -68,7 +72,7 @@ Room::Answer Room::ask(Place& place, Vproc& process, const Request& request) {
     return {State::failed, std::move(reason)};
   }
   place.pipes = request.pipes;
-  queue_.join(place, process, demand, seniority_of(request.asker));
+  queue_.join(place, process, demand, request.seniority);
   return {};
 }
 
@@ -175,7 +179,29 @@ void Room::on_left(Vproc& tenant, std::optional<Status> status) {
   if (status && tenancy.command && hooks_.ended) hooks_.ended(tenant, *tenancy.command, *status);
   if (!status && tenancy.command && hooks_.departed) hooks_.departed(tenant);
   if (hooks_.changed) hooks_.changed(tenant.job().id);
-  holds_.leave(tenancy.hold, tenant.pid());
+  const HoldId id = tenancy.hold;
+  if (!status) mover_.on_departed(id);
+  holds_.leave(id, tenant.pid());
+  // It may have left for a node that was declared dead meanwhile.
+  if (const Hold* hold = holds_.find(id); hold != nullptr && !status) end_if_beheaded(*hold);
+}
+
+// An attempt is on two nodes while it moves, and fails as a whole with either. Otherwise the next attempt
+// would run beside what is left of it, or there would be no next one. The elders move first, so this is how
+// their new node learns of the failure, and `end_if_beheaded` is how their old one does.
+void Room::on_child_lost(Vproc& tenant) {
+  if (const Hold* hold = holds_.find(Kernel::tenancy_of(tenant)->hold)) end_if_attempt(*hold);
+}
+
+void Room::end_if_beheaded(const Hold& hold) {
+  const auto is_dead = [this](Incarnation node) { return !roster_.is_alive(node); };
+  if (std::ranges::any_of(hold.elders_at, is_dead)) end_if_attempt(hold);
+}
+
+void Room::end_if_attempt(const Hold& hold) {
+  if (!hold.demand.is_attempt) return;
+  RARE("an attempt loses some of its processes in a move");
+  for (const Pid tenant : hold.tenants) kernel_.find(tenant)->exit(Status::node_failure());
 }
 
 void Room::move(Vproc& tenant, NodeId to, bool force, Mover::Done done) {

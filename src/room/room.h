@@ -34,7 +34,8 @@ class Room final : private RoomKeeper {
   struct Request {
     const Need& need;
     int niceness = 0;
-    Pid asker;  // Its age decides the order. It is the process itself, or the parent that retries it.
+    Seniority seniority;  // Of the process itself, or of the parent that retries it.
+    bool is_attempt = false;
     bool is_first = false;  // The process has not waited before, on any node.
     std::function<std::string()> command;
     StandardPipes pipes;
@@ -63,7 +64,11 @@ class Room final : private RoomKeeper {
  private:
   void on_entered(Vproc& tenant) override;
   void on_left(Vproc& tenant, std::optional<Status> status) override;
+  void on_child_lost(Vproc& tenant) override;
   void move(Vproc& tenant, NodeId to, bool force, Mover::Done done) override;
+
+  void end_if_beheaded(const Hold& hold);
+  void end_if_attempt(const Hold& hold);
 
   Answer begin(Vproc& process, Tenancy tenancy, const Request& request);
   Answer share(Vproc& process, Tenancy tenancy, const Need& need);

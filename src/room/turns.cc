@@ -6,8 +6,6 @@ namespace vproc::room {
 namespace {
 
 constexpr double frames_of_history = 0.5;
-// In fair shares. A user whose work could not run, for want of a licence perhaps, is owed only so much.
-constexpr double greatest_lag = 12, greatest_lead = 32;
 
 Demand before_all_of(JobId job) { return {.job = job, .niceness = INT8_MIN}; }
 
@@ -82,7 +80,13 @@ void Turns::sweep(Uid user, JobId job, const std::function<void(Backlog&)>& drop
 }
 
 void Turns::offer(Backlog& backlog) {
-  change(backlog.demand->user).is_newcomer = false;
+  Account& account = change(backlog.demand->user);
+  account.is_newcomer = false;
+  for (const auto& [name, count] : backlog.demand->need.counts) {
+    for (Backlog* other : account.lineup) {
+      if (other->demand->need.counts.contains(name)) other->idle_claims = 0;
+    }
+  }
   ++backlog.sources.at(backlog.next_source).offered;
   --backlog.available;
   backlog.cores_passed = 0;
@@ -169,6 +173,7 @@ void Turns::charge(const Demand& demand, const std::string& count, Duration span
   const Amount amount{demand.need.cores, demand.need.memory};
   Account& account = change(demand.user);
   account.was_charged = true;
+  ++account.backlogs.at(demand).idle_claims;
   account.by_count[count].lead += share_of(amount) * seconds_in(span);
 }
 

@@ -14,17 +14,19 @@ struct Backlog {
   struct Source {
     std::uint32_t count = 0;    // As that node last said.
     std::uint32_t offered = 0;  // Grants that it has yet to answer.
-    Seniority first = 0;
+    Seniority first;
   };
 
   const Demand* demand = nullptr;
   std::map<NodeId, Source> sources;
   std::vector<NodeId> kept;        // Nodes that are being emptied for it.
   std::uint64_t cores_passed = 0;  // To its user's later work, since it was last served.
+  // How often it has left counted things idle, since its user was last given any of them.
+  std::uint32_t idle_claims = 0;
   // Up to date while it is in a lineup.
   std::uint32_t available = 0;
   NodeId next_source = no_node;
-  Seniority first = 0;
+  Seniority first;
 };
 
 struct Use {
@@ -47,6 +49,9 @@ struct Account {
 
 class Turns {
  public:
+  // In fair shares. A user whose work could not run, for want of a licence perhaps, is owed only so much.
+  static constexpr double greatest_lag = 12, greatest_lead = 32;
+
   explicit Turns(const Roster& roster) : roster_(roster) {}
 
   // Forgets all but past use, and that too on a node that is not the matcher.

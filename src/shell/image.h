@@ -17,7 +17,8 @@ struct SleepState {
 // What a `need` has asked for, and how far it has got.
 struct Wish {
   room::Need need;
-  Pid asker;                  // The process that ran `need`, whose age is its place in the queue.
+  room::Seniority seniority;  // Of the process that ran `need`.
+  bool is_attempt = false;    // That process is its parent, and may retry it.
   NodeId followed = no_node;  // Where its parent was when it last looked.
   bool has_asked = false;
 
@@ -26,6 +27,7 @@ struct Wish {
   std::uint32_t attempts = 0;
   std::uint32_t attempt = 0;  // The PID of the one under way.
   Status last_status;
+  std::map<int, Disposition> ignored;  // As `need` began. Each attempt begins so, though `need` catches them.
   bool is_told_to_end = false;
   bool is_signalling = false;  // A kill awaits its result.
 };

@@ -81,11 +81,12 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
   }
   const std::span<const Text> command = operands.subspan(options->length);
   process.effort.add(command.size());
-  const bool is_own = !only_programs && (find_builtin(command.front()) != nullptr ||
-                                         state.functions->find(command.front()) != nullptr);
+  const bool is_program = last_component(state.settings->name) == "need";  // A real program has executed it.
+  const bool is_own =
+      !only_programs && !is_program &&
+      (find_builtin(command.front()) != nullptr || state.functions->find(command.front()) != nullptr);
   state.arguments = make_arguments(command);
-  if (!is_own && last_component(state.settings->name) == "need")
-    share_with_other_waiters(state, process.services);
+  if (is_program) share_with_other_waiters(state, process.services);
   set_code(state, process.services, is_own ? R"("$@")" : R"(exec -- "$@")");
   return make_waiter(process.services,
                      {std::move(state), {.need = std::move(options->need), .retries = options->retries}});
@@ -115,7 +116,7 @@ bool Waiter::settle_in() {
     fail(describe(Error::out_of_memory), 1);
     return false;
   }
-  if (wish_.asker == Pid{}) wish_.asker = self_->pid();
+  if (!wish_.is_attempt) wish_.seniority = room::seniority_of(*self_);
   wish_.followed = services_.room.follow_parent(*self_, wish_.followed);
   return true;
 }
@@ -127,8 +128,8 @@ void Waiter::run() {
                             Streams::pipe_number(state_.descriptors.get(1))};
   const room::Room::Answer answer =
       services_.room.ask(place_, *self_,
-                         {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.asker, is_first,
-                          [this] { return command_words(); }, pipes});
+                         {wish_.need, std::clamp(state_.settings->niceness, -20, 19), wish_.seniority,
+                          wish_.is_attempt, is_first, [this] { return command_words(); }, pipes});
   if (answer.state == room::Room::Answer::State::failed) return fail(answer.reason, 1);
   if (answer.state == room::Room::Answer::State::granted)
     self_->exec(std::make_unique<Shell>(services_, std::move(state_)));
@@ -172,17 +173,28 @@ void Retrier::run() {
   start_attempt();
 }
 
-// The attempt gets the signals that are sent to a group by itself, being in the same groups.
+// The attempt gets by itself what is sent to a job, a session or a group that it is in. But a command that
+// makes a group, as `timeout` does, would have stayed in ours had it led that in our place.
+std::optional<vproc::Scope> Retrier::heirs_of(const SignalInfo& signal) {
+  if (wish_.attempt == 0 || signal.audience == SignalInfo::Audience::wider) return std::nullopt;
+  if (signal.audience == SignalInfo::Audience::process) return vproc::Scope::of(Pid{wish_.attempt});
+  const bool leads_its_own =
+      self_->wait({.kind = WaitFor::Kind::group, .number = wish_.attempt, .peek = true}).has_value();
+  if (!leads_its_own || self_->pgid() != group_led_by(self_->pid())) return std::nullopt;
+  return vproc::Scope::of(self_->kin_group(wish_.attempt));
+}
+
 void Retrier::pass_on_signals() {
   while (true) {
     if (wish_.is_signalling && !self_->take_result()) return;
     wish_.is_signalling = false;
     const std::optional<SignalInfo> signal = self_->take_signal();
     if (!signal) return;
-    wish_.is_told_to_end |= asks_to_end(signal->signal);
-    if (signal->is_for_group || wish_.attempt == 0) continue;
+    wish_.is_told_to_end |= asks_to_end(signal->signal) && !wish_.ignored.contains(signal->signal);
+    const std::optional<vproc::Scope> heirs = heirs_of(*signal);
+    if (!heirs) continue;
     wish_.is_signalling = true;
-    self_->kill(vproc::Scope::of(Pid{wish_.attempt}), signal->signal, signal->value);
+    self_->kill(*heirs, signal->signal, signal->value);
   }
 }
 
@@ -195,7 +207,8 @@ void Retrier::start_attempt() {
   child.at = state_.at;
   child.variables.put({attempt_name.text, Text::of(wish_.attempts + 1), attempt_name.hash, true, true});
   // A licence that has been counted down since the first attempt is waited for.
-  Wish wish{.need = wish_.need, .asker = wish_.asker, .has_asked = wish_.attempts != 0};
+  Wish wish{
+      .need = wish_.need, .seniority = wish_.seniority, .is_attempt = true, .has_asked = wish_.attempts != 0};
   const Result<Vproc*> forked = self_->fork(make_waiter(services_, {std::move(child), std::move(wish)}), {});
   if (!forked && forked.error() == Error::interrupted && !wish_.is_signalling) self_->wake();
   if (!forked && (forked.error() == Error::interrupted || forked.error() == Error::unavailable)) return;
@@ -207,8 +220,11 @@ void Retrier::start_attempt() {
   // So that the attempt's status is kept, even if our parent ignored SIGCHLD.
   self_->set_disposition(SIGCHLD, Disposition::default_action);
   for (int signal = 1; signal <= max_signal; ++signal) {
-    if (!is_passed_on(signal) || is_ignoring(self_->disposition(signal))) continue;
-    attempt.set_disposition(signal, Disposition::default_action);
+    if (!is_passed_on(signal)) continue;
+    if (is_ignoring(self_->disposition(signal))) wish_.ignored[signal] = self_->disposition(signal);
+    const auto ignored = wish_.ignored.find(signal);
+    attempt.set_disposition(signal,
+                            ignored != wish_.ignored.end() ? ignored->second : Disposition::default_action);
     self_->set_disposition(signal, Disposition::caught);
   }
 }

@@ -48,6 +48,7 @@ class Retrier final : public Waiter {
  private:
   void start_attempt();
   void pass_on_signals();
+  std::optional<vproc::Scope> heirs_of(const SignalInfo& signal);
 };
 
 // A process for `need` with these operands. With `only_programs`, the command is never a function or a

@@ -158,6 +158,10 @@ bool Kernel::is_stopped(const Vproc& resident) {
   return static_cast<const Resident&>(resident).pv.stopped_by != 0;
 }
 
+std::uint64_t Kernel::birth_order_of(const Vproc& resident) {
+  return static_cast<const Resident&>(resident).pv.birth_order;
+}
+
 const Tenancy* Kernel::tenancy_of(const Vproc& resident) {
   const auto& process = static_cast<const Resident&>(resident);
   return process.is_tenant() ? &*process.extras->tenancy : nullptr;

@@ -163,6 +163,9 @@ class Kernel {
   static Ties& change_ties(Vproc& resident);
   // Whether it is a job's first process, which has no child and has not asked to be anywhere.
   static bool is_fresh_leader(const Vproc& process);
+  // It is higher than that of its parent, of its elder siblings, and of all that its first node forked
+  // earlier.
+  static std::uint64_t birth_order_of(const Vproc& resident);
   static bool is_stopped(const Vproc& resident);
   static const Tenancy* tenancy_of(const Vproc& resident);  // Null for most processes.
   static void set_tenancy(Vproc& resident, std::optional<Tenancy> tenancy);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -20,6 +21,15 @@ enum class HostKind : std::uint8_t { shell, native, probe };
 struct Footprint {
   std::uint64_t cpu_us = 0;  // On all the nodes that it has run on.
   std::uint64_t memory = 0;  // Resident bytes.
+};
+
+// The memory of a real program that no disk backs, in bytes, with each mapped page divided among its users.
+struct Weight {
+  static constexpr std::size_t most_files = 256;
+
+  std::uint64_t anonymous = 0, shared = 0;
+  // Its open files that have no name and live in memory, by inode. Their mapped pages are also in `shared`.
+  std::map<std::uint64_t, std::uint64_t> files;
 };
 
 // The methods that return "not yet" are asked again after the next Vproc::wake, and `run` is not called
@@ -57,10 +67,11 @@ class Pproc {
   virtual bool is_being_placed() const { return false; }
 
   virtual Footprint footprint() const { return {}; }
-  // Asks for a fresh `weight`, which is empty meanwhile: the bytes that no file backs, with each page divided
-  // among the processes that share it.
+  // The resident bytes that no file backs, with those that it has shared since a fork counted in full.
+  virtual std::uint64_t anonymous_memory() const { return 0; }
+  // Asks for a fresh `weight`, which is empty meanwhile.
   virtual void weigh() {}
-  virtual std::optional<std::uint64_t> weight() const { return 0; }
+  virtual std::optional<Weight> weight() const { return Weight(); }
 
   // Job control. `run` is not called between the two.
   virtual void stop() {}

@@ -82,7 +82,7 @@ struct SignalInfo {
 
   // For SIGSTOP: a child of the sender's that anchors the target's group, if it is still alive.
   Pid anchor;
-  bool is_for_group = false;  // Or for a session or a job.
+  enum class Audience : std::uint8_t { process, group, wider } audience = Audience::process;
   std::optional<SenderRights> rights;
 };
 

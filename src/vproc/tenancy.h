@@ -51,6 +51,8 @@ class RoomKeeper {
   virtual void on_entered(Vproc& tenant) = 0;
   // A tenant has ended with that status, or has moved away.
   virtual void on_left(Vproc& tenant, std::optional<Status> status) = 0;
+  // A tenant here has had a child killed by node failure.
+  virtual void on_child_lost(Vproc& tenant) = 0;
   // Somebody asks for a tenant to be moved. With no result, the request is to be made again.
   virtual void move(Vproc& tenant, NodeId to, bool force,
                     std::function<void(std::optional<MoveResult>)> done) = 0;

@@ -74,6 +74,32 @@ TEST_F(Turns, AWideNeedIsNotStarvedByAnotherUserOrByItsOwn) {
   EXPECT_TRUE(ends_within(start(1, "need -c 8 true"), 60s));
 }
 
+TEST_F(Turns, ANeedForAWholeLargeNodeIsNotStarvedByTwoUsers) {
+  build(2, 128);
+  start(1, narrow);
+  start(2, narrow);
+  EXPECT_TRUE(ends_within(start(3, "need -c 128 true"), 60s));
+}
+
+TEST_F(Turns, ALicenceIsNotSavedForTheSameUsersWorkThatGetsNoCores) {
+  build(2, 4);
+  farm_->set_count("lic", 1);
+  start(1, frames(2, "-c 3 sleep 100"));
+  const JobId wide = start(2, "need -c 2 -r lic=1 true & need -c 3 -r lic=1 true & wait");
+  EXPECT_TRUE(ends_within(start(2, frames(10, "-r lic=1 sleep 1")), 40s));
+  start(2, frames(9000, "-r lic=1 sleep 1"));
+  EXPECT_TRUE(ends_within(wide, 100s));
+}
+
+TEST_F(Turns, ANeedThatFitsStartsAmidHundredsThatDoNot) {
+  build(1, 4);
+  start(1, "need -c 3 sleep 1000");
+  const std::string wide = "while [ $((i += 1)) -le $n ]; do need -c 2 -m ${i}K true & done; ";
+  const JobId job = start(1, "n=150; " + wide + "need -m 1K sleep 1000 & n=300; " + wide + "wait");
+  farm_->cluster().run_for(6s);
+  EXPECT_EQ(begun(job), 1);
+}
+
 TEST_F(Turns, ANeedForManyLicencesIsNotStarved) {
   build(3, 8);
   farm_->set_count("lic", 6);

@@ -313,7 +313,7 @@ struct Facts {
 struct Metered {
   Key process = 0;
   Footprint footprint;
-  std::uint64_t move_cost = 0;  // As in Pproc.
+  std::uint64_t move_cost = 0, anonymous_memory = 0;  // As in Pproc.
 };
 
 // What keeps the process on this node. It is empty once nothing is known to.
@@ -324,7 +324,7 @@ struct Stays {
 
 struct Weighed {
   Key process = 0;
-  std::uint64_t bytes = 0;
+  Weight weight;
 };
 
 struct Executed {

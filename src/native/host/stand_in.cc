@@ -165,6 +165,14 @@ void StandIn::set_footprint(Footprint latest) {
 void StandIn::on(const bridge::Metered& reading) {
   if (may_act()) set_footprint(reading.footprint);
   move_cost_ = std::min(reading.move_cost, most_memory);
+  anonymous_memory_ = std::min(reading.anonymous_memory, most_memory);
+}
+
+void StandIn::on(const bridge::Weighed& reading) {
+  weight_ = {std::min(reading.weight.anonymous, most_memory), std::min(reading.weight.shared, most_memory)};
+  for (const auto& [inode, bytes] : reading.weight.files) {
+    if (weight_->files.size() < Weight::most_files) weight_->files[inode] = std::min(bytes, most_memory);
+  }
 }
 
 // A refusal is forgotten when what probably caused it has gone.

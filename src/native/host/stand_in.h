@@ -28,7 +28,8 @@ class StandIn final : public Pproc {
   void on_refused(const std::string& reason) override { last_refusal_ = "it could not leave: " + reason; }
   bool is_being_placed() const override { return is_being_placed_; }
   void weigh() override;
-  std::optional<std::uint64_t> weight() const override { return weight_; }
+  std::optional<Weight> weight() const override { return weight_; }
+  std::uint64_t anonymous_memory() const override { return anonymous_memory_; }
   bool finish() override;
   Freeze freeze(NodeId to) override;
   void save(Writer& image, NodeId to) override;
@@ -54,7 +55,7 @@ class StandIn final : public Pproc {
   void on(const bridge::Facts& facts);
   void on(const bridge::Metered& reading);
   void on(const bridge::Stays& stays);
-  void on(const bridge::Weighed& reading) { weight_ = std::min(reading.bytes, most_memory); }
+  void on(const bridge::Weighed& reading);
   void on(bridge::PollIo poll);
   void on(const bridge::DropIo& drop);
   void on(const bridge::Exit& exit);
@@ -132,7 +133,8 @@ class StandIn final : public Pproc {
   std::optional<RelayedIos> ios_;
   std::int32_t real_pid_ = 0;
   Footprint footprint_;
-  std::optional<std::uint64_t> weight_ = 0;
+  std::uint64_t anonymous_memory_ = 0;
+  std::optional<Weight> weight_ = Weight();
   bool is_announced_ = false;  // To ProgramHooks::running.
   bool is_busy_ = false;
   std::uint64_t move_cost_ = 0;

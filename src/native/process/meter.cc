@@ -1,6 +1,10 @@
 #include "native/process/meter.h"
 
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
+
+#include <algorithm>
 
 #include "native/process/services.h"
 #include "native/trace/procfs.h"
@@ -24,12 +28,43 @@ void flush_log(pid_t pid, int fd) {
   const RealFd copy = RealFd::borrow(pid, fd);  // A network file system flushes the file when this closes.
 }
 
-std::uint64_t weight_of(pid_t pid) {
-  const std::string shares = procfs::read(pid, "smaps_rollup");
-  if (!shares.empty())
-    return (procfs::field(shares, "Pss_Anon:") + procfs::field(shares, "Pss_Shmem:")) << 10;
-  const std::string status = procfs::read(pid, "status");  // A program can close the other to its own user.
-  return (procfs::field(status, "RssAnon:") + procfs::field(status, "RssShmem:")) << 10;
+// Once the first thread has ended, /proc shows the process's memory and descriptors only through another.
+pid_t living_thread(pid_t pid) {
+  const auto is_alive = [](pid_t tid) { return procfs::field(procfs::read(tid, "statm"), "") != 0; };
+  if (is_alive(pid)) return pid;
+  const std::vector<int> threads = procfs::numbers_in(pid, "task");
+  const auto found = std::ranges::find_if(threads, is_alive);
+  return found == threads.end() ? pid : *found;
+}
+
+// As in Weight. The last are counted together if there are too many.
+std::map<std::uint64_t, std::uint64_t> files_in_memory(pid_t tid) {
+  std::map<std::uint64_t, std::uint64_t> files;
+  for (const int fd : procfs::numbers_in(tid, "fd")) {
+    const std::string entry = fmt::format("fd/{}", fd), name = procfs::read_link(tid, entry);
+    if (!name.starts_with("/memfd:") && !name.starts_with("/dev/shm/")) continue;
+    struct statx file {};
+    const int result = statx(AT_FDCWD, procfs::path(tid, entry).c_str(), AT_STATX_DONT_SYNC,
+                             STATX_INO | STATX_NLINK | STATX_BLOCKS, &file);
+    if (result != 0 || file.stx_nlink != 0) continue;
+    files[file.stx_ino ^ (std::uint64_t{file.stx_dev_minor} << 44)] = file.stx_blocks * S_BLKSIZE;
+  }
+  while (files.size() > Weight::most_files) {
+    const std::uint64_t bytes = files.extract(std::prev(files.end())).mapped();
+    files.rbegin()->second += bytes;
+  }
+  return files;
+}
+
+Weight weight_of(pid_t pid) {
+  const pid_t tid = living_thread(pid);
+  const std::string shares = procfs::read(tid, "smaps_rollup");
+  if (!shares.empty()) {
+    return {procfs::field(shares, "Pss_Anon:") << 10, procfs::field(shares, "Pss_Shmem:") << 10,
+            files_in_memory(tid)};
+  }
+  const std::string status = procfs::read(tid, "status");  // A program can close the other to its own user.
+  return {procfs::field(status, "RssAnon:") << 10, procfs::field(status, "RssShmem:") << 10};
 }
 
 }  // namespace
@@ -41,11 +76,20 @@ bool Meter::has_run(pid_t pid) {
   return latest_ != before;
 }
 
+void Meter::measure(pid_t tid) {
+  const std::string status = procfs::read(tid, "status");
+  std::uint64_t in_files = 0;
+  for (const auto& [inode, bytes] : files_in_memory(tid)) in_files += bytes;
+  anonymous_bytes_ = procfs::field(status, "RssAnon:") << 10;
+  resident_bytes_ = anonymous_bytes_ + (procfs::field(status, "RssFile:") << 10) +
+                    std::max(procfs::field(status, "RssShmem:") << 10, in_files);
+}
+
 void Meter::look(pid_t pid, Instant now) {
   if (next_flush_ == Instant()) next_flush_ = now + flush_period;
   if (latest_ > time_) {
     time_ = latest_;
-    resident_bytes_ = procfs::field(procfs::read(pid, "statm"), " ") * sysconf(_SC_PAGESIZE);
+    measure(living_thread(pid));
     owes_flush_ = true;
   }
   if (!owes_flush_ || is_flushing_ || now < next_flush_) return;
@@ -61,14 +105,14 @@ void Meter::look(pid_t pid, Instant now) {
   workers_.run(flush_lane, flush, lifetime_.guard([this](const OrErrno<void>&) { is_flushing_ = false; }));
 }
 
-void Meter::weigh(pid_t pid, std::function<void(std::uint64_t)> done) {
+void Meter::weigh(pid_t pid, std::function<void(const Weight&)> done) {
   if (is_weighing_) return;
   is_weighing_ = true;
   workers_.run(
-      pid, [pid]() -> OrErrno<std::uint64_t> { return weight_of(pid); },
-      lifetime_.guard([this, done = std::move(done)](const OrErrno<std::uint64_t>& bytes) {
+      pid, [pid]() -> OrErrno<Weight> { return weight_of(pid); },
+      lifetime_.guard([this, done = std::move(done)](const OrErrno<Weight>& weight) {
         is_weighing_ = false;
-        if (bytes) done(*bytes);
+        if (weight) done(*weight);
       }));
 }
 

@@ -8,6 +8,7 @@
 #include "agent/workers.h"
 #include "base/lifetime.h"
 #include "base/timers.h"
+#include "vproc/pproc.h"
 
 namespace vproc::native {
 
@@ -23,16 +24,18 @@ class Meter {
 
   Duration time() const { return time_; }  // Of the processor, since the real process began.
   std::uint64_t resident_bytes() const { return resident_bytes_; }
+  std::uint64_t anonymous_bytes() const { return anonymous_bytes_; }
 
-  // Gives the memory that no file backs, with each page divided among the processes that share it. That takes
-  // a walk of the page tables.
-  void weigh(pid_t pid, std::function<void(std::uint64_t bytes)> done);
+  // This takes a walk of the page tables.
+  void weigh(pid_t pid, std::function<void(const Weight&)> done);
 
  private:
+  void measure(pid_t tid);
+
   agent::Workers& workers_;
   clockid_t clock_ = 0;
   Duration latest_{}, time_{};  // At the last `has_run`, and at the last look.
-  std::uint64_t resident_bytes_ = 0;
+  std::uint64_t resident_bytes_ = 0, anonymous_bytes_ = 0;
   Instant next_flush_;
   bool owes_flush_ = false, is_flushing_ = false, is_weighing_ = false;
   Lifetime lifetime_;

@@ -222,7 +222,10 @@ void RemoteVproc::send_footprint() {
       meter_.resident_bytes() + process_->accounts.nameless_bytes < worth_copying_ahead
           ? 0
           : process_->move_cost();
-  services_.daemon.tell(bridge::Metered{key_, {cpu_us, meter_.resident_bytes()}, move_cost});
+  services_.daemon.tell(bridge::Metered{key_,
+                                        {cpu_us, meter_.resident_bytes()},
+                                        move_cost,
+                                        process_->lineage.borrows_memory ? 0 : meter_.anonymous_bytes()});
   send_obstacle();
 }
 
@@ -238,11 +241,11 @@ void RemoteVproc::send_obstacle() {
 
 // A vfork's child has no memory of its own.
 void RemoteVproc::send_weight() {
-  const auto send = [this](std::uint64_t bytes) {
-    services_.daemon.tell(bridge::Weighed{key_, bytes});
+  const auto send = [this](const Weight& weight) {
+    services_.daemon.tell(bridge::Weighed{key_, weight});
     wake();
   };
-  if (process_ == nullptr || !process_->is_running() || process_->lineage.borrows_memory) return send(0);
+  if (process_ == nullptr || !process_->is_running() || process_->lineage.borrows_memory) return send({});
   meter_.weigh(process_->real_pid(), send);
 }
 

@@ -22,7 +22,11 @@ Result<Vproc*> Forks::start_job(Job job, std::unique_ptr<Pproc> leader) {
   if (!pid) return fail(pid.error());
   check_is_free(*pid);
   job.id = job_led_by(*pid);
-  const Pvproc pv{.pid = *pid, .pgid = group_led_by(*pid), .sid = session_led_by(*pid), .job = job.id};
+  const Pvproc pv{.pid = *pid,
+                  .pgid = group_led_by(*pid),
+                  .sid = session_led_by(*pid),
+                  .job = job.id,
+                  .birth_order = ++last_birth_};
   return &residents_.start(pv, std::make_shared<const Job>(std::move(job)), std::move(leader));
 }
 
@@ -70,6 +74,8 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   if (!pgid) return fail(pgid.error());
 
   const Pvproc& from = caller.pv;
+  last_birth_ = std::max({last_birth_, from.birth_order, from.youngest_child}) + 1;
+  caller.pv.youngest_child = last_birth_;
   const Pvproc pv{.pid = *pid,
                   .pgid = *pgid,
                   .sid = from.sid,
@@ -82,7 +88,8 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
                   .no_stop_signals = from.no_stop_signals,
                   .no_zombies = from.no_zombies,
                   .share = from.share,
-                  .uses_job_control = from.uses_job_control};
+                  .uses_job_control = from.uses_job_control,
+                  .birth_order = last_birth_};
   if (parent != nullptr) {
     child_tables_.enter(*parent, {pv.pid, pv.pgid, pv.sid, {roster_.self()}});
   } else {

@@ -40,6 +40,7 @@ class Forks {
   ChildTables& child_tables_;
   Groups& groups_;
   Newborns& newborns_;
+  std::uint64_t last_birth_ = 0;        // See Kernel::birth_order_of.
   absl::btree_set<Pid> awaiting_pids_;  // They tried to fork before this node had its records back.
 };
 

@@ -89,6 +89,9 @@ struct Pvproc {
   bool left_orphans = false;       // Some descendant, or a notice, may have been left behind.
   std::uint64_t calls = 0;         // The sequence number of its last call.
   std::uint64_t regrouped_by = 0;  // That of its parent's last setpgid on it that succeeded.
+
+  std::uint64_t birth_order = 0;     // See Kernel::birth_order_of.
+  std::uint64_t youngest_child = 0;  // The same of the last that it forked.
 };
 
 // The parts of a pvproc that most processes never have.

@@ -285,6 +285,7 @@ void Children::lose(Resident& parent, Entry& entry, NodeId node) {
   parent.pv.left_orphans = true;
   if (hooks_.lost) hooks_.lost(entry.child.pid, parent.pv.job, node);
   record(parent, entry, Status::node_failure());
+  if (parent.is_tenant() && hooks_.room != nullptr) hooks_.room->on_child_lost(parent);
 }
 
 void Children::on_view(const ViewChange& change) {

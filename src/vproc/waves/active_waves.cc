@@ -149,10 +149,11 @@ void ActiveWaves::signal_members(Active& active, Presence& presence) {
 void ActiveWaves::signal(Active& active, Resident& member, bool may_refuse) {
   const purpose::Signal& sent = *active.wave.signal();
   SignalInfo info = sent.info;
-  info.is_for_group = true;
+  info.audience = active.wave.scope.kind == Scope::Kind::group ? SignalInfo::Audience::group
+                                                               : SignalInfo::Audience::wider;
   if (sent.is_hang_up) {  // No sender would hear of a refusal.
     signals_.deliver(member, info);
-    signals_.deliver(member, {.signal = SIGCONT, .is_for_group = true});
+    signals_.deliver(member, {.signal = SIGCONT, .audience = info.audience});
   } else if (may_refuse && !signals_.has_room(member, info.signal, sent.interrupt)) {
     active.findings.outcome.full = true;
   } else {
