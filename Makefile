@@ -2,7 +2,7 @@ BUILD ?= build
 JOBS ?= $(shell nproc)
 CTEST = ctest -j $(JOBS) --output-on-failure --no-tests=error
 LIST_SOURCES = find src sim tests bench -name '*.cc' -o -name '*.[ch]'
-QUICK_TESTS = sim\.(exits|groups|moves|signals|plants_fit)|balance|daemon|documents|layout|ledger|link|net|node|shell|ties
+QUICK_TESTS = sim\.(exits|groups|moves|signals|plants_fit)|balance|daemon|documents|known_issues|layout|ledger|link|net|node|shell|ties
 
 .NOTPARALLEL:
 .PHONY: all configure check test lint format clean
@@ -18,7 +18,8 @@ configure:
 test: lint test-fuzzers
 	@tools/install-packages tools/packages/test.txt tools/packages/package.txt
 	cmake --build $(BUILD) -j $(JOBS)
-	$(CTEST) --test-dir $(BUILD)
+	$(CTEST) --test-dir $(BUILD) -LE '^case$$'
+	$(CTEST) --test-dir $(BUILD) -L '^case$$'
 
 # The quick part of `make test`: see CONTRIBUTING.md.
 check: configure

@@ -41,7 +41,7 @@ TEST(Progress, TheCountsAreThoseThatTheParentSawWhicheverNodesDieOrDrain) {
       const NodeId victim = cluster.any_node();
       if (victim == home) continue;
       if (fault == 1) {
-        cluster.on(victim, [&](Node&) { cluster.membership(victim).set_draining(true); });
+        cluster.on(victim, [&cluster, victim](Node&) { cluster.membership(victim).set_draining(true); });
       } else if (seed % 4 != 0) {
         cluster.crash(victim);
       }

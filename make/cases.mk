@@ -1,0 +1,7 @@
+.PHONY: cases
+
+# Every case, the long ones too, and then their controls. Needs root. For example: make cases CASES='lost brief'.
+cases: all
+	@tools/install-packages tools/packages/test.txt
+	tests/cases/run --bin $(BUILD)/bin --known $(CASES)
+	tests/cases/run --bin $(BUILD)/bin --control $(CASES)
