@@ -1,0 +1,32 @@
+# Runs of the promise check
+
+`make promises` runs [tests/promises/check](../tests/promises/check), which records what clients send and get while nodes fail, and judges that record against
+[the list of promises](../tests/promises/list.md). Every run is here, failed and void ones too. Each seed was run once, on four cores of a machine that was busy with other work.
+
+| Seed | Build | Options | Faults | Jobs | Broken | The bugs behind that |
+|---|---|---|---|---|---|---|
+| 510101 | 6dfbdea | `--seconds 90`, both rigs, before the additions below | 42 | 1,093 | P73, P88, P98, and a false alarm for P2 | core-9, faults-6, faults-9 |
+| 510102 | 6dfbdea | Machines, 6x2, `--crowd`; only the new clients, canaries and logs, and six of the new plots | 17 | 132 | P10, P12, P13, P18, P20, P21, P40, P41, P54, P71, P77, P103 | core-1, files-10, membership-3, membership-5, security-6, streams-1 |
+| 510103 | 6dfbdea | `--seconds 45 --shape 6x3`, both rigs | 51 | 1,558 | P2, P10, P12, P13, P18, P20, P21, P41, P49, P54, P73, P77, P88, P103. **Also void,** since the judge of P15 saw nothing | core-9, faults-6, files-10, membership-3, membership-4, membership-5, security-6, streams-1 |
+| 510104 | 6dfbdea | Machines, 7x2, `--crowd --seconds 100`; mixtures, drains and stalled files | 35 | 808 | P19, P20, P21, P54, P71, P77, P88, P103 | core-1 (records expire within seconds), faults-6, files-10, security-6, streams-1 |
+| 510105 | 6dfbdea | Machines, 10x1, `--workers 400`; a lone pause, an unplugged client, etcd's disks and a lasting drain | 9 | 359 | P20, P21, P54, P77, P88, P103 | faults-6, files-10, security-6, streams-1 |
+
+6dfbdea is f0d7619 with the next version of the nodes' protocol, and has none of the fixes. Breaches were matched to bugs by their symptoms, from the first few of each judge, and were not traced.
+Seed 510103 had two spells of 1.5 s or more in which a daemon or the check got no processor.
+
+## What was added after the first run
+
+- **Work.** An ordinary user's job that tries root's files, and a stranger who meddles with it. Appends and rereads on mounts with NFS's caching. A client that is interrupted while its output is unread.
+  With `--crowd`, forty users first fill the list of finished jobs, and a record must then last for 60 s from its job's start.
+- **Faults.** A file server that stalls. A machine that reaches one coordinator, a coordinator that hears no heartbeats, and one that cannot call etcd. A stall of etcd while forty jobs end.
+  Drains and stops beside slow nodes, and a drain that lasts. A lasting fault is mended only when a bystander has been served, or has waited 30 s, and it excuses only the machine that it struck.
+- **Judges** for P21, P53, P54, P56, P62, P65, P67, P69, P75 and P118, most of them in part. 38 promises still have none.
+- **Less is let pass.** A death that is reported late while etcd has no majority is now a breach. A full run is void if any judge had nothing to look at, and every rare kind of fault comes at least once.
+  Seed 510103 was void for want of a lone fault, so that kind is now among them.
+- **The false alarm.** A job was hung up because its connection was reset while its client was stopped. That is counted under P87, but `moves_tell_the_truth` took the end of its processes
+  for a move that had lost them. It now stops following such a job at the reset.
+
+`check --selftest` plants 79 errors for the 54 judges in two kept records, of which the second is that of seed 510102.
+
+**Not met in any run:** core-3, core-15, core-16, streams-8 and membership-18, so a clean run does not show that those are mended. Their cases do.
+The stalled file server broke nothing, and nobody has seen its judge fail except on a planted error. P116 was never exercised.
