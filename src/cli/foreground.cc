@@ -234,7 +234,8 @@ void Foreground::on_suspending(bool has_begun) {
 std::string Foreground::reason_for_waiting() const {
   if (status_) return "the job's last output to be read. Another Ctrl-C drops it";
   if (cluster_.is_out_of_touch()) return "";
-  return relay_.is_suspending() ? "the cluster to record that the job is stopped, so that it is kept" : "";
+  return relay_.awaits_record_of_stop() ? "the cluster to record that the job is stopped, so that it is kept"
+                                        : "";
 }
 
 void Foreground::on_first_process_lost() {
@@ -276,12 +277,12 @@ void Foreground::after(Duration delay, std::function<void()> action) {
 bool Foreground::is_done() const { return status_ && (drop_output_ || streams_.is_flushed()); }
 
 // Output that the node had passed on before a process was reported dead can be lost only with the connection.
+// So a client that has had one connection since the job's start has it all.
 void Foreground::settle_doubts() {
   const Notices given = std::exchange(notices_, {});
   for (Notice notice : given.all()) {
     const bool is_doubt = notice.text == output_in_doubt;
-    notice.forbids_success |= is_doubt;
-    if (!is_doubt || has_reconnected_) notices_.add(std::move(notice));
+    if (!is_doubt || has_reconnected_ || !start_) notices_.add(std::move(notice));
   }
 }
 

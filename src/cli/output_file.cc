@@ -22,8 +22,9 @@ bool has_room(int timeout_ms) {
 }  // namespace
 
 net::Outcome<> OutputFile::create(bool emptied) const {
-  const int flags = O_WRONLY | O_CREAT | O_NONBLOCK | O_NOCTTY | O_CLOEXEC | (emptied ? O_TRUNC : 0);
-  if (!net::Fd(::open(path_.c_str(), flags, 0666))) return net::system_failure("cannot write " + path_);
+  const int flags = O_WRONLY | O_CREAT | O_NONBLOCK | O_NOCTTY | O_CLOEXEC | (emptied ? O_TRUNC : O_EXCL);
+  if (!net::Fd(::open(path_.c_str(), flags, 0666)) && errno != EEXIST)
+    return net::system_failure("cannot write " + path_);
   return {};
 }
 

@@ -14,7 +14,8 @@ class OutputFile {
 
   explicit OutputFile(std::string path) : path_(std::move(path)) {}
 
-  // Makes it, with this process's rights and umask.
+  // Makes it, with this process's rights and umask. Unless it is to be emptied, whatever has its name is left
+  // alone, and no link is followed.
   net::Outcome<> create(bool emptied) const;
   void skip_to_end();
 

@@ -54,7 +54,7 @@ SignalRelay::SignalRelay(client::Client& cluster, Hooks hooks)
 
 void SignalRelay::aim(const client::Attached& job) {
   job_ = job;
-  if (suspension_) announce_stop();
+  if (suspension_ && suspension_->is_sent) announce_stop();
   for (const int signal : std::exchange(early_, {})) take(signal, false);
 }
 
@@ -149,12 +149,17 @@ void SignalRelay::suspend() {
     suspension_->has_waited = true;
     stop_if_safe();
   };
-  send_in_turn(Scope::of(job_->job), SIGSTOP, has_waited);
-  announce_stop();  // After the signal, so that its answer shows that a live node has both.
-  suspend_deadline_.expires_after(suspend_patience);
-  suspend_deadline_.async_wait([has_waited](boost::system::error_code cancelled) {
-    if (!cancelled) has_waited();
-  });
+  // An earlier signal may hold this one up, and a stopped vp sends nothing.
+  const auto on_sent = [this, has_waited, suspension = suspensions_] {
+    if (!suspension_ || suspension != suspensions_) return;
+    suspension_->is_sent = true;
+    announce_stop();  // After the signal, so that its answer shows that a live node has both.
+    suspend_deadline_.expires_after(suspend_patience);
+    suspend_deadline_.async_wait([has_waited](boost::system::error_code cancelled) {
+      if (!cancelled) has_waited();
+    });
+  };
+  send_in_turn(Scope::of(job_->job), SIGSTOP, has_waited, on_sent);
 }
 
 // If it fails the job has ended, or we are changing node and `aim` will say it again.
@@ -206,9 +211,11 @@ void SignalRelay::resume_job() {
   send_in_turn(Scope::of(job_->job), SIGCONT);
 }
 
-void SignalRelay::send_in_turn(Scope target, int signal, std::function<void()> delivered) {
+void SignalRelay::send_in_turn(Scope target, int signal, std::function<void()> delivered,
+                               std::function<void()> sent) {
   ++last_queued_.sequence;
-  queue_.push_back({{last_queued_, target, static_cast<std::uint8_t>(signal)}, std::move(delivered)});
+  queue_.push_back(
+      {{last_queued_, target, static_cast<std::uint8_t>(signal)}, std::move(delivered), std::move(sent)});
   if (queue_.size() == 1) send_next();
 }
 
@@ -220,6 +227,7 @@ void SignalRelay::send_next() {
     if (!queue_.empty()) send_next();
     if (done.delivered) done.delivered();
   });
+  if (queue_.front().sent) queue_.front().sent();
 }
 
 }  // namespace vproc::cli

@@ -34,7 +34,7 @@ class SignalRelay {
   void send_kept_stop();  // Unless it would still be lost.
   void on_out_of_touch();
   void on_job_ended();
-  bool is_suspending() const { return suspension_.has_value(); }
+  bool awaits_record_of_stop() const { return suspension_ && suspension_->is_sent; }
 
  private:
   void await_signals();
@@ -47,7 +47,8 @@ class SignalRelay {
   void stop_self();
   void end_suspension();
   void resume_job();
-  void send_in_turn(Scope target, int signal, std::function<void()> delivered = {});
+  void send_in_turn(Scope target, int signal, std::function<void()> delivered = {},
+                    std::function<void()> sent = {});
   void send_next();
 
   client::Client& cluster_;
@@ -63,6 +64,7 @@ class SignalRelay {
   // Invariant: vp stops only once the job's record says that it has. It cannot go to another node while it is
   // stopped, and would be taken to have vanished if its own died.
   struct Suspension {
+    bool is_sent = false;  // The SIGSTOP.
     bool is_on_record = false;
     bool has_waited = false;  // For the job to stop.
   };
@@ -73,7 +75,7 @@ class SignalRelay {
 
   struct Queued {
     client::SendSignal request;
-    std::function<void()> delivered;
+    std::function<void()> delivered, sent;
   };
   std::deque<Queued> queue_;  // The first is under way.
   RequestId last_queued_;

@@ -69,11 +69,15 @@ bool may_be_in_job(int socket) {
   if (ids == std::string::npos || status.find(id, ids) > status.find('\n', ids + 1)) return true;
   if (status.find("\nNoNewPrivs:\t0\n") != std::string::npos) return false;
   const std::string spawners_name = fmt::format("Name:\t{}\n", agent::spawner_name);
+  pid_t process = *caller;
   for (int ancestors = 0; ancestors < most_ancestors; ++ancestors) {
     const std::optional<pid_t> parent = parent_in(status);
     if (!parent || status.starts_with(spawners_name)) return true;
-    if (*parent == 0) return false;
-    status = status_of(*parent);
+    // A process that is reaped while its status is read seems to have no parent too, but cannot be read
+    // again.
+    if (*parent == 0) return parent_in(status_of(process)) != 0;
+    process = *parent;
+    status = status_of(process);
   }
   return true;
 }

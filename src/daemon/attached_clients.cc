@@ -181,11 +181,14 @@ void AttachedClients::vacate(const Session& session) {
   if (!attachment) return;
   const auto vacancy =
       vacancies_.insert(vacancies_.end(), {attachment.mapped()->job, session.was_given_up()});
-  vacancy->timer = std::make_unique<Timer>(node_.timers(), [this, vacancy] { review(vacancy); });
+  vacancy->timer = std::make_unique<Timer>(node_.timers(), [this, vacancy] {
+    // This adds nothing, but is confirmed only once the store has all that the coordinators have heard of the
+    // job. The client's new attachment may be waiting for a store that has stalled.
+    ledger_.amend(vacancy->job, [this, vacancy] { review(vacancy); });
+  });
   vacancy->timer->set(comeback_window);
 }
 
-// The store may not have our own attachment yet, so an earlier one is no sign that the client is elsewhere.
 void AttachedClients::review(std::list<Vacancy>::iterator vacancy) {
   ledger_.get(vacancy->job.id, ledger_patience, [this, vacancy](Result<JobRecord> job) {
     if (!job && is_retryable(job.error())) return review(vacancy);

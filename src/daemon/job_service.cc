@@ -143,8 +143,8 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
 }
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.
-tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJob request,
-                                                    bool is_from_afar) {
+tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJob request, bool is_from_afar,
+                                                    const std::string& earlier_output) {
   if (const auto objection = is_from_afar ? object_to_paths(request.launch, host_) : std::nullopt)
     return failure(Error::refused, *objection);
   JobRecord job{.uid = caller.uid,
@@ -167,7 +167,9 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   add_to_path(request.launch.environment, folder_of_need_);
   const bool has_prologue = request.detached || is_from_afar || !takes_work();
   const Briefing briefing = has_prologue ? Briefing{} : briefing_from(request.launch);
-  if (has_prologue) add_prologue(request);
+  const bool has_default_output = request.output.empty();
+  if (!earlier_output.empty()) request.output = earlier_output;
+  if (has_prologue) add_prologue(request, has_default_output);
 
   const Job owner{.uid = caller.uid,
                   .gid = caller.gid,
@@ -207,10 +209,9 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   std::optional<Plan> plan = decode<Plan>(ended.plan);
   if (!plan) return tl::unexpected(Reruns::Refusal{Error::refused, "another version of vproc started it"});
   StartJob& request = plan->request;
-  request.output = ended.output;
   request.retries = ended.retries - 1;
   ++request.attempt;
-  auto job = create(plan->caller, request, request.launch.host != host_.name);
+  auto job = create(plan->caller, request, request.launch.host != host_.name, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({fmt::format("this is attempt {}: node failure killed the first process of job {}",
                                 request.attempt, ended.id.number)});

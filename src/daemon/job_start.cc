@@ -12,11 +12,14 @@ constexpr std::string_view check_directory = R"sh(
   exit 126
 })sh";
 constexpr std::string_view use_default_file = R"sh(
-shift 2; set -- "" "vp-$$.out" "$@"
-{ true >"$2"; } 2>/dev/null)sh";
-constexpr std::string_view open_output = R"sh(
+shift 2; set -- "" "vp-$$.out" "$@")sh";
+constexpr std::string_view open_named_output = R"sh(
 command exec >>"$2" 2>&1 || {
-  why=$({ true >>"$2"; } 2>&1)
+  why=$({ true >>"$2"; } 2>&1))sh";
+constexpr std::string_view open_default_output = R"sh(
+vpoutput "$2" || {
+  why=$(vpoutput "$2" 2>&1))sh";
+constexpr std::string_view explain_output = R"sh(
   vpnotice -f "node $(whereami) cannot write the job's output to $2: ${why##*: }"
   exit 126
 })sh";
@@ -40,10 +43,13 @@ Briefing briefing_from(const client::Launch& launch) {
   return briefing;
 }
 
-void add_prologue(client::StartJob& request) {
+void add_prologue(client::StartJob& request, bool has_default_output) {
   std::string script(check_directory);
   if (request.detached && request.output.empty()) script += use_default_file;
-  if (request.detached) script += open_output;
+  if (request.detached) {
+    script += has_default_output ? open_default_output : open_named_output;
+    script += explain_output;
+  }
   script += become_job;
   std::vector<std::string>& arguments = request.launch.arguments;
   arguments.insert(arguments.begin() + 1,

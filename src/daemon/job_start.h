@@ -18,7 +18,8 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
 
 // Makes the first process check its directory wherever it starts, and open a detached job's output file. If
 // it cannot, it leaves a notice and exits with 126. Otherwise it becomes the shell that was asked for.
-void add_prologue(client::StartJob& request);
+// A file that the user has not named is opened with care, since others can foresee its name.
+void add_prologue(client::StartJob& request, bool has_default_output);
 
 // For a first process that starts on its client's machine.
 Briefing briefing_from(const client::Launch& launch);

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <boost/asio/ip/host_name.hpp>
+#include <random>
 
 #include "daemon/drain_duties.h"
 #include "net/socket.h"
@@ -14,7 +15,11 @@ Services::Services(boost::asio::io_context& loop, Incarnation self, NodeDriver d
                    Store& store, std::uint64_t seed, const Config& config, int lifeline)
     : agents_(loop, std::bind_front(&Node::submit, &node_), config.user_limits.in_agents, lifeline),
       files_(loop, std::bind_front(&Node::submit, &node_), agents_),
-      node_(self, {.kernel = {.user_memory = config.user_limits.memory, .seed = seed}}, std::move(driver)),
+      node_(self,
+            {.kernel = {.serial_offset = std::random_device()(),
+                        .user_memory = config.user_limits.memory,
+                        .seed = seed}},
+            std::move(driver)),
       store_(store, node_),
       streams_(node_.roster(), node_.timers(), node_.post(), node_.barrier(), node_.kernel(), files_),
       locality_(config.heeds_ties

@@ -29,8 +29,13 @@ enum class Excess : std::uint8_t { none, kept, written };
 
 struct LedgerOptions {
   std::function<WallTime()> wall_clock;  // Required.
-  Duration retention = 24h;              // Of finished jobs,
-  std::size_t max_finished = 1000;       // and of no more than this many.
+  Duration retention = 24h;              // Of finished jobs.
+  // Of those that have been kept for `least_age`, no more than so many stay. A job that was left detached has
+  // told its status to nobody, so more of those do.
+  Duration least_age = 10min;
+  std::size_t max_finished = 1000, max_finished_detached = 50'000;
+  // Of each of those two kinds, whatever their age. They may weigh `user_bytes_kept`.
+  std::size_t user_max_finished = 10'000;
   // After its node's verdict, a client that nobody can see has this long to come back,
   Duration silent_window = 110s;
   Duration stopped_window = 24h;  // or this long if it had said that it was stopping.

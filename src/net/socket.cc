@@ -227,7 +227,8 @@ bool is_peer_confined(int fd) {
   std::error_code unknown;
   const bool shares_namespace = std::filesystem::equivalent(
       "/proc/" + std::to_string(credentials->pid) + "/ns/user", "/proc/self/ns/user", unknown);
-  return !shares_namespace && !unknown;
+  // The look also fails if the peer has been reaped since the first.
+  return unknown ? !capabilities_of(credentials->pid) : !shares_namespace;
 }
 
 }  // namespace vproc::net

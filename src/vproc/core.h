@@ -65,7 +65,7 @@ struct Core {
   Hosts hosts;
 
   // tracking/
-  Tracker tracker{roster, post, barrier, options.serials};
+  Tracker tracker{roster, post, barrier, options.serials, options.serial_offset};
   Claims claims{roster, post, barrier, tracker};
 
   // process/
@@ -119,10 +119,10 @@ struct Core {
   LargeImages large_images{roster, post, options.image_window};
   FullNodes full_nodes{timers, post, users, residents};
   Departures departures{roster,       post,      barrier, hooks,     presences, residents,
-                        child_tables, in_flight, debts,   kept_jobs, parents};
-  Arrivals arrivals{roster,  timers, post,         options,   hooks,        hosts,
-                    claims,  users,  presences,    scheduler, residents,    debts,
-                    parents, exits,  active_waves, children,  large_images, full_nodes};
+                        child_tables, in_flight, debts,   kept_jobs, parents,   job_notices};
+  Arrivals arrivals{roster,       timers,    post,         options,    hooks,      hosts,   claims,
+                    users,        presences, scheduler,    residents,  debts,      parents, exits,
+                    active_waves, children,  large_images, full_nodes, job_notices};
   Newborns newborns{roster,    timers,       hooks,        tracker,      claims,
                     presences, scheduler,    residents,    child_tables, in_flight,
                     debts,     active_waves, large_images, full_nodes,   departures};
@@ -136,9 +136,8 @@ struct Core {
               resolver, orphaned_groups, parents,   groups,       kills};
   JobEnds job_ends{roster, post, tracker, presences};
   RollCalls roll_calls{roster, timers, post, tracker, presences};
-  Dispatcher dispatcher{roster,   hooks,           residents, child_tables, rows,
-                        courier,  orphaned_groups, parents,   exits,        stops,
-                        children, groups,          moves,     kills,        calls};
+  Dispatcher dispatcher{roster, hooks, residents, child_tables, rows,  courier, orphaned_groups, parents,
+                        exits,  stops, children,  groups,       moves, kills,   calls,           job_notices};
   Slices slices{scheduler, residents, debts, exits, signals, children, newborns, moves};
   SystemCalls system_calls{roster,  hooks,    scheduler, child_tables, job_notices, parents, exits,
                            signals, children, groups,    strays,       forks,       calls};

@@ -112,7 +112,8 @@ void Kernel::list(Scope scope, Duration patience, bool partial, std::function<vo
   };
   const auto query = std::make_shared<Query>(std::move(done));
   query->deadline.emplace(core_->timers, [&core = *core_, &query = *query, scope, partial] {
-    const Listing gap{{}, {core.tracker.tracker_of(scope.id.origin())}};
+    Listing gap{{}, core.courier.awaited_for(scope.id)};
+    if (gap.gaps.empty()) gap.gaps = {core.tracker.tracker_of(scope.id.origin())};
     std::exchange(query.done, nullptr)(partial ? Result<Listing>(gap) : fail(Error::unavailable));
   });
   query->deadline->set(patience);
@@ -221,7 +222,8 @@ void Kernel::shrink_to_fit() {
 bool Kernel::is_dispensable() const {
   const Core& core = *core_;
   return core.residents.size() + core.arrivals.size() + core.departures.size() + core.courier.errands() +
-             core.resolver.size() + core.wave_sender.size() ==
+             core.resolver.size() + core.wave_sender.size() + core.in_flight.size() + core.newborns.size() +
+             core.kept_jobs.size() ==
          0;
 }
 

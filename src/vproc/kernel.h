@@ -21,6 +21,7 @@ struct Core;
 
 struct KernelOptions {
   std::uint32_t serials = 1U << serial_bits;  // How many PIDs this node may give out.
+  std::uint64_t serial_offset = 0;            // Moves the place where it starts among them.
   std::uint32_t signal_queue = 1U << 16;
   std::uint32_t max_residents = 250'000;
   // Of this node's memory, for one user. See MemoryAccount.

@@ -9,9 +9,12 @@ namespace {
 
 constexpr std::size_t max_named_nodes = 8;
 
-std::pair<bool, std::string_view> rank_of(const Notice& notice) {
-  return {!notice.forbids_success, notice.text};
+// The gravest come first.
+std::pair<bool, bool> class_of(const Notice& notice) {
+  return {notice.text != killed_by_node_failure, !notice.forbids_success};
 }
+
+auto rank_of(const Notice& notice) { return std::pair(class_of(notice), std::string_view(notice.text)); }
 
 // Cuts between the characters of UTF-8.
 void shorten(std::string& text) {
@@ -46,6 +49,20 @@ void Notices::add(Notice notice) {
   std::ranges::sort(nodes);
   nodes.erase(std::unique(nodes.begin(), nodes.end()), nodes.end());
   if (notices_.size() > max_notices) notices_.pop_back();
+}
+
+bool Notices::add_if_room(const Notice& notice) {
+  Notice whole = notice;
+  shorten(whole.text);
+  const auto same = std::ranges::find(notices_, rank_of(whole), rank_of);
+  if (same != notices_.end()) {
+    const auto is_named = [&](NodeId node) { return std::ranges::binary_search(same->nodes, node); };
+    if (std::ranges::all_of(whole.nodes, is_named)) return false;
+  } else if (notices_.size() == max_notices && class_of(whole) >= class_of(notices_.back())) {
+    return false;
+  }
+  add(std::move(whole));
+  return true;
 }
 
 void Notices::merge(const Notices& other) {

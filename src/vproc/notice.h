@@ -26,13 +26,20 @@ struct Notice {
 inline constexpr std::string_view output_in_doubt =
     "a process ended while the job's client was not answering, so its last output may be missing";
 
+inline constexpr std::string_view killed_by_node_failure =
+    "some of the job's processes were killed by node failure";
+
 // A bounded set, which is the same in whatever order it is filled. Notices that differ only in their nodes
-// become one. When it is full, those that forbid success displace the others.
+// become one. When it is full, those that forbid success displace the others, and none displaces that of
+// node failure.
 class Notices {
  public:
   static constexpr std::size_t max_notices = 16, max_text = 400;
 
   void add(Notice notice);
+  // A full set takes it only in place of a less grave one, so this changes a set only so often. True if it
+  // did.
+  bool add_if_room(const Notice& notice);
   void merge(const Notices& other);
 
   const std::vector<Notice>& all() const { return notices_; }

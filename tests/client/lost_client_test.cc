@@ -76,6 +76,7 @@ TEST_P(LineOnADeadNode, IsPassedBySigkillWithANotice) {
   client.thaw();
   ASSERT_TRUE(client.await_end(30s));
   EXPECT_EQ(std::ranges::count(client.notices.all(), output_in_doubt, &Notice::text), 1);
+  EXPECT_EQ(client.notices.exit_code(0), 1) << "only the client can tell that nothing was lost";
 }
 
 INSTANTIATE_TEST_SUITE_P(ByStatusAndByMove, LineOnADeadNode,

@@ -268,6 +268,7 @@ TEST_F(LedgerTest, ANoticeForAJobThatIsNotOnRecordIsNotKeptForEver) {
 
 TEST_F(LedgerTest, FinishedJobsExpireByNumberAndByAgeAndRunningOnesNever) {
   options.max_finished = 2;
+  options.least_age = 0s;
   options.retention = 60s;
   form();
   const JobId running = start(others[0], {.leader_lives = 1h});
@@ -279,6 +280,81 @@ TEST_F(LedgerTest, FinishedJobsExpireByNumberAndByAgeAndRunningOnesNever) {
   restart_everything();
   ASSERT_EQ(list(others[2]).size(), 1U);
   EXPECT_EQ(list(others[2])[0].id, running);
+}
+
+TEST_F(LedgerTest, AnEndThatTheStoreLacksDoesNotExpire) {
+  options.max_finished = 1;
+  options.least_age = 0s;
+  form();
+  int told = 0;
+  for (int jobs = 0; jobs < 5; ++jobs) {
+    const JobId job = start(others[0], {.leader_lives = 1s, .code = 3});
+    at(others[1], [&, job](Office& office) {
+      office.ledger.await_end(job, [&](const auto& got) { told += got && got->status == Status::exited(3); });
+    });
+  }
+  cluster->run_for(500ms);
+  cluster->stall_store(3s);
+  cluster->run_for(6s);
+  EXPECT_EQ(told, 5);
+}
+
+TEST_F(LedgerTest, FreshAndDetachedJobsAreKeptBeyondTheUsualNumberButNotWithoutBound) {
+  options.max_finished = 2;
+  options.max_finished_detached = 5;
+  options.user_max_finished = 8;
+  form();
+  for (int jobs = 0; jobs < 10; ++jobs) {
+    start(others[0], {});
+    start(others[0], {}, std::nullopt);
+  }
+  cluster->run_for(3s);
+  EXPECT_EQ(list(others[2]).size(), 8U + 8U);
+  cluster->skip(11min);
+  cluster->run_for(3s);
+  EXPECT_EQ(list(others[2]).size(), 2U + 5U);
+}
+
+TEST_F(LedgerTest, CoordinatorsThatRestartWithAFastClockKeepTheStatuses) {
+  form();
+  const JobId job = start(others[0], {.code = 7});
+  cluster->run_for(3s);
+  clock_jump = 48h;
+  restart_everything();
+  cluster->skip(1h);
+  cluster->run_for(3s);
+  EXPECT_EQ(wait(others[0], job), Status::exited(7));
+}
+
+TEST_F(LedgerTest, AFullSetOfNoticesIsNotWrittenAgainExceptForAGraverOne) {
+  form();
+  const JobId job = start(others[0], {.leader_lives = 1h});
+  const auto add = [&](const Notice& notice) {
+    cluster->on(others[1], [=](Node& node) { node.kernel().add_notice(job, notice); });
+    cluster->run_for(100ms);
+    return get(others[2], job).value().notices;
+  };
+  Notices full;
+  for (int i = 0; i < 16; ++i) full = add({.text = fmt::format("b{}", i), .forbids_success = false});
+  EXPECT_EQ(add({.text = "a", .forbids_success = false}), full);
+  EXPECT_EQ(add({.text = "z", .forbids_success = true}).exit_code(0), 1);
+  add({.text = std::string(killed_by_node_failure), .forbids_success = false});
+  for (int i = 0; i < 20; ++i) full = add({.text = fmt::format("c{}", i), .forbids_success = true});
+  EXPECT_EQ(std::ranges::count(full.all(), killed_by_node_failure, &Notice::text), 1);
+}
+
+TEST_F(LedgerTest, ANoticeLeavesItsNodeWithTheJobsProcess) {
+  form();
+  const JobId job = start(others[0], {.leader_lives = 20s}, std::nullopt);
+  move(others[0], job, others[1]);
+  cluster->run_for(1s);
+  for (const NodeId node : coordinators) cluster->network().slow_data(others[1], node, 900ms);
+  cluster->on(others[1], [=](Node& node) { node.kernel().add_notice(job, {"lost", true}); });
+  move(others[0], job, others[0]);
+  for (const NodeId node : coordinators) cluster->network().cut(others[1], node);
+  cluster->crash(others[1]);
+  ASSERT_EQ(wait(others[2], job), Status::exited(0));
+  EXPECT_EQ(get(others[2], job).value().exit_code(), 1);
 }
 
 TEST_F(LedgerTest, EveryNodeKnowsWhileAUsersRecordsAreBeyondTheirAllowance) {
@@ -310,6 +386,7 @@ TEST_F(LedgerTest, EveryNodeKnowsWhileAUsersRecordsAreBeyondTheirAllowance) {
 
 TEST_F(LedgerTest, OneUsersManyJobsDoNotExpireAnothers) {
   options.max_finished = 4;
+  options.least_age = 0s;
   form();
   at(others[0], [](Office& office) { office.user = Uid{8}; });
   const JobId overnight = start(others[0], {.code = 3});
@@ -321,6 +398,7 @@ TEST_F(LedgerTest, OneUsersManyJobsDoNotExpireAnothers) {
 
 TEST_F(LedgerTest, AJobThatEndsAfterAJumpOfTheClockIsStillTheLatest) {
   options.max_finished = 2;
+  options.least_age = 0s;
   form();
   for (const WallTime next : {0h, 0h, -2h, 48h, -2h}) {
     clock_jump = next;
@@ -332,6 +410,7 @@ TEST_F(LedgerTest, AJobThatEndsAfterAJumpOfTheClockIsStillTheLatest) {
 
 TEST_F(LedgerTest, AWaitIsAnsweredThoughTheJobHasExpiredOnSomeCoordinatorsOnly) {
   options.max_finished = 1;
+  options.least_age = 0s;
   form();
   const JobId old = start(others[0], {});
   cluster->run_for(3s);

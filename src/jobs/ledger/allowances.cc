@@ -11,15 +11,6 @@ struct UsersInExcess {
   std::map<Uid, Excess> users;
 };
 
-// About the size of its encoding, without making that.
-std::size_t weight_of(const JobRecord& record) {
-  constexpr std::size_t fixed_part = 200, per_departed_node = 30;
-  return fixed_part + record.command.size() + record.output.size() + record.plan.size() +
-         record.notices.all().size() * Notices::max_text +
-         record.progress.or_blank().failures.by_pid.size() * FailedNeeds::longest_command +
-         record.progress.or_blank().departed.size() * per_departed_node;
-}
-
 }  // namespace
 
 Allowances::Allowances(Context& context, const RecordTable& record_table)
@@ -62,7 +53,7 @@ void Allowances::review() {
 
   std::map<Uid, std::size_t> kept;
   for (const auto& [job, entry] : record_table_.entries()) {
-    if (!entry.ended_at) kept[entry.record().uid] += weight_of(entry.record());
+    if (!entry.may_expire()) kept[entry.record().uid] += weight_of(entry.record());
   }
   std::map<Uid, Excess> users;
   for (const auto& [user, bytes] : kept) {

@@ -4,9 +4,7 @@
 
 namespace vproc::ledger {
 
-Notice killed_with(NodeId node) {
-  return {.text = "some of the job's processes were killed by node failure", .nodes = {node}};
-}
+Notice killed_with(NodeId node) { return {.text = std::string(killed_by_node_failure), .nodes = {node}}; }
 
 NoticeBoard::NoticeBoard(Context& context, Submitter& submitter) : submitter_(submitter) {
   Kernel& kernel = context.kernel;

@@ -10,11 +10,13 @@ class RecordTable {
   struct Entry {
     JobRecord stored;  // What the store is known to hold. Nobody is told more, since the rest could be lost.
     std::unique_ptr<JobRecord> ahead;  // All that we know, while that is more.
-    // By our own steady clock, so that no wrong or jumping wall clock makes a fresh record look old.
-    std::optional<Instant> ended_at;
+    // Both are set once the end is stored. A record's age counts from `known_at`, by our own steady clock, so
+    // that no wrong or jumping wall clock makes a fresh record look old. `ended_at` only puts them in order.
+    std::optional<Instant> known_at, ended_at;
 
     const JobRecord& record() const { return ahead ? *ahead : stored; }
     bool is_stored() const { return !ahead; }
+    bool may_expire() const { return known_at && is_stored() && !stored.is_owed_rerun(); }
   };
 
   // `expired` is told of each record that is dropped.
@@ -42,5 +44,8 @@ class RecordTable {
   std::vector<JobId> handed_over_;
   Timer expiry_;
 };
+
+// About the size of its encoding, without making that.
+std::size_t weight_of(const JobRecord& record);
 
 }  // namespace vproc::ledger

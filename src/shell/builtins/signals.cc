@@ -1,4 +1,7 @@
 // `trap`, and the builtins that act on other processes, wherever those are.
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <absl/container/flat_hash_set.h>
 #include <absl/strings/ascii.h>
 
@@ -261,6 +264,34 @@ Outcome notice(Invocation& call) {
   return 0;
 }
 
+// As with Linux's protected_regular, a file of the folder's owner will do. So will one of nobody's, since a
+// file server may give root's files to that user.
+void require_own_file(const FileStatus& file, const FileStatus& folder, Uid user) {
+  constexpr std::uint32_t nobody = 65534;
+  if (!S_ISREG(file.mode)) raise_error("a link or special file has that name");
+  if (Uid{file.uid} != user && file.uid != folder.uid && file.uid != nobody)
+    raise_error("another user's file has that name");
+}
+
+// As `exec >>FILE 2>&1`, for a name that another user may have foreseen.
+Outcome output(Invocation& call) {
+  if (call.operands.size() != 1) raise_error("usage: vpoutput FILE");
+  Process& process = call.process;
+  const std::string_view path = call.operands.front().view();
+  const std::string whole = process.absolute(path);
+  const FileStatus folder = process.stat(whole.substr(0, whole.rfind('/') + 1)).status;
+  const Uid user = process.self.job().uid;
+  // Before it is opened too, since a FIFO would keep us waiting.
+  if (const Answer& found = process.stat(path, false); found.error == 0)
+    require_own_file(found.status, folder, user);
+  const Answer opened = process.open(path, O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW);
+  if (opened.error != 0) raise_error("{}", describe_errno(opened.error));
+  const Answer& described = process.ask([&] { return Io::on_file(opened.stream, {}); });
+  require_own_file(decode<OpenFileStatus>(described.data).value_or(OpenFileStatus{}).file, folder, user);
+  for (const int descriptor : {1, 2}) process.state.descriptors.set(descriptor, opened.stream);
+  return 0;
+}
+
 }  // namespace
 
 std::span<const Builtin> signal_builtins() {
@@ -272,6 +303,7 @@ std::span<const Builtin> signal_builtins() {
       {"migrate", migrate},
       {"whereami", whereami},
       {"vpnotice", notice},
+      {"vpoutput", output},
   });
   return table;
 }

@@ -33,7 +33,8 @@ bool concerns_the_dying(const Resident& process, const request::Any& request) {
 Dispatcher::Dispatcher(const Roster& roster, const KernelHooks& hooks, const Residents& residents,
                        const ChildTables& child_tables, const Rows& rows, Courier& courier,
                        OrphanedGroups& orphaned_groups, Parents& parents, Exits& exits, Stops& stops,
-                       Children& children, Groups& groups, Moves& moves, Kills& kills, Calls& calls)
+                       Children& children, Groups& groups, Moves& moves, Kills& kills, Calls& calls,
+                       JobNotices& job_notices)
     : roster_(roster),
       hooks_(hooks),
       residents_(residents),
@@ -48,7 +49,8 @@ Dispatcher::Dispatcher(const Roster& roster, const KernelHooks& hooks, const Res
       groups_(groups),
       moves_(moves),
       kills_(kills),
-      calls_(calls) {}
+      calls_(calls),
+      job_notices_(job_notices) {}
 
 void Dispatcher::dispatch(Pid target, const request::Any& request, ReturnAddress back) {
   const auto* signal = std::get_if<request::Signal>(&request);
@@ -78,7 +80,10 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
   const auto answer = [&](const request::Answer& reply) { courier_.answer(back, reply); };
   std::visit(Overloaded{
                  [&](const request::Report& report) { children_.on_report(target, report, back); },
-                 [&](const request::Exited& exited) { children_.on_exits(target, exited, back); },
+                 [&](const request::Exited& exited) {
+                   job_notices_.adopt(target, exited.notices);
+                   children_.on_exits(target, exited, back);
+                 },
                  [&](const request::Signal& signal) {
                    const auto error = kills_.receive(target, signal);
                    if (error || !Stops::is_awaited(signal.info.signal)) return answer({error});

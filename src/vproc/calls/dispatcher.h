@@ -7,6 +7,7 @@
 #include "vproc/kernel.h"
 #include "vproc/moves/moves.h"
 #include "vproc/process/child_tables.h"
+#include "vproc/process/job_notices.h"
 #include "vproc/process/residents.h"
 #include "vproc/process/rows.h"
 #include "vproc/relatives/children.h"
@@ -25,7 +26,8 @@ class Dispatcher {
   Dispatcher(const Roster& roster, const KernelHooks& hooks, const Residents& residents,
              const ChildTables& child_tables, const Rows& rows, Courier& courier,
              OrphanedGroups& orphaned_groups, Parents& parents, Exits& exits, Stops& stops,
-             Children& children, Groups& groups, Moves& moves, Kills& kills, Calls& calls);
+             Children& children, Groups& groups, Moves& moves, Kills& kills, Calls& calls,
+             JobNotices& job_notices);
 
   // If neither the process nor its zombie is here, the request is sent back with a hint.
   void dispatch(Pid target, const request::Any& request, ReturnAddress back);
@@ -52,6 +54,7 @@ class Dispatcher {
   Moves& moves_;
   Kills& kills_;
   Calls& calls_;
+  JobNotices& job_notices_;
 };
 
 }  // namespace vproc

@@ -74,9 +74,7 @@ class SystemCalls::Caller final : public Resident {
     parts_.parents_.tell_of_subreaper(*this, {pv.pid, static_cast<std::uint32_t>(own.subreapers.size())});
   }
 
-  void add_notice(const Notice& notice) override {
-    parts_.job_notices_.add(pv.job, notice, [] {});
-  }
+  void add_notice(const Notice& notice) override { parts_.job_notices_.add_for(*this, notice); }
 
   void raise(const SignalInfo& info) override { parts_.signals_.raise(*this, info); }
 

@@ -22,7 +22,7 @@ Arrivals::Arrivals(const Roster& roster, Timers& timers, Post& post, const Kerne
                    const KernelHooks& hooks, const Hosts& hosts, Claims& claims, Users& users,
                    const Presences& presences, Scheduler& scheduler, Residents& residents, const Debts& debts,
                    Parents& parents, Exits& exits, ActiveWaves& active_waves, Children& children,
-                   LargeImages& large_images, FullNodes& full_nodes)
+                   LargeImages& large_images, FullNodes& full_nodes, JobNotices& job_notices)
     : roster_(roster),
       post_(post),
       options_(options),
@@ -40,6 +40,7 @@ Arrivals::Arrivals(const Roster& roster, Timers& timers, Post& post, const Kerne
       children_(children),
       large_images_(large_images),
       full_nodes_(full_nodes),
+      job_notices_(job_notices),
       timer_(timers, [this] { prepare_all(); }) {
   post.on<move::Propose>([this](Incarnation from, const move::Propose& proposal) {
     post_.send(from, move::Reply{proposal.pid, proposal.attempt, refusal()});
@@ -231,6 +232,7 @@ NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) con
 
 void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit) {
   debts_.adopt(process, parcel.backlog);
+  job_notices_.adopt(process, parcel.notices);
   if (parcel.extras) {
     process.ensure_extras() = std::move(*parcel.extras);
     if (process.is_tenant() && hooks_.room != nullptr) hooks_.room->on_entered(process);

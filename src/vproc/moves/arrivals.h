@@ -13,6 +13,7 @@
 #include "vproc/moves/large_images.h"
 #include "vproc/moves/messages.h"
 #include "vproc/process/debts.h"
+#include "vproc/process/job_notices.h"
 #include "vproc/process/presences.h"
 #include "vproc/process/resident.h"
 #include "vproc/process/residents.h"
@@ -34,7 +35,7 @@ class Arrivals {
            const KernelHooks& hooks, const Hosts& hosts, Claims& claims, Users& users,
            const Presences& presences, Scheduler& scheduler, Residents& residents, const Debts& debts,
            Parents& parents, Exits& exits, ActiveWaves& active_waves, Children& children,
-           LargeImages& large_images, FullNodes& full_nodes);
+           LargeImages& large_images, FullNodes& full_nodes, JobNotices& job_notices);
 
   // Some copy may have finished preparing.
   void wake() { timer_.set_within(0ms); }
@@ -82,6 +83,7 @@ class Arrivals {
   Children& children_;
   LargeImages& large_images_;
   FullNodes& full_nodes_;
+  JobNotices& job_notices_;
   absl::btree_map<Key, Arriving> arriving_;
   absl::btree_set<Key> unprepared_;  // May name some that have since been given up.
   Timer timer_;

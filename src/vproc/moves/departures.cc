@@ -6,7 +6,8 @@ namespace vproc {
 
 Departures::Departures(const Roster& roster, Post& post, Barrier& barrier, const KernelHooks& hooks,
                        const Presences& presences, Residents& residents, ChildTables& child_tables,
-                       InFlight& in_flight, const Debts& debts, KeptJobs& kept_jobs, const Parents& parents)
+                       InFlight& in_flight, const Debts& debts, KeptJobs& kept_jobs, const Parents& parents,
+                       const JobNotices& job_notices)
     : roster_(roster),
       post_(post),
       hooks_(hooks),
@@ -16,7 +17,8 @@ Departures::Departures(const Roster& roster, Post& post, Barrier& barrier, const
       in_flight_(in_flight),
       debts_(debts),
       kept_jobs_(kept_jobs),
-      parents_(parents) {
+      parents_(parents),
+      job_notices_(job_notices) {
   post.on<move::Landed>([this](Incarnation from, const move::Landed& news) {
     const auto found = departures_.find(news.token);
     if (found != departures_.end() && found->second.to == from) end(news.token);
@@ -38,6 +40,7 @@ void Departures::send(Incarnation to, move::Commit commit, const std::vector<Res
     if (process->has_ties() && !roster_.is_on_this_machine(to.node)) process->extras->ties.leave_machine();
     commit.parcels.push_back(pack(*process, commit));
     commit.parcels.back().backlog = debts_.copy(*process);
+    commit.parcels.back().notices = job_notices_.unstored(process->pv.job);
     if (process->debt != 0) {
       debts_.backlogs().note_move(process->pv.job, process->debt, to);
       kept_jobs_.keep(*process, to.node);

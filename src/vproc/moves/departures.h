@@ -14,6 +14,7 @@
 #include "vproc/process/child_tables.h"
 #include "vproc/process/debts.h"
 #include "vproc/process/in_flight.h"
+#include "vproc/process/job_notices.h"
 #include "vproc/process/kept_jobs.h"
 #include "vproc/process/presences.h"
 #include "vproc/process/resident.h"
@@ -26,7 +27,7 @@ class Departures {
  public:
   Departures(const Roster& roster, Post& post, Barrier& barrier, const KernelHooks& hooks,
              const Presences& presences, Residents& residents, ChildTables& child_tables, InFlight& in_flight,
-             const Debts& debts, KeptJobs& kept_jobs, const Parents& parents);
+             const Debts& debts, KeptJobs& kept_jobs, const Parents& parents, const JobNotices& job_notices);
 
   // `landed` also runs if the destination dies first: the process had moved, and shares its fate.
   void send(Incarnation to, move::Commit commit, const std::vector<Resident*>& processes,
@@ -61,6 +62,7 @@ class Departures {
   const Debts& debts_;
   KeptJobs& kept_jobs_;
   const Parents& parents_;
+  const JobNotices& job_notices_;
   absl::btree_map<std::uint64_t, Departure> departures_;
   std::uint64_t last_token_ = 0;
   std::function<void()> on_none_for_draining_;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "vproc/moves/large_images.h"
+#include "vproc/notice.h"
 #include "vproc/process/child_table.h"
 
 namespace vproc::move {
@@ -52,6 +53,7 @@ struct Parcel {
   std::vector<Child> children;
   absl::btree_map<std::uint32_t, Usage> children_usage;
   std::string backlog;  // From Backlogs::copy. Empty unless its client is silent.
+  Notices notices;      // From JobNotices::unstored.
 };
 
 struct Commit {

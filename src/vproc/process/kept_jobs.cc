@@ -17,9 +17,7 @@ void KeptJobs::keep(Resident& process, NodeId carrier) {
 }
 
 void KeptJobs::on_job_killed(JobId job) {
-  const auto kept = jobs_.find(job);
-  if (kept == jobs_.end()) return;
-  kept->second.is_killed = true;
+  presences_.find(Scope::of(job))->is_killed = true;
   review(job);
 }
 
@@ -30,11 +28,12 @@ void KeptJobs::review(JobId job) {
   Kept& kept = found->second;
   Backlogs& backlogs = debts_.backlogs();
   const Backlogs::Standing standing = backlogs.standing(job, kept.debt);
+  const bool is_killed = kept.presence->is_killed;
   const bool passes =
-      standing == Backlogs::Standing::stalled && (kept.is_killed || roster_.is_draining(roster_.here()));
+      standing == Backlogs::Standing::stalled && (is_killed || roster_.is_draining(roster_.here()));
   if (standing == Backlogs::Standing::safe || passes) {
     const Kept ended = jobs_.extract(found).mapped();
-    if (passes && (ended.is_killed || ended.has_lost_carrier)) job_notices_.note_doubt(job);
+    if (passes && (is_killed || ended.has_lost_carrier)) job_notices_.note_doubt(job);
     return presences_.release(*ended.presence);
   }
   if (kept.awaited == kept.debt) return;

@@ -22,6 +22,7 @@ class KeptJobs {
   void keep(Resident& process, NodeId carrier);
   // The process has ended, and its debt has found nobody to carry it.
   void keep_until_safe(Resident& process);
+  // The job has a presence here. This holds for the exits that the SIGKILL causes, too.
   void on_job_killed(JobId job);
 
   std::size_t size() const { return jobs_.size(); }
@@ -33,7 +34,7 @@ class KeptJobs {
     Presence* presence = nullptr;
     Debt debt = 0, awaited = 0;
     NodeSet carriers;
-    bool has_lost_carrier = false, is_killed = false;
+    bool has_lost_carrier = false;
   };
 
   void review(JobId job);

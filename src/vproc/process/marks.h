@@ -16,16 +16,24 @@ class Marks {
   // Marks age by ticks of a running node, so that a pause of any length expires none.
   static constexpr Duration tick = 60s;
   static constexpr std::uint8_t lifetime = 10;
+  // A user may repeat a client's call at any time, so its mark outlasts that. Only this many do.
+  static constexpr std::size_t most_lasting = 4096;
 
   bool covers(RequestId id) const {
-    const auto mark = std::ranges::lower_bound(marks_, id.caller, {}, &Mark::caller);
-    return mark != marks_.end() && mark->caller == id.caller && mark->sequence >= id.sequence;
+    const Mark* mark = find(id.caller);
+    return mark != nullptr && mark->sequence >= id.sequence;
   }
+  // Whether a member's queue was full, so that the call is covered although it was not delivered to all.
+  bool was_refused(RequestId id) const {
+    const Mark* mark = find(id.caller);
+    return mark != nullptr && mark->sequence == id.sequence && mark->was_refused;
+  }
+  void note_refusal(RequestId id) { put({id.caller, id.sequence, 0, true}); }
   bool covers(RequestId id, ViewNumber begun_in) const { return begun_in < founded_in_ || covers(id); }
   // The group was empty at some time in this view, once that had settled. So no member has been one
   // throughout a call that began earlier, of which a new tracker may know nothing.
   void found_in(ViewNumber view) { founded_in_ = std::max(founded_in_, view); }
-  void add(RequestId id) { put({id.caller, id.sequence, lifetime}); }
+  void add(RequestId id) { put({id.caller, id.sequence}); }
   void merge(const Marks& other) {
     found_in(other.founded_in_);
     merge_calls(other);
@@ -33,12 +41,18 @@ class Marks {
   // All that holds for another group too.
   void merge_calls(const Marks& other) {
     for (const Mark& mark : other.marks_) {
-      if (!covers({mark.caller, mark.sequence})) put(mark);
+      if (mark.was_refused || !covers({mark.caller, mark.sequence})) put(mark);
     }
   }
   void age() {
-    for (Mark& mark : marks_) mark.ticks_left -= mark.ticks_left > 0 ? 1 : 0;
-    std::erase_if(marks_, [](const Mark& mark) { return mark.ticks_left == 0; });
+    std::vector<std::uint32_t> lasting;
+    for (Mark& mark : marks_) {
+      if (++mark.ticks >= lifetime && mark.is_lasting()) lasting.push_back(mark.ticks);
+    }
+    std::ranges::sort(lasting);
+    const std::uint32_t too_old = lasting.size() > most_lasting ? lasting[most_lasting] : UINT32_MAX;
+    std::erase_if(marks_,
+                  [&](const Mark& mark) { return mark.ticks >= (mark.is_lasting() ? too_old : lifetime); });
   }
   std::size_t size() const { return marks_.size(); }
   bool empty() const { return marks_.empty() && founded_in_ == 0; }
@@ -53,15 +67,26 @@ class Marks {
   struct Mark {
     std::uint64_t caller;
     std::uint64_t sequence;
-    std::uint8_t ticks_left;
+    std::uint32_t ticks = 0;
+    bool was_refused = false;
+
+    // A caller outside any process has the top bit, and a name that a user gives stands for a single call.
+    bool is_lasting() const { return caller >> 63 != 0 && sequence == 1; }
   };
+
+  const Mark* find(std::uint64_t caller) const {
+    const auto mark = std::ranges::lower_bound(marks_, caller, {}, &Mark::caller);
+    return mark != marks_.end() && mark->caller == caller ? &*mark : nullptr;
+  }
 
   void put(const Mark& mark) {
     const auto place = std::ranges::lower_bound(marks_, mark.caller, {}, &Mark::caller);
     if (place == marks_.end() || place->caller != mark.caller) {
       marks_.insert(place, mark);
     } else if (place->sequence <= mark.sequence) {
+      const bool was_refused = place->sequence == mark.sequence && place->was_refused;
       *place = mark;
+      place->was_refused |= was_refused;
     }
   }
 

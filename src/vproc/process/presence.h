@@ -4,7 +4,9 @@
 #include <boost/intrusive/list.hpp>
 #include <memory>
 #include <vector>
+#include "base/box.h"
 #include "base/memory_account.h"
+#include "vproc/notice.h"
 #include "vproc/process/marks.h"
 #include "vproc/tracking/claims.h"
 
@@ -48,7 +50,9 @@ struct Presence : QueueHook {
   bool full = false;            // Its tracker says that it has all the processes it may.
   bool is_interrupted = false;  // It has had Ctrl-C, or the like, and its grace is running.
   Instant interrupted_at{};
-  bool closing = false;  // Somebody is waiting for it to end.
+  bool is_killed = false;  // It has had SIGKILL.
+  Box<Notices> notices;    // Those that its processes have made or brought here. See JobNotices.
+  bool closing = false;    // Somebody is waiting for it to end.
 
   std::size_t members() const { return residents.size() + zombies; }
 };

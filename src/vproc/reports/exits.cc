@@ -208,6 +208,7 @@ void Exits::send(std::span<Unsent> siblings) {
   }
   exited.output = debts_.copy(*deepest_in_debt);
   const Unsent& last = siblings.back();
+  exited.notices = job_notices_.unstored(last.process->pv.job);
   const auto acknowledged = [this, tokens](const request::Answer& answer, NodeId parent_node) {
     on_acknowledged(tokens, answer.error ? no_node : parent_node);
   };

@@ -1,5 +1,7 @@
 #include "vproc/routing/courier.h"
 
+#include <absl/container/btree_set.h>
+
 #include "base/invariant.h"
 
 namespace vproc {
@@ -95,6 +97,14 @@ void Courier::send(Pid target, request::Any request, Done done, NodeId hint, Bea
   } else {
     locate(token, errand);
   }
+}
+
+std::vector<NodeId> Courier::awaited_for(Pid target) const {
+  absl::btree_set<NodeId> nodes;
+  for (const auto& [token, errand] : errands_) {
+    if (errand.target.number == target.number) nodes.insert(errand.asked.begin(), errand.asked.end());
+  }
+  return {nodes.begin(), nodes.end()};
 }
 
 NodeId Courier::hint_for(Pid target) const {

@@ -43,6 +43,8 @@ class Courier {
   // "Not here", or with no hint also "not now". The asker tries again.
   void bounce(ReturnAddress to, NodeId hint = no_node);
 
+  // The nodes that have been asked about that process, and have not replied.
+  std::vector<NodeId> awaited_for(Pid target) const;
   NodeId hint_for(Pid target) const;
   void remember(Pid process, NodeId node);
   void on_found(const std::vector<Scope>& scopes, NodeId node);

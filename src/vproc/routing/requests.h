@@ -3,6 +3,7 @@
 
 #include <variant>
 
+#include "vproc/notice.h"
 #include "vproc/process/pvproc.h"
 
 namespace vproc::request {
@@ -28,6 +29,7 @@ struct Report {
 struct Exited {
   std::vector<Report> reports;
   std::string output;  // From Backlogs::copy: what they wrote last, if it is not yet safe.
+  Notices notices;     // From JobNotices::unstored.
 };
 
 struct Signal {

@@ -17,12 +17,14 @@ std::uint64_t mix(std::uint64_t x) {
 
 }  // namespace
 
-Tracker::Tracker(const Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials)
+Tracker::Tracker(const Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials,
+                 std::uint64_t serial_offset)
     : roster_(roster),
       barrier_(barrier),
       serials_(serials),
       // Each incarnation starts elsewhere, so that a PID that a user remembers is not soon someone else's.
-      next_serial_(static_cast<std::uint32_t>(mix(roster.self().since) % serials)) {
+      // Views are numbered alike in every cluster, so the offset must do that for a cluster's successor.
+      next_serial_(static_cast<std::uint32_t>((mix(roster.self().since) + serial_offset) % serials)) {
   post.on<ClaimChange>([this](Incarnation from, const ClaimChange& change) {
     const NodeId origin = change.claim.id.origin();
     if (tracker_of(origin) != roster_.here() || change.view < term_of(origin)) {

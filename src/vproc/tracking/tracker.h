@@ -19,7 +19,8 @@ namespace vproc {
 
 class Tracker {
  public:
-  Tracker(const Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials);
+  Tracker(const Roster& roster, Post& post, Barrier& barrier, std::uint32_t serials,
+          std::uint64_t serial_offset);
 
   // The origin itself while it is up, and otherwise a surrogate.
   NodeId tracker_of(NodeId origin) const;

@@ -134,8 +134,7 @@ void ActiveWaves::signal_members(Active& active, Presence& presence) {
   const SignalInfo& info = wave.signal()->info;
   const bool have_had_it = presence.marks.covers(wave.id, wave.signal()->begun_in);
   presence.marks.add(wave.id);
-  if (info.signal == SIGKILL && wave.scope.kind == Scope::Kind::job && owns_job(info, presence))
-    kept_jobs_.on_job_killed(presence.job->id);
+  note_job_killed(wave, presence);
   // A full queue may refuse only where the sender will hear of it: on a node that is in the node set and has
   // yet to answer. A member that the wave meets anywhere else takes one signal too many.
   const bool will_be_visited = claims_.is_confirmed(wave.scope.id.origin(), presence.claim_sequence);
@@ -144,6 +143,15 @@ void ActiveWaves::signal_members(Active& active, Presence& presence) {
     const bool permitted = note_member(active, member->takes(info));
     if (permitted && !have_had_it) signal(active, *member, will_be_visited);
   }
+  // The mark keeps a repeat from the member that refused too, so it must say so wherever it goes.
+  if (active.findings.outcome.full) presence.marks.note_refusal(wave.id);
+  active.findings.outcome.full |= presence.marks.was_refused(wave.id);
+}
+
+void ActiveWaves::note_job_killed(const Wave& wave, const Presence& presence) {
+  const SignalInfo& info = wave.signal()->info;
+  if (info.signal == SIGKILL && wave.scope.kind == Scope::Kind::job && owns_job(info, presence))
+    kept_jobs_.on_job_killed(presence.job->id);
 }
 
 void ActiveWaves::signal(Active& active, Resident& member, bool may_refuse) {
@@ -258,6 +266,8 @@ void ActiveWaves::on_arrival(Resident& process, const std::function<const Marks&
           is_marked(wave),
           "{} has not been marked with an active wave, which its members would get again after a move",
           wave.scope.id.number);
+      note_job_killed(wave, *process.presence[Resident::in_job]);
+      active.findings.outcome.full |= had(wave.scope).was_refused(wave.id);
       if (had(wave.scope).covers(wave.id, wave.signal()->begun_in)) continue;
       RARE("wave reaches a member on arrival");
       signal(active, process, false);

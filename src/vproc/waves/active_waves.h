@@ -124,6 +124,7 @@ class ActiveWaves {
   void tell(NodeId peer, Bearing bearing);
   void let_cross_jobs(Active& active);
   void forget(RequestId id);
+  void note_job_killed(const Wave& wave, const Presence& presence);
   void age_marks();
 
   const Roster& roster_;

@@ -344,7 +344,15 @@ void WaveSender::finish(Key key) {
 void WaveSender::on_view() {
   for (auto& [key, sending] : sendings_) {
     RARE("wave restarts in a new view");
-    if (sending.gaps.empty()) restart(key, sending);
+    if (sending.gaps.empty()) {
+      restart(key, sending);
+      continue;
+    }
+    // The new view has ended a glance, and with it the count of the nodes that had not answered.
+    sending.wave.id = fresh_id();
+    sending.wave.view = roster_.view().number;
+    sending.findings = {};
+    glance(key, sending);
   }
 }
 
