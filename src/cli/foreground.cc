@@ -1,6 +1,7 @@
 #include "cli/foreground.h"
 
 #include <fmt/core.h>
+#include <poll.h>
 
 #include <cstring>
 #include <thread>
@@ -10,6 +11,7 @@
 #include "cli/report.h"
 #include "cli/table.h"
 #include "client/signals.h"
+#include "files/descriptor.h"
 
 namespace vproc::cli {
 namespace {
@@ -21,6 +23,12 @@ constexpr client::ClientOptions steadfast{.persistence = 30s, .outwait_stalls = 
 constexpr Duration refusal_pause = 200ms;
 constexpr int prompt_refusals = 3, max_refusals = 50;
 constexpr Duration shell_linger = 300ms;
+constexpr Duration reader_patience = 2s;  // For the last output of a job that was interrupted.
+
+bool has_room(int fd) {
+  pollfd output{fd, POLLOUT};
+  return ::poll(&output, 1, 1000) > 0;
+}
 
 // Here a file that cannot be written can be explained, and no job is started in vain.
 net::Outcome<> prepare_output(const client::StartJob& request) {
@@ -63,12 +71,15 @@ int Foreground::run_to_end() {
       cluster_.wait();
     }
   }
+  await_output_file();
   return finish();
 }
 
 bool Foreground::should_run_again() const {
   return may_run_again_ && has_lost_first_process_ && !was_interrupted_;
 }
+
+bool Foreground::can_give_input_again() const { return devices_.is_input_a_file() || !streams_.has_taken_input(); }
 
 // Each attempt has a connection of its own, so that nothing of the last one's can call into it.
 int Foreground::start(client::StartJob request, Keys keys) {
@@ -83,6 +94,12 @@ int Foreground::start(client::StartJob request, Keys keys) {
     self.send_start();
     const int status = self.run_to_end();
     if (!self.should_run_again() || status != Status::node_failure().shell_code()) return status;
+    if (!self.can_give_input_again()) {
+      warn("the job is not run again, since it has read input that cannot be given to it a second time");
+      return status;
+    }
+    if (self.streams_.lost_output() != 0) return status;
+    self.devices_.rewind();
     --request.retries;
     ++request.attempt;
     warn(fmt::format("running the job again (attempt {})", request.attempt));
@@ -135,25 +152,33 @@ void Foreground::on_attached(const client::Attached& attached) {
 }
 
 void Foreground::follow_output() {
-  copy_output(OutputFile::Pace::without_waiting);
+  copy_output();
   if (output_file_) after(OutputFile::poll_period, [this] { follow_output(); });
 }
 
-void Foreground::copy_output(OutputFile::Pace pace) {
+void Foreground::copy_output() {
   if (!output_file_) return;
-  const auto copied = output_file_->copy(pace);
+  const auto copied = output_file_->copy(OutputFile::Pace::without_waiting);
   if (copied) return;
-  warn(copied.error());
+  notices_.add({copied.error()});
   output_file_.reset();
+}
+
+void Foreground::await_output_file() {
+  for (copy_output(); output_file_ && output_file_->is_ahead() && !drop_output_; copy_output()) {
+    const auto watching = files::watch(cluster_.loop(), STDOUT_FILENO, Direction::out, [] {});
+    cluster_.wait();
+  }
 }
 
 void Foreground::on_answer(const Answer<Status>& answer) {
   if (status_) return;
   if (!answer) return on_failure(answer.error());
   has_lost_first_process_ = answer->kind == Status::Kind::node_failure;
-  if (has_lost_first_process_) notices_.add({std::string(first_process_lost)});
+  if (has_lost_first_process_) notices_.add({.text = std::string(first_process_lost), .forbids_success = false});
   status_ = answer->shell_code();
   relay_.on_job_ended();
+  if (was_interrupted_) after(reader_patience, [this] { drop_output_ = true; });
 }
 
 void Foreground::on_failure(const client::Failure& failure) {
@@ -287,13 +312,13 @@ void Foreground::settle_doubts() {
 }
 
 int Foreground::finish() {
-  if (!drop_output_) copy_output(OutputFile::Pace::whole);
-  if (const int lost = streams_.lost_output(); lost != 0) {
-    notices_.add({.text = fmt::format("some of the job's output was lost: {}", std::strerror(lost)),
-                  .forbids_success = true});
-  }
+  const bool has_dropped = !streams_.is_flushed() || (output_file_ && output_file_->is_ahead());
+  if (has_dropped) notices_.add({"some of the job's output was lost, as vp was ended before it had been read"});
+  int lost = streams_.lost_output();
+  if (const auto flushed = has_dropped ? OrErrno<void>() : devices_.flush(); !flushed) lost = flushed.error();
+  if (lost != 0) notices_.add({fmt::format("some of the job's output was lost: {}", std::strerror(lost))});
   settle_doubts();
-  report(notices_);
+  if (!drop_output_ || has_room(STDERR_FILENO)) report(notices_);  // It may be the pipe that nobody reads.
   return notices_.exit_code(*status_);
 }
 

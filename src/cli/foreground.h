@@ -30,6 +30,7 @@ class Foreground {
 
   int run_to_end();
   bool should_run_again() const;
+  bool can_give_input_again() const;
   void send_start();
   void send_attach();
   void on_event(const client::JobEvent& event);
@@ -37,7 +38,8 @@ class Foreground {
   void on_answer(const client::Answer<Status>& answer);
   void on_failure(const client::Failure& failure);
   void follow_output();
-  void copy_output(OutputFile::Pace pace);
+  void copy_output();
+  void await_output_file();
   void change_node(std::function<void()> then);
   void take(const Notices& notices);
   bool is_handing_over() const;

@@ -46,6 +46,7 @@ net::Outcome<std::string> OutputFile::tail(std::size_t bytes) const {
 
 // The file is opened anew each time, since NFS shows what other machines wrote only to a later open.
 net::Outcome<> OutputFile::copy(Pace pace) {
+  is_ahead_ = false;
   const std::string name = printable(path_);
   const net::Fd file(::open(path_.c_str(), O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
   if (!file && errno == ENOENT) return {};
@@ -62,12 +63,13 @@ net::Outcome<> OutputFile::copy(Pace pace) {
   while (offset_ < status.st_size && has_room(pace == Pace::whole ? -1 : 0)) {
     const ssize_t count = ::pread(file.get(), buffer.data(), piece, offset_);
     if (count < 0) return net::system_failure("cannot read " + name);
-    if (count == 0) break;
+    if (count == 0) return {};
     const ssize_t written = ::write(STDOUT_FILENO, buffer.data(), static_cast<std::size_t>(count));
-    if (written < 0 && errno == EPIPE) break;
+    if (written < 0 && errno == EPIPE) return {};
     if (written < 0 && errno != EAGAIN) return net::system_failure("cannot write the job's output");
     offset_ += std::max<ssize_t>(written, 0);
   }
+  is_ahead_ = offset_ < status.st_size;
   return {};
 }
 

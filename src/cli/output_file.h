@@ -24,11 +24,12 @@ class OutputFile {
   net::Outcome<> copy(Pace pace);
   net::Outcome<std::string> tail(std::size_t bytes) const;  // Its last bytes.
   bool was_found() const { return was_found_; }
+  bool is_ahead() const { return is_ahead_; }  // The last copy left some of it, for want of room.
 
  private:
   std::string path_;
   std::int64_t offset_ = 0;
-  bool was_found_ = false;
+  bool was_found_ = false, is_ahead_ = false;
 };
 
 }  // namespace vproc::cli

@@ -19,8 +19,6 @@ namespace vproc::files {
 namespace {
 
 constexpr std::size_t likely_line = 512;
-// A pipe that carries bulk data is enlarged, or each call would move only a little.
-constexpr int usual_pipe = 64 << 10, bulk_pipe = 512 << 10;
 
 // Waits on `waitable`, which it returns as the owner of the wait.
 template <class Waitable, class... How>
@@ -72,9 +70,6 @@ OrErrno<void> Descriptor::flush() const {
 
 ssize_t Descriptor::transfer(Direction direction, char* bytes, std::size_t size) {
   const bool in = direction == Direction::in;
-  if (S_ISFIFO(type_) && size > usual_pipe && !std::exchange(is_enlarged_, true) &&
-      fcntl(fd_, F_GETPIPE_SZ) == usual_pipe)
-    fcntl(fd_, F_SETPIPE_SZ, bulk_pipe);
   if (!is_storage() && has_nowait_) {
     const iovec span{bytes, size};
     const ssize_t count = (in ? preadv2 : pwritev2)(fd_, &span, 1, -1, RWF_NOWAIT);

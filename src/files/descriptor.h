@@ -53,7 +53,6 @@ class Descriptor {
   std::uint32_t type_ = 0;
   bool nonblocking_is_ours_ = false;
   std::optional<bool> may_be_remote_;
-  bool is_enlarged_ = false;
   bool has_nowait_ = true;  // Whether the kernel takes RWF_NOWAIT for it, as far as we know.
 };
 

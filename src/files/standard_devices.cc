@@ -2,23 +2,61 @@
 
 #include <fcntl.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <termios.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <boost/asio/steady_timer.hpp>
+#include <csignal>
+#include <future>
+#include <thread>
 
-#include "files/descriptor.h"
+#include "files/operations.h"
 
 namespace vproc {
 
 using namespace files;
 
+namespace {
+
+constexpr Duration file_patience = 20ms;  // For which a call on a file server may keep us from signals.
+
+// If there is no thread to be had, the work is done at once.
+std::future<OrErrno<std::string>> start_apart(std::function<OrErrno<std::string>()> work) {
+  const auto task = std::make_shared<std::packaged_task<OrErrno<std::string>()>>(std::move(work));
+  auto result = task->get_future();
+  sigset_t all, before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_SETMASK, &all, &before);
+  try {
+    std::thread([task] { (*task)(); }).detach();
+  } catch (const std::system_error&) {
+    (*task)();
+  }
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return result;
+}
+
+}  // namespace
+
 struct StandardDevices::State {
   struct Device {
-    explicit Device(int fd) : descriptor(fd), is_terminal(isatty(fd) != 0) {}
-    Descriptor descriptor;
-    bool is_terminal;
+    explicit Device(int fd)
+        : shared(std::make_shared<Descriptor>(fd)), descriptor(*shared), is_terminal(isatty(fd) != 0),
+          may_stall(descriptor.may_be_remote()), start(S_ISREG(descriptor.type()) ? lseek(fd, 0, SEEK_CUR) : -1) {
+      struct stat status {};
+      if (fstat(fd, &status) == 0) identity = {status.st_dev, status.st_ino};
+    }
+    std::shared_ptr<Descriptor> shared;  // With a thread that may outlast us.
+    Descriptor& descriptor;
+    bool is_terminal, may_stall;
+    off_t start;  // Its first offset, or -1 if it has none.
+    off_t written = 0;
+    std::pair<dev_t, ino_t> identity;
     std::array<std::shared_ptr<void>, 2> watches;  // By Direction.
+    std::string question;  // What `answer` is to.
+    std::future<OrErrno<std::string>> answer;
   };
 
   State(boost::asio::io_context& io, std::function<void()> ready) : loop(io), on_ready(std::move(ready)) {}
@@ -57,6 +95,37 @@ struct StandardDevices::State {
     return result;
   }
 
+  // Makes a call on a regular file. One that takes long gives EAGAIN and goes on, and its result is for the
+  // next call with the same `question`.
+  OrErrno<std::string> ask(Device& file, const std::string& question, FileOperation operation) {
+    if (!file.may_stall) return perform(operation, file.descriptor);
+    const auto is_over = [&file](Duration patience) { return file.answer.wait_for(patience) == std::future_status::ready; };
+    if (!file.answer.valid() || (file.question != question && is_over(0s))) {
+      file.question = question;
+      file.answer = start_apart([operation = std::move(operation), held = file.shared] { return perform(operation, *held); });
+      std::ignore = is_over(file_patience);
+    }
+    if (file.question == question && is_over(0s)) return file.answer.get();
+    const auto timer = std::make_shared<boost::asio::steady_timer>(loop, file_patience);
+    timer->async_wait([this, weak = std::weak_ptr(timer)](const auto&) {
+      if (!weak.expired()) on_ready();
+    });
+    file.watches.front() = timer;
+    return tl::unexpected(EAGAIN);
+  }
+
+  OrErrno<std::string> look(const FileCall& call) {
+    const auto seen = ask(device(Channel::input), encode(call), Apply{call});
+    return seen.map([](const std::string& bytes) { return decode<std::string>(bytes).value_or(""); });
+  }
+
+  // It leaves the offset, so that a read whose caller has gone takes nothing.
+  OrErrno<std::string> look_ahead(std::size_t limit) {
+    const off_t offset = lseek(device(Channel::input).descriptor.fd(), 0, SEEK_CUR);
+    if (offset < 0) return last_error();
+    return look({FileCall::Kind::read, static_cast<std::uint64_t>(offset), limit});
+  }
+
   boost::asio::io_context& loop;
   std::function<void()> on_ready;
   std::array<std::optional<Device>, 4> devices;  // By Channel, each opened when first used.
@@ -70,24 +139,77 @@ StandardDevices::~StandardDevices() { restore_terminal(); }
 
 OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, Until until) {
   auto& device = state_->device(channel);
+  if (channel == Channel::input && device.may_stall && is_input_a_file()) {
+    auto data = state_->look_ahead(limit);
+    if (!data) return data;
+    if (until == Until::newline) data->resize(std::min(data->size() - 1, data->find('\n')) + 1);
+    return seek(std::ssize(*data), SEEK_CUR).map([&](std::uint64_t) { return std::move(*data); });
+  }
   // With VMIN at 0, an empty terminal would read as the end of the file.
   if (device.is_terminal && !probe(channel)) return tl::unexpected(EAGAIN);
   return state_->watch_if_blocked(device, Direction::in, device.descriptor.read(limit, until));
 }
 
 std::string StandardDevices::peek(std::size_t limit) {
+  if (is_input_a_file()) return state_->look_ahead(limit).value_or("");
   return state_->device(Channel::input).descriptor.peek(limit);
 }
 
 OrErrno<bool> StandardDevices::probe(Channel channel) {
   auto& device = state_->device(channel);
+  if (S_ISREG(device.descriptor.type())) return false;
   return state_->watch_if_blocked(device, Direction::in, device.descriptor.probe(Direction::in));
 }
 
 OrErrno<std::size_t> StandardDevices::write(Channel channel, std::string_view data) {
   auto& device = state_->device(channel);
-  return state_->watch_if_blocked(device, Direction::out, device.descriptor.write(data));
+  if (!S_ISREG(device.descriptor.type()))
+    return state_->watch_if_blocked(device, Direction::out, device.descriptor.write(data));
+  // After EAGAIN our caller offers the same bytes again, perhaps with more behind them.
+  const auto count = state_->ask(device, "write", Write{std::string(data)}).map([](const std::string& bytes) {
+    return decode<std::size_t>(bytes).value_or(0);
+  });
+  device.written += static_cast<off_t>(count.value_or(0));
+  return count;
 }
+
+OrErrno<void> StandardDevices::flush() {
+  for (const Channel channel : {Channel::output, Channel::error}) {
+    Descriptor& output = state_->device(channel).descriptor;
+    const OrErrno<void> flushed = output.may_be_remote() ? output.flush() : OrErrno<void>();
+    if (!flushed) return flushed;
+  }
+  return {};
+}
+
+void StandardDevices::rewind() {
+  if (is_input_a_file()) std::ignore = seek(state_->device(Channel::input).start, SEEK_SET);
+  const auto& output = state_->device(Channel::output);
+  const int fd = output.descriptor.fd();
+  const off_t end = output.start + output.written;
+  struct stat status {};
+  if (output.start < 0 || (fcntl(fd, F_GETFL) & O_APPEND) != 0 || lead_to_one_place(Channel::output, Channel::error)) return;
+  if (fstat(fd, &status) != 0 || status.st_size != end || lseek(fd, 0, SEEK_CUR) != end) return;
+  if (ftruncate(fd, output.start) == 0) lseek(fd, output.start, SEEK_SET);
+}
+
+bool StandardDevices::is_input_a_file() const { return state_->device(Channel::input).start >= 0; }
+
+OrErrno<std::uint64_t> StandardDevices::seek(std::int64_t offset, int whence) {
+  return Seek{offset, whence}.perform(state_->device(Channel::input).descriptor);
+}
+
+OrErrno<std::string> StandardDevices::look(const FileCall& call) { return state_->look(call); }
+
+bool StandardDevices::is_pipe(Channel channel) const { return S_ISFIFO(state_->device(channel).descriptor.type()); }
+
+bool StandardDevices::lead_to_one_place(Channel first, Channel second) const {
+  const auto& one = state_->device(first);
+  const auto& other = state_->device(second);
+  return one.identity == other.identity || (one.is_terminal && other.is_terminal);
+}
+
+Instant StandardDevices::now() const { return Instant(std::chrono::steady_clock::now().time_since_epoch()); }
 
 bool StandardDevices::is_terminal(Channel channel) const { return state_->device(channel).is_terminal; }
 

@@ -21,11 +21,22 @@ class StandardDevices : public ClientDevices {
   void restore_terminal();
   // After being continued: gives the terminal the job's modes again.
   void resume_terminal();
+  // Gives the error that closing the outputs would give, as when a file server is full. It may block.
+  OrErrno<void> flush();
+  // For a job that is to run again. Puts a standard input that is a file back to where it was at first, and
+  // takes our output out of a file that has had nothing else since.
+  void rewind();
 
   OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) override;
   std::string peek(std::size_t limit) override;
   OrErrno<bool> probe(Channel channel) override;
   OrErrno<std::size_t> write(Channel channel, std::string_view data) override;
+  bool is_input_a_file() const override;
+  OrErrno<std::uint64_t> seek(std::int64_t offset, int whence) override;
+  OrErrno<std::string> look(const FileCall& call) override;
+  bool is_pipe(Channel channel) const override;
+  bool lead_to_one_place(Channel first, Channel second) const override;
+  Instant now() const override;
   bool is_terminal(Channel channel) const override;
   TerminalModes modes() override;
   void set_modes(const TerminalModes& modes, bool discard_input) override;

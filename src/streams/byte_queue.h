@@ -1,8 +1,15 @@
 // Bytes that have been written and not yet read.
+//
+// They are in *pieces*, each of which is one push, or several of up to PIPE_BUF bytes in all. Whoever passes
+// them on to a pipe's reader ends where a piece ends, so that no small write is torn.
 #pragma once
 
+#include <algorithm>
+#include <climits>
+#include <numeric>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/wire.h"
 #include "streams/file_system.h"
@@ -15,14 +22,44 @@ class ByteQueue {
   std::size_t size() const { return bytes_.size() - head_; }
   bool empty() const { return size() == 0; }
 
-  void push(std::string_view data) { bytes_.append(data); }
+  void push(std::string_view data) {
+    const std::size_t last_piece = starts_.empty() ? head_ : std::max(head_, starts_.back());
+    if (!data.empty() && last_piece < bytes_.size() && bytes_.size() - last_piece + data.size() > PIPE_BUF)
+      starts_.push_back(bytes_.size());
+    bytes_.append(data);
+  }
 
-  void push_front(std::string_view data) { bytes_.insert(head_, data); }
+  void push_front(std::string_view data) {
+    bytes_.insert(head_, data);
+    for (std::size_t& start : starts_) {
+      if (start > head_) start += data.size();
+    }
+  }
+
+  // The sizes of the first pieces, up to `limit` bytes in all. Only the first is cut, if it is longer.
+  std::vector<std::uint32_t> pieces(std::size_t limit) const {
+    std::vector<std::uint32_t> sizes;
+    auto next = std::ranges::upper_bound(starts_, head_);
+    for (std::size_t start = head_; start < bytes_.size();) {
+      const std::size_t end = next == starts_.end() ? bytes_.size() : *next++;
+      if (end - head_ > limit && sizes.empty()) sizes.push_back(static_cast<std::uint32_t>(limit));
+      if (end - head_ > limit) break;
+      sizes.push_back(static_cast<std::uint32_t>(end - std::exchange(start, end)));
+    }
+    return sizes;
+  }
+  std::size_t size_of_pieces(std::size_t limit) const {
+    const std::vector<std::uint32_t> sizes = pieces(limit);
+    return std::accumulate(sizes.begin(), sizes.end(), std::size_t{0});
+  }
 
   void drop(std::size_t count) {
     head_ += count;
     if (head_ < size()) return;  // Moving the rest only now keeps the cost constant for each byte.
     bytes_.erase(0, head_);
+    starts_.erase(starts_.begin(), std::ranges::upper_bound(starts_, head_));
+    for (std::size_t& start : starts_) start -= head_;
+    if (starts_.empty()) starts_.shrink_to_fit();
     head_ = 0;
     // An idle pipe should cost nothing, and the end of a long here-document no more than its length.
     if (bytes_.empty() || bytes_.capacity() > 4 * bytes_.size() + (256 << 10)) bytes_.shrink_to_fit();
@@ -38,15 +75,22 @@ class ByteQueue {
     return data;
   }
 
-  void write(Writer& out) const { out(view()); }
+  void write(Writer& out) const { out(view(), pieces(size())); }
   void read(Reader& in) {
-    in(bytes_);
-    head_ = 0;
+    *this = {};
+    const auto all = in.take<std::string>();
+    std::string_view rest = all;
+    for (const std::uint32_t piece : in.take<std::vector<std::uint32_t>>()) {
+      push(rest.substr(0, piece));
+      rest.remove_prefix(std::min<std::size_t>(piece, rest.size()));
+    }
+    push(rest);
   }
 
  private:
   std::string bytes_;
   std::size_t head_ = 0;
+  std::vector<std::size_t> starts_;  // Of each piece but the first, in `bytes_`.
 };
 
 }  // namespace vproc::streams

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <termios.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <deque>
@@ -31,14 +32,14 @@ class ClientStreams::Home {
     }
     send_frame();  // Before the devices are written, so that the processes go on meanwhile.
     flush();
-    if (was_full_ && has_room()) wake_all();
+    if (has_made_room()) wake_all();
     send_frame();
     return in.ok();
   }
 
   void on_ready() {
     flush();
-    if (was_empty_ || (was_full_ && has_room())) wake_all();
+    if (was_empty_ || has_made_room()) wake_all();
     send_frame();
   }
 
@@ -49,6 +50,8 @@ class ClientStreams::Home {
   static constexpr std::size_t capacity = 128 << 10;
   static constexpr std::size_t bulk_capacity = 2 << 20;
   static constexpr std::size_t all_credit = 4 << 20;
+  // Less than a gateway waits before it lets the processes that are waiting for us end.
+  static constexpr Duration least_freshness = 200ms;
 
   struct Input {
     ByteQueue bytes;
@@ -58,6 +61,17 @@ class ClientStreams::Home {
     Channel channel;
     ByteQueue bytes;
   };
+  // A file, pipe or terminal. The channels that lead to it keep their order, and hold up no others.
+  struct Place {
+    std::deque<Output> output;
+    std::size_t queued = 0;
+    bool was_full = false;  // A writer has been told to wait.
+  };
+  // A node's requests that follow our answer to this one were made after that time.
+  struct Probe {
+    Token token = 0;
+    Instant answered;
+  };
   // Invariant: an answer is kept until its node says that it will not ask again. A node repeats whatever
   // was unanswered when a gateway was lost, and cannot know which of those we had done.
   struct Asker {
@@ -65,6 +79,9 @@ class ClientStreams::Home {
     absl::btree_map<Token, Answer> answers;
     std::uint64_t delivered = 0;  // How far it has sent us its backlog, with no gap.
     Token last_deferred = 0;      // Of the calls made there, by whichever node they came.
+    std::optional<Probe> probe;
+    Duration freshness = least_freshness;
+    bool was_fresh = true;  // A read has come in time since the probe.
   };
 
   void serve(Incarnation from, ClientRequest& request) {
@@ -85,7 +102,7 @@ class ClientStreams::Home {
 
     const Answer* earlier = recall(request.repeats.value_or(RequestName{from, request.token}));
     const bool fresh = earlier == nullptr;
-    Answer given = fresh ? perform(request) : *earlier;
+    Answer given = !fresh ? *earlier : is_stale(asker, request) ? Answer{.error = ask_again} : perform(request);
     if (request.repeats) given.loan.clear();  // A loan is the node's that asked first.
     if (fresh && !request.repeats) lend(from, request, given);
     if (std::holds_alternative<Write>(request.operation)) given.credit = credit();
@@ -100,6 +117,24 @@ class ClientStreams::Home {
     } else {
       tell(from, std::nullopt);  // The word to try again may have been lost too.
     }
+  }
+
+  // A read may have waited for us, or for our link, for so long that its process has been let end. It must
+  // not take the next reader's input. So it is served only if its node has lately heard from us.
+  bool is_stale(Asker& asker, const ClientRequest& request) const {
+    const Instant now = devices_.now();
+    if (now == Instant{} || !std::holds_alternative<Read>(request.operation)) return false;
+    const bool follows_probe = asker.probe && request.token - request.age > asker.probe->token;
+    const bool is_recent = asker.probe && now - asker.probe->answered <= asker.freshness;
+    if (follows_probe && is_recent) {
+      asker.was_fresh = true;
+      return false;
+    }
+    if (asker.probe && !follows_probe) return true;
+    // A link may be so slow that no answer to a probe would ever be in time.
+    asker.freshness = std::exchange(asker.was_fresh, false) ? least_freshness : 2 * asker.freshness;
+    asker.probe = {request.token, now};
+    return true;
   }
 
   // Output is taken whether or not there is room, so a slow reader holds up no exit. It only ends the credit.
@@ -119,12 +154,16 @@ class ClientStreams::Home {
   }
 
   Credit credit() {
-    if (queued_ >= capacity && !was_full_) flush();
+    std::size_t queued = 0;
+    for (Place& place : places_) {
+      if (place.queued >= capacity && !place.was_full) flush(place);
+      queued = std::max(queued, place.queued);
+    }
     const bool has_failed = std::ranges::any_of(errors_, [](int error) { return error != 0; });
     if (has_failed) return {.is_closed = true};
     const auto bulk =
-        static_cast<std::uint32_t>((bulk_capacity - std::min(queued_, bulk_capacity)) / askers_.size());
-    if (queued_ >= capacity) return {.bulk_bytes = bulk};
+        static_cast<std::uint32_t>((bulk_capacity - std::min(queued, bulk_capacity)) / askers_.size());
+    if (queued >= capacity) return {.bulk_bytes = bulk};
     const std::size_t share =
         std::clamp<std::size_t>(all_credit / askers_.size(), standing_credit, chunk_size);
     return {static_cast<std::uint32_t>(share), foreground_ && (devices_.modes().local & TOSTOP) == 0, false,
@@ -148,6 +187,10 @@ class ClientStreams::Home {
   void consume(std::size_t count) {
     count = std::min(count, lent_);
     lent_ -= count;
+    if (devices_.is_input_a_file()) {
+      std::ignore = devices_.seek(static_cast<std::int64_t>(count), SEEK_CUR);  // It has been read so far.
+      return;
+    }
     while (count > 0) {
       const auto gone = devices_.read(Channel::input, count, Until::any);
       if (!gone || gone->empty()) return;  // Another program has read it.
@@ -170,8 +213,9 @@ class ClientStreams::Home {
 
   Answer perform(ClientRequest& request) {
     const Channel channel = request.channel;
+    const bool is_file = channel == Channel::input && devices_.is_input_a_file();
     if (is_barred(request)) return {.background = true};
-    if (borrower_ && channel == Channel::input && !std::holds_alternative<Seek>(request.operation)) {
+    if (borrower_ && channel == Channel::input && (is_file || !std::holds_alternative<Seek>(request.operation))) {
       is_input_contended_ = true;
       return {.error = EAGAIN, .borrower = borrower_};
     }
@@ -181,9 +225,11 @@ class ClientStreams::Home {
                    [&](const Await& op) {
                      return op.direction == Direction::in ? await_input(channel) : await_room(channel);
                    },
-                   [&](const Seek&) { return Answer{.error = ESPIPE}; },
+                   [&](const Seek& op) {
+ if (is_file) return answer_for(devices_.seek(op.offset, op.whence));
+ return op.whence == count_of_reads ? Answer{.count = reads_} : Answer{.error = ESPIPE}; },
                    [&](const Lock&) { return Answer{.error = ENOLCK}; },
-                   [&](const FileCall&) { return Answer{.error = ESPIPE}; },
+                   [&](const FileCall& op) { return is_file ? look(op) : Answer{.error = ESPIPE}; },
                    [&](const auto& op) {
                      return devices_.is_terminal(channel) ? control(op) : Answer{.error = ENOTTY};
                    }},
@@ -212,6 +258,7 @@ class ClientStreams::Home {
   Answer read(Channel channel, const Read& op) {
     if (!devices_.is_terminal(channel)) {
       auto data = devices_.read(channel, std::min<std::size_t>(op.limit, chunk_size), op.until);
+      if (data && !data->empty()) ++reads_;
       return data ? Answer{.data = std::move(*data)} : no_input(data.error());
     }
     if (Answer ready = await_typing(channel, op.until == Until::any ? op.limit : chunk_size);
@@ -219,6 +266,13 @@ class ClientStreams::Home {
       return ready;
     typed_.is_at_end = false;
     return {.data = typed_.bytes.take(op.limit, op.until)};
+  }
+
+  Answer look(FileCall call) {
+    if (!call.only_looks()) return {.error = call.kind == FileCall::Kind::sync ? 0 : EBADF};
+    call.size = std::min<std::uint64_t>(call.size, chunk_size);
+    auto seen = devices_.look(call);
+    return seen ? Answer{.data = std::move(*seen)} : no_input(seen.error());
   }
 
   Answer await_typing(Channel channel, std::size_t limit) {
@@ -238,10 +292,11 @@ class ClientStreams::Home {
   }
 
   Answer await_room(Channel channel) {
-    if (queued_ >= capacity && !was_full_) flush();
+    Place& place = place_of(channel);
+    if (place.queued >= capacity && !place.was_full) flush(place);
     if (error_of(channel) != 0) return {.count = 1};
-    was_full_ |= queued_ >= capacity;
-    return {.error = queued_ >= capacity ? EAGAIN : 0};
+    place.was_full |= place.queued >= capacity;
+    return {.error = place.queued >= capacity ? EAGAIN : 0};
   }
 
   Answer write(Channel channel, std::string_view data) {
@@ -252,26 +307,40 @@ class ClientStreams::Home {
   }
 
   void enqueue(Channel channel, std::string_view data) {
-    if (output_.empty() || output_.back().channel != channel) output_.push_back({channel});
-    output_.back().bytes.push(data);
-    queued_ += data.size();
+    Place& place = place_of(channel);
+    if (place.output.empty() || place.output.back().channel != channel) place.output.push_back({channel});
+    place.output.back().bytes.push(data);
+    place.queued += data.size();
+  }
+
+  Place& place_of(Channel channel) {
+    int first = 0;
+    while (first < static_cast<int>(channel) && !devices_.lead_to_one_place(static_cast<Channel>(first), channel)) ++first;
+    return places_[first];
   }
 
   int& error_of(Channel channel) { return errors_[static_cast<int>(channel)]; }
-  bool has_room() const { return queued_ <= capacity / 2; }
+  bool has_made_room() const {
+    return std::ranges::any_of(places_, [](const Place& place) { return place.was_full && place.queued <= capacity / 2; });
+  }
 
-  // One queue for all the channels keeps their order when they lead to the same place.
   void flush() {
-    while (!output_.empty()) {
-      auto& [channel, bytes] = output_.front();
+    for (Place& place : places_) flush(place);
+  }
+
+  // A pipe may have other writers, and keeps together only what it is given in one small write.
+  void flush(Place& place) {
+    while (!place.output.empty()) {
+      auto& [channel, bytes] = place.output.front();
       int& error = error_of(channel);
-      const auto written = error == 0 ? devices_.write(channel, bytes.view()) : tl::unexpected(error);
+      const std::size_t size = devices_.is_pipe(channel) ? bytes.size_of_pieces(PIPE_BUF) : bytes.size();
+      const auto written = error == 0 ? devices_.write(channel, bytes.view().substr(0, size)) : tl::unexpected(error);
       if (!written && written.error() == EAGAIN) return;
       if (!written) error = written.error();
       const std::size_t gone = written.value_or(bytes.size());
-      queued_ -= gone;
+      place.queued -= gone;
       bytes.drop(gone);
-      if (bytes.empty()) output_.pop_front();
+      if (bytes.empty()) place.output.pop_front();
     }
   }
 
@@ -307,7 +376,8 @@ class ClientStreams::Home {
   static Answer control(const Deliver&) { return {}; }
 
   void wake_all() {
-    was_empty_ = was_full_ = false;
+    was_empty_ = false;
+    for (Place& place : places_) place.was_full = false;
     for (const Incarnation node : std::exchange(waiting_, {})) tell(node, std::nullopt);
   }
 
@@ -328,15 +398,15 @@ class ClientStreams::Home {
   absl::btree_map<RequestName, Answer>
       kept_;  // For good: one for each process that moved while we were silent.
   absl::btree_set<Incarnation> waiting_;
-  bool was_empty_ = false, was_full_ = false;  // Why they wait.
+  bool was_empty_ = false;  // Some of them wait for input.
 
   std::optional<Incarnation> borrower_;
   std::size_t lent_ = 0;  // What it has not said that it read.
   bool is_input_contended_ = false;
 
   Input typed_;
-  std::deque<Output> output_;
-  std::size_t queued_ = 0;
+  std::uint64_t reads_ = 0;  // That took bytes, other than from a terminal.
+  std::array<Place, 4> places_;  // Each by the first channel that leads to it.
   std::array<int, 4> errors_{};  // By channel. After one, nothing more is written there.
 
   std::optional<Pgid> foreground_;
@@ -350,13 +420,20 @@ ClientStreams::~ClientStreams() = default;
 
 ClientLayout ClientStreams::layout() const {
   const ClientDevices& devices = home_->devices_;
-  return {{devices.is_terminal(Channel::input), devices.is_terminal(Channel::output),
-           devices.is_terminal(Channel::error)}};
+  ClientLayout layout;
+  for (int fd = 0; fd < 3; ++fd) {
+    if (devices.is_terminal(static_cast<Channel>(fd))) layout.kinds[fd] = ClientLayout::Kind::terminal;
+  }
+  if (devices.is_input_a_file()) layout.kinds[0] = ClientLayout::Kind::file;
+  return layout;
 }
 
 bool ClientStreams::receive(std::string_view frame) { return home_->receive(frame); }
 void ClientStreams::on_ready() { home_->on_ready(); }
-bool ClientStreams::is_flushed() const { return home_->output_.empty(); }
+bool ClientStreams::is_flushed() const {
+  return std::ranges::all_of(home_->places_, [](const Home::Place& place) { return place.output.empty(); });
+}
+bool ClientStreams::has_taken_input() const { return home_->reads_ != 0; }
 std::optional<Pgid> ClientStreams::foreground() const { return home_->foreground_; }
 bool ClientStreams::awaits_continue() const { return home_->foreground_ && home_->awaits_continue_; }
 bool ClientStreams::is_input_awaited() const { return home_->was_empty_; }

@@ -10,6 +10,7 @@
 #include <string_view>
 
 #include "base/ids.h"
+#include "base/timers.h"
 #include "streams/file_system.h"
 #include "streams/terminal.h"
 
@@ -17,7 +18,9 @@ namespace vproc {
 
 // What a node needs to know to start a job with a client's streams.
 struct ClientLayout {
-  std::array<bool, 3> is_terminal{};  // Of stdin, stdout and stderr.
+  // Only the standard input is ever shown as a regular file.
+  enum class Kind : std::uint8_t { pipe, terminal, file };
+  std::array<Kind, 3> kinds{};  // Of stdin, stdout and stderr.
 };
 
 // Descriptors 0, 1 and 2, and the controlling terminal.
@@ -36,6 +39,15 @@ class ClientDevices {
   // What reads of the standard input would give now, taking nothing. Empty if that cannot be seen.
   virtual std::string peek(std::size_t /*limit*/) { return {}; }
   virtual OrErrno<std::size_t> write(Channel channel, std::string_view data) = 0;
+
+  // For a standard input that is a regular file. `look` makes only those calls that change nothing.
+  virtual bool is_input_a_file() const { return false; }
+  virtual OrErrno<std::uint64_t> seek(std::int64_t /*offset*/, int /*whence*/) { return tl::unexpected(ESPIPE); }
+  virtual OrErrno<std::string> look(const FileCall& /*call*/) { return tl::unexpected(ESPIPE); }
+
+  virtual bool is_pipe(Channel /*channel*/) const { return false; }
+  virtual bool lead_to_one_place(Channel /*first*/, Channel /*second*/) const { return true; }
+  virtual Instant now() const { return {}; }  // By a clock that runs on while the client is stopped.
 
   virtual bool is_terminal(Channel /*channel*/) const { return false; }
   virtual TerminalModes modes() { return {}; }
@@ -61,6 +73,7 @@ class ClientStreams {
   bool is_flushed() const;
   // The errno with which accepted output was lost, or 0. A closed pipe does not count.
   int lost_output() const;
+  bool has_taken_input() const;  // From anything but a terminal.
 
   // Empty until a process has taken charge of the terminal with tcsetpgrp, and again once the job's leader
   // has ended. While there is one, the terminal's INT, QUIT, TSTP and WINCH go to this group, not to the job.

@@ -24,6 +24,11 @@ inline constexpr int damaged_file = -2;  // The file's lock has gone with it, or
 inline constexpr int lost_answer = -3;   // The pipe had left it, but it may have served this request before.
 // For a Deliver that has reached a node ahead of the stretch before it. It is to be sent again.
 inline constexpr int out_of_turn = -4;
+// From a client that has done nothing, since the caller may have ended while the request waited.
+inline constexpr int ask_again = -5;
+
+// As the `whence` of a Seek on what is no regular file, it asks how many reads have taken bytes from it.
+inline constexpr int count_of_reads = -1;
 
 struct RequestName {
   Incarnation node;

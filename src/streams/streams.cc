@@ -137,7 +137,7 @@ Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {
 Descriptors Streams::client_descriptors(const ClientLayout& layout) {
   Descriptors descriptors;
   for (int fd = 0; fd < 3; ++fd) {
-    descriptors.set(fd, parts_->descriptions.client(static_cast<Channel>(fd), layout.is_terminal[fd]));
+    descriptors.set(fd, parts_->descriptions.client(static_cast<Channel>(fd), layout.kinds[fd]));
   }
   return descriptors;
 }

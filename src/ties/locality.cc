@@ -241,7 +241,7 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
             job, {.text = fmt::format(
                       "{} is mapped as shared memory on more than one machine, where its users will not see "
                       "each other's writes, and may damage it; `vp run --place here` keeps them together",
-                      sought.thing.name)});
+                      sought.thing.name), .forbids_success = false});
       }
       done(false);
     });
@@ -278,7 +278,7 @@ bool Locality::connect(const Vproc& process, const Thing& address, NodeId listen
 }
 
 void Locality::tell(const Vproc& process, std::string text) {
-  kernel_.add_notice(process.job().id, {.text = std::move(text)});
+  kernel_.add_notice(process.job().id, {.text = std::move(text), .forbids_success = false});
 }
 
 }  // namespace vproc::ties

@@ -44,6 +44,7 @@ class Backlogs {
   virtual Debt adopt(JobId job, std::string_view copy, Pid owner) = 0;
   // A process has moved with a copy of a debt that is not safe.
   virtual void note_move(JobId job, Debt debt, Incarnation destination) = 0;
+  virtual void note_arrival(JobId job, Debt debt) = 0;  // The same, at the destination.
 
  protected:
   ~Backlogs() = default;

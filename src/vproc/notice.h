@@ -10,8 +10,10 @@
 namespace vproc {
 
 struct Notice {
-  std::string text;              // A sentence, with no final stop.
-  bool forbids_success = false;  // A job whose first process exited with 0 is then given status 1.
+  std::string text;  // A sentence, with no final stop.
+  // A job whose first process exited with 0 is then given status 1. Only a notice that explains what the job
+  // has been told anyway, by a status or by the failure of a call, may say otherwise.
+  bool forbids_success = true;
   std::vector<NodeId> nodes;     // Those that it is about, if any.
 
   std::string describe() const;  // The text and the nodes.

@@ -87,7 +87,9 @@ void LoneNode::start(Inheritance inheritance) {
 }
 
 Descriptors LoneNode::adopt(const Inheritance& inheritance) {
-  const Descriptors terminal = streams_.client_descriptors({{true, true, true}});
+  ClientLayout layout;
+  layout.kinds.fill(ClientLayout::Kind::terminal);
+  const Descriptors terminal = streams_.client_descriptors(layout);
   Descriptors all;
   for (const auto& [fd, flags, copy] : inheritance.descriptors) {
     all.set(fd, copy < 0 ? terminal.get(fd) : streams_.adopt(inheritance.job, files_.adopt(copy), flags));

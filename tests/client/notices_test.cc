@@ -12,7 +12,7 @@ using Lines = std::vector<std::string>;
 
 TEST(Notices, AreTheSameInAnyOrderAndThoseThatForbidSuccessAreKept) {
   std::vector<Notice> given{{"zebra", true}, {"000", false, {away}}, {"000", false, {home, away}}};
-  for (int i = 1; i < 40; ++i) given.push_back({std::string(i * 20, 'x')});
+  for (int i = 1; i < 40; ++i) given.push_back({std::string(i * 20, 'x'), false});
   Notices forwards, backwards;
   for (const Notice& notice : given) forwards.add(notice);
   std::ranges::reverse(given);

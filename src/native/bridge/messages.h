@@ -365,7 +365,7 @@ struct Note {
 struct AddNotice {
   Key process = 0;
   std::string text;
-  bool forbids_success = false;
+  bool forbids_success = true;
 };
 
 // Of State::next_signal.

@@ -136,7 +136,9 @@ bridge::WhichEnded::Answer StandIn::act(const bridge::WhichEnded& question) {
 bridge::VisitHome::Answer StandIn::act(const bridge::VisitHome& visit) {
   if (visit_ != nullptr && visit_->is_under_way) return {};
   if (visit_ != nullptr && visit_->refusal) return {std::exchange(visit_, nullptr)->refusal};
-  const NodeId home = Streams::home_of_file(agent_->stream(visit.stream));
+  const Stream stream = agent_->stream(visit.stream);
+  if (stream != nullptr && stream->kind() == Description::Kind::client) return {"only vp has it open"};
+  const NodeId home = Streams::home_of_file(stream);
   if (home == no_node) return {"that node has failed"};
   if (home == self_->node()) return {"the descriptor came here only after it had started"};
   visit_ = std::make_shared<Visit>(Visit{.is_under_way = true});

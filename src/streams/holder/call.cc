@@ -27,6 +27,7 @@ void Call::accept(Answer answer, Waiters& waiters) {
   stalled.reset();
   task.repeats.reset();
   is_presumed |= answer.is_presumed;
+  if (answer.error == ask_again) return move_to(Stage::ready);
   if (answer.is_wait()) {
     waiters.add(*this);
     if (answer.background) return move_to(Stage::background);

@@ -36,8 +36,8 @@ std::optional<int> local_verdict(Call& call) {
                                  return call.result.count >= op.data.size() ? std::optional(0) : std::nullopt;
                                },
                                [&](const FileCall&) -> std::optional<int> {
-                                 return stream->kind() == Description::Kind::file ? std::nullopt
-                                                                                  : std::optional(ESPIPE);
+                                 const bool is_file = stream->kind() == Description::Kind::file || S_ISREG(Descriptions::type_of(*stream));
+ return is_file ? std::nullopt : std::optional(ESPIPE);
                                },
                                [&]<class Op>(const Op&) -> std::optional<int> {
                                  if (std::is_same_v<Op, Await> || std::is_same_v<Op, Seek> ||
@@ -252,7 +252,7 @@ bool Calls::open_without_files(Call& call, const PathOperation& open, const Vpro
       call.end(ENXIO);
       return true;
     }
-    check_opened(call, descriptions_.client(Channel::terminal, true), GetTerminal{});
+    check_opened(call, descriptions_.client(Channel::terminal, ClientLayout::Kind::terminal), GetTerminal{});
     return true;
   }
   if (open.path == "/dev/null") call.stream = descriptions_.null(open.flags);

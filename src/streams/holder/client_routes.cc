@@ -35,7 +35,6 @@ ClientRoutes::ClientRoutes(Roster& roster, Timers& timers, Post& post, const Str
   post.on<FromClient>([this](Incarnation, FromClient message) {
     const auto route = find(message.job);
     if (route == nullptr) return;
-    route->pause = {};
     if (message.reply) {
       answer(*route, message.reply->token, std::move(message.reply->answer));
     } else {
@@ -135,6 +134,7 @@ void ClientRoutes::answer(Route& route, Token token, Answer answer) {
     if (route.place) lose(route);
     return;
   }
+  route.pause = {};
   const OpenRequest request = std::move(route.requests.extract(found).mapped());
   route.to_keep.erase(request.keeps);
   if (answer.credit) keeper_->on_credit(route.job, *answer.credit);
@@ -172,7 +172,9 @@ void ClientRoutes::lose(Route& route) {
   route.place.reset();
   route.timer.set(route.pause);
   route.pause = std::clamp(route.pause * 2, first_pause, longest_pause);
-  if (route.pause == longest_pause) stall_backlog(route, next_token_, true);
+  if (route.pause != longest_pause) return;
+  stall(route, next_token_);
+  stall_backlog(route, next_token_, true);
 }
 
 void ClientRoutes::on_timer(JobId job) {

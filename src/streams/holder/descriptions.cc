@@ -83,9 +83,10 @@ Stream Descriptions::null(int flags) {
   return plain({std::nullopt, allows_reading(flags), allows_writing(flags)});
 }
 
-Stream Descriptions::client(Channel channel, bool is_terminal) {
+Stream Descriptions::client(Channel channel, ClientLayout::Kind kind) {
+  const bool is_terminal = kind == ClientLayout::Kind::terminal;
   const bool is_input = channel == Channel::input;
-  return plain({channel, is_terminal || is_input, is_terminal || !is_input, is_terminal});
+  return plain({channel, is_terminal || is_input, is_terminal || !is_input, is_terminal, is_input && kind == ClientLayout::Kind::file});
 }
 
 Stream Descriptions::plain(const Plain::Fields& fields) {
@@ -96,6 +97,7 @@ Stream Descriptions::plain(const Plain::Fields& fields) {
 
 std::uint32_t Descriptions::type_of(const Description& stream) {
   if (as_plain(stream) == nullptr) return reference_of(stream).type;
+  if (as_plain(stream)->fields.is_file) return S_IFREG;
   return stream.kind() == Description::Kind::null || stream.is_terminal() ? S_IFCHR : S_IFIFO;
 }
 

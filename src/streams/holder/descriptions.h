@@ -10,6 +10,7 @@ struct Plain final : Description {
   struct Fields {
     std::optional<Channel> channel;
     bool readable = false, writable = false, terminal = false;
+    bool is_file = false;
     auto operator<=>(const Fields&) const = default;
   };
   explicit Plain(const Fields& of)
@@ -34,7 +35,7 @@ class Descriptions {
   Stream write_end_of(JobId job, const Home& pipe);
   Stream find_file(JobId job, int descriptor, int flags);
   Stream null(int flags);
-  Stream client(Channel channel, bool is_terminal);
+  Stream client(Channel channel, ClientLayout::Kind kind);
 
   static std::uint32_t type_of(const Description& stream);
   void put_in_kernel(JobId job, const Description& stream, const MakePipe& make);

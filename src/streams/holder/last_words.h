@@ -3,6 +3,7 @@
 //
 // The move relied on the order of the client's connection, which may yet break. So when the process's new
 // node dies, its old one gives the output to every gateway before the view settles, and they send it first.
+// The new node does the same if the old one dies, since the output may include that of processes left there.
 #pragma once
 
 #include <absl/container/btree_map.h>

@@ -1,6 +1,7 @@
 #include "streams/holder/queues.h"
 
 #include <algorithm>
+#include <climits>
 
 #include "base/invariant.h"
 
@@ -99,13 +100,14 @@ Queues::Entry& Queues::append(JobId job, Queue& queue, Pid owner, Target target,
   return queue.entries.emplace_back(Entry{++last_place_, owner, std::move(call), std::move(target)});
 }
 
-// A home applies an entry in one step, so one process's reads and writes may share one in any order.
+// A home applies an entry in one step, so one process's reads and writes may share one in any order. Its
+// output is one piece of a ByteQueue.
 Queues::Entry& Queues::open_entry(JobId job, Pid owner, const Target& target,
-                                  std::optional<Channel> channel) {
+                                  std::optional<Channel> channel, std::size_t size) {
   Queue& queue = queue_for(job);
   Entry* last = queue.entries.empty() ? nullptr : &queue.entries.back();
   if (last != nullptr && last->place > queue.sealed && last->owner == owner && last->target == target &&
-      !last->call.ends_loan && last->call.output.size() < chunk_size &&
+      !last->call.ends_loan && (size == 0 || last->call.output.empty() || last->call.output.size() + size <= PIPE_BUF) &&
       (!channel || last->call.output.empty() || last->call.channel == channel))
     return *last;
   return append(job, queue, owner, target, {.name = {roster_.self(), last_place_ + 1}});
@@ -113,7 +115,7 @@ Queues::Entry& Queues::open_entry(JobId job, Pid owner, const Target& target,
 
 Debt Queues::add_output(JobId job, Pid writer, const Target& target, Channel channel,
                         std::string_view bytes) {
-  Entry& entry = open_entry(job, writer, target, channel);
+  Entry& entry = open_entry(job, writer, target, channel, bytes.size());
   entry.call.channel = channel;
   entry.call.output += bytes;
   std::size_t& unacknowledged = target != nullptr ? target->written_behind : queues_.at(job)->bytes;
@@ -348,6 +350,15 @@ void Queues::bequeath(JobId job, Pid child, Pid parent) {
   for (Entry& entry : queues_.at(job)->entries) {
     if (entry.owner == child) entry.owner = parent;
   }
+}
+
+void Queues::note_arrival(JobId job, Debt debt) {
+  if (standing(job, debt) == Standing::safe) return;
+  absl::btree_set<Incarnation> origins;
+  for (const Entry& entry : queues_.at(job)->entries) {
+    if (entry.target == nullptr && entry.call.name.node != roster_.self()) origins.insert(entry.call.name.node);
+  }
+  for (const Incarnation origin : origins) hooks_.moved(job, debt, origin);
 }
 
 std::vector<Deferred> Queues::calls_on_client(JobId job, Debt debt) {

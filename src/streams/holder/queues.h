@@ -56,6 +56,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
   std::string copy(JobId job, Debt debt) override;
   Debt adopt(JobId job, std::string_view bytes, Pid owner) override;
   void note_move(JobId job, Debt debt, Incarnation to) override { hooks_.moved(job, debt, to); }
+  void note_arrival(JobId job, Debt debt) override;
 
   std::size_t size() const { return queues_.size(); }
 
@@ -86,7 +87,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
 
   const Queue* find(JobId job) const;
   Queue& queue_for(JobId job);
-  Entry& open_entry(JobId job, Pid owner, const Target& target, std::optional<Channel> channel);
+  Entry& open_entry(JobId job, Pid owner, const Target& target, std::optional<Channel> channel, std::size_t size = 0);
   Entry& append(JobId job, Queue& queue, Pid owner, Target target, Deferred call);
   static bool is_dammed(const Queue& queue);
   void flush_soon(JobId job, Queue& queue);

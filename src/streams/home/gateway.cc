@@ -1,12 +1,14 @@
 #include "streams/home/gateway.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "streams/protocol.h"
 
 namespace vproc::streams {
 
 constexpr Duration client_patience = 250ms;
+constexpr std::size_t longest_answer = 4 * chunk_size;
 
 // Sent to ourselves, so that it is handled after all the requests that this turn has brought.
 struct Gateway::SendFrame {
@@ -44,6 +46,7 @@ class Gateway::Client final : public Attachment {
     Owed& owed = owed_[from];
     ++owed.replies;
     owed.last = Reader(request).take<Token>();
+    asked_.push_back({from, owed.last});
     if (!silence_.is_set()) silence_.set(client_patience);
     if (frames_.back().is_full()) send_frame();
   }
@@ -88,13 +91,13 @@ class Gateway::Client final : public Attachment {
   void confirm_on_detach(Incarnation gateway, Token round) { successors_[gateway] = round; }
 
   bool receive(std::string_view frame) override {
-    was_heard_ = true;
     Reader in(frame);
     while (gateway_ != nullptr && !in.rest().empty()) {
       auto item = in.take<FrameFromClient>();
       if (!in.ok()) return false;
       if (item.to == Incarnation{}) continue;  // It answers last words.
-      settle(item);
+      if (item.reply && item.reply->answer.data.size() + item.reply->answer.loan.size() > longest_answer) return false;
+      if (!settle(item)) continue;
       gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)}, Urgency::prompt,
                            Bearing::of(job_));
     }
@@ -159,13 +162,23 @@ class Gateway::Client final : public Attachment {
     }
   }
 
-  void settle(const FrameFromClient& item) {
+  // False for what nobody is waiting for. A client answers in order, so one that withholds an answer is as
+  // silent as one that says nothing.
+  bool settle(const FrameFromClient& item) {
     const auto entry = owed_.find(item.to);
-    if (entry == owed_.end()) return;
+    if (entry == owed_.end()) return false;
     Owed& owed = entry->second;
-    if (item.reply && owed.replies > 0) --owed.replies;
-    owed.wake_up = item.reply && (owed.wake_up || item.reply->answer.is_wait());
+    if (item.reply) {
+      if (asked_.empty() || asked_.front() != RequestName{item.to, item.reply->token}) return false;
+      asked_.pop_front();
+      --owed.replies;
+      owed.wake_up |= item.reply->answer.is_wait();
+      was_heard_ = true;
+    } else if (!std::exchange(owed.wake_up, false)) {
+      return false;
+    }
     if (owed.replies == 0 && !owed.wake_up) owed_.erase(entry);
+    return true;
   }
 
   Gateway* gateway_;  // Null once another client has taken its place.
@@ -177,6 +190,7 @@ class Gateway::Client final : public Attachment {
   std::vector<Frame> frames_;                       // Not yet sent.
   bool owes_last_words_ = true;
   absl::btree_map<Incarnation, Owed> owed_;
+  std::deque<RequestName> asked_;  // And not yet answered.
   Timer silence_;
   bool was_heard_ = false;  // Since that last fired.
 };

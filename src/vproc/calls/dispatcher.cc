@@ -60,7 +60,7 @@ void Dispatcher::dispatch(Pid target, const request::Any& request, ReturnAddress
     if (resident->state.has_died() && !concerns_the_dying(*resident, request)) {
       RARE("request for a dying process");
       if (signal != nullptr && signal->info.signal == SIGKILL && resident->takes(signal->info))
-        exits_.hurry(*resident);
+        exits_.on_sigkill(*resident);
       courier_.answer(back,
                       answer_for_ended(request, rows_.of(*resident), resident->user_ids(), resident->pv.sid));
     } else {

@@ -233,6 +233,7 @@ NodeSet Arrivals::origins_to_confirm(const Resident& process, NodeId source) con
 void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commit& commit) {
   debts_.adopt(process, parcel.backlog);
   job_notices_.adopt(process, parcel.notices);
+  if (process.debt != 0) debts_.backlogs().note_arrival(process.pv.job, process.debt);
   if (parcel.extras) {
     process.ensure_extras() = std::move(*parcel.extras);
     if (process.is_tenant() && hooks_.room != nullptr) hooks_.room->on_entered(process);

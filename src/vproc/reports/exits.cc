@@ -68,6 +68,13 @@ void Exits::finish(Resident& process) {
   resume(process);
 }
 
+// The process may be dying already, and waiting for a silent client or for its leftovers. SIGKILL does not.
+void Exits::on_sigkill(Resident& process) {
+  process.has_had_sigkill = true;
+  hurry(process);
+  scheduler_.wake(process);
+}
+
 void Exits::hurry(Resident& process) {
   const auto waiting = bequeathing_.find(process.pv.pid);
   if (waiting == bequeathing_.end()) return;

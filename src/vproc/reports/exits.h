@@ -43,6 +43,7 @@ class Exits {
   void finish(Resident& process);
   // Its report waits no longer for what it left to reach its parent.
   void hurry(Resident& process);
+  void on_sigkill(Resident& process);
 
   bool awaits_debt(Resident& process);  // Whether its exit must. If so, it will be woken.
 

@@ -59,12 +59,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   info.signal = static_cast<std::uint8_t>(as_delivered(target, info.signal, interrupt));
   if (info.sender != 0 && !info.child) signalled_by_process();
   if (hooks_.signalled) hooks_.signalled(target, info);
-  if (target.state.has_died() && info.signal == SIGKILL) exits_.hurry(target);
-  if (info.signal == SIGKILL) {
-    target.has_had_sigkill = true;
-    // The target may be dying already, and waiting for a silent client, which SIGKILL does not.
-    scheduler_.wake(target);
-  }
+  if (info.signal == SIGKILL) exits_.on_sigkill(target);
   if (target.state.has_died()) return;
 
   if (target.signals && default_action(info.signal) == DefaultAction::stop)

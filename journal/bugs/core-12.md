@@ -1,0 +1,6 @@
+# core-12: `kill -KILL PID` did not end a process that waited for a silent client
+
+A SIGKILL that was addressed to a dying process took another path than one to its group, and did not record that it had come. Both now go through
+`Exits::on_sigkill`.
+
+Test: the case `sigkill-ends-a-process-whose-client-is-stopped`. It cost nothing.
