@@ -79,7 +79,9 @@ bool Foreground::should_run_again() const {
   return may_run_again_ && has_lost_first_process_ && !was_interrupted_;
 }
 
-bool Foreground::can_give_input_again() const { return devices_.is_input_a_file() || !streams_.has_taken_input(); }
+bool Foreground::can_give_input_again() const {
+  return devices_.is_input_a_file() || !streams_.has_taken_input();
+}
 
 // Each attempt has a connection of its own, so that nothing of the last one's can call into it.
 int Foreground::start(client::StartJob request, Keys keys) {
@@ -175,7 +177,8 @@ void Foreground::on_answer(const Answer<Status>& answer) {
   if (status_) return;
   if (!answer) return on_failure(answer.error());
   has_lost_first_process_ = answer->kind == Status::Kind::node_failure;
-  if (has_lost_first_process_) notices_.add({.text = std::string(first_process_lost), .forbids_success = false});
+  if (has_lost_first_process_)
+    notices_.add({.text = std::string(first_process_lost), .forbids_success = false});
   status_ = answer->shell_code();
   relay_.on_job_ended();
   if (was_interrupted_) after(reader_patience, [this] { drop_output_ = true; });
@@ -313,7 +316,8 @@ void Foreground::settle_doubts() {
 
 int Foreground::finish() {
   const bool has_dropped = !streams_.is_flushed() || (output_file_ && output_file_->is_ahead());
-  if (has_dropped) notices_.add({"some of the job's output was lost, as vp was ended before it had been read"});
+  if (has_dropped)
+    notices_.add({"some of the job's output was lost, as vp was ended before it had been read"});
   int lost = streams_.lost_output();
   if (const auto flushed = has_dropped ? OrErrno<void>() : devices_.flush(); !flushed) lost = flushed.error();
   if (lost != 0) notices_.add({fmt::format("some of the job's output was lost: {}", std::strerror(lost))});

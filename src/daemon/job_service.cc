@@ -214,7 +214,8 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   auto job = create(plan->caller, request, request.launch.host != host_.name, ended.output);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({.text = fmt::format("this is attempt {}: node failure killed the first process of job {}",
-                                request.attempt, ended.id.number), .forbids_success = false});
+                                        request.attempt, ended.id.number),
+                    .forbids_success = false});
   open(*job, std::nullopt, [this, id = job->id] {
     send_off_.begin(id, [this, id](bool is_here, const std::string&) {
       if (is_here) node_.kernel().let_go(id);

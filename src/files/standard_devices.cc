@@ -43,8 +43,11 @@ std::future<OrErrno<std::string>> start_apart(std::function<OrErrno<std::string>
 struct StandardDevices::State {
   struct Device {
     explicit Device(int fd)
-        : shared(std::make_shared<Descriptor>(fd)), descriptor(*shared), is_terminal(isatty(fd) != 0),
-          may_stall(descriptor.may_be_remote()), start(S_ISREG(descriptor.type()) ? lseek(fd, 0, SEEK_CUR) : -1) {
+        : shared(std::make_shared<Descriptor>(fd)),
+          descriptor(*shared),
+          is_terminal(isatty(fd) != 0),
+          may_stall(descriptor.may_be_remote()),
+          start(S_ISREG(descriptor.type()) ? lseek(fd, 0, SEEK_CUR) : -1) {
       struct stat status {};
       if (fstat(fd, &status) == 0) identity = {status.st_dev, status.st_ino};
     }
@@ -55,7 +58,7 @@ struct StandardDevices::State {
     off_t written = 0;
     std::pair<dev_t, ino_t> identity;
     std::array<std::shared_ptr<void>, 2> watches;  // By Direction.
-    std::string question;  // What `answer` is to.
+    std::string question;                          // What `answer` is to.
     std::future<OrErrno<std::string>> answer;
   };
 
@@ -99,10 +102,13 @@ struct StandardDevices::State {
   // next call with the same `question`.
   OrErrno<std::string> ask(Device& file, const std::string& question, FileOperation operation) {
     if (!file.may_stall) return perform(operation, file.descriptor);
-    const auto is_over = [&file](Duration patience) { return file.answer.wait_for(patience) == std::future_status::ready; };
+    const auto is_over = [&file](Duration patience) {
+      return file.answer.wait_for(patience) == std::future_status::ready;
+    };
     if (!file.answer.valid() || (file.question != question && is_over(0s))) {
       file.question = question;
-      file.answer = start_apart([operation = std::move(operation), held = file.shared] { return perform(operation, *held); });
+      file.answer = start_apart(
+          [operation = std::move(operation), held = file.shared] { return perform(operation, *held); });
       std::ignore = is_over(file_patience);
     }
     if (file.question == question && is_over(0s)) return file.answer.get();
@@ -188,7 +194,9 @@ void StandardDevices::rewind() {
   const int fd = output.descriptor.fd();
   const off_t end = output.start + output.written;
   struct stat status {};
-  if (output.start < 0 || (fcntl(fd, F_GETFL) & O_APPEND) != 0 || lead_to_one_place(Channel::output, Channel::error)) return;
+  if (output.start < 0 || (fcntl(fd, F_GETFL) & O_APPEND) != 0 ||
+      lead_to_one_place(Channel::output, Channel::error))
+    return;
   if (fstat(fd, &status) != 0 || status.st_size != end || lseek(fd, 0, SEEK_CUR) != end) return;
   if (ftruncate(fd, output.start) == 0) lseek(fd, output.start, SEEK_SET);
 }
@@ -201,7 +209,9 @@ OrErrno<std::uint64_t> StandardDevices::seek(std::int64_t offset, int whence) {
 
 OrErrno<std::string> StandardDevices::look(const FileCall& call) { return state_->look(call); }
 
-bool StandardDevices::is_pipe(Channel channel) const { return S_ISFIFO(state_->device(channel).descriptor.type()); }
+bool StandardDevices::is_pipe(Channel channel) const {
+  return S_ISFIFO(state_->device(channel).descriptor.type());
+}
 
 bool StandardDevices::lead_to_one_place(Channel first, Channel second) const {
   const auto& one = state_->device(first);

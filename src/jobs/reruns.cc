@@ -62,7 +62,8 @@ bool Reruns::start(const JobRecord& ended) {
   if (successor) {
     RARE("a job is run again");
     news.successor = *successor;
-    news.notices.add({.text = fmt::format("the job was run again as job {}", successor->number), .forbids_success = false});
+    news.notices.add({.text = fmt::format("the job was run again as job {}", successor->number),
+                      .forbids_success = false});
   } else {
     news.retries = 0;
     news.notices.add({"the job cannot be run again: " + successor.error().reason});

@@ -124,7 +124,8 @@ void Census::give_up(std::uint64_t id) {
   const auto asker = query.asker.lock();
   if (asker == nullptr) return;
   if (query.ask.adjustment) return asker->send(Adjusted{query.ask.id, Outcome{-EAGAIN}});
-  node_.kernel().add_notice(query.job, {.text = "a look at /proc failed, since a node did not answer", .forbids_success = false});
+  node_.kernel().add_notice(
+      query.job, {.text = "a look at /proc failed, since a node did not answer", .forbids_success = false});
   asker->send(Told{.id = query.ask.id, .has_failed = true});
 }
 

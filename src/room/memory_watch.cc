@@ -221,7 +221,8 @@ void MemoryWatch::end(Pid program, const std::string& reason) {
   const std::string command = kernel_.pproc_of(*process).command();
   process->add_notice(
       {.text = fmt::format("{} was killed for memory: it {}", command.substr(0, command.find(' ')), reason),
-       .forbids_success = false, .nodes = {roster_.here()}});
+       .forbids_success = false,
+       .nodes = {roster_.here()}});
   process->exit(Status::out_of_memory());
 }
 

@@ -102,7 +102,9 @@ class ClientStreams::Home {
 
     const Answer* earlier = recall(request.repeats.value_or(RequestName{from, request.token}));
     const bool fresh = earlier == nullptr;
-    Answer given = !fresh ? *earlier : is_stale(asker, request) ? Answer{.error = ask_again} : perform(request);
+    Answer given = !fresh                     ? *earlier
+                   : is_stale(asker, request) ? Answer{.error = ask_again}
+                                              : perform(request);
     if (request.repeats) given.loan.clear();  // A loan is the node's that asked first.
     if (fresh && !request.repeats) lend(from, request, given);
     if (std::holds_alternative<Write>(request.operation)) given.credit = credit();
@@ -215,7 +217,8 @@ class ClientStreams::Home {
     const Channel channel = request.channel;
     const bool is_file = channel == Channel::input && devices_.is_input_a_file();
     if (is_barred(request)) return {.background = true};
-    if (borrower_ && channel == Channel::input && (is_file || !std::holds_alternative<Seek>(request.operation))) {
+    if (borrower_ && channel == Channel::input &&
+        (is_file || !std::holds_alternative<Seek>(request.operation))) {
       is_input_contended_ = true;
       return {.error = EAGAIN, .borrower = borrower_};
     }
@@ -226,8 +229,9 @@ class ClientStreams::Home {
                      return op.direction == Direction::in ? await_input(channel) : await_room(channel);
                    },
                    [&](const Seek& op) {
- if (is_file) return answer_for(devices_.seek(op.offset, op.whence));
- return op.whence == count_of_reads ? Answer{.count = reads_} : Answer{.error = ESPIPE}; },
+                     if (is_file) return answer_for(devices_.seek(op.offset, op.whence));
+                     return op.whence == count_of_reads ? Answer{.count = reads_} : Answer{.error = ESPIPE};
+                   },
                    [&](const Lock&) { return Answer{.error = ENOLCK}; },
                    [&](const FileCall& op) { return is_file ? look(op) : Answer{.error = ESPIPE}; },
                    [&](const auto& op) {
@@ -315,13 +319,16 @@ class ClientStreams::Home {
 
   Place& place_of(Channel channel) {
     int first = 0;
-    while (first < static_cast<int>(channel) && !devices_.lead_to_one_place(static_cast<Channel>(first), channel)) ++first;
+    while (first < static_cast<int>(channel) &&
+           !devices_.lead_to_one_place(static_cast<Channel>(first), channel))
+      ++first;
     return places_[first];
   }
 
   int& error_of(Channel channel) { return errors_[static_cast<int>(channel)]; }
   bool has_made_room() const {
-    return std::ranges::any_of(places_, [](const Place& place) { return place.was_full && place.queued <= capacity / 2; });
+    return std::ranges::any_of(
+        places_, [](const Place& place) { return place.was_full && place.queued <= capacity / 2; });
   }
 
   void flush() {
@@ -334,7 +341,8 @@ class ClientStreams::Home {
       auto& [channel, bytes] = place.output.front();
       int& error = error_of(channel);
       const std::size_t size = devices_.is_pipe(channel) ? bytes.size_of_pieces(PIPE_BUF) : bytes.size();
-      const auto written = error == 0 ? devices_.write(channel, bytes.view().substr(0, size)) : tl::unexpected(error);
+      const auto written =
+          error == 0 ? devices_.write(channel, bytes.view().substr(0, size)) : tl::unexpected(error);
       if (!written && written.error() == EAGAIN) return;
       if (!written) error = written.error();
       const std::size_t gone = written.value_or(bytes.size());
@@ -405,7 +413,7 @@ class ClientStreams::Home {
   bool is_input_contended_ = false;
 
   Input typed_;
-  std::uint64_t reads_ = 0;  // That took bytes, other than from a terminal.
+  std::uint64_t reads_ = 0;      // That took bytes, other than from a terminal.
   std::array<Place, 4> places_;  // Each by the first channel that leads to it.
   std::array<int, 4> errors_{};  // By channel. After one, nothing more is written there.
 

@@ -42,7 +42,9 @@ class ClientDevices {
 
   // For a standard input that is a regular file. `look` makes only those calls that change nothing.
   virtual bool is_input_a_file() const { return false; }
-  virtual OrErrno<std::uint64_t> seek(std::int64_t /*offset*/, int /*whence*/) { return tl::unexpected(ESPIPE); }
+  virtual OrErrno<std::uint64_t> seek(std::int64_t /*offset*/, int /*whence*/) {
+    return tl::unexpected(ESPIPE);
+  }
   virtual OrErrno<std::string> look(const FileCall& /*call*/) { return tl::unexpected(ESPIPE); }
 
   virtual bool is_pipe(Channel /*channel*/) const { return false; }

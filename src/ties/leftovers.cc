@@ -66,7 +66,8 @@ void Leftovers::tell_of_delay() {
   const std::string text = fmt::format(
       "{} was left on machine {} by process {}, which was killed; a second later it had not yet been brought",
       things_.begin()->first.describe(), context_.roster.machine(), pid_.number);
-  context_.kernel.add_notice(job_.id, {.text = text, .forbids_success = false, .nodes = {context_.roster.here()}});
+  context_.kernel.add_notice(job_.id,
+                             {.text = text, .forbids_success = false, .nodes = {context_.roster.here()}});
   std::exchange(told_, nullptr)();
 }
 

@@ -241,7 +241,8 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
             job, {.text = fmt::format(
                       "{} is mapped as shared memory on more than one machine, where its users will not see "
                       "each other's writes, and may damage it; `vp run --place here` keeps them together",
-                      sought.thing.name), .forbids_success = false});
+                      sought.thing.name),
+                  .forbids_success = false});
       }
       done(false);
     });

@@ -14,7 +14,7 @@ struct Notice {
   // A job whose first process exited with 0 is then given status 1. Only a notice that explains what the job
   // has been told anyway, by a status or by the failure of a call, may say otherwise.
   bool forbids_success = true;
-  std::vector<NodeId> nodes;     // Those that it is about, if any.
+  std::vector<NodeId> nodes;  // Those that it is about, if any.
 
   std::string describe() const;  // The text and the nodes.
   // One that is about neither the status nor a node is told at once, since the job may be stuck for its

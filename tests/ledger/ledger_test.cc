@@ -261,7 +261,9 @@ TEST_F(LedgerTest, ANoticeForAJobThatIsNotOnRecordIsNotKeptForEver) {
   form();
   const JobId job = start(others[0], {});
   cluster->run_for(120s);  // Its record has expired.
-  cluster->on(others[1], [job](Node& node) { node.kernel().add_notice(job, {.text = "late", .forbids_success = false}); });
+  cluster->on(others[1], [job](Node& node) {
+    node.kernel().add_notice(job, {.text = "late", .forbids_success = false});
+  });
   cluster->run_for(120s);
   expect_nothing_left();
 }

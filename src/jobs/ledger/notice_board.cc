@@ -4,14 +4,17 @@
 
 namespace vproc::ledger {
 
-Notice killed_with(NodeId node) { return {.text = std::string(killed_by_node_failure), .forbids_success = false, .nodes = {node}}; }
+Notice killed_with(NodeId node) {
+  return {.text = std::string(killed_by_node_failure), .forbids_success = false, .nodes = {node}};
+}
 
 NoticeBoard::NoticeBoard(Context& context, Submitter& submitter) : submitter_(submitter) {
   Kernel& kernel = context.kernel;
   kernel.hooks().noticed = std::bind_front(&NoticeBoard::submit, this);
   kernel.hooks().perhaps_lost = [&kernel](JobId job, NodeId node) {
-    kernel.add_notice(
-        job, {.text = "some of the job's processes were probably killed by node failure", .forbids_success = false, .nodes = {node}});
+    kernel.add_notice(job, {.text = "some of the job's processes were probably killed by node failure",
+                            .forbids_success = false,
+                            .nodes = {node}});
   };
   add_listener(kernel.hooks().lost,
                [&kernel](Pid, JobId job, NodeId node) { kernel.add_notice(job, killed_with(node)); });

@@ -108,7 +108,8 @@ void StandIn::send_start(Image image) {
 void StandIn::fail_to_start(int error) {
   const std::string why = fmt::format("a program could not be started: {}", describe_errno(error));
   if (state_.order == Order::run)
-    services_->node.kernel().add_notice(self_->job().id, {.text = why, .forbids_success = false, .nodes = {self_->node()}});
+    services_->node.kernel().add_notice(self_->job().id,
+                                        {.text = why, .forbids_success = false, .nodes = {self_->node()}});
   end(Status::exited(126), why);
 }
 
@@ -432,7 +433,8 @@ void StandIn::on(const bridge::Exit& exit) {
   if (!is_unexplained || !was_killed_for_memory || !was_killed_for_memory(*self_))
     return self_->exit(exit.status);
   self_->add_notice({.text = command_.substr(0, command_.find(' ')) +
-                             " was killed for memory: it outgrew the memory of its need", .forbids_success = false,
+                             " was killed for memory: it outgrew the memory of its need",
+                     .forbids_success = false,
                      .nodes = {self_->node()}});
   self_->exit(Status::out_of_memory());
 }

@@ -120,7 +120,8 @@ void Process::complain(std::string_view predicate) {
   const bool is_new = complaints_.emplace(predicate).second;
   if (!is_new) return;
   const std::string name = procfs::read(real_pid(), "comm");
-  self_->add_notice({.text = fmt::format("{} {}", name.substr(0, name.find('\n')), predicate), .forbids_success = false});
+  self_->add_notice(
+      {.text = fmt::format("{} {}", name.substr(0, name.find('\n')), predicate), .forbids_success = false});
 }
 
 // A program that has just been executed, and has not begun.

@@ -36,8 +36,9 @@ std::optional<int> local_verdict(Call& call) {
                                  return call.result.count >= op.data.size() ? std::optional(0) : std::nullopt;
                                },
                                [&](const FileCall&) -> std::optional<int> {
-                                 const bool is_file = stream->kind() == Description::Kind::file || S_ISREG(Descriptions::type_of(*stream));
- return is_file ? std::nullopt : std::optional(ESPIPE);
+                                 const bool is_file = stream->kind() == Description::Kind::file ||
+                                                      S_ISREG(Descriptions::type_of(*stream));
+                                 return is_file ? std::nullopt : std::optional(ESPIPE);
                                },
                                [&]<class Op>(const Op&) -> std::optional<int> {
                                  if (std::is_same_v<Op, Await> || std::is_same_v<Op, Seek> ||

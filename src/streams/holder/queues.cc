@@ -102,12 +102,13 @@ Queues::Entry& Queues::append(JobId job, Queue& queue, Pid owner, Target target,
 
 // A home applies an entry in one step, so one process's reads and writes may share one in any order. Its
 // output is one piece of a ByteQueue.
-Queues::Entry& Queues::open_entry(JobId job, Pid owner, const Target& target,
-                                  std::optional<Channel> channel, std::size_t size) {
+Queues::Entry& Queues::open_entry(JobId job, Pid owner, const Target& target, std::optional<Channel> channel,
+                                  std::size_t size) {
   Queue& queue = queue_for(job);
   Entry* last = queue.entries.empty() ? nullptr : &queue.entries.back();
   if (last != nullptr && last->place > queue.sealed && last->owner == owner && last->target == target &&
-      !last->call.ends_loan && (size == 0 || last->call.output.empty() || last->call.output.size() + size <= PIPE_BUF) &&
+      !last->call.ends_loan &&
+      (size == 0 || last->call.output.empty() || last->call.output.size() + size <= PIPE_BUF) &&
       (!channel || last->call.output.empty() || last->call.channel == channel))
     return *last;
   return append(job, queue, owner, target, {.name = {roster_.self(), last_place_ + 1}});
@@ -356,7 +357,8 @@ void Queues::note_arrival(JobId job, Debt debt) {
   if (standing(job, debt) == Standing::safe) return;
   absl::btree_set<Incarnation> origins;
   for (const Entry& entry : queues_.at(job)->entries) {
-    if (entry.target == nullptr && entry.call.name.node != roster_.self()) origins.insert(entry.call.name.node);
+    if (entry.target == nullptr && entry.call.name.node != roster_.self())
+      origins.insert(entry.call.name.node);
   }
   for (const Incarnation origin : origins) hooks_.moved(job, debt, origin);
 }

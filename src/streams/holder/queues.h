@@ -87,7 +87,8 @@ class Queues final : public Backlogs, private BacklogKeeper {
 
   const Queue* find(JobId job) const;
   Queue& queue_for(JobId job);
-  Entry& open_entry(JobId job, Pid owner, const Target& target, std::optional<Channel> channel, std::size_t size = 0);
+  Entry& open_entry(JobId job, Pid owner, const Target& target, std::optional<Channel> channel,
+                    std::size_t size = 0);
   Entry& append(JobId job, Queue& queue, Pid owner, Target target, Deferred call);
   static bool is_dammed(const Queue& queue);
   void flush_soon(JobId job, Queue& queue);

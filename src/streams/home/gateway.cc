@@ -96,7 +96,8 @@ class Gateway::Client final : public Attachment {
       auto item = in.take<FrameFromClient>();
       if (!in.ok()) return false;
       if (item.to == Incarnation{}) continue;  // It answers last words.
-      if (item.reply && item.reply->answer.data.size() + item.reply->answer.loan.size() > longest_answer) return false;
+      if (item.reply && item.reply->answer.data.size() + item.reply->answer.loan.size() > longest_answer)
+        return false;
       if (!settle(item)) continue;
       gateway_->post_.send(item.to, FromClient{job_, std::move(item.reply)}, Urgency::prompt,
                            Bearing::of(job_));
