@@ -11,6 +11,8 @@ std::string_view describe_errno(int error) {
     case agent_lost: return "This job's agent on this node was killed or has failed";
     case wrong_user: return "Not permitted: a daemon that is not root acts only as its own user";
     case node_unreachable: return "A node with processes of this job does not answer";
+    case no_jobs_proc:
+      return "/proc does not know a job's processes unless its daemon is root: use `kill -0`";
     default: return std::strerror(error);
   }
 }

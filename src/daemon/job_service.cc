@@ -171,11 +171,13 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   if (!earlier_output.empty()) request.output = earlier_output;
   if (has_prologue) add_prologue(request, has_default_output);
 
-  const Job owner{.uid = caller.uid,
-                  .gid = caller.gid,
-                  .groups = caller.groups,
-                  .place = request.place,
-                  .needs = std::move(*needs)};
+  const Job owner{
+      .uid = caller.uid,
+      .gid = caller.gid,
+      .groups = caller.groups,
+      .place = request.place,
+      .needs = std::move(*needs),
+      .has_terminal = std::ranges::count(request.layout.kinds, ClientLayout::Kind::terminal) != 0};
   job.scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),

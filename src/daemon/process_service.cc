@@ -51,13 +51,17 @@ void resolve(Kernel& kernel, const Resolve& request, const ClientCall<Resolve>& 
   kernel.resolve(request.scope, [call](Pid owner, ViewNumber view) { call.reply({owner, view}); });
 }
 
-void kill(Kernel& kernel, const Caller& caller, const SendSignal& request,
+void kill(Kernel& kernel, const Session& session, const SendSignal& request,
           const ClientCall<SendSignal>& call) {
+  const Caller& caller = session.caller();
   if (request.target.kind >= Scope::Kind::cluster || request.signal > max_signal ||
       request.id.sequence == 0) {
     return call.fail(Error::invalid);
   }
-  const SignalInfo info{.signal = request.signal, .uid = caller.uid};
+  const SignalInfo info{.signal = request.signal,
+                        .uid = caller.uid,
+                        .is_suspension = request.signal == SIGSTOP && session.own_job &&
+                                         request.target == Scope::of(*session.own_job)};
   kernel.kill(owned_by(caller, request.id),
               {.target = request.target, .info = info, .begun_in = request.begun_in},
               [call](Result<> result) {
@@ -96,7 +100,7 @@ void serve_processes(Sessions& sessions) {
   sessions.on<Resolve>([&](Session&, auto request, auto call) { resolve(kernel, request, call); },
                        client::max_calls_at_once);
   sessions.on<SendSignal>(
-      [&](Session& session, auto request, auto call) { kill(kernel, session.caller(), request, call); },
+      [&](Session& session, auto request, auto call) { kill(kernel, session, request, call); },
       client::max_calls_at_once);
   sessions.on<Migrate>(
       [&](Session& session, auto request, auto call) { migrate(kernel, session.caller(), request, call); },

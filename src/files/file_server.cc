@@ -71,6 +71,7 @@ void FileServer::run_on_path(CallId id, std::string_view path, Work work, Done d
   if (is_about_processes(path)) {
     const OrErrno<void> mounted = agent_.mount_proc();
     if (!mounted) return answer(id, tl::unexpected(mounted.error()));
+    if (agent_.proc_root() < 0 && names_cluster_pid(path)) return answer(id, tl::unexpected(no_jobs_proc));
     use_jobs_proc(agent_.proc_root());
   }
   const auto is_wanted = std::make_shared<std::atomic<bool>>(true);

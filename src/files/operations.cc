@@ -110,6 +110,11 @@ OrErrno<std::string> perform_and_encode(const Operations& operation, Arguments&.
 
 bool is_about_processes(std::string_view path) { return below_proc(path).has_value(); }
 
+bool names_cluster_pid(std::string_view path) {
+  const std::string rest = below_proc(path).value_or("./");
+  return std::strtoull(&rest[2], nullptr, 10) >= lowest_pid;
+}
+
 void use_jobs_proc(int root) { jobs_proc = root; }
 
 // No magic links: through /proc/self/fd, a path could reach this process's own descriptors.

@@ -92,6 +92,7 @@ struct Open {
 
 // Whether the path is /proc, or is in the folder of a process there.
 bool is_about_processes(std::string_view path);
+bool names_cluster_pid(std::string_view path);  // Whether that process has a PID of the cluster's.
 // From now on such paths lead into this folder, which is the job's own /proc.
 void use_jobs_proc(int root);
 

@@ -12,6 +12,7 @@ NativeHost::NativeHost(Node& node, Streams& streams, agent::Agents& agents, Real
   services_->places = std::move(places);
   services_->may_copy_ahead = may_copy_ahead;
   stand_in::route_messages(*services_);
+  node.kernel().hooks().wall_clock = [] { return std::chrono::system_clock::now().time_since_epoch(); };
   node.kernel().add_host(HostKind::native, *this);
 }
 

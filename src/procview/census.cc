@@ -18,6 +18,7 @@ struct Census::WantPortraits {
   std::uint64_t batch = 0;
   std::vector<Pid> pids;
   std::optional<Adjustment> adjustment;
+  bool is_brief = true;
 };
 
 struct Census::Portraits {
@@ -42,7 +43,7 @@ void Census::on_ask(agent::AgentLink& link, const Ask& ask) {
   const auto is_its_own = [&](const auto& query) { return query.second.asker.lock().get() == &link; };
   if (std::cmp_greater_equal(std::ranges::count_if(queries_, is_its_own), 2 * Ask::most_outstanding))
     return link.dismiss("it asked too much at once about its job's processes");
-  if (ask.adjustment && (ask.pid == 0 || ask.adjustment->input.size() > Adjustment::longest_input))
+  if (ask.adjustment && ask.adjustment->input.size() > Adjustment::longest_input)
     return link.dismiss("it asked for an impossible call on another process");
   const std::uint64_t id = ++last_id_;
   queries_[id] = {link.weak_from_this(), ask, link.job().id, node_.timers().now() + patience};
@@ -60,7 +61,7 @@ void Census::on_listed(std::uint64_t id, Result<Listing> listing) {
   Query& query = queries_.at(id);
   std::map<NodeId, std::vector<Pid>> living;
   for (ProcessRow& row : listing->rows) {
-    if (row.job != query.job.number) continue;
+    if (row.job != query.job.number || (query.ask.group != 0 && row.pgid != query.ask.group)) continue;
     if (row.state != RunState::zombie) living[row.node].push_back(row.pid);
     const std::uint32_t pid = row.pid.number;
     query.entries[pid] = {std::move(row)};
@@ -73,7 +74,8 @@ void Census::on_listed(std::uint64_t id, Result<Listing> listing) {
       const std::uint64_t batch = ++last_id_;
       batches_[batch] = {id, at, {some.begin(), some.end()}};
       ++query.awaited;
-      node_.post().send(at, WantPortraits{query.job, batch, batches_[batch].pids, query.ask.adjustment});
+      node_.post().send(at, WantPortraits{query.job, batch, batches_[batch].pids, query.ask.adjustment,
+                                          query.ask.pid == 0});
     }
   }
   end_step(id);
@@ -84,7 +86,8 @@ void Census::on_portraits(Portraits answer) {
   if (!batch || !queries_.contains(batch.mapped().query)) return;
   const std::uint64_t id = batch.mapped().query;
   Query& query = queries_.at(id);
-  query.outcome = std::move(answer.outcome);
+  if (answer.outcome && query.outcome) query.outcome->merge(*answer.outcome);
+  if (!query.outcome) query.outcome = std::move(answer.outcome);
   for (Portrait& portrait : answer.portraits) {
     const auto entry = query.entries.find(portrait.program.pid);
     if (entry != query.entries.end() && !portrait.program.threads.empty())
@@ -150,7 +153,7 @@ void Census::review() {
 void Census::on_wanted(Incarnation from, const WantPortraits& want) {
   const auto agent = agents_.find(want.job);
   Sitting sitting{agent.get(), from, want.batch};
-  Portray question{++last_id_};
+  Portray question{.id = ++last_id_, .is_brief = want.is_brief};
   for (const Pid pid : want.pids) {
     Vproc* resident = node_.kernel().find(pid);
     if (resident == nullptr) {
@@ -158,13 +161,16 @@ void Census::on_wanted(Incarnation from, const WantPortraits& want) {
     } else if (node_.kernel().pproc_of(*resident).kind() == HostKind::native) {
       sitting.present.push_back(pid);
       question.pids.push_back(pid.number);
+    } else if (want.adjustment && want.adjustment->is_for_every_thread) {
+      sitting.refusal = Outcome{-EPERM};
     }
   }
   if (agent == nullptr || question.pids.empty())
-    return node_.post().send(from, Portraits{.batch = want.batch, .absent = sitting.absent});
+    return node_.post().send(
+        from, Portraits{.batch = want.batch, .absent = sitting.absent, .outcome = sitting.refusal});
   sitting.is_adjusting = want.adjustment.has_value();
   if (want.adjustment) {
-    agent->send(Adjust{question.id, question.pids.front(), *want.adjustment});
+    agent->send(Adjust{question.id, question.pids, *want.adjustment});
   } else {
     agent->send(question);
   }
@@ -180,6 +186,7 @@ void Census::on_portrayed(const agent::AgentLink& link, Portrayed answer) {
     const bool is_missed = sitting.is_adjusting ? !answer.outcome : node_.kernel().find(pid) == nullptr;
     if (is_missed) sitting.absent.push_back(pid);
   }
+  if (sitting.refusal) answer.outcome = sitting.refusal;
   node_.post().send(sitting.asker, Portraits{sitting.batch, std::move(answer.portraits), sitting.absent,
                                              std::move(answer.outcome)});
 }

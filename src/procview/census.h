@@ -43,6 +43,7 @@ class Census {
     std::uint64_t batch = 0;
     std::vector<Pid> present, absent;
     bool is_adjusting = false;
+    std::optional<Outcome> refusal;
   };
 
   void on_ask(agent::AgentLink& link, const Ask& ask);

@@ -92,10 +92,10 @@ void JobProc::pass_on_asks() {
 
 // With no thread to be had, the programs are shown as the core knows them.
 void JobProc::portray_programs(const Portray& question) {
-  const auto portray_all = [programs = directory_.with_pids(question.pids)] {
+  const auto portray_all = [programs = directory_.with_pids(question.pids), is_brief = question.is_brief] {
     OrErrno<std::vector<Portrait>> portraits;
     for (const Program& program : programs) {
-      if (auto portrait = portray(program)) portraits->push_back(std::move(*portrait));
+      if (auto portrait = portray(program, is_brief)) portraits->push_back(std::move(*portrait));
     }
     return portraits;
   };

@@ -20,7 +20,6 @@ struct ThreadIds {
 struct Program {
   std::uint32_t pid = 0;
   std::vector<ThreadIds> threads;  // The first is the leader.
-  Duration started{};              // On the wall clock.
   Usage before_moves;
 
   std::int32_t real_pid() const { return threads.front().real; }
@@ -28,11 +27,13 @@ struct Program {
 
 // What the real /proc of its machine said about a program.
 struct Portrait {
-  static constexpr std::size_t longest_cmdline = 4096;
+  // In a listing of the job, and when one process is asked for.
+  static constexpr std::size_t brief_cmdline = 4096, longest_cmdline = 512 << 10;
 
   Program program;
   std::string machine;  // Agents for which this is the same see the same real PIDs.
   std::string stat, statm, cmdline, exe, cwd;
+  bool is_cmdline_cut = false;
 };
 
 struct Entry {
@@ -47,11 +48,17 @@ struct Adjustment {
   std::int64_t call = 0;
   std::array<std::uint64_t, 4> arguments{};
   std::string input;
+  bool is_for_every_thread = false;  // Of each process, so that a managed one makes it fail.
 };
 
 struct Outcome {
   std::int64_t result = 0;  // As the kernel gives it.
   std::string output;
+
+  // With another process's. An error prevails, and otherwise the greater result.
+  void merge(const Outcome& other) {
+    if (result >= 0 && (other.result < 0 || other.result > result)) *this = other;
+  }
 };
 
 // An agent asks for one process of its job, or with PID 0 for all.
@@ -60,7 +67,8 @@ struct Ask {
 
   std::uint64_t id = 0;
   std::uint32_t pid = 0;
-  std::optional<Adjustment> adjustment;  // To be made on that one process. The answer is then Adjusted.
+  std::optional<Adjustment> adjustment;  // To be made on each of them. The answer is then Adjusted.
+  std::uint32_t group = 0;               // If it is not 0, only its members count.
 };
 
 struct Adjusted {
@@ -82,12 +90,13 @@ struct Portray {
 
   std::uint64_t id = 0;
   std::vector<std::uint32_t> pids;
+  bool is_brief = true;
 };
 
 // Or else it asks for this, which is also answered by Portrayed.
 struct Adjust {
   std::uint64_t id = 0;
-  std::uint32_t pid = 0;
+  std::vector<std::uint32_t> pids;
   Adjustment adjustment;
 };
 

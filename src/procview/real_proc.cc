@@ -78,14 +78,17 @@ std::string StatLine::text() const {
                      fmt::join(fields_.begin() + state, fields_.end(), " "));
 }
 
-std::optional<Portrait> portray(Program program) {
+std::optional<Portrait> portray(Program program, bool is_brief) {
   const std::string folder = fmt::format("{}/", program.real_pid());
   Portrait portrait{.program = std::move(program),
                     .machine = this_machine(),
                     .statm = read_real(folder + "statm"),
-                    .cmdline = read_real(folder + "cmdline").substr(0, Portrait::longest_cmdline),
+                    .cmdline = read_real(folder + "cmdline"),
                     .exe = read_real_link(folder + "exe"),
                     .cwd = read_real_link(folder + "cwd")};
+  const std::size_t longest = is_brief ? Portrait::brief_cmdline : Portrait::longest_cmdline;
+  portrait.is_cmdline_cut = portrait.cmdline.size() > longest;
+  if (portrait.is_cmdline_cut) portrait.cmdline.resize(longest);
   portrait.stat = read_real(folder + "stat");
   if (portrait.stat.empty()) return std::nullopt;
   return portrait;
@@ -95,6 +98,14 @@ bool is_within_reach(const Portrait& portrait) {
   if (portrait.machine != this_machine()) return false;
   const StatLine now(read_real(fmt::format("{}/stat", portrait.program.real_pid())));
   return now.number(StatLine::start_time) == StatLine(portrait.stat).number(StatLine::start_time);
+}
+
+// A first thread that has ended before the others has no memory either.
+bool has_left(const Portrait& portrait) {
+  const StatLine now(read_real(fmt::format("{}/stat", portrait.program.real_pid())));
+  const bool has_other_threads =
+      now.number(StatLine::threads) > 1 && !is_killed(portrait.program.threads.back().real);
+  return now.number(StatLine::size) == 0 && !has_other_threads;
 }
 
 // The kernel shows a thread's call only once it sleeps, and this one is about to.

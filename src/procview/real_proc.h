@@ -53,10 +53,12 @@ class StatLine {
 };
 
 // May wait for the program's memory. Empty if it has ended.
-std::optional<Portrait> portray(Program program);
+std::optional<Portrait> portray(Program program, bool is_brief);
 
 // Whether the real process in the portrait can be found here, under its real PID.
 bool is_within_reach(const Portrait& portrait);
+// For one that was within reach: whether it has begun to end since it was portrayed, as it does after a move.
+bool has_left(const Portrait& portrait);
 
 // Whether the thread, which awaits our answer about a link, wants its text and not to follow it. Empty if we
 // may not know.

@@ -20,6 +20,7 @@ using Clock = std::chrono::steady_clock;
 constexpr Duration review_period = 100ms;
 constexpr Duration walk_time = 50ms;           // At most, for one path.
 constexpr Duration scan_time = 1s;             // At most, for one process of a listing.
+constexpr int most_retries = 100;              // For a process that keeps leaving as it is looked at.
 constexpr std::uint64_t forever = 1ULL << 31;  // In seconds.
 
 template <class T>
@@ -68,6 +69,11 @@ std::string folder_entries(const Item& folder, const fuse_read_in& read) {
 Depth depth_of(std::uint32_t opcode, const Path& path) {
   const bool is_shallow = opcode == FUSE_LOOKUP || (opcode == FUSE_OPENDIR && !path.empty());
   return is_shallow ? Depth::attributes : Depth::contents;
+}
+
+// A listing has only the start of a long command line.
+bool is_enough(const Path& path, const Entry& recalled) {
+  return path.back() != "cmdline" || !recalled.portrait || !recalled.portrait->is_cmdline_cut;
 }
 
 }  // namespace
@@ -189,13 +195,18 @@ void Server::look(Request request) {
   const auto needed = needs_of(request.path, depth_of(request.header.opcode, request.path), request.caller);
   if (!needed) return answer(request, std::make_shared<const Entries>());
   request.needed = *needed;
-  if (const Known known = recall(request)) return answer(request, known);
+  const Known known = recall(request);
+  if (known != nullptr && is_enough(request.path, known->at(request.needed))) return answer(request, known);
+  ask(std::move(request));
+}
+
+void Server::ask(Request request) {
   if (request.caller.thread == getpid()) {  // The agent's loop, which would have to bring its own answer.
     reply(request.header, EDEADLK);
     return;
   }
   ++last_id_;
-  unsent_.push_back({last_id_, *needed});
+  unsent_.push_back({last_id_, request.needed});
   waiting_[last_id_] = std::move(request);
 }
 
@@ -257,7 +268,12 @@ void Server::answer(const Request& request, const Known& known) {
   const Depth depth = depth_of(opcode, request.path);
   OrErrno<Item> item = find(request.path, depth, request.caller, *known);
   if (depth == Depth::contents) walks_.erase(request.caller.thread);
-  if (!item) {
+  if (!item && item.error() == EAGAIN && request.needed != 0 && request.retries < most_retries) {
+    Request again = request;
+    ++again.retries;
+    again.told.clear();
+    ask(std::move(again));
+  } else if (!item) {
     reply(request.header, opcode == FUSE_READ && item.error() == ENOENT ? ESRCH : item.error());
   } else if (opcode == FUSE_LOOKUP) {
     answer_lookup(request, *item);

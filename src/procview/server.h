@@ -29,6 +29,7 @@ class Server {
     fuse_read_in read{};
     std::uint32_t needed = 0;  // As needs_of gave it.
     Entries told;
+    int retries = 0;
   };
   struct Inode {
     Path path;
@@ -58,6 +59,7 @@ class Server {
   void read(Request request);
   void look(Request request);
   Known recall(const Request& request);
+  void ask(Request request);
   void send_asks();
   void take_answers();
   void review();

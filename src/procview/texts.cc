@@ -16,8 +16,17 @@ constexpr std::size_t longest_name = 15;
 constexpr Duration tick = 10ms;  // USER_HZ is 100 on x86-64.
 constexpr std::uint64_t page_size = 4096;
 
-// The real process is stopped whenever its agent looks at it, so only the core knows its state.
+// The real process is stopped whenever its agent looks at it, so only the core knows its state. But the core
+// knows nothing of threads.
 std::string_view state_of(const Subject& subject) {
+  const RunState whole = subject.entry.row.state;
+  if (subject.is_thread && !subject.real.empty() &&
+      (whole == RunState::running || whole == RunState::sleeping)) {
+    if (subject.real.ends_with(fmt::format("/{}", subject.caller.thread))) return "R (running)";
+    const std::string real = StatLine(read_real(subject.real + "/stat"))[StatLine::state];
+    if (real == "R") return "R (running)";
+    if (real == "S" || real == "D") return "S (sleeping)";
+  }
   switch (subject.entry.row.state) {
     case RunState::running: return "R (running)";
     case RunState::stopped: return "T (stopped)";
@@ -26,16 +35,8 @@ std::string_view state_of(const Subject& subject) {
   }
 }
 
-// Nothing records when a managed process began. psutil and Java know a process by its start, and believe in
-// no child that is older than its parent, so it is said to be exactly as old as whoever asks.
 std::int64_t start_of(const Subject& subject) {
-  Duration started{};
-  if (subject.entry.portrait) {
-    started = subject.entry.portrait->program.started;
-  } else if (subject.caller.program) {
-    started = subject.caller.program->started;
-  }
-  return std::max<std::int64_t>((started - boot_time_for(subject.caller.thread)) / tick, 0);
+  return std::max<std::int64_t>((subject.entry.row.born - boot_time_for(subject.caller.thread)) / tick, 0);
 }
 
 // What the real kernel says, or would if it knew the process.

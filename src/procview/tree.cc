@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -17,6 +18,9 @@ using Found = OrErrno<Item>;
 
 // Any process has these, wherever it is.
 constexpr std::array<std::string_view, 5> common_files{"cmdline", "comm", "stat", "statm", "status"};
+
+// These are copied, since behind a link they would be empty or missing once the process had moved.
+constexpr std::array<std::string_view, 5> copied_files{"environ", "maps", "limits", "io", "auxv"};
 
 // 0 unless the name is a positive number as the kernel would write it.
 std::uint32_t number_in(const std::string& name) {
@@ -127,7 +131,11 @@ class Finder {
     if (caller_.is(pid) || (entry->portrait && is_within_reach(*entry->portrait)))
       subject.real = std::to_string(threads_.front().real);
     if (threads_.empty()) threads_.push_back({.id = pid});
-    return in_subject(subject, Steps(path_).subspan(1));
+    Found found = in_subject(subject, Steps(path_).subspan(1));
+    const bool is_doubtful = !found ? found.error() == ENOENT : is_copy_;
+    if (is_doubtful && !caller_.is(pid) && !subject.real.empty() && has_left(*entry->portrait))
+      return tl::unexpected(EAGAIN);
+    return found;
   }
 
   Found in_subject(const Subject& subject, Steps steps) const {
@@ -142,7 +150,7 @@ class Finder {
     if (name == "children" && subject.is_thread) return file([&] { return children_of(subject); });
     // A portrait is used where it will do, since it outlasts a move.
     const bool is_real_better = caller_.is(entry.row.pid.number) || subject.is_thread ||
-                                (name == "cmdline" && cmdline_of(entry).size() == Portrait::longest_cmdline);
+                                (name == "cmdline" && entry.portrait && entry.portrait->is_cmdline_cut);
     if (!is_here || !is_real_better) {
       if (name == "cmdline") return file([&] { return cmdline_of(entry); });
       if (name == "comm") return file([&] { return name_of(entry) + '\n'; });
@@ -151,6 +159,10 @@ class Finder {
     if (!is_here) return out_of_reach(entry, name);
     if (name == "fd") return in_descriptors(real, steps.subspan(1));
     if (name == "exe" || name == "cwd" || name == "root") return magic_link(real);
+    // We read with the job's rights, which the caller may have given up.
+    is_copy_ = std::ranges::count(copied_files, name) != 0 && !caller_.is(entry.row.pid.number) &&
+               caller_.user == Uid{geteuid()};
+    if (is_copy_) return file([&] { return read_real(real); });
     return link_to_real(real);
   }
 
@@ -211,6 +223,7 @@ class Finder {
   // Of the process that the path is in.
   Uid owner_ = root_uid;
   bool may_pry_ = false;
+  mutable bool is_copy_ = false;
   std::vector<ThreadIds> threads_;
 };
 

@@ -29,7 +29,7 @@ std::optional<std::uint32_t> needs_of(const Path& path, Depth depth, const Calle
 // Whether the path is about no process, so that what is there does not change.
 bool is_constant(const Path& path);
 
-// `known` has the answer to `needs_of`.
+// `known` has the answer to `needs_of`. EAGAIN if that is out of date, since the process has moved or ended.
 OrErrno<Item> find(const Path& path, Depth depth, const Caller& caller, const Entries& known);
 
 }  // namespace vproc::procview

@@ -126,6 +126,10 @@ Streams::Pipe Streams::make_pipe(JobId job, MemoryAccount::Ptr payer) {
 Stream Streams::make_text(std::string_view text, MemoryAccount::Ptr payer) {
   return parts_->descriptions.make_text(text, std::move(payer));
 }
+Stream Streams::terminal() {
+  return parts_->descriptions.client(Channel::terminal, ClientLayout::Kind::terminal);
+}
+
 Stream Streams::null(int flags) { return parts_->descriptions.null(flags); }
 
 Stream Streams::adopt(const Job& job, std::shared_ptr<File> file, int flags) {

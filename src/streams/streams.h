@@ -43,6 +43,7 @@ class Streams {
   // Reads as `text`: a here-document. Null if `payer` is full. With no payer, null if the text is long and
   // this node's pipes hold too much already.
   Stream make_text(std::string_view text, MemoryAccount::Ptr payer = nullptr);
+  Stream terminal();       // The controlling terminal of its holder's job.
   Stream null(int flags);  // /dev/null. Here and below, `flags` is O_RDONLY, O_WRONLY or O_RDWR.
   // A file that is already open on this node, which becomes its home.
   Stream adopt(const Job& job, std::shared_ptr<File> file, int flags);

@@ -203,6 +203,12 @@ bool Kernel::debt_holds_up_exit(Vproc& resident) {
 
 void Kernel::add_debt(Vproc& resident, Debt debt) { static_cast<Resident&>(resident).add_debt(debt); }
 
+std::optional<Alarm> Kernel::exchange_alarm(Vproc& resident, std::optional<Alarm> alarm) {
+  auto& process = static_cast<Resident&>(resident);
+  if (!alarm && !process.extras) return std::nullopt;
+  return std::exchange(process.ensure_extras().alarm, alarm);
+}
+
 bool Kernel::uses_job_control(const Vproc& resident) {
   return static_cast<const Resident&>(resident).pv.uses_job_control;
 }

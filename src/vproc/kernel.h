@@ -82,6 +82,8 @@ struct KernelHooks {
   std::function<void(const Vproc& process, const SignalInfo&)> signalled;
   // Reads a clock that runs during a turn, by which jobs share the node. Without one, all slices count alike.
   std::function<Instant()> clock;
+  // For what only real programs see: when a process was born, and its alarm.
+  std::function<Duration()> wall_clock = [] { return Duration(); };
   // One piece of work for this job has kept the node from all else for that long, which is more than `stall`.
   static constexpr Duration stall = 100ms;
   std::function<void(const Job&, Duration)> stalled;
@@ -182,6 +184,8 @@ class Kernel {
   bool debt_holds_up_exit(Vproc& resident);  // If so, it will be woken.
   static void add_debt(Vproc& resident, Debt debt);
   // Whether it, or an ancestor before forking it, has chosen a terminal's foreground group.
+  // Gives the alarm that it had. The core raises SIGALRM, unless a real program takes the alarm over first.
+  static std::optional<Alarm> exchange_alarm(Vproc& resident, std::optional<Alarm> alarm);
   static bool uses_job_control(const Vproc& resident);
   static void note_job_control(Vproc& resident);
   void shrink_to_fit();  // Of the tables that grow while children wait here to be placed.

@@ -84,6 +84,8 @@ struct SignalInfo {
   Pid anchor;
   enum class Audience : std::uint8_t { process, group, wider } audience = Audience::process;
   std::optional<SenderRights> rights;
+  bool spares_sender = false;  // As kill(-1) does.
+  bool is_suspension = false;  // The SIGSTOP with which Ctrl-Z stops a whole job.
 };
 
 // Resources used by a process and the children it has waited for.

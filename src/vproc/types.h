@@ -8,6 +8,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "base/timers.h"
 #include "vproc/pproc.h"
 #include "vproc/signal.h"
 
@@ -27,6 +28,7 @@ struct Job {
   PlacePolicy place = PlacePolicy::automatic;
   std::uint32_t max_processes = 200'000;
   ProgramNeeds needs;
+  bool has_terminal = false;  // Its first client was at one.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }
@@ -120,6 +122,12 @@ struct Birth {
   bool is_workers_child = false;  // Its parent does not lead a process group.
 };
 
+// ITIMER_REAL, which outlasts an exec.
+struct Alarm {
+  Duration due{};  // On the wall clock.
+  Duration interval{};
+};
+
 struct WaitFor {
   enum class Kind : std::uint8_t { any, child, group };
   Kind kind = Kind::any;
@@ -147,6 +155,7 @@ struct ProcessRow {
   std::string command;
   std::string why;  // What it is queued for, and what keeps it on its machine. Empty if neither is known.
   Footprint footprint;
+  Duration born{};  // On the wall clock.
 };
 
 struct Listing {

@@ -134,9 +134,9 @@ void LoneNode::forward(Front::Signal signal) {
 }
 
 void LoneNode::kill(Scope target, int signal) {
-  node_.kernel().kill({signal_caller + ++kills_, 1},
-                      {target, {.signal = static_cast<std::uint8_t>(signal), .uid = job_.uid}},
-                      [](Result<>) {});
+  const SignalInfo info{
+      .signal = static_cast<std::uint8_t>(signal), .uid = job_.uid, .is_suspension = signal == SIGSTOP};
+  node_.kernel().kill({signal_caller + ++kills_, 1}, {target, info}, [](Result<>) {});
 }
 
 }  // namespace vproc::vsh

@@ -273,7 +273,7 @@ class Refusals(ProgramTest):
         self.assertNotIn("cannot use ptrace", terminal.rest())
 
     def test_a_signal_to_all_processes(self):
-        self.assertRan(self.python("import os, signal; os.kill(-1, signal.SIGURG)"), 0, "", "itself included")
+        self.assertRan(self.python("import os, signal; os.kill(-1, signal.SIGURG)"), 0, "", "the others of its job")
 
     def test_ptrace(self):
         self.assertRan(self.python("import ctypes; print(ctypes.CDLL(None).ptrace(0, 0, 0, 0))"), 0, "-1\n", "python3 cannot use ptrace")

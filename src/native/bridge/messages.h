@@ -97,6 +97,13 @@ struct TerminalSignal {
   std::uint8_t signal = 0;
 };
 
+// The answer to each of those, once the signal has reached its targets.
+struct TerminalSignalled {};
+
+struct OpenTerminal {  // The job's.
+  using Answer = std::optional<Grant>;
+};
+
 // ---- Calls on streams. Each is one of Io's.
 
 namespace io {
@@ -296,7 +303,8 @@ struct Start {
   std::vector<std::pair<Grant, Loan>> streams;
   // For each thread: 0, or one more than the index of the stream on which it has a call set aside.
   std::vector<std::uint64_t> unanswered;
-  bool is_tenant = false;  // It runs under a `need`.
+  bool is_tenant = false;      // It runs under a `need`.
+  std::optional<Alarm> alarm;  // That a managed process had.
   // These are the same in every Start.
   std::optional<ties::Places> places;
   bool may_copy_ahead = false;
@@ -467,13 +475,14 @@ struct Inspect {
   std::uint32_t pid = 0;
 };
 struct AskForPpid {};
+struct AskIfOrphaned {};
 }  // namespace call
 
 // Its result comes in a State.
 struct Call {
   Key process = 0;
   std::variant<call::Kill, call::SetGroup, call::SetSession, call::Migrate, call::Inspect, call::AskForPpid,
-               Sought>
+               call::AskIfOrphaned, Sought>
       what;
 };
 
@@ -484,6 +493,8 @@ struct BecomeShell {
   std::vector<StreamKey> streams;
   SignalMask ignored = 0;
   std::vector<std::uint8_t> pending;
+  SignalMask blocked = 0;
+  std::optional<Alarm> alarm;
 };
 
 struct Exit {

@@ -6,7 +6,13 @@
 #include "native/process/proxies.h"
 #include "native/process/syscall.h"
 
+namespace vproc::native {
+struct Lineage;
+}
+
 namespace vproc::native::calls {
+
+inline constexpr Address default_handler = 0, ignoring_handler = 1;  // SIG_DFL, SIG_IGN
 
 Task handle(Syscall& call);
 // While the process is stopped or frozen: the call is made again afterwards.
@@ -36,6 +42,8 @@ void forget_own_id(
 // identity.cc
 // The PID of a real process as the program may know it. As in a PID namespace, 0 for a stranger.
 pid_t known_pid(const Syscall& call, pid_t real);
+// The same, for a process on any node of this machine. It gives -EAGAIN if a node does not answer.
+Task find_known_pid(Syscall& call, pid_t& pid);
 Task own_id(Syscall& call);
 Task set_tid_address(Syscall& call);
 Task group_or_session_of(Syscall& call);
@@ -62,6 +70,12 @@ Task sigaction(Syscall& call);
 Task signalfd(Syscall& call);
 Task sigreturn(Syscall& call);
 
+// background.cc
+void follow_action(const Syscall& call, int signal, Address handler);  // As the program sets one.
+void note_spawn(const Syscall& call);
+void note_execve(const Syscall& call);
+void settle_interrupts(Process& process, const Lineage& before);  // After an exec.
+
 // timers.cc
 Task create_timer(Syscall& call);
 Task set_timer(Syscall& call);
@@ -69,11 +83,15 @@ Task get_timer(Syscall& call);
 Task delete_timer(Syscall& call);
 // Before a signal's action changes. If a timer needs a new pace, has the call made again.
 Task pace_timers(Syscall& call, int signal, bool is_to_be_ignored);
+// At rt_sigreturn. If a timer leaves the program no time, slows it, and has the call made again.
+Task ease_timers(Syscall& call);
+void note_late_ticks(const Syscall& call);  // Once that has returned.
 void forget_posix_timers(Process& process);
 
 // sockets.cc
 Task peer_credentials(Syscall& call);
 Task send_message(Syscall& call);
+Task receive_message(Syscall& call);
 
 // waiting.cc
 Task semtimedop(Syscall& call);
@@ -91,7 +109,14 @@ Task count_input(Syscall& call);
 Task splice(Syscall& call, std::array<int, 2> descriptor_arguments);
 // Of a thread at a signal: its call shows as interrupted, though on Linux it would not have waited.
 bool was_only_asking(const Process& process, const Tracee& tracee, const Registers& registers);
-bool is_short_write(const Tracee& tracee, const Registers& registers);
+
+// interrupted.cc
+bool is_never_restarted(long call);  // By the kernel, which gives EINTR after any stop.
+// For a thread that has stopped with these registers. True if its call is to be made again, since the stop
+// has ended it early. The thread's progress then says how it goes on.
+bool prepare_to_resume(const Process& process, Thread& thread, const Registers& registers);
+bool is_resumed_in_kernel(const Syscall& call);
+Task resume_in_kernel(Syscall& call);
 
 // file_locks.cc
 Task flock(Syscall& call);
@@ -137,6 +162,8 @@ Task resize_pipe(Syscall& call);
 
 // terminal.cc
 Task ioctl(Syscall& call);
+bool is_on_own_terminal(const Syscall& call);
+Task read_own_terminal(Syscall& call);
 Task finish_handing_over(Syscall& call);  // Answers nothing.
 Task open(Syscall& call, int path_index);
 Task prepare_for_session(Syscall& call);  // It may have the call made again.

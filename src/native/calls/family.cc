@@ -29,13 +29,12 @@ long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth,
   auto child = call.process.make_child(flags);
   Process& process = *child;
   process.traits.untrapped = untrapped;
-  const pid_t tid = call.tracee.cloned_tid();
-  const bool deferred =
-      call.process.signals().state().depth > 0 || (call.self.pending() & ~call.tracee.blocked()) == 0;
+  const pid_t tid = call.tracee.last_stop().child;
+  const bool deferred = !call.process.signals().is_due(call.thread);
   const bool is_sibling = (flags & CLONE_PARENT) != 0;
   const Result<Vproc*> forked = call.self.fork(std::move(child), {.as_sibling = is_sibling}, deferred);
   if (!forked) {
-    ::kill(tid, SIGKILL);
+    call.process.services().tracer().dismiss(tid);
     if (forked.error() == Error::refused) {
       call.process.complain("cannot use CLONE_PARENT while its parent runs on another node");
       return -EINVAL;
@@ -50,7 +49,7 @@ long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth,
 
 // The real ID where it can be, so that /proc/self/task/ID works until the process moves.
 long adopt_thread(Syscall& call, const Thread::Birth& birth) {
-  const pid_t tid = call.tracee.cloned_tid();
+  const pid_t tid = call.tracee.last_stop().child;
   std::uint32_t id = tid;
   while (id <= init_pid.number || call.process.find_thread(id) != nullptr) id = (id + 1) % lowest_pid;
   call.process.add_thread(id, tid).birth = birth;
@@ -146,6 +145,29 @@ Task give_pid_file(Syscall& call, Pid child, Address where) {
   call.answer(fd < 0 ? fd : -EFAULT);
 }
 
+// The core tells a parent of each child by SIGCHLD. So does Linux, for a sibling or after an exec, which is
+// what a vfork's child is for.
+bool has_other_exit_signal(const clone_args& asked) {
+  const std::uint64_t signal = (asked.flags & CSIGNAL) | asked.exit_signal;
+  return (asked.flags & (CLONE_THREAD | CLONE_PARENT | CLONE_VFORK)) == 0 && signal != SIGCHLD;
+}
+
+// Linux refuses CLONE_PARENT to such a process. "NSpid:\t4242\t1\n"
+bool is_init_of_namespace(const Process& process) {
+  const std::string status = procfs::read(process.real_pid(), "status");
+  return std::ranges::any_of(procfs::split(status, '\n'), [](std::string_view line) {
+    return line.starts_with("NSpid:") && line.ends_with("\t1");
+  });
+}
+
+// No fork passes a signal that the thread could take, or the child would escape its group's signal.
+Task give_way_to_signal(Syscall& call) {
+  call.process.signals().stop_waiting_for(call.thread);
+  call.process.wake_within(1ms);
+  co_await call.changed();
+  call.restart();
+}
+
 constexpr int which_threads = __WALL | __WCLONE | __WNOTHREAD;
 
 }  // namespace
@@ -159,6 +181,10 @@ Task clone(Syscall& call) {
     co_return call.refuse(ENOSYS, "cannot choose a child's PID or cgroup with clone3");
   const bool is_one_place_for_two = (flags & CLONE_PARENT_SETTID) != 0 && asked->pidfd == asked->parent_tid;
   if ((flags & CLONE_PIDFD) != 0 && (is_thread || is_one_place_for_two)) co_return call.fail(EINVAL);
+  if (has_other_exit_signal(*asked))
+    co_return call.refuse(EINVAL, "cannot start a child whose end sends no SIGCHLD (clone)");
+  if (!is_thread && call.process.signals().is_due(call.thread)) co_return co_await give_way_to_signal(call);
+  if ((flags & CLONE_VFORK) != 0) note_spawn(call);
   if ((flags & CLONE_FILES) != 0 || (flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM) remove_shortcuts(call);
   // Another thread may add the second filter too late for the child. Nor would one reach a process that
   // shares our table.
@@ -176,6 +202,8 @@ Task clone(Syscall& call) {
     const Tracer::Birth expected(call.process.services().tracer());
     const Counted forking(call.process.signals().forks_under_way);
     co_await call.run();
+    if (!is_thread && call.result() == -EINVAL && is_init_of_namespace(call.process))
+      call.process.complain("cannot fork, since it is the first process of a PID namespace");
     if (!call.has_cloned()) co_return;
     const Thread::Birth birth{call.arg(0), call.arg(1),
                               (flags & CLONE_CHILD_SETTID) != 0 ? asked->child_tid : 0};

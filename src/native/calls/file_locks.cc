@@ -76,7 +76,8 @@ Task test_record_lock(Syscall& call) {
   co_await call.run();
   auto lock = call.tracee.load<struct flock>(call.arg(2));
   if (call.result() != 0 || !lock || lock->l_type == F_UNLCK || lock->l_pid <= 0) co_return;
-  lock->l_pid = known_pid(call, lock->l_pid);
+  co_await find_known_pid(call, lock->l_pid);
+  if (lock->l_pid < 0) co_return call.fail(ENOLCK);
   call.tracee.store(call.arg(2), *lock);
 }
 

@@ -6,6 +6,7 @@
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
+#include "procview/real_proc.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -41,6 +42,34 @@ bool has_jobs_rights(const Syscall& call) {
          capabilities(call.tracee.tid()) == capabilities(procfs::self);
 }
 
+Task ask_agents(Syscall& call, procview::Ask ask, std::optional<procview::Outcome>& outcome) {
+  Adjustments& adjustments = call.process.services().adjustments;
+  while (!adjustments.has_room()) {
+    call.process.wake_within(1ms);
+    co_await call.changed();
+  }
+  const auto reply = adjustments.start(std::move(ask), [&call] { call.self.wake(); });
+  while (!*reply) co_await call.changed();
+  outcome = (*reply)->outcome;
+}
+
+// With `group` 0, on the whole job. vsh alone has nobody to ask, and no other node.
+Task adjust_many(Syscall& call, procview::Adjustment adjustment, std::uint32_t group,
+                 std::optional<procview::Outcome>& outcome) {
+  const Services& services = call.process.services();
+  procview::Ask ask;
+  ask.adjustment = adjustment;
+  ask.group = group;
+  if (services.agent.is_fenced()) co_return co_await ask_agents(call, ask, outcome);
+  for (const auto& [self, process] : services.processes) {
+    const bool is_member = group == 0 || self->pgid().number == group;
+    const auto one =
+        is_member ? services.adjustments.make_here(self->pid().number, adjustment) : std::nullopt;
+    if (one && outcome) outcome->merge(*one);
+    if (!outcome) outcome = one;
+  }
+}
+
 // An agent makes the call even for a process on this node, which might begin to move before the caller ran.
 Task adjust(Syscall& call, const CallShape* shape, int pid) {
   Services& services = call.process.services();
@@ -52,15 +81,10 @@ Task adjust(Syscall& call, const CallShape* shape, int pid) {
     if (!call.tracee.read(call.arg(shape->input), adjustment.input)) co_return call.fail(EFAULT);
   }
   auto outcome = services.adjustments.make_here(pid, adjustment);
-  if (!outcome) {
-    while (!services.adjustments.has_room()) {
-      call.process.wake_within(1ms);
-      co_await call.changed();
-    }
-    const auto reply = services.adjustments.start(pid, adjustment, [&call] { call.self.wake(); });
-    while (!*reply) co_await call.changed();
-    outcome = (*reply)->outcome;
-  }
+  procview::Ask ask;
+  ask.pid = pid;
+  ask.adjustment = adjustment;
+  if (!outcome) co_await ask_agents(call, ask, outcome);
   if (!outcome) co_return co_await fail_out_of_reach(call, pid);
   call.answer(outcome->result);
   if (shape->output < 0 || outcome->output.empty()) co_return;
@@ -98,6 +122,18 @@ pid_t known_pid(const Syscall& call, pid_t real) {
       return static_cast<pid_t>(self->pid().number);
   }
   return 0;
+}
+
+Task find_known_pid(Syscall& call, pid_t& pid) {
+  const pid_t real = std::exchange(pid, known_pid(call, pid));
+  if (pid != 0 || real <= 0 || !call.process.services().agent.is_fenced()) co_return;
+  procview::Adjustment question;
+  question.call = who_has_real_pid;
+  question.arguments[0] = real;
+  question.input = procview::this_machine();
+  std::optional<procview::Outcome> outcome;
+  co_await adjust_many(call, question, 0, outcome);
+  if (outcome) pid = static_cast<pid_t>(outcome->result);
 }
 
 Task own_id(Syscall& call) {
@@ -165,17 +201,27 @@ Task with_pid(Syscall& call, int index) {
   co_await call.run();
 }
 
-// The real group and the real user reach beyond the job. So the caller alone answers for its own.
+// The real group and the real user reach beyond the job, so the call is made on each member. The user's
+// processes are those of the job.
 Task with_kind_and_pid(Syscall& call, int process_kind) {
   const int kind = call.int_arg(0) - process_kind;
   if (kind == 0) co_return co_await with_pid(call, 1);
   if (kind != 1 && kind != 2) co_return;
-  const std::uint32_t own =
-      kind == 1 ? call.self.pgid().number : static_cast<std::uint32_t>(call.self.job().uid);
-  if (call.int_arg(1) != 0 && std::cmp_not_equal(call.int_arg(1), own)) co_return call.fail(EPERM);
-  call.rewritten.set_arg(0, process_kind);
-  call.rewritten.set_arg(1, 0);
-  co_await call.run();
+  const auto named = static_cast<std::uint32_t>(call.int_arg(1));
+  if (kind == 2 && named != 0 && Uid{named} != call.self.job().uid) co_return call.fail(EPERM);
+  const bool changes = call.number() == SYS_setpriority || call.number() == SYS_ioprio_set;
+  if (changes && !has_jobs_rights(call)) co_return call.fail(EPERM);
+  if (call.number() == SYS_ioprio_get) co_return call.fail(EPERM);  // Results of this one do not merge.
+  procview::Adjustment adjustment;
+  adjustment.call = call.number();
+  adjustment.arguments = {static_cast<std::uint64_t>(process_kind), 0, call.arg(2), 0};
+  adjustment.is_for_every_thread = changes;
+  const std::uint32_t group = kind == 2 ? 0 : named != 0 ? named : call.self.pgid().number;
+  std::optional<procview::Outcome> outcome;
+  co_await adjust_many(call, adjustment, group, outcome);
+  if (outcome) co_return call.answer(outcome->result);
+  co_await call.ask([&] { call.self.kill(Scope::of(Pgid{group}), 0); });  // It may be another job's.
+  if (call.result() == 0) call.fail(EPERM);
 }
 
 Task with_capability_header(Syscall& call) {
@@ -209,6 +255,14 @@ Task with_cpu_clock(Syscall& call) {
     if (clock != clock_of(self->pid().number) || !process->is_running()) continue;
     call.rewritten.set_arg(0, clock_of(process->real_pid()));
     co_return co_await run_on_cpu_clock(call, *process, *process->threads().front(), kind);
+  }
+  const bool may_be_elsewhere = (kind & clock_of_thread) == 0 && call.process.services().agent.is_fenced();
+  constexpr std::uint32_t pids_in_clock = 1U << (32 - clock_kind_bits);
+  for (std::uint32_t pid = ~clock >> clock_kind_bits; may_be_elsewhere && pid <= highest_pid;
+       pid += pids_in_clock) {
+    if (pid < lowest_pid) continue;
+    co_await adjust(call, CallShape::of(call.number()), static_cast<int>(pid));
+    if (call.result() != -ESRCH) co_return;
   }
   call.fail(EINVAL);
 }

@@ -213,6 +213,7 @@ Task share_memory(Syscall& call) {
 
 // An exec gives up a thread's robust mutexes as its death would, but only if it succeeds.
 Task exec(Syscall& call) {
+  note_execve(call);
   const RobustList held(call.tracee, call.thread.id);
   call.thread.may_be_executing = true;
   if (held.is_empty()) co_return;

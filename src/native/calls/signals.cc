@@ -10,7 +10,6 @@ namespace {
 struct KernelSigaction {
   Address handler, flags;
 };
-constexpr Address default_handler = 0, ignoring_handler = 1;  // SIG_DFL, SIG_IGN
 
 bool is_signal_or_probe(int signal) { return signal == 0 || is_signal(signal); }
 
@@ -34,25 +33,6 @@ Pid process_of_folder(const Syscall& call, int fd) {
   const std::string name = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
   const auto number = static_cast<std::uint32_t>(procfs::field(name, "/proc/"));
   return {number >= lowest_pid && name == fmt::format("/proc/{}", number) ? number : 0};
-}
-
-// Works out whether SIGINT is ignored only for `&`. journal/native-signals.md has the shells' habits.
-void follow_interrupts(const Syscall& call, Address handler) {
-  const procfs::ThreadStatus before = procfs::status(call.tracee.tid());
-  const bool is_bash = procfs::read_link(call.tracee.tid(), "exe").ends_with("/bash");
-  if (is_bash && (before.blocked & bit_of(SIGCHLD)) != 0) return;  // Only until its wait for a child is over.
-
-  Lineage& lineage = call.process.lineage;
-  const bool ignores = handler == ignoring_handler;
-  // For `&`, both shells ask for the old action. dash's `trap` does not.
-  lineage.began_to_ignore_interrupts = ignores && (before.ignored & bit_of(SIGINT)) == 0 && call.arg(2) != 0;
-  // Every subshell of bash's sets an action before it runs any of the script, and only `&` makes it this one.
-  if (is_bash && lineage.is_forked && !lineage.has_set_interrupts && lineage.began_to_ignore_interrupts) {
-    call.self.set_disposition(SIGINT, Disposition::ignored_in_background);
-  } else if (is_bash || !ignores) {
-    call.self.set_disposition(SIGINT, Disposition::caught);
-  }
-  lineage.has_set_interrupts |= handler != default_handler;
 }
 
 // The daemon hands back a signal that waits for a silent client when its sender is to be moved.
@@ -88,8 +68,7 @@ Task kill(Syscall& call) {
         "them. A job's processes have other PIDs: see `vp ps` and `vp kill`");
   }
   if (pid == -1 && signal != 0)
-    call.process.complain(
-        "signalled all processes (PID -1), which here means its whole job, itself included");
+    call.process.complain("signalled all processes (PID -1), which here means the others of its job");
   Scope target;
   if (pid == 0) target = Scope::of(call.self.pgid());
   if (pid > 0)
@@ -164,7 +143,12 @@ Task sigaction(Syscall& call) {
   co_await pace_timers(call, signal, discards);
   if (call.is_answered()) co_return;
   if (discards) call.process.signals().discard(signal);
-  if (signal == SIGINT) follow_interrupts(call, action->handler);
+  follow_action(call, signal, action->handler);
+  const auto note = [&](SignalMask& signals, Address flag) {
+    signals = (signals & ~bit_of(signal)) | ((action->flags & flag) != 0 ? bit_of(signal) : 0);
+  };
+  note(call.process.traits.unmasked_handlers, SA_NODEFER);
+  note(call.process.traits.handlers_on_own_stack, SA_ONSTACK);
   if (signal != SIGCHLD) co_return;
   call.process.set_child_handling({.ignored = ignores,
                                    .no_stop_signals = (action->flags & SA_NOCLDSTOP) != 0,
@@ -182,9 +166,12 @@ Task signalfd(Syscall& call) {
 
 // The next signal waits until the old mask is back, or it would look blocked.
 Task sigreturn(Syscall& call) {
+  co_await ease_timers(call);
+  if (call.is_answered()) co_return;
   divert_restorer(call);
   call.keep_registers();
   co_await call.run();
+  note_late_ticks(call);
   call.process.signals().on_handler_returned();
 }
 

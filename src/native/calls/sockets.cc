@@ -10,21 +10,39 @@ namespace {
 
 constexpr std::size_t longest_control = 64 << 10;
 
-bool carries_proxy(const Syscall& call) {
+// The data of one of a message's control parts.
+struct Part {
+  Address at = 0;
+  std::string bytes;
+};
+
+std::vector<Part> parts_of(const Syscall& call, int type) {
   msghdr message = call.tracee.load<msghdr>(call.arg(1)).value_or(msghdr{});
+  const auto at = std::bit_cast<Address>(message.msg_control);
   std::string control(std::min(message.msg_controllen, longest_control), '\0');
-  if (control.empty() || !call.tracee.read(std::bit_cast<Address>(message.msg_control), control))
-    return false;
+  std::vector<Part> parts;
+  if (control.empty() || !call.tracee.read(at, control)) return parts;
   message.msg_control = control.data();
   message.msg_controllen = control.size();
   for (cmsghdr* part = CMSG_FIRSTHDR(&message); part != nullptr; part = CMSG_NXTHDR(&message, part)) {
-    if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != SCM_RIGHTS) continue;
-    const std::size_t start = reinterpret_cast<char*>(part) - control.data();
-    const std::size_t end = start + std::min(part->cmsg_len, control.size() - start);
-    for (std::size_t at = start + CMSG_LEN(0); at + sizeof(int) <= end; at += sizeof(int)) {
-      int fd = 0;
-      std::memcpy(&fd, &control[at], sizeof fd);
-      if (call.process.services().proxies.behind(call.tracee.tid(), fd) != nullptr) return true;
+    if (part->cmsg_level != SOL_SOCKET || part->cmsg_type != type || part->cmsg_len < CMSG_LEN(0)) continue;
+    const std::size_t start = reinterpret_cast<char*>(part) - control.data() + CMSG_LEN(0);
+    parts.push_back({at + start, control.substr(start, part->cmsg_len - CMSG_LEN(0))});
+  }
+  return parts;
+}
+
+int number_at(const Part& part, std::size_t offset) {
+  int number = 0;
+  part.bytes.copy(reinterpret_cast<char*>(&number), sizeof number, offset);
+  return number;
+}
+
+bool carries_proxy(const Syscall& call) {
+  for (const Part& part : parts_of(call, SCM_RIGHTS)) {
+    for (std::size_t at = 0; at + sizeof(int) <= part.bytes.size(); at += sizeof(int)) {
+      if (call.process.services().proxies.behind(call.tracee.tid(), number_at(part, at)) != nullptr)
+        return true;
     }
   }
   return false;
@@ -33,6 +51,28 @@ bool carries_proxy(const Syscall& call) {
 // A pair that has moved with its process was made again by the agent.
 pid_t known_peer(const Syscall& call, pid_t real) {
   return real == getpid() ? static_cast<pid_t>(call.self.pid().number) : known_pid(call, real);
+}
+
+// Puts the PID that the program knows in place of the real one there.
+Task show_peer(Syscall& call, Address at) {
+  const pid_t real = call.tracee.load<pid_t>(at).value_or(0);
+  pid_t known = known_peer(call, real);
+  if (known == 0) {
+    known = real;
+    co_await find_known_pid(call, known);
+  }
+  call.tracee.store(at, std::max(known, 0));
+}
+
+// The kernel accepts only the sender's real PID.
+Task send_credentials(Syscall& call) {
+  const auto own = static_cast<pid_t>(call.self.pid().number);
+  std::vector<Part> parts = parts_of(call, SCM_CREDENTIALS);
+  std::erase_if(parts, [own](const Part& part) { return number_at(part, 0) != own; });
+  if (parts.empty()) co_return;
+  for (const Part& part : parts) call.tracee.store(part.at, call.process.real_pid());
+  co_await call.run();
+  for (const Part& part : parts) call.tracee.store(part.at, own);
 }
 
 // The peer of a socket pair is the process that made it, which may have ended.
@@ -49,15 +89,24 @@ bool leads_to_stranger(const Syscall& call) {
 Task peer_credentials(Syscall& call) {
   co_await call.run();
   const auto size = call.tracee.load<socklen_t>(call.arg(4));
-  const auto real = call.tracee.load<pid_t>(call.arg(3));
-  if (call.result() == 0 && real && size >= sizeof(pid_t))
-    call.tracee.store(call.arg(3), known_peer(call, *real));
+  if (call.result() == 0 && size >= sizeof(pid_t)) co_await show_peer(call, call.arg(3));
+}
+
+Task receive_message(Syscall& call) {
+  if (proxy_for(call, S_IFSOCK) != nullptr) co_return co_await use_socket(call);
+  if (call.tracee.load<msghdr>(call.arg(1)).value_or(msghdr{}).msg_controllen == 0) co_return;
+  co_await call.run();
+  if (call.result() < 0) co_return;
+  const std::vector<Part> parts = parts_of(call, SCM_CREDENTIALS);
+  for (const Part& part : parts) {
+    if (part.bytes.size() >= sizeof(pid_t)) co_await show_peer(call, part.at);
+  }
 }
 
 // A proxy works only for a program whose reads and writes we trap. Any other would wait on it for ever.
 Task send_message(Syscall& call) {
   if (proxy_for(call, S_IFSOCK) != nullptr) co_return co_await use_socket(call);
-  if (!carries_proxy(call) || !leads_to_stranger(call)) co_return;
+  if (!carries_proxy(call) || !leads_to_stranger(call)) co_return co_await send_credentials(call);
   call.refuse(EOPNOTSUPP, "cannot pass a stream of the cluster to a process outside its job or its node");
 }
 

@@ -1,6 +1,7 @@
 // The job's terminal is the client's. Its proxy only looks the part, so its controls are trapped too.
 #include <asm/termbits.h>
 #include <linux/sockios.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include "native/calls/calls.h"
@@ -9,6 +10,10 @@
 
 namespace vproc::native::calls {
 namespace {
+
+constexpr Duration sentry_poll = 200us;
+constexpr Duration sentry_patience = 12s;  // A silent node has had its verdict by then.
+constexpr Duration hang_up_patience = 1s;
 
 termios to_kernel(const TerminalModes& modes) {
   termios raw{modes.input, modes.output, modes.control, modes.local};
@@ -69,7 +74,45 @@ Task trap_opens(Syscall& call) {
   if (traits.has_opens_filter) call.restart();
 }
 
+// Has the call made again, if it adds a filter.
+Task trap_reads(Syscall& call) {
+  const Untrapped untrapped = call.process.traits.untrapped;
+  if (untrapped == Untrapped::all || untrapped == Untrapped::direct) co_await trap_all_transfers(call);
+}
+
+// The terminal raises a signal before it gives the input that follows, or its end. But the signal goes round
+// by the sentry and the daemon.
+Task await_terminals_signals(Syscall& call, bool is_hung_up) {
+  const OwnTerminals& terminals = call.process.services().own_terminals;
+  const Timers& timers = call.process.services().timers;
+  const std::uint32_t session = call.self.sid().number;
+  OwnTerminals::Terminal* own = terminals.of_session(session);
+  if (own == nullptr) co_return;
+  const std::uint64_t ping = OwnTerminals::ping(*own);
+  for (const Instant began = timers.now(); own != nullptr; own = terminals.of_session(session)) {
+    const Duration waited = timers.now() - began;
+    const bool awaits_hang_up = is_hung_up && own->device != 0 && waited < hang_up_patience;
+    if ((!awaits_hang_up && terminals.has_passed_on(*own, ping)) || waited >= sentry_patience) break;
+    call.process.wake_within(std::max(sentry_poll, waited / 4));
+    co_await call.changed();
+  }
+}
+
+// POSIX: its group is stopped, unless that would be for good or the caller would not notice.
+Task refuse_background_read(Syscall& call) {
+  const procfs::ThreadStatus status = procfs::status(call.tracee.tid());
+  if (((status.ignored | status.blocked) & bit_of(SIGTTIN)) != 0) co_return call.fail(EIO);
+  Vproc::CallResult found;
+  co_await call.ask([&] { call.self.ask_if_orphaned(); }, &found);
+  if (found.orphaned) co_return call.fail(EIO);
+  co_await call.ask([&] { call.self.kill(Scope::of(call.self.pgid()), SIGTTIN); });
+  call.process.signals().deliver_at_once(call.thread, SIGTTIN);
+  call.doze();
+  call.answer(restart_if_asked);
+}
+
 Task give_to_session(Syscall& call, const RealFd& slave) {
+  call.process.traits.had_own_terminal = true;
   OwnTerminals& terminals = call.process.services().own_terminals;
   const std::string path = procfs::read_link(procfs::self, fmt::format("fd/{}", slave.get()));
   co_await call.await([&](std::function<void()> done) {
@@ -85,6 +128,8 @@ Task take_terminal(Syscall& call, const RealFd& slave) {
   if (session != call.self.pid().number) co_return call.fail(EPERM);
   co_await trap_opens(call);
   if (call.result() == restart_always) co_return;
+  co_await trap_reads(call);
+  if (call.is_answered()) co_return;
   co_await give_to_session(call, slave);
   call.answer(terminals.of_session(session) != nullptr ? 0 : -EPERM);
 }
@@ -108,12 +153,18 @@ Task on_real_terminal(Syscall& call) {
   call.answer(0);
 }
 
-// What /dev/tty means to the caller. Empty if it has no terminal.
-std::string controlling_terminal(const Syscall& call) {
-  const Services& services = call.process.services();
+// What /dev/tty means to the caller. Empty if it has no terminal. `held` keeps a proxy that is made for it.
+std::string controlling_terminal(const Syscall& call, RealFd& held) {
+  Services& services = call.process.services();
   if (const auto* own = services.own_terminals.of_session(call.self.sid().number))
     return own->device != 0 ? own->path : "";
-  const auto jobs = call.process.traits.traps == TrapLevel::terminal ? services.proxies.terminal() : nullptr;
+  if (call.process.traits.traps != TrapLevel::terminal || call.self.sid().number != call.self.job().id.number)
+    return "";
+  if (services.proxies.terminal() == nullptr && call.self.job().has_terminal) {
+    if (const Stream stream = services.streams.terminal())
+      held = services.proxies.open(stream, Direction::in, 0);
+  }
+  const auto jobs = services.proxies.terminal();
   return jobs != nullptr ? jobs->path() : "";
 }
 
@@ -129,6 +180,8 @@ Task open_slave(Syscall& call, int flags) {
   if (!call.process.traits.may_open_terminal || call.self.sid().number != call.self.pid().number) co_return;
   if ((flags & (O_NOCTTY | O_PATH)) != 0 || (flags & O_ACCMODE) == O_WRONLY) co_return;
   if (call.process.services().own_terminals.of_session(call.self.sid().number) != nullptr) co_return;
+  co_await trap_reads(call);
+  if (call.is_answered()) co_return;
   co_await call.run();
   const int fd = static_cast<int>(call.result());
   if (fd < 0 || !is_own_pseudo_terminal(call, fd)) co_return;
@@ -168,6 +221,33 @@ Task ioctl(Syscall& call) {
   report(call, result.terminal);
 }
 
+bool is_on_own_terminal(const Syscall& call) {
+  if (!call.process.traits.had_own_terminal) return false;
+  const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
+  if (!inode || inode->type != S_IFCHR) return false;
+  const auto* own = call.process.services().own_terminals.of_session(call.self.sid().number);
+  return own != nullptr && own->inode == inode;
+}
+
+Task read_own_terminal(Syscall& call) {
+  if (call.was_asked()) {
+    call.thread.wants_trap = true;
+    co_return call.restart();
+  }
+  const auto* own = call.process.services().own_terminals.of_session(call.self.sid().number);
+  if (own->device != 0 && own->foreground != call.self.pgid().number)
+    co_return co_await refuse_background_read(call);
+  co_await call.run();
+  if (is_restart(call.result())) co_return;
+  pollfd end{};
+  if (call.result() <= 0) {
+    const RealFd slave = RealFd::borrow(call.process.real_pid(), call.int_arg(0));
+    end.fd = slave.get();
+    ::poll(&end, 1, 0);
+  }
+  co_await await_terminals_signals(call, (end.revents & POLLHUP) != 0);
+}
+
 // A real shell does not say that it has done with `fg`. Its SIGCONT shows that, or else its next wait.
 Task finish_handing_over(Syscall& call) {
   const auto terminal = call.process.services().proxies.terminal();
@@ -185,7 +265,8 @@ Task open(Syscall& call, int path_index) {
     co_return co_await open_slave(call, call.int_arg(path_index + 1));
   if (start != std::to_array("/dev/tty"))
     co_return co_await create(call, path_index - 1, path_index, call.int_arg(path_index + 1));
-  const std::string terminal = controlling_terminal(call);
+  RealFd held;
+  const std::string terminal = controlling_terminal(call, held);
   if (terminal.empty() && call.process.traits.traps < TrapLevel::terminal) co_return;
   if (terminal.empty()) co_return call.fail(ENXIO);
   std::array<char, 32> path{};

@@ -1,7 +1,10 @@
 // Interval timers. The kernel stops a traced thread even for a signal that it ignores, so a fast timer could
-// keep it from ever running. Such a timer is slowed for as long as its signal is ignored.
+// keep it from ever running. Such a timer is slowed for as long as its signal is ignored. One that is handled
+// is slowed only once it has shown that it leaves the program no time.
 #include <sys/syscall.h>
 #include <sys/time.h>
+
+#include <climits>
 
 #include "native/calls/calls.h"
 #include "native/process/process.h"
@@ -11,6 +14,8 @@ namespace {
 
 constexpr Duration shortest_harmless_interval = 1ms;
 constexpr Duration slowed_interval = 100ms;
+// Of FastTimer::lateness, which rises if more than a quarter of the ticks are late.
+constexpr std::uint32_t late_tick = 3, most_lateness = 96;
 constexpr int alarm_clock = -1;  // ITIMER_REAL, among the IDs of POSIX timers.
 
 // Both struct itimerspec and struct itimerval, which differ only in the unit of their fractions.
@@ -23,16 +28,50 @@ int clock_of_thread(pid_t tid) { return ~tid * 8 + 6; }
 
 Duration unit_of(int timer) { return timer == alarm_clock ? Duration(1us) : Duration(1ns); }
 
-TimerSetting every(Duration interval, int timer) {
-  return {.interval_fraction = interval / unit_of(timer), .first_fraction = interval / unit_of(timer)};
+Duration first_of(const TimerSetting& setting, int timer) {
+  return std::clamp<std::int64_t>(setting.first_seconds, 0, INT_MAX) * 1s +
+         setting.first_fraction * unit_of(timer);
+}
+
+// A timer that has yet to begin keeps its first expiry.
+TimerSetting every(Duration interval, int timer, const FastTimer& fast) {
+  const Duration first = std::max(fast.begins_at - read_clock(CLOCK_REALTIME), interval);
+  return {.interval_fraction = interval / unit_of(timer),
+          .first_seconds = first / 1s,
+          .first_fraction = first % 1s / unit_of(timer)};
 }
 
 bool is_fast(const TimerSetting& setting, int timer) {
-  const auto is_short = [&](std::int64_t seconds, std::int64_t fraction) {
-    return seconds == 0 && fraction > 0 && fraction < shortest_harmless_interval / unit_of(timer);
+  const bool is_armed = setting.first_seconds != 0 || setting.first_fraction != 0;
+  return is_armed && setting.interval_seconds == 0 && setting.interval_fraction > 0 &&
+         setting.interval_fraction < shortest_harmless_interval / unit_of(timer);
+}
+
+// In place of the call, which is then made again.
+Task set_pace(Syscall& call, int timer, const FastTimer& fast) {
+  const Address setting =
+      call.stash(every(fast.is_slowed ? slowed_interval : fast.handled_interval, timer, fast));
+  call.rewrite(timer == alarm_clock ? RemoteCall::to(SYS_setitimer, ITIMER_REAL, setting, 0)
+                                    : RemoteCall::to(SYS_timer_settime, timer, 0, setting, 0));
+  co_await call.run();
+  call.restart();
+}
+
+// A managed shell may have to take it over.
+void note_alarm(const Syscall& call, const TimerSetting& setting) {
+  const auto is_valid = [](std::int64_t seconds, std::int64_t fraction) {
+    return seconds >= 0 && fraction >= 0 && fraction < 1s / 1us;
   };
-  return is_short(setting.interval_seconds, setting.interval_fraction) &&
-         is_short(setting.first_seconds, setting.first_fraction);
+  if (!is_valid(setting.first_seconds, setting.first_fraction) ||
+      !is_valid(setting.interval_seconds, setting.interval_fraction))
+    return;
+  std::optional<Alarm>& alarm = call.process.accounts.alarm;
+  alarm.reset();
+  if (const Duration first = first_of(setting, alarm_clock); first > 0s) {
+    alarm = {
+        read_clock(CLOCK_REALTIME) + first,
+        std::min<std::int64_t>(setting.interval_seconds, INT_MAX) * 1s + setting.interval_fraction * 1us};
+  }
 }
 
 // Empty for the timers of processor time, which never tick faster than the scheduler.
@@ -56,8 +95,9 @@ int signal_of(const Syscall& call, int timer) {
 void hide_slowness(const Syscall& call, int timer, Address report) {
   const auto& timers = call.process.accounts.fast_timers;
   const auto fast = timers.find(timer);
-  if (report != 0 && fast != timers.end() && fast->second.is_slowed)
-    call.tracee.store(report, every(fast->second.interval, timer));
+  if (report == 0 || fast == timers.end()) return;
+  if (fast->second.is_slowed || fast->second.handled_interval != fast->second.interval)
+    call.tracee.store(report, every(fast->second.interval, timer, fast->second));
 }
 
 }  // namespace
@@ -85,6 +125,7 @@ Task set_timer(Syscall& call) {
   if (call.number() != SYS_timer_settime) call.process.accounts.has_set_timer = true;
   auto& timers = call.process.accounts.fast_timers;
   if (call.number() == SYS_alarm) {
+    note_alarm(call, {.first_seconds = static_cast<unsigned>(call.arg(0))});
     timers.erase(alarm_clock);
     co_return;
   }
@@ -92,18 +133,30 @@ Task set_timer(Syscall& call) {
   if (!timer) co_return;
   const int index = timer == alarm_clock ? 1 : 2;
   const TimerSetting setting = call.tracee.load<TimerSetting>(call.arg(index)).value_or(TimerSetting{});
+  if (timer == alarm_clock) note_alarm(call, setting);
   const int signal = is_fast(setting, *timer) ? signal_of(call, *timer) : 0;
   if (!is_signal(signal) && !timers.contains(*timer)) co_return;
 
   const procfs::ThreadStatus status = procfs::status(call.tracee.tid());
   const bool slows =
       is_signal(signal) && is_ignored(signal, status) && (status.blocked & bit_of(signal)) == 0;
-  if (slows) call.rewritten.set_arg(index, call.stash(every(slowed_interval, *timer)));
+  TimerSetting slowed = setting;
+  slowed.interval_fraction = slowed_interval / unit_of(*timer);
+  if (slows) call.rewritten.set_arg(index, call.stash(slowed));
   co_await call.run();
   if (call.result() != 0) co_return;
   hide_slowness(call, *timer, call.arg(index + 1));
   timers.erase(*timer);
-  if (is_signal(signal)) timers[*timer] = {signal, setting.interval_fraction * unit_of(*timer), slows};
+  if (!is_signal(signal)) co_return;
+  Duration first = first_of(setting, *timer);
+  if (timer != alarm_clock && (call.int_arg(1) & TIMER_ABSTIME) != 0) {
+    const Address left = call.stash(TimerSetting{});
+    auto ask = RemoteCall::to(SYS_timer_gettime, *timer, left);
+    co_await call.inject(ask);
+    first = first_of(call.tracee.load<TimerSetting>(left).value_or(TimerSetting{}), *timer);
+  }
+  const Duration interval = setting.interval_fraction * unit_of(*timer);
+  timers[*timer] = {signal, interval, slows, interval, read_clock(CLOCK_REALTIME) + first};
 }
 
 Task get_timer(Syscall& call) {
@@ -130,11 +183,30 @@ Task pace_timers(Syscall& call, int signal, bool is_to_be_ignored) {
   }
   auto& [timer, fast] = *wrong;
   fast.is_slowed = is_to_be_ignored;
-  const Address setting = call.stash(every(fast.is_slowed ? slowed_interval : fast.interval, timer));
-  call.rewrite(timer == alarm_clock ? RemoteCall::to(SYS_setitimer, ITIMER_REAL, setting, 0)
-                                    : RemoteCall::to(SYS_timer_settime, timer, 0, setting, 0));
-  co_await call.run();
-  call.restart();
+  co_await set_pace(call, timer, fast);
+}
+
+Task ease_timers(Syscall& call) {
+  for (auto& [timer, fast] : call.process.accounts.fast_timers) {
+    if (fast.lateness < most_lateness) continue;
+    fast.lateness = 0;
+    fast.handled_interval =
+        std::min(std::max<Duration>(2 * fast.handled_interval, 50us), shortest_harmless_interval);
+    co_return co_await set_pace(call, timer, fast);
+  }
+}
+
+void note_late_ticks(const Syscall& call) {
+  if (call.process.accounts.fast_timers.empty()) return;
+  const procfs::ThreadStatus status = procfs::status(call.tracee.tid());
+  const SignalMask due = (status.pending_for_thread | status.pending_for_process) & ~status.blocked;
+  for (auto& [timer, fast] : call.process.accounts.fast_timers) {
+    if ((due & bit_of(fast.signal)) != 0 && fast.handled_interval < shortest_harmless_interval) {
+      fast.lateness += late_tick;
+    } else if (fast.lateness > 0) {
+      --fast.lateness;
+    }
+  }
 }
 
 void forget_posix_timers(Process& process) {

@@ -101,23 +101,6 @@ Io as_opened(const Syscall& call, const Stream& stream, Io io) {
 
 long failure(int error) { return error == EINTR ? restart_if_asked : -error; }
 
-// One buffer at a time: the call is made again for each that follows.
-Task write_rest_in_kernel(Syscall& call, std::uint64_t written) {
-  const Buffers buffers(call.tracee, call.entry);
-  const auto [at, size] = buffers.part_from(written);
-  call.rewritten.set_call(SYS_write);
-  call.rewritten.set_arg(1, at);
-  call.rewritten.set_arg(2, size);
-  co_await call.run();
-  written += std::max(call.result(), 0L);
-  // A stop may have cut this part short as well.
-  const bool has_failed = call.result() <= 0 && !is_restart(call.result());
-  if (has_failed || written >= buffers.size()) co_return call.answer(static_cast<long>(written));
-  call.thread.progress.written = written;
-  call.thread.progress.resumes_before = call.entry.rip;
-  call.restart();
-}
-
 void write_behind(Syscall& call, const Stream& stream, const Buffers& buffers) {
   std::string data(buffers.size(), '\0');
   if (!buffers.gather(0, data)) return call.fail(EFAULT);
@@ -177,6 +160,7 @@ Task read_signals(Syscall& call) {
 
 Task read(Syscall& call) {
   if (is_on_signalfd(call)) co_return co_await read_signals(call);
+  if (is_on_own_terminal(call)) co_return co_await read_own_terminal(call);
   const auto proxy = proxy_in(call);
   if (proxy == nullptr) co_return co_await count_needless_trap(call);
   if (has_offset(call)) co_return co_await read_at(call);
@@ -208,7 +192,6 @@ Task write(Syscall& call) {
   std::uint64_t written = std::exchange(call.thread.progress.written, 0);
   call.thread.progress.resumes_before = 0;
   const auto proxy = proxy_in(call);
-  if (proxy == nullptr && written != 0) co_return co_await write_rest_in_kernel(call, written);
   if (proxy == nullptr) co_return co_await count_needless_trap(call);
   if (has_offset(call)) co_return co_await write_at(call);
   if (!proxy->stream()->is_writable() && is_socket(*proxy)) co_return co_await turn_socket_round(call);
@@ -298,11 +281,6 @@ bool was_only_asking(const Process& process, const Tracee& tracee, const Registe
   const bool reads = number == SYS_read || number == SYS_readv;
   pollfd ready{.fd = copy.get(), .events = static_cast<short>(reads ? POLLIN : POLLOUT)};
   return copy && ((fcntl(copy.get(), F_GETFL) & O_NONBLOCK) != 0 || ::poll(&ready, 1, 0) == 1);
-}
-
-bool is_short_write(const Tracee& tracee, const Registers& registers) {
-  return (registers.call() == SYS_write || registers.call() == SYS_writev) && registers.result() > 0 &&
-         std::cmp_less(registers.result(), Buffers(tracee, registers).size());
 }
 
 Task lseek(Syscall& call) {

@@ -171,6 +171,7 @@ void StandIn::start_call(const bridge::Call& call) {
                         },
                         [&](const calls::Inspect& query) { self.inspect(query.pid); },
                         [&](const calls::AskForPpid&) { self.ask_for_ppid(); },
+                        [&](const calls::AskIfOrphaned&) { self.ask_if_orphaned(); },
                         [&](const Sought& sought) { self.seek(sought); }},
              call.what);
 }
@@ -189,6 +190,7 @@ void StandIn::act(bridge::BecomeShell shell) {
 
   is_gone_ = true;
   take_on_debt();
+  end_stopping();  // The agent will never say that it has halted.
   self_->exec(services_->start_shell(std::move(*program)));
   for (int signal = 1; signal <= max_signal; ++signal) {
     if ((shell.ignored & bit_of(signal)) == 0) {
@@ -197,6 +199,13 @@ void StandIn::act(bridge::BecomeShell shell) {
       self_->set_disposition(signal, Disposition::ignored);
     }
   }
+  self_->set_blocked(shell.blocked);
+  if (shell.alarm) {
+    constexpr Duration latest = Duration::max() / 2;  // So that no sum overflows.
+    Kernel::exchange_alarm(*self_, Alarm{std::clamp(shell.alarm->due, Duration::zero(), latest),
+                                         std::clamp(shell.alarm->interval, Duration::zero(), latest)});
+  }
+  self_->wake();
   for (const std::uint8_t signal : shell.pending) self_->raise({.signal = signal, .uid = self_->job().uid});
 }
 

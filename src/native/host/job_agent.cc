@@ -151,6 +151,10 @@ bridge::OpenNull::Answer JobAgent::on(const bridge::OpenNull& question) {
   return grant(services_->streams.null(question.flags));
 }
 
+bridge::OpenTerminal::Answer JobAgent::on(const bridge::OpenTerminal& /*question*/) {
+  return grant(services_->streams.terminal());
+}
+
 bridge::ListHomes::Answer JobAgent::on(const bridge::ListHomes& /*question*/) {
   if (!may_search()) return {};
   return services_->streams.kernel_descriptors(job());
@@ -173,7 +177,8 @@ void JobAgent::on(const bridge::NoteLock& message) { services_->streams.note_loc
 // It has only the rights of the job's user. The two highest bits keep clear of other callers' IDs.
 void JobAgent::on(const bridge::TerminalSignal& message) {
   constexpr long most_under_way = 1024;
-  if (!is_signal(message.signal) || terminal_signals_.use_count() > most_under_way) return;
+  if (!is_signal(message.signal) || terminal_signals_.use_count() > most_under_way)
+    return link_->send(bridge::TerminalSignalled{});
   const Scope::Kind kind =
       message.target.kind == Scope::Kind::group ? Scope::Kind::group : Scope::Kind::process;
   const std::string name = encode(services_->node.roster().self()) + encode(services_->new_key());
@@ -181,7 +186,10 @@ void JobAgent::on(const bridge::TerminalSignal& message) {
   const Kill kill{{kind, {message.target.id.number}},
                   {.signal = message.signal, .uid = link_->job().uid},
                   message.signal == SIGHUP};
-  services_->node.kernel().kill(id, kill, [counted = terminal_signals_](Result<>) {});
+  services_->node.kernel().kill(id, kill,
+                                [counted = terminal_signals_, weak = link_->weak_from_this()](Result<>) {
+                                  if (const auto link = weak.lock()) link->send(bridge::TerminalSignalled{});
+                                });
 }
 
 bridge::AdoptPipe::Answer JobAgent::on(const bridge::AdoptPipe& question) {

@@ -62,6 +62,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   void on(const bridge::TerminalSignal& message);
   void on(const bridge::GiveBack& message);
   bridge::OfferPipe::Answer on(const bridge::OfferPipe& offer);
+  bridge::OpenTerminal::Answer on(const bridge::OpenTerminal& question);
   bridge::OpenNull::Answer on(const bridge::OpenNull& question);
   bridge::ListHomes::Answer on(const bridge::ListHomes& question);
   bridge::FindFile::Answer on(const bridge::FindFile& question);

@@ -94,6 +94,7 @@ void StandIn::send_start(Image image) {
     in_use.insert(stream);
     ios_->add(start.unanswered.size(), std::move(io));
   }
+  start.alarm = Kernel::exchange_alarm(*self_, std::nullopt);
   start.places = services_->places;
   start.may_copy_ahead = services_->may_copy_ahead;
   start.is_tenant = Kernel::tenancy_of(*self_) != nullptr;

@@ -253,7 +253,7 @@ class Restoration {
     co_await injector_.call(leader_, clone);
     if (leader_.last_stop().kind != Stop::Kind::cloned)
       throw Refusal("the destination cannot start its threads");
-    Tracee& thread = process_.add_thread(id, leader_.cloned_tid()).tracee;
+    Tracee& thread = process_.add_thread(id, leader_.last_stop().child).tracee;
     co_await thread.next_stop();
     co_await Injector::finish_call(leader_);
   }

@@ -42,6 +42,24 @@ Task restore_name(Tracee& tracee, std::string name) {
   tracee.set_registers(at_start);
 }
 
+// The alarm that a real program set before it became the managed process that has started this one.
+Task restore_alarm(Tracee& tracee, Alarm alarm) {
+  const Injector injector(tracee, procfs::brief_mappings(tracee.tid()));
+  const SignalMask blocked = tracee.blocked();
+  tracee.set_blocked(~SignalMask{0});
+  co_await Injector::park(tracee);
+  const Registers at_start = tracee.registers();
+  const Duration left = std::max<Duration>(alarm.due - read_clock(CLOCK_REALTIME), 1us);
+  const itimerval setting{{alarm.interval / 1s, alarm.interval % 1s / 1us}, {left / 1s, left % 1s / 1us}};
+  const Address below_stack = at_start.rsp - sizeof setting;
+  if (!tracee.store(below_stack, setting)) throw Refusal("it cannot be given its alarm");
+  auto set_timer = RemoteCall::to(SYS_setitimer, ITIMER_REAL, below_stack, 0);
+  co_await injector.call(tracee, set_timer);
+  co_await Injector::park(tracee);
+  tracee.set_registers(at_start);
+  tracee.set_blocked(blocked);
+}
+
 }  // namespace
 
 Startup::Startup(Process& process, std::unique_ptr<Blueprint> blueprint)
@@ -88,6 +106,9 @@ Task Startup::bring_up() {
       co_await restore(process_, *blueprint_);
     } else {
       co_await restore_name(leader.tracee, blueprint_->name);
+      process_.accounts.has_set_timer |= process_.accounts.alarm.has_value();
+      if (process_.accounts.alarm && blueprint_->stage == Blueprint::Stage::unstarted)
+        co_await restore_alarm(leader.tracee, *process_.accounts.alarm);
     }
     for (std::size_t i = 0; i < blueprint_->unanswered.size(); ++i)
       process_.threads()[i]->unanswered = std::move(blueprint_->unanswered[i]);
@@ -131,6 +152,7 @@ SpawnRequest Startup::prepare_request() {
     request.clock_lead = clock_lead_for(*snapshot);
     request.traps.cpu_clocks = true;
   }
+  if (self.job().has_terminal) request.traps.level = TrapLevel::terminal;  // Any program may open /dev/tty.
   services.tracer();
   open_descriptors(process_, *blueprint_, request);
   process_.traits.traps = request.traps.level;

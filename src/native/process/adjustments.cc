@@ -4,12 +4,19 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
+#include <cstring>
+
 #include "native/process/process.h"
+#include "procview/real_proc.h"
 
 namespace vproc::native {
 namespace {
 
-constexpr std::array<CallShape, 9> shapes{{
+constexpr std::array<CallShape, 13> shapes{{
+    {.call = SYS_clock_gettime, .output = 1, .size = sizeof(timespec)},
+    {.call = SYS_clock_getres, .output = 1, .size = sizeof(timespec)},
+    {.call = SYS_ioprio_get, .pid = 1},
+    {.call = SYS_ioprio_set, .pid = 1},
     {.call = SYS_getpriority, .pid = 1},
     {.call = SYS_setpriority, .pid = 1},
     {.call = SYS_prlimit64, .input = 2, .output = 3, .size = sizeof(rlimit)},
@@ -20,6 +27,10 @@ constexpr std::array<CallShape, 9> shapes{{
     {.call = SYS_sched_getparam, .output = 1, .size = sizeof(sched_param)},
     {.call = SYS_sched_setparam, .input = 1, .size = sizeof(sched_param)},
 }};
+
+bool is_on_clock(const procview::Adjustment& adjustment) {
+  return adjustment.call == SYS_clock_gettime || adjustment.call == SYS_clock_getres;
+}
 
 // No address of the caller's reaches the kernel. A null one stays null.
 procview::Outcome make_call(procview::Adjustment adjustment, pid_t real_pid) {
@@ -35,10 +46,37 @@ procview::Outcome make_call(procview::Adjustment adjustment, pid_t real_pid) {
   };
   point_to(shape->input, adjustment.input);
   point_to(shape->output, outcome.output);
-  arguments.at(shape->pid) = real_pid;
+  // The ID of a CPU clock holds the complement of a PID, above its kind.
+  arguments.at(shape->pid) =
+      is_on_clock(adjustment) ? ~real_pid * 8 + static_cast<int>(arguments[0] % 4) : real_pid;
   outcome.result = syscall(adjustment.call, arguments[0], arguments[1], arguments[2], arguments[3]);
   if (outcome.result < 0) return {-errno};
   if (adjustment.call == SYS_sched_getaffinity) outcome.output.resize(outcome.result);
+  return outcome;
+}
+
+procview::Outcome make_on(const Process& process, const procview::Adjustment& adjustment) {
+  if (adjustment.call == who_has_real_pid) {
+    const bool has_it = std::cmp_equal(adjustment.arguments[0], process.real_pid()) &&
+                        adjustment.input == procview::this_machine();
+    return {has_it ? process.self().pid().number : 0};
+  }
+  procview::Outcome outcome = make_call(adjustment, process.real_pid());
+  for (const auto& thread : std::span(process.threads()).subspan(1)) {
+    if (!adjustment.is_for_every_thread) break;
+    if (const auto more = make_call(adjustment, thread->tracee.tid()); more.result != -ESRCH)
+      outcome.merge(more);
+  }
+  if (adjustment.call == SYS_clock_gettime && outcome.output.size() == sizeof(timespec)) {
+    constexpr std::uint64_t clock_of_user_time = 1;
+    const Usage& before = process.accounts.before_moves;  // A move starts the real clocks again.
+    timespec time{};
+    std::memcpy(&time, outcome.output.data(), sizeof time);
+    const Duration total = time.tv_sec * 1s + time.tv_nsec * 1ns + before.user_us * 1us +
+                           (adjustment.arguments[0] % 4 == clock_of_user_time ? 0 : before.system_us) * 1us;
+    time = {total / 1s, (total % 1s).count()};
+    std::memcpy(outcome.output.data(), &time, sizeof time);
+  }
   return outcome;
 }
 
@@ -60,12 +98,12 @@ Adjustments::Adjustments(Services& services) : services_(services) {
   channel.on<procview::Adjust>(std::bind_front(&Adjustments::adjust, this));
 }
 
-Adjustments::Reply Adjustments::start(std::uint32_t pid, procview::Adjustment adjustment,
-                                      std::function<void()> on_reply) {
+Adjustments::Reply Adjustments::start(procview::Ask ask, std::function<void()> on_reply) {
   auto reply = std::make_shared<Reply::element_type>();
   ++last_id_;
   awaited_[last_id_] = {reply, std::move(on_reply)};
-  services_.agent.channel().send(procview::Ask{last_id_, pid, std::move(adjustment)});
+  ask.id = last_id_;
+  services_.agent.channel().send(ask);
   return reply;
 }
 
@@ -80,14 +118,22 @@ void Adjustments::take_reply(procview::Adjusted adjusted) {
 std::optional<procview::Outcome> Adjustments::make_here(std::uint32_t pid,
                                                         const procview::Adjustment& adjustment) const {
   for (const auto& [self, process] : services_.processes) {
-    if (self->pid().number == pid && process->is_settled()) return make_call(adjustment, process->real_pid());
+    if (self->pid().number == pid && process->is_settled()) return make_on(*process, adjustment);
   }
   return std::nullopt;
 }
 
-// With no outcome, the daemon looks for the process again.
+// With no outcome, the daemon looks for the processes again. So a call on several must do no harm if it is
+// repeated.
 void Adjustments::adjust(const procview::Adjust& order) const {
-  services_.agent.channel().send(procview::Portrayed{order.id, {}, make_here(order.pid, order.adjustment)});
+  std::optional<procview::Outcome> all;
+  for (const std::uint32_t pid : order.pids) {
+    std::optional<procview::Outcome> one = make_here(pid, order.adjustment);
+    if (one && all) one->merge(*all);
+    all = std::move(one);
+    if (!all) break;
+  }
+  services_.agent.channel().send(procview::Portrayed{order.id, {}, all});
 }
 
 }  // namespace vproc::native

@@ -23,6 +23,10 @@ struct CallShape {
   std::uint64_t size_in(const procview::Adjustment& adjustment) const;
 };
 
+// No system call. Its first argument is a real PID on the machine that its input names, and it gives the PID
+// of the program that has it, or 0.
+inline constexpr long who_has_real_pid = -1;
+
 class Adjustments {
  public:
   using Reply = std::shared_ptr<std::optional<procview::Adjusted>>;
@@ -34,7 +38,7 @@ class Adjustments {
 
   bool has_room() const { return awaited_.size() < procview::Ask::most_outstanding; }
   // `on_reply` is called once the reply has been filled in, unless nobody holds it any more.
-  Reply start(std::uint32_t pid, procview::Adjustment adjustment, std::function<void()> on_reply);
+  Reply start(procview::Ask ask, std::function<void()> on_reply);
 
  private:
   struct Awaited {

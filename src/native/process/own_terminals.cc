@@ -12,6 +12,9 @@
 namespace vproc::native {
 namespace {
 
+// The kernel gives out lower numbers first, so the sentry reports this one after all that came before it.
+constexpr int ping_signal = max_signal;
+
 // Its first report is an errno or 0, and each later one a signal. It holds no descriptor of the terminal, so
 // the master's reader sees the end when the programs have closed theirs.
 [[noreturn]] void stand_sentry(int slave, int reports, pid_t agent) {
@@ -24,12 +27,13 @@ namespace {
   dup2(reports, 0);
   close_range(1, ~0U, 0);
   sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGQUIT, SIGTSTP, SIGWINCH, SIGHUP}) sigaddset(&signals, signal);
+  for (const int signal : {SIGINT, SIGQUIT, SIGTSTP, SIGWINCH, SIGHUP, ping_signal})
+    sigaddset(&signals, signal);
   while (getppid() == agent && write(0, &report, sizeof report) > 0) {
     siginfo_t info{};
     do {
       report = sigwaitinfo(&signals, &info);
-    } while (report < 0 || info.si_code != SI_KERNEL);
+    } while (report < 0 || (info.si_code != SI_KERNEL && report != ping_signal));
   }
   _exit(0);
 }
@@ -60,6 +64,7 @@ void OwnTerminals::take(std::uint32_t session, const RealFd& slave, std::string 
   terminal->foreground = session;
   terminal->device = device_of(slave);
   terminal->path = std::move(path);
+  terminal->inode = procfs::inode_behind(procfs::self, slave.get());
   terminal->on_taken = std::move(done);
   terminal->reports.assign(ours.release());
   terminals_[session] = terminal;
@@ -86,11 +91,28 @@ void OwnTerminals::on_report(Terminal& terminal, int report) {
     if (report != 0) terminals_.erase(terminal.session);
     return std::exchange(terminal.on_taken, nullptr)();
   }
-  const auto signal = static_cast<std::uint8_t>(report);
-  if (signal != SIGHUP)
-    return daemon_.tell(bridge::TerminalSignal{Scope::of(Pgid{terminal.foreground}), signal});
-  terminal.device = 0;
-  daemon_.tell(bridge::TerminalSignal{Scope::of(Pid{terminal.session}), signal});
+  if (report == ping_signal) {
+    ++terminal.echoes;
+  } else if (report == SIGHUP) {
+    terminal.device = 0;
+    send(Scope::of(Pid{terminal.session}), report);
+  } else {
+    send(Scope::of(Pgid{terminal.foreground}), report);
+  }
+}
+
+void OwnTerminals::send(Scope target, int signal) {
+  ++under_way_;
+  daemon_.tell(bridge::TerminalSignal{target, static_cast<std::uint8_t>(signal)});
+}
+
+std::uint64_t OwnTerminals::ping(Terminal& terminal) {
+  if (kill(terminal.sentry, ping_signal) == 0) ++terminal.pings;
+  return terminal.pings;
+}
+
+bool OwnTerminals::has_passed_on(const Terminal& terminal, std::uint64_t ping) const {
+  return terminal.echoes >= ping && under_way_ <= 0;
 }
 
 OwnTerminals::Terminal* OwnTerminals::of_session(std::uint32_t session) const {
@@ -107,7 +129,7 @@ OwnTerminals::Terminal* OwnTerminals::on_device(unsigned device) const {
 
 void OwnTerminals::on_exit(Pid process) {
   if (const auto ended = terminals_.extract(process.number))
-    daemon_.tell(bridge::TerminalSignal{Scope::of(Pgid{ended.mapped()->foreground}), SIGHUP});
+    send(Scope::of(Pgid{ended.mapped()->foreground}), SIGHUP);
 }
 
 }  // namespace vproc::native

@@ -61,13 +61,14 @@ bool Process::is_memory_contended() const {
 }
 
 void Process::take_signals_while_waiting() {
-  if (!startup_ && owns_signals_ && !is_killed_ && is_running()) signals_.deliver();
+  if (startup_ || !owns_signals_ || is_killed_ || !is_running()) return;
+  if (!threads_.front()->tracee.is_reaped()) signals_.deliver();
 }
 
 void Process::kill_real() {
   if (!is_running() || is_sent_kill_) return;
   is_sent_kill_ = true;
-  kill(real_pid(), SIGKILL);
+  if (!threads_.front()->tracee.is_reaped()) kill(real_pid(), SIGKILL);
 }
 
 void Process::run() {
@@ -252,6 +253,8 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
   if (end_) return {not_yet};
   if (startup_) take_over_from_startup();
   if (traits.lists_processes) return {Freeze::State::refused, "it is listing this machine's processes"};
+  if (!freezing_ && has_own_terminal())
+    return {Freeze::State::refused, "its session has a terminal of this node's"};
   if (lineage.shares_state)
     return {Freeze::State::refused, "it shares memory or descriptors with another process"};
   // Only `run` ends a stop, and that is not called until the freeze is over.
@@ -337,6 +340,10 @@ Pproc::Freeze Process::prepare() {
 
 bool Process::is_settled() const { return is_running() && !departure_ && (!startup_ || startup_->is_done()); }
 
+bool Process::has_own_terminal() const {
+  return traits.had_own_terminal && services_->own_terminals.of_session(self_->sid().number) != nullptr;
+}
+
 std::uint32_t Process::own_pid() const { return traits.lists_processes ? real_pid() : self_->pid().number; }
 
 Thread* Process::find_thread(std::int64_t id) const {
@@ -345,10 +352,8 @@ Thread* Process::find_thread(std::int64_t id) const {
 }
 
 Thread& Process::add_thread(std::uint32_t id, pid_t tid) {
-  if (accounts.started == Duration::zero()) accounts.started = read_clock(CLOCK_REALTIME);
-  services_->directory.add_thread(
-      {.pid = self_->pid().number, .started = accounts.started, .before_moves = accounts.before_moves},
-      is_running() ? real_pid() : tid, {id, tid});
+  services_->directory.add_thread({.pid = self_->pid().number, .before_moves = accounts.before_moves},
+                                  is_running() ? real_pid() : tid, {id, tid});
   return *threads_.emplace_back(std::make_unique<Thread>(*this, id, tid));
 }
 
@@ -449,13 +454,9 @@ void Process::on_executed() {
   set_child_handling({.ignored = traits.children.ignored});
 
   const Lineage before = std::exchange(lineage, {});
-  // This is how a real shell starts a command with `&`.
-  if (before.is_forked && before.began_to_ignore_interrupts &&
-      (procfs::status(real_pid()).ignored & bit_of(SIGQUIT)) != 0) {
-    self_->set_disposition(SIGINT, Disposition::ignored_in_background);
-  }
+  calls::settle_interrupts(*this, before);
   if (before.is_forked) seats.look_at_input();
-  const NodeId seat = accounts.has_set_timer ? self_->node() : seats.own();
+  const NodeId seat = accounts.has_set_timer || has_own_terminal() ? self_->node() : seats.own();
   const bool is_tied = services_->places && note_program(before, seat != self_->node());
   if (is_tied || seat == self_->node() || stopped_ || freezing_ || !can_ask()) return;
   if (waits_for_room) return;  // It waits beside its parent.

@@ -67,27 +67,33 @@ struct Traits {
   bool has_bare_filter = false;         // Beneath its real one, since its memory was copied ahead.
   bool has_opens_filter = false;        // Above its real one, since its session may have its own terminal.
   bool may_open_terminal = false;       // It held an end of a pseudo-terminal when it called setsid.
+  bool had_own_terminal = false;        // Its session, or an ancestor's, has taken one.
   Untrapped untrapped = Untrapped::all;
   OwnAnswers own_answers;
-  Address pi_routine = 0;  // Where calls/locks.cc last mapped its code.
+  SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
+  bool is_background_bash = false;  // It began with SIGINT ignored for `&`, so it can never change that.
+  Address pi_routine = 0;           // Where calls/locks.cc last mapped its code.
 };
 
-// An interval timer that calls/timers.cc slows while its signal is ignored.
+// An interval timer that calls/timers.cc slows while its signal is ignored, or comes too fast to be handled.
 struct FastTimer {
   int signal = 0;
   Duration interval{};
-  bool is_slowed = false;
+  bool is_slowed = false;       // Since its signal is ignored.
+  Duration handled_interval{};  // What the kernel has otherwise.
+  Duration begins_at{};         // On the wall clock.
+  std::uint32_t lateness = 0;   // Rises while the next tick is due before each handler has returned.
 };
 
 // What the real kernel does not know of a process. A child inherits none of it.
 struct Accounts {
-  Duration started{};  // On the wall clock.
   Usage before_moves, children;
   int parent_death_signal = 0;
   bool is_subreaper = false;
   bool has_seen_child_stop = false;
   bool is_handing_over = false;  // It has given the terminal to a group that it may be about to continue.
   bool has_set_timer = false;    // Of a kind that outlives an exec, and that a placement would lose.
+  std::optional<Alarm> alarm;    // As it was last set.
   std::map<int, FastTimer> fast_timers;
   std::uint64_t copied_again = 0;    // Bytes that its last move sent twice.
   std::uint64_t nameless_bytes = 0;  // That it sent of nameless files.
@@ -99,7 +105,11 @@ struct Lineage {
   bool is_forked = false;
   bool has_set_interrupts = false;  // To other than the default.
   bool began_to_ignore_interrupts = false;
-  bool borrows_memory = false;  // After vfork.
+  bool has_trapped_interrupts = false;  // It is a dash that has said `trap '' INT`.
+  // It ignored SIGINT only for `&`, and has ignored it again itself, asking for the old action.
+  bool ignores_interrupts_again = false;
+  std::array<std::uint8_t, 2> last_ignored{};  // By its last two changes of an action, if they were such.
+  bool borrows_memory = false;                 // After vfork.
   bool lender_has_threads = false;
   std::optional<bool> holds_kernel_pipe;  // Known since its last fork.
   bool shares_state = false;              // After a clone that shares memory or tables with another process.
@@ -157,6 +167,7 @@ class Process final : public Pproc {
   void on_thread_ended(Thread& thread, const Stop& end);
   // A change to the real process is not lost: its settings have been applied, and not yet taken for a move.
   bool is_settled() const;
+  bool has_own_terminal() const;  // Its session has, which only this agent knows.
   bool is_freezing() const { return freezing_; }
   // While held, a thread parks as soon as it can, and starts no trapped call.
   bool is_held() const {

@@ -39,6 +39,8 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
   });
   channel.on_urgent<bridge::State>(to_process<bridge::State>());
   channel.on_urgent<bridge::Hold>(to_process<bridge::Hold>());
+  channel.on<bridge::TerminalSignalled>(
+      [this](const bridge::TerminalSignalled&) { own_terminals.on_signalled(); });
   channel.on<bridge::FindPipeUsers>(std::bind_front(&Services::find_users, this));
   channel.on<bridge::WantChunk>([this](const bridge::WantChunk& want) {
     RemoteVproc* process = find(want.process);

@@ -13,10 +13,12 @@ constexpr SignalMask core_signals = bit_of(SIGQUIT) | bit_of(SIGILL) | bit_of(SI
                                     bit_of(SIGBUS) | bit_of(SIGFPE) | bit_of(SIGSEGV) | bit_of(SIGXCPU) |
                                     bit_of(SIGXFSZ) | bit_of(SIGSYS);
 
-// A handler may leave by longjmp, or wait for another signal, and neither shows.
+// A handler may leave by longjmp, or wait for another signal, and neither always shows.
 constexpr Duration asleep_outside_handler = 20ms;
 constexpr Duration longest_handler = 1s;
 constexpr Duration longest_poll = 100ms;
+// A fatal signal waits only so that a handler ahead of it gets its turn: this much processor time, or sleep.
+constexpr Duration handlers_turn = 10ms, handlers_nap = 100ms;
 
 Duration processor_time(pid_t process) {
   clockid_t clock = 0;
@@ -101,6 +103,21 @@ bool SignalGate::could_be_noticed(int signal) const {
   return (status.pending_for_process & bit_of(signal)) == 0;
 }
 
+bool SignalGate::is_due(const Thread& thread) const {
+  if (process_.self().pending() == 0) return false;
+  const SignalMask unblocked = process_.self().pending() & ~thread.tracee.blocked();
+  if (unblocked == 0 || state_.depth == 0) return unblocked != 0;
+  const procfs::ThreadStatus status = read_status();
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((unblocked & bit_of(signal)) != 0 && !is_ignored(signal, status)) return true;
+  }
+  return false;
+}
+
+void SignalGate::stop_waiting_for(const Thread& thread) {
+  if (state_.thread == thread.id) state_.depth = 0;
+}
+
 void SignalGate::deliver_at_once(const Thread& sender, int signal) {
   Vproc& self = process_.self();
   if (signal == 0 || (self.pending() & bit_of(signal)) == 0) return;
@@ -156,9 +173,40 @@ bool SignalGate::must_wait(const procfs::ThreadStatus& status) {
   }
   if (state_.depth == 0) return false;
   const bool has_left = status.state == 'S' && (status.blocked & bit_of(state_.handling)) == 0;
-  if (age < (has_left ? asleep_outside_handler : longest_handler)) return true;
+  const bool is_patient = age < (has_left ? asleep_outside_handler : longest_handler);
+  if (is_patient && !has_left_handler() && !may_cut_handler_short(status)) return true;
   state_.depth = 0;
   return false;
+}
+
+// As by longjmp. Only a thread that has since stopped or slept can tell: a running one may not have entered
+// the handler yet. /proc/TID/syscall then ends with its stack pointer and its program counter.
+bool SignalGate::has_left_handler() const {
+  const Thread* thread = process_.find_thread(state_.thread);
+  if (thread == nullptr) return true;
+  const procfs::ThreadStatus status = procfs::status(thread->tracee.tid());
+  if (status.state != 'S' && status.state != 't') return false;
+  const SignalMask bit = bit_of(state_.handling);
+  if (((status.blocked | process_.traits.unmasked_handlers) & bit) == 0) return true;
+  if ((process_.traits.handlers_on_own_stack & bit) != 0) return false;
+  const std::string call = procfs::read(thread->tracee.tid(), "syscall");
+  const std::vector<std::string_view> words = procfs::split(call, ' ');
+  return words.size() >= 3 && procfs::field(words[words.size() - 2], "0x", 16) >= state_.stack;
+}
+
+bool SignalGate::may_cut_handler_short(const procfs::ThreadStatus& status) const {
+  bool is_fatal = false;
+  for (int signal = 1; signal <= max_signal; ++signal) {
+    if ((process_.self().pending() & bit_of(signal)) == 0 || is_ignored(signal, status)) continue;
+    is_fatal = default_action(signal) == DefaultAction::terminate &&
+               ((status.blocked | status.caught) & bit_of(signal)) == 0;
+    if (!is_fatal) return false;
+  }
+  if (!is_fatal) return false;
+  if (processor_used_ - used_before_handler_ >= handlers_turn) return true;
+  const Tracee& tracee = process_.find_thread(state_.thread)->tracee;
+  const bool is_asleep = procfs::status(tracee.tid()).state == 'S' || is_restart(tracee.registers().result());
+  return is_asleep && process_.services().timers.now() - since_ >= handlers_nap;
 }
 
 // What /proc said still holds only if no thread can run the program's code without our leave.
@@ -206,8 +254,12 @@ SignalGate::Fate SignalGate::on_delivery(Thread& thread, int signal) {
 
   const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
   if ((status.caught & bit_of(signal)) != 0) {
+    if (state_.depth > 0 && state_.thread == thread.id && has_left_handler()) state_.depth = 0;
     if (state_.depth++ == 0) {  // Or a ticking timer would keep us waiting for a handler that has long left.
       state_.handling = signal;
+      state_.thread = thread.id;
+      state_.stack = thread.tracee.registers().rsp;
+      used_before_handler_ = processor_time(process_.real_pid());
       restart_wait();
     }
     return Fate::handled;
@@ -266,6 +318,7 @@ void SignalGate::carry_on(const State& state) {
   state_ = state;
   if (state_.sent > max_signal || state_.handling > max_signal || state_.handling == 0) state_.depth = 0;
   if (state_.sent > max_signal) state_.sent = 0;
+  if (state_.depth > 0 && process_.is_running()) used_before_handler_ = processor_time(process_.real_pid());
   restart_wait();
 }
 

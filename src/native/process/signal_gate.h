@@ -34,6 +34,10 @@ class SignalGate {
   void deliver();
   // Whether one that has just come may interrupt the program, or show as pending.
   bool could_be_noticed(int signal) const;
+  // Whether the core has a signal that would interrupt the thread if we did not keep it back.
+  bool is_due(const Thread& thread) const;
+  // If the next signal waits for a handler of that thread's, it does so no longer.
+  void stop_waiting_for(const Thread& thread);
   // POSIX: what a process sends itself arrives before kill returns, even inside a handler.
   void deliver_at_once(const Thread& sender, int signal);
   // Sends one thread a signal of its process's own. Gives an errno, or 0.
@@ -53,6 +57,9 @@ class SignalGate {
     std::uint8_t sent = 0;  // Unblocked, and not yet seen to arrive.
     std::uint8_t handling = 0;
     std::uint32_t depth = 0;  // Of handlers.
+    // The thread of the outermost handler, and its stack pointer when the signal came.
+    std::uint32_t thread = 0;
+    Address stack = 0;
   };
   const State& state() const { return state_; }
   // After a stop or a move, for which time does not count.
@@ -69,6 +76,8 @@ class SignalGate {
   Duration count_wait(const procfs::ThreadStatus& status);
   void restart_wait();
   bool must_wait(const procfs::ThreadStatus& status);
+  bool has_left_handler() const;
+  bool may_cut_handler_short(const procfs::ThreadStatus& status) const;
   bool is_surely_fatal(int signal, const procfs::ThreadStatus& status) const;
   void send(const SignalInfo& info, const procfs::ThreadStatus& status);
   void unpack(siginfo_t& info) const;
@@ -79,6 +88,7 @@ class SignalGate {
   Duration waited_{};  // As much of the time since then as counts.
   Instant looked_at_;
   Duration processor_used_{};
+  Duration used_before_handler_{};
 };
 
 }  // namespace vproc::native

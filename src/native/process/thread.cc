@@ -9,11 +9,6 @@
 namespace vproc::native {
 namespace {
 
-// These give EINTR after any stop, though no handler has run; those on sockets, if the socket has a timeout.
-constexpr std::array never_restarted{
-    SYS_epoll_wait,   SYS_epoll_pwait, SYS_epoll_pwait2, SYS_rt_sigtimedwait, SYS_semop,   SYS_semtimedop,
-    SYS_io_getevents, SYS_accept,      SYS_accept4,      SYS_recvfrom,        SYS_recvmsg, SYS_sendto,
-    SYS_sendmsg,      SYS_read,        SYS_readv,        SYS_write,           SYS_writev};
 constexpr std::array calls_with_masks{SYS_rt_sigsuspend, SYS_ppoll, SYS_pselect6, SYS_epoll_pwait,
                                       SYS_epoll_pwait2};
 
@@ -45,6 +40,9 @@ void Thread::end_call() {
   const bool is_asked = call_->state_ == Syscall::State::asked;
   const std::optional<long> result = call_->result_;
   progress.has_waited = result == restart_if_asked;
+  // The stop at its return has used up an interruption that may have been ours, and that we must yet hide.
+  if (call_->was_interrupted() && result == -EINTR && calls::is_never_restarted(call_->number()))
+    tracee.interrupt();
   forget_call();
   io = {};                       // One that was set aside, if another thread has closed its descriptor since.
   process_.signals().deliver();  // A signal that the call caused arrives before the call returns.
@@ -151,11 +149,7 @@ bool Thread::is_raised_by_write(int signal) const {
 void Thread::hide_interruption() {
   Registers registers = tracee.registers();
   note_restartable(registers);
-  const bool is_short_write = calls::is_short_write(tracee, registers);
-  if (is_short_write || (registers.result() == -EINTR && is_among(never_restarted, registers.call()))) {
-    if (is_short_write) progress.written = registers.result();
-    if (is_short_write || (is_among(timed_waits, registers.call()) && registers.arg(timeout_argument) != 0))
-      progress.resumes_before = registers.rip;
+  if (calls::prepare_to_resume(process_, *this, registers)) {
     registers.set_result(restart_unless_handled);
     tracee.set_registers(registers);
   }
@@ -179,6 +173,7 @@ void Thread::note_restartable(const Registers& registers) {
 void Thread::abandon_progress() {
   Registers registers = tracee.registers();
   registers.rip = std::exchange(progress.resumes_before, 0);
+  progress.has_deadline = false;
   registers.set_call(Registers::no_call);
   registers.set_result(progress.written != 0 ? static_cast<long>(std::exchange(progress.written, 0))
                                              : -EINTR);
@@ -192,7 +187,7 @@ void Thread::resume(int signal) {
     tracee.set_blocked(~SignalMask{0});
   }
   if (process_.is_held()) tracee.interrupt();
-  if (is_wound_back() || progress.written != 0) {
+  if (is_wound_back() || progress.needs_trap()) {
     tracee.resume_to_call_boundary(signal);
   } else {
     tracee.resume(signal);

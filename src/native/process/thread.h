@@ -11,11 +11,14 @@ namespace vproc::native {
 // What a thread's current call needs if it is to carry on, rather than start afresh. It travels in a move.
 struct CallProgress {
   long restartable = Registers::no_call;  // The call that restart_syscall stands for.
-  Duration wakes_at{};                    // Of the last relative sleep, on CLOCK_MONOTONIC.
-  std::uint64_t written = 0;              // By a write that a stop cut short.
+  Duration wakes_at{};                    // Of the last relative sleep or timeout, on CLOCK_MONOTONIC.
+  std::uint64_t written = 0;              // Or received, by a call that a stop cut short.
+  bool has_deadline = false;              // The call that is to be made again gives up at `wakes_at`.
   // Set while the thread is about to make that sleep or write again: the address after the call.
   Address resumes_before = 0;
   bool has_waited = false;  // We have interrupted its last call ourselves, so EINTR is no accident.
+
+  bool needs_trap() const { return written != 0 || has_deadline; }
 };
 
 class Thread {

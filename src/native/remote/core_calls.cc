@@ -132,6 +132,8 @@ void RemoteVproc::inspect(std::uint32_t pid) { tell(bridge::Call{key_, bridge::c
 
 void RemoteVproc::ask_for_ppid() { tell(bridge::Call{key_, bridge::call::AskForPpid{}}); }
 
+void RemoteVproc::ask_if_orphaned() { tell(bridge::Call{key_, bridge::call::AskIfOrphaned{}}); }
+
 void RemoteVproc::note(TieNews news) {
   if (const auto* seen = std::get_if<Surroundings>(&news)) {
     std::string encoded = encode(*seen);

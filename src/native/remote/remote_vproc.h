@@ -70,6 +70,7 @@ class RemoteVproc final : public Vproc {
   void migrate(std::uint32_t pid, NodeId to) override;
   void inspect(std::uint32_t pid) override;
   void ask_for_ppid() override;
+  void ask_if_orphaned() override;
   void note(TieNews news) override;
   void seek(const Sought& sought) override;
   std::optional<CallResult> take_result() override;
@@ -85,7 +86,6 @@ class RemoteVproc final : public Vproc {
   bool has_signal() const override { not_for_programs(); }
   std::optional<SignalInfo> take_signal() override { not_for_programs(); }
   void kill_each(std::vector<std::uint32_t> /*pids*/, int /*signal*/) override { not_for_programs(); }
-  void ask_if_orphaned() override { not_for_programs(); }
 
  private:
   [[noreturn]] static void not_for_programs();

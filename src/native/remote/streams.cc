@@ -74,6 +74,8 @@ int RemoteStreams::offer_pipe(bridge::StreamKey stream) {
 
 Stream RemoteStreams::null(int flags) { return accept(daemon_.ask(bridge::OpenNull{flags})); }
 
+Stream RemoteStreams::terminal() { return accept(daemon_.ask(bridge::OpenTerminal{})); }
+
 std::vector<int> RemoteStreams::homes() { return daemon_.ask(bridge::ListHomes{}); }
 
 Stream RemoteStreams::find_file(int home, int flags) {

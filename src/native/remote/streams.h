@@ -29,6 +29,7 @@ class RemoteStreams {
   int lend(const Stream& stream);
 
   Stream null(int flags);
+  Stream terminal();
   // Our descriptors that are behind streams. They stay open until the event loop next runs.
   std::vector<int> homes();
   Stream find_file(int home, int flags);

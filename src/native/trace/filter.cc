@@ -107,6 +107,7 @@ void trap_processes(Rules& rules) {
     rules.trap({SYS_ioctl}, {int_is(1, request)});
   }
   rules.trap({SYS_getsockopt}, {int_is(1, SOL_SOCKET), int_is(2, SO_PEERCRED)});
+  rules.trap({SYS_sendmsg, SYS_recvmsg}, {has_no_pass});  // For the PIDs in credentials.
   for (const int option :
        {PR_SET_PDEATHSIG, PR_GET_PDEATHSIG, PR_SET_CHILD_SUBREAPER, PR_GET_CHILD_SUBREAPER})
     rules.trap({SYS_prctl}, {int_is(0, option)});
@@ -166,7 +167,6 @@ void trap_streams(Rules& rules, const Traps& traps) {
   }
   rules.trap({SYS_preadv2, SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_tee, SYS_vmsplice, SYS_poll, SYS_ppoll,
               SYS_select, SYS_pselect6, SYS_epoll_wait, SYS_epoll_pwait, SYS_epoll_pwait2});
-  rules.trap({SYS_sendmsg}, {has_no_pass});
   rules.trap({SYS_ioctl}, {int_is(1, FIONREAD)});
   rules.trap({SYS_fcntl}, {int_is(1, F_SETPIPE_SZ)});
 }

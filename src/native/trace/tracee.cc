@@ -46,15 +46,17 @@ Tracee::~Tracee() { tracer_.remove(*this); }
 
 void Tracee::resume(int signal) const {
   is_interrupted_ = false;
-  ptrace(PTRACE_CONT, tid_, nullptr, static_cast<long>(signal));
+  ptrace(PTRACE_CONT, target(), nullptr, static_cast<long>(signal));
 }
 
 void Tracee::resume_to_call_boundary(int signal) const {
   is_interrupted_ = false;
-  ptrace(PTRACE_SYSCALL, tid_, nullptr, static_cast<long>(signal));
+  ptrace(PTRACE_SYSCALL, target(), nullptr, static_cast<long>(signal));
 }
 
-void Tracee::interrupt() const { is_interrupted_ = ptrace(PTRACE_INTERRUPT, tid_, nullptr, nullptr) == 0; }
+void Tracee::interrupt() const {
+  is_interrupted_ = ptrace(PTRACE_INTERRUPT, target(), nullptr, nullptr) == 0;
+}
 
 void Tracee::answer(std::optional<long> result) {
   answered_at_ = std::chrono::steady_clock::now();
@@ -62,7 +64,13 @@ void Tracee::answer(std::optional<long> result) {
                              quick_questions_ >= quick_questions_to_share);
 }
 
+void Tracee::on_collected(Stop::Kind kind) {
+  is_reaped_ |= kind == Stop::Kind::ended;
+  is_replaced_ |= kind == Stop::Kind::executed;
+}
+
 void Tracee::report(const Stop& stop) {
+  if (stop.kind == Stop::Kind::executed) is_replaced_ = false;
   if (stop.kind == Stop::Kind::asked) {
     const bool is_quick = std::chrono::steady_clock::now() - answered_at_ < Listeners::quick;
     quick_questions_ = is_quick ? quick_questions_ + 1 : 0;
@@ -79,68 +87,64 @@ Registers Tracee::registers() const {
   if (last_stop_.kind == Stop::Kind::asked) return last_stop_.question.registers;
   Registers registers{};
   registers.set_call(Registers::no_call);
-  ptrace(PTRACE_GETREGS, tid_, nullptr, &registers);
+  ptrace(PTRACE_GETREGS, target(), nullptr, &registers);
   return registers;
 }
 
 void Tracee::set_registers(const Registers& registers) const {
-  ptrace(PTRACE_SETREGS, tid_, nullptr, &registers);
+  ptrace(PTRACE_SETREGS, target(), nullptr, &registers);
 }
 
 std::string Tracee::extended_state() const {
   std::string state(most_extended_state, '\0');
   iovec buffer{state.data(), state.size()};
-  ptrace(PTRACE_GETREGSET, tid_, long{NT_X86_XSTATE}, &buffer);
+  ptrace(PTRACE_GETREGSET, target(), long{NT_X86_XSTATE}, &buffer);
   state.resize(buffer.iov_len);
   return state;
 }
 
 bool Tracee::set_extended_state(std::string state) const {
   iovec buffer{state.data(), state.size()};
-  return ptrace(PTRACE_SETREGSET, tid_, long{NT_X86_XSTATE}, &buffer) == 0;
+  return ptrace(PTRACE_SETREGSET, target(), long{NT_X86_XSTATE}, &buffer) == 0;
 }
 
 SignalMask Tracee::blocked() const {
   SignalMask mask = 0;
-  ptrace(PTRACE_GETSIGMASK, tid_, sizeof mask, &mask);
+  ptrace(PTRACE_GETSIGMASK, target(), sizeof mask, &mask);
   return mask;
 }
 
-void Tracee::set_blocked(SignalMask mask) const { ptrace(PTRACE_SETSIGMASK, tid_, sizeof mask, &mask); }
+void Tracee::set_blocked(SignalMask mask) const { ptrace(PTRACE_SETSIGMASK, target(), sizeof mask, &mask); }
 
 siginfo_t Tracee::signal_info() const {
   siginfo_t info{};
-  ptrace(PTRACE_GETSIGINFO, tid_, nullptr, &info);
+  ptrace(PTRACE_GETSIGINFO, target(), nullptr, &info);
   return info;
 }
 
-void Tracee::set_signal_info(const siginfo_t& info) const { ptrace(PTRACE_SETSIGINFO, tid_, nullptr, &info); }
+void Tracee::set_signal_info(const siginfo_t& info) const {
+  ptrace(PTRACE_SETSIGINFO, target(), nullptr, &info);
+}
 
 std::vector<siginfo_t> Tracee::pending_signals(bool of_process) const {
   std::vector<siginfo_t> pending;
   __ptrace_peeksiginfo_args which{
       .off = 0, .flags = of_process ? unsigned{PTRACE_PEEKSIGINFO_SHARED} : 0U, .nr = 1};
-  for (siginfo_t info{}; ptrace(PTRACE_PEEKSIGINFO, tid_, &which, &info) == 1; ++which.off) {
+  for (siginfo_t info{}; ptrace(PTRACE_PEEKSIGINFO, target(), &which, &info) == 1; ++which.off) {
     pending.push_back(info);
   }
   return pending;
 }
 
-pid_t Tracee::cloned_tid() const {
-  unsigned long tid = 0;
-  ptrace(PTRACE_GETEVENTMSG, tid_, nullptr, &tid);
-  return static_cast<pid_t>(tid);
-}
-
 void Tracee::watch_exit(bool watches) const {
-  ptrace(PTRACE_SETOPTIONS, tid_, nullptr, trace_options | (watches ? PTRACE_O_TRACEEXIT : 0));
+  ptrace(PTRACE_SETOPTIONS, target(), nullptr, trace_options | (watches ? PTRACE_O_TRACEEXIT : 0));
 }
 
 bool Tracee::write_code(Address at, std::string_view bytes) const {
   for (std::size_t done = 0; done < bytes.size(); done += sizeof(long)) {
     long word = 0;
     bytes.copy(reinterpret_cast<char*>(&word), sizeof word, done);
-    if (ptrace(PTRACE_POKETEXT, tid_, at + done, word) != 0) return false;
+    if (ptrace(PTRACE_POKETEXT, target(), at + done, word) != 0) return false;
   }
   return true;
 }
@@ -155,7 +159,7 @@ bool Tracee::may_be_slow(Address at, std::size_t size, bool writes) const {
 bool Tracee::read(Address at, std::span<char> into) const {
   if (!may_be_slow(at, into.size(), false)) return read_at_once(at, into);
   const auto bytes = std::make_shared<std::string>(into.size(), '\0');
-  if (!strand().call_on_thread([tid = tid_, at, bytes] { return read_memory(tid, at, *bytes); }))
+  if (!strand().call_on_thread([tid = target(), at, bytes] { return read_memory(tid, at, *bytes); }))
     return false;
   bytes->copy(into.data(), into.size());
   return true;
@@ -164,11 +168,13 @@ bool Tracee::read(Address at, std::span<char> into) const {
 bool Tracee::write(Address at, std::string_view bytes) const {
   if (!may_be_slow(at, bytes.size(), true)) return write_at_once(at, bytes);
   return strand().call_on_thread(
-      [tid = tid_, at, own = std::string(bytes)] { return write_memory(tid, at, own); });
+      [tid = target(), at, own = std::string(bytes)] { return write_memory(tid, at, own); });
 }
 
-bool Tracee::read_at_once(Address at, std::span<char> into) const { return read_memory(tid_, at, into); }
+bool Tracee::read_at_once(Address at, std::span<char> into) const { return read_memory(target(), at, into); }
 
-bool Tracee::write_at_once(Address at, std::string_view bytes) const { return write_memory(tid_, at, bytes); }
+bool Tracee::write_at_once(Address at, std::string_view bytes) const {
+  return write_memory(target(), at, bytes);
+}
 
 }  // namespace vproc::native

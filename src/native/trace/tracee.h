@@ -43,6 +43,7 @@ struct Stop {
   };
   Kind kind = Kind::parked;
   int signal = 0;     // signalled
+  pid_t child = 0;    // cloned
   Status status;      // ended
   Usage usage;        // ended
   Question question;  // asked
@@ -79,6 +80,9 @@ class Tracee {
   Rendezvous::Wait next_stop() { return stopped_.wait(); }
   const Stop& last_stop() const { return last_stop_; }
   void report(const Stop& stop);
+  // Its report may have to wait on the strand. Meanwhile its ID may be that of a new program or a stranger.
+  void on_collected(Stop::Kind kind);
+  bool is_reaped() const { return is_reaped_; }
 
   // While it is stopped. The first also after a question.
   Registers registers() const;
@@ -90,7 +94,6 @@ class Tracee {
   siginfo_t signal_info() const;
   void set_signal_info(const siginfo_t& info) const;
   std::vector<siginfo_t> pending_signals(bool of_process) const;
-  pid_t cloned_tid() const;
   // Whether it, and the threads and processes that it makes from now on, stop once more before they end.
   void watch_exit(bool watches) const;
 
@@ -113,6 +116,10 @@ class Tracee {
 
  private:
   bool may_be_slow(Address at, std::size_t size, bool writes) const;
+  // What the kernel is given. While the ID may be another's, this is one that no thread has.
+  pid_t target() const { return is_reaped_ || is_replaced_ ? no_thread : tid_; }
+
+  static constexpr pid_t no_thread = -1;
 
   Tracer& tracer_;
   const ThreadGroup& group_;
@@ -122,6 +129,8 @@ class Tracee {
   Rendezvous stopped_;
   Instant answered_at_;
   bool is_exiting_ = false;
+  bool is_reaped_ = false;
+  bool is_replaced_ = false;  // By an exec that has yet to be reported.
   mutable bool is_interrupted_ = false;
   unsigned quick_questions_ = 0;  // In a row.
 };

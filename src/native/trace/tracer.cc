@@ -37,6 +37,23 @@ Stop decode_stop(int status, const rusage& used) {
   return WSTOPSIG(status) == (SIGTRAP | 0x80) ? Stop{call_boundary} : Stop{signalled, WSTOPSIG(status)};
 }
 
+// 0 if the thread has been killed since it stopped at its clone. The message is then missing, or is its exit
+// status.
+pid_t child_named_by(pid_t tid) {
+  unsigned long child = 0;
+  siginfo_t stop{};
+  if (ptrace(PTRACE_GETEVENTMSG, tid, nullptr, &child) != 0 ||
+      ptrace(PTRACE_GETSIGINFO, tid, nullptr, &stop) != 0)
+    return 0;
+  const int event = stop.si_code >> 8;
+  const bool is_clone =
+      event == PTRACE_EVENT_FORK || event == PTRACE_EVENT_VFORK || event == PTRACE_EVENT_CLONE;
+  return is_clone ? static_cast<pid_t>(child) : 0;
+}
+
+// Unlike `kill`, this does nothing if the tracee is not the first thread of its process.
+void kill_if_leader(pid_t tid) { tgkill(tid, tid, SIGKILL); }
+
 }  // namespace
 
 Tracer::Tracer(boost::asio::io_context& io, std::function<void()> on_ready)
@@ -76,13 +93,22 @@ void Tracer::await_children() {
   });
 }
 
+void Tracer::collect(pid_t tid, Stop stop) {
+  if (stop.kind == Stop::Kind::cloned) {
+    stop.child = child_named_by(tid);
+    if (stop.child == 0) return;  // The thread's end follows, and its child stays a stranger.
+  }
+  if (const auto known = tracees_.find(tid); known != tracees_.end()) known->second->on_collected(stop.kind);
+  stops_.emplace_back(tid, std::move(stop));
+}
+
 void Tracer::dispatch() {
   int status = 0;
   rusage used{};
   while (has_child_news_) {
     const pid_t tid = wait4(0, &status, __WALL | WNOHANG, &used);
     has_child_news_ = tid > 0;
-    if (tid > 0) stops_.emplace_back(tid, decode_stop(status, used));
+    if (tid > 0) collect(tid, decode_stop(status, used));
   }
   while (!stops_.empty()) {
     const pid_t tid = stops_.front().first;
@@ -121,11 +147,17 @@ void Tracer::remove(const Tracee& tracee) {
   if (entry != tracees_.end() && entry->second == &tracee) tracees_.erase(entry);
 }
 
+void Tracer::dismiss(pid_t child) const {
+  const auto stranger = strangers_.find(child);
+  if (stranger == strangers_.end() || stranger->second.stop.kind != Stop::Kind::ended) kill_if_leader(child);
+}
+
+// A thread that was never named is already being killed, by the exit or exec that cut its clone short.
 void Tracer::dismiss_strangers() {
   std::erase_if(strangers_, [this](const auto& entry) {
     const auto& [tid, stranger] = entry;
     if (!births_.empty() && *births_.begin() < stranger.births_before) return false;
-    if (stranger.stop.kind != Stop::Kind::ended) kill(tid, SIGKILL);
+    if (stranger.stop.kind != Stop::Kind::ended) kill_if_leader(tid);
     return true;
   });
 }

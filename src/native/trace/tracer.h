@@ -39,6 +39,8 @@ class Tracer {
     Tracer& tracer_;
     std::uint64_t number_;
   };
+  // Kills the process that a `cloned` stop has named, while its Birth is still held.
+  void dismiss(pid_t child) const;
 
  private:
   friend class Tracee;
@@ -47,6 +49,7 @@ class Tracer {
     std::uint64_t births_before;
   };
 
+  void collect(pid_t tid, Stop stop);
   void report(pid_t tid, const Strand* strand, const Stop& stop);
   void add(Tracee& tracee);
   void remove(const Tracee& tracee);

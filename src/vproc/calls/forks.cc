@@ -26,7 +26,8 @@ Result<Vproc*> Forks::start_job(Job job, std::unique_ptr<Pproc> leader) {
                   .pgid = group_led_by(*pid),
                   .sid = session_led_by(*pid),
                   .job = job.id,
-                  .birth_order = ++last_birth_};
+                  .birth_order = ++last_birth_,
+                  .born = hooks_.wall_clock()};
   return &residents_.start(pv, std::make_shared<const Job>(std::move(job)), std::move(leader));
 }
 
@@ -89,9 +90,11 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
                   .no_zombies = from.no_zombies,
                   .share = from.share,
                   .uses_job_control = from.uses_job_control,
-                  .birth_order = last_birth_};
+                  .birth_order = last_birth_,
+                  .born = std::max(from.born, hooks_.wall_clock())};
   if (parent != nullptr) {
-    child_tables_.enter(*parent, {pv.pid, pv.pgid, pv.sid, {roster_.self()}});
+    child_tables_.enter(
+        *parent, {.pid = pv.pid, .pgid = pv.pgid, .sid = pv.sid, .where = {roster_.self()}, .born = pv.born});
   } else {
     caller.pv.left_orphans = true;
   }

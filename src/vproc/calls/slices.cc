@@ -18,6 +18,7 @@ void Slices::step(Resident& resident) {
   INVARIANT(resident.state.is_resident(), "a copy of process {} that is not ours is given a slice",
             resident.pv.pid.number);
   swap_pproc(resident);
+  signals_.watch_alarm(resident);
   signals_.take_default_actions(resident);
   if (resident.state.has_died()) return exits_.finish(resident);
   if (resident.state.is(Stage::frozen)) return moves_.advance(resident);

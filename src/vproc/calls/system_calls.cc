@@ -82,6 +82,8 @@ class SystemCalls::Caller final : public Resident {
     if (signal != 0 && !is_signal(signal)) return parts_.calls_.finish(*this, {Error::invalid});
     SignalInfo info = signal_to_send(signal);
     info.value = value;
+    // A real program can name its job only as kill(-1).
+    info.spares_sender = target.kind == Scope::Kind::job && pproc->kind() == HostKind::native;
     parts_.calls_.start(
         *this, {Call::Signal{{.target = target, .info = info, .begun_in = parts_.roster_.view().number}}});
   }

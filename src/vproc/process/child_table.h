@@ -25,6 +25,7 @@ struct Child {
   std::uint64_t news_order = 0;
   std::uint64_t regrouped_by = 0;  // These two are as in its pvproc, once it is a zombie.
   bool has_execed = false;
+  Duration born{};
 
   bool is_zombie() const { return news && news->is_final(); }
 };

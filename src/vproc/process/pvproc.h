@@ -83,6 +83,7 @@ struct Pvproc {
   bool left_own_group = false;       // A group with its PID may exist without it.
 
   std::uint8_t stopped_by = 0;     // The signal, or 0 while it runs.
+  bool is_suspended = false;       // With its whole job, of which its parent hears nothing.
   bool owed_hang_up = false;       // Should its group be orphaned before it is continued.
   bool is_relied_on = false;       // It has been relied on as its group's anchor.
   std::uint32_t changes = 0;       // How often it has stopped or continued.
@@ -92,6 +93,7 @@ struct Pvproc {
 
   std::uint64_t birth_order = 0;     // See Kernel::birth_order_of.
   std::uint64_t youngest_child = 0;  // The same of the last that it forked.
+  Duration born{};                   // On the wall clock.
 };
 
 // The parts of a pvproc that most processes never have.
@@ -114,6 +116,7 @@ struct PvprocExtras {
   std::optional<UserIds> user;                    // If they are not the job's.
   std::map<std::uint32_t, UserIds> zombie_users;  // Of its zombies, likewise, by their numbers.
   Ties ties;
+  std::optional<Alarm> alarm;  // While it is no real program, whose kernel would keep that.
 };
 
 }  // namespace vproc

@@ -38,7 +38,8 @@ ProcessRow Rows::of(const Resident& process) const {
                  state_of(process),
                  process.pproc->command(),
                  why_it_stays(hooks_, process),
-                 process.pproc->footprint()};
+                 process.pproc->footprint(),
+                 pv.born};
   if (const std::optional<std::string> room =
           process.state.has_died() ? std::nullopt : process.pproc->waits_for()) {
     if (row.state != RunState::stopped) row.state = RunState::queued;
@@ -59,7 +60,10 @@ ProcessRow Rows::of(const Resident& parent, const Child& zombie) const {
           in_service ? ended_at.node : roster_.here(),
           parent.user_ids_of(zombie).real,
           RunState::zombie,
-          "<defunct>"};
+          "<defunct>",
+          {},
+          {},
+          zombie.born};
 }
 
 }  // namespace vproc

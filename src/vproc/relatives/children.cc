@@ -75,7 +75,8 @@ void Children::on_orphan(Resident& subreaper, const request::Report& report, Ret
                        .sid = report.sid,
                        .where = report.where,
                        .version = report.version,
-                       .changes = report.changes};
+                       .changes = report.changes,
+                       .born = report.born};
     Entry& entry = child_tables_.enter(subreaper, orphan);
     entry.regrouped = true;
     if (report.status.kind == Status::Kind::stopped) subreaper.children->set_news(entry, report.status);

@@ -44,9 +44,11 @@ bool Parents::is_in_doubt(Pid parent) const {
 
 request::Report Parents::describe(Resident& child) const {
   Pvproc& pv = child.pv;
-  const Status state = pv.stopped_by != 0 ? Status::stopped(pv.stopped_by) : Status::continued();
+  const Status state =
+      pv.stopped_by != 0 && !pv.is_suspended ? Status::stopped(pv.stopped_by) : Status::continued();
   request::Report report{
       pv.pid, ++pv.report_version, pv.pgid, pv.sid, {roster_.self(), child.moving_to}, pv.changes, state};
+  report.born = pv.born;
   if (child.changing_group) report.group_marks = child.presence[Resident::in_group]->marks;
   return report;
 }

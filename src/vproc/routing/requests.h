@@ -23,6 +23,7 @@ struct Report {
   Usage usage;
   Marks group_marks;            // While it changes group: its parent may fork into the new one.
   std::optional<UserIds> user;  // At its exit, if they are not the job's.
+  Duration born{};
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.

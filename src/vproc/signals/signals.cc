@@ -12,11 +12,20 @@ constexpr SignalMask uncatchable = bit_of(SIGKILL) | bit_of(SIGSTOP);
 // one.
 constexpr Duration patience_tick = 25ms;
 constexpr std::uint8_t handler_patience = 9;
+constexpr Duration alarm_tick = 10ms;  // The least time between two looks at the alarms.
 
-bool would_ignore(const Pvproc& pv, int signal) {
+// A real program that was started with `&` may block SIGINT and wait for it, and only its host can tell.
+SignalMask left_to_host(const Resident& process) {
+  const Pvproc& pv = process.pv;
+  const bool is_real = pv.in_background != 0 && process.pproc && process.pproc->kind() == HostKind::native;
+  return pv.caught | (is_real ? pv.in_background : 0);
+}
+
+bool would_ignore(const Resident& process, int signal) {
+  const Pvproc& pv = process.pv;
   const SignalMask bit = bit_of(signal);
-  return (pv.ignored & bit) != 0 ||
-         ((pv.caught & bit) == 0 && default_action(signal) == DefaultAction::ignore);
+  if ((left_to_host(process) & bit) != 0) return false;
+  return (pv.ignored & bit) != 0 || default_action(signal) == DefaultAction::ignore;
 }
 
 int as_delivered(const Resident& target, int signal, bool interrupt) {
@@ -33,12 +42,18 @@ Signals::Signals(Timers& timers, const KernelOptions& options, const KernelHooks
       residents_(residents),
       exits_(exits),
       stops_(stops),
-      timer_(timers, [this] {
-        for (const Pid pid : std::exchange(waiting_for_handlers_, {})) {
-          Resident* process = residents_.find(pid);
-          if (process == nullptr || !process->signals) continue;
-          if (!process->state.is_leaving()) ++process->signals->ticks_waited;
-          scheduler_.wake(*process);
+      timer_(timers,
+             [this] {
+               for (const Pid pid : std::exchange(waiting_for_handlers_, {})) {
+                 Resident* process = residents_.find(pid);
+                 if (process == nullptr || !process->signals) continue;
+                 if (!process->state.is_leaving()) ++process->signals->ticks_waited;
+                 scheduler_.wake(*process);
+               }
+             }),
+      alarm_timer_(timers, [this] {
+        for (const Pid pid : std::exchange(with_alarms_, {})) {
+          if (Resident* process = residents_.find(pid)) watch_alarm(*process);
         }
       }) {}
 
@@ -48,7 +63,7 @@ bool Signals::has_room(const Resident& target, int signal, bool interrupt) const
   const bool is_paid_for = queued < PendingSignals::uncharged || !target.memory().is_full();
   if (queued < options_.signal_queue && is_paid_for) return true;
   signal = as_delivered(target, signal, interrupt);
-  if ((bit_of(signal) & (uncatchable | bit_of(SIGCONT))) != 0 || would_ignore(target.pv, signal)) return true;
+  if ((bit_of(signal) & (uncatchable | bit_of(SIGCONT))) != 0 || would_ignore(target, signal)) return true;
   RARE("signal queue is full");
   return false;
 }
@@ -67,7 +82,7 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
   if (info.signal == SIGKILL) {
     exits_.begin(target, Status::killed(SIGKILL));
   } else if (info.signal == SIGSTOP) {
-    stops_.begin(target, SIGSTOP, info.anchor == target.pv.pid);
+    stops_.begin(target, SIGSTOP, info.anchor == target.pv.pid, info.is_suspension);
   } else {
     if (info.signal == SIGCONT || interrupt) stops_.resume(target);
     // Ctrl-C does not wait for a move: the process takes it here, and whoever asked for the move asks again.
@@ -80,8 +95,9 @@ bool Signals::enqueue(Resident& target, const SignalInfo& info) {
   const Pvproc& pv = target.pv;
   const SignalMask bit = bit_of(info.signal);
   if ((pv.blocked & bit) == 0) {
-    if (would_ignore(pv, info.signal)) return false;
-    const bool fatal = (pv.caught & bit) == 0 && default_action(info.signal) == DefaultAction::terminate;
+    if (would_ignore(target, info.signal)) return false;
+    const bool fatal =
+        (left_to_host(target) & bit) == 0 && default_action(info.signal) == DefaultAction::terminate;
     if (fatal && pv.stopped_by == 0 && target.unblocked_pending() == 0 &&
         !target.pproc->is_handling_signals()) {
       exits_.begin(target, Status::killed(info.signal));
@@ -100,6 +116,22 @@ void Signals::raise(Resident& target, const SignalInfo& info) {
   take_default_actions(target);
 }
 
+void Signals::watch_alarm(Resident& process) {
+  if (!process.extras || !process.extras->alarm) return;
+  std::optional<Alarm>& alarm = process.extras->alarm;
+  const Duration now = hooks_.wall_clock();
+  // A process that is leaving may have been saved already, with its alarm.
+  if (alarm->due <= now && process.state.is(Stage::settled)) {
+    alarm->due = now + alarm->interval;
+    if (alarm->interval <= Duration::zero()) alarm.reset();
+    if ((process.pending() & bit_of(SIGALRM)) == 0)
+      deliver(process, {.signal = SIGALRM, .uid = process.job().uid});
+  }
+  if (!alarm) return;
+  with_alarms_.insert(process.pv.pid);
+  alarm_timer_.set_within(std::max(alarm->due - now, alarm_tick));
+}
+
 void Signals::on_parent_ended(Resident& child, Pid parent) {
   if (child.extras && child.extras->parent_death_signal != 0)
     deliver(child, {child.extras->parent_death_signal, parent.number, child.job().uid});
@@ -113,7 +145,7 @@ void Signals::set_disposition(Resident& process, int signal, Disposition disposi
   assign(process.pv.ignored, is_ignoring(disposition));
   assign(process.pv.in_background, disposition == Disposition::ignored_in_background);
   if ((process.pending() & bit) == 0) return;
-  if (would_ignore(process.pv, signal)) process.signals->discard(bit);
+  if (would_ignore(process, signal)) process.signals->discard(bit);
   scheduler_.wake(process);
 }
 
@@ -122,7 +154,7 @@ void Signals::set_blocked(Resident& process, SignalMask mask) {
   process.pv.blocked = mask & ~uncatchable;
   if (unblocked == 0) return;
   for (int signal = 1; signal <= max_signal; ++signal) {
-    if ((unblocked & bit_of(signal)) != 0 && would_ignore(process.pv, signal))
+    if ((unblocked & bit_of(signal)) != 0 && would_ignore(process, signal))
       process.signals->discard(bit_of(signal));
   }
   scheduler_.wake(process);
@@ -130,13 +162,13 @@ void Signals::set_blocked(Resident& process, SignalMask mask) {
 
 void Signals::take_default_actions(Resident& process) {
   while (process.signals && !process.must_yield()) {
-    const SignalMask uncaught = process.unblocked_pending() & ~process.pv.caught;
+    const SignalMask uncaught = process.unblocked_pending() & ~left_to_host(process);
     if (uncaught == 0) {
       if (process.pending() == 0) process.signals.reset();
       return;
     }
     const int signal = process.signals->first_in(uncaught)->signal;
-    if (would_ignore(process.pv, signal)) {
+    if (would_ignore(process, signal)) {
       process.signals->discard(bit_of(signal));
     } else if (must_wait_for_handlers(process)) {
       return;

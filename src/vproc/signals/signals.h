@@ -23,6 +23,7 @@ class Signals {
   bool has_room(const Resident& target, int signal, bool interrupt = false) const;
   void deliver(Resident& target, SignalInfo info, bool interrupt = false);
   void raise(Resident& target, const SignalInfo& info);
+  void watch_alarm(Resident& process);                // At each of its steps.
   void on_parent_ended(Resident& child, Pid parent);  // See Vproc::set_parent_death_signal.
 
   void set_disposition(Resident& process, int signal, Disposition disposition);
@@ -45,6 +46,8 @@ class Signals {
 
   absl::btree_set<Pid> waiting_for_handlers_;
   Timer timer_;
+  absl::btree_set<Pid> with_alarms_;
+  Timer alarm_timer_;
 };
 
 }  // namespace vproc

@@ -25,7 +25,11 @@ Stops::Change& Stops::change_of(Pid pid) {
   return entry->second;
 }
 
-void Stops::begin(Resident& process, int signal, bool as_anchor) {
+void Stops::begin(Resident& process, int signal, bool as_anchor, bool suspension) {
+  if (process.pv.is_suspended && !suspension && !process.state.has_died()) {
+    process.pv.is_suspended = false;
+    report_stop(process);
+  }
   if (process.pv.stopped_by != 0 || process.state.has_died()) return;
   Change& change = change_of(process.pv.pid);
   // The parent was alive when it sent the signal, and so anchored the group then, unless the process had
@@ -34,6 +38,7 @@ void Stops::begin(Resident& process, int signal, bool as_anchor) {
   const bool lost_parent = pv.parent.pid == init_pid && pv.sid != session_led_by(pv.pid);
   change.sent_while_anchored |= as_anchor && (process.claims_as(Role::anchor) || lost_parent);
   const bool is_being_decided = change.unconditional;
+  change.is_suspension = suspension && (change.question == 0 || change.is_suspension);
   change.unconditional = signal == SIGSTOP;
   if (is_being_decided) return;
   process.asking_to_stop = true;
@@ -62,6 +67,7 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
 
   if (stop->second.unconditional) {
     pv.stopped_by = SIGSTOP;
+    pv.is_suspended = stop->second.is_suspension;
   } else if (const auto info = process->take_signal_in(terminal_stops & ~pv.blocked & ~pv.caught)) {
     // POSIX: nobody would be left to continue it.
     if (orphaned) RARE("terminal stop of an orphaned group is discarded");
@@ -77,11 +83,13 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
     RARE("a failure orphans a group as it is being stopped");
     orphaned_groups_.ask(group, [](bool) {});
   }
-  if (pv.stopped_by != 0) {
-    ++pv.changes;
-    process->pproc->once_stopped([this, pid] { report_after_debt(pid); });
-  }
+  if (pv.stopped_by != 0 && !pv.is_suspended) report_stop(*process);
   drop_question(pid);
+}
+
+void Stops::report_stop(Resident& process) {
+  ++process.pv.changes;
+  process.pproc->once_stopped([this, pid = process.pv.pid] { report_after_debt(pid); });
 }
 
 void Stops::report_after_debt(Pid pid) {
@@ -110,6 +118,7 @@ void Stops::resume(Resident& process) {
   scheduler_.wake(process);
   group_roles_.update(process);
   if (!was_stopped) return;
+  if (std::exchange(process.pv.is_suspended, false)) return;
   ++process.pv.changes;
   ++change_of(process.pv.pid).reports;
   parents_.report(process, [this, pid] {

@@ -25,7 +25,9 @@ class Stops {
         Debts& debts, OrphanedGroups& orphaned_groups, Parents& parents);
 
   // With SIGSTOP, or with a terminal stop, which stays in its queue meanwhile. `as_anchor`: see SignalInfo.
-  void begin(Resident& process, int signal, bool as_anchor = false);
+  // A parent hears nothing of a `suspension` of the whole job, or it would see it when it was continued
+  // first.
+  void begin(Resident& process, int signal, bool as_anchor = false, bool suspension = false);
   void resume(Resident& process);
   void on_leaving(const Resident& process, Scope scope);  // Its group or session.
 
@@ -38,6 +40,7 @@ class Stops {
   struct Change {
     std::uint64_t question = 0;  // The one whose answer counts, if a stop is being decided.
     bool unconditional = false;
+    bool is_suspension = false;
     bool sent_while_anchored = false;
     InFlight::Token token;
     unsigned reports = 0;  // Unacknowledged, that it has been continued.
@@ -47,6 +50,7 @@ class Stops {
   Change& change_of(Pid pid);  // Begins one if there is none.
   void ask(Resident& process);
   void decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned);
+  void report_stop(Resident& process);
   void report_after_debt(Pid pid);
   void drop_question(Pid pid);
   void end_if_done(Pid pid);

@@ -159,6 +159,7 @@ void ActiveWaves::signal(Active& active, Resident& member, bool may_refuse) {
   SignalInfo info = sent.info;
   info.audience = active.wave.scope.kind == Scope::Kind::group ? SignalInfo::Audience::group
                                                                : SignalInfo::Audience::wider;
+  if (info.spares_sender && info.sender == member.pv.pid.number) return;
   if (sent.is_hang_up) {  // No sender would hear of a refusal.
     signals_.deliver(member, info);
     signals_.deliver(member, {.signal = SIGCONT, .audience = info.audience});

@@ -1,0 +1,7 @@
+# programs-12: `need` and `vsh` dropped an alarm and the signal mask (also limits-7)
+
+A program that became a managed shell passed on neither. The mask now goes to the core, from which a later program takes it. The agent notes the alarm as it is set. The core keeps it while the process is managed, through moves, and raises SIGALRM; a real program that the process executes takes it over, and can cancel it.
+
+Tests: `alarm-ends-a-frame-that-waited-for-room`, `alarm-survives-the-start-of-a-script`, `blocked-signal-stays-blocked-under-need`, `frame-can-cancel-an-alarm-from-before-its-need`. The deadline is on the wall clock, so it is as good as the machines' agreement on that.
+
+**Still open.** The two timers of processor time, the scheduling policy and the I/O priority are still dropped.

@@ -1,0 +1,5 @@
+# programs-30: `kill(-1)` signalled its caller too (K59)
+
+Linux spares the caller. The job's signal now passes over the real program that sent it. Test: `kill-of-all-spares-its-caller`. It costs nothing.
+
+**Still open.** K59's other half stays: a process outside the job may find a `flock` held for an instant after its holder's exit was reported.

@@ -1,0 +1,5 @@
+# programs-7: exec was killed if another thread was making a thread
+
+`execve` succeeded, and the new program died of SIGKILL. The tracer killed the newborn thread whose clone the exec had cut short, and `kill` on a thread hits its whole process.
+
+Strangers are now killed with `tgkill(id, id)`, which reaches only the first thread of a process. Any other is being killed already. Test: `exec-succeeds-beside-a-thread-that-makes-threads`. It costs nothing.
