@@ -163,10 +163,14 @@ void MemoryFiles::tend(const Job&, local::Request request, FileCallback<local::R
                      reply->entries.push_back({survey.path, S_IFREG | 0644, file->bytes.size()});
                  },
                  [&](const local::Read& read) {
-                   if (const auto file = own_.find(read.path))
+                   if (const auto file = own_.find(read.entry.path))
                      reply->bytes = file->bytes.substr(read.offset, read.limit);
                  },
-                 [&](const local::Put& piece) { reply = put(piece); },
+                 [&](const local::Match& match) {
+                   if (own_.find(match.path) != nullptr)
+                     reply->entries.push_back({match.path, S_IFREG | 0644});
+                 },
+                 [](const local::Seal&) {}, [&](const local::Put& piece) { reply = put(piece); },
                  [&](const local::Take& take) {
                    for (const local::Entry& entry : take.entries) own_.remove(entry.path);
                  },

@@ -96,7 +96,7 @@ void AttachedClients::attach(const Session& session, const JobRecord& job, const
       job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); }, attaching);
   taken.questions.push_back(ledger_.await_end(job.id, [this, &session, call](Result<JobRecord> ended) {
     if (ended) {
-      scratch_.remove(*ended, [ended, call] { tell_end(*ended, call); });
+      scratch_.await_removal(*ended, [ended, call] { tell_end(*ended, call); });
     } else {
       call.fail(ended.error());
     }

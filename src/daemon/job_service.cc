@@ -31,6 +31,7 @@ bool is_sane_output(const std::string& path) {
 struct Plan {
   Caller caller;
   StartJob request;
+  std::string home;
 };
 
 void set_variable(std::vector<std::string>& environment, const std::string& name, std::uint32_t value) {
@@ -144,7 +145,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
 
 // Starts the first process, held back, and gives the record that must be opened in this turn.
 tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJob request, bool is_from_afar,
-                                                    const std::string& earlier_output) {
+                                                    const std::string& earlier_output, std::string home) {
   if (const auto objection = is_from_afar ? object_to_paths(request.launch, host_) : std::nullopt)
     return failure(Error::refused, *objection);
   JobRecord job{.uid = caller.uid,
@@ -154,7 +155,7 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   if (request.detached && request.retries > 0) {
     job.retries = request.retries;
     request.launch.script.reset();
-    job.plan = encode(Plan{caller, request});
+    job.plan = encode(Plan{caller, request, home.empty() ? node_.roster().machine() : home});
     if (job.plan.size() > JobRecord::max_plan)
       return failure(Error::refused,
                      "the script and environment are too long to keep for --retry: put the script in a file");
@@ -171,13 +172,13 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   if (!earlier_output.empty()) request.output = earlier_output;
   if (has_prologue) add_prologue(request, has_default_output);
 
-  const Job owner{
-      .uid = caller.uid,
-      .gid = caller.gid,
-      .groups = caller.groups,
-      .place = request.place,
-      .needs = std::move(*needs),
-      .has_terminal = std::ranges::count(request.layout.kinds, ClientLayout::Kind::terminal) != 0};
+  const Job owner{.uid = caller.uid,
+                  .gid = caller.gid,
+                  .groups = caller.groups,
+                  .place = request.place,
+                  .needs = std::move(*needs),
+                  .has_terminal = std::ranges::count(request.layout.kinds, ClientLayout::Kind::terminal) != 0,
+                  .home = std::move(home)};
   job.scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),
@@ -213,7 +214,7 @@ tl::expected<JobId, Reruns::Refusal> JobService::run_again(const JobRecord& ende
   StartJob& request = plan->request;
   request.retries = ended.retries - 1;
   ++request.attempt;
-  auto job = create(plan->caller, request, request.launch.host != host_.name, ended.output);
+  auto job = create(plan->caller, request, request.launch.host != host_.name, ended.output, plan->home);
   if (!job) return tl::unexpected(Reruns::Refusal{job.error().error, job.error().message});
   job->notices.add({.text = fmt::format("this is attempt {}: node failure killed the first process of job {}",
                                         request.attempt, ended.id.number),
@@ -325,7 +326,7 @@ void JobService::await_last_attempt(JobId job, const ClientCall<WaitJob>& call) 
   const auto go_on = [this, call](Result<JobRecord> ended) {
     if (!ended) return fail_to_find(call, ended.error());
     if (ended->successor) return await_last_attempt(*ended->successor, call);
-    scratch_.remove(*ended, [call, ended] { call.reply(*ended); });
+    scratch_.await_removal(*ended, [call, ended] { call.reply(*ended); });
   };
   cancel_with_call(ledger_.await_end(job, [=, this](Result<JobRecord> ended) {
     if (!ended || !ended->is_owed_rerun()) return go_on(std::move(ended));

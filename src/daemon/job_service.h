@@ -33,7 +33,8 @@ class JobService {
  private:
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
   tl::expected<JobRecord, client::Failure> create(const Caller& caller, client::StartJob request,
-                                                  bool is_from_afar, const std::string& earlier_output = {});
+                                                  bool is_from_afar, const std::string& earlier_output = {},
+                                                  std::string home = {});
   JobRecord open(const JobRecord& job, std::optional<Attacher> client, std::function<void()> prepared);
   tl::expected<JobId, Reruns::Refusal> run_again(const JobRecord& ended);
   void begin(JobId job);

@@ -1,7 +1,9 @@
 // Tend: looking at, copying and removing things of the machine's own.
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,8 +12,10 @@
 #include <filesystem>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "base/callbacks.h"
+#include "files/acting_as.h"
 #include "files/kernel_things.h"
 #include "files/links.h"
 #include "files/operations.h"
@@ -20,13 +24,15 @@ namespace vproc::files {
 namespace {
 
 namespace fs = std::filesystem;
+using local::Arrival;
 using local::Entry;
 using local::Reply;
 using Outcome = OrErrno<Reply>;
 
-constexpr std::size_t most_entries = 50'000;
+constexpr std::size_t most_entries = 50'000, most_bytes_of_paths = 16 << 20;
 constexpr std::size_t block_size = 1 << 16;
 constexpr int deepest_folder = 256;
+constexpr const char* acl_attribute = "system.posix_acl_access";
 
 tl::unexpected<int> failure(int error = errno) { return tl::unexpected(error); }
 
@@ -52,11 +58,24 @@ class Handle {
 
   int fd() const { return fd_; }
   int error() const { return error_; }  // Of the open.
+  std::string path() const { return fmt::format("/proc/self/fd/{}", fd_); }
   int close_now() { return close(std::exchange(fd_, -1)) == 0 ? 0 : errno; }
 
  private:
   int fd_, error_;
 };
+
+OrErrno<struct statx> status_at(int folder, const std::string& name) {
+  struct statx found {};
+  if (statx(folder, name.c_str(), AT_SYMLINK_NOFOLLOW | AT_EMPTY_PATH,
+            STATX_BASIC_STATS | STATX_BTIME | STATX_MNT_ID, &found) != 0)
+    return failure();
+  return found;
+}
+
+OrErrno<struct statx> status_of(const Handle& file) {
+  return file.error() != 0 ? failure(file.error()) : status_at(file.fd(), "");
+}
 
 // A name, and the folder that holds it. No link was followed on the way there.
 struct Spot {
@@ -64,32 +83,44 @@ struct Spot {
   std::string name;
 
   OrErrno<struct statx> status() const {
-    struct statx found {};
-    if (folder.error() != 0) return failure(folder.error());
-    if (statx(folder.fd(), name.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BASIC_STATS | STATX_BTIME, &found) != 0)
-      return failure();
-    return found;
+    return folder.error() != 0 ? failure(folder.error()) : status_at(folder.fd(), name);
   }
   Handle open(int flags) const {
     return folder.error() != 0 ? Handle::failed(folder.error()) : Handle(folder.fd(), name, flags);
   }
 };
 
-Spot walk_to(const fs::path& path, bool makes_folders = false) {
+Spot walk_to(const fs::path& path) {
   Handle folder(AT_FDCWD, "/", O_PATH | O_DIRECTORY);
   for (const fs::path& name : path.parent_path().relative_path()) {
     if (folder.error() != 0) break;
-    if (makes_folders) mkdirat(folder.fd(), name.c_str(), 0755);
     folder = Handle(folder.fd(), name, O_PATH | O_DIRECTORY);
   }
   return {std::move(folder), path.filename()};
 }
 
 Duration time_of(const statx_timestamp& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
-Duration age_of(const statx_timestamp& time) {
-  return std::chrono::system_clock::now().time_since_epoch() - time_of(time);
+Duration now() { return std::chrono::system_clock::now().time_since_epoch(); }
+Duration birth_of(const struct statx& status) {
+  return (status.stx_mask & STATX_BTIME) != 0 ? time_of(status.stx_btime) : Duration{};
 }
-bool is_ours(const struct statx& status) { return status.stx_uid == geteuid(); }
+bool is_ours(const struct statx& status) { return status.stx_uid == ActingAs::user(); }
+bool is_mount_point(const struct statx& status) {
+  return (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0;
+}
+
+bool is_same_inode(const struct statx& status, const Entry& entry) {
+  return status.stx_ino == entry.inode && birth_of(status).count() == entry.born_ns;
+}
+bool has_same_size_and_time(const struct statx& status, const Entry& entry) {
+  return status.stx_size == entry.size && time_of(status.stx_mtime).count() == entry.modified_ns;
+}
+
+std::string acl_of(const Handle& file) {
+  std::string acl(std::max<ssize_t>(getxattr(file.path().c_str(), acl_attribute, nullptr, 0), 0), '\0');
+  if (!acl.empty()) getxattr(file.path().c_str(), acl_attribute, acl.data(), acl.size());
+  return acl;
+}
 
 bool exists(const Thing& thing) {
   if (thing.kind > Thing::Kind::socket || !thing.name.starts_with('/')) return exists_in_kernel(thing);
@@ -107,7 +138,7 @@ int flush(const std::string& path) {
 }
 
 Outcome carry_out(const local::Look& look) {
-  Reply reply;
+  Reply reply{.now_ns = now().count()};
   for (const Thing& thing : look.things) {
     reply.exist.push_back(exists(thing) ? 1 : 0);
     if (reply.exist.back() != 0 && look.stops_at_first) return reply;
@@ -142,16 +173,26 @@ OrErrno<std::vector<std::string>> names_in(const fs::path& folder) {
   return names;
 }
 
-Entry describe(const std::string& path) {
+Entry describe(const std::string& path, std::uint64_t mount, bool may_be_mount_point) {
   const Spot spot = walk_to(path);
-  const auto status = spot.status();
+  const Handle thing = spot.open(O_PATH);
+  const auto status = status_of(thing);
   if (!status) return {.path = path, .error = status.error()};
-  const bool knows_birth = (status->stx_mask & STATX_BTIME) != 0 && status->stx_btime.tv_sec != 0;
+  const Duration birth = birth_of(*status);
   Entry entry{.path = path,
               .mode = status->stx_mode,
               .modified_ns = time_of(status->stx_mtime).count(),
-              .age = age_of(knows_birth ? status->stx_btime : status->stx_ctime)};
-  if (S_ISREG(entry.mode)) {
+              .age = now() - (birth != Duration{} ? birth : time_of(status->stx_ctime)),
+              .error = is_mount_point(*status) && !may_be_mount_point ? EXDEV : 0,
+              .uid = status->stx_uid,
+              .gid = status->stx_gid,
+              .acl = S_ISLNK(status->stx_mode) ? "" : acl_of(thing),
+              .inode = status->stx_ino,
+              .born_ns = birth.count(),
+              .unchanged_for = now() - time_of(status->stx_ctime),
+              .is_strangers = !is_ours(*status) && !ActingAs::is_root(),
+              .is_on_other_mount = status->stx_mnt_id != mount};
+  if (S_ISREG(entry.mode) && entry.error == 0) {
     const Handle file = spot.open(O_RDONLY);
     entry.size = status->stx_size;
     entry.error = file.error();
@@ -163,21 +204,48 @@ Entry describe(const std::string& path) {
 }
 
 Outcome carry_out(const local::Survey& survey) {
-  Reply reply{.entries = {describe(survey.path)}};
-  for (std::size_t next = 0; survey.whole && next < reply.entries.size(); ++next) {
-    if (!S_ISDIR(reply.entries[next].mode)) continue;
-    const std::string folder = reply.entries[next].path;
-    const auto names = names_in(folder);
+  const ActingAs maker(survey.maker);
+  if (maker.error() != 0) return failure(maker.error());
+  const auto place = status_at(AT_FDCWD, survey.place + "/");
+  if (!place) return failure(place.error());
+  Reply reply{.entries = {describe(survey.path, place->stx_mnt_id, !survey.whole)}};
+  for (std::size_t next = 0, bytes = 0; survey.whole && next < reply.entries.size(); ++next) {
+    const Entry folder = reply.entries[next];
+    if (!S_ISDIR(folder.mode) || folder.error != 0 || folder.is_strangers) continue;
+    const Handle opened = walk_to(folder.path).open(O_PATH | O_DIRECTORY);
+    const auto names = opened.error() != 0 ? failure(opened.error()) : names_in(opened.path());
     if (!names) {
       reply.entries[next].error = names.error();
       continue;
     }
-    if (reply.entries.size() + names->size() > most_entries) return failure(E2BIG);
-    for (const std::string& name : *names)
-      reply.entries.push_back(describe(fmt::format("{}/{}", folder, name)));
+    for (const std::string& name : *names) {
+      reply.entries.push_back(describe(fmt::format("{}/{}", folder.path, name), place->stx_mnt_id, false));
+      const Entry& entry = reply.entries.back();
+      bytes += entry.path.size() + entry.target.size() + entry.acl.size();
+      if (reply.entries.size() > most_entries || bytes > most_bytes_of_paths) return failure(E2BIG);
+    }
   }
   std::erase_if(reply.entries, [](const Entry& entry) { return entry.error == ENOENT; });
   return reply;
+}
+
+Outcome carry_out(const local::Match& match) {
+  std::vector<std::string> paths{match.path};
+  if (!match.pattern.empty()) {
+    paths.clear();
+    for (const std::string& name : names_in(match.path).value_or(std::vector<std::string>{})) {
+      if (fnmatch(match.pattern.c_str(), name.c_str(), FNM_PERIOD) == 0)
+        paths.push_back(match.path + "/" + name);
+    }
+  }
+  for (const std::string& path : paths) {
+    const auto status = status_at(AT_FDCWD, path);
+    if (status && (match.of_any_user || is_ours(*status))) {
+      return Reply{
+          .entries = {{path, status->stx_mode, status->stx_size, time_of(status->stx_mtime).count()}}};
+    }
+  }
+  return {};
 }
 
 OrErrno<std::string> read_at(const Handle& file, std::uint64_t offset, std::size_t limit) {
@@ -190,9 +258,15 @@ OrErrno<std::string> read_at(const Handle& file, std::uint64_t offset, std::size
 }
 
 Outcome carry_out(const local::Read& read) {
-  return read_at(walk_to(read.path).open(O_RDONLY), read.offset, read.limit).map([](std::string bytes) {
-    return Reply{.bytes = std::move(bytes)};
-  });
+  const ActingAs maker(read.entry.maker);
+  if (maker.error() != 0) return failure(maker.error());
+  const Handle file = walk_to(read.entry.path).open(O_RDONLY);
+  auto bytes = read_at(file, read.offset, read.limit);
+  if (!bytes) return failure(bytes.error());
+  const auto status = status_of(file);
+  if (!status || !is_same_inode(*status, read.entry) || !has_same_size_and_time(*status, read.entry))
+    return failure(ESTALE);
+  return Reply{.bytes = std::move(*bytes)};
 }
 
 bool have_same_bytes(const Handle& one, const Handle& other) {
@@ -235,29 +309,72 @@ class OpenDrafts {
 OpenDrafts open_drafts;
 
 bool give_name(const Handle& draft, int folder, const std::string& name) {
-  return linkat(AT_FDCWD, fmt::format("/proc/self/fd/{}", draft.fd()).c_str(), folder, name.c_str(),
-                AT_SYMLINK_FOLLOW) == 0;
+  return linkat(AT_FDCWD, draft.path().c_str(), folder, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
+}
+
+// Gives something new its owner, group and mode. A group that cannot be given is no loss if it counts for
+// nothing. As on one machine, a folder with the setgid bit has its own group prevail over the user's usual
+// one.
+int give_rights(const Spot& spot, const Handle& thing, const Entry& entry) {
+  const auto folder = status_of(spot.folder);
+  const bool inherits_group = folder && (folder->stx_mode & S_ISGID) != 0 && entry.gid == ActingAs::group();
+  const auto unchanged = static_cast<uid_t>(-1);
+  if (fchownat(thing.fd(), "", ActingAs::is_root() ? entry.uid : unchanged,
+               inherits_group ? unchanged : entry.gid, AT_EMPTY_PATH) != 0 &&
+      (ActingAs::is_root() || (entry.mode >> 3 & S_IRWXO) != (entry.mode & S_IRWXO))) {
+    return errno;
+  }
+  if (S_ISLNK(entry.mode)) return 0;
+  const std::string path = thing.path();
+  if (!entry.acl.empty() && setxattr(path.c_str(), acl_attribute, entry.acl.data(), entry.acl.size(), 0) != 0)
+    return errno;
+  const mode_t of_folder = (entry.mode & (S_ISGID | S_ISVTX)) | S_IRWXU | (inherits_group ? S_ISGID : 0);
+  return chmod(path.c_str(), (entry.mode & ACCESSPERMS) | (S_ISDIR(entry.mode) ? of_folder : 0)) == 0 ? 0
+                                                                                                      : errno;
+}
+
+int set_time(const Handle& file, const Entry& entry) {
+  const timespec modified{entry.modified_ns / 1'000'000'000, entry.modified_ns % 1'000'000'000};
+  const std::array times{modified, modified};
+  return futimens(file.fd(), times.data()) == 0 ? 0 : errno;
+}
+
+// A file that is written again keeps its group, and is open to nobody new.
+int replace(const Spot& spot, const Handle& draft, const Handle& other, const struct statx& older,
+            const local::Put& put) {
+  if (!put.replaces || time_of(older.stx_ctime).count() >= put.made_after_ns || older.stx_nlink != 1 ||
+      acl_of(other) != acl_of(draft) || is_open_elsewhere(other))
+    return EEXIST;
+  if (!ActingAs::is_root() && (older.stx_mode & S_IWUSR) == 0) return EACCES;
+  const mode_t mode = put.entry.mode & ACCESSPERMS & (older.stx_mode | S_IXUSR | S_IXGRP | S_IXOTH);
+  if (fchown(draft.fd(), older.stx_uid, older.stx_gid) != 0 ||
+      fchmod(draft.fd(), mode | (older.stx_mode & 0111)) != 0)
+    return errno;
+  const int folder = spot.folder.fd();
+  if (!give_name(draft, folder, put.draft) && errno != EEXIST) return errno;
+  return renameat(folder, put.draft.c_str(), folder, spot.name.c_str()) == 0 ? 0 : errno;
 }
 
 // Gives a finished draft its name.
-int publish(const Spot& spot, const Handle& draft, const local::Put& put) {
-  const int folder = spot.folder.fd();
-  const timespec modified{put.entry.modified_ns / 1'000'000'000, put.entry.modified_ns % 1'000'000'000};
-  const std::array times{modified, modified};
-  if (fchmod(draft.fd(), put.entry.mode & 0777) != 0) return errno;
-  futimens(draft.fd(), times.data());
-  if (give_name(draft, folder, spot.name)) return 0;
-  if (errno != EEXIST) return errno;
+OrErrno<Arrival> publish(const Spot& spot, const Handle& draft, const local::Put& put) {
+  const Entry& entry = put.entry;
+  if (const int error = give_rights(spot, draft, entry)) return failure(error);
+  if (const int error = set_time(draft, entry)) return failure(error);
+  if (give_name(draft, spot.folder.fd(), spot.name)) return Arrival::made;
+  if (errno != EEXIST) return failure();
 
-  const auto older = spot.status();
-  if (!older || !S_ISREG(older->stx_mode) || !is_ours(*older)) return EEXIST;
+  if (const auto found = spot.status(); !found || !S_ISREG(found->stx_mode)) return failure(EEXIST);
   const Handle other = spot.open(O_RDONLY);
-  const bool is_same = older->stx_size == put.entry.size && have_same_bytes(draft, other);
-  if (is_same && (put.may_replace || put.entry.size == 0)) return 0;
-  if (!put.may_replace || age_of(older->stx_ctime) <= put.entry.age || is_open_elsewhere(other))
-    return EEXIST;
-  if (!give_name(draft, folder, put.draft) && errno != EEXIST) return errno;
-  return renameat(folder, put.draft.c_str(), folder, spot.name.c_str()) == 0 ? 0 : errno;
+  const auto older = status_of(other);
+  if (!older || !S_ISREG(older->stx_mode) || older->stx_uid != entry.uid) return failure(EEXIST);
+  const bool has_same_bytes = older->stx_size == entry.size && have_same_bytes(draft, other);
+  if (is_same_inode(*older, entry) && (has_same_bytes || entry.born_ns != 0)) return Arrival::same;
+  if (has_same_bytes && has_same_size_and_time(*older, entry)) return Arrival::merged;  // An earlier copy.
+  int error = replace(spot, draft, other, *older, put);
+  if (error == EEXIST && has_same_bytes && (put.replaces || entry.size == 0))
+    error = time_of(older->stx_mtime).count() < put.made_after_ns ? set_time(other, entry) : 0;
+  if (error != 0) return failure(error);
+  return Arrival::merged;
 }
 
 Handle open_draft(const Spot& spot, const local::Put& put) {
@@ -270,47 +387,82 @@ Handle open_draft(const Spot& spot, const local::Put& put) {
   return {spot.folder.fd(), put.draft, O_RDWR | O_CREAT | O_EXCL, 0600};
 }
 
-int put_file(const Spot& spot, const local::Put& put) {
+OrErrno<Arrival> put_file(const Spot& spot, const local::Put& put) {
   Handle draft = open_draft(spot, put);
-  if (draft.error() != 0) return draft.error();
-  int error = write_piece(draft, put);
-  if (error == 0 && put.is_last()) error = publish(spot, draft, put);
-  if (error != 0 || put.is_last()) {
-    unlinkat(spot.folder.fd(), put.draft.c_str(), 0);
-  } else {
+  if (draft.error() != 0) return failure(draft.error());
+  const int error = write_piece(draft, put);
+  if (error == 0 && !put.is_last()) {
     open_drafts.keep(put.draft, std::move(draft));
+    return Arrival::made;
   }
-  return error;
+  const OrErrno<Arrival> arrival = error == 0 ? publish(spot, draft, put) : failure(error);
+  unlinkat(spot.folder.fd(), put.draft.c_str(), 0);
+  return arrival;
+}
+
+// What is put in the older folder must be open to nobody who could not enter the original.
+bool is_as_private(const struct statx& older, const Entry& entry) {
+  if ((entry.mode & S_IXOTH) != 0) return true;
+  const bool lets_group_in = (entry.mode & S_IXGRP) != 0 && older.stx_gid == entry.gid;
+  return (older.stx_uid == entry.uid || is_ours(older)) && (older.stx_mode & S_IXOTH) == 0 &&
+         (lets_group_in || (older.stx_mode & S_IXGRP) == 0);
 }
 
 // A folder, link or FIFO that is there already will do, if it is like the entry.
-int put_other(const Spot& spot, const Entry& entry) {
+OrErrno<Arrival> merge(const Spot& spot, const local::Put& put) {
+  const Entry& entry = put.entry;
+  const Handle thing = spot.open(O_PATH);
+  const auto older = status_of(thing);
+  if (!older || (older->stx_mode & S_IFMT) != (entry.mode & S_IFMT)) return failure(EEXIST);
+  if (S_ISLNK(entry.mode) && target_of(spot) != entry.target) return failure(EEXIST);
+  if (S_ISDIR(entry.mode) ? !is_as_private(*older, entry) : older->stx_uid != entry.uid)
+    return failure(EEXIST);
+  if (is_same_inode(*older, entry)) return Arrival::same;
+  if (S_ISDIR(entry.mode) && put.replaces && names_in(thing.path()) != std::vector<std::string>{})
+    return failure(EEXIST);
+  return Arrival::merged;
+}
+
+OrErrno<Arrival> put_other(const Spot& spot, const local::Put& put) {
+  const Entry& entry = put.entry;
   const int folder = spot.folder.fd();
   const char* name = spot.name.c_str();
   int result = 0;
   if (S_ISDIR(entry.mode)) {
-    result = mkdirat(folder, name, (entry.mode & 01777) | S_IRWXU);
+    result = mkdirat(folder, name, S_IRWXU);
   } else if (S_ISLNK(entry.mode)) {
     result = symlinkat(entry.target.c_str(), folder, name);
   } else if (S_ISFIFO(entry.mode)) {
-    result = mkfifoat(folder, name, entry.mode & 0777);
+    result = mkfifoat(folder, name, 0);
   } else {
-    return EOPNOTSUPP;
+    return failure(EOPNOTSUPP);
   }
-  if (result == 0) return 0;
-  if (errno != EEXIST) return errno;
-  const auto older = spot.status();
-  if (!older || (older->stx_mode & S_IFMT) != (entry.mode & S_IFMT)) return EEXIST;
-  if (S_ISLNK(entry.mode)) return target_of(spot) == entry.target ? 0 : EEXIST;
-  const bool is_public_folder = S_ISDIR(entry.mode) && (entry.mode & S_IRWXO) != 0;
-  return is_public_folder || is_ours(*older) ? 0 : EEXIST;
+  if (result != 0) return errno == EEXIST ? merge(spot, put) : failure();
+  // The folder's owner may have put something else there already.
+  const Handle thing = spot.open(O_PATH);
+  const auto made = status_of(thing);
+  if (!made || !is_ours(*made) || (made->stx_mode & S_IFMT) != (entry.mode & S_IFMT)) return failure(EEXIST);
+  if (const int error = give_rights(spot, thing, entry)) return failure(error);
+  return Arrival::made;
 }
 
 Outcome carry_out(const local::Put& put) {
-  const Spot spot = walk_to(put.entry.path, true);
-  int error = spot.folder.error();
-  if (error == 0) error = S_ISREG(put.entry.mode) ? put_file(spot, put) : put_other(spot, put.entry);
-  if (error != 0) return failure(error);
+  const ActingAs maker(put.entry.maker);
+  if (maker.error() != 0) return failure(maker.error());
+  const Spot spot = walk_to(put.entry.path);
+  if (spot.folder.error() != 0) return failure(spot.folder.error());
+  const OrErrno<Arrival> arrival = S_ISREG(put.entry.mode) ? put_file(spot, put) : put_other(spot, put);
+  return arrival.map([](Arrival how) { return Reply{.arrival = how}; });
+}
+
+Outcome carry_out(const local::Seal& seal) {
+  const ActingAs maker(seal.entry.maker);
+  if (maker.error() != 0) return failure(maker.error());
+  const Handle folder = walk_to(seal.entry.path).open(O_PATH | O_DIRECTORY);
+  const auto status = status_of(folder);
+  if (!status) return failure(status.error());
+  if (chmod(folder.path().c_str(), status->stx_mode & (seal.entry.mode | ~S_IRWXU) & ALLPERMS) != 0)
+    return failure();
   return {};
 }
 
@@ -324,41 +476,87 @@ Outcome carry_out(const local::Discard& draft) {
 Outcome carry_out(const local::Follow& follow) {
   Reply reply;
   std::ranges::transform(follow.paths, std::back_inserter(reply.paths), follow_links);
+  for (const std::string& path : std::vector(reply.paths)) {
+    if (std::error_code ignored; !path.starts_with("/proc/") && fs::is_fifo(path, ignored))
+      reply.paths.push_back(path);
+  }
   return reply;
 }
 
+// Of this machine's processes, as far as the user may see them.
+std::set<std::string> working_folders() {
+  std::set<std::string> folders;
+  for (const std::string& name : names_in("/proc").value_or(std::vector<std::string>{})) {
+    std::error_code ignored;
+    folders.insert(fs::read_symlink(fmt::format("/proc/{}/cwd", name), ignored));
+  }
+  return folders;
+}
+
+// Only a lease shows that nobody has a file open, so one that cannot be had keeps the file.
+void take_away(const Entry& entry) {
+  const Spot spot = walk_to(entry.path);
+  const bool is_file = S_ISREG(entry.mode);
+  const Handle thing = spot.open(is_file ? O_RDONLY : O_PATH);
+  if (is_file && (fcntl(thing.fd(), F_SETSIG, SIGURG) != 0 || fcntl(thing.fd(), F_SETLEASE, F_WRLCK) != 0))
+    return;
+  const auto status = status_of(thing);
+  if (!status || !is_same_inode(*status, entry) || (is_file && !has_same_size_and_time(*status, entry)))
+    return;
+  unlinkat(spot.folder.fd(), spot.name.c_str(), S_ISDIR(entry.mode) ? AT_REMOVEDIR : 0);
+}
+
+void change_mode_of_closed_folder(const Entry& entry, mode_t mode) {
+  if (!S_ISDIR(entry.mode) || (entry.mode & S_IRWXU) == S_IRWXU) return;
+  const ActingAs maker(entry.maker);
+  const Handle folder = walk_to(entry.path).open(O_PATH | O_DIRECTORY);
+  if (const auto status = status_of(folder); maker.error() == 0 && status && is_same_inode(*status, entry))
+    chmod(folder.path().c_str(), mode & ALLPERMS);
+}
+
 Outcome carry_out(const local::Take& take) {
+  const bool has_folder =
+      std::ranges::any_of(take.entries, [](const Entry& entry) { return S_ISDIR(entry.mode); });
+  const std::set<std::string> in_use = has_folder ? working_folders() : std::set<std::string>{};
+  for (const Entry& entry : take.entries) change_mode_of_closed_folder(entry, entry.mode | S_IRWXU);
   for (auto entry = take.entries.rbegin(); entry != take.entries.rend(); ++entry) {
-    const Entry now = describe(entry->path);
-    const bool is_folder = S_ISDIR(now.mode);
-    const bool is_unchanged = now.size == entry->size && now.modified_ns == entry->modified_ns;
-    if (now.mode != entry->mode || now.is_in_use || !(is_folder || is_unchanged)) continue;
-    const Spot spot = walk_to(entry->path);
-    unlinkat(spot.folder.fd(), spot.name.c_str(), is_folder ? AT_REMOVEDIR : 0);
+    change_mode_of_closed_folder(*entry, entry->mode);
+    const ActingAs maker(entry->maker);
+    if (maker.error() == 0 && !in_use.contains(entry->path)) take_away(*entry);
   }
   return {};
 }
 
 Outcome carry_out(const local::MakeFolder& folder) {
   if (mkdir(folder.path.c_str(), S_IRWXU) != 0) return failure();
-  return {};
+  return status_at(AT_FDCWD, folder.path).map([](const struct statx& made) {
+    return Reply{.inode = made.stx_ino};
+  });
 }
 
 // Builds leave folders that even their owner may not change.
-int remove_tree(int parent, const std::string& name, int depth) {
-  if (unlinkat(parent, name.c_str(), 0) == 0 || errno == ENOENT) return 0;
-  const Handle folder(parent, name, O_PATH | O_DIRECTORY);
-  if (folder.error() != 0) return folder.error();
-  if (depth == deepest_folder) return ELOOP;
-  const std::string itself = fmt::format("/proc/self/fd/{}", folder.fd());
-  chmod(itself.c_str(), S_IRWXU);
-  for (const std::string& inner : names_in(itself).value_or(std::vector<std::string>{}))
-    remove_tree(folder.fd(), inner, depth + 1);
-  return unlinkat(parent, name.c_str(), AT_REMOVEDIR) == 0 || errno == ENOENT ? 0 : errno;
+void remove_contents(const Handle& folder, int depth) {
+  const auto status = status_of(folder);
+  if (!status || is_mount_point(*status) || depth == deepest_folder) return;
+  chmod(folder.path().c_str(), S_IRWXU);
+  for (const std::string& name : names_in(folder.path()).value_or(std::vector<std::string>{})) {
+    if (unlinkat(folder.fd(), name.c_str(), 0) == 0) continue;
+    remove_contents(Handle(folder.fd(), name, O_PATH | O_DIRECTORY), depth + 1);
+    unlinkat(folder.fd(), name.c_str(), AT_REMOVEDIR);
+  }
 }
 
 Outcome carry_out(const local::Remove& removal) {
-  if (const int error = remove_tree(AT_FDCWD, removal.path, 0)) return failure(error);
+  const Handle folder(AT_FDCWD, removal.path, O_PATH | O_DIRECTORY);
+  if (folder.error() == ENOENT) return {};
+  const auto status = status_of(folder);
+  if (!status) return failure(status.error());
+  const bool is_private = (status->stx_mode & (S_IWGRP | S_IWOTH)) == 0;
+  const bool is_as_made = removal.inode == status->stx_ino;
+  // A file server may give root's folder to nobody.
+  if (!(is_ours(*status) && (is_private || is_as_made)) && !(is_private && is_as_made)) return failure(EPERM);
+  remove_contents(folder, 0);
+  if (rmdir(removal.path.c_str()) != 0 && errno != ENOENT) return failure();
   return {};
 }
 
@@ -371,12 +569,17 @@ Tend Tend::of(local::Request request) {
   const auto of_take = [](const local::Take& take) {
     return take.entries.empty() ? "" : take.entries.front().path;
   };
-  const auto of_put = [](const local::Put& put) { return put.entry.path; };
   const auto of_follow = [](const local::Follow& follow) {
     return follow.paths.empty() ? "" : follow.paths.front();
   };
-  std::string path = std::visit(
-      Overloaded{of_look, of_take, of_put, of_follow, [](const auto& other) { return other.path; }}, request);
+  const auto of_other = [](const auto& other) {
+    if constexpr (requires { other.entry; }) {
+      return other.entry.path;
+    } else {
+      return other.path;
+    }
+  };
+  std::string path = std::visit(Overloaded{of_look, of_take, of_follow, of_other}, request);
   return {std::move(path), std::move(request)};
 }
 

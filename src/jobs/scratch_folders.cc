@@ -1,7 +1,10 @@
 #include "jobs/scratch_folders.h"
 
 #include <fmt/core.h>
+#include <sha2.h>
 
+#include <array>
+#include <boost/endian/conversion.hpp>
 #include <system_error>
 
 #include "jobs/request_ids.h"
@@ -9,7 +12,7 @@
 namespace vproc {
 namespace {
 
-constexpr Duration removal_patience = 1s, list_patience = 30s;
+constexpr Duration removal_patience = 1s, list_patience = 30s, look_interval = 50ms;
 
 Job owner_of(const JobRecord& job) {
   return {.id = job.id, .uid = job.uid, .gid = job.scratch->gid, .groups = job.scratch->groups};
@@ -25,13 +28,24 @@ ScratchFolders::ScratchFolders(Roster& roster, Timers& timers, Barrier& barrier,
       ledger_(ledger),
       files_(files),
       root_(std::move(root)),
-      random_(seed) {
+      seed_(seed) {
   if (!root_.empty()) barrier.on_settled([this] { adopt_from({}, {}); });
+}
+
+// Earlier ones tell nothing of it, so nobody can take a folder's name first.
+std::uint64_t ScratchFolders::next_secret() {
+  const std::array input{seed_, ++secrets_};
+  std::array<std::uint8_t, SHA256_DIGEST_LENGTH> hash{};
+  SHA2_CTX context;
+  SHA256Init(&context);
+  SHA256Update(&context, reinterpret_cast<const std::uint8_t*>(input.data()), sizeof input);
+  SHA256Final(hash.data(), &context);
+  return boost::endian::load_little_u64(hash.data());
 }
 
 std::optional<JobScratch> ScratchFolders::choose(const Job& job, std::vector<std::string>& environment) {
   if (root_.empty()) return std::nullopt;
-  const std::string path = fmt::format("{}/vp-{:016x}", root_, random_());
+  const std::string path = fmt::format("{}/vp-{:016x}", root_, next_secret());
   std::erase_if(environment, [](const std::string& variable) { return variable.starts_with("TMPDIR="); });
   environment.push_back("TMPDIR=" + path);
   return JobScratch{path, job.gid, job.groups, roster_.self()};
@@ -40,33 +54,65 @@ std::optional<JobScratch> ScratchFolders::choose(const Job& job, std::vector<std
 void ScratchFolders::make(const JobRecord& job, std::function<void()> done) {
   if (!job.scratch) return done();
   const auto made = [this, job, done = std::move(done)](const OrErrno<local::Reply>& reply) {
-    ledger_.await_end(job.id, [this, job](const Result<JobRecord>&) { remove(job, [] {}); });
-    if (reply) return done();
+    if (reply) {
+      inodes_[job.id] = reply->inode;
+      ledger_.await_end(job.id, [this, job](const Result<JobRecord>&) {
+        if (inodes_.contains(job.id)) await_removal(job, [] {});
+      });
+      return done();
+    }
+    // The folder may have been made, and only the answer lost.
+    if (reply.error() != EEXIST) remove(job, std::nullopt, [] {});
     const std::string text = fmt::format("the job was not run, since its TMPDIR {} could not be made: {}",
                                          job.scratch->path, std::generic_category().message(reply.error()));
     kernel_.add_notice(job.id, {.text = text, .forbids_success = true});
-    kernel_.kill(request_named(job.uid, random_()), {Scope::of(job.id), {.signal = SIGKILL, .uid = job.uid}},
-                 [done](Result<>) { done(); });
+    kernel_.kill(request_named(job.uid, next_secret()),
+                 {Scope::of(job.id), {.signal = SIGKILL, .uid = job.uid}}, [done](Result<>) { done(); });
   };
   files_.tend(owner_of(job), local::MakeFolder{job.scratch->path}, lifetime_.guard(made));
 }
 
-void ScratchFolders::remove(const JobRecord& job, std::function<void()> done) {
+void ScratchFolders::await_removal(const JobRecord& job, std::function<void()> done) {
   if (!job.scratch) return done();
-  const auto [entry, is_new] = removals_.try_emplace(job.id);
-  Removal& removal = entry->second;
+  if (const auto made = inodes_.extract(job.id)) return remove(job, made.mapped(), std::move(done));
+  const bool is_under_way = removals_.contains(job.id);
+  wait_for(job.id, std::move(done));
+  if (!is_under_way) watch(job, removal_patience / look_interval);
+}
+
+void ScratchFolders::wait_for(JobId job, std::function<void()> done) {
+  Removal& removal = removals_[job];
   const auto release = [&removal] {
     for (const auto& waiter : std::exchange(removal.waiters, {})) waiter();
   };
   removal.waiters.push_back(std::move(done));
-  if (is_new) removal.patience.emplace(timers_, release);
+  if (!removal.patience) removal.patience.emplace(timers_, release);
   removal.patience->set_within(removal_patience);
-  if (!is_new) return;
-  files_.tend(owner_of(job), local::Remove{job.scratch->path},
-              lifetime_.guard([this, id = job.id](const auto&) {
-                const auto ended = removals_.extract(id);
-                for (const auto& waiter : ended.mapped().waiters) waiter();
-              }));
+}
+
+void ScratchFolders::remove(const JobRecord& job, std::optional<std::uint64_t> inode,
+                            std::function<void()> done) {
+  wait_for(job.id, std::move(done));
+  files_.tend(owner_of(job), local::Remove{job.scratch->path, inode},
+              lifetime_.guard([this, id = job.id](const auto&) { conclude(id); }));
+}
+
+// Another node removes it.
+void ScratchFolders::watch(const JobRecord& job, int looks_left) {
+  const auto seen = [=, this](const OrErrno<local::Reply>& reply) {
+    const auto removal = removals_.find(job.id);
+    if (removal == removals_.end()) return;
+    if (!reply || reply->exist != std::vector<std::uint8_t>{1} || looks_left == 0) return conclude(job.id);
+    removal->second.next_look.emplace(timers_, [=, this] { watch(JobRecord(job), looks_left - 1); });
+    removal->second.next_look->set(look_interval);
+  };
+  files_.tend(owner_of(job), local::Look{{{Thing::Kind::file, job.scratch->path}}}, lifetime_.guard(seen));
+}
+
+void ScratchFolders::conclude(JobId job) {
+  const auto ended = removals_.extract(job);
+  if (!ended) return;
+  for (const auto& waiter : ended.mapped().waiters) waiter();
 }
 
 void ScratchFolders::adopt_from(JobId first, std::set<JobId> listed) {
@@ -90,7 +136,7 @@ void ScratchFolders::adopt_from(JobId first, std::set<JobId> listed) {
 
 // One at a time, since the dead node may have begun a thousand jobs, and each removal acts as another user.
 void ScratchFolders::remove_next_adopted() {
-  remove(to_remove_.front(), [this] {
+  remove(to_remove_.front(), std::nullopt, [this] {
     to_remove_.pop_front();
     if (!to_remove_.empty()) remove_next_adopted();
   });

@@ -6,7 +6,6 @@
 #pragma once
 
 #include <deque>
-#include <random>
 #include <set>
 
 #include "base/lifetime.h"
@@ -26,17 +25,22 @@ class ScratchFolders {
   // Call once the record is in the store. If the folder cannot be made, the job is killed, with a notice.
   void make(const JobRecord& job, std::function<void()> done);
   // For an ended job. `done` waits for no file server that is slow, and is called at once if it had no
-  // folder.
-  void remove(const JobRecord& job, std::function<void()> done);
+  // folder. Anybody may ask, so this never has a folder removed a second time.
+  void await_removal(const JobRecord& job, std::function<void()> done);
 
   bool is_idle() const { return removals_.empty(); }
 
  private:
   struct Removal {
     std::vector<std::function<void()>> waiters;
-    std::optional<Timer> patience;
+    std::optional<Timer> patience, next_look;
   };
 
+  std::uint64_t next_secret();
+  void wait_for(JobId job, std::function<void()> done);
+  void remove(const JobRecord& job, std::optional<std::uint64_t> inode, std::function<void()> done);
+  void watch(const JobRecord& job, int looks_left);
+  void conclude(JobId job);
   void adopt_from(JobId first, std::set<JobId> listed);
   void remove_next_adopted();
 
@@ -46,7 +50,9 @@ class ScratchFolders {
   Ledger& ledger_;
   FileSystem& files_;
   const std::string root_;
-  std::mt19937_64 random_;
+  const std::uint64_t seed_;
+  std::uint64_t secrets_ = 0;
+  std::map<JobId, std::uint64_t> inodes_;  // Of the folders that this node has made, and not begun to remove.
   std::map<JobId, Removal> removals_;
   std::set<JobId> adopted_;
   std::deque<JobRecord> to_remove_;  // Adopted, and ended. The first is being removed.

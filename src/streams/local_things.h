@@ -11,7 +11,7 @@
 
 namespace vproc::local {
 
-// Gives Reply::exist. A thing that cannot be looked at counts as there.
+// Gives Reply::exist and Reply::now_ns. A thing that cannot be looked at counts as there.
 struct Look {
   std::vector<Thing> things;
   bool stops_at_first = false;  // That exists.
@@ -28,32 +28,62 @@ struct Entry {
   std::string target;  // Of a link.
   bool is_in_use = false;
   int error = 0;  // Why it, or a folder's contents, cannot be read.
+  std::uint32_t uid = 0, gid = 0;
+  std::string acl;  // As its extended attribute has it.
+  std::uint64_t inode = 0;
+  std::int64_t born_ns = 0;  // 0 if the file system does not say.
+  Duration unchanged_for{};
+  bool is_strangers = false;
+  bool is_on_other_mount = false;  // Than Survey::place.
+  std::optional<Maker> maker;      // Whatever is done about it is done with these rights, or else the job's.
 };
 
-// Gives Reply::entries: the path's own, and with `whole` all below it, each folder before its contents.
+// Gives Reply::entries: the path's own, and with `whole` all below it on its mount, each folder before its
+// contents.
 struct Survey {
   std::string path;
   bool whole = false;
+  std::string place;  // The local place that it is in.
+  std::optional<Maker> maker;
 };
 
-// Gives Reply::bytes.
+// Gives Reply::entries: the path's own if it is the user's, or with a shell's `pattern` the first such in
+// that folder.
+struct Match {
+  std::string path, pattern;
+  bool of_any_user = false;
+};
+
+// Gives Reply::bytes, or ESTALE if the file is no longer as it was surveyed.
 struct Read {
-  std::string path;
+  Entry entry;
   std::uint64_t offset = 0, limit = 0;
 };
 
-// Makes an entry and the folders above it, following no link. A regular file is gathered in a draft
+// Makes an entry, following no link, and gives Reply::arrival. A regular file is gathered in a draft
 // until its last byte has come. Where the file system allows, the draft has no name, and so ends with the
 // job's agent. Otherwise it is called `draft`, beside the file. EEXIST if something different has the name,
-// unless `may_replace` and that is a file of the user's which was last changed before the entry was made.
+// unless `replaces` and that is a file of the same user's, which they may write, and which was last changed
+// before `made_after_ns`. A folder that `replaces` is not merged with one that holds anything.
 struct Put {
   Entry entry;
-  bool may_replace = false;
+  bool replaces = false;
+  std::int64_t made_after_ns = 0;  // By this machine's clock.
   std::string draft;
   std::uint64_t offset = 0;
   std::string bytes;
 
   bool is_last() const { return offset + bytes.size() >= entry.size; }
+};
+enum class Arrival : std::uint8_t {
+  made,    // Nothing had the name.
+  merged,  // An older one was there, and is now as good as a copy.
+  same,    // The original itself is there, on a file system that the two machines share.
+};
+
+// Takes from a folder that Put has made the rights that its owner needed only to fill it.
+struct Seal {
+  Entry entry;
 };
 
 // For a draft whose last piece will not come.
@@ -61,33 +91,40 @@ struct Discard {
   std::string path;  // The draft's name, in its folder.
 };
 
-// Gives Reply::paths: where each of these leads, through links.
+// Gives Reply::paths: where each of these leads, through links. Those that are FIFOs then come again.
 struct Follow {
   std::vector<std::string> paths;
 };
 
-// Removes those that are still as they were surveyed, last first. Folders must be empty by then.
+// Removes those that are still as they were surveyed, and not in use, last first. Folders must be empty by
+// then.
 struct Take {
   std::vector<Entry> entries;
 };
 
-// A new folder that only the user may enter.
+// A new folder that only the user may enter. Gives Reply::inode.
 struct MakeFolder {
   std::string path;
 };
 
-// With all that is below it, following no link. It need not exist.
+// A folder of the user's, with all that is below it, following no link and crossing no mount. It need not
+// exist.
 struct Remove {
   std::string path;
+  // That MakeFolder gave. Without it, a folder that others may write is kept: they could have moved it there.
+  std::optional<std::uint64_t> inode;
 };
 
-using Request = std::variant<Look, Survey, Read, Put, Discard, Follow, Take, MakeFolder, Remove>;
+using Request = std::variant<Look, Survey, Match, Read, Put, Seal, Discard, Follow, Take, MakeFolder, Remove>;
 
 struct Reply {
   std::vector<std::uint8_t> exist;  // For each thing that was looked at.
   std::vector<Entry> entries;
   std::string bytes;
   std::vector<std::string> paths;
+  Arrival arrival = Arrival::made;
+  std::int64_t now_ns = 0;  // By this machine's clock.
+  std::uint64_t inode = 0;
 };
 
 }  // namespace vproc::local

@@ -9,23 +9,59 @@ namespace vproc::ties {
 namespace {
 
 constexpr std::size_t most_reviews_at_once = 64;
+constexpr std::size_t bytes_at_once = 256 << 10;
 constexpr std::size_t batches_compared = 16;  // Relatives ask one after another.
 
 using Ended = std::vector<const Things::value_type*>;
 
 // A thing that has been made again since the look has a later version.
-void forget(Vproc& process, const Ended& ended) {
-  if (Kernel::ties_of(process) == nullptr) return;
-  Ties& ties = Kernel::change_ties(process);
+void forget(Ties& ties, const Ended& ended, MemoryAccount& account) {
   for (const auto* entry : ended) {
     if (ties.things() == nullptr) return;
     const auto known = ties.things()->find(entry->first);
-    if (known != ties.things()->end() && known->second == entry->second)
-      ties.remove(entry->first, process.memory());
+    if (known != ties.things()->end() && known->second == entry->second) ties.remove(entry->first, account);
   }
 }
 
+struct Looking {
+  FileSystem& files;
+  Lifetime& lifetime;
+  Job job;
+  std::shared_ptr<const Things> things;
+  Things::const_iterator next;
+  local::Look how;
+  FileCallback<local::Reply> done;
+  local::Reply reply;
+};
+
+void look_further(const std::shared_ptr<Looking>& looking) {
+  local::Look piece{.stops_at_first = looking->how.stops_at_first};
+  for (std::size_t bytes = 0; looking->next != looking->things->end() && bytes < bytes_at_once;
+       ++looking->next) {
+    piece.things.push_back(looking->next->first);
+    bytes += Ties::footprint(piece.things.back());
+  }
+  const bool is_last = looking->next == looking->things->end();
+  if (is_last) piece.flush = looking->how.flush;
+  const auto answered = [looking, is_last](const OrErrno<local::Reply>& reply) {
+    if (!reply) return looking->done(reply);
+    std::ranges::copy(reply->exist, std::back_inserter(looking->reply.exist));
+    const bool has_found = looking->how.stops_at_first && std::ranges::count(reply->exist, 1) != 0;
+    if (is_last || has_found) return looking->done(looking->reply);
+    look_further(looking);
+  };
+  looking->files.tend(looking->job, std::move(piece), looking->lifetime.guard(answered));
+}
+
 }  // namespace
+
+void look_at(FileSystem& files, const Job& job, std::shared_ptr<const Things> things, local::Look how,
+             Lifetime& lifetime, FileCallback<local::Reply> done) {
+  if (things == nullptr) things = std::make_shared<const Things>();
+  const auto first = things->begin();
+  look_further(std::make_shared<Looking>(
+      Looking{files, lifetime, job, std::move(things), first, std::move(how), std::move(done)}));
+}
 
 Checks::Checks(Timers& timers, Kernel& kernel, FileSystem& files)
     : kernel_(kernel),
@@ -56,14 +92,11 @@ void Checks::start_all() {
     const auto batch = std::make_shared<const Batch>(std::move(waiting));
     local::Look look{.stops_at_first = purpose != Purpose::sweep,
                      .flush = {batch->written.begin(), batch->written.end()}};
-    if (batch->things != nullptr) {
-      for (const auto& [thing, bond] : *batch->things) look.things.push_back(thing);
-    }
     ++under_way_;
-    files_.tend(batch->job, std::move(look), lifetime_.guard([this, batch](const auto& reply) {
+    look_at(files_, batch->job, batch->things, std::move(look), lifetime_, [this, batch](const auto& reply) {
       --under_way_;
       conclude(*batch, reply);
-    }));
+    });
   }
 }
 
@@ -85,11 +118,25 @@ void Checks::conclude(const Batch& batch, const OrErrno<local::Reply>& reply) {
       if (!has_ended && first_alive == nullptr) first_alive = &entry;
     }
   }
+  // Relatives who shared a table share what is left of it.
+  std::map<std::shared_ptr<const Things>, Ties> pruned;
+  const auto prune = [&](Vproc& holder) {
+    if (ended.empty() || Kernel::ties_of(holder) == nullptr) return;
+    Ties& ties = Kernel::change_ties(holder);
+    const auto [result, is_new] = pruned.try_emplace(ties.things());
+    if (is_new) {
+      result->second.share_things_of(ties);
+      forget(result->second, ended, holder.memory());
+      pruned[result->second.things()].share_things_of(result->second);
+    }
+    ties.share_things_of(result->second);
+    ties.cannot_go_home = false;
+  };
   for (const Asker& asker : batch.askers) {
     // The parent's record is where later children get theirs.
     Vproc* process = kernel_.find(asker.process);
     for (Vproc* holder : {process, process != nullptr ? kernel_.find(process->ppid()) : nullptr}) {
-      if (holder != nullptr) forget(*holder, ended);
+      if (holder != nullptr) prune(*holder);
     }
     asker.done(first_alive != nullptr ? Ties::reason(first_alive->first, first_alive->second, asker.process)
                                       : "");

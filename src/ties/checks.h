@@ -14,6 +14,11 @@
 
 namespace vproc::ties {
 
+// As local::Look, for a table that may be too large for one request. `done` is not called once `lifetime` has
+// ended.
+void look_at(FileSystem& files, const Job& job, std::shared_ptr<const Things> things, local::Look how,
+             Lifetime& lifetime, FileCallback<local::Reply> done);
+
 class Checks {
  public:
   enum class Purpose : std::uint8_t {

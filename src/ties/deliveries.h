@@ -1,4 +1,5 @@
-// Has another node put a piece of a file, or a folder, link or FIFO, on its machine.
+// Has another node tend its machine's things: above all, put a piece of a file, or a folder, link or FIFO
+// there.
 #pragma once
 
 #include <map>
@@ -12,13 +13,13 @@ namespace vproc::ties {
 class Deliveries {
  public:
   static constexpr int node_lost = -1;
-  using Done = std::function<void(int error)>;  // 0, an errno or node_lost.
+  using Done = FileCallback<local::Reply>;  // Its error may be node_lost.
 
   Deliveries(Roster& roster, Post& post, FileSystem& files);
 
   // A name for Put::draft that no other delivery has.
   std::string new_draft();
-  void deliver(NodeId to, const Job& job, local::Put put, Done done);
+  void deliver(NodeId to, const Job& job, local::Request request, Done done);
   // For a file whose last piece will not come.
   void abandon(NodeId to, const std::string& draft);
   std::size_t size() const { return unanswered_.size() + drafts_.size(); }

@@ -7,51 +7,76 @@
 #include <system_error>
 
 #include "base/invariant.h"
+#include "ties/checks.h"
 
 namespace vproc::ties {
 namespace {
 
 using Kind = Thing::Kind;
+using Use = Bond::Use;
 using Answer = OrErrno<local::Reply>;
+using local::Arrival;
 
 constexpr std::uint64_t piece_size = 256 << 10;
 // The last closes of a process and its children may still be under way when it has ended.
 constexpr int most_surveys = 4;
-constexpr Duration survey_pause = 25ms;
-constexpr Duration longest_delay = 1s;  // Of a job's end, for what a killed process left.
+constexpr Duration survey_pause = 25ms, fetch_poll = 50ms;
+constexpr Duration longest_delay = 1s;               // Of a job's end, for what a killed process left.
+constexpr std::size_t always_affordable = 64 << 10;  // In bytes, even to a user whose account is full.
+constexpr std::size_t copies_of_table = 3;           // Ours, and those in an offer and in its message.
 
 std::string describe(int error) {
-  return error == EEXIST ? "something else has that name there" : std::generic_category().message(error);
+  if (error == EEXIST) return "something else has that name there";
+  return error == EXDEV ? "a file system is mounted there" : std::generic_category().message(error);
 }
 
 bool is_ipc(const Thing& thing) { return thing.kind > Kind::port; }
 
+bool is_too_dear(const Charge& charge) {
+  return charge.bytes() > always_affordable && charge.is_account_full();
+}
+
 }  // namespace
 
-Leftovers::Leftovers(const Context& context, const Vproc& process, NodeId home, std::function<void()> done)
+NodeId node_of_machine(const Roster& roster, const std::string& machine, JobId job) {
+  if (roster.accepts_work(job.origin()) && roster.find(job.origin())->machine == machine) return job.origin();
+  if (const NodeId open = roster.peer_on(machine, job.number); open != no_node) return open;
+  const auto any = std::ranges::find(roster.view().members, machine, &Member::machine);
+  return any != roster.view().members.end() ? any->node : no_node;
+}
+
+Leftovers::Leftovers(const Context& context, const Vproc& process, std::string home,
+                     std::function<void()> done)
     : context_(context),
       job_(process.job()),
       pid_(process.pid()),
       parent_(process.ppid()),
-      home_(home),
-      has_descendants_(Kernel::may_have_descendants(process)),
+      home_(std::move(home)),
+      has_children_(Kernel::has_living_children(process)),
+      things_charge_(&process.memory()),
+      items_charge_(&process.memory()),
       done_(std::move(done)),
       next_step_(context.timers, [this] { std::exchange(on_timer_, nullptr)(); }) {
   const auto& things = Kernel::ties_of(process)->things();
   if (things == nullptr) return;
-  std::ranges::copy_if(*things, std::inserter(things_, things_.end()),
-                       [this](const auto& entry) { return entry.second.is_left_by(pid_); });
+  for (const auto& entry : *things) {
+    if (!entry.second.is_left_by(pid_)) continue;
+    things_->insert(things_->end(), entry);
+    things_charge_.set(things_charge_.bytes() + copies_of_table * Ties::footprint(entry.first));
+    if (!is_too_dear(things_charge_)) continue;
+    *things_ = {{{Kind::countless}, {.use = Use::made, .owner = pid_}}};
+    things_charge_.set(0);
+    return;
+  }
 }
 
 void Leftovers::settle() {
-  local::Look look;
-  for (const auto& [thing, bond] : things_) look.things.push_back(thing);
-  if (look.things.empty()) return finish();
-  tend(look, [this, things = look.things](const Answer& reply) {
-    for (std::size_t i = 0; reply && i < std::min(things.size(), reply->exist.size()); ++i) {
-      if (reply->exist[i] == 0) things_.erase(things[i]);
-    }
-    if (things_.empty()) return finish();
+  if (things_->empty()) return finish();
+  look_at(context_.files, job_, things_, {}, lifetime_, [this](const Answer& reply) {
+    auto thing = things_->begin();
+    for (std::size_t i = 0; reply && i < reply->exist.size() && thing != things_->end(); ++i)
+      thing = reply->exist[i] == 0 ? things_->erase(thing) : std::next(thing);
+    if (things_->empty()) return finish();
     find_heir();
   });
 }
@@ -61,14 +86,28 @@ void Leftovers::hurry(std::function<void()> told) {
   overdue_.set(longest_delay);
 }
 
-// The copying goes on, and a failure is still told if the job lasts that long.
+// The copying goes on, but the job may end before it does.
 void Leftovers::tell_of_delay() {
   const std::string text = fmt::format(
       "{} was left on machine {} by process {}, which was killed; a second later it had not yet been brought",
-      things_.begin()->first.describe(), context_.roster.machine(), pid_.number);
+      things_->begin()->first.describe(), context_.roster.machine(), pid_.number);
   context_.kernel.add_notice(job_.id,
                              {.text = text, .forbids_success = false, .nodes = {context_.roster.here()}});
   std::exchange(told_, nullptr)();
+}
+
+void Leftovers::ask_heir(local::Request request, FileCallback<local::Reply> then) {
+  const auto answered = [this, then = std::move(then)](Answer reply) {
+    if (reply || reply.error() != Deliveries::node_lost) return then(std::move(reply));
+    RARE("ties: an heir's node dies while it is brought things");
+    find_heir();
+  };
+  context_.deliveries.deliver(heir_, job_, std::move(request), lifetime_.guard(answered));
+}
+
+void Leftovers::soon(Duration pause, std::function<void()> step) {
+  on_timer_ = std::move(step);
+  next_step_.set(pause);
 }
 
 void Leftovers::offer(Bequest bequest, std::function<void(Result<NodeId>)> then) {
@@ -77,23 +116,35 @@ void Leftovers::offer(Bequest bequest, std::function<void(Result<NodeId>)> then)
 }
 
 void Leftovers::find_heir() {
-  if (parent_ == init_pid) return leave_to_home();
-  offer({.machine = context_.roster.machine(), .things = things_, .asks_to_stay = true},
+  complaints_ = 0;
+  if (parent_ == init_pid) return leave_to_survivor();
+  offer({.machine = context_.roster.machine(), .things = *things_, .asks_to_stay = true},
         [this](Result<NodeId> node) {
-          if (!node) return leave_to_home();
+          if (!node) return leave_to_survivor();
           if (context_.roster.is_on_this_machine(*node)) return finish();
           if (!context_.roster.is_up(*node)) return find_heir();
           survey(*node);
         });
 }
 
-// What a living descendant may be using is better left where it is, since nobody waits for it.
-void Leftovers::leave_to_home() {
+// Nobody waits for these things, so a process that may be using them answers for them until it ends in its
+// turn.
+void Leftovers::leave_to_survivor() {
   parent_ = init_pid;
-  if (context_.roster.is_on_this_machine(home_) || is_needed_here()) return finish();
-  if (context_.roster.is_up(home_)) return survey(home_);
-  for (const auto& [thing, bond] : things_) {
-    if (is_copied(thing)) complain(thing.name, "the node where its job began is down");
+  if (context_.roster.machine() == home_) return finish();
+  context_.dependents.find(job_.id, pid_, *things_, false,
+                           lifetime_.guard([this](const Dependents::Findings& found) {
+                             if (!found.survivor) return leave_to_home();
+                             parent_ = *found.survivor;
+                             find_heir();
+                           }));
+}
+
+void Leftovers::leave_to_home() {
+  if (const NodeId node = node_of_machine(context_.roster, home_, job_.id); node != no_node)
+    return survey(node);
+  for (const auto& [thing, bond] : *things_) {
+    if (is_copied(thing)) complain(thing.name, fmt::format("no node is up on machine {}, its home", home_));
   }
   finish();
 }
@@ -103,155 +154,264 @@ bool Leftovers::is_copied(const Thing& thing) const {
   return thing.kind <= Kind::semaphore && context_.places.is_local(thing.name);
 }
 
+Things::iterator Leftovers::thing_at(const std::string& path) {
+  for (const Kind kind : {Kind::file, Kind::fifo, Kind::semaphore}) {
+    if (const auto thing = things_->find({kind, path}); thing != things_->end()) return thing;
+  }
+  return things_->end();
+}
+
 // A folder that others merely put their own files in is not thereby theirs.
 bool Leftovers::is_needed_here() const {
-  const auto shares_a_thing = [this](const Vproc* other) {
+  std::set<const Things*> seen;
+  const auto shares_a_thing = [&](const Vproc* other) {
     const Ties* ties = Kernel::ties_of(*other);
-    if (other->job().id != job_.id || other->must_yield() || ties == nullptr || ties->things() == nullptr)
+    if (other->job().id != job_.id || other->must_yield() || ties == nullptr || ties->things() == nullptr ||
+        !seen.insert(ties->things().get()).second)
       return false;
-    return std::ranges::any_of(things_, [&](const auto& entry) {
-      const auto theirs = ties->things()->find(entry.first);
-      return theirs != ties->things()->end() && !theirs->second.is_left_by(other->pid());
+    return std::ranges::any_of(*ties->things(), [&](const auto& theirs) {
+      return things_->contains(theirs.first) && !theirs.second.is_left_by(other->pid());
     });
   };
   return std::ranges::any_of(context_.kernel.residents(), shares_a_thing);
 }
 
+// The heir's clock is read first, so that no time on the way makes a copy seem younger than its original.
 void Leftovers::survey(NodeId heir) {
   heir_ = heir;
   if (const Member* member = context_.roster.find(heir)) heirs_machine_ = member->machine;
   items_.clear();
-  complaints_.clear();
-  next_item_ = 0;
-  surveyed_at_ = context_.timers.now();
+  items_charge_.set(0);
   ++surveys_;
-  survey_next(things_.begin());
-}
-
-void Leftovers::survey_next(Things::const_iterator thing) {
-  while (thing != things_.end() && !is_copied(thing->first)) ++thing;
-  if (thing == things_.end()) return review();
-  tend(local::Survey{thing->first.name, thing->second.whole}, [this, thing](Answer reply) {
-    if (!reply) reply = local::Reply{.entries = {{.path = thing->first.name, .error = reply.error()}}};
-    for (local::Entry& entry : reply->entries) items_.push_back({std::move(entry), thing->second});
-    on_timer_ = [this, thing] { survey_next(std::next(thing)); };
-    next_step_.set(0s);
+  ask_heir(local::Look{}, [this](const Answer& reply) {
+    heirs_clock_ns_ = reply ? reply->now_ns : 0;
+    surveyed_at_ = context_.timers.now();
+    survey_next(things_->begin());
   });
 }
 
-void Leftovers::review() {
-  const auto path_of = [](const Item& item) -> const std::string& { return item.entry.path; };
-  std::ranges::stable_sort(items_, {}, path_of);
-  items_.erase(std::ranges::unique(items_, {}, path_of).begin(), items_.end());
-  const bool is_in_use = std::ranges::any_of(items_, [](const Item& item) { return item.entry.is_in_use; });
-  if (is_in_use && surveys_ < most_surveys) {
-    on_timer_ = [this] { survey(heir_); };
-    next_step_.set(surveys_ * survey_pause);
-    return;
+// The folders above a thing are surveyed before it.
+void Leftovers::survey_next(Things::const_iterator thing) {
+  const auto is_surveyed = [this](const Things::value_type& entry) {
+    const auto item = items_.find(entry.first.name);
+    return item != items_.end() && !item->second.is_on_the_way;
+  };
+  while (thing != things_->end() && (!is_copied(thing->first) || is_surveyed(*thing))) ++thing;
+  if (thing == things_->end()) return review();
+  if (is_too_dear(items_charge_)) {
+    complain(thing->first.name, "its user has no memory left on this node to list it in");
+    items_.clear();
+    return hand_over();
   }
-  const bool has_ipc = std::ranges::any_of(things_, [](const auto& entry) { return is_ipc(entry.first); });
-  if (parent_ != init_pid && !has_fetched_parent_ && (is_in_use || has_ipc || is_needed_here()))
+  const std::string_view place = context_.places.place_of(thing->first.name);
+  std::string_view path = thing->first.name;
+  while (folder_of(path).size() > place.size() && !items_.contains(folder_of(path))) path = folder_of(path);
+  const bool is_on_the_way = path != thing->first.name;
+  const local::Survey survey{std::string(path), !is_on_the_way && thing->second.whole, std::string(place),
+                             thing->second.maker};
+  tend(survey, [=, this](Answer reply) {
+    if (!reply) reply = local::Reply{.entries = {{.path = survey.path, .error = reply.error()}}};
+    for (local::Entry& entry : reply->entries) {
+      entry.maker = survey.maker;
+      add_item(std::move(entry), is_on_the_way);
+    }
+    const bool comes_again = is_on_the_way && items_.contains(survey.path);
+    soon(0s, [=, this] { survey_next(comes_again ? thing : std::next(thing)); });
+  });
+}
+
+// What has become another user's is not what the process left. But what it wrote in another's file is its
+// work.
+void Leftovers::add_item(local::Entry entry, bool is_on_the_way) {
+  const auto thing = thing_at(entry.path);
+  if (thing != things_->end() && thing->second.maker) entry.maker = thing->second.maker;
+  if (entry.is_strangers && !is_on_the_way) {
+    const bool has_gone = thing != things_->end() && (thing->second.use == Use::made || !S_ISREG(entry.mode));
+    if (has_gone) return;
+    entry.error = EPERM;
+  }
+  items_charge_.set(items_charge_.bytes() + sizeof(Items::value_type) + 2 * entry.path.size() +
+                    entry.target.size() + entry.acl.size());
+  const std::string path = entry.path;
+  items_.insert_or_assign(path, Item{.entry = std::move(entry), .is_on_the_way = is_on_the_way});
+}
+
+// Other commands of the job go to its home for a local path, so a parent had better be there than have
+// copies.
+void Leftovers::review() {
+  const bool is_in_use =
+      std::ranges::any_of(items_, [](const auto& item) { return item.second.entry.is_in_use; });
+  if (is_in_use && surveys_ < most_surveys) return soon(surveys_ * survey_pause, [this] { survey(heir_); });
+  const bool has_ipc = std::ranges::any_of(*things_, [](const auto& entry) { return is_ipc(entry.first); });
+  if (parent_ != init_pid && !has_fetched_parent_ &&
+      (is_in_use || has_ipc || (is_on_jobs_home() && !items_.empty()) || is_needed_here()))
     return fetch_parent();
-  for (const auto& [thing, bond] : things_) {
+  for (const auto& [thing, bond] : *things_) {
     if (is_ipc(thing)) complain(thing.describe(), "it cannot be copied");
   }
-  carry_next();
+  carry_next(items_.begin());
 }
 
 void Leftovers::fetch_parent() {
   RARE("ties: a parent is fetched to what its child left");
   has_fetched_parent_ = true;
   offer({}, [this](Result<NodeId>) {
+    is_fetching_ = true;
+    await_parent();
+    if (!is_fetching_) return;
     context_.kernel.migrate(job_.uid, parent_, context_.roster.here(),
-                            lifetime_.guard([this](const MoveResult&) { find_heir(); }));
+                            lifetime_.guard([this](const MoveResult&) {
+                              if (std::exchange(is_fetching_, false)) soon(0s, [this] { find_heir(); });
+                            }));
   });
 }
 
-void Leftovers::carry_next() {
-  for (; next_item_ < items_.size(); ++next_item_) {
-    const auto& [entry, bond, has_arrived] = items_[next_item_];
+// A real program's move waits out its grace, which it needs for collecting this child.
+void Leftovers::await_parent() {
+  const Vproc* process = context_.kernel.find(pid_);
+  is_fetching_ = process == nullptr || !Kernel::is_interrupted(*process);
+  if (!is_fetching_) return soon(0s, [this] { find_heir(); });
+  soon(fetch_poll, [this] { await_parent(); });
+}
+
+// A file that was there before the process wrote it counts from its last change.
+Duration Leftovers::age_of(const Item& item, const Bond& bond) const {
+  const Duration here = bond.use == Use::made ? item.entry.age : item.entry.unchanged_for;
+  return here + Duration(bond.head_start_ns);
+}
+
+// Nothing is put below a folder that has not arrived: another's may have its name.
+void Leftovers::carry_next(Items::iterator item) {
+  for (; item != items_.end(); ++item) {
+    const local::Entry& entry = item->second.entry;
+    const auto folder = items_.find(folder_of(entry.path));
+    if (folder != items_.end() && !folder->second.arrival) continue;
     if (entry.error != 0) {
       complain(entry.path, describe(entry.error));
     } else if (entry.is_in_use) {
       complain(entry.path, "a living process is using it");
     } else if (!S_ISSOCK(entry.mode)) {
-      return carry_piece({.entry = entry,
-                          .may_replace = bond.use == Bond::Use::replaced,
-                          .draft = context_.deliveries.new_draft()});
+      local::Put put{.entry = entry, .draft = context_.deliveries.new_draft()};
+      if (const auto thing = thing_at(entry.path); thing != things_->end()) {
+        put.replaces = thing->second.replaces;
+        put.made_after_ns = heirs_clock_ns_ - age_of(item->second, thing->second).count();
+      }
+      return carry_piece(item, std::move(put));
     }
   }
-  hand_over();
+  seal_next(items_.rbegin());
 }
 
-void Leftovers::carry_piece(local::Put put) {
-  put.entry.age = items_[next_item_].entry.age + (context_.timers.now() - surveyed_at_);
+void Leftovers::carry_piece(Items::iterator item, local::Put put) {
   const std::uint64_t size = std::min(piece_size, put.entry.size - put.offset);
-  const auto send = [this, put, size](Answer reply) mutable {
+  const auto fail = [this, item](int error) {
+    complain(item->first, describe(error));
+    carry_next(std::next(item));
+  };
+  const auto send = [this, item, put, size, fail](Answer reply) mutable {
     if (!reply || reply->bytes.size() != size) {
       context_.deliveries.abandon(heir_, put.draft);
-      return on_delivered(put, reply ? ESTALE : reply.error());
+      return fail(reply ? ESTALE : reply.error());
     }
     local::Put next = put;
     next.offset += size;
     put.bytes = std::move(reply->bytes);
-    context_.deliveries.deliver(heir_, job_, std::move(put),
-                                lifetime_.guard([this, next](int error) { on_delivered(next, error); }));
+    ask_heir(std::move(put), [this, item, next, fail](const Answer& written) {
+      if (!written) return fail(written.error());
+      if (!next.is_last()) return carry_piece(item, next);
+      item->second.arrival = written->arrival;
+      carry_next(std::next(item));
+    });
   };
   if (size == 0) return std::function<void(Answer)>(send)(local::Reply{});
-  tend(local::Read{put.entry.path, put.offset, size}, send);
+  tend(local::Read{put.entry, put.offset, size}, send);
 }
 
-void Leftovers::on_delivered(local::Put put, int error) {
-  if (error == Deliveries::node_lost) {
-    RARE("ties: an heir's node dies while it is brought things");
-    complaints_.clear();
-    return find_heir();
-  }
-  if (error == 0 && !put.is_last()) return carry_piece(std::move(put));
-  if (error != 0) complain(put.entry.path, describe(error));
-  items_[next_item_].has_arrived = error == 0;
-  ++next_item_;
-  carry_next();
+void Leftovers::seal_next(Items::reverse_iterator item) {
+  item = std::find_if(item, items_.rend(), [](const Items::value_type& each) {
+    const std::uint32_t mode = each.second.entry.mode;
+    return S_ISDIR(mode) && (mode & S_IRWXU) != S_IRWXU && each.second.arrival == Arrival::made;
+  });
+  if (item == items_.rend()) return hand_over();
+  ask_heir(local::Seal{item->second.entry}, [this, item](const Answer& reply) {
+    if (!reply) complain(item->first, describe(reply.error()));
+    seal_next(std::next(item));
+  });
 }
 
 void Leftovers::hand_over() {
   if (parent_ == init_pid) return clear_away();
-  Things things = things_;
-  std::erase_if(things, [](const auto& entry) { return entry.first.kind > Kind::semaphore; });
+  Things things;
+  for (auto [thing, bond] : *things_) {
+    const auto item = items_.find(thing.name);
+    if (thing.kind > Kind::semaphore || (is_copied(thing) && (item == items_.end() || !item->second.arrival)))
+      continue;
+    if (item != items_.end()) {
+      bond.head_start_ns = (age_of(item->second, bond) + (context_.timers.now() - surveyed_at_)).count();
+      bond.use = item->second.arrival == Arrival::made ? Use::made : Use::touched;
+    }
+    things.emplace(thing, bond);
+  }
   offer({.machine = heirs_machine_, .things = std::move(things)}, [this](Result<NodeId> node) {
     // Nothing holds the parent of a child that was reported without waiting.
     const Member* member = node ? context_.roster.find(*node) : nullptr;
     if (member != nullptr && member->machine == heirs_machine_) return clear_away();
-    complaints_.clear();
     find_heir();
   });
 }
 
-// Others may count on a file that was there before, and on a folder that was not made for this process alone.
 void Leftovers::clear_away() {
-  local::Take take;
-  for (const auto& [entry, bond, has_arrived] : items_) {
-    const bool is_ours = S_ISDIR(entry.mode) ? bond.whole : bond.use >= Bond::Use::made;
-    if (has_arrived && is_ours) take.entries.push_back(entry);
+  Things originals;
+  Vproc* process = context_.kernel.find(pid_);
+  const Things* latest = process != nullptr ? Kernel::ties_of(*process)->things().get() : nullptr;
+  for (const auto& [thing, bond] : *things_) {
+    // Its maker may have ended since we began.
+    const auto now = latest != nullptr && latest->contains(thing) ? latest->at(thing) : bond;
+    const auto item = items_.find(thing.name);
+    if (now.use == Use::made && item != items_.end() &&
+        item->second.arrival.value_or(Arrival::same) != Arrival::same && !item->second.is_on_the_way &&
+        !item->second.entry.is_on_other_mount)
+      originals.emplace(thing, now);
   }
-  if (take.entries.empty() || has_descendants_ || is_needed_here()) return finish();
-  tend(std::move(take), [this](const Answer&) { finish(); });
+  if (process != nullptr) Kernel::change_ties(*process).share_things_of({});
+  if (originals.empty() || has_children_ || is_on_jobs_home()) return finish();
+  std::erase_if(items_, [&](const auto& item) {
+    const auto thing = thing_at(item.first);
+    return thing == things_->end() || !originals.contains(thing->first);
+  });
+  const auto answered = [this](const Dependents::Findings& found) {
+    if (!found.is_whole) return finish();
+    std::erase_if(items_, [&](const auto& item) { return found.used.contains(item.first); });
+    take_next();
+  };
+  context_.dependents.find(job_.id, pid_, std::move(originals), true, lifetime_.guard(answered));
+}
+
+// The deepest go first.
+void Leftovers::take_next() {
+  if (items_.empty()) return finish();
+  local::Take take;
+  for (std::size_t bytes = 0; !items_.empty() && bytes < piece_size;) {
+    take.entries.push_back(std::move(items_.extract(std::prev(items_.end())).mapped().entry));
+    bytes +=
+        take.entries.back().path.size() + take.entries.back().target.size() + take.entries.back().acl.size();
+  }
+  std::ranges::reverse(take.entries);
+  tend(std::move(take), [this](const Answer&) { take_next(); });
 }
 
 void Leftovers::complain(const std::string& what, std::string_view why) {
-  complaints_.push_back(fmt::format("{} stays on machine {}, where process {} left it: {}", what,
-                                    context_.roster.machine(), pid_.number, why));
+  if (complaints_++ != 0) return;
+  first_complaint_ = fmt::format("{} stays on machine {}, where process {} left it: {}", what,
+                                 context_.roster.machine(), pid_.number, why);
 }
 
 void Leftovers::finish() {
-  if (!complaints_.empty()) {
-    const std::size_t more = complaints_.size() - 1;
-    const std::string text =
-        complaints_.front() + (more > 0 ? fmt::format("; {} more things stay too", more) : "");
-    // A job does not depend on the node that began it.
-    const bool had_heir = parent_ != init_pid || context_.roster.is_up(home_);
+  if (complaints_ != 0) {
+    const std::string more = complaints_ > 1 ? fmt::format("; {} more things stay too", complaints_ - 1) : "";
     context_.kernel.add_notice(
-        job_.id, {.text = text, .forbids_success = had_heir, .nodes = {context_.roster.here()}});
+        job_.id,
+        {.text = first_complaint_ + more, .forbids_success = true, .nodes = {context_.roster.here()}});
   }
   if (told_) std::exchange(told_, nullptr)();
   std::exchange(done_, nullptr)();

@@ -6,6 +6,8 @@ namespace vproc::ties {
 namespace {
 
 constexpr Duration sweep_interval = 1s;
+constexpr std::size_t most_shared_files = 1 << 12;   // Of a job, on one node.
+constexpr std::size_t bytes_per_announcement = 512;  // Besides its name, here and at the registrar.
 
 }  // namespace
 
@@ -29,11 +31,19 @@ struct Listeners::Find {
   ViewNumber view;
   std::uint64_t token;
   Key key;
+  Aim aim;
 };
 struct Listeners::Found {
   static constexpr std::string_view name = "ListenerFound";
   std::uint64_t token;
   NodeId node;
+  bool is_final = true;  // If not, `node` should be asked to verify it, or with none the registrar again.
+};
+// The registrar hears only after a second that a file's sharers have ended.
+struct Listeners::Verify {
+  static constexpr std::string_view name = "VerifySharer";
+  std::uint64_t token;
+  Key key;
 };
 
 Listeners::Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel)
@@ -51,9 +61,8 @@ Listeners::Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrie
     if (table_[withdrawal.key].empty()) table_.erase(withdrawal.key);
   });
   post.on<Find>([this](Incarnation from, const Find& question) { answer(from, question); });
-  post.on<Found>([this](Incarnation, const Found& found) {
-    if (const auto question = questions_.extract(found.token)) question.mapped().done(found.node);
-  });
+  post.on<Found>([this](Incarnation, const Found& found) { on(found); });
+  post.on<Verify>([this](Incarnation from, const Verify& question) { on(from, question); });
   roster.on_change([this](const ViewChange&) { start_view(); });
   barrier.add_participant([this](Barrier::Done done) {
     on_recovered_ = std::move(done);
@@ -70,50 +79,112 @@ NodeId Listeners::registrar_of(JobId job) const {
   return (next != members.end() ? *next : members.front()).node;
 }
 
-void Listeners::announce(JobId job, const Thing& address, std::function<void()> done) {
-  const Key key{job, address};
-  Announcement& announcement = ours_[key];
+void Listeners::announce(const Vproc& process, const Thing& address, std::function<void()> done) {
+  const Key key{process.job().id, address};
+  const auto [entry, is_new] = ours_.try_emplace(key);
+  Announcement& announcement = entry->second;
   if (announcement.is_listed) return done();
   announcement.waiters.push_back(std::move(done));
-  post_.send(registrar_of(job), Listen{roster_.view().number, key});
+  if (!is_new) return;
+  ++unlisted_;
+  announcement.charge = Charge(&process.memory(), bytes_per_announcement + 2 * address.name.size());
+  post_.send(registrar_of(key.first), Listen{roster_.view().number, key});
   sweep_timer_.set_within(sweep_interval);
 }
 
 void Listeners::on(const Listed& listed) {
   const auto announcement = ours_.find(listed.key);
   if (!is_current(listed.view) || announcement == ours_.end()) return;
-  announcement->second.is_listed = true;
+  if (!std::exchange(announcement->second.is_listed, true)) --unlisted_;
   for (const auto& done : std::exchange(announcement->second.waiters, {})) done();
   finish_recovery();
 }
 
 void Listeners::find(JobId job, const Thing& address, std::function<void(NodeId)> done) {
-  questions_[++last_token_] = {{job, address}, std::move(done)};
-  post_.send(registrar_of(job), Find{roster_.view().number, last_token_, {job, address}});
+  questions_[++last_token_] = {{job, address}, Aim::far_listener, std::move(done)};
+  ask(last_token_);
 }
 
-void Listeners::share(JobId job, const Thing& file, Pid process, std::function<void(NodeId)> done) {
-  ours_[{job, file}].sharers.insert(process);
-  announce(job, file, [=, this] { find(job, file, done); });
+void Listeners::meet(JobId job, const Thing& fifo, bool settles_here, std::function<void(NodeId)> done) {
+  questions_[++last_token_] = {
+      {job, fifo}, settles_here ? Aim::partner_or_here : Aim::partner, std::move(done)};
+  ask(last_token_);
+}
+
+void Listeners::ask(std::uint64_t token) {
+  const Question& question = questions_.at(token);
+  post_.send(registrar_of(question.key.first),
+             Find{roster_.view().number, token, question.key, question.aim});
+}
+
+// The user chooses the names, so only their hashes are kept.
+bool Listeners::share(const Vproc& process, const std::string& file, std::function<void(NodeId)> done) {
+  const JobId job = process.job().id;
+  const Key key{job, {Thing::Kind::file, std::to_string(std::hash<std::string>()(file))}};
+  const auto known = ours_.find(key);
+  if (known == ours_.end()) {
+    const auto first = ours_.lower_bound({job, {Thing::Kind::file}}),
+               last = ours_.lower_bound({job, {Thing::Kind::fifo}});
+    if (std::cmp_greater_equal(std::distance(first, last), most_shared_files)) return false;
+  } else if (known->second.sharers.contains(process.pid())) {
+    done(no_node);  // Whoever has come since has found this one.
+    return true;
+  }
+  announce(process, key.second, [=, this] { find(job, key.second, done); });
+  ours_.at(key).sharers.insert(process.pid());
+  return true;
+}
+
+void Listeners::on(const Found& found) {
+  const auto question = questions_.find(found.token);
+  if (question == questions_.end()) return;
+  if (found.is_final) return questions_.extract(question).mapped().done(found.node);
+  if (!roster_.is_up(found.node)) return ask(found.token);
+  post_.send(found.node, Verify{found.token, question->second.key});
+}
+
+void Listeners::on(Incarnation asker, const Verify& question) {
+  const auto entry = ours_.find(question.key);
+  if (entry != ours_.end()) {
+    forget_ended_sharers(entry->second);
+    if (!entry->second.sharers.empty()) return post_.send(asker, Found{question.token, roster_.here()});
+  }
+  if (entry == ours_.end() || entry->second.is_listed) {
+    ours_.erase(question.key);
+    post_.send(registrar_of(question.key.first), Withdraw{question.key});
+  }
+  post_.send(asker, Found{question.token, no_node, false});
+}
+
+void Listeners::forget_ended_sharers(Announcement& announcement) const {
+  std::erase_if(announcement.sharers, [this](Pid sharer) {
+    const Vproc* process = kernel_.find(sharer);
+    return process == nullptr || (process->must_yield() && !Kernel::is_stopped(*process));
+  });
 }
 
 void Listeners::answer(Incarnation asker, const Find& question) {
   if (!is_current(question.view)) return;
   const auto entry = table_.find(question.key);
   if (entry == table_.end()) {
-    if (barrier_.is_settled()) return post_.send(asker, Found{question.token, no_node});
-    deferred_.emplace_back([this, asker, question] { answer(asker, question); });
-    return;
+    if (!barrier_.is_settled())
+      return deferred_.push_back([this, asker, question] { answer(asker, question); });
+    if (question.aim != Aim::partner_or_here) return post_.send(asker, Found{question.token, no_node});
+    table_[question.key].insert(asker.node);
+    return post_.send(asker, Found{question.token, asker.node});
   }
   // With a listener on each of two machines, and both deaf, the asker would otherwise go to and fro.
   const auto is_near = [&](NodeId node) {
     return roster_.find(node)->machine == roster_.find(asker.node)->machine;
   };
   const std::set<NodeId>& nodes = entry->second;
-  const bool is_satisfied =
-      question.key.second.kind != Thing::Kind::file && std::ranges::any_of(nodes, is_near);
+  const bool is_file = question.key.second.kind == Thing::Kind::file;
+  const bool is_satisfied = !is_file && std::ranges::any_of(nodes, is_near);
+  if (question.aim != Aim::far_listener)
+    return post_.send(asker, Found{question.token, is_satisfied ? asker.node : *nodes.begin()});
   const auto far = std::ranges::find_if_not(nodes, is_near);
-  post_.send(asker, Found{question.token, is_satisfied || far == nodes.end() ? no_node : *far});
+  if (is_satisfied || far == nodes.end()) return post_.send(asker, Found{question.token, no_node});
+  post_.send(asker, Found{question.token, *far, !is_file});
 }
 
 void Listeners::start_view() {
@@ -125,13 +196,12 @@ void Listeners::start_view() {
     announcement.is_listed = false;
     post_.send(registrar_of(key.first), Listen{view, key});
   }
-  for (const auto& [token, question] : questions_)
-    post_.send(registrar_of(question.key.first), Find{view, token, question.key});
+  unlisted_ = ours_.size();
+  for (const auto& [token, question] : questions_) ask(token);
 }
 
 void Listeners::finish_recovery() {
-  const auto is_listed = [](const auto& entry) { return entry.second.is_listed; };
-  if (on_recovered_ && std::ranges::all_of(ours_, is_listed)) std::exchange(on_recovered_, nullptr)();
+  if (on_recovered_ && unlisted_ == 0) std::exchange(on_recovered_, nullptr)();
 }
 
 void Listeners::withdraw_unused() {
@@ -145,7 +215,7 @@ void Listeners::withdraw_unused() {
       used.emplace(process->job().id, entry->first);
   }
   for (auto entry = ours_.begin(); entry != ours_.end();) {
-    std::erase_if(entry->second.sharers, [this](Pid sharer) { return kernel_.find(sharer) == nullptr; });
+    forget_ended_sharers(entry->second);
     if (!entry->second.is_listed || !entry->second.sharers.empty() || used.contains(entry->first)) {
       ++entry;
       continue;

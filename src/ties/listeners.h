@@ -16,12 +16,16 @@ class Listeners {
   Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel);
 
   // It is listed until no process of the job on this node is tied to it.
-  void announce(JobId job, const Thing& address, std::function<void()> done);
+  void announce(const Vproc& process, const Thing& address, std::function<void()> done);
   // Gives no_node if the job has no listener there, or has one on this machine.
   void find(JobId job, const Thing& address, std::function<void(NodeId)> done);
-  // For a file that `process` shares as memory, which is listed while that process is on this node. Gives a
-  // node of another machine where the job does the same, or no_node.
-  void share(JobId job, const Thing& file, Pid process, std::function<void(NodeId)> done);
+  // Gives a node where the job uses that FIFO. If there is none, that is this node with `settles_here`, which
+  // must then announce it, and otherwise no_node.
+  void meet(JobId job, const Thing& fifo, bool settles_here, std::function<void(NodeId)> done);
+  // For a file that `process` locks or shares as memory, which is listed while that process is on this node.
+  // Gives a node of another machine where a living process of the job does the same, or no_node. False if the
+  // user may have no more listed, and then `done` is not called.
+  bool share(const Vproc& process, const std::string& file, std::function<void(NodeId)> done);
 
   std::size_t size() const { return ours_.size() + table_.size() + questions_.size() + deferred_.size(); }
 
@@ -32,19 +36,27 @@ class Listeners {
   struct Withdraw;
   struct Find;
   struct Found;
+  struct Verify;
+  enum class Aim : std::uint8_t { far_listener, partner, partner_or_here };
   struct Announcement {
     bool is_listed = false;
     std::set<Pid> sharers;
     std::vector<std::function<void()>> waiters;
+    Charge charge;
   };
   struct Question {
     Key key;
+    Aim aim;
     std::function<void(NodeId)> done;
   };
 
   NodeId registrar_of(JobId job) const;
   bool is_current(ViewNumber view) const { return view == roster_.view().number; }
   void on(const Listed& listed);
+  void on(const Found& found);
+  void on(Incarnation asker, const Verify& question);
+  void ask(std::uint64_t token);
+  void forget_ended_sharers(Announcement& announcement) const;
   void answer(Incarnation asker, const Find& question);
   void start_view();
   void finish_recovery();
@@ -55,6 +67,7 @@ class Listeners {
   Barrier& barrier_;
   Kernel& kernel_;
   std::map<Key, Announcement> ours_;
+  std::size_t unlisted_ = 0;  // Of ours.
   std::map<std::uint64_t, Question> questions_;
   std::uint64_t last_token_ = 0;
   Barrier::Done on_recovered_;

@@ -1,6 +1,7 @@
 #include "ties/locality.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -10,22 +11,47 @@ namespace vproc::ties {
 namespace {
 
 using Kind = Thing::Kind;
+using Use = Bond::Use;
 using Purpose = Checks::Purpose;
 
 constexpr std::size_t least_worth_sweeping = 256;
 constexpr std::size_t largest_surroundings = 16 << 10;  // In bytes. Each child gets a copy.
 constexpr std::size_t longest_name = 4096;
+constexpr std::size_t most_renamed = 4096;           // Things below a renamed folder whose bonds follow it.
+constexpr std::size_t most_inquiries = 16;           // Of one process at once.
+constexpr std::size_t most_text_searched = 4 << 20;  // For the names of sockets, at one exec.
 constexpr std::string_view temporary_folder = "TMPDIR=";
 
-std::string_view folder_of(std::string_view path) { return path.substr(0, path.rfind('/')); }
+const Bond* bond_to(const Vproc& process, std::string_view path, Kind kind = Kind::file) {
+  const Ties* ties = Kernel::ties_of(process);
+  if (ties == nullptr || ties->things() == nullptr) return nullptr;
+  const auto entry = ties->things()->find({kind, std::string(path)});
+  return entry != ties->things()->end() ? &entry->second : nullptr;
+}
 
-bool is_in_whole_folder(const Ties& ties, std::string_view path) {
-  if (ties.things() == nullptr) return false;
+bool is_in_whole_folder(const Vproc& process, std::string_view path) {
   for (path = folder_of(path); path.starts_with('/'); path = folder_of(path)) {
-    const auto folder = ties.things()->find({Kind::file, std::string(path)});
-    if (folder != ties.things()->end() && folder->second.whole) return true;
+    if (const Bond* folder = bond_to(process, path); folder != nullptr && folder->whole) return true;
   }
   return false;
+}
+
+// Whether the process means this machine's thing of that name, wherever its home is.
+bool is_familys(const Vproc& process, std::string_view path) {
+  const Bond* bond = bond_to(process, path);
+  return (bond != nullptr && bond->use >= Use::touched) || is_in_whole_folder(process, path);
+}
+
+std::string describe_absence(std::string_view path, std::string_view machine, std::string_view home) {
+  return fmt::format(
+      "{} was looked for on machine {}, which has its own, by a process that could not go back to machine {}",
+      path, machine, home);
+}
+
+std::size_t bytes_in(const std::vector<std::string>& words) {
+  std::size_t bytes = 0;
+  for (const std::string& word : words) bytes += word.size() + 1;
+  return bytes;
 }
 
 // Only a program that knows its name can use one, and a different program must have been told the name.
@@ -62,12 +88,15 @@ Locality::Locality(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
       checks_(timers, kernel, files),
       listeners_(roster, timers, post, barrier, kernel),
       deliveries_(roster, post, files),
-      context_{roster, timers, kernel, files, deliveries_, places_} {
+      dependents_(roster, timers, post, kernel),
+      looks_(timers, kernel),
+      context_{roster, timers, kernel, files, deliveries_, dependents_, places_} {
   kernel.hooks().ties = this;
 }
 
 std::size_t Locality::size() const {
-  return checks_.size() + listeners_.size() + deliveries_.size() + leftovers_.size();
+  return checks_.size() + listeners_.size() + deliveries_.size() + dependents_.size() + looks_.size() +
+         leftovers_.size() + meeting_.size() + inquiries_.size();
 }
 
 void Locality::note(Vproc& process, TieNews news) {
@@ -80,22 +109,121 @@ void Locality::on(Vproc& process, Surroundings now) {
   Kernel::change_ties(process).surroundings = std::move(now);
 }
 
+// What is in a whole folder is brought even if it is not listed, but its original then stays.
 void Locality::on(Vproc& process, const Made& made) {
-  if (made.thing.name.size() > longest_name) return;
+  const std::string& path = made.thing.name;
+  if (path.size() > longest_name) return;
   Ties& ties = Kernel::change_ties(process);
-  if (made.thing.kind == Kind::file && is_in_whole_folder(ties, made.thing.name)) return;
-  ties.add(made.thing, {made.use, made.whole, process.pid()}, process.memory());
+  const bool is_file = made.thing.kind == Kind::file;
+  if (is_file && ties.is_half_full() && is_in_whole_folder(process, path)) return;
+  Bond bond{.use = made.use, .whole = made.whole, .owner = process.pid(), .maker = made.maker};
+  const bool is_renamed = !made.renamed_from.empty();
+  if (const Bond* before = bond_to(process, made.renamed_from);
+      is_renamed && (before == nullptr || before->use != Use::made))
+    bond.use = std::min(bond.use, Use::touched);
+  if (made.is_folder) {
+    bond.replaces =
+        bond.use == Use::made && (is_renamed || looks_.has_tried_to_remove(process.job().id, path));
+  } else if (made.truncates) {
+    bond.replaces = !looks_.has_seen(process.job().id, path);
+  } else if (is_file) {
+    looks_.note(process, {path});
+  }
+  ties.add(made.thing, bond, process.memory());
+  if (is_renamed && made.is_folder) follow_rename(process, made.renamed_from + '/', path + '/');
   sweep_if_grown(process);
   watch();
 }
 
+void Locality::follow_rename(Vproc& process, const std::string& from, const std::string& to) {
+  Ties& ties = Kernel::change_ties(process);
+  std::vector<std::pair<Thing, Bond>> renamed;
+  for (auto entry = ties.things()->lower_bound({Kind::file, from});
+       entry != ties.things()->end() && entry->first.name.starts_with(from) && renamed.size() < most_renamed;
+       ++entry) {
+    renamed.emplace_back(Thing{Kind::file, to + entry->first.name.substr(from.size())}, entry->second);
+  }
+  for (auto& [thing, bond] : renamed) {
+    bond.owner = process.pid();
+    if (thing.name.size() <= longest_name && !ties.is_half_full()) ties.add(thing, bond, process.memory());
+  }
+}
+
+// A shell comes here away from home only if it could not go there. Many make a folder if they miss it, and
+// such a folder is merged with home's.
+void Locality::on(Vproc& process, const Looked& look) {
+  const bool is_listing = look.how == Looked::How::listed;
+  if (look.path.size() > longest_name || look.pattern.size() > longest_name) return;
+  if (is_listing ? is_in_whole_folder(process, look.path + '/')
+                 : look.how != Looked::How::removed && is_familys(process, look.path))
+    return;
+  const JobId job = process.job().id;
+  const Bond* bond = bond_to(process, look.path);
+  if (looks_.note(process, look) && look.how == Looked::How::found && bond != nullptr &&
+      bond->use == Use::given && is_away(process))
+    compare_with_home(process, look.path);
+  if (!look.is_by_shell || look.how == Looked::How::found || !is_away(process)) return;
+  const auto answered = [=, this, home = home_of(process),
+                         told = kernel_.expect_notice(job)](const OrErrno<local::Reply>& reply) {
+    if (!reply) tell_of_absence(job, look.path, home);
+    if (reply && !reply->entries.empty() && (is_listing || !S_ISDIR(reply->entries.front().mode)))
+      tell_of_absence(job, reply->entries.front().path, home);
+    told();
+  };
+  ask_home(process, {look.path, look.pattern, /*of_any_user=*/!is_listing}, answered);
+}
+
+void Locality::ask_home(const Vproc& process, local::Match match, FileCallback<local::Reply> done) {
+  const Pid pid = process.pid();
+  ++inquiries_[pid];
+  const auto answered = [this, pid, done = std::move(done)](const OrErrno<local::Reply>& reply) {
+    const std::size_t left = --inquiries_.at(pid);
+    if (left == 0) inquiries_.erase(pid);
+    done(reply);
+    if (Vproc* asker = kernel_.find(pid); asker != nullptr && left + 1 == most_inquiries) asker->wake();
+  };
+  deliveries_.deliver(node_of_machine(roster_, home_of(process), process.job().id), process.job(),
+                      std::move(match), lifetime_.guard(answered));
+}
+
+// A real program starts beside its parent, which may be far from the file that the user meant.
+void Locality::compare_with_home(const Vproc& process, const std::string& path) {
+  const JobId job = process.job().id;
+  const auto is_file = [](const OrErrno<local::Reply>& reply) {
+    return reply && !reply->entries.empty() && S_ISREG(reply->entries.front().mode);
+  };
+  const auto found_here = [=, this, home = home_of(process), owner = process.job(),
+                           told = kernel_.expect_notice(job)](const OrErrno<local::Reply>& here) {
+    if (!is_file(here)) return told();
+    const auto found_there = [=, this](const OrErrno<local::Reply>& there) {
+      if (is_file(there) && (there->entries.front().size != here->entries.front().size ||
+                             there->entries.front().modified_ns != here->entries.front().modified_ns)) {
+        kernel_.add_notice(job, {.text = fmt::format("a program on machine {} was given {}, which is another "
+                                                     "file there than on machine {}, its home",
+                                                     roster_.machine(), path, home),
+                                 .forbids_success = true});
+      }
+      told();
+    };
+    deliveries_.deliver(node_of_machine(roster_, home, job), owner, local::Match{path},
+                        lifetime_.guard(found_there));
+  };
+  context_.files.tend(process.job(), local::Match{path}, lifetime_.guard(found_here));
+}
+
+// A thing whose name there is no time to search for goes on tying.
 void Locality::on(Vproc& process, const Executed& program) {
   const Ties* known = Kernel::ties_of(process);
   if (known != nullptr && known->things() != nullptr && !program.is_parents_binary) {
     const std::shared_ptr<const Things> things = known->things();
-    for (const auto& [thing, bond] : *things) {
-      if (needs_naming(thing.kind) && bond.owner != process.pid() && !is_named_by(program, thing))
-        Kernel::change_ties(process).remove(thing, process.memory());
+    std::size_t searches =
+        1 + most_text_searched / (1 + bytes_in(program.arguments) + bytes_in(program.environment));
+    for (auto entry = things->lower_bound({Kind::semaphore}); entry != things->end() && searches > 0;
+         ++entry) {
+      if (!needs_naming(entry->first.kind) || entry->second.owner == process.pid()) continue;
+      --searches;
+      if (!is_named_by(program, entry->first))
+        Kernel::change_ties(process).remove(entry->first, process.memory());
     }
   }
   add_given(process, places_.named_in(program.arguments));
@@ -134,6 +262,8 @@ void Locality::check_after_links(Vproc& process, Purpose purpose, OnChecked done
     if (asker == nullptr) return done("it has ended");
     if (!reply)
       return done("its arguments cannot be checked: " + std::generic_category().message(reply.error()));
+    for (std::size_t i = unfollowed.size(); i < reply->paths.size(); ++i)
+      Kernel::change_ties(*asker).add({Kind::fifo, reply->paths[i]}, {.owner = pid}, asker->memory());
     std::erase_if(reply->paths, [this](const std::string& path) { return !places_.ties(path); });
     add_given(*asker, reply->paths);
     std::vector<std::string>& now = Kernel::change_ties(*asker).unfollowed;
@@ -178,27 +308,95 @@ void Locality::bequeath(Vproc& process, std::function<void()> done) {
   leftovers_[pid]->settle();
 }
 
-NodeId Locality::home_of(const Vproc& process) {
+const std::string& Locality::home_of(const Vproc& process) {
   const Ties* ties = Kernel::ties_of(process);
-  return ties != nullptr && ties->home != no_node ? ties->home : process.job().id.origin();
+  return ties != nullptr && !ties->home.empty() ? ties->home : process.job().home;
 }
 
+// Whether its things still tie it is for the move to find out.
 bool Locality::is_ready_for(Vproc& process, std::string_view path) {
-  const NodeId home = home_of(process);
-  if (roster_.is_on_this_machine(home) || !places_.ties(normal_path(path))) return true;
+  if (!is_away(process)) return true;
+  const std::string name = normal_path(path);
+  if (!places_.ties(name)) return true;
+  if (const auto asked = inquiries_.find(process.pid());
+      asked != inquiries_.end() && asked->second >= most_inquiries)
+    return false;
   const Ties* ties = Kernel::ties_of(process);
-  if (ties != nullptr && (ties->cannot_go_home || ties->may_be_tied())) return true;
-  if (!travel(process, home)) return false;
+  const bool stays =
+      ties != nullptr && (ties->cannot_go_home || !ties->certain_reason().empty() ||
+                          bond_to(process, name) != nullptr || is_in_whole_folder(process, name));
+  if (stays && !trips_.contains(process.pid())) return true;
+  if (!travel(process, node_of_machine(roster_, home_of(process), process.job().id))) return false;
   Kernel::change_ties(process).cannot_go_home = true;
   return true;
 }
 
+std::optional<bool> Locality::is_at_home(Vproc& process, const std::string& path) {
+  if (!is_away(process)) return false;
+  const Pid pid = process.pid();
+  if (!at_home_.contains(pid))
+    std::erase_if(at_home_, [this](const auto& entry) { return kernel_.find(entry.first) == nullptr; });
+  auto& known = at_home_[pid];
+  if (const auto answer = known.find(path); answer != known.end()) return answer->second;
+  if (known.size() > 2 * most_inquiries) known.clear();
+  known[path];
+  ask_home(process, {path, "", /*of_any_user=*/true}, [this, pid, path](const OrErrno<local::Reply>& reply) {
+    Vproc* asker = kernel_.find(pid);
+    if (asker == nullptr) return;
+    at_home_[pid][path] = reply && !reply->entries.empty();
+    asker->wake();
+  });
+  return at_home_[pid][path];
+}
+
 void Locality::explain_absence(const Vproc& process, std::string_view path) {
-  const NodeId home = home_of(process);
-  if (roster_.is_on_this_machine(home) || !places_.ties(normal_path(path))) return;
-  tell(process, fmt::format("{} was looked for on machine {}, which has its own, by a process that could not "
-                            "go back to node {}",
-                            path, roster_.machine(), number_of(home)));
+  if (is_away(process) && places_.ties(path))
+    tell(process, describe_absence(path, roster_.machine(), home_of(process)));
+}
+
+void Locality::tell_of_absence(JobId job, const std::string& path, std::string_view home) {
+  kernel_.add_notice(job, {.text = describe_absence(path, roster_.machine(), home), .forbids_success = true});
+}
+
+bool Locality::is_ready_for_fifo(Vproc& process, const std::string& path) {
+  const Bond* bond = bond_to(process, path, Kind::fifo);
+  if (path.size() > longest_name || places_.is_untied(path) || (bond != nullptr && bond->use != Use::given) ||
+      bond_to(process, "", Kind::countless) != nullptr)
+    return true;
+  if (meeting_.insert(process.pid()).second)
+    meet(process.pid(), process.job().id, {Kind::fifo, path}, !is_away(process));
+  return false;
+}
+
+void Locality::meet(Pid pid, JobId job, const Thing& fifo, bool settles_here) {
+  listeners_.meet(job, fifo, settles_here, [=, this](NodeId partner) {
+    Vproc* process = kernel_.find(pid);
+    if (process == nullptr || roster_.is_on_this_machine(partner)) return stay_with(pid, fifo, true);
+    const NodeId to = partner != no_node ? partner : node_of_machine(roster_, home_of(*process), job);
+    if (!roster_.is_up(to)) return meet(pid, job, fifo, true);
+    Kernel::change_ties(*process).remove(fifo, process->memory());
+    Kernel::change_ties(*process).unfollowed.clear();
+    kernel_.migrate(process->job().uid, pid, to, lifetime_.guard([=, this](const MoveResult& moved) {
+      const Vproc* stayer = moved ? nullptr : kernel_.find(pid);
+      if (stayer != nullptr && partner == no_node) return meet(pid, job, fifo, true);
+      if (stayer != nullptr) {
+        tell(*stayer, fmt::format("a process waits in vain at {}, which its job uses on node {}, since it "
+                                  "could not go there: {}",
+                                  fifo.describe(), number_of(partner), moved.error().reason));
+      }
+      stay_with(pid, fifo, false);
+    }));
+  });
+}
+
+void Locality::stay_with(Pid pid, const Thing& fifo, bool is_announced) {
+  meeting_.erase(pid);
+  Vproc* process = kernel_.find(pid);
+  if (process == nullptr) return;
+  Kernel::change_ties(*process).add(fifo, {.use = Use::open, .owner = pid}, process->memory());
+  watch();
+  if (is_announced) listeners_.announce(*process, fifo, [] {});
+  process->wake();
 }
 
 std::optional<std::string> Locality::travel(const Vproc& process, NodeId to) {
@@ -210,7 +408,7 @@ std::optional<std::string> Locality::travel(const Vproc& process, NodeId to) {
     return trip->second.refusal ? trips_.extract(trip).mapped().refusal : std::nullopt;
   }
   const Member* member = roster_.find(to);
-  if (member == nullptr) return fmt::format("node {} is down", number_of(to));
+  if (member == nullptr) return "no node is up there";
   const NodeId neighbour = roster_.accepts_work(to) ? no_node : roster_.peer_on(member->machine, pid.number);
   RARE("ties: a process goes to a thing");
   trips_[pid] = {};
@@ -229,24 +427,14 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
   const JobId job = process.job().id;
   if (sought.thing.name.size() > longest_name) return done(false);
   if (sought.aim == Sought::Aim::listen) {
-    on(process, Made{sought.thing});
+    if (sought.thing.kind != Kind::fifo) on(process, Made{sought.thing});  // A FIFO's maker has noted it.
     const auto& things = Kernel::change_ties(process).things();
     if (things == nullptr || !things->contains(sought.thing)) return done(false);
-    return listeners_.announce(job, sought.thing, [done = std::move(done)] { done(false); });
+    return listeners_.announce(process, sought.thing, [done = std::move(done)] { done(false); });
   }
-  if (sought.aim == Sought::Aim::share) {
-    return listeners_.share(job, sought.thing, process.pid(), [=, this](NodeId other) {
-      if (other != no_node) {
-        kernel_.add_notice(
-            job, {.text = fmt::format(
-                      "{} is mapped as shared memory on more than one machine, where its users will not see "
-                      "each other's writes, and may damage it; `vp run --place here` keeps them together",
-                      sought.thing.name),
-                  .forbids_success = false});
-      }
-      done(false);
-    });
-  }
+  if (sought.aim == Sought::Aim::share || sought.aim == Sought::Aim::lock)
+    return share(process, sought, done);
+  if (sought.aim == Sought::Aim::find) return seek_at_home(process, sought.thing.name, done);
   if (sought.aim == Sought::Aim::create) {
     const bool is_ready = is_ready_for(process, sought.thing.name);
     if (is_ready) explain_absence(process, folder_of(sought.thing.name));
@@ -257,6 +445,48 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
                     const Vproc* caller = kernel_.find(pid);
                     done(caller != nullptr && roster_.is_up(node) && connect(*caller, sought.thing, node));
                   });
+}
+
+// A real program looks for many things that no machine has, so it goes home only for what is there.
+void Locality::seek_at_home(Vproc& process, const std::string& path,
+                            const std::function<void(bool is_moving)>& done) {
+  const Ties* ties = Kernel::ties_of(process);
+  if (!is_away(process) || is_familys(process, path) || (ties != nullptr && ties->cannot_go_home))
+    return done(false);
+  ask_home(process, {path}, [this, pid = process.pid(), path, done](const OrErrno<local::Reply>& reply) {
+    Vproc* caller = kernel_.find(pid);
+    if (caller == nullptr || !reply || reply->entries.empty()) return done(false);
+    // The argument that it has missed means home's file.
+    if (bond_to(*caller, path) != nullptr)
+      Kernel::change_ties(*caller).remove({Kind::file, path}, caller->memory());
+    done(!is_ready_for(*caller, path));
+  });
+}
+
+void Locality::share(const Vproc& process, const Sought& sought,
+                     const std::function<void(bool is_moving)>& done) {
+  const JobId job = process.job().id;
+  const std::string harm =
+      sought.aim == Sought::Aim::lock
+          ? " is locked on more than one machine, where its users do not keep each other out"
+          : " is mapped as shared memory on more than one machine, where its users will not see each other's "
+            "writes, and may damage it";
+  const auto found = [=, this](NodeId other) {
+    if (other != no_node) {
+      // The first is told at once, and the second at the end.
+      kernel_.add_notice(job,
+                         {.text = sought.thing.name + harm + "; `vp run --place here` keeps them together",
+                          .forbids_success = false});
+      kernel_.add_notice(
+          job, {.text = "the results may be wrong, since machines could not share " + sought.thing.name,
+                .forbids_success = true});
+    }
+    done(false);
+  };
+  if (listeners_.share(process, sought.thing.name, found)) return;
+  kernel_.add_notice(job, {.text = "the job locks more files at once than can be compared among its machines",
+                           .forbids_success = true});
+  done(false);
 }
 
 // A port is no name of the job's own: the caller may well mean some service of its machine.

@@ -5,6 +5,7 @@
 #include "ties/checks.h"
 #include "ties/leftovers.h"
 #include "ties/listeners.h"
+#include "ties/looks.h"
 
 namespace vproc::ties {
 
@@ -19,10 +20,19 @@ class Locality final : public TieKeeper {
   // For a host that sees a path before the process uses it. A process that is free, and has been placed or
   // moved away from its home machine, is first sent back there. False until it may go on; it is then woken.
   bool is_ready_for(Vproc& process, std::string_view path);
-  // The path was not found. Names the cause in a notice, if that may be that the process could not go home.
+  // The same, for a FIFO on a shared path. It goes to where its job uses that FIFO, or else home.
+  bool is_ready_for_fifo(Vproc& process, const std::string& path);
+  // Whether the process is away from home, and home has that local path. Empty until that is known; the
+  // process is then woken.
+  std::optional<bool> is_at_home(Vproc& process, const std::string& path);
+  // The process itself has asked to be here, so it means this machine's files from now on.
+  void make_home(Vproc& process) const { Kernel::change_ties(process).home = roster_.machine(); }
+  // A file could not be made for want of its folder. Names the cause, if that may be that the process is
+  // away.
   void explain_absence(const Vproc& process, std::string_view path);
-  // The process itself has asked to be on that node, so it means that machine's files from now on.
-  static void make_home(Vproc& process, NodeId node) { Kernel::change_ties(process).home = node; }
+  // For a process that has not found what its home has.
+  void tell_of_absence(JobId job, const std::string& path, std::string_view home);
+  static const std::string& home_of(const Vproc& process);
 
   void note(Vproc& process, TieNews news) override;
   void seek(Vproc& process, const Sought& sought, std::function<void(bool is_moving)> done) override;
@@ -47,12 +57,22 @@ class Locality final : public TieKeeper {
 
   void on(Vproc& process, Surroundings now);
   void on(Vproc& process, const Made& made);
+  void on(Vproc& process, const Looked& look);
+  void on(Vproc& process, const OpeningFifo& opening) { is_ready_for_fifo(process, opening.path); }
   void on(Vproc& process, const Executed& program);
+  void follow_rename(Vproc& process, const std::string& from, const std::string& to);
+  void compare_with_home(const Vproc& process, const std::string& path);
+  // Gives Deliveries::node_lost if no node is up there.
+  void ask_home(const Vproc& process, local::Match match, FileCallback<local::Reply> done);
+  void seek_at_home(Vproc& process, const std::string& path, const std::function<void(bool is_moving)>& done);
+  void share(const Vproc& process, const Sought& sought, const std::function<void(bool is_moving)>& done);
+  void meet(Pid pid, JobId job, const Thing& fifo, bool settles_here);
+  void stay_with(Pid pid, const Thing& fifo, bool is_announced);
+  bool is_away(const Vproc& process) const { return home_of(process) != roster_.machine(); }
   void add_given(Vproc& process, const std::vector<std::string>& paths);
   void add_given_path(Vproc& process, std::string path);
   void check_after_links(Vproc& process, Checks::Purpose purpose, OnChecked done);
   void sweep_if_grown(Vproc& process);
-  static NodeId home_of(const Vproc& process);
   // Empty while it is on its way.
   std::optional<std::string> travel(const Vproc& process, NodeId to);
   bool connect(const Vproc& process, const Thing& address, NodeId listener);
@@ -64,9 +84,14 @@ class Locality final : public TieKeeper {
   Checks checks_;
   Listeners listeners_;
   Deliveries deliveries_;
+  Dependents dependents_;
+  Looks looks_;
   Leftovers::Context context_;
   std::map<Pid, std::unique_ptr<Leftovers>> leftovers_;
   std::map<Pid, Trip> trips_;
+  std::set<Pid> meeting_;                 // On their way to a FIFO.
+  std::map<Pid, std::size_t> inquiries_;  // How many of a process's questions to its home are unanswered.
+  std::map<Pid, std::map<std::string, std::optional<bool>>> at_home_;  // See is_at_home.
   Lifetime lifetime_;
 };
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <climits>
 #include <set>
 
 namespace vproc::ties {
@@ -59,9 +60,16 @@ std::optional<std::string> objection_to_scratch(std::string_view path) {
   return "may have " + std::to_string(longest) + " bytes at most, since sockets are made below it";
 }
 
+bool is_systems(std::string_view path) {
+  return is_at_or_below(path, "/run") || is_at_or_below(path, "/var/run");
+}
+
 Places Places::usual() {
+  std::string pulse_folder = "pulse-";  // In TMPDIR.
+  for (int i = 0; i < 12; ++i) pulse_folder += "[[:alnum:]]";
   return {.local = {"/tmp", "/var/tmp", "/dev/shm", "/run", "/var/run", "/var/lock"},
-          .untied = {"hsperfdata_*", "pulse", "pulse-*", "GMfifo*"}};
+          .untied = {"hsperfdata_*", "GMfifo*", "/run/pulse", "/var/run/pulse", "/run/user/*/pulse",
+                     "/dev/shm/pulse-shm-*", pulse_folder}};
 }
 
 bool Places::is_local(std::string_view path) const {
@@ -69,29 +77,46 @@ bool Places::is_local(std::string_view path) const {
          std::ranges::any_of(local, [&](const std::string& place) { return is_at_or_below(path, place); });
 }
 
+std::string_view Places::place_of(std::string_view path) const {
+  std::string_view innermost;
+  for (const std::string& place : local) {
+    if (is_at_or_below(path, place) && place.size() > innermost.size()) innermost = place;
+  }
+  return innermost;
+}
+
 bool Places::is_inside(std::string_view path) const {
   return is_local(path) && std::ranges::count(local, path) == 0;
 }
 
+// Most paths lack a pattern's first letters, which is much quicker to see than a match of each of their
+// names.
 bool Places::is_untied(std::string_view path) const {
-  while (!path.empty()) {
-    const std::string name(take_name(path));
-    const auto matches = [&](const std::string& pattern) {
-      return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
-    };
-    if (std::ranges::any_of(untied, matches)) return true;
-  }
-  return false;
+  return std::ranges::any_of(untied, [&](const std::string& pattern) {
+    const std::string_view start = std::string_view(pattern).substr(0, pattern.find_first_of("*?[\\"));
+    if (pattern.starts_with('/')) {
+      return path.starts_with(start) &&
+             fnmatch(pattern.c_str(), std::string(path).c_str(), FNM_PATHNAME | FNM_LEADING_DIR) == 0;
+    }
+    for (std::string_view rest = path.find(start) != path.npos ? path : ""; !rest.empty();) {
+      const std::string_view name = take_name(rest);
+      if (name.starts_with(start) && fnmatch(pattern.c_str(), std::string(name).c_str(), 0) == 0) return true;
+    }
+    return false;
+  });
 }
 
 std::vector<std::string> Places::named_in(std::span<const std::string> arguments) const {
   std::vector<std::string> paths;
   const auto consider = [&](std::string_view word) {
-    if (!word.starts_with('/')) return;
+    if (!word.starts_with('/') || word.size() >= PATH_MAX) return;
     std::string path = normal_path(word);
     if (ties(path)) paths.push_back(std::move(path));
   };
+  std::size_t bytes = 0;
   for (const std::string_view argument : arguments) {
+    bytes += argument.size();
+    if (bytes > most_bytes_of_arguments) break;
     // The name itself may hold a separator.
     if (argument.find_first_of(separators) != std::string_view::npos) consider(argument);
     for (std::size_t start = 0; start < argument.size();) {

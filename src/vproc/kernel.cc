@@ -34,6 +34,7 @@ bool Kernel::has_work() const { return core_->scheduler.has_work() || core_->new
 bool Kernel::is_ready() const { return core_->tracker.can_allocate(); }
 
 Result<Vproc*> Kernel::start_job(Job job, std::unique_ptr<Pproc> leader) {
+  if (job.home.empty() && core_->hooks.ties != nullptr) job.home = core_->roster.machine();
   return core_->forks.start_job(std::move(job), std::move(leader));
 }
 
@@ -94,6 +95,8 @@ void Kernel::migrate(Pid pid, Incarnation to, MovePurpose purpose, bool force,
                      std::function<void(MoveResult)> done) {
   core_->calls.migrate(pid, {root_uid, to.node, force, purpose, to.since}, std::move(done));
 }
+
+std::function<void()> Kernel::expect_notice(JobId job) { return core_->job_notices.expect(job); }
 
 void Kernel::bequeath(Pid parent, Bequest bequest, std::function<void(Result<NodeId>)> done) {
   const auto answered = [done = std::move(done)](const request::Answer& answer, NodeId from) {
@@ -180,11 +183,10 @@ NodeId Kernel::node_of_parent(const Vproc& resident) const {
   return core_->parents.last_seen(resident.ppid()).node;
 }
 
-bool Kernel::may_have_descendants(const Vproc& resident) {
+bool Kernel::has_living_children(const Vproc& resident) {
   const auto& process = static_cast<const Resident&>(resident);
   const auto is_alive = [](const ChildTable::Entry& entry) { return !entry.child.is_zombie(); };
-  return process.pv.left_orphans ||
-         (process.children && std::ranges::any_of(process.children->entries(), is_alive));
+  return process.children && std::ranges::any_of(process.children->entries(), is_alive);
 }
 
 bool Kernel::has_processes(JobId job) const {

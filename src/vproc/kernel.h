@@ -134,6 +134,10 @@ class Kernel {
   void add_notice(
       JobId job, const Notice& notice, std::function<void()> stored = [] {});
 
+  // For a notice that may yet come, of a job that has a process here. It is not seen to end until the result
+  // is called.
+  std::function<void()> expect_notice(JobId job);
+
   // The ID of whoever has this number now, or else one that matches nobody. A caller that may repeat a kill
   // must ask this first, so that all its attempts mean the same target. The view is for Kill::begun_in.
   void resolve(Scope scope, std::function<void(Pid, ViewNumber)> done);
@@ -175,8 +179,7 @@ class Kernel {
   // Whether its job has had Ctrl-C, or the like.
   static bool is_interrupted(const Vproc& resident);
   NodeId node_of_parent(const Vproc& resident) const;  // A hint. no_node for an orphan.
-  // Whether some descendant may be alive.
-  static bool may_have_descendants(const Vproc& resident);
+  static bool has_living_children(const Vproc& resident);
   std::size_t resident_count() const;
   bool has_processes(JobId job) const;  // On this node.
   // For the layer that owns descriptors. `debt_of` gives 0 for a debt that is safe.

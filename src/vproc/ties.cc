@@ -7,9 +7,11 @@ namespace {
 
 constexpr std::size_t always_listed = 16;
 
-std::size_t footprint(const Thing& thing) { return sizeof(Things::value_type) + 48 + thing.name.size(); }
-
 }  // namespace
+
+std::size_t Ties::footprint(const Thing& thing) {
+  return sizeof(Things::value_type) + 48 + thing.name.size();
+}
 
 std::string Thing::describe() const {
   switch (kind) {
@@ -41,12 +43,18 @@ void Ties::add(const Thing& thing, Bond bond, MemoryAccount& account) {
   // The account has no room for a copy of a shared table, so the table is dropped.
   if (is_short && things_.use_count() > 1) things_.reset();
   Things& things = own_things(account);
-  const bool fits = !is_short && (things.size() < most_things || things.contains(thing));
+  const bool has_room = things.size() < most_things && charge_->bytes() < most_bytes;
+  const bool fits = !is_short && (has_room || things.contains(thing));
   if (!fits) bond.use = Bond::Use::made;
   const auto [entry, is_new] = things.try_emplace(fits ? thing : countless, bond);
   if (is_new) return charge_->set(charge_->bytes() + footprint(entry->first));
   const Bond earlier = entry->second;
+  if (earlier.owner == bond.owner && bond.use < Bond::Use::made && bond.use <= earlier.use) {
+    bond.maker = earlier.maker;
+    bond.head_start_ns = earlier.head_start_ns;
+  }
   if (earlier.owner == bond.owner) bond.use = std::max(bond.use, earlier.use);
+  bond.replaces |= earlier.replaces;
   bond.whole |= earlier.whole;
   bond.version = earlier.version + 1;
   entry->second = bond;
@@ -60,10 +68,19 @@ void Ties::remove(const Thing& thing, MemoryAccount& account) {
   if (things_->empty()) things_.reset();
 }
 
+void Ties::share_things_of(const Ties& other) {
+  things_ = other.things_;
+  charge_ = other.charge_;
+}
+
+bool Ties::is_half_full() const {
+  return things_ != nullptr &&
+         (things_->size() > most_things / 2 || (charge_ != nullptr && charge_->bytes() > most_bytes / 2));
+}
+
 Ties Ties::for_child(MemoryAccount& account) const {
   Ties child;
-  child.things_ = things_;
-  child.charge_ = charge_;
+  child.share_things_of(*this);
   child.surroundings = surroundings;
   child.home = home;
   child.unfollowed = unfollowed;
@@ -75,9 +92,9 @@ Ties Ties::for_child(MemoryAccount& account) const {
 }
 
 void Ties::leave_machine() {
-  const NodeId kept = home;
+  std::string kept = std::move(home);
   *this = {};
-  home = kept;
+  home = std::move(kept);
 }
 
 std::string Ties::certain_reason() const {
@@ -104,7 +121,7 @@ std::string Ties::reason(const Thing& thing, const Bond& bond, Pid process) {
 }
 
 void Ties::write(Writer& out) const {
-  const bool is_plain = !needs_care() && home == no_node;
+  const bool is_plain = !needs_care() && home.empty();
   out(is_plain);
   if (is_plain) return;
   out(surroundings, awaited, unfollowed, home, cannot_go_home, size_when_swept);

@@ -38,19 +38,29 @@ struct Thing {
   auto operator<=>(const Thing&) const = default;
 };
 
+// The rights over files of a process of root's job that has given up some of root's.
+struct Maker {
+  std::uint32_t uid = 0, gid = 0;
+  bool operator==(const Maker&) const = default;
+};
+
 // How a process came to depend on a thing. The dependence lasts while the thing has its name.
 struct Bond {
   enum class Use : std::uint8_t {
     given,    // As an argument.
     open,     // An ancestor had it open at the fork.
     touched,  // It was there already, and was opened or made in a way that would have created it.
-    made,
-    replaced,  // Made in a way that would have overwritten an older file.
+    made,     // Nothing had the name. Only such a thing is ever removed.
   };
   Use use = Use::given;
   bool whole = false;  // A folder, all of whose contents go with it.
   Pid owner;           // Who answers for it. Others have only inherited the tie.
   std::uint32_t version = 0;
+  // On one machine it would have done away with an older one. A file was truncated or renamed onto, with no
+  // look at it first; a folder was renamed, or removed before it was made.
+  bool replaces = false;
+  std::optional<Maker> maker;      // It is brought with these rights, or else the job's.
+  std::int64_t head_start_ns = 0;  // Of a copy: how much older than it the first original is.
 
   bool is_left_by(Pid process) const { return owner == process && use >= Use::touched; }
   bool operator==(const Bond&) const = default;
@@ -75,13 +85,28 @@ struct Made {
   Thing thing;
   Bond::Use use = Bond::Use::made;
   bool whole = false;
+  bool truncates = false, is_folder = false;
+  std::optional<Maker> maker;
+  std::string renamed_from;
+};
+// The process has found out what this machine has under a local name, where another may differ.
+struct Looked {
+  enum class How : std::uint8_t { found, missed, removed, listed };
+  std::string path;
+  How how = How::found;
+  std::string pattern;  // That a shell matches with the names in a folder.
+  bool is_by_shell = false;
+};
+// The process waits for a partner in the open of a FIFO on a shared path.
+struct OpeningFifo {
+  std::string path;
 };
 struct Executed {
   std::vector<std::string> arguments, environment;
   bool is_parents_binary = false;
   std::string directory;  // Of a real program. A shell follows the links in its own paths.
 };
-using TieNews = std::variant<Surroundings, Made, Executed>;
+using TieNews = std::variant<Surroundings, Made, Looked, OpeningFifo, Executed>;
 
 // What hosts ask, by Vproc::seek. The call succeeds if the caller should go on where it is, and gives
 // `interrupted` while the caller is being moved to the thing: it should then try its system call again.
@@ -91,6 +116,8 @@ struct Sought {
     connect,  // Nothing listens there on this machine.
     create,   // This machine lacks the folder for a new file.
     share,    // The caller has locked a shared file and mapped it for writing, as databases do.
+    lock,     // The caller is taking a lock that other machines will not see.
+    find,     // This machine lacks a local name, which the caller's home may have.
   };
   Aim aim = Aim::listen;
   Thing thing;
@@ -98,13 +125,16 @@ struct Sought {
 
 class Ties {
  public:
-  static constexpr std::size_t most_things = 1 << 16;
+  static constexpr std::size_t most_things = 1 << 16, most_bytes = 32 << 20;
 
   // Relatives share one table until one of them changes it. Null if there are none.
   const std::shared_ptr<Things>& things() const { return things_; }
   // If there is no room for it, here or in `account`, the process is tied for good instead.
   void add(const Thing& thing, Bond bond, MemoryAccount& account);
   void remove(const Thing& thing, MemoryAccount& account);
+  void share_things_of(const Ties& other);
+  bool is_half_full() const;
+  static std::size_t footprint(const Thing& thing);  // In a table, in bytes.
 
   Ties for_child(MemoryAccount& account) const;
   void leave_machine();
@@ -125,8 +155,8 @@ class Ties {
   // Paths among its arguments that seem shared, and may lead through a link into a local place. They are
   // followed before it first leaves.
   std::vector<std::string> unfollowed;
-  // On the machine whose older local files the process means. If none, that is where its job began.
-  NodeId home = no_node;
+  // The machine whose older local files the process means. If empty, that is where its job began.
+  std::string home;
   bool cannot_go_home = false;
   std::uint32_t size_when_swept = 0;
 

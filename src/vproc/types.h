@@ -29,6 +29,7 @@ struct Job {
   std::uint32_t max_processes = 200'000;
   ProgramNeeds needs;
   bool has_terminal = false;  // Its first client was at one.
+  std::string home;  // The machine where its first attempt began. May be empty if there can be only one.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

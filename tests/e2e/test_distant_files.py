@@ -53,10 +53,10 @@ class DistantFiles(TiesTest):
 
     def test_a_database_that_is_mapped_on_two_machines_is_named(self):
         self.write("user.py", "import sqlite3; db = sqlite3.connect('db'); db.execute('pragma journal_mode=wal'); db.execute('select * from sqlite_master'); print(flush=True); input()")
-        for second, said in ((1, r"\A\Z"), (2, "db-shm is mapped as shared memory on more than one machine")):
+        for second, status, said in ((1, 0, r"\A\Z"), (2, 1, "db-shm is mapped as shared memory on more than one machine")):
             first = f"""{{ until [ -e done{second} ]; do sleep 0.1; done; echo; }} | {PYTHON} user.py"""
             script = f"""{first} | {{ read _; (migrate {second}; exec {PYTHON} user.py <user.py); : >done{second}; }}"""
-            self.assertRan(self.rig.vp("run", "--place", "here", "-c", script, node=1), 0, "\n", said)
+            self.assertRan(self.rig.vp("run", "--place", "here", "-c", script, node=1), status, "\n", said)
 
     def test_a_poll_sees_that_a_distant_pipes_other_end_has_closed(self):
         self.write("log", "line\n")

@@ -34,6 +34,7 @@ Task handle(Syscall& call) {
   if (is_resumed_in_kernel(call)) return resume_in_kernel(call);
   if (std::ranges::count(making_calls, call.number()) != 0) return make(call);
   if (call.number() == SYS_recvmsg) return receive_message(call);
+  if (is_look(call)) return look(call);
   if (std::ranges::count(socket_calls, call.number()) != 0) return use_socket(call);
   if (std::ranges::count(file_changing_calls, call.number()) != 0) return change_file(call);
   switch (call.number()) {

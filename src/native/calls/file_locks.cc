@@ -57,6 +57,7 @@ bool is_worth_retrying(const Syscall& call, const procfs::Inode& file) {
 
 // Lets the kernel make the call, and notes a lock that /proc will not show.
 Task change_lock(Syscall& call, const Change& change) {
+  if (change.kind != Change::Kind::unlock_all) co_await announce_lock(call);
   UnlistedLocks& unlisted = call.process.services().unlisted_locks;
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
   if (!file) co_return;

@@ -13,6 +13,7 @@
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 #include "native/process/surroundings.h"
+#include "native/trace/filter.h"
 
 namespace vproc::native::calls {
 namespace {
@@ -21,6 +22,7 @@ using Kind = Thing::Kind;
 using Use = Bond::Use;
 
 constexpr int no_folder_argument = -1;
+constexpr Duration usual_open = 50ms;  // One that takes longer may be waiting at a FIFO.
 
 const ties::Places& places_of(const Syscall& call) { return *call.process.services().places; }
 
@@ -37,16 +39,37 @@ std::string string_at(const Syscall& call, Address at) {
   return {};
 }
 
-std::string absolute(const Syscall& call, int folder, std::string_view path) {
-  if (path.empty() || path.starts_with('/')) return ties::normal_path(path);
+// It may have links and ".." in it.
+std::string absolute(const Syscall& call, int folder, std::string path) {
+  if (path.empty() || path.starts_with('/')) return path;
   const std::string base =
       procfs::read_link(call.tracee.tid(), folder == AT_FDCWD ? "cwd" : fmt::format("fd/{}", folder));
-  return ties::normal_path(fmt::format("{}/{}", base, path));
+  return fmt::format("{}/{}", base, path);
 }
 
 std::string path_argument(const Syscall& call, int folder_index, int path_index) {
   const int folder = folder_index == no_folder_argument ? AT_FDCWD : call.int_arg(folder_index);
   return absolute(call, folder, string_at(call, call.arg(path_index)));
+}
+
+std::optional<Maker> maker_of(const Syscall& call) {
+  if (!call.process.traits.has_changed_user || geteuid() != 0) return std::nullopt;
+  const std::string status = procfs::read(call.tracee.tid(), "status");
+  const auto for_files = [&](std::string_view key) {
+    const std::size_t end = status.find('\n', status.find(key));
+    const std::size_t last = end != std::string::npos ? status.rfind('\t', end) : std::string::npos;
+    return last != std::string::npos ? static_cast<std::uint32_t>(std::strtoul(&status[last], nullptr, 10))
+                                     : ~0U;
+  };
+  const Maker maker{for_files("Uid:"), for_files("Gid:")};
+  const bool has_our_capabilities = procfs::field(status, "CapEff:", 16) ==
+                                    procfs::field(procfs::read(procfs::self, "status"), "CapEff:", 16);
+  return maker.uid == 0 && has_our_capabilities ? std::nullopt : std::optional(maker);
+}
+
+void note_made(const Syscall& call, Made made) {
+  made.maker = maker_of(call);
+  call.self.note(std::move(made));
 }
 
 // Has the call made again if the process is being moved to the thing.
@@ -59,33 +82,69 @@ Task seek(Syscall& call, Sought sought) {
 }
 
 // On another thread, since it may wait for a file server.
-void follow_links_later(const Syscall& call, const std::shared_ptr<std::string>& path,
-                        const std::function<void()>& done) {
-  const auto follow = [given = *path] { return OrErrno<std::string>(files::follow_links(given)); };
-  call.process.services().agent.workers().run(std::hash<std::string>{}(*path), follow,
-                                              [path, done](OrErrno<std::string> found) {
-                                                if (found) *path = std::move(*found);
-                                                done();
-                                              });
+template <class T, class Work>
+Task off_thread(Syscall& call, const std::string& lane, Work work, T& result) {
+  const auto found = std::make_shared<T>();
+  const auto start = [&](const std::function<void()>& done) {
+    call.process.services().agent.workers().run(
+        std::hash<std::string>{}(lane), [work] { return OrErrno<T>(work()); },
+        [found, done](OrErrno<T> value) {
+          if (value) *found = std::move(*value);
+          done();
+        });
+  };
+  co_await call.await(start);
+  result = std::move(*found);
 }
 
-// Follows the links on the way to a name. Leaves `path` empty unless that ties.
-Task locate(Syscall& call, std::string& path) {
-  const ties::Places& places = places_of(call);
-  const std::filesystem::path name(path);
-  if (!places.is_local(path)) {
-    const auto folder = std::make_shared<std::string>(name.parent_path());
-    co_await call.await([&](const std::function<void()>& done) { follow_links_later(call, folder, done); });
-    path = std::filesystem::path(*folder) / name.filename();
-  }
-  if (!places.is_inside(path) || places.is_untied(path)) path.clear();
+// A name in a local place, after the links on the way to it.
+struct LocalName {
+  std::string path;        // Empty unless it ties.
+  std::uint32_t mode = 0;  // 0 if nothing has it.
+};
+
+LocalName find_local_name(const ties::Places& places, std::string path) {
+  while (path.ends_with('/')) path.pop_back();
+  path = ties::normal_path(files::follow_links(std::string(ties::folder_of(path))) +
+                           path.substr(ties::folder_of(path).size()));
+  if (!places.is_inside(path) || places.is_untied(path)) return {};
+  struct stat status {};
+  return {path, lstat(path.c_str(), &status) == 0 ? status.st_mode : 0};
 }
 
-Task make_name(Syscall& call, std::string path, Use use, bool whole) {
+Task locate(Syscall& call, std::string path, LocalName& found) {
+  if (!path.starts_with('/')) co_return;
+  const std::string lane(ties::folder_of(path));
+  const auto work = [places = places_of(call), path] { return find_local_name(places, path); };
+  co_await off_thread(call, lane, work, found);
+}
+
+Task make_name(Syscall& call, std::string path) {
   co_await call.run();
   if (call.result() != 0) co_return;
-  co_await locate(call, path);
-  if (!path.empty()) call.self.note(Made{file_at(std::move(path)), use, whole});
+  LocalName name;
+  co_await locate(call, std::move(path), name);
+  if (!name.path.empty()) note_made(call, {file_at(std::move(name.path))});
+}
+
+// What takes the place of an older thing is no more the caller's to have removed than that was.
+Task rename(Syscall& call, std::string from, std::string to, int flags) {
+  LocalName older, source, target;
+  if (places_of(call).is_local(ties::normal_path(to))) co_await locate(call, to, older);
+  co_await call.run();
+  if (call.result() != 0) co_return;
+  co_await locate(call, to, target);
+  if (target.path.empty()) co_return;
+  co_await locate(call, from, source);
+  const bool is_new = !older.path.empty() && older.mode == 0;
+  note_made(call, {.thing = file_at(std::move(target.path)),
+                   .use = is_new || flags == RENAME_NOREPLACE ? Use::made : Use::touched,
+                   .whole = true,
+                   .truncates = flags == 0,
+                   .is_folder = S_ISDIR(target.mode),
+                   .renamed_from = source.path.empty() ? from : source.path});
+  if (source.mode != 0)
+    note_made(call, {file_at(std::move(source.path)), Use::touched, true});  // An exchange.
 }
 
 // A folder that only its owner may enter is taken to be for the maker alone, as those of mkdtemp are. One
@@ -93,30 +152,100 @@ Task make_name(Syscall& call, std::string path, Use use, bool whole) {
 Task make_folder(Syscall& call, std::string path, int mode) {
   co_await call.run();
   if (call.result() != 0 && call.result() != -EEXIST) co_return;
-  co_await locate(call, path);
-  if (path.empty()) co_return;
+  LocalName name;
+  co_await locate(call, std::move(path), name);
+  if (name.path.empty()) co_return;
   const bool is_new = call.result() == 0;
-  call.self.note(
-      Made{{Kind::file, std::move(path)}, is_new ? Use::made : Use::touched, is_new && (mode & 077) == 0});
+  note_made(call, {.thing = {Kind::file, std::move(name.path)},
+                   .use = is_new ? Use::made : Use::touched,
+                   .whole = is_new && (mode & 077) == 0,
+                   .is_folder = true});
 }
 
 Task make_node(Syscall& call, std::string path, int mode) {
-  if (!S_ISFIFO(mode)) co_return co_await make_name(call, std::move(path), Use::made, false);
-  if (places_of(call).is_untied(path)) co_return;
+  if (!S_ISFIFO(mode)) co_return co_await make_name(call, std::move(path));
+  if (places_of(call).is_untied(ties::normal_path(path))) co_return;
   co_await call.run();
   if (call.result() != 0) co_return;
-  std::string local_path = path;
-  co_await locate(call, local_path);
-  const Sought sought{Sought::Aim::listen, {Kind::fifo, local_path.empty() ? path : local_path}};
+  LocalName name;
+  co_await locate(call, path, name);
+  const Sought sought{Sought::Aim::listen,
+                      {Kind::fifo, name.path.empty() ? ties::normal_path(path) : name.path}};
+  note_made(call, {sought.thing});
   co_await seek(call, sought);
 }
 
 // A FIFO that has no reader here may have one on its maker's machine. Supervisors take their orders so.
-Task open_without_waiting(Syscall& call, int folder_index, int path_index) {
-  co_await call.run();
-  if (call.result() != -ENXIO) co_return;
-  const Sought sought{Sought::Aim::connect, {Kind::fifo, path_argument(call, folder_index, path_index)}};
+Task seek_reader(Syscall& call, const std::string& path) {
+  const Sought sought{Sought::Aim::connect, {Kind::fifo, path}};
   co_await seek(call, sought);
+}
+
+// Lets the kernel make an open. One that waits for a FIFO's other end may have to be made on another machine,
+// and a move has it made again.
+Task run_open(Syscall& call, std::string path) {
+  const Timers& timers = call.process.services().timers;
+  call.start();
+  for (Instant look_at = timers.now() + usual_open; call.is_running();) {
+    if (timers.now() >= look_at) {
+      const std::string wait = procfs::read(call.tracee.tid(), "wchan");
+      const bool is_at_fifo = wait == "wait_for_partner" || wait == "fifo_open";
+      if (is_at_fifo && !places_of(call).is_local(path)) call.self.note(OpeningFifo{path});
+      look_at = is_at_fifo ? Instant::max() : timers.now() + 10 * usual_open;
+    }
+    if (look_at != Instant::max()) call.process.wake_within(look_at - timers.now());
+    co_await call.changed();
+  }
+}
+
+// For a call that has returned, having shown whether a local name exists.
+Task note_look(Syscall& call, std::string path, Looked::How how) {
+  const bool has_missed = call.result() == -ENOENT;
+  if (has_missed && !ties::is_systems(path)) {
+    const Sought sought{Sought::Aim::find, {Kind::file, path}};
+    co_await seek(call, sought);
+    if (is_restart(call.result())) co_return;
+  }
+  if (has_missed && how != Looked::How::removed) how = Looked::How::missed;
+  call.self.note(Looked{std::move(path), how});
+}
+
+// The system's own folders have no FIFOs, and most opens are there.
+bool may_lead_to_fifo(std::string_view path) {
+  constexpr std::array<std::string_view, 7> systems{"/usr/",  "/lib/", "/lib64/", "/etc/",
+                                                    "/proc/", "/sys/", "/dev/"};
+  return std::ranges::none_of(systems, [&](std::string_view folder) { return path.starts_with(folder); });
+}
+
+Duration time_for_files() {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME_COARSE, &now);
+  return now.tv_sec * 1s + now.tv_nsec * 1ns;
+}
+
+// The name is read back from the descriptor, so that a link into a local place is seen through. Looks through
+// such a link are not seen, so what is written through one replaces nothing.
+void note_written(const Syscall& call, const std::string& given, int flags, Duration began) {
+  const std::string link = fmt::format("fd/{}", call.result());
+  std::string path = procfs::read_link(call.tracee.tid(), link);
+  struct statx file {};
+  if (!places_of(call).ties(path) || ((flags & O_CREAT) == 0 && ties::is_systems(path)) ||
+      statx(AT_FDCWD, procfs::path(call.tracee.tid(), link).c_str(), AT_STATX_DONT_SYNC,
+            STATX_TYPE | STATX_SIZE | STATX_BTIME, &file) != 0 ||
+      !S_ISREG(file.stx_mode)) {
+    return;
+  }
+  const Duration birth = file.stx_btime.tv_sec * 1s + file.stx_btime.tv_nsec * 1ns;
+  const bool is_new =
+      (flags & O_CREAT) != 0 &&
+      ((flags & O_EXCL) != 0 || (file.stx_size == 0 && (file.stx_mask & STATX_BTIME) != 0 && birth >= began));
+  const bool only_reads = (flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY;
+  const bool truncates = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC && path == given;
+  note_made(call, {.thing = file_at(std::move(path)),
+                   .use = is_new       ? Use::made
+                          : only_reads ? Use::open
+                                       : Use::touched,
+                   .truncates = truncates});
 }
 
 Task make_numbered(Syscall& call, Kind kind) {
@@ -154,7 +283,7 @@ std::optional<Thing> socket_named_by(const Syscall& call) {
   if (name.starts_with('\0')) {
     std::ranges::replace(name, '\0', '@');  // As /proc/net/unix shows it.
   } else {
-    name = absolute(call, AT_FDCWD, name.substr(0, name.find('\0')));
+    name = ties::normal_path(absolute(call, AT_FDCWD, name.substr(0, name.find('\0'))));
   }
   // The C library tries its name cache at every look-up of a user or host.
   if (places_of(call).is_untied(name) || name.ends_with("/run/nscd/socket")) return std::nullopt;
@@ -217,34 +346,84 @@ Task connect(Syscall& call) {
 
 }  // namespace
 
-// The name is read back from the descriptor, so that a link into a local place is seen through.
 Task create(Syscall& call, int folder_index, int path_index, int flags) {
   if (!call.process.services().places) co_return;
-  if ((flags & (O_CREAT | O_ACCMODE | O_NONBLOCK)) == (O_WRONLY | O_NONBLOCK))
-    co_return co_await open_without_waiting(call, folder_index, path_index);
-  if ((flags & O_CREAT) == 0) co_return;
-  const ties::Places& places = places_of(call);
+  const std::string given = path_argument(call, folder_index, path_index), path = ties::normal_path(given);
+  const bool is_local = places_of(call).ties(path);
+  const bool writes = (flags & (O_CREAT | O_TRUNC)) != 0 || (flags & O_ACCMODE) == O_WRONLY;
+  const bool may_wait = (flags & (O_NONBLOCK | O_DIRECTORY | O_PATH)) == 0 && may_lead_to_fifo(path);
+  if (!is_local && !writes && !may_wait) co_return;
+  const Duration began = time_for_files();
+  co_await run_open(call, path);
+  if (call.result() == -ENXIO && (flags & O_NONBLOCK) != 0) co_return co_await seek_reader(call, path);
+  if (call.result() == -ENOENT && (flags & O_CREAT) != 0) {
+    LocalName name;
+    co_await locate(call, given, name);
+    const Sought sought{Sought::Aim::create, {Kind::file, name.path}};
+    if (!name.path.empty()) co_await seek(call, sought);
+  } else if (writes && call.result() >= 0) {
+    note_written(call, path, flags, began);
+  } else if (is_local && !is_restart(call.result())) {
+    const bool lists = (flags & (O_DIRECTORY | O_PATH | O_ACCMODE)) == O_DIRECTORY;
+    co_await note_look(call, path, lists ? Looked::How::listed : Looked::How::found);
+  }
+}
+
+bool is_look(const Syscall& call) {
+  if (call.number() == SYS_newfstatat) return (call.int_arg(3) & AT_EMPTY_PATH) == 0;
+  if (call.number() == SYS_statx) return (call.int_arg(2) & AT_EMPTY_PATH) == 0;
+  return std::ranges::count(looking_calls, call.number()) != 0;
+}
+
+Task look(Syscall& call) {
+  if (!call.process.services().places) co_return;
+  const long number = call.number();
+  const bool removes = number == SYS_unlink || number == SYS_unlinkat || number == SYS_rmdir;
+  const bool has_folder = number != SYS_stat && number != SYS_lstat && number != SYS_access &&
+                          number != SYS_unlink && number != SYS_rmdir;
+  std::string path =
+      ties::normal_path(has_folder ? path_argument(call, 0, 1) : path_argument(call, no_folder_argument, 0));
+  if (!places_of(call).is_inside(path) || places_of(call).is_untied(path)) co_return;
   co_await call.run();
-  if (call.result() == -ENOENT) {
-    std::string path = path_argument(call, folder_index, path_index);
-    co_await locate(call, path);
-    const Sought sought{Sought::Aim::create, {Kind::file, path}};
-    if (!path.empty()) co_await seek(call, sought);
-    co_return;
+  co_await note_look(call, std::move(path), removes ? Looked::How::removed : Looked::How::found);
+}
+
+// A lock in /run is meant for one machine.
+Task announce_lock(Syscall& call) {
+  if (!call.process.services().places) co_return;
+  const Sought sought{
+      Sought::Aim::lock,
+      {Kind::file, procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0)))}};
+  const std::string& path = sought.thing.name;
+  if (!places_of(call).ties(path) || ties::is_systems(path) || path.ends_with(" (deleted)")) co_return;
+  while (!call.process.can_ask()) co_await call.changed();
+  const auto reply = call.process.ask([&] { call.self.seek(sought); });
+  while (!*reply) co_await call.changed();
+}
+
+// It was not the program that put its temporary files on a file server. NFS goes on showing an open file as
+// it was, after a child on another machine has written it, until its attributes are fetched anew.
+Task refresh_temporary_files(Syscall& call) {
+  if (!call.process.services().places || places_of(call).scratch.empty()) co_return;
+  const pid_t tid = call.tracee.tid();
+  std::vector<std::string> links;
+  for (const int fd : procfs::numbers_in(tid, "fd")) {
+    const std::string link = fmt::format("fd/{}", fd);
+    if (procfs::read_link(tid, link).starts_with(places_of(call).scratch + '/'))
+      links.push_back(procfs::path(tid, link));
   }
-  if (call.result() < 0) co_return;
-  const std::string link = fmt::format("fd/{}", call.result());
-  std::string path = procfs::read_link(call.tracee.tid(), link);
-  struct statx file {};
-  if (!places.ties(path) ||
-      statx(AT_FDCWD, procfs::path(call.tracee.tid(), link).c_str(), AT_STATX_DONT_SYNC,
-            STATX_TYPE | STATX_SIZE, &file) != 0 ||
-      !S_ISREG(file.stx_mode)) {
-    co_return;
-  }
-  const bool replaces = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC;
-  const Use use = replaces ? Use::replaced : file.stx_size == 0 ? Use::made : Use::touched;
-  call.self.note(Made{file_at(std::move(path)), use});
+  if (links.empty()) co_return;
+  const auto refresh = [links] {
+    for (const std::string& link : links) {
+      struct statx file {};
+      if (statx(AT_FDCWD, link.c_str(), AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &file) == 0 &&
+          S_ISREG(file.stx_mode))
+        RealFd(::open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    }
+    return true;
+  };
+  bool is_refreshed = false;
+  co_await off_thread(call, places_of(call).scratch, refresh, is_refreshed);
 }
 
 // A lock shows that the memory is for talking to others. Caches and outputs are mapped without one.
@@ -266,19 +445,20 @@ Task map_shared_file(Syscall& call) {
 Task make(Syscall& call) {
   constexpr int none = no_folder_argument;
   switch (call.number()) {
-    case SYS_creat: return create(call, none, 0, O_CREAT | O_TRUNC);
+    case SYS_creat: return create(call, none, 0, O_WRONLY | O_CREAT | O_TRUNC);
     case SYS_openat2: return create(call, 0, 1, call.tracee.load<int>(call.arg(2)).value_or(0));
     case SYS_mkdir: return make_folder(call, path_argument(call, none, 0), call.int_arg(1));
     case SYS_mkdirat: return make_folder(call, path_argument(call, 0, 1), call.int_arg(2));
     case SYS_mknod: return make_node(call, path_argument(call, none, 0), call.int_arg(1));
     case SYS_mknodat: return make_node(call, path_argument(call, 0, 1), call.int_arg(2));
     case SYS_link:
-    case SYS_symlink: return make_name(call, path_argument(call, none, 1), Use::made, false);
-    case SYS_symlinkat: return make_name(call, path_argument(call, 1, 2), Use::made, false);
-    case SYS_linkat: return make_name(call, path_argument(call, 2, 3), Use::made, false);
-    case SYS_rename: return make_name(call, path_argument(call, none, 1), Use::replaced, true);
-    case SYS_renameat:
-    case SYS_renameat2: return make_name(call, path_argument(call, 2, 3), Use::replaced, true);
+    case SYS_symlink: return make_name(call, path_argument(call, none, 1));
+    case SYS_symlinkat: return make_name(call, path_argument(call, 1, 2));
+    case SYS_linkat: return make_name(call, path_argument(call, 2, 3));
+    case SYS_rename: return rename(call, path_argument(call, none, 0), path_argument(call, none, 1), 0);
+    case SYS_renameat: return rename(call, path_argument(call, 0, 1), path_argument(call, 2, 3), 0);
+    case SYS_renameat2:
+      return rename(call, path_argument(call, 0, 1), path_argument(call, 2, 3), call.int_arg(4));
     case SYS_shmget: return make_numbered(call, Kind::sysv_memory);
     case SYS_semget: return make_numbered(call, Kind::sysv_semaphores);
     case SYS_msgget: return make_numbered(call, Kind::sysv_queue);

@@ -202,11 +202,10 @@ void trap_terminal(Rules& rules) {
 
 void trap_making(Rules& rules) {
   for (const int call : making_calls) rules.trap({call});
-  rules.trap({SYS_open}, {{1, SCMP_CMP_MASKED_EQ, O_CREAT, O_CREAT}});
-  rules.trap({SYS_openat}, {{2, SCMP_CMP_MASKED_EQ, O_CREAT, O_CREAT}});
-  // For a FIFO whose reader is on another machine.
-  rules.trap({SYS_open}, {{1, SCMP_CMP_MASKED_EQ, O_ACCMODE | O_NONBLOCK, O_WRONLY | O_NONBLOCK}});
-  rules.trap({SYS_openat}, {{2, SCMP_CMP_MASKED_EQ, O_ACCMODE | O_NONBLOCK, O_WRONLY | O_NONBLOCK}});
+  for (const int call : looking_calls) rules.trap({call});
+  rules.trap({SYS_open, SYS_openat});
+  rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
+  rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, 0}});
 }
 
 // Goes ahead of the rules, which have no way to make an exception.

@@ -48,6 +48,10 @@ inline constexpr std::array making_calls{SYS_creat,   SYS_openat2,  SYS_mkdir,  
                                          SYS_rename,  SYS_renameat, SYS_renameat2, SYS_shmget,  SYS_semget,
                                          SYS_msgget,  SYS_mq_open,  SYS_bind,      SYS_listen,  SYS_connect};
 
+// They tell a program whether a name exists, as opens, newfstatat and statx do too.
+inline constexpr std::array looking_calls{SYS_stat,       SYS_lstat,  SYS_access,   SYS_faccessat,
+                                          SYS_faccessat2, SYS_unlink, SYS_unlinkat, SYS_rmdir};
+
 // Only a descriptor that is really a socket can take them.
 inline constexpr std::array socket_calls{SYS_recvfrom, SYS_recvmsg,  SYS_recvmmsg,  SYS_sendto,
                                          SYS_sendmmsg, SYS_shutdown, SYS_setsockopt};
@@ -64,7 +68,7 @@ struct Traps {
   TrapLevel level = TrapLevel::processes;
   bool cpu_clocks = false;  // For a program that has moved, whose real ones have begun again.
   bool has_listener = false;
-  bool making = false;  // Those of making_calls, and opens that may create.
+  bool making = false;  // Those of making_calls and looking_calls, and opens.
   DistantKinds distant;
   // Whether stdin and stdout are *direct*: real, and read and written with no trap. calls/direct.cc guards
   // them.

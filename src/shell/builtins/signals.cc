@@ -246,7 +246,7 @@ Outcome migrate(Invocation& call) {
   const auto result = call_core(process, [&] { process.self.migrate(pid, static_cast<NodeId>(node)); });
   if (!result) return Outcome::Kind::blocked;
   if (!result->error && pid == 0 && process.services.options.locality != nullptr)
-    ties::Locality::make_home(process.self, static_cast<NodeId>(node));
+    process.services.options.locality->make_home(process.self);
   if (!result->error) return 0;
   call.warn(result->reason.empty() ? describe(*result->error) : result->reason);
   return status_of(*result->error);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "shell/pattern.h"
+#include "shell/run/local_things.h"
 
 namespace vproc::shell {
 namespace {
@@ -41,6 +42,7 @@ void follow_branch(Process& process, Globbing& globbing) {
       process.ask([&] { return Io::list(process.reach(branch.path.empty() ? "." : branch.path)); });
   globbing.branches.pop_back();
   const std::string_view component = std::string_view(branch.pattern).substr(0, branch.pattern.find('/'));
+  note_listing(process, branch.path.empty() ? "." : branch.path, component);
   const bool wants_hidden = component.starts_with('.') || component.starts_with("\\.");
   const Pattern pattern(component, process.effort);
   const std::ptrdiff_t older = std::ssize(globbing.branches);

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <climits>
+
 #include "ties/locality.h"
 
 namespace vproc::shell {
@@ -50,22 +52,38 @@ Surroundings surroundings_of(const Vproc& self) {
   return ties != nullptr ? ties->surroundings : Surroundings{};
 }
 
+void go_to_fifo(Process& process, const std::string& path) {
+  ties::Locality& locality = *process.services.options.locality;
+  if (process.scratch().io || locality.places().is_local(path)) return;
+  note_surroundings(process.state, process.self, process.services);
+  if (!locality.is_ready_for_fifo(process.self, path)) throw Suspended{};
+}
+
+// Empty unless the path ties.
+std::string local_name(Process& process, std::string_view path) {
+  const ties::Locality* locality = process.services.options.locality;
+  std::string name = locality != nullptr ? ties::normal_path(process.absolute(path)) : "";
+  return locality != nullptr && locality->places().ties(name) ? name : "";
+}
+
 }  // namespace
 
 void go_to(Process& process, std::string_view path) {
   ties::Locality* locality = process.services.options.locality;
-  if (locality == nullptr || !locality->places().is_local(ties::normal_path(path))) return;
+  if (locality == nullptr || !locality->places().is_local(ties::normal_path(path.substr(0, PATH_MAX))))
+    return;
   note_surroundings(process.state, process.self, process.services);
-  if (!locality->is_ready_for(process.self, path)) throw Suspended{};
+  if (!locality->is_ready_for(process.self, path.substr(0, PATH_MAX))) throw Suspended{};
 }
 
-std::string go_through_links(Process& process, std::string_view path) {
+std::string go_through_links(Process& process, std::string_view path, bool opens) {
   std::string whole = process.absolute(path);
   const ties::Locality* locality = process.services.options.locality;
   if (locality == nullptr || whole.starts_with("/dev/") ||
       locality->places().is_local(ties::normal_path(whole)))
     return whole;
   const Answer& followed = process.ask([&] { return Io::follow({whole}); });
+  if (opens && followed.names.size() > 1) go_to_fifo(process, followed.names.back());
   if (followed.names.empty() || !locality->places().is_local(followed.names.front())) return whole;
   whole = followed.names.front();
   if (!process.scratch().io) go_to(process, whole);
@@ -77,12 +95,20 @@ void go_to_arguments(Process& process, std::span<const Text> words) {
   if (locality == nullptr) return;
   const ties::Places& places = locality->places();
   std::vector<std::string> arguments;
-  for (const Text& word : words) arguments.emplace_back(word.view());
+  std::size_t bytes = 0;
+  for (const Text& word : words) {
+    bytes += word.size() + 1;
+    if (bytes > ties::most_bytes_of_arguments) break;
+    arguments.emplace_back(word.view());
+  }
+  if (arguments.empty()) return;
+  process.effort.add(std::min(bytes, ties::most_bytes_of_arguments) / 8);
   std::vector<std::string> paths = places.named_in(arguments);
   const auto others =
       places.seeming_shared_in(std::span(arguments).subspan(1), process.state.settings->directory);
   if (paths.empty() && !others.empty()) {
     paths = process.ask([&] { return Io::follow(others); }).names;
+    if (paths.size() > others.size()) go_to_fifo(process, paths[others.size()]);
     std::erase_if(paths, [&](const std::string& path) { return !places.ties(path); });
   }
   if (!paths.empty() && !process.scratch().io) go_to(process, paths.front());
@@ -93,8 +119,9 @@ void go_to_folders(Process& process, std::string_view search_path) {
   if (locality == nullptr) return;
   // All such folders lead to the same machine.
   const std::vector<std::string_view> folders = split(search_path, ':');
-  const auto tying = std::ranges::find_if(
-      folders, [&](std::string_view folder) { return locality->places().ties(ties::normal_path(folder)); });
+  const auto tying = std::ranges::find_if(folders, [&](std::string_view folder) {
+    return folder.size() < PATH_MAX && locality->places().ties(ties::normal_path(folder));
+  });
   if (tying == folders.end()) return;
   try {
     go_to(process, *tying);
@@ -104,25 +131,64 @@ void go_to_folders(Process& process, std::string_view search_path) {
   }
 }
 
+void go_to_earlier_program(Process& process, std::string_view name, std::string_view search_path,
+                           std::string_view found) {
+  constexpr int most_folders = 8;
+  ties::Locality* locality = process.services.options.locality;
+  if (locality == nullptr || name.find('/') != name.npos || process.scratch().io) return;
+  int asked = 0;
+  for (const std::string_view folder : split(search_path, ':')) {
+    const std::string candidate = fmt::format("{}/{}", folder, name.substr(0, NAME_MAX));
+    if (folder.empty()) continue;
+    if (candidate == found || asked == most_folders) return;
+    const std::string path = local_name(process, candidate);
+    if (path.empty()) continue;
+    ++asked;
+    const std::optional<bool> is_at_home = locality->is_at_home(process.self, path);
+    if (!is_at_home) throw Suspended{};
+    if (!*is_at_home) continue;
+    go_to_folders(process, path);
+    return locality->tell_of_absence(process.self.job().id, path, ties::Locality::home_of(process.self));
+  }
+}
+
+bool is_about_to_make(Process& process, const std::string& path, int flags) {
+  if ((flags & O_CREAT) == 0 || local_name(process, path).empty()) return false;
+  return process.ask([&] { return Io::stat(process.reach(path), true, process.state.descriptors); }).error ==
+         ENOENT;
+}
+
+void note_look(Process& process, std::string_view path, int error) {
+  std::string name = local_name(process, path);
+  const auto how = error == ENOENT ? Looked::How::missed : Looked::How::found;
+  if (!name.empty()) process.self.note(Looked{.path = std::move(name), .how = how, .is_by_shell = true});
+}
+
+void note_listing(Process& process, std::string_view folder, std::string_view pattern) {
+  std::string name = local_name(process, folder);
+  if (!name.empty())
+    process.self.note(Looked{std::move(name), Looked::How::listed, std::string(pattern), true});
+}
+
 void note_directory(Process& process, const std::string& physical_path) {
   Surroundings seen = surroundings_of(process.self);
   seen.directory = process.services.options.locality->places().ties(physical_path) ? physical_path : "";
   process.self.note(std::move(seen));
 }
 
-void note_opened(Process& process, std::string_view path, int flags, const Answer& opened) {
+void note_opened(Process& process, std::string_view path, int flags, const Answer& opened, bool is_new) {
   ties::Locality* locality = process.services.options.locality;
   if (locality == nullptr) return;
   const std::string name = ties::normal_path(process.absolute(path));
-  if (opened.error == ENOENT) locality->explain_absence(process.self, name);
+  if ((flags & O_CREAT) == 0) note_look(process, name, opened.error);
+  if ((flags & O_CREAT) != 0 && opened.error == ENOENT) locality->explain_absence(process.self, name);
   if (opened.error != 0) return;
   note_surroundings(process.state, process.self, process.services);
   const bool is_regular = process.services.streams.type_of(opened.stream) == S_IFREG;
   if ((flags & O_CREAT) == 0 || !is_regular || !locality->places().ties(name)) return;
-  const Bond::Use use = (flags & O_TRUNC) != 0  ? Bond::Use::replaced
-                        : (flags & O_EXCL) != 0 ? Bond::Use::made
-                                                : Bond::Use::touched;
-  process.self.note(Made{{Thing::Kind::file, name}, use});
+  process.self.note(Made{.thing = {Thing::Kind::file, name},
+                         .use = is_new ? Bond::Use::made : Bond::Use::touched,
+                         .truncates = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC});
 }
 
 void note_program(Process& process, Vproc& self, std::span<const Text> operands, bool is_shell) {

@@ -125,15 +125,20 @@ std::string Process::reach(std::string_view path) {
 }
 
 const Answer& Process::stat(std::string_view path, bool follow_link) {
-  return ask([&] { return Io::stat(reach(path), follow_link, state.descriptors); });
+  const Answer& answer = ask([&] { return Io::stat(reach(path), follow_link, state.descriptors); });
+  note_look(*this, path, answer.error);
+  return answer;
 }
 
 bool Process::can_access(std::string_view path, int mode) {
-  return ask([&] { return Io::access(reach(path), mode); }).error == 0;
+  const int error = ask([&] { return Io::access(reach(path), mode); }).error;
+  note_look(*this, path, error);
+  return error == 0;
 }
 
 const Answer& Process::open(std::string_view path, int flags) {
-  const std::string place = go_through_links(*this, path);
+  const std::string place = go_through_links(*this, path, /*opens=*/true);
+  const bool is_new = is_about_to_make(*this, place, flags);
   if (scratch().io && has_signal()) scratch().io.interrupt();
   const Answer& opened = ask([&] {
     Io io = Io::open(reach(path), flags, 0666 & ~state.settings->umask, state.descriptors);
@@ -141,7 +146,7 @@ const Answer& Process::open(std::string_view path, int flags) {
     return io;
   });
   if (opened.error == EINTR) throw Interrupted{};
-  note_opened(*this, place, flags, opened);
+  note_opened(*this, place, flags, opened, is_new);
   return opened;
 }
 

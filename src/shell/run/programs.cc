@@ -125,6 +125,7 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   const OrErrno<std::string> path = search(process, name, search_path, X_OK);
   if (!path) go_to_folders(process, search_path);
   if (!path) cannot_run(name, path.error());
+  go_to_earlier_program(process, name, search_path, *path);
   const Answer header = load_header(process, *path);
   Program program = program_of(process, *path, words);
   // A real vsh would be a cluster of its own, and could not trace its programs while we trace it.

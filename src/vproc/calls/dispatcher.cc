@@ -144,8 +144,10 @@ void Dispatcher::inherit(Resident& parent, const Bequest& bequest) {
   Ties& ties = parent.ensure_extras().ties;
   std::erase(ties.awaited, bequest.child);
   if (bequest.machine == roster_.machine()) {
-    for (const auto& [thing, bond] : bequest.things)
-      ties.add(thing, {bond.use, bond.whole, parent.pv.pid}, parent.memory());
+    for (auto [thing, bond] : bequest.things) {
+      bond.owner = parent.pv.pid;
+      ties.add(thing, bond, parent.memory());
+    }
     if (hooks_.ties != nullptr) hooks_.ties->watch();
     return;
   }

@@ -1,0 +1,15 @@
+# files-19: FIFOs on the file server hung (also the admitted limit K41)
+
+Two processes that opened one FIFO on different machines each waited for ever.
+
+**Cause.** Only a FIFO's maker was tied to it, and only an open that did not wait went there.
+
+**Fix.** The job's registrar knows where each FIFO is in use. A process that is to open one goes there, or else goes home and has it listed. vsh learns that a
+path is a FIFO when it follows the links in it. A real program is seen to be waiting at one after 50 ms, and a FIFO among its arguments keeps it beside its
+parent. One that cannot go is named at once.
+
+**Shown by** `fifo-of-a-running-frame-can-be-opened`, `fifo-from-an-earlier-run-joins-two-programs`, `programs-meet-at-a-fifo-that-they-name-themselves`.
+
+**Cost.** Whoever has opened such a FIFO is tied for as long as it has its name.
+
+**Still open.** Two processes that are tied to different machines cannot meet, and wait until they are interrupted.

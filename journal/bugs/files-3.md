@@ -1,0 +1,16 @@
+# files-3: the artist's older file was overwritten by a frame that never saw it
+
+"Load the list if it exists, add, rewrite" turned `[1,2,3]` into `[4]`. A file of mode 444 was replaced, and so was the target of `mv -n`.
+
+**Cause.** Any truncation or rename counted as "would have overwritten", whatever the child had looked at first.
+
+**Fix.** Calls that show whether a name exists are now trapped. A real program that misses a local name which its user has at home goes there, and gets the
+right answer. Each node also remembers the names that a job has looked at (`ties::Looks`), and what is written under one replaces nothing. Nor does a rename
+with `RENAME_NOREPLACE`, and no copy replaces a file that is write-protected or has a second name. Replacing nothing at all would have been simpler, but then
+the second run of any shot that writes `/tmp/out.N` would fail.
+
+**Shown by** `frame-adds-to-an-older-manifest`, `protected-file-is-not-replaced-by-a-frame`, `frame-that-cannot-go-home-keeps-an-older-manifest`.
+
+**Cost.** On a cluster of several machines, every `open`, `stat`, `access` and `unlink` of a real program stops for its agent, and a miss in a local place away
+from home costs a round trip. `mv` onto a name that only the parent's machine has now fails the job, since `mv` first tries not to replace. The looks are
+remembered by node, so one that was made before a move to another node is forgotten.

@@ -1,0 +1,15 @@
+# files-4: a frame that had given up root wrote with root's rights (also security-4, parts a and c)
+
+In root's job, a frame run by `setpriv` overwrote root's files on the parent's machine, and could have root's private files taken off its own by naming them
+through a link and `..`.
+
+**Cause.** Survey, copy and removal used the job's rights. Paths had `..` cancelled without following links.
+
+**Fix.** A bond records the user and group of a maker that has given up any of root's rights. The agent's thread takes those on, with no capabilities and no
+further groups, for each step (`files::ActingAs`). The links on the way to a new name are always followed before it is noted. Root's own copies keep their
+owner.
+
+**Shown by** `frame-that-dropped-root-cannot-write-roots-files`, `leftovers-of-a-child-that-gave-up-root-are-not-roots`,
+`frame-that-gave-up-root-takes-none-of-roots-files`.
+
+**Cost.** What such a frame could reach only through a further group is named, and not brought.

@@ -1,0 +1,11 @@
+# security-9: TMPDIR names could be foreseen, and other users' jobs stopped
+
+312 names gave away the generator, and the next folders could be made first.
+
+**Cause.** They were outputs of a Mersenne Twister.
+
+**Fix.** They are SHA-256 of the node's random seed and a count.
+
+**Shown by** `another-user-cannot-foresee-a-jobs-tmpdir`.
+
+**Cost.** None.
