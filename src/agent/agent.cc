@@ -55,9 +55,10 @@ OrErrno<Agent::Helper> Agent::start_helper(Duration clock_lead) {
   Helper helper{started->pid, std::move(answer.descriptors.front())};
   os::Parcel word = os::receive_parcel(helper.socket.get());
   has_had_helper_ = true;
-  if (word.descriptors.size() == 3 && serve_proc_) {
+  if (word.descriptors.size() == 4 && serve_proc_) {
     proc_root_ = std::move(word.descriptors[1]);
     mount_namespace_ = std::move(word.descriptors[2]);
+    programs_root_ = std::move(word.descriptors[3]);
     serve_proc_(std::move(word.descriptors[0]));
   }
   const int error = decode<int>(word.bytes).value_or(agent_lost);

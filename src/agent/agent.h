@@ -55,6 +55,7 @@ class Agent {
   // These are -1 if there is none, or none yet. Only `mount_proc` starts a helper to make one.
   int proc_root() const { return proc_root_.get(); }
   int mount_namespace() const { return mount_namespace_.get(); }
+  int programs_root() const { return programs_root_.get(); }  // The folder "/" in that namespace.
   OrErrno<void> mount_proc();
 
  private:
@@ -70,7 +71,7 @@ class Agent {
   bool has_keeper_ = false;
   bool has_had_helper_ = false;
   std::function<void(os::Fd)> serve_proc_;
-  os::Fd proc_root_, mount_namespace_;
+  os::Fd proc_root_, mount_namespace_, programs_root_;
 };
 
 // Makes the parts of an agent, which register their messages. The result owns them.

@@ -8,7 +8,7 @@ namespace vproc::shell {
 namespace {
 
 // Raise it whenever State changes, or the compiler gives different code for the same text.
-constexpr std::uint32_t image_version = 3;
+constexpr std::uint32_t image_version = 4;
 
 enum class ImageKind : std::uint8_t { shell, sleep, need };
 

@@ -116,6 +116,7 @@ std::vector<os::Fd> JobMounts::make(const os::Fd& socket) {
   made.push_back(std::move(device));
   made.push_back(std::move(root));
   made.push_back(std::move(jobs));
+  made.emplace_back(open("/", O_PATH | O_CLOEXEC));
   return made;
 }
 

@@ -423,6 +423,18 @@ std::optional<std::string> Locality::travel(const Vproc& process, NodeId to) {
   return std::nullopt;
 }
 
+bool Locality::place_late(const Vproc& process) {
+  const auto& choose = kernel_.hooks().place;
+  if (!choose || Kernel::tenancy_of(process) != nullptr) return false;
+  const NodeId to = choose(process, {.parent = process.ppid(), .is_program = true});
+  if (to == roster_.here()) return false;
+  kernel_.migrate(process.job().uid, process.pid(), to,
+                  lifetime_.guard([this, pid = process.pid()](const MoveResult&) {
+                    if (Vproc* waiting = kernel_.find(pid)) waiting->wake();
+                  }));
+  return true;
+}
+
 void Locality::seek(Vproc& process, const Sought& sought, std::function<void(bool is_moving)> done) {
   const JobId job = process.job().id;
   if (sought.thing.name.size() > longest_name) return done(false);

@@ -20,6 +20,8 @@ class Locality final : public TieKeeper {
   // For a host that sees a path before the process uses it. A process that is free, and has been placed or
   // moved away from its home machine, is first sent back there. False until it may go on; it is then woken.
   bool is_ready_for(Vproc& process, std::string_view path);
+  // Places a child that began beside its parent. True if it is being sent away; it is woken afterwards.
+  bool place_late(const Vproc& process);
   // The same, for a FIFO on a shared path. It goes to where its job uses that FIFO, or else home.
   bool is_ready_for_fifo(Vproc& process, const std::string& path);
   // Whether the process is away from home, and home has that local path. Empty until that is known; the

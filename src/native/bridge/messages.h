@@ -88,7 +88,9 @@ struct AdoptPipe {
   using Answer = std::optional<Grant>;
   files::AdoptedFile end;
   Direction side = Direction::in;
-  int same_pipe = -1;  // One of ListHomes's descriptors, if the pipe has a home already.
+  // All of ListHomes's descriptors that are its ends. The home may have let go of either since, and a pipe
+  // with two homes would be cut in two.
+  std::vector<int> same_pipe;
 };
 
 // From a pseudo-terminal that a program has made. SIGHUP also continues whoever is stopped.

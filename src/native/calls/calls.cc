@@ -37,6 +37,10 @@ Task handle(Syscall& call) {
   if (is_look(call)) return look(call);
   if (std::ranges::count(socket_calls, call.number()) != 0) return use_socket(call);
   if (std::ranges::count(file_changing_calls, call.number()) != 0) return change_file(call);
+  for (const PinningCall& known : pins::calls) {
+    if (known.matches(call.number(), call.arg(0))) return pin(call, known.scope, known.why);
+  }
+  if (call.number() == SYS_semop || call.number() == SYS_semtimedop) note_semaphore_undo(call);
   switch (call.number()) {
     case SYS_fork:
     case SYS_vfork:
@@ -103,6 +107,7 @@ Task handle(Syscall& call) {
     case SYS_getitimer:
     case SYS_timer_gettime: return get_timer(call);
     case SYS_timer_delete: return delete_timer(call);
+    case SYS_semop: return let_run();
     case SYS_semtimedop: return semtimedop(call);
     case SYS_rt_sigsuspend: return let_run();  // It was wound back.
     case SYS_timer_create: return create_timer(call);
@@ -126,9 +131,11 @@ Task handle(Syscall& call) {
     case SYS_preadv: return read_at(call);
     case SYS_pwrite64:
     case SYS_pwritev: return write_at(call);
+    case SYS_stat:
+    case SYS_lstat:
     case SYS_fstat:
     case SYS_newfstatat:
-    case SYS_statx: return status(call);
+    case SYS_statx: return status_with_device(call);
     case SYS_ftruncate:
     case SYS_fsync:
     case SYS_fdatasync: return truncate_or_sync(call);

@@ -5,6 +5,7 @@
 
 #include "native/process/proxies.h"
 #include "native/process/syscall.h"
+#include "native/trace/pins.h"
 
 namespace vproc::native {
 struct Lineage;
@@ -61,6 +62,11 @@ Task owner_of_file(Syscall& call);
 Task futex(Syscall& call);
 Task share_memory(Syscall& call);
 Task exec(Syscall& call);
+
+// pins.cc
+Task pin(Syscall& call, PinScope scope, std::string_view why);
+void note_semaphore_undo(const Syscall& call);
+Task status_with_device(Syscall& call);
 
 // signals.cc
 Task kill(Syscall& call);

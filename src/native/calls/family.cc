@@ -282,7 +282,9 @@ Task prctl(Syscall& call) {
       co_return call.answer(0);
     case PR_GET_CHILD_SUBREAPER:
       co_return call.answer_with(call.arg(1), call.process.accounts.is_subreaper ? 1 : 0);
-    case PR_SET_DUMPABLE:
+    case PR_SET_DUMPABLE:  // Only root could still see the process's memory and descriptors.
+      if (geteuid() == 0)
+        co_return co_await pin(call, PinScope::program, "it has closed its memory to other processes");
       co_return call.refuse(EPERM,
                             "cannot close its memory to its user's other processes (PR_SET_DUMPABLE): only a "
                             "job of root's can, so keep secrets outside the job");

@@ -32,6 +32,12 @@ Stream file_at_home_in(const Syscall& call) {
   return nullptr;
 }
 
+// Such a lock lasts while the file is mapped, though no descriptor shows it.
+void note_open_files_lock(const Syscall& call) {
+  if (const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0)))
+    call.process.services().once_locked.insert(*file);
+}
+
 struct Change {
   enum class Kind : std::uint8_t { lock_all, lock_some, unlock_all };  // The first keeps everybody else out.
   Kind kind;
@@ -87,6 +93,7 @@ Task test_record_lock(Syscall& call) {
 // Left to the kernel, this would lock the proxy, and keep nobody out of the file. At the file's home it would
 // lock it unseen, and the loss of that lock would be silent.
 Task flock(Syscall& call) {
+  note_open_files_lock(call);
   const int how = call.int_arg(1) & ~LOCK_NB;
   const auto proxy = file_proxy_in(call);
   const Stream stream = proxy != nullptr ? proxy->stream() : file_at_home_in(call);
@@ -120,6 +127,7 @@ Task lock_record(Syscall& call) {
   if (lock->l_type == F_UNLCK && !is_whole) co_return;
   const bool is_files = command == F_OFD_SETLK || command == F_OFD_SETLKW;
   Change change{Change::Kind::lock_some, call.process.real_pid(), " POSIX "};
+  if (is_files) note_open_files_lock(call);
   if (is_files) change = {Change::Kind::lock_some, UnlistedLocks::open_file, " OFDLCK "};
   if (is_whole && lock->l_type == F_WRLCK) change.kind = Change::Kind::lock_all;
   if (lock->l_type == F_UNLCK) change.kind = Change::Kind::unlock_all;

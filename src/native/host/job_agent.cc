@@ -195,7 +195,12 @@ void JobAgent::on(const bridge::TerminalSignal& message) {
 bridge::AdoptPipe::Answer JobAgent::on(const bridge::AdoptPipe& question) {
   auto end = services_->files.adopt(*link_, question.end);
   if (question.side > Direction::out || !may_search()) return std::nullopt;
-  return grant(services_->streams.adopt_pipe(job(), std::move(end), question.side, question.same_pipe));
+  std::vector<int> homes = services_->streams.kernel_descriptors(job());
+  std::ranges::sort(homes);
+  const auto known =
+      std::ranges::find_if(question.same_pipe, [&](int fd) { return std::ranges::binary_search(homes, fd); });
+  const int same_pipe = known != question.same_pipe.end() ? *known : -1;
+  return grant(services_->streams.adopt_pipe(job(), std::move(end), question.side, same_pipe));
 }
 
 }  // namespace vproc::stand_in

@@ -1,7 +1,5 @@
 #include "native/move/blueprint.h"
 
-#include <sys/stat.h>
-
 namespace vproc::native {
 namespace {
 
@@ -26,7 +24,8 @@ std::unique_ptr<Blueprint> unstarted(Program program) {
 bridge::Image Blueprint::image(const std::vector<std::unique_ptr<Thread>>& threads) const {
   bridge::Image image;
   Writer body(image.body);
-  body(format_version, stage, setting, descriptors, traits, accounts, snapshot, memory, local_program, name);
+  body(format_version, stage, setting, descriptors, traits, accounts, snapshot, memory, program, directory,
+       name);
   for (const Stream& stream : streams) image.streams.push_back(RemoteStreams::key_of(stream));
   image.is_outline = stage == Stage::outlined;
   if (stage != Stage::running) return image;
@@ -44,7 +43,7 @@ std::unique_ptr<Blueprint> Blueprint::from(bridge::Origin origin, std::vector<St
   if (body.take<std::uint8_t>() != format_version) return nullptr;
   auto read = std::make_unique<Blueprint>();
   body(read->stage, read->setting, read->descriptors, read->traits, read->accounts, read->snapshot,
-       read->memory, read->local_program, read->name);
+       read->memory, read->program, read->directory, read->name);
   read->streams = std::move(streams);
   read->unanswered = std::move(unanswered);
   const std::size_t threads = read->snapshot ? read->snapshot->threads.size() : 0;
@@ -52,16 +51,6 @@ std::unique_ptr<Blueprint> Blueprint::from(bridge::Origin origin, std::vector<St
                         read->snapshot.has_value() == (read->stage >= Stage::running) &&
                         (threads > 0) == (read->stage == Stage::running);
   return body.ok() && is_whole && read->unanswered.size() == threads ? std::move(read) : nullptr;
-}
-
-std::optional<FileVersion> local_program_of(const Process& process) {
-  const auto& places = process.services().places;
-  struct stat file {};
-  if (!places || !places->is_local(procfs::read_link(process.real_pid(), "exe")) ||
-      stat(procfs::path(process.real_pid(), "exe").c_str(), &file) != 0) {
-    return std::nullopt;
-  }
-  return FileVersion{file.st_size, file.st_mtim.tv_sec};
 }
 
 }  // namespace vproc::native

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "native/move/descriptors.h"
+#include "native/move/layout.h"
 #include "native/move/pages.h"
 #include "native/move/platform.h"
 #include "native/move/timers.h"
@@ -30,6 +31,12 @@ struct Raw {
   }
 };
 
+struct MemoryPolicy {
+  static constexpr std::uint64_t most_nodes = 1024;  // As in Linux.
+  int mode = 0;
+  std::array<std::uint64_t, most_nodes / 64> nodes{};
+};
+
 struct ThreadImage {
   std::uint32_t id = 0;
   std::string name;
@@ -45,12 +52,8 @@ struct ThreadImage {
   bool wants_trap = false;
   Usage used;
   Scheduling scheduling;
-};
-
-// Copies of a file on two machines are taken to be the same if these are.
-struct FileVersion {
-  std::int64_t size = 0, modified = 0;
-  bool operator==(const FileVersion&) const = default;
+  int niceness = 0;
+  MemoryPolicy memory_policy;
 };
 
 // The clocks when it was frozen.
@@ -69,13 +72,14 @@ struct Snapshot {
   Clocks clocks;
 
   std::vector<procfs::Mapping> mappings;
-  std::map<std::string, FileVersion> mapped_files;
+  std::map<MappedFile, FileIdentity> mapped_files;
   Raw<prctl_mm_map> layout;
   std::string auxiliary_vector;
   Extent window;                  // One of the mappings: see nameless_files.h.
   std::vector<Extent> own_pages;  // Those that are in the image,
   std::string first_pages;        // and their bytes.
   bool has_more_pages = false;    // They come in chunks.
+  bool is_copied_ahead = false;   // None is in the image, which completes a copy made from an outline.
 
   std::array<Action, max_signal> actions{};
   std::vector<Raw<siginfo_t>> pending;
@@ -85,9 +89,6 @@ struct Snapshot {
   TimerFiles timer_files;
   std::vector<ThreadImage> threads;
 };
-
-// Empty unless the process's program is in a local place, where another machine may have a different one.
-std::optional<FileVersion> local_program_of(const Process& process);
 
 struct Blueprint {
   enum class Stage : std::uint8_t {
@@ -103,9 +104,9 @@ struct Blueprint {
   std::vector<Stream> streams;
   Traits traits;
   Accounts accounts;
-  std::optional<Snapshot> snapshot;          // When running.
-  std::uint64_t memory = 0;                  // Its own bytes, when outlined.
-  std::optional<FileVersion> local_program;  // When executed, if its file is in a local place.
+  std::optional<Snapshot> snapshot;  // When running.
+  std::uint64_t memory = 0;          // Its own bytes, when outlined.
+  FileIdentity program, directory;   // Unless unstarted.
   std::string name;  // When executed: what ps calls it, after the link or script that it was started by.
   std::vector<Io> unanswered;  // Of each thread. Only at the destination.
 

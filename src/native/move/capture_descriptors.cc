@@ -1,4 +1,5 @@
 #include <linux/kcmp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -28,6 +29,7 @@ struct Held {
   bool is_locked = false, is_shared = false;
   bool has_record_lock = false;  // Which is the process's own. Any other lock is the description's.
   bool closes_on_exec = false;
+  bool is_seen = false;  // Otherwise the look failed, and the rest means nothing.
   bool may_go_along = false;
   Stream stream;  // Whose home is here, and shares it.
 
@@ -42,6 +44,8 @@ struct Held {
 
 constexpr int most_looks = 8;
 constexpr std::size_t most_glanced_at = 64;
+// The kernel searches all the machine's sockets to describe one, and the agent waits meanwhile.
+constexpr std::ptrdiff_t most_sockets = 512;
 
 using Descriptions = std::vector<Held*>;  // Those of one inode, in kcmp's order.
 enum class Search : std::uint8_t { found, absent, failed };
@@ -85,7 +89,8 @@ Held look_at(const Process& process, int fd) {
           .is_locked = has_record_lock || info.find("\nlock:") != info.npos ||
                        unlisted.has(inode, UnlistedLocks::open_file),
           .has_record_lock = has_record_lock,
-          .closes_on_exec = (flags & O_CLOEXEC) != 0};
+          .closes_on_exec = (flags & O_CLOEXEC) != 0,
+          .is_seen = !info.empty() && inode != procfs::Inode{}};
 }
 
 // Why a running program cannot take this along, whoever else has it. Empty if it may be able to.
@@ -118,6 +123,18 @@ bool may_go_along(const Process& process, const Held& held) {
          is_nameless(pid, held.fd(), held.name, process.services().local_places());
 }
 
+std::optional<FileIdentity> identity_of(const Held& held, const Identifier& files) {
+  if (held.inode.type == S_IFCHR || is_reading_kernel_setting(held)) return std::nullopt;
+  if (held.inode.type == S_IFDIR && held.offset != 0 && !files.keeps_offset(held.fd()))
+    throw Refusal(fmt::format("it is listing {}, and its place there cannot be found again", held.name));
+  return files.behind(fmt::format("fd/{}", held.fd()));
+}
+
+// No process shows what is in a socket's queue.
+bool has_descriptors_on_their_way(pid_t holder, int socket) {
+  return procfs::field(procfs::read(holder, fmt::format("fdinfo/{}", socket)), "scm_fds:") != 0;
+}
+
 class Capture {
  public:
   explicit Capture(const Process& process, bool has_just_executed = false)
@@ -125,15 +142,24 @@ class Capture {
         services_(process.services()),
         pid_(process.real_pid()),
         has_just_executed_(has_just_executed) {
-    for (const int fd : procfs::numbers_in(pid_, "fd")) list(fd);
+    const auto numbers = procfs::all_numbers_in(pid_, "fd");
+    if (!numbers) throw Refusal("its descriptors cannot be listed");
+    for (const int fd : *numbers) list(fd);
   }
 
-  DescriptorImage take(std::vector<Stream>& streams) {
+  DescriptorImage take(const Identifier& files, std::vector<Stream>& streams) {
+    if (std::ranges::count_if(held_, [](const Held& held) { return held.inode.type == S_IFSOCK; }) >
+        most_sockets)
+      throw Refusal(fmt::format("it holds more than {} sockets", most_sockets));
     // A program that has only just been executed is started afresh, with none of a copy's making.
     for (Held& held : held_) held.may_go_along = !has_just_executed_ && may_go_along(process_, held);
     find_homes();
     find_sharers();
-    for (const Held& held : held_) image_.opens.push_back({source_of(held), held.numbers});
+    for (const Held& held : held_) {
+      DescriptorImage::Open open{source_of(held), held.numbers};
+      if (std::holds_alternative<FileAtPath>(open.source)) open.identity = identity_of(held, files);
+      image_.opens.push_back(std::move(open));
+    }
     streams = std::move(streams_);
     return std::move(image_);
   }
@@ -159,6 +185,7 @@ class Capture {
 
   void list(int fd) {
     const Held held = look_at(process_, fd);
+    if (!held.is_seen) throw Refusal(fmt::format("its descriptor {} cannot be looked at", fd));
     if (held.closes_on_exec) image_.close_on_exec.push_back(fd);
     Descriptions& known = by_inode_[held.inode];
     const auto [place, outcome] = search(known, pid_, fd);
@@ -194,7 +221,7 @@ class Capture {
       const auto inode = procfs::inode_behind(procfs::self, home);
       const auto known = inode ? by_inode_.find(*inode) : by_inode_.end();
       if (known == by_inode_.end()) continue;
-      if (known->second.front()->is_pipe()) pipe_homes_[*inode] = home;
+      if (known->second.front()->is_pipe()) pipe_homes_[*inode].push_back(home);
       if (std::ranges::any_of(known->second, &Held::may_go_along)) compare(getpid(), home, inode);
       if (inode->type != S_IFREG) continue;
       const auto [place, outcome] = search(known->second, getpid(), home);
@@ -222,11 +249,16 @@ class Capture {
 
   // The other is running, and may renumber a descriptor under our eyes. So we look until nothing changes, and
   // failing that suppose the worst.
-  void compare_with(pid_t other) {
+  void compare_with(const Process& other) {
     std::map<int, std::optional<procfs::Inode>> before, now;
     for (int look = 0; look < most_looks; ++look, before = std::exchange(now, {})) {
-      for (const int fd : procfs::numbers_in(other, "fd"))
-        compare(other, fd, now[fd] = procfs::inode_behind(other, fd));
+      bool awaits_descriptors = false;
+      const bool has_seen = look_at_descriptors(other, [&](pid_t tid, int fd) {
+        const auto& inode = now[fd] = procfs::inode_behind(tid, fd);
+        compare(tid, fd, inode);
+        awaits_descriptors |= inode && inode->type == S_IFSOCK && has_descriptors_on_their_way(tid, fd);
+      });
+      if (!has_seen || awaits_descriptors) break;
       if (is_settled() || (look > 0 && now == before)) return;
     }
     for (Held& held : held_) held.is_shared = true;
@@ -235,13 +267,16 @@ class Capture {
   // kcmp would wait for the other's execve, so here it shares every description of a file that it has open.
   // No other process can begin an execve while we are looking, since that call is trapped.
   void compare_with_executing(pid_t other) {
-    const auto inodes = services_.agent.prompt_calls().attempt(other, [other] {
+    const auto look = [other]() -> std::optional<std::set<procfs::Inode>> {
+      const auto numbers = procfs::all_numbers_in(other, "fd");
+      if (!numbers) return std::nullopt;
       std::set<procfs::Inode> open;
-      for (const int fd : procfs::numbers_in(other, "fd")) {
+      for (const int fd : *numbers) {
         if (const auto inode = procfs::inode_behind(other, fd)) open.insert(*inode);
       }
       return open;
-    });
+    };
+    const auto inodes = services_.agent.prompt_calls().attempt(other, look).value_or(std::nullopt);
     for (Held& held : held_) held.is_shared |= !inodes || inodes->contains(held.inode);
   }
 
@@ -259,7 +294,7 @@ class Capture {
       } else if (other->may_be_executing()) {  // Its other threads may still be renumbering descriptors.
         for (Held& held : held_) held.is_shared = true;
       } else {
-        compare_with(other->threads().back()->tracee.tid());
+        compare_with(*other);
       }
     }
     for (Held& held : held_) held.is_shared |= held.stream != nullptr || pipe_homes_.contains(held.inode);
@@ -284,12 +319,32 @@ class Capture {
       throw Refusal(obstacle);
     }
     switch (held.inode.type) {
-      case S_IFIFO:
-        return held.is_shared || !held.is_pipe() ? stream_end(export_pipe(held), held) : private_pipe(held);
-      case S_IFREG: return held.is_shared || held.is_deleted() ? export_file(held) : reopened(held);
+      case S_IFIFO: return is_private_pipe(held) ? private_pipe(held) : stream_end(export_pipe(held), held);
+      case S_IFREG:
+        return held.is_shared || held.is_deleted() || is_shared_log(held) ? export_file(held)
+                                                                          : reopened(held);
       case S_IFDIR: return reopened(held);
       default: return FileAtPath{held.name, held.flags};
     }
+  }
+
+  // That we have found no other holder proves nothing of the other side, which only the kernel knows.
+  bool is_private_pipe(const Held& held) const {
+    if (held.is_shared || !held.is_pipe()) return false;
+    const Descriptions& ends = by_inode_.at(held.inode);
+    const auto has_end_but = [&](int access) {
+      return std::ranges::any_of(ends, [&](const Held* end) { return (end->flags & O_ACCMODE) != access; });
+    };
+    if (has_end_but(O_RDONLY) && has_end_but(O_WRONLY)) return true;
+    const RealFd end = RealFd::borrow(pid_, ends.front()->fd());
+    pollfd state{.fd = end.get()};
+    return poll(&state, 1, 0) == 1 && (state.revents & (POLLHUP | POLLERR)) != 0;
+  }
+
+  // Appends from two machines overwrite each other, so they go on being made where the file was opened.
+  bool is_shared_log(const Held& held) const {
+    return (held.flags & O_APPEND) != 0 && (held.flags & O_ACCMODE) != O_RDONLY && services_.places &&
+           !services_.places->is_local(held.name);
   }
 
   // Empty for a nameless file that another process has, which may still become a stream.
@@ -362,16 +417,15 @@ class Capture {
     return found.stx_size;
   }
 
-  Source reopened(const Held& held) const {
-    return FileAtPath{held.name, held.flags, held.offset, held.inode.number, size_of(held)};
-  }
+  static Source reopened(const Held& held) { return FileAtPath{held.name, held.flags, held.offset}; }
 
   // Elsewhere it can only be read, written and sought in, which is all that is asked of a redirection.
   Source export_file(const Held& held) {
-    if (held.fd() > STDERR_FILENO && (held.flags & O_ACCMODE) != O_WRONLY) {
-      throw Refusal(held.is_deleted()
-                        ? fmt::format("it holds {}", held.name)
-                        : fmt::format("it shares its offset in {} with another process", held.name));
+    const bool may_get_name = (held.flags & O_TMPFILE) == O_TMPFILE;
+    if (held.fd() > STDERR_FILENO && ((held.flags & O_ACCMODE) != O_WRONLY || may_get_name)) {
+      if (held.is_deleted()) throw Refusal(fmt::format("it holds {}", held.name));
+      if (!held.is_shared) throw Refusal(fmt::format("it both reads and appends to {}", held.name));
+      throw Refusal(fmt::format("it shares its offset in {} with another process", held.name));
     }
     return stream_end(export_description(held), held);
   }
@@ -392,10 +446,10 @@ class Capture {
     if (!held.is_pipe()) return adopt(std::move(own), held);
     if (access == O_RDWR) throw Refusal(fmt::format("descriptor {} is both ends of a pipe", held.fd()));
     const int end = own.get();
-    const int same_pipe = pipe_homes_.try_emplace(held.inode, -1).first->second;
+    std::vector<int>& same_pipe = pipe_homes_[held.inode];
     const Direction side = access == O_RDONLY ? Direction::in : Direction::out;
     Stream stream = services_.streams.adopt_pipe(taken_over(std::move(own), held), side, same_pipe);
-    if (same_pipe < 0) pipe_homes_[held.inode] = end;
+    same_pipe.push_back(end);
     return granted(std::move(stream), held);
   }
 
@@ -465,16 +519,16 @@ class Capture {
   std::deque<Held> held_;
   std::map<procfs::Inode, Descriptions> by_inode_;
   std::set<procfs::Inode> shared_wholly_;
-  std::map<procfs::Inode, int> pipe_homes_;       // A descriptor of ours for each pipe that is a stream.
+  std::map<procfs::Inode, std::vector<int>> pipe_homes_;  // Our descriptors for each pipe that is a stream.
   std::map<procfs::Inode, std::uint32_t> taken_;  // Its place among the image's pipes, pairs or files.
   DescriptorImage image_;
 };
 
 }  // namespace
 
-DescriptorImage capture_descriptors(const Process& process, bool has_just_executed,
+DescriptorImage capture_descriptors(const Process& process, bool has_just_executed, const Identifier& files,
                                     std::vector<Stream>& streams) {
-  return Capture(process, has_just_executed).take(streams);
+  return Capture(process, has_just_executed).take(files, streams);
 }
 
 std::string obstacle_among_descriptors(const Process& process) {

@@ -47,6 +47,23 @@ bool complete(Mappings& brief, const Mappings& were_locked, const Process& proce
          stack != brief.end() && procfs::field(status, "\nVmStk:") << 10 == stack->size();
 }
 
+// The mode of this link shows how the file was opened. Only following it takes a privilege.
+bool may_be_made_writable(pid_t pid, const procfs::Mapping& mapping) {
+  const std::string link = procfs::path(pid, fmt::format("map_files/{:x}-{:x}", mapping.start, mapping.end));
+  struct stat found {};
+  return lstat(link.c_str(), &found) != 0 || (found.st_mode & S_IWUSR) != 0;
+}
+
+Looks add_looks(CallTable& table, const Mappings& mappings) {
+  Looks looks;
+  for (const procfs::Mapping& mapping : mappings) {
+    if (!mapping.is_file()) continue;
+    const auto [look, is_new] = looks.try_emplace({mapping.name, mapping.inode});
+    if (is_new) look->second = Identifier::add_look(table, mapping.name, AT_FDCWD, mapping.name);
+  }
+  return looks;
+}
+
 // A network file system shows other machines what has been written only after a close, of any copy.
 void add_flushes(CallTable& table, const DescriptorImage& descriptors, int spare) {
   for (const DescriptorImage::Open& open : descriptors.opens) {
@@ -61,7 +78,15 @@ void add_flushes(CallTable& table, const DescriptorImage& descriptors, int spare
 class ThreadQuestions {
  public:
   explicit ThreadQuestions(CallTable& table)
-      : stack_(table.put(stack_t{})), cleared_(table.put(Address{})), used_(table.put(rusage{})) {
+      : stack_(table.put(stack_t{})),
+        cleared_(table.put(Address{})),
+        used_(table.put(rusage{})),
+        policy_(table.put(MemoryPolicy{})) {
+    static const bool has_policies = syscall(SYS_get_mempolicy, nullptr, nullptr, 0, nullptr, 0) == 0;
+    if (has_policies) {
+      table.add("get_mempolicy", SYS_get_mempolicy, policy_, policy_ + offsetof(MemoryPolicy, nodes),
+                MemoryPolicy::most_nodes, 0, 0);
+    }
     table.add("sigaltstack", SYS_sigaltstack, 0, stack_);
     table.add("this kernel cannot save threads", SYS_prctl, PR_GET_TID_ADDRESS, cleared_);
     table.add("getrusage", SYS_getrusage, RUSAGE_THREAD, used_);
@@ -69,11 +94,12 @@ class ThreadQuestions {
   void note(const CallTable& table, ThreadImage& image) const {
     image.signal_stack = {table.get<stack_t>(stack_)};
     image.cleared_at_exit = table.get<Address>(cleared_);
+    image.memory_policy = table.get<MemoryPolicy>(policy_);
     image.used.add(usage_in(table.get<rusage>(used_)));
   }
 
  private:
-  Address stack_, cleared_, used_;
+  Address stack_, cleared_, used_, policy_;
 };
 
 Clocks read_clocks(pid_t pid) {
@@ -85,7 +111,9 @@ Clocks read_clocks(pid_t pid) {
 
 Departure::Departure(Process& process, bool has_just_executed)
     : process_(process),
+      freeze_(process.self().freezes()),
       leader_(process.threads().front()->tracee),
+      files_(leader_.tid()),
       turn_timer_(process.services().timers, [this] { next_turn_.notify(); }),
       task_(capture(has_just_executed)) {
   task_->start();
@@ -98,9 +126,13 @@ void Departure::cancel() {
 
 Task Departure::capture(bool has_just_executed) {
   try {
+    if (const std::string why = process_.traits.why_pinned(); !why.empty()) throw Refusal(why);
+    if (has_just_executed) check_memory_policy(leader_.tid());
     blueprint_.setting = capture_setting(process_, has_just_executed);
+    blueprint_.program = files_.behind("exe");
+    blueprint_.directory = files_.behind("cwd");
     blueprint_.stage = has_just_executed ? Blueprint::Stage::executed : Blueprint::Stage::running;
-    blueprint_.descriptors = capture_descriptors(process_, has_just_executed, blueprint_.streams);
+    blueprint_.descriptors = capture_descriptors(process_, has_just_executed, files_, blueprint_.streams);
     blueprint_.traits = process_.traits;
     blueprint_.accounts = process_.accounts;
     blueprint_.accounts.nameless_bytes = 0;
@@ -108,9 +140,10 @@ Task Departure::capture(bool has_just_executed) {
       if (!pending_signals(leader_, true).empty() || !pending_signals(leader_, false).empty())
         throw Refusal("it has signals pending");
       blueprint_.accounts.before_moves.add(time_used_by(leader_.tid()));
-      blueprint_.local_program = local_program_of(process_);
       blueprint_.name = procfs::read(leader_.tid(), "comm");
     } else {
+      blueprint_.traits.devices =
+          process_.traits.devices.on_leaving(leader_.tid(), process_.services().local_places());
       co_await capture_state(blueprint_.snapshot.emplace());
     }
   } catch (const Refusal& refusal) {
@@ -125,7 +158,7 @@ Task Departure::capture_state(Snapshot& snapshot) {
   co_await Injector::park(leader_);  // It may still be inside execve.
   if (should_copy_ahead()) co_await outline(snapshot);
   if (blueprint_.stage == Blueprint::Stage::outlined) co_return;
-  const bool has_copied_ahead = process_.self().sender.has_value();
+  const bool has_copied_ahead = snapshot.is_copied_ahead = process_.self().is_copying_ahead();
   snapshot.mappings = read_mappings();
   NamelessCapture nameless = make_movable(snapshot.mappings);
   if (has_copied_ahead && !nameless.is_needed()) finish_copying(snapshot, {});
@@ -170,9 +203,14 @@ Task Departure::capture_state(Snapshot& snapshot) {
   }
 }
 
-// The sender is gone if the move has been given up meanwhile.
+// A sender that outlived its move would be taken for the next one's.
+void Departure::require_freeze() const {
+  if (!process_.self().is_frozen_for(freeze_)) throw Refusal("its move has been given up");
+}
+
 void Departure::finish_copying(Snapshot& snapshot, Window window) {
   std::optional<PageSender>& sender = process_.self().sender;
+  require_freeze();
   if (!sender) throw Refusal("its move has been given up");
   const std::uint64_t size = procfs::own_memory(leader_.tid());
   blueprint_.accounts.copied_again = std::max(sender->bytes_sent(), size) - size;
@@ -199,6 +237,12 @@ Task Departure::ask_about_files(Injector& injector, NamelessCapture& nameless, S
   CallTable table = injector.new_table();
   nameless.add_questions(table);
   if (!table.empty()) co_await injector.run(leader_, table);
+  for (const NamelessCapture::Edge& edge : nameless.edges()) {
+    CallTable probe = injector.new_table();
+    edge.add_probe(probe, injector.spare_pages());
+    co_await injector.run(leader_, probe);
+    edge.check(leader_.tid(), injector.spare_pages());
+  }
   window = nameless.finish(table, snapshot.mappings);
   snapshot.window = window.place;
   blueprint_.accounts.nameless_bytes = window.place.size;
@@ -223,6 +267,8 @@ NamelessCapture Departure::make_movable(Mappings& mappings) {
   for (const procfs::Mapping& mapping : mappings) {
     const bool is_view = mapping.shared && mapping.name.empty();
     if (const auto objection = objection_to(mapping); objection && !is_view) throw Refusal(*objection);
+    if (mapping.shared && mapping.is_file() && may_be_made_writable(leader_.tid(), mapping))
+      throw Refusal(fmt::format("it has shared memory ({})", mapping.name));
   }
   return nameless;
 }
@@ -254,6 +300,7 @@ Task Departure::outline(Snapshot& snapshot) {
 
   WriteTracker tracker(leader_.tid(), std::move(faults));
   if (!tracker) co_return;
+  require_freeze();
   process_.self().sender.emplace(process_.services(), process_.self(), leader_.tid(), std::move(tracker));
   blueprint_.stage = Blueprint::Stage::outlined;
   blueprint_.descriptors = {};
@@ -277,6 +324,7 @@ void Departure::send_pages(Snapshot& snapshot, Window window, std::span<const Ex
     throw Refusal("its memory cannot be read");
   snapshot.has_more_pages = !extents.empty();
   if (!snapshot.has_more_pages) return;
+  require_freeze();
   process_.self().sender.emplace(process_.services(), process_.self(), leader_.tid(), snapshot.mappings,
                                  std::move(window), extents);
 }
@@ -295,7 +343,7 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   CallTable table = injector.new_table();
   const ThreadQuestions questions(table);
   add_flushes(table, blueprint_.descriptors, procfs::lowest_free_descriptor(leader_.tid()));
-  const std::map<std::string, Address> files = add_file_checks(table, snapshot.mappings);
+  const Looks looks = add_looks(table, snapshot.mappings);
   const Address actions = table.put(snapshot.actions), used = table.put(rusage{});
   for (int signal = 1; signal <= max_signal; ++signal) {
     table.add("sigaction", SYS_rt_sigaction, signal, 0, actions + (signal - 1) * sizeof(Snapshot::Action),
@@ -312,7 +360,6 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   co_await injector.run(leader_, table);
 
   questions.note(table, snapshot.threads.front());
-  for (const auto& [path, at] : files) snapshot.mapped_files[path] = version_in(table, at);
   snapshot.actions = table.get<decltype(snapshot.actions)>(actions);
   snapshot.timers = table.get<decltype(snapshot.timers)>(timers);
   snapshot.layout.value.brk = table.result(brk);
@@ -328,9 +375,21 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   for (ThreadImage& thread : snapshot.threads) std::erase_if(thread.pending, is_sent_again);
   snapshot.posix_timers = std::move(posix_timers.timers);
 
-  table = injector.new_table();
-  add_timers(table, snapshot, {});
-  if (!table.empty()) co_await injector.run(leader_, table);
+  CallTable rearming = injector.new_table();
+  add_timers(rearming, snapshot, {});
+  if (!rearming.empty()) co_await injector.run(leader_, rearming);
+  note_mapped_files(table, looks, snapshot);
+}
+
+// Only root may look at a mapped file itself. Its path tells of it if that still leads to its inode.
+void Departure::note_mapped_files(const CallTable& table, const Looks& looks, Snapshot& snapshot) const {
+  for (const auto& [file, at] : looks) {
+    const auto& [path, inode] = file;
+    const FileIdentity& found = snapshot.mapped_files[file] = files_.in(table, at);
+    if (found.inode != inode) throw Refusal(fmt::format("it has mapped {}, which has been replaced", path));
+    if (process_.services().once_locked.contains({found.device, inode, S_IFREG}))
+      throw Refusal(fmt::format("it may hold a lock on {}, which it has mapped", path));
+  }
 }
 
 // Those that are present or swapped out, and are not a file's.

@@ -33,9 +33,14 @@ class Departure {
   Task ask_process(Injector& injector, Snapshot& snapshot);
   Task find_own_pages(const Mappings& mappings, std::vector<Extent>& extents);
   void send_pages(Snapshot& snapshot, Window window, std::span<const Extent> extents);
+  void require_freeze() const;
+  void note_mapped_files(const CallTable& table, const Looks& looks, Snapshot& snapshot) const;
 
   Process& process_;
+  const std::uint64_t
+      freeze_;  // The one that it serves. A thaw does not end it, since it must put things back.
   Tracee& leader_;
+  const Identifier files_;
   Blueprint blueprint_;
   std::string refusal_;
   bool may_pass_ = false;

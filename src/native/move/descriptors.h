@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "native/move/event_files.h"
+#include "native/move/file_identity.h"
 #include "native/move/nameless_files.h"
 #include "native/move/socket_pairs.h"
 #include "native/process/pid_files.h"
@@ -60,6 +61,7 @@ struct DescriptorImage {
     std::variant<FileAtPath, PipeEnd, StreamEnd, NewSocket, SocketEnd, EventFile, NamelessOpening, PidOpening>
         source;
     std::vector<int> numbers;
+    std::optional<FileIdentity> identity;  // Of a file or folder that is opened again by its path.
   };
   std::vector<Open> opens;
   std::vector<PrivatePipe> pipes;
@@ -86,7 +88,7 @@ DescriptorImage describe(const Descriptors& descriptors, std::vector<Stream>& st
 
 // Of a process whose threads are all parked. A real pipe or file offset that it shares with another process
 // becomes a stream, with this node as its home. Throws Refusal, and changes nothing either way.
-DescriptorImage capture_descriptors(const Process& process, bool has_just_executed,
+DescriptorImage capture_descriptors(const Process& process, bool has_just_executed, const Identifier& files,
                                     std::vector<Stream>& streams);
 
 // What a glance at a running process's first descriptors shows that it could not take along, or nothing.

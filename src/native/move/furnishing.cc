@@ -1,7 +1,6 @@
 #include "native/move/furnishing.h"
 
 #include <sys/socket.h>
-#include <sys/stat.h>
 
 #include <set>
 
@@ -39,14 +38,9 @@ void add_receiving(CallTable& table, int socket) {
   table.add(setting_up, SYS_recvmsg, socket, table.put(message), MSG_DONTWAIT);
 }
 
-// Gives where its status will be.
-Address add_opening(CallTable& table, const FileAtPath& file, int fd) {
-  const struct stat blank {};
-  const Address status = table.put(blank);
+void add_opening(CallTable& table, const FileAtPath& file, int fd) {
   table.add(file.path, SYS_open, table.put_bytes(file.path), (file.flags & ~O_CLOEXEC) | O_NOCTTY);
-  table.add(file.path, SYS_fstat, fd, status);
   if (file.offset != 0) table.add(file.path, SYS_lseek, fd, file.offset, SEEK_SET);
-  return status;
 }
 
 void add_numbering(CallTable& table, int fd, const std::vector<int>& numbers) {
@@ -96,13 +90,12 @@ Task Furnishing::give_descriptors(Tracee& copy, Injector& injector, const SpawnR
 
   auto open = request.opens.begin();
   do {
-    std::vector<std::pair<const FileAtPath*, Address>> files;
-    for (std::size_t sent = 0;
-         open != request.opens.end() && sent < most_sent_at_once && files.size() < most_opened_at_once;
-         ++open) {
+    for (std::size_t sent = 0, opened = 0;
+         open != request.opens.end() && sent < most_sent_at_once && opened < most_opened_at_once; ++open) {
       const int fd = present.lowest_free();
       if (const auto* file = std::get_if<FileAtPath>(&open->source)) {
-        files.emplace_back(file, add_opening(table, *file, fd));
+        add_opening(table, *file, fd);
+        ++opened;
       } else {
         const auto* own = std::get_if<RealFd>(&open->source);
         const std::array given{own != nullptr ? own->get() : std::get<LentFd>(open->source).fd};
@@ -116,10 +109,6 @@ Task Furnishing::give_descriptors(Tracee& copy, Injector& injector, const SpawnR
     }
     if (open == request.opens.end()) table.add(setting_up, SYS_close, socket);
     co_await injector.run(copy, table);
-    for (const auto& [file, status] : files) {
-      if (!file->is_same_as(table.get<struct stat>(status)))
-        throw Refusal(fmt::format("{} is a different file there", file->path));
-    }
     table = injector.new_table();
   } while (open != request.opens.end());
 }

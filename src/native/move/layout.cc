@@ -23,18 +23,28 @@ void add_huge_pages(CallTable& table, const Mapping& mapping, Address start, Add
     table.add("madvise", SYS_madvise, start, end - start, MADV_HUGEPAGE);
 }
 
-void add_mapping(CallTable& table, const Mapping& mapping, Address start, Address end, int free_fd) {
+int flags_for(const Mapping& mapping) {
+  return MAP_FIXED | MAP_NORESERVE | (mapping.shared ? MAP_SHARED : MAP_PRIVATE);
+}
+
+void add_memory(CallTable& table, const Mapping& mapping, Address start, Address end) {
   if (start == end) return;
-  const int flags = MAP_FIXED | MAP_NORESERVE | (mapping.shared ? MAP_SHARED : MAP_PRIVATE);
-  if (mapping.is_file()) {
-    table.add(mapping.name, SYS_open, table.put_bytes(mapping.name), O_RDONLY);
-    table.add(mapping.name, SYS_mmap, start, end - start, mapping.protection, flags, free_fd, mapping.offset);
-    table.add("close", SYS_close, free_fd);
-    return;
-  }
   table.add("mmap", SYS_mmap, start, end - start, mapping.protection,
-            flags | MAP_ANONYMOUS | (mapping.grows_down ? MAP_GROWSDOWN : 0), -1, 0);
+            flags_for(mapping) | MAP_ANONYMOUS | (mapping.grows_down ? MAP_GROWSDOWN : 0), -1, 0);
   add_huge_pages(table, mapping, start, end);  // Before its pages arrive, or they would be small ones.
+}
+
+// Through one opening, so that neighbours can merge again. A FIFO in the file's place must not hold us up.
+Address add_file(CallTable& table, const std::string& path, const std::vector<const Mapping*>& mappings,
+                 int free_fd) {
+  table.add(path, SYS_open, table.put_bytes(path), O_RDONLY | O_NONBLOCK | O_NOCTTY);
+  const Address look = Identifier::add_look(table, path, free_fd, "");
+  for (const Mapping* mapping : mappings) {
+    table.add(path, SYS_mmap, mapping->start, mapping->size(), mapping->protection, flags_for(*mapping),
+              free_fd, mapping->offset);
+  }
+  table.add("close", SYS_close, free_fd);
+  return look;
 }
 
 void add_unmappings(CallTable& table, const Mappings& before, const std::vector<Kept>& kept) {
@@ -97,20 +107,28 @@ std::vector<Kept> kept_parts(const Mappings& before, const Mappings& after) {
   return kept;
 }
 
-void add_rearrangement(CallTable& table, const Mappings& before, const Mappings& after, int free_fd) {
+Looks add_rearrangement(CallTable& table, const Mappings& before, const Mappings& after, int free_fd) {
   const std::vector<Kept> kept = kept_parts(before, after);
   add_unmappings(table, before, kept);
+  std::map<MappedFile, std::vector<const Mapping*>> files;
   for (std::size_t i = 0; i < after.size(); ++i) {
     const auto& [part, was] = kept[i];
     const Mapping& is = after[i];
     if (is.is_kernels()) continue;
     if (was != nullptr && was->protection != is.protection)
       table.add("mprotect", SYS_mprotect, part.start, part.size, is.protection);
+    if (is.is_file()) {
+      if (was == nullptr) files[{is.name, is.inode}].push_back(&is);  // It is kept whole, or not at all.
+      continue;
+    }
     // What is added to a kept part must be like it, or the two would stay apart.
-    if (was != nullptr && !is.is_file()) add_huge_pages(table, is, part.start, part.end());
-    add_mapping(table, is, is.start, part.start, free_fd);
-    add_mapping(table, is, part.end(), is.end, free_fd);
+    if (was != nullptr) add_huge_pages(table, is, part.start, part.end());
+    add_memory(table, is, is.start, part.start);
+    add_memory(table, is, part.end(), is.end);
   }
+  Looks looks;
+  for (const auto& [file, mappings] : files) looks[file] = add_file(table, file.first, mappings, free_fd);
+  return looks;
 }
 
 }  // namespace vproc::native

@@ -2,6 +2,9 @@
 // arrived. Both ends of a move work that out, and must agree.
 #pragma once
 
+#include <map>
+
+#include "native/move/file_identity.h"
 #include "native/move/pages.h"
 #include "native/trace/injector.h"
 
@@ -20,7 +23,11 @@ struct Kept {
 };
 std::vector<Kept> kept_parts(const Mappings& before, const Mappings& after);
 
-// Leaves the kernel's own mappings alone. `free_fd` is the copy's lowest free descriptor.
-void add_rearrangement(CallTable& table, const Mappings& before, const Mappings& after, int free_fd);
+using MappedFile = std::pair<std::string, std::uint64_t>;  // Its path, and its inode at the source.
+using Looks = std::map<MappedFile, Address>;               // Where Identifier::in will find each.
+
+// Leaves the kernel's own mappings alone. `free_fd` is the copy's lowest free descriptor. Looks at each file
+// that it opens.
+Looks add_rearrangement(CallTable& table, const Mappings& before, const Mappings& after, int free_fd);
 
 }  // namespace vproc::native

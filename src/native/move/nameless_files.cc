@@ -54,8 +54,12 @@ bool is_any_memory_swapped() {
   return sysinfo(&machine) != 0 || machine.freeswap != machine.totalswap;
 }
 
-RealFd make_unnamed(const std::string& folder) {
-  return RealFd(open(folder.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
+// It is shown as "#inode", and may yet be given a name, but only through the mount on which it was made.
+bool was_made_unnamed(std::string_view name) { return name.substr(name.rfind('/')).starts_with("/#"); }
+
+RealFd make_unnamed(const agent::Agent& agent, const std::string& folder) {
+  const std::string path = agent.programs_root() >= 0 ? "." + folder : folder;
+  return RealFd(openat(agent.programs_root(), path.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600));
 }
 
 RealFd make_in_memory(std::string_view name) {
@@ -86,18 +90,21 @@ void add_writes(CallTable& table, const NamelessFile& file, Address& from) {
 }  // namespace
 
 // A file server is never asked, since that could hold up the agent.
-RealFd NamelessFile::make(const ties::Places& places) const {
+RealFd NamelessFile::make(Services& services) const {
+  agent::Agent& agent = services.agent;
+  const bool needs_its_folder = !is_in_memory(name) && was_made_unnamed(name);
+  if (needs_its_folder && !agent.mount_proc()) throw Refusal(fmt::format("cannot make the like of {}", name));
   RealFd made;
-  if (!is_in_memory(name) && places.is_local(name)) made = make_unnamed(folder_of(name));
-  if (!is_in_memory(name) && !made) made = make_unnamed(spare_folder);
-  if (!made) made = make_in_memory(name);
+  if (!is_in_memory(name) && services.local_places().is_local(name))
+    made = make_unnamed(agent, folder_of(name));
+  if (!made && !needs_its_folder && !is_in_memory(name)) made = make_unnamed(agent, spare_folder);
+  if (!made && !needs_its_folder) made = make_in_memory(name);
   if (!made || ftruncate(made.get(), static_cast<off_t>(size)) != 0)
     throw Refusal(fmt::format("cannot make the like of {}: {}", name, std::strerror(errno)));
   return made;
 }
 
-// Only a file on one of the machine's disks or in its memory will do, since the agent reads it. One that was
-// made without a name is shown as "#inode", and may yet be given one, but only on its own file system.
+// Only a file on one of the machine's disks or in its memory will do, since the agent reads it.
 bool is_nameless(pid_t pid, int fd, std::string_view name, const ties::Places& places) {
   if (!name.ends_with(deleted) || is_kernels(name)) return false;
   const std::string link = procfs::path(pid, fmt::format("fd/{}", fd));
@@ -107,8 +114,7 @@ bool is_nameless(pid_t pid, int fd, std::string_view name, const ties::Places& p
   if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_NLINK | STATX_TYPE, &found) != 0 ||
       !S_ISREG(found.stx_mode) || found.stx_nlink != 0)
     return false;
-  return places.is_local(name) ||
-         (found.stx_dev_major != 0 && !name.substr(name.rfind('/')).starts_with("/#"));
+  return places.is_local(name) || (found.stx_dev_major != 0 && !was_made_unnamed(name));
 }
 
 NamelessCapture::NamelessCapture(const Process& process, DescriptorImage& descriptors, Mappings& mappings)
@@ -158,6 +164,31 @@ void NamelessCapture::add_questions(CallTable& table) {
       table.add("mincore", SYS_mincore, view.place.start, view.place.size, question.answer);
     }
   }
+}
+
+std::vector<NamelessCapture::Edge> NamelessCapture::edges() const {
+  std::vector<Edge> edges;
+  for (const Question& question : questions_) {
+    const NamelessFile& file = descriptors_.nameless[question.file];
+    const std::uint64_t end = question.view.offset + question.view.place.size;
+    const auto goes_on = [end](const NamelessFile::View& view) {
+      return end - view.offset < view.place.size;
+    };
+    if (std::ranges::none_of(file.views, goes_on))
+      edges.push_back({question.view.place.end() - page_size, file.name});
+  }
+  return edges;
+}
+
+// With an old size of 0, mremap makes another view of shared memory.
+void NamelessCapture::Edge::add_probe(CallTable& table, Address spare) const {
+  table.add(name, SYS_mremap, last_page, 0, 2 * page_size, MREMAP_MAYMOVE | MREMAP_FIXED, spare);
+}
+
+void NamelessCapture::Edge::check(pid_t pid, Address spare) const {
+  const Extent beyond{spare + page_size, 1};
+  if (char byte = 0; Memory(pid).read({&beyond, 1}, &byte))
+    throw Refusal(fmt::format("it has mapped only a part of {}", name));
 }
 
 Window NamelessCapture::finish(const CallTable& table, Mappings& mappings) {

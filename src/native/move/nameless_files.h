@@ -16,6 +16,7 @@ namespace vproc::native {
 
 class Process;
 struct DescriptorImage;
+struct Services;
 
 struct NamelessFile {
   struct View {  // A shared mapping.
@@ -33,7 +34,7 @@ struct NamelessFile {
   int workbench = 0;  // The descriptor by which the copy fills it.
 
   // Of the right size, and all holes. Throws Refusal.
-  RealFd make(const ties::Places& places) const;
+  RealFd make(Services& services) const;
 };
 
 // Whether the destination could make the like of the deleted file behind the descriptor.
@@ -49,6 +50,16 @@ class NamelessCapture {
   bool is_needed() const;
   // Which pages of shared memory exist, only the process itself can find out.
   void add_questions(CallTable& table);
+  // The end of a view of a file that is only mapped, where no other view goes on. The file's size cannot be
+  // asked for, and mremap could show the program what lies beyond. So it is tried, in two spare pages.
+  struct Edge {
+    Address last_page = 0;
+    std::string name;
+
+    void add_probe(CallTable& table, Address spare) const;
+    void check(pid_t pid, Address spare) const;  // Throws Refusal if the file goes on.
+  };
+  std::vector<Edge> edges() const;
   // Once that has run. Adds the window to the mappings.
   Window finish(const CallTable& table, Mappings& mappings);
 

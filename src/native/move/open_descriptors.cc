@@ -116,7 +116,7 @@ void open_descriptors(const Process& process, const Blueprint& blueprint, SpawnR
   for (const SocketPair& pair : image.socket_pairs) pairs.push_back(make_socket_pair(pair));
   std::vector<RealFd> nameless;
   nameless.reserve(image.nameless.size());
-  for (const NamelessFile& file : image.nameless) nameless.push_back(file.make(services.local_places()));
+  for (const NamelessFile& file : image.nameless) nameless.push_back(file.make(services));
   for (const DescriptorImage::Open& open : image.opens) {
     const auto open_end = [&](const DescriptorImage::PipeEnd& end) -> Source {
       return checked(RealFd::reopen(item(pipes, end.pipe).get(), end.flags & (O_ACCMODE | O_NONBLOCK)));

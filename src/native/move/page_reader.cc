@@ -131,7 +131,7 @@ bool PageReader::is_round_over() const {
 }
 
 ChunkHead PageReader::read_chunk(char* buffer) {
-  ChunkHead head{.begins_round = !std::exchange(has_begun_, true)};
+  ChunkHead head{.begins_round = !std::exchange(has_begun_, true), .number = chunks_++};
   add_rearrangements(head);
   const bool is_arranged = !mappings_told_ && dropped_.empty();
   std::uint64_t filled = 0;

@@ -48,6 +48,7 @@ class PageReader {
   Memory memory_;
   std::optional<WriteTracker> tracker_;
   Mappings layout_, locked_;
+  std::uint64_t chunks_ = 0;
 
   PageSet sent_;     // The destination has pages of its own here.
   PageSet current_;  // What it has here is right, unless the tracker says that the page has been written.

@@ -16,8 +16,8 @@ PageReceiver::~PageReceiver() { target_->is_wanted = false; }
 
 void PageReceiver::on(const bridge::Chunk& chunk) {
   auto head = decode<ChunkHead>(chunk.head);
-  if (head && !head->has_failed && size_of(head->extents) == chunk.bytes.size() &&
-      chunk.bytes.size() <= bridge::chunk_size) {
+  if (head && !head->has_failed && head->number == chunks_++ &&
+      size_of(head->extents) == chunk.bytes.size() && chunk.bytes.size() <= bridge::chunk_size) {
     inbox_.push_back({std::move(*head), buffers_.take()});
     chunk.bytes.copy(inbox_.back().bytes.get(), chunk.bytes.size());
   } else {

@@ -36,6 +36,7 @@ class PageReceiver {
   std::shared_ptr<Target> target_;
   ChunkBuffers buffers_;
   std::deque<Chunk> inbox_;
+  std::uint64_t chunks_ = 0;
   std::size_t writes_ = 0;
   bool has_failed_ = false;
   Rendezvous changed_;

@@ -28,6 +28,7 @@ struct ChunkHead {
   std::vector<Extent> dropped;
   std::vector<Extent> extents;  // Where the chunk's bytes go.
   bool is_last = false;
+  std::uint64_t number = 0;  // From 0, in each move.
 
   bool rearranges() const { return !mappings.empty() || ends_layout || !dropped.empty(); }
 };

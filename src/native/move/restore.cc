@@ -86,16 +86,18 @@ class Restoration {
         injector_(leader_, fresh_) {}
 
   Task run() {
+    if (snapshot_.is_copied_ahead) throw Refusal("its image came without its memory");
     require_memory_for_files(snapshot_.mappings);
     co_await begin();
     CallTable table = injector_.new_table();
-    const std::map<std::string, Address> files = add_file_checks(table, snapshot_.mappings);
     add_clearing(table);
-    add_rearrangement(table, {}, snapshot_.mappings, procfs::lowest_free_descriptor(leader_.tid()));
+    const Looks looks =
+        add_rearrangement(table, {}, snapshot_.mappings, procfs::lowest_free_descriptor(leader_.tid()));
     add_file_reads(table);
     add_actions(table);
     co_await injector_.run(leader_, table);
-    check_files(table, files);
+    note_files(table, looks);
+    check_files();
     if (size_of(snapshot_.own_pages) != snapshot_.first_pages.size() ||
         !Memory(leader_.tid()).write(snapshot_.own_pages, snapshot_.first_pages.data()))
       throw Refusal("its memory could not be copied");
@@ -112,16 +114,16 @@ class Restoration {
     co_await receive_pages();
 
     co_await furnish(injector_);
+    if (!snapshot_.is_copied_ahead) throw Refusal("its image does not belong to the memory that came ahead");
+    check_files();
     if (kernel_layout(snapshot_.mappings, &Mapping::start) != outlined_vdso)
       throw Refusal("it has moved its vDSO");
     clock_shift_ = clock_shift(snapshot_);
     table = injector_.new_table();
-    const std::map<std::string, Address> files = add_file_checks(table, snapshot_.mappings);
     add_actions(table);
     add_wait_for_clock(table);
     Furnishing::add_limits(table, leader_.tid(), blueprint_.setting.limits);
     co_await injector_.run(leader_, table);
-    check_files(table, files);
     co_await finish();
   }
 
@@ -151,14 +153,16 @@ class Restoration {
       next_layout_.push_back(mapping);
     }
     CallTable table = injector_.new_table();
+    Looks looks;
     if (head.ends_layout) {
       require_memory_for_files(next_layout_);
-      add_rearrangement(table, layout_, next_layout_, procfs::lowest_free_descriptor(leader_.tid()));
+      looks = add_rearrangement(table, layout_, next_layout_, procfs::lowest_free_descriptor(leader_.tid()));
       layout_ = std::exchange(next_layout_, {});
     }
     for (const Extent& extent : head.dropped)
       table.add("madvise", SYS_madvise, extent.start, extent.size, MADV_DONTNEED);
     if (!table.empty()) co_await injector_.run(leader_, table);
+    note_files(table, looks);
   }
 
   // The copy's clock was set from the outline. If the two machines disagree about the time of day, it may not
@@ -205,12 +209,23 @@ class Restoration {
     }
   }
 
-  void check_files(const CallTable& table, const std::map<std::string, Address>& files) const {
-    for (const auto& [path, at] : files) {
-      const auto there = snapshot_.mapped_files.find(path);
-      if (there == snapshot_.mapped_files.end() || there->second != version_in(table, at)) {
-        throw Refusal(fmt::format("{} is a different file there", path));
-      }
+  void note_files(const CallTable& table, const Looks& looks) {
+    if (looks.empty()) return;
+    const Identifier files(leader_.tid());
+    for (const auto& [file, at] : looks) opened_.emplace(file, files.in(table, at));
+  }
+
+  // A file server may give a new file the number of one that has gone, so the version counts too.
+  void check_files() const {
+    for (const Mapping& mapping : snapshot_.mappings) {
+      if (!mapping.is_file()) continue;
+      const auto original = snapshot_.mapped_files.find({mapping.name, mapping.inode});
+      const auto [first, last] = opened_.equal_range({mapping.name, mapping.inode});
+      const auto will_do = [&](const auto& ours) {
+        return ours.second.is_like(original->second) && ours.second.has_version_of(original->second);
+      };
+      if (original == snapshot_.mapped_files.end() || first == last || !std::all_of(first, last, will_do))
+        refuse_other_file(mapping.name);
     }
   }
 
@@ -265,8 +280,13 @@ class Restoration {
     table.add("naming a thread", SYS_prctl, PR_SET_NAME, table.put_bytes(image.name));
     table.add("set_tid_address", SYS_set_tid_address, image.cleared_at_exit);
     table.add("setpriority", SYS_setpriority, PRIO_PROCESS, 0,
-              std::max(blueprint_.setting.niceness, getpriority(PRIO_PROCESS, 0)));
-    const auto& [policy, priority, processors] = image.scheduling;
+              std::max(image.niceness, getpriority(PRIO_PROCESS, 0)));
+    const auto& [policy, priority, processors, io_priority, personality] = image.scheduling;
+    if (io_priority != 0)
+      table.add("its I/O priority", SYS_ioprio_set, io_priority_of_thread, 0, io_priority);
+    if (personality != 0) table.add("its personality", SYS_personality, personality);
+    if (const auto& [mode, nodes] = image.memory_policy; mode != 0)
+      table.add("its memory policy", SYS_set_mempolicy, mode, table.put(nodes), MemoryPolicy::most_nodes + 1);
     if (policy != SCHED_OTHER)
       table.add("its scheduling policy", SYS_sched_setscheduler, 0, policy, table.put(sched_param{priority}));
     if (!processors.empty())
@@ -323,6 +343,8 @@ class Restoration {
   const Address scratch_;
   Injector injector_;
   Mappings layout_, next_layout_;  // While memory is copied ahead.
+  std::multimap<MappedFile, FileIdentity>
+      opened_;  // What the copy has mapped for each of the original's files.
 };
 
 }  // namespace
@@ -343,30 +365,17 @@ Duration clock_lead_for(const Snapshot& snapshot) {
 void add_timers(CallTable& table, const Snapshot& snapshot, Duration elapsed) {
   for (std::size_t which = 0; which < snapshot.timers.size(); ++which) {
     itimerval timer = snapshot.timers.at(which).value;
-    // A periodic timer whose signal is pending reads as zero, and would start again when that is taken.
-    if (!timerisset(&timer.it_value)) timer.it_value = timer.it_interval;
-    if (!timerisset(&timer.it_value)) continue;
-    const Duration left =
-        timer.it_value.tv_sec * 1s + timer.it_value.tv_usec * 1us - (which == ITIMER_REAL ? elapsed : 0ns);
-    const auto microseconds = std::max<std::int64_t>(left / 1us, 1);
-    timer.it_value = {microseconds / 1'000'000, microseconds % 1'000'000};
+    if (!timerisset(&timer.it_value) && !timerisset(&timer.it_interval)) continue;
+    if (which == ITIMER_REAL) {
+      // It reads as zero while its signal is pending, and starts again when that is taken. The other two read
+      // so only when they have been stopped.
+      if (!timerisset(&timer.it_value)) timer.it_value = timer.it_interval;
+      const Duration left = timer.it_value.tv_sec * 1s + timer.it_value.tv_usec * 1us - elapsed;
+      const auto microseconds = std::max<std::int64_t>(left / 1us, 1);
+      timer.it_value = {microseconds / 1'000'000, microseconds % 1'000'000};
+    }
     table.add("setitimer", SYS_setitimer, which, table.put(timer), 0);
   }
-}
-
-std::map<std::string, Address> add_file_checks(CallTable& table, const Mappings& mappings) {
-  std::map<std::string, Address> files;
-  const struct stat blank {};
-  for (const Mapping& mapping : mappings) {
-    if (!mapping.is_file() || files.contains(mapping.name)) continue;
-    table.add(mapping.name, SYS_stat, table.put_bytes(mapping.name), files[mapping.name] = table.put(blank));
-  }
-  return files;
-}
-
-FileVersion version_in(const CallTable& table, Address at) {
-  const auto found = table.get<struct stat>(at);
-  return {found.st_size, found.st_mtime};
 }
 
 Task restore(Process& process, const Blueprint& blueprint) {

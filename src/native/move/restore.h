@@ -13,10 +13,6 @@ void require_memory(std::uint64_t bytes);  // Throws Refusal if this machine lac
 
 // Sets the interval timers, `elapsed` after they were read.
 void add_timers(CallTable& table, const Snapshot& snapshot, Duration elapsed);
-// Looks at each mapped file. Gives, by path, where `version_in` will find what was seen.
-std::map<std::string, Address> add_file_checks(CallTable& table,
-                                               const std::vector<procfs::Mapping>& mappings);
-FileVersion version_in(const CallTable& table, Address at);
 
 // Leaves every thread parked. Throws Refusal.
 Task restore(Process& process, const Blueprint& blueprint);

@@ -1,7 +1,9 @@
 #include "native/move/setting.h"
 
+#include <linux/kcmp.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 namespace vproc::native {
 namespace {
@@ -21,16 +23,36 @@ bool has_only_id(std::string_view status, std::string_view kind, std::uint32_t i
   return status.find(fmt::format("\n{1}:\t{0}\t{0}\t{0}\t{0}\n", id, kind)) != status.npos;
 }
 
+std::string_view line_of(std::string_view status, std::string_view key) {
+  status.remove_prefix(std::min(status.find(key), status.size()));
+  return status.substr(0, status.find('\n', 1));
+}
+
+const std::string& agents_status() {
+  static std::string status;
+  if (status.empty()) status = procfs::read(procfs::self, "status");
+  return status;
+}
+
+int oom_score_adjustment_of(pid_t pid) {
+  const std::string text = procfs::read(pid, "oom_score_adj");
+  if (text.empty()) throw Refusal("its settings cannot be read");
+  return std::stoi(text);
+}
+
 // A copy must not get back what the program has given up.
 void check_rights(const Process& process, std::string_view status) {
-  static const std::string agents = procfs::read(procfs::self, "status");
+  const std::string& agents = agents_status();
+  if (status.empty() || agents.empty()) throw Refusal("its rights cannot be read");
   const uid_t uid = geteuid();
   if (!has_only_id(status, "Uid", uid) || !has_only_id(status, "Gid", getegid()))
     throw Refusal("it has changed its user or group");
-  const auto differs = [&](std::string_view key) {
-    return procfs::field(status, key, 16) != procfs::field(agents, key, 16);
-  };
-  if (differs("CapBnd:") || (uid == 0 && differs("CapEff:"))) throw Refusal("it has given up capabilities");
+  const auto differs = [&](std::string_view key) { return line_of(status, key) != line_of(agents, key); };
+  if (differs("\nGroups:")) throw Refusal("it has changed its user or group");
+  if (differs("\nCapBnd:") ||
+      (uid == 0 &&
+       std::ranges::any_of(std::array{"\nCapEff:", "\nCapPrm:", "\nCapInh:", "\nCapAmb:"}, differs)))
+    throw Refusal("it has given up capabilities");
   const int our_filters = (process.traits.untrapped == Untrapped::no_longer ? 2 : 1) +
                           (process.traits.has_bare_filter ? 1 : 0) +
                           (process.traits.has_opens_filter ? 1 : 0);
@@ -49,19 +71,44 @@ std::string usual_namespace(const agent::Agent& agent, std::string_view space) {
 
 void check_surroundings(const agent::Agent& agent, pid_t pid) {
   if (procfs::read_link(pid, "root") != "/") throw Refusal("it has changed its root directory");
-  for (const char* space : {"ns/mnt", "ns/net", "ns/user"}) {
+  for (const char* space : {"ns/mnt", "ns/net", "ns/user", "ns/uts", "ns/ipc", "ns/cgroup", "ns/pid"}) {
     if (procfs::read_link(pid, space) != usual_namespace(agent, space))
       throw Refusal("it is in a namespace of its own");
   }
+  for (const char* space : {"ns/pid", "ns/time"}) {
+    if (procfs::read_link(pid, space) != procfs::read_link(pid, fmt::format("{}_for_children", space)))
+      throw Refusal("it has made a namespace for its children");
+  }
+}
+
+// Rights and namespaces are each thread's own, and the copy's threads all start with the first one's tables.
+void check_threads(const Process& process) {
+  if (process.traits.pins.contains(PinScope::right)) throw Refusal(process.traits.pins.at(PinScope::right));
+  const pid_t pid = process.real_pid();
+  for (const auto& thread : process.threads()) {
+    const pid_t tid = thread->tracee.tid();
+    check_rights(process, procfs::read(tid, "status"));
+    check_surroundings(process.services().agent, tid);
+    for (const int table : {KCMP_FS, KCMP_FILES}) {
+      if (tid != pid && syscall(SYS_kcmp, pid, tid, table, 0, 0) != 0)
+        throw Refusal("one of its threads has a directory or descriptors of its own");
+    }
+  }
+}
+
+// "55d1c8a3e000 interleave:0-1 file=/usr/bin/sleep". Empty on a kernel that knows of no memory nodes.
+std::string memory_policy_of(pid_t pid) {
+  const std::string text = procfs::read(pid, "numa_maps");
+  const auto words = procfs::split(std::string_view(text).substr(0, text.find('\n')), ' ');
+  return words.size() < 2 ? "" : std::string(words[1]);
 }
 
 }  // namespace
 
 Setting capture_setting(const Process& process, bool with_arguments) {
   const pid_t pid = process.real_pid();
+  check_threads(process);
   const std::string status = procfs::read(pid, "status");
-  check_rights(process, status);
-  check_surroundings(process.services().agent, pid);
   Setting setting;
   setting.path = procfs::read_link(pid, "exe");
   setting.directory = procfs::read_link(pid, "cwd");
@@ -71,6 +118,12 @@ Setting capture_setting(const Process& process, bool with_arguments) {
   setting.umask = procfs::field(status, "Umask:", 8);
   setting.niceness = getpriority(PRIO_PROCESS, pid);
   setting.limits = procfs::limits(pid);
+  if (status.empty() || setting.limits.empty() || setting.path.empty() || setting.directory.empty())
+    throw Refusal("its settings cannot be read");
+  if (const int own = oom_score_adjustment_of(pid); own != oom_score_adjustment_of(procfs::self))
+    setting.oom_score_adjustment = own;
+  setting.refuses_huge_pages =
+      procfs::field(status, "\nTHP_enabled:") < procfs::field(agents_status(), "\nTHP_enabled:");
   if (with_arguments) {
     setting.arguments = procfs::strings_in(pid, "cmdline");
     setting.environment = procfs::strings_in(pid, "environ");
@@ -82,6 +135,11 @@ Setting capture_setting(const Process& process, bool with_arguments) {
     setting.blocked = ~SignalMask{0};
   }
   return setting;
+}
+
+void check_memory_policy(pid_t pid) {
+  static const std::string agents = memory_policy_of(procfs::self);
+  if (memory_policy_of(pid) != agents) throw Refusal("it has a memory policy of its own");
 }
 
 // From outside, the sum is exact and its split is to the tick.
@@ -96,6 +154,7 @@ Usage time_used_by(pid_t pid) {
 
 prctl_mm_map read_layout(pid_t pid) {
   const std::vector<std::uint64_t> fields = read_stat(pid);
+  if (fields[28] == 0) throw Refusal("the layout of its memory cannot be read");
   return {.start_code = fields[26],
           .end_code = fields[27],
           .start_data = fields[45],

@@ -3,6 +3,8 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
+#include <cstring>
+
 #include "native/move/restore.h"
 
 namespace vproc::native {
@@ -27,19 +29,51 @@ Stream standard_error(const Blueprint& blueprint) {
   return nullptr;
 }
 
+// Of a process that has only just executed its program.
+Task call_at_start(Tracee& tracee, RemoteCall call) {
+  const Injector injector(tracee, procfs::brief_mappings(tracee.tid()));
+  co_await Injector::park(tracee);
+  const Registers at_start = tracee.registers();
+  co_await injector.call(tracee, call);
+  co_await Injector::park(tracee);
+  tracee.set_registers(at_start);
+}
+
 // The kernel has named the new process after its binary. `name` ends in a newline, as in /proc.
 Task restore_name(Tracee& tracee, std::string name) {
   if (name.empty() || name == procfs::read(tracee.tid(), "comm")) co_return;
   name.back() = '\0';
-  const Injector injector(tracee, procfs::brief_mappings(tracee.tid()));
-  co_await Injector::park(tracee);
-  const Registers at_start = tracee.registers();
-  const Address below_stack = at_start.rsp - name.size();
+  const Address below_stack = tracee.registers().rsp - name.size();
   if (!tracee.write_at_once(below_stack, name)) throw Refusal("it cannot be given its name");
-  auto set_name = RemoteCall::to(SYS_prctl, PR_SET_NAME, below_stack);
-  co_await injector.call(tracee, set_name);
-  co_await Injector::park(tracee);
-  tracee.set_registers(at_start);
+  const auto set_name = RemoteCall::to(SYS_prctl, PR_SET_NAME, below_stack);
+  co_await call_at_start(tracee, set_name);
+}
+
+Task restore_memory_settings(Tracee& tracee, const Setting& setting) {
+  if (setting.oom_score_adjustment) {
+    const std::string text = std::to_string(*setting.oom_score_adjustment);
+    const RealFd file = RealFd::open(procfs::path(tracee.tid(), "oom_score_adj"), O_WRONLY);
+    if (write(file.get(), text.data(), text.size()) < 0)
+      throw Refusal(fmt::format("its oom_score_adj: {}", std::strerror(errno)));
+  }
+  const auto refuse_huge_pages = RemoteCall::to(SYS_prctl, PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  if (setting.refuses_huge_pages) co_await call_at_start(tracee, refuse_huge_pages);
+}
+
+// The copy has opened all these by their paths, and has run none of its program.
+void check_files(pid_t copy, const Blueprint& blueprint) {
+  if (blueprint.stage == Blueprint::Stage::unstarted) return;
+  const Identifier files(copy);
+  if (!files.behind("exe").is_like(blueprint.program)) refuse_other_file(blueprint.setting.path);
+  if (!files.behind("cwd").is_like(blueprint.directory)) refuse_other_file(blueprint.setting.directory);
+  for (const DescriptorImage::Open& open : blueprint.descriptors.opens) {
+    const auto* file = std::get_if<FileAtPath>(&open.source);
+    if (file == nullptr || !open.identity || open.numbers.empty()) continue;
+    const FileIdentity ours = files.behind(fmt::format("fd/{}", open.numbers.front()));
+    const bool is_only_read = S_ISREG(ours.mode) && (file->flags & O_ACCMODE) == O_RDONLY;
+    if (!(is_only_read ? ours.is_like(*open.identity) : ours.is(*open.identity)))
+      refuse_other_file(file->path);
+  }
 }
 
 // The alarm that a real program set before it became the managed process that has started this one.
@@ -97,8 +131,8 @@ Task Startup::bring_up() {
           "a program that may be executed but not read cannot run in a job: give its user the right to read "
           "it");
     }
-    if (blueprint_->local_program && blueprint_->local_program != local_program_of(process_))
-      throw Refusal(fmt::format("{} is a different file there", blueprint_->setting.path));
+    check_files(leader.tracee.tid(), *blueprint_);
+    co_await restore_memory_settings(leader.tracee, blueprint_->setting);
     if (furnishing_) {
       const std::function<Task(Injector&)> furnish = std::bind_front(&Startup::furnish, this);
       co_await restore_ahead(process_, *blueprint_, furnish);
@@ -124,10 +158,14 @@ Task Startup::furnish(Injector& injector) {
   if (rest == nullptr || rest->stage != Blueprint::Stage::running)
     throw Refusal("the destination cannot read its image");
   if (rest->setting.path != blueprint_->setting.path) throw Refusal("its program has just been renamed");
+  if (rest->setting.oom_score_adjustment != blueprint_->setting.oom_score_adjustment ||
+      rest->setting.refuses_huge_pages != blueprint_->setting.refuses_huge_pages)
+    throw Refusal("it has just changed its settings");
   *blueprint_ = std::move(*rest);
   process_.traits = blueprint_->traits;
   process_.accounts = blueprint_->accounts;
   co_await furnishing_->furnish(process_.threads().front()->tracee, injector, prepare_request());
+  check_files(process_.real_pid(), *blueprint_);
   if (furnishing_->listener) process_.services().listen_to(std::move(*furnishing_->listener));
 }
 
@@ -151,6 +189,8 @@ SpawnRequest Startup::prepare_request() {
     request.is_hurried = true;
     request.clock_lead = clock_lead_for(*snapshot);
     request.traps.cpu_clocks = true;
+    process_.traits.devices.on_arriving();
+    request.traps.devices = process_.traits.devices.differ();
   }
   if (self.job().has_terminal) request.traps.level = TrapLevel::terminal;  // Any program may open /dev/tty.
   services.tracer();

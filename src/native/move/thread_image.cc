@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 #include <linux/rseq.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 namespace vproc::native {
@@ -30,7 +31,8 @@ ThreadImage look_at(const Thread& thread) {
                     .progress = thread.progress,
                     .wants_trap = thread.wants_trap,
                     .used = thread.before_moves,
-                    .scheduling = Scheduling::of(tracee.tid())};
+                    .scheduling = Scheduling::of(tracee.tid()),
+                    .niceness = getpriority(PRIO_PROCESS, tracee.tid())};
   if (image.name.ends_with('\n')) image.name.pop_back();
   syscall(SYS_get_robust_list, tracee.tid(), &image.robust_list.start, &image.robust_list.size);
   __ptrace_rseq_configuration area{};

@@ -1,6 +1,7 @@
 #include "native/process/process.h"
 
 #include <sched.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 
 #include <span>
@@ -11,6 +12,7 @@
 #include "native/move/setting.h"
 #include "native/move/shell_exec.h"
 #include "native/move/startup.h"
+#include "native/process/sharers.h"
 #include "native/process/surroundings.h"
 
 namespace vproc::native {
@@ -69,6 +71,22 @@ void Process::kill_real() {
   if (!is_running() || is_sent_kill_) return;
   is_sent_kill_ = true;
   if (!threads_.front()->tracee.is_reaped()) kill(real_pid(), SIGKILL);
+}
+
+// As Linux does, we raise the soft limit by a second with each SIGXCPU.
+void Process::hold_to_time_limit() const {
+  Usage used = accounts.before_moves;
+  rlimit limit{};
+  if (used == Usage{} || !is_settled() || freezing_ || threads_.front()->tracee.is_reaped() ||
+      prlimit(real_pid(), RLIMIT_CPU, nullptr, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY)
+    return;
+  used.add(time_used_by(real_pid()));
+  const std::uint64_t seconds = (used.user_us + used.system_us) / (1s / 1us);
+  if (seconds < limit.rlim_cur) return;
+  const int signal = seconds >= limit.rlim_max ? SIGKILL : SIGXCPU;
+  ++limit.rlim_cur;
+  if (signal == SIGXCPU) prlimit(real_pid(), RLIMIT_CPU, &limit, nullptr);
+  kill(real_pid(), signal);
 }
 
 void Process::run() {
@@ -142,6 +160,8 @@ void Process::check_program() {
     complain(
         "sees only this machine's processes, under PIDs that mean nothing in a job: use `vp ps` and `vp "
         "kill`");
+  const bool may_be_tied = services_->places && !traits.is_to_be_managed;
+  traits.given = may_be_tied ? lasting_path_given_to(*this, *services_->places) : "";
   if (is_one_of(descriptor_listers))
     complain("does not see the open files of the job's programs on other machines, nor those of vsh");
   if (services_->places && is_one_of(file_watchers))
@@ -255,6 +275,8 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
   if (traits.lists_processes) return {Freeze::State::refused, "it is listing this machine's processes"};
   if (!freezing_ && has_own_terminal())
     return {Freeze::State::refused, "its session has a terminal of this node's"};
+  if (std::string why = traits.why_pinned(); !why.empty() && !freezing_)
+    return {Freeze::State::refused, std::move(why)};
   if (lineage.shares_state)
     return {Freeze::State::refused, "it shares memory or descriptors with another process"};
   // Only `run` ends a stop, and that is not called until the freeze is over.
@@ -392,15 +414,14 @@ bool Process::holds_kernel_pipe() {
 
 std::set<Direction> Process::ends_held_of(const procfs::Inode& pipe) const {
   std::set<Direction> ends;
-  if (!is_running()) return ends;
-  const pid_t tid = threads_.back()->tracee.tid();  // The first thread may have ended.
-  for (const int fd : procfs::numbers_in(tid, "fd")) {
-    if (procfs::inode_behind(tid, fd) != pipe) continue;
+  const bool has_seen = look_at_descriptors(*this, [&](pid_t tid, int fd) {
+    if (procfs::inode_behind(tid, fd) != pipe) return;
     const auto access =
         procfs::field(procfs::read(tid, fmt::format("fdinfo/{}", fd)), "flags:", 8) & O_ACCMODE;
     if (access != O_WRONLY) ends.insert(Direction::in);
     if (access != O_RDONLY) ends.insert(Direction::out);
-  }
+  });
+  if (!has_seen) ends = {Direction::in, Direction::out};
   return ends;
 }
 
@@ -415,6 +436,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   child->traits = traits;
   child->signals_.maybe_ignored = signals_.maybe_ignored;
   child->traits.lists_processes = false;
+  child->traits.pins.erase(PinScope::process);
   Lineage& born = child->lineage;
   born.is_forked = true;
   born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;
@@ -441,6 +463,8 @@ void Process::on_executed() {
   traits.shortcuts = {};
   traits.own_answers = {};
   traits.has_advised = false;
+  traits.pins.erase(PinScope::program);
+  traits.devices = {};
   accounts.copied_again = 0;
   traits.command = bridge::command_line(procfs::strings_in(real_pid(), "cmdline"));
   const bool waits_for_room = is_need(*this) || !under_job_need(*this).empty();

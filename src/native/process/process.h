@@ -6,12 +6,14 @@
 #include <set>
 #include <vector>
 
+#include "native/process/device_numbers.h"
 #include "native/process/seats.h"
 #include "native/process/services.h"
 #include "native/process/signal_gate.h"
 #include "native/process/thread.h"
 #include "native/process/throttle.h"
 #include "native/trace/filter.h"
+#include "native/trace/pins.h"
 #include "native/trace/priority_boost.h"
 #include "vproc/pproc.h"
 
@@ -73,6 +75,11 @@ struct Traits {
   SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
   bool is_background_bash = false;  // It began with SIGINT ignored for `&`, so it can never change that.
   Address pi_routine = 0;           // Where calls/locks.cc last mapped its code.
+  std::string given;       // A local path that ties its program for life.
+  DeviceNumbers devices;
+  std::map<PinScope, std::string> pins;  // Why it cannot move.
+
+  std::string why_pinned() const { return pins.empty() ? "" : pins.begin()->second; }
 };
 
 // An interval timer that calls/timers.cc slows while its signal is ignored, or comes too fast to be handled.
@@ -188,6 +195,8 @@ class Process final : public Pproc {
   // While its strand waits for memory. It may be given a signal, or be killed.
   void take_signals_while_waiting();
   void kill_real();
+  // The kernel counts only the time since the last move toward RLIMIT_CPU.
+  void hold_to_time_limit() const;
   // Keeps `token` until every call that its threads are making unseen has ended, or has been wound back.
   void leave_kernel(const std::shared_ptr<void>& token);
   void set_child_handling(const ChildHandling& handling);

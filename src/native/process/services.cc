@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "native/process/process.h"
+#include "native/process/sharers.h"
 
 namespace vproc::native {
 
@@ -117,11 +118,9 @@ std::set<procfs::Inode> Services::open_files() const {
     if (const auto file = procfs::inode_behind(procfs::self, fd)) files.insert(*file);
   }
   for (const auto& [self, process] : processes) {
-    if (!process->is_running()) continue;
-    const pid_t tid = process->threads().back()->tracee.tid();
-    for (const int fd : procfs::numbers_in(tid, "fd")) {
+    look_at_descriptors(*process, [&](pid_t tid, int fd) {
       if (const auto file = procfs::inode_behind(tid, fd)) files.insert(*file);
-    }
+    });
   }
   return files;
 }

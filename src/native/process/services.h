@@ -59,6 +59,7 @@ struct Services {
   // Files whose locked description we have held for processes elsewhere. Each has the time until which a
   // flock that it has refused is tried again, if there is one.
   std::map<procfs::Inode, std::optional<Instant>> lent_locks;
+  std::set<procfs::Inode> once_locked;  // By flock, or by an open file's record lock.
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
   bool may_copy_ahead = false;

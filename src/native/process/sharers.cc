@@ -1,41 +1,81 @@
 #include "native/process/sharers.h"
 
+#include <span>
+
 #include "native/process/process.h"
 
 namespace vproc::native {
 namespace {
 
-// Its first thread may have ended.
+// A thread gives up its memory, and with it this link, before anything else.
+bool is_whole(pid_t tid) { return !procfs::read_link(tid, "exe").empty(); }
+
 template <class Test>
 bool any_other(const Process& process, Test test) {
   return std::ranges::any_of(process.services().processes, [&](const auto& entry) {
-    const Process& other = *entry.second;
-    return &other != &process && other.is_running() && test(other.threads().back()->tracee.tid());
+    return entry.second != &process && test(*entry.second);
   });
+}
+
+// A thread that executes a program takes the first one's ID, so that is tried again at the end.
+std::vector<pid_t> threads_to_try(const Process& process) {
+  std::vector<pid_t> tids;
+  for (const auto& thread : process.threads()) tids.push_back(thread->tracee.tid());
+  if (tids.size() > 1) tids.push_back(tids.front());
+  return tids;
+}
+
+bool look_through(std::span<const pid_t> tids, const std::function<bool(pid_t tid)>& look) {
+  for (const pid_t tid : tids) {
+    if (tids.size() > 1 && !is_whole(tid)) continue;
+    const bool has_seen = look(tid);
+    if (is_whole(tid)) return has_seen;
+  }
+  return true;
 }
 
 }  // namespace
 
+bool look_into(const Process& process, const std::function<bool(pid_t tid)>& look) {
+  return look_through(threads_to_try(process), look);
+}
+
+bool look_at_descriptors(const Process& process, const std::function<void(pid_t tid, int fd)>& look) {
+  return look_into(process, [&](pid_t tid) {
+    const auto numbers = procfs::all_numbers_in(tid, "fd");
+    if (!numbers) return false;
+    for (const int fd : *numbers) look(tid, fd);
+    return true;
+  });
+}
+
 bool is_open_elsewhere(const Process& process, std::uint64_t inode, std::string_view name) {
-  const auto is_among = [&](pid_t holder, const auto& descriptors) {
-    return std::ranges::any_of(descriptors, [&](int fd) {
-      const auto found = procfs::inode_behind(holder, fd);
-      return found && found->number == inode && procfs::read_link(holder, fmt::format("fd/{}", fd)) == name;
-    });
+  bool is_open = false;
+  const auto look = [&](pid_t holder, int fd) {
+    const auto found = procfs::inode_behind(holder, fd);
+    is_open |= found && found->number == inode && procfs::read_link(holder, fmt::format("fd/{}", fd)) == name;
   };
-  return is_among(procfs::self, process.services().streams.homes()) ||
-         any_other(process, [&](pid_t other) { return is_among(other, procfs::numbers_in(other, "fd")); });
+  for (const int home : process.services().streams.homes()) look(procfs::self, home);
+  return is_open || any_other(process, [&](const Process& other) {
+           return !look_at_descriptors(other, look) || is_open;
+         });
 }
 
 // An execve that waits for a file server holds up a look at the process's mappings.
 bool is_mapped_elsewhere(const Process& process, std::uint64_t inode, std::string_view name) {
-  return any_other(process, [&](pid_t other) {
-    const auto has_mapped = [other, inode, name = std::string(name)] {
-      return std::ranges::any_of(procfs::brief_mappings(other), [&](const procfs::Mapping& mapping) {
-        return mapping.inode == inode && mapping.name == name;
+  return any_other(process, [&](const Process& other) {
+    if (!other.is_running()) return false;
+    const auto may_have_mapped = [tids = threads_to_try(other), inode, name = std::string(name)] {
+      bool has_mapped = false;
+      const bool has_seen = look_through(tids, [&](pid_t tid) {
+        const std::vector<procfs::Mapping> mappings = procfs::brief_mappings(tid);
+        for (const procfs::Mapping& mapping : mappings)
+          has_mapped |= mapping.inode == inode && mapping.name == name;
+        return !mappings.empty();
       });
+      return has_mapped || !has_seen;
     };
-    return process.services().agent.prompt_calls().attempt(other, has_mapped).value_or(true);
+    return process.services().agent.prompt_calls().attempt(other.real_pid(), may_have_mapped).value_or(true);
   });
 }
 

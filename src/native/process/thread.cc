@@ -46,7 +46,11 @@ void Thread::end_call() {
   forget_call();
   io = {};                       // One that was set aside, if another thread has closed its descriptor since.
   process_.signals().deliver();  // A signal that the call caused arrives before the call returns.
-  if (!is_asked) return resume();
+  if (!is_asked) {
+    // An interrupt that the trap has used up would still end the call, and no stop would let us hide that.
+    if (tracee.is_interrupted()) tracee.interrupt();
+    return resume();
+  }
   if (process_.is_held() || is_restart(result.value_or(0))) tracee.interrupt();
   tracee.answer(result);
 }

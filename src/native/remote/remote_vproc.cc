@@ -203,6 +203,7 @@ void RemoteVproc::send_facts(bool is_busy) {
 void RemoteVproc::look_if_busy() {
   if (process_ == nullptr) return;
   const bool has_run = process_->is_running() && meter_.has_run(process_->real_pid());
+  if (has_run) process_->hold_to_time_limit();
   const bool is_busy = (has_run || sent_facts_.is_busy) && process_->is_busy();
   // A program that has gone to sleep may be listed as it is now for a long time.
   if (std::exchange(wants_look_, false) || (sent_facts_.is_busy && !is_busy)) process_->look_around();
@@ -235,7 +236,8 @@ void RemoteVproc::send_footprint() {
 void RemoteVproc::send_obstacle() {
   if (process_->is_starting() || process_->is_freezing()) return;  // It may hold descriptors of ours.
   if (process_->may_be_executing()) return;
-  std::string why = obstacle_among_descriptors(*process_);
+  std::string why = process_->traits.why_pinned();
+  if (why.empty()) why = obstacle_among_descriptors(*process_);
   if (why.empty()) why = process_->seats.why_here();
   if (why == sent_obstacle_) return;
   sent_obstacle_ = why;

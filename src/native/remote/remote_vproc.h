@@ -30,6 +30,11 @@ class RemoteVproc final : public Vproc {
   Strand& strand() { return strand_; }
   RemoteIos& ios() { return ios_; }
   std::uint64_t freezes() const { return frozen_for_.value_or(0); }  // The number of the one under way.
+  bool is_frozen_for(std::uint64_t freeze) const {
+    return frozen_for_ == freeze && freezes_ == freeze && order_ == bridge::Order::freeze;
+  }
+  // The destination has started a copy from an outline, and the sender is filling it.
+  bool is_copying_ahead() const { return sender && sender->transfer() == copying_; }
   // Of its memory, during a move. A sender is dropped when the daemon gives the move up.
   std::optional<PageSender> sender;
   std::optional<PageReceiver> receiver;

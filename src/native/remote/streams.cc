@@ -86,7 +86,7 @@ Stream RemoteStreams::adopt(RealFd file, std::uint32_t type, int flags) {
   return accept(daemon_.ask(bridge::AdoptFile{files_.adopt(file.release(), type), flags}));
 }
 
-Stream RemoteStreams::adopt_pipe(RealFd end, Direction side, int same_pipe) {
+Stream RemoteStreams::adopt_pipe(RealFd end, Direction side, const std::vector<int>& same_pipe) {
   return accept(daemon_.ask(bridge::AdoptPipe{files_.adopt(end.release(), S_IFIFO), side, same_pipe}));
 }
 

@@ -36,8 +36,8 @@ class RemoteStreams {
   Stream adopt(RealFd file, std::uint32_t type, int flags);
   // Tells the home of `file`, which is this node, that its description has a lock.
   void note_lock(const Stream& file) { daemon_.tell(bridge::NoteLock{key_of(file)}); }
-  // `same_pipe` is the one of `homes` that is an end of the same pipe, or -1.
-  Stream adopt_pipe(RealFd end, Direction side, int same_pipe);
+  // `same_pipe` has those of `homes` that are ends of the same pipe.
+  Stream adopt_pipe(RealFd end, Direction side, const std::vector<int>& same_pipe);
 
  private:
   struct Granted;

@@ -170,9 +170,6 @@ void Child::renumber(int fd, const std::vector<int>& numbers) const {
 int Child::open_file(const FileAtPath& file) const {
   const long fd = raw_call(SYS_open, file.path.c_str(), file.flags | O_NOCTTY);
   require(fd, file.path);
-  struct stat found {};
-  require(raw_call(SYS_fstat, fd, &found), file.path);
-  if (!file.is_same_as(found)) give_up(ESTALE, "{} is a different file there", file.path);
   if (file.offset != 0) require(raw_call(SYS_lseek, fd, file.offset, SEEK_SET), file.path);
   return static_cast<int>(fd);
 }
@@ -181,7 +178,7 @@ void Child::set_priority() const {
   constexpr long nicest = 20;  // The kernel gives this less the niceness.
   const long niceness = nicest - raw_call(SYS_getpriority, PRIO_PROCESS, 0);
   if (setting_.niceness > niceness) raw_call(SYS_setpriority, PRIO_PROCESS, 0, setting_.niceness);
-  require(setting_.scheduling.apply(), "its scheduling policy or processors");
+  require(setting_.scheduling.apply(), "its scheduling, processors or personality");
 }
 
 void Child::set_limits() const {

@@ -17,6 +17,7 @@
 #include <memory>
 #include <span>
 
+#include "native/trace/pins.h"
 #include "native/trace/real_fd.h"
 
 namespace vproc::native {
@@ -116,8 +117,18 @@ void trap_processes(Rules& rules) {
   // Libraries fall back on older calls when these are missing.
   rules.deny(ENOSYS, {SYS_kcmp, SYS_io_uring_setup});
   if (geteuid() == 0) rules.trap({SYS_setuid, SYS_setreuid, SYS_setresuid});
-  // Only root could still see the process's memory and descriptors.
-  if (geteuid() != 0) rules.trap({SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
+  rules.trap({SYS_prctl}, {int_is(0, PR_SET_DUMPABLE), int_is(1, 0)});
+}
+
+void trap_pins(Rules& rules) {
+  for (const PinningCall& pin : pins::calls) {
+    if (pin.mask == 0) {
+      rules.trap({pin.call});
+    } else {
+      rules.trap({pin.call}, {{0, SCMP_CMP_MASKED_EQ, pin.mask, pin.value}});
+    }
+  }
+  rules.trap({SYS_semop, SYS_semtimedop});  // For SEM_UNDO.
 }
 
 // For the mutexes that name their owner, and the locks that a file's home must know of.
@@ -229,6 +240,8 @@ std::vector<sock_filter> compile(const Traps& traps) {
   trap_processes(rules);
   trap_locks(rules);
   trap_advice(rules);
+  trap_pins(rules);
+  if (traps.devices) rules.trap({SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx}, {has_no_pass});
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }

@@ -98,7 +98,7 @@ Task Injector::run(Tracee& tracee, CallTable& table) const {
   const Address calls_at = table.base_ + table.data_.size();
   const std::span calls(reinterpret_cast<char*>(table.calls_.data()),
                         table.calls_.size() * sizeof(RemoteCall));
-  if (calls_at + calls.size() > scratch_ + scratch_size || !tracee.write_at_once(table.base_, table.data_) ||
+  if (calls_at + calls.size() > spare_pages() || !tracee.write_at_once(table.base_, table.data_) ||
       !tracee.write_at_once(calls_at, {calls.data(), calls.size()})) {
     throw Refusal("it has too many mappings or signals");
   }

@@ -82,6 +82,8 @@ class Injector {
   Task map_scratch(Tracee& tracee, Address where);
   // Leaves the tracee parked.
   Task unmap_scratch(Tracee& tracee);
+  // Two pages past the room for tables, over which anything may be mapped.
+  Address spare_pages() const { return scratch_ + scratch_size - 2 * page_size; }
   CallTable new_table() const { return CallTable(scratch_ + page_size); }
   // Stops at the first call that fails, and refuses. The tracee is not left parked.
   Task run(Tracee& tracee, CallTable& table) const;

@@ -83,7 +83,9 @@ std::string read(pid_t tid, std::string_view name) {
   const RealFd file = RealFd::open(path(tid, name), O_RDONLY);
   std::string text;
   char piece[16 << 10];
-  for (ssize_t size = 0; (size = ::read(file.get(), piece, sizeof piece)) > 0;) text.append(piece, size);
+  ssize_t size = 0;
+  while ((size = ::read(file.get(), piece, sizeof piece)) > 0) text.append(piece, size);
+  if (size < 0) text.clear();  // A part must not pass for the whole.
   return text;
 }
 
@@ -97,15 +99,20 @@ std::string read_link(pid_t tid, std::string_view name) {
   return target;
 }
 
-std::vector<int> numbers_in(pid_t tid, std::string_view name) {
+std::optional<std::vector<int>> all_numbers_in(pid_t tid, std::string_view name) {
   std::vector<int> numbers;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path(tid, name), error), end; entry != end;
        entry.increment(error)) {
     numbers.push_back(static_cast<int>(number(entry->path().filename().native(), 10)));
   }
+  if (error) return std::nullopt;
   std::ranges::sort(numbers);
   return numbers;
+}
+
+std::vector<int> numbers_in(pid_t tid, std::string_view name) {
+  return all_numbers_in(tid, name).value_or(std::vector<int>{});
 }
 
 int lowest_free_descriptor(pid_t tid) {

@@ -20,6 +20,8 @@ std::string read(pid_t tid, std::string_view name);
 std::string read_link(pid_t tid, std::string_view name);
 // The names in a folder such as "fd" or "task", in order.
 std::vector<int> numbers_in(pid_t tid, std::string_view name);
+// The same, but empty if they cannot be listed.
+std::optional<std::vector<int>> all_numbers_in(pid_t tid, std::string_view name);
 int lowest_free_descriptor(pid_t tid);
 // The strings of "cmdline" or "environ".
 std::vector<std::string> strings_in(pid_t tid, std::string_view name);

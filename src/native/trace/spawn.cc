@@ -20,6 +20,7 @@ namespace {
 }
 
 constexpr std::string_view cannot_start = "cannot start a process";
+constexpr Duration longest_jump = 1s;
 
 Plan plan_for(SpawnRequest& request, std::vector<int>& descriptors) {
   const std::vector<sock_filter>& filter = filter_for(request.traps);
@@ -53,16 +54,17 @@ Task Spawned::start(Zygote& zygote, SpawnRequest request) {
   co_await seize(request.is_hurried);
 }
 
-// Without the privilege for a time namespace, a program's clocks may still jump forward, but never back.
+// Without the privilege for a time namespace, a program's clocks may still jump forward as they would in a
+// short stall, but never back.
 void Spawned::make_child(Zygote& zygote, std::string_view plan, const os::Fd& childs_end,
                          Duration clock_lead) {
   auto made = zygote.make_child(plan, childs_end, clock_lead);
-  if (!made && clock_lead < Duration::zero()) made = zygote.make_child(plan, childs_end, {});
+  if (!made && clock_lead < Duration::zero() && -clock_lead <= longest_jump)
+    made = zygote.make_child(plan, childs_end, {});
   if (made) return;
-  refuse(clock_lead > Duration::zero()
-             ? "its monotonic clock would run backward there, and the daemon cannot "
-               "make a time namespace"
-             : cannot_start,
+  if (clock_lead <= Duration::zero() && -clock_lead <= longest_jump) refuse(cannot_start, made.error());
+  refuse(fmt::format("its monotonic clock would {} there, and the daemon cannot make a time namespace",
+                     clock_lead > Duration::zero() ? "run backward" : "jump forward"),
          made.error());
 }
 

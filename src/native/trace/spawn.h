@@ -1,8 +1,6 @@
 // Starts a real program as a tracee. Nothing here waits: the child does all that might.
 #pragma once
 
-#include <sys/stat.h>
-
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <optional>
 #include <span>
@@ -21,16 +19,10 @@
 
 namespace vproc::native {
 
-// A file as its path, and enough to tell whether that path means the same on another machine.
 struct FileAtPath {
   std::string path;
   int flags = 0;
   std::int64_t offset = 0;
-  std::uint64_t inode = 0, size = 0;  // For a regular file: one of the two must match.
-
-  bool is_same_as(const struct stat& found) const {
-    return !S_ISREG(found.st_mode) || found.st_ino == inode || std::cmp_equal(found.st_size, size);
-  }
 };
 
 // What a program inherits through execve, but for its descriptors.
@@ -43,6 +35,9 @@ struct Setting {
   SignalMask ignored = 0, blocked = 0;
   int niceness = 0;  // The least: it is never below the agent's own.
   Scheduling scheduling;
+  // These two are given to it after its execve, since until then it has the zygote's memory.
+  std::optional<int> oom_score_adjustment;  // Empty if it is the agent's.
+  bool refuses_huge_pages = false;
 };
 
 // A descriptor that something else keeps open until the program has started. We make no copy, since closing

@@ -6,6 +6,7 @@
 #include "shell/run/control.h"
 #include "shell/run/expand.h"
 #include "shell/run/interpreter.h"
+#include "shell/run/local_things.h"
 #include "shell/run/programs.h"
 #include "shell/run/redirect.h"
 #include "shell/run/traps.h"
@@ -143,6 +144,7 @@ bool try_redirect(Process& process, const Instruction& instruction) {
 }
 
 Flow call_command(Process& process, const Instruction& instruction) {
+  if (process.state.awaits_placement) await_placement(process);
   Scratch& scratch = process.scratch();
   if (scratch.words.empty()) {
     if (instruction.has(Instruction::scoped)) keep_assignments(process, process.has(Option::allexport));

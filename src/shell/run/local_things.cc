@@ -170,6 +170,13 @@ void note_listing(Process& process, std::string_view folder, std::string_view pa
     process.self.note(Looked{std::move(name), Looked::How::listed, std::string(pattern), true});
 }
 
+void await_placement(Process& process) {
+  ties::Locality* locality = process.services.options.locality;
+  process.state.awaits_placement = false;
+  note_surroundings(process.state, process.self, process.services);
+  if (locality != nullptr && locality->place_late(process.self)) throw Suspended{};
+}
+
 void note_directory(Process& process, const std::string& physical_path) {
   Surroundings seen = surroundings_of(process.self);
   seen.directory = process.services.options.locality->places().ties(physical_path) ? physical_path : "";

@@ -37,4 +37,7 @@ inline void refresh_ties(Process& process) {
     note_surroundings(process.state, process.self, process.services);
 }
 
+// For a shell that `awaits_placement`. Throws Suspended if it is being sent away.
+void await_placement(Process& process);
+
 }  // namespace vproc::shell
