@@ -1,6 +1,7 @@
 // The lease rule: once a view has declared a node dead, that node holds no lease.
 //
-// One node, the coordinators A, B and C, and a spare D that may replace C. Any of them may pause at any step,
+// One node, the coordinators A, B and C, and a spare D that may replace C, which may then replace B.
+// Any of them may pause at any step,
 // since time passes whether or not they act, and any message may be lost. A coordinator may restart with no
 // memory. A commit may land long after it was sent, even from a coordinator that has restarted since.
 // Clocks agree here: the margin for drift is tested on the real code, in tests/membership.
@@ -14,14 +15,21 @@
 // refute: restart_without_view -DRESTARTS=1 -DRESTART_WITHOUT_VIEW
 // refute: endless_mandate -DSUCCESSION -DENDLESS_MANDATE
 // refute: former_ignored -DSUCCESSION -DFORMER_IGNORED
+// refute: stopped_counts_at_once -DSUCCESSION -DSTOPPED_COUNTS_AT_ONCE
+// refute: only_last_term -DSUCCESSION -DTERMS=3 -DONLY_LAST_TERM
+// refute: verdict_without_store -DVERDICT_WITHOUT_STORE
+// refute: binding_votes_forgotten -DRESTARTS=1 -DVERDICT_WITHOUT_STORE -DBINDING_VOTES
 // refute: verdict_is_reachable -DSUCCESSION -DNEVER_DEAD
 
 #ifndef RESTARTS
 #define RESTARTS 0
 #endif
+#ifndef TERMS
+#define TERMS 2
+#endif
 #ifdef SUCCESSION
 #define SEATS 4
-#define LAST_VIEW 2
+#define LAST_VIEW TERMS
 #else
 #define SEATS 3
 #define LAST_VIEW 3
@@ -40,7 +48,7 @@
 #define bit_of(c) (1 << (c))
 #define EACH(c) for (c : 0 .. SEATS - 1)
 
-// The store. View 1 has the coordinators ABC. With SUCCESSION, view 2 has ABD.
+// The store. View 1 has the coordinators ABC. With SUCCESSION, view 2 has ABD, and view 3 ACD.
 byte view = 1;
 bool dead;
 #ifdef SUCCESSION
@@ -48,7 +56,7 @@ bool dead;
 #else
 #define term_of(v) 1
 #endif
-#define seats_in(term) ((term) == 1 -> 7 : 11)
+#define seats_in(term) ((term) == 1 -> 7 : ((term) == 2 -> 11 : 13))
 #define count(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
 #define carries(set, term) (count((set) & seats_in(term)) >= 2)
 
@@ -57,20 +65,26 @@ byte known[SEATS] = 1;  // The view that each has.
 byte silent[SEATS];     // Ticks since it last granted, or started.
 byte voted;             // Who remembers a vote in the view it has.
 byte ballot[4];         // By view: whose votes are in the network, for ever.
-byte term_age;          // Ticks since the second term began.
+byte term_age[4];       // By term: ticks since it ended.
+byte lapsed[4];         // By term: who had learnt of its end one lease ago, and so has no grant running.
 byte restarts;
 #define serves(c) (seats_in(term_of(known[c])) & bit_of(c))
+#define is_past(c, term) (term_of(known[c % SEATS]) > (term) -> bit_of(c) : 0)
+#define past(term) ((is_past(A, term) | is_past(B, term) | is_past(C, term) | is_past(D, term)) & seats_in(term))
 
 // The node. It has one heartbeat out at a time.
 byte node_term = 1;
 byte age;           // Of that heartbeat.
-byte acks[3];       // By term: who has granted on it.
+byte acks[4];       // By term: who has granted on it.
 byte lease;         // Ticks left.
 
 inline tick() {
   lease = (lease > 0 -> lease - 1 : 0);
   age = (age < LEASE -> age + 1 : age);
-  term_age = (term_of(view) == 2 && term_age < MANDATE -> term_age + 1 : term_age);
+  term_age[1] = (term_of(view) > 1 && term_age[1] < MANDATE -> term_age[1] + 1 : term_age[1]);
+  term_age[2] = (term_of(view) > 2 && term_age[2] < MANDATE -> term_age[2] + 1 : term_age[2]);
+  lapsed[1] = past(1);  // A lease is one tick.
+  lapsed[2] = past(2);
   EACH(i) {
     silent[i] = (silent[i] < LEASE -> silent[i] + 1 : LEASE);
   }
@@ -86,7 +100,7 @@ active proctype clock() {
 
 active proctype node() {
   do
-  :: d_step { age = 0; acks[1] = 0; acks[2] = 0 }
+  :: d_step { age = 0; acks[1] = 0; acks[2] = 0; acks[3] = 0 }
   :: d_step { node_term != term_of(view) -> node_term = term_of(view) }
   :: d_step {
        carries(acks[node_term], node_term) ->
@@ -103,7 +117,7 @@ active proctype node() {
 #ifdef ENDLESS_MANDATE
 #define has_mandate true
 #else
-#define has_mandate (term_of(known[c]) == term_of(view) || term_age + LEASE <= MANDATE)
+#define has_mandate (term_of(known[c]) == term_of(view) || term_age[term_of(known[c])] + LEASE <= MANDATE)
 #endif
 #ifdef GRANT_AFTER_VOTE
 #define bound_by_vote false
@@ -128,7 +142,9 @@ active [SEATS] proctype coordinator() {
        known[c] != view ->
        silent[c] = (serves(c) -> silent[c] : 0);
        known[c] = view;
+#ifndef BINDING_VOTES
        voted = voted & ~bit_of(c)
+#endif
      }
   :: d_step {  // Restart, and commit a view before serving.
        restarts < RESTARTS && view < LAST_VIEW && !dead ->
@@ -148,10 +164,18 @@ active [SEATS] proctype coordinator() {
 #else
 #define votes ballot[view]
 #endif
-#ifdef FORMER_IGNORED
-#define former_outlasted true
+#ifdef STOPPED_COUNTS_AT_ONCE
+#define out_of(term) past(term)
 #else
-#define former_outlasted (term_of(view) == 1 || carries(votes, 1) || term_age >= MANDATE)
+#define out_of(term) lapsed[term]
+#endif
+#define outlasted(term) (term_of(view) <= (term) || carries(votes | out_of(term), term) || term_age[term] >= MANDATE)
+#if defined(FORMER_IGNORED)
+#define former_outlasted true
+#elif defined(ONLY_LAST_TERM)
+#define former_outlasted (term_of(view) == 1 || outlasted(term_of(view) - 1))
+#else
+#define former_outlasted (outlasted(1) && outlasted(2))
 #endif
 
 // Compare-and-swap: a verdict lands only on the view in which its votes were cast.
@@ -159,6 +183,9 @@ active proctype store() {
   do
   :: d_step { !dead && view < LAST_VIEW -> view++ }
   :: d_step { !dead && carries(votes, term_of(view)) && former_outlasted -> dead = true }
+#ifdef VERDICT_WITHOUT_STORE  // The voters tell of it themselves, whatever the store has or will have.
+  :: d_step { !dead && (carries(ballot[1], 1) || carries(ballot[2], 1) || carries(ballot[3], 1)) -> dead = true }
+#endif
 #ifdef NEVER_DEAD
   :: assert(!dead)
 #endif

@@ -62,6 +62,7 @@ MembershipHooks Machine::membership_hooks() {
     outbox_.push_back({to, false, wrap_path_probe(probe)});
   };
   hooks.data_path.is_blocked = [this](NodeId to) { return cluster_.network().blocks_data(id_, to); };
+  hooks.data_path.holds_nothing = [this] { return node_ && node_->kernel().is_dispensable(); };
   hooks.data_path.stalls = [this](Duration least) {
     return node_ ? node_->links().stalls(clock(), least) : std::vector<Stall>();
   };
@@ -89,6 +90,7 @@ void Machine::admit(Incarnation self) {
   };
   driver.links.catch_up = [this](ViewNumber view, NodeId peer) { membership_->catch_up(view, peer); };
   node_ = std::make_unique<Node>(self, options, std::move(driver));
+  node_->barrier().on_settled([this] { membership_->note_settled(node_->roster().view().number); });
   if (cluster_.options().trace || !cluster_.observers_.empty()) {
     node_->post().observe([this](auto... message) { observe(message...); });
   }

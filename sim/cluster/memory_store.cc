@@ -38,6 +38,10 @@ class MemoryStore::Client : public Store {
         node_, deliver_, [&store = store_, transaction] { return store.commit(transaction); },
         std::move(done));
   }
+  // It is asked only by daemons that take themselves to be beside a member.
+  void ask_if_led_from_here(std::function<void(bool)> done) override {
+    store_.when_running([deliver = deliver_, done = std::move(done)] { deliver([done] { done(true); }); });
+  }
 
  private:
   MemoryStore& store_;

@@ -52,7 +52,9 @@ void Farm::signal(Scope target, int signal, NodeId through) {
 }
 
 void Farm::set(const std::string& key, const std::string& value) {
-  cluster_.on(NodeId{1}, [=, this](Node&) { cluster_.membership(NodeId{1}).set_setting(key, value); });
+  cluster_.on(NodeId{1}, [=, this](Node& node) {
+    cluster_.membership(NodeId{1}).set_setting(key, value, node.roster().view().number);
+  });
   const auto is_set = [&] {
     const auto found = cluster_.view().settings.find(key);
     return found != cluster_.view().settings.end() && found->second == value;

@@ -162,6 +162,11 @@ bool Uplink::is_said_to_be_down() {
   return row == nodes->end() || row->state == NodeState::down;
 }
 
+bool Uplink::has_input() const {
+  pollfd input{line_->channel->fd(), POLLIN};
+  return poll(&input, 1, 0) > 0;
+}
+
 bool Uplink::move_on() {
   net::DialOptions wanted{.avoid = {node_}, .timeout = dial_timeout, .yield_to = yield_to_};
   for (const net::Dialed& left : former_) wanted.avoid.push_back(left.node);
@@ -169,7 +174,7 @@ bool Uplink::move_on() {
   auto dialed = dialer_.connect(wanted);
   // Nobody answered until now, so the whole cluster may have stalled, and our own node be about to answer
   // too.
-  if (dialed && line_ && options_.outwait_stalls && std::exchange(found_nobody_, false)) {
+  if (dialed && line_ && options_.outwait_stalls && (std::exchange(found_nobody_, false) || has_input())) {
     silent_for_ = ping_after;
     return false;
   }

@@ -22,6 +22,10 @@ constexpr std::size_t most_early_bytes = 1 << 20;
 // Of reading sockets, or of one step of a turn. In a flood, or on a starved machine, any could outlast the
 // lease.
 constexpr Duration longest_spell = 50ms;
+constexpr Duration longest_killing = 1s;
+// Nodes that were frozen together get their leases back within this. The first takes no client from the others
+// meanwhile, since a client that changes its node must wait for the store.
+constexpr Duration time_to_thaw = 300ms;
 
 std::uint64_t random_seed() {
   std::random_device random;
@@ -155,6 +159,8 @@ MembershipHooks Daemon::membership_hooks() {
   hooks.view_changed = std::bind_front(&Daemon::install, this);
   hooks.expelled = std::bind_front(&Daemon::end_life, this);
   hooks.lease_extended = [this] {
+    const Instant previous_end = std::exchange(lease_end_, membership_->lease_end());
+    if (previous_end != Instant::min() && previous_end < timers_.now()) thawed_at_ = timers_.now();
     if (services_) services_->extend_lease(membership_->lease_end());
   };
   hooks.suspects_changed = [this](const NodeSet& suspects) {
@@ -183,6 +189,7 @@ DataPathHooks Daemon::data_path_hooks() {
   hooks.disconnect = [this](NodeId node) {
     peers_.disconnect_if([node](NodeId other) { return other == node; });
   };
+  hooks.holds_nothing = [this] { return services_ && services_->holds_nothing(); };
   hooks.stalls = [this](Duration least) {
     return services_ ? services_->node().links().stalls(net::now(), least) : std::vector<Stall>();
   };
@@ -308,6 +315,8 @@ void Daemon::begin_life(Incarnation self) {
   services_ = std::make_unique<Services>(loop_, self, std::move(driver), *membership_, *store_, random_seed(),
                                          config_, watcher_.lifeline());
   services_->farm().show_credentials([this] { return credentials_.checksum(); });
+  services_->node().barrier().on_settled(
+      [this] { membership_->note_settled(services_->node().roster().view().number); });
   turn_watch_.watch(services_->node(), net::now);
   services_->extend_lease(membership_->lease_end());
   if (mailboxes_) mailboxes_->serve(self.since);
@@ -318,6 +327,7 @@ void Daemon::begin_life(Incarnation self) {
 }
 
 void Daemon::install(const View& view) {
+  if (!services_) return;  // We are about to leave.
   NodeSet gone;
   for (const Incarnation old : members_) {
     const auto same = std::ranges::lower_bound(view.members, old.node, {}, &Member::node);
@@ -332,6 +342,7 @@ void Daemon::install(const View& view) {
 }
 
 void Daemon::end_life() {
+  lease_end_ = Instant::min();
   services_.reset();
   members_.clear();
   peers_.disconnect_if([](NodeId) { return true; });
@@ -345,7 +356,7 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   if (phase_ != Phase::serving) return refuse("is stopping");
   if (membership_->is_cut_off()) return refuse("has no data path to the other nodes; see its log");
   if (!services_ || !services_->is_ready()) return refuse("has not joined the cluster yet");
-  if (!has_lease()) return refuse("is out of touch with the cluster");
+  if (!has_lease() || net::now() < thawed_at_ + time_to_thaw) return refuse("is out of touch with the cluster");
   if (services_->sessions().count() >= most_clients) return refuse("has too many clients");
 
   const View& view = services_->node().roster().view();
@@ -406,6 +417,7 @@ void Daemon::await_signal() {
 }
 
 void Daemon::continue_stopping() {
+  if (phase_ == Phase::killing) return leave_when_programs_have_ended();
   if (phase_ != Phase::draining) {
     phase_ = Phase::stopped;
     return;
@@ -415,6 +427,15 @@ void Daemon::continue_stopping() {
   if (services_ && timers_.now() < drain_ends_ &&
       !(has_heir ? services_->is_dispensable() : services_->is_flushed()))
     return stop_timer_.set(50ms);
+  phase_ = Phase::killing;
+  drain_ends_ = timers_.now() + longest_killing;
+  leave_when_programs_have_ended();
+}
+
+// Our leave is a verdict with no wait, so no program may run after it. One whose exit hangs has had SIGKILL.
+void Daemon::leave_when_programs_have_ended() {
+  end_life();
+  if (os::Lifeline::has_holder(watcher_.lifeline()) && timers_.now() < drain_ends_) return stop_timer_.set(5ms);
   phase_ = Phase::leaving;
   stop_timer_.set(2s);  // With nobody to take our leave, we are found dead like any other.
   membership_->leave([this] { phase_ = Phase::stopped; });

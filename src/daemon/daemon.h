@@ -59,6 +59,7 @@ class Daemon {
   void leave_will();
   void await_signal();
   void continue_stopping();
+  void leave_when_programs_have_ended();
   void warn_rarely(std::string_view what, std::string_view why);
 
   Config config_;
@@ -90,7 +91,9 @@ class Daemon {
   TurnWatch turn_watch_{[](std::string_view line) { spdlog::warn("{}", line); }};
   Instant next_warning_{};
 
-  enum class Phase : std::uint8_t { serving, draining, leaving, stopped } phase_ = Phase::serving;
+  enum class Phase : std::uint8_t { serving, draining, killing, leaving, stopped } phase_ = Phase::serving;
+  Instant lease_end_ = Instant::min();  // As last extended, in this incarnation.
+  Instant thawed_at_ = Instant::min();
   Instant drain_ends_{};
   Timer stop_timer_;
 };

@@ -67,17 +67,27 @@ void FarmService::adjust(const Caller& caller, AdjustBalance request, const Clie
   const auto present = balance::Settings::in(node_.roster().view());
   const balance::Settings wanted{request.enabled.value_or(present.enabled),
                                  request.moves_per_minute.value_or(present.moves_per_minute)};
-  if (wanted == present) return call.reply({present, node_.barrier().is_settled()});
-  if (!caller.may_control(owner_)) return call.fail(Error::not_permitted, administrators_only);
-  set_setting_(balance::Settings::key, encode(wanted));
-  call.reply({present, false});
+  const bool may_set = caller.may_control(owner_);
+  if (wanted != present && !may_set) return call.fail(Error::not_permitted, administrators_only);
+  const bool sets = may_set && (request.enabled || request.moves_per_minute);
+  const bool is_set = !sets || set(balance::Settings::key, encode(wanted));
+  call.reply({present, is_set && wanted == present && node_.barrier().is_settled()});
+}
+
+// A value that is already in force is set again, which voids whatever a failed call has left on its way.
+bool FarmService::set(std::string key, std::string value) const {
+  return set_setting_(std::move(key), std::move(value), node_.roster().view().number);
 }
 
 void FarmService::count(const Caller& caller, const AdjustCount& request,
                         const ClientCall<AdjustCount>& call) {
   Counts totals = room::counts_in(node_.roster().view());
   const auto present = totals.find(request.label);
+  const auto set_count = [&] {
+    return set(std::string(room::count_prefix) + request.label, std::to_string(*request.total));
+  };
   if (!request.total || (present != totals.end() && present->second == *request.total)) {
+    if (request.total && caller.may_control(owner_) && !set_count()) return call.reply({});
     // The matcher answers only in a view that every node has.
     return node_.room().survey([call, totals](const Result<room::Occupancy>& held) {
       call.reply({totals, held ? held->counts : Counts{}, held.has_value()});
@@ -93,7 +103,7 @@ void FarmService::count(const Caller& caller, const AdjustCount& request,
   if (size > room_for_counts)
     return call.fail(Error::refused,
                      fmt::format("the names and numbers of all counts may have {} bytes", room_for_counts));
-  set_setting_(std::string(room::count_prefix) + request.label, std::to_string(*request.total));
+  set_count();
   call.reply({});
 }
 
@@ -102,7 +112,7 @@ void FarmService::revoke(const Caller& caller, RevokeTickets request, const Clie
   const View& view = node_.roster().view();
   const bool is_on_record = revoked_up_to(view, request.user) >= request.up_to;
   if (!is_on_record && request.up_to <= view.number)
-    set_setting_(revocation_key(request.user), std::to_string(request.up_to));
+    set(revocation_key(request.user), std::to_string(request.up_to));
   call.reply({view.number, is_on_record && node_.barrier().is_settled()});
 }
 

@@ -12,7 +12,8 @@ namespace vproc {
 
 class FarmService {
  public:
-  using SetSetting = std::function<void(std::string key, std::string value)>;
+  // As Membership::set_setting.
+  using SetSetting = std::function<bool(std::string key, std::string value, ViewNumber seen)>;
 
   // Only root and `owner`, who runs the daemon, may change the farm.
   FarmService(Sessions& sessions, Uid owner, SetSetting set_setting);
@@ -30,6 +31,7 @@ class FarmService {
              const ClientCall<client::AdjustCount>& call);
   void revoke(const Caller& caller, client::RevokeTickets request,
               const ClientCall<client::RevokeTickets>& call);
+  bool set(std::string key, std::string value) const;
   void watch(const ClientCall<client::WatchEvents>& call);
   observe::Measures measure() const;
 

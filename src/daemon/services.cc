@@ -79,6 +79,10 @@ Load Services::heartbeat(const LoadHints& hints) {
   return node_.heartbeat(hints);
 }
 
+bool Services::holds_nothing() {
+  return node_.kernel().is_dispensable() && streams_.homes_here().empty() && ledger_.is_flushed();
+}
+
 bool Services::is_dispensable() {
   return node_.kernel().resident_count() == 0 && node_.balance().drain().has_settled();
 }

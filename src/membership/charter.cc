@@ -19,14 +19,39 @@ NodeSet Charter::cut_off() const {
   return set;
 }
 
-bool Charter::may_cut_off_another() const {
-  const auto counts = [](const auto& entry) { return entry.second.alive || entry.second.cut_off; };
-  const auto size = static_cast<std::size_t>(std::ranges::count_if(nodes, counts));
-  return cut_off().count() < std::max<std::size_t>(size / 10, 1);
+bool Charter::may_cut_off(NodeId node, bool holds_nothing) const {
+  std::size_t size = 0;
+  std::size_t removed = 1;
+  std::size_t harmed = holds_nothing ? 0 : 1;
+  bool is_one_machine = true;
+  for (const auto& [other, enrolment] : nodes) {
+    if (!enrolment.alive && !(enrolment.cut_off && enrolment.changed > sound)) continue;
+    ++size;
+    if (!enrolment.cut_off) continue;
+    ++removed;
+    harmed += enrolment.held_nothing ? 0 : 1;
+    is_one_machine &= enrolment.member.machine == nodes.at(node).member.machine;
+  }
+  return (is_one_machine ? harmed : removed) <= std::max<std::size_t>(size / 10, 1);
+}
+
+bool Charter::has_set_since(const std::string& key, ViewNumber view) const {
+  const auto found = settings.find(key);
+  return found != settings.end() && found->second.changed > view;
+}
+
+bool Charter::has_working_coordinator() const {
+  return std::ranges::any_of(coordinators, [this](NodeId node) { return nodes.at(node).member.takes_work; });
+}
+
+bool Charter::has_working_member() const {
+  return std::ranges::any_of(
+      nodes, [](const auto& entry) { return entry.second.alive && entry.second.member.takes_work; });
 }
 
 View Charter::view() const {
-  View view{.number = number, .coordinators = coordinators, .settings = settings};
+  View view{.number = number, .coordinators = coordinators};
+  for (const auto& [key, setting] : settings) view.settings.emplace(key, setting.value);
   std::ranges::stable_partition(view.coordinators, [this](NodeId node) { return node == nearest_to_store; });
   view.members.reserve(nodes.size());
   for (const auto& [node, enrolment] : nodes) {
@@ -58,7 +83,7 @@ std::string Charter::describe() const {
 
 Charter Charter::changes_since(ViewNumber base) const {
   Charter changes{protocol,     cluster,          number,   term, coordinators, former, lease,
-                  former_lease, nearest_to_store, settings, {}};
+                  sound, nearest_to_store, settings, {}};
   for (const auto& entry : nodes) {
     if (entry.second.changed > base) changes.nodes.insert(changes.nodes.end(), entry);
   }
@@ -90,16 +115,8 @@ void Charter::choose_lease() {
     if (enrolment.alive) longest = std::max(longest, enrolment.lease);
   }
   if (longest == 0s) return;
-  if (longest < lease) {
-    former_lease = std::max(former_lease, lease);
-    end_term();
-  }
+  if (longest < lease) end_term();
   lease = longest;
-}
-
-void Charter::forget_former_terms() {
-  former.clear();
-  former_lease = 0s;
 }
 
 Enrolment& Charter::amend(NodeId node) {
@@ -116,13 +133,12 @@ void Charter::appoint(std::vector<NodeId> successors) {
 
 void Charter::end_term() {
   if (term == number) return;
-  if (!coordinators.empty() && std::ranges::count(former, coordinators) == 0) former.push_back(coordinators);
+  if (!coordinators.empty()) former.push_back({number, coordinators, lease});
   term = number;
 }
 
 std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& unfit,
-                                        const NodeSet& candidates) {
-  constexpr std::size_t seats = 3;
+                                        const NodeSet& candidates, bool keeps_incumbents) {
   // Incumbents first. Then high numbers, because low ones are the roots of trees and most clients' choice.
   std::vector<const Member*> in_line;
   const auto consider = [&](NodeId node) {
@@ -130,6 +146,10 @@ std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& u
     if (enrolment != nullptr && !unfit.test(number_of(node))) in_line.push_back(&enrolment->member);
   };
   std::ranges::for_each(charter.coordinators, consider);
+  std::map<NodeId, const Member*> chosen;
+  if (keeps_incumbents) {
+    for (const Member* member : in_line) chosen.emplace(member->node, member);
+  }
   for (auto entry = charter.nodes.rbegin(); entry != charter.nodes.rend(); ++entry) {
     const NodeId node = entry->first;
     if (candidates.test(number_of(node)) && !charter.is_coordinator(node)) consider(node);
@@ -141,10 +161,9 @@ std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& u
   std::ranges::stable_partition(
       in_line, [&](const Member* member) { return charter.nodes.at(member->node).is_beside_store; });
 
-  std::map<NodeId, const Member*> chosen;
   for (const bool may_share_machine : {false, true}) {
     for (const Member* member : in_line) {
-      if (chosen.size() == seats) break;
+      if (chosen.size() == most_coordinators) break;
       const auto shares = [&](const auto& other) { return other.second->machine == member->machine; };
       if (may_share_machine || std::ranges::none_of(chosen, shares)) chosen.emplace(member->node, member);
     }

@@ -19,6 +19,19 @@ struct Enrolment {
   enum class Fate : std::uint8_t { silent, left, daemon_died } fate = Fate::silent;  // If it is not alive.
   // It has no data path. It gets no lease, and once dead cannot come back, until it has proved its path.
   bool cut_off = false;
+  bool held_nothing = false;  // When it was found to be cut off.
+  ViewNumber changed = 0;
+};
+
+// Its coordinators may not have heard of its end yet, and may still be granting leases.
+struct FormerTerm {
+  ViewNumber ended_by = 0;
+  std::vector<NodeId> coordinators;
+  Duration lease{};
+};
+
+struct Setting {
+  std::string value;
   ViewNumber changed = 0;
 };
 
@@ -30,21 +43,26 @@ struct Charter {
   ViewNumber number = 0;
   ViewNumber term = 0;  // The view that last changed the coordinators.
   std::vector<NodeId> coordinators;
-  // The coordinators of earlier terms, which may not have heard yet and may still be granting leases.
-  std::vector<std::vector<NodeId>> former;
+  std::vector<FormerTerm> former;
   Duration lease{};
-  Duration former_lease{};  // The longest of those terms, if it was longer.
+  ViewNumber sound = 0;  // The latest view in which every member is known to have had a data path.
   // The coordinator that last found the store's leader on its own machine. Views name it first, so it writes
   // the jobs' records, and a commit crosses the network twice less.
   NodeId nearest_to_store = no_node;
-  std::map<std::string, std::string> settings;
+  std::map<std::string, Setting> settings;
   boost::container::flat_map<NodeId, Enrolment> nodes;
 
   const Enrolment* find_alive(NodeId node) const;
   bool is_coordinator(NodeId node) const;
   NodeSet cut_off() const;
-  // Whether one more node may be removed for having no data path: one in all, or a tenth of the nodes.
-  bool may_cut_off_another() const;
+  // Whether this node too may be removed for having no data path. One failure, which lasts until a view is
+  // sound, may cost one node or a tenth of them. While it is confined to one machine, nodes that hold
+  // nothing cost nothing.
+  bool may_cut_off(NodeId node, bool holds_nothing) const;
+  bool has_set_since(const std::string& key, ViewNumber view) const;
+  // Whether any coordinator, or any member, is one that can be given work.
+  bool has_working_coordinator() const;
+  bool has_working_member() const;
   View view() const;
   bool is_well_formed() const;
   std::string describe() const;  // For the log.
@@ -58,17 +76,18 @@ struct Charter {
   Enrolment& admit(Member member, std::uint64_t nonce, Duration wanted_lease);
   // Takes the longest lease that a member asks for. A shorter one begins a new term.
   void choose_lease();
-  void forget_former_terms();
   Enrolment& amend(NodeId node);
   void appoint(std::vector<NodeId> successors);
   void end_term();
 };
 
+inline constexpr std::size_t most_coordinators = 3;
 constexpr std::size_t majority_of(std::size_t count) { return count / 2 + 1; }
 
 // Up to three coordinators, on different machines if there are that many, and on the store's if it can be,
 // with as few changes as that allows. Those in `unfit` are replaced, and only `candidates` are brought in.
+// With `keeps_incumbents`, no other change is made than that and the filling of vacant seats.
 std::vector<NodeId> choose_coordinators(const Charter& charter, const NodeSet& unfit,
-                                        const NodeSet& candidates);
+                                        const NodeSet& candidates, bool keeps_incumbents = false);
 
 }  // namespace vproc::membership

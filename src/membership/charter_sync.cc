@@ -10,11 +10,12 @@ constexpr const char* record_key = "view/record";
 constexpr std::size_t piece_size = 1050;  // Leaves room for the longest address.
 // More than a node is likely to have missed. A PID's birth has room for 500,000.
 constexpr ViewNumber leap = 5000;
+constexpr Duration retry_delay = 1s;
 
 }  // namespace
 
 CharterSync::CharterSync(Context& context, std::function<void()> advanced)
-    : context_(context), advanced_(std::move(advanced)) {}
+    : context_(context), advanced_(std::move(advanced)), retry_(context.timers, [this] { read_store(); }) {}
 
 // The record is large, and a thousand nodes may be asking, so look at its number first.
 void CharterSync::read_store() {
@@ -24,15 +25,22 @@ void CharterSync::read_store() {
   context_.store.read(fence.key, lifetime_.guard([this, fence](const Result<Store::Entries>& entries) {
     const bool unchanged = entries && entries->contains(fence.key) && entries->at(fence.key) == fence.value;
     if (entries && !unchanged) return read_record();
-    reading_ = false;
+    end_reading(entries.has_value());
   }));
 }
 
 void CharterSync::read_record() {
   context_.store.read(record_key, lifetime_.guard([this](const Result<Store::Entries>& entries) {
-    reading_ = false;
+    end_reading(entries.has_value());
     if (entries) take_record(*entries);
   }));
+}
+
+// A coordinator that the store fails loses its seat, and goes on trying so that it can have one again.
+void CharterSync::end_reading(bool is_answered) {
+  reading_ = false;
+  context_.lacks_store = !is_answered && (context_.lacks_store || context_.charter.is_coordinator(context_.here()));
+  if (context_.lacks_store) retry_.set(retry_delay);
 }
 
 // A coordinator takes its place back through the store alone. Without this check, one that cannot understand

@@ -31,6 +31,7 @@ class CharterSync {
   };
 
   void read_record();
+  void end_reading(bool is_answered);
   bool may_use(std::string_view record);
   void take_record(const Store::Entries& entries);
   void disown(ViewNumber stored);
@@ -47,6 +48,7 @@ class CharterSync {
   Assembly assembly_;
   ViewNumber fetched_from_ = 0;  // Our view when we last fetched,
   Instant fetch_again_{};        // and when to give up on that.
+  Timer retry_;
   Lifetime lifetime_;
 };
 

@@ -21,16 +21,17 @@ class Context {
   Timers& timers;
   Store& store;
   Charter charter;  // Only the CharterSync changes it.
+  // Only the CharterSync changes this too. The store failed it as a coordinator, and has not answered since.
+  bool lacks_store = false;
+  ViewNumber settled = 0;  // The latest view that this daemon has seen settle.
 
   NodeId here() const { return options.node; }
   Instant now() const { return timers.now(); }
   MembershipTiming timing() const {
     return MembershipTiming::with_lease(charter.number == 0 ? options.lease : charter.lease);
   }
-  // For waiting out what was granted, perhaps before the lease was shortened.
-  MembershipTiming longest_timing() const {
-    return MembershipTiming::with_lease(std::max(charter.lease, charter.former_lease));
-  }
+  // Whether a grant that answered what we sent then would last until the next one came.
+  bool is_timely(Instant sent) const { return now() - sent <= timing().lease - timing().heartbeat; }
   std::uint64_t random() { return random_(); }
   // From `least` up to `least + spread`, so that nodes do not act in step.
   Duration jittered(Duration least, Duration spread);

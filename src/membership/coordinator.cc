@@ -9,6 +9,9 @@ namespace {
 
 constexpr int ticks_per_heartbeat = 5;
 constexpr Duration store_check_interval = 2s;
+// After an outage of the store, one coordinator may be answered a few seconds later than another.
+constexpr Duration longest_without_store = 4s;
+constexpr Duration time_to_be_sound = 2s;
 
 }  // namespace
 
@@ -16,37 +19,48 @@ Coordinator::Coordinator(Context& context, CharterSync& charter_sync)
     : context_(context),
       charter_sync_(charter_sync),
       watch_(context),
-      mandate_(context, charter_sync),
+      mandate_(context, charter_sync, [this] { propose(); }),
+      former_terms_(context),
+      takeover_(context, watch_),
+      seated_at_(context.now()),
       last_tick_(context.now()),
       ticker_(context.timers, [this] { tick(); }) {}
 
 void Coordinator::on_new_charter() {
-  view_seen_ = context_.now();
-  if (std::exchange(term_, context_.charter.term) != context_.charter.term) term_seen_ = context_.now();
+  view_seen_ = doubted_at_ = context_.now();
+  if (std::exchange(term_, context_.charter.term) != context_.charter.term) calm_at_ = context_.now();
   wanted_since_.reset();
   is_beside_stores_leader_ = false;
   ballots_.clear();
   watch_.on_new_charter();
+  former_terms_.on_new_charter();
   mandate_.renew();
   ticker_.set_within(0s);
 }
 
-void Coordinator::on(const Join& join, const Peer& from) {
-  if (!join.invited) return context_.send(from, Invitation{join.nonce});
-  const Enrolment* enrolment = context_.charter.find_alive(from.node);
-  if (enrolment != nullptr && enrolment->nonce == join.nonce) return watch_.hear_joiner(from.node);
-  applicants_[from.node] = {join, from.address, context_.now()};
+void Coordinator::on(const Join& join, ViewNumber view, const Peer& from) {
+  if (join.inviters == 0) return context_.send(from, Invitation{join.nonce, join.sent});
+  const auto record = context_.charter.nodes.find(from.node);
+  if (record != context_.charter.nodes.end()) {
+    const Enrolment& enrolment = record->second;
+    if (enrolment.alive && enrolment.nonce == join.nonce) return watch_.hear_joiner(from.node, join);
+    if (!enrolment.alive && view < enrolment.changed) return;  // It may be a replay from before its death.
+  }
+  Applicant applicant{join, from.address, context_.now()};
+  if (is_admissible(from.node, applicant)) applicants_[from.node] = std::move(applicant);
 }
 
-bool Coordinator::on(const Heartbeat& heartbeat, const Peer& from) {
+bool Coordinator::on(const Heartbeat& heartbeat, ViewNumber view, const Peer& from) {
   const Enrolment* enrolment = context_.charter.find_alive(from.node);
   if (enrolment == nullptr || enrolment->member.since != heartbeat.since) return false;
+  if (view < watch_.first_view()) return false;
+  former_terms_.note_view_of({from.node, heartbeat.since}, view);
   const bool granted = watch_.hear(from.node, heartbeat);
   if (!heartbeat.wants_answer) return true;
   const Duration lease = granted ? std::min(context_.timing().lease, mandate_.remaining()) : 0s;
   if (lease > 0s && !watch_.take_turn_to_answer(from.node, is_behind())) return true;
   if (lease > 0s) watch_.note_grant(from.node, lease);
-  context_.send(from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.is_steady(),
+  context_.send(from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.gives_word(),
                                       watch_.packed_avoided(), watch_.sample_hints()});
   return true;
 }
@@ -78,12 +92,11 @@ void Coordinator::tick() {
   if (context_.now() - last_tick_ > context_.timing().heartbeat / 2) late_tick_ = context_.now();
   // A late tick means that we were stalled, and what others sent meanwhile may be lost or still unread.
   const Duration ran = std::min(context_.now() - std::exchange(last_tick_, context_.now()), 2 * period);
-  const MembershipTiming in_force =
-      former_mandates_have_ended() ? context_.timing() : context_.longest_timing();
-  watch_.advance(ran, in_force.lease);
+  watch_.advance(ran, former_terms_.longest_lease());
+  if (watch_.suspects().none()) calm_at_ = context_.now();
+  review_data_paths();
   mandate_.renew();
-  const bool has_store = mandate_.remaining() > context_.timing().mandate / 2;
-  alone_ = watch_.hears_coordinators() ? 0s : alone_ + (has_store ? ran : 0s);
+  takeover_.advance(ran, mandate_.remaining() > context_.timing().mandate / 2);
   if (watch_.votes().any()) {
     const Votes votes{PackedNodes(watch_.votes())};
     for (const NodeId coordinator : context_.charter.coordinators) context_.send(coordinator, votes);
@@ -99,8 +112,18 @@ void Coordinator::tick() {
   propose();
 }
 
+void Coordinator::review_data_paths() {
+  const auto is_cut_off = [](const auto& entry) { return entry.second.latest && entry.second.latest->cut_off; };
+  if (context_.settled != context_.charter.number || std::ranges::any_of(watch_.members(), is_cut_off))
+    doubted_at_ = context_.now();
+  if (context_.now() - doubted_at_ >= time_to_be_sound) sound_ = context_.charter.number;
+}
+
 void Coordinator::look_for_stores_leader() {
-  if (!context_.options.is_beside_store || context_.charter.nearest_to_store == context_.here()) return;
+  const Charter& charter = context_.charter;
+  const bool is_named_here = charter.is_coordinator(charter.nearest_to_store) &&
+                             charter.nodes.at(charter.nearest_to_store).member.machine == context_.options.machine;
+  if (!context_.options.is_beside_store || is_named_here) return;
   context_.store.ask_if_led_from_here(
       lifetime_.guard([this](bool is_led) { is_beside_stores_leader_ = is_led; }));
 }
@@ -111,7 +134,7 @@ void Coordinator::propose() {
   if (!next) return wanted_since_.reset();
   if (!wanted_since_) wanted_since_ = context_.now();
   if (context_.now() - *wanted_since_ < deference()) return;
-  if (next->term != term_) mandate_.note_attempt_to_end_term();
+  if (next->term != term_ && !mandate_.begin_attempt_to_end_term()) return;
   charter_sync_.commit(std::move(*next));
 }
 
@@ -124,7 +147,8 @@ Duration Coordinator::deference() const {
 
 std::optional<Charter> Coordinator::next_charter() {
   Charter next = context_.charter.successor();
-  if (former_mandates_have_ended()) next.forget_former_terms();
+  std::erase_if(next.former, [this](const FormerTerm& term) { return former_terms_.has_expired(term); });
+  next.sound = std::max(next.sound, sound_);
   bool wanted = watch_.regrets().any() || !mandate_.is_steady();
   wanted |= apply_verdicts(next);
   wanted |= apply_wishes(next);
@@ -161,15 +185,16 @@ bool Coordinator::is_condemned(NodeId node) const {
     const auto ballot = ballots_.find(voter);
     return ballot != ballots_.end() && ballot->second.test(number_of(node));
   };
-  const auto carried = [&](const std::vector<NodeId>& voters) {
-    return static_cast<std::size_t>(std::ranges::count_if(voters, has_voted)) >= majority_of(voters.size());
+  const auto carried = [](const std::vector<NodeId>& voters, const auto& counts) {
+    return static_cast<std::size_t>(std::ranges::count_if(voters, counts)) >= majority_of(voters.size());
   };
-  return carried(context_.charter.coordinators) &&
-         (former_mandates_have_ended() || std::ranges::all_of(context_.charter.former, carried));
-}
-
-bool Coordinator::former_mandates_have_ended() const {
-  return context_.now() - term_seen_ >= MembershipTiming::outlasting(context_.longest_timing().mandate);
+  const auto is_outlasted = [&](const FormerTerm& term) {
+    return former_terms_.has_expired(term) || carried(term.coordinators, [&](NodeId voter) {
+             return has_voted(voter) || former_terms_.have_grants_lapsed(term, voter);
+           });
+  };
+  return carried(context_.charter.coordinators, has_voted) &&
+         std::ranges::all_of(context_.charter.former, is_outlasted);
 }
 
 bool Coordinator::apply_wishes(Charter& next) const {
@@ -183,7 +208,8 @@ bool Coordinator::apply_wishes(Charter& next) const {
     }
     if (!watched.latest || watch_.suspects().test(number_of(node))) continue;
     const Heartbeat& wish = *watched.latest;
-    if (wish.cut_off && !watched.is_cut_off && next.may_cut_off_another()) {
+    if (wish.cut_off && !watched.is_cut_off && next.may_cut_off(node, wish.holds_nothing)) {
+      next.amend(node).held_nothing = wish.holds_nothing;
       next.amend(node).cut_off = true;
       changed = true;
     }
@@ -197,17 +223,20 @@ bool Coordinator::apply_wishes(Charter& next) const {
       next.amend(node).member.draining = wish.draining;
       changed = true;
     }
-    if (wish.setting && next.settings[wish.setting->first] != wish.setting->second) {
-      next.settings[wish.setting->first] = wish.setting->second;
+    if (wish.setting && !next.has_set_since(wish.setting->key, wish.setting->made_in)) {
+      next.settings[wish.setting->key] = {wish.setting->value, next.number};
       changed = true;
     }
   }
   return changed;
 }
 
-// A joiner that has the old incarnation's address proves that incarnation gone, so it waits for no verdict.
+// A joiner needs as many coordinators as a lease does, unless we hear fewer ourselves. One that has the old
+// incarnation's address proves that incarnation gone, so it waits for no verdict.
 bool Coordinator::is_admissible(NodeId node, const Applicant& applicant) const {
   if (context_.now() - applicant.heard > context_.timing().suspicion) return false;
+  const std::size_t majority = majority_of(context_.charter.coordinators.size());
+  if (applicant.join.inviters < majority && watch_.hears_coordinators()) return false;
   const Enrolment* old = context_.charter.find_alive(node);
   return old == nullptr ||
          (old->member.since == applicant.join.replaces && old->member.address == applicant.address);
@@ -230,24 +259,41 @@ bool Coordinator::apply_joins(Charter& next) const {
   return changed;
 }
 
-// With a majority of the coordinators gone, no lease is renewed and no vote carried, so the last one
-// replaces them. If it is the one cut off, it waits long enough for the others to remove it first.
-bool Coordinator::must_take_over() const {
+// A new coordinator must watch a silent node from the start before it can vote, so changes that can wait do.
+// They wait no longer than a verdict should take, since a node that only we cannot hear never gets one.
+bool Coordinator::may_change_seats_by_choice() const {
   const MembershipTiming& timing = context_.timing();
-  return alone_ >= (watch_.hears_half_the_members() ? timing.heartbeat * 3 / 2 : timing.verdict * 3 / 2);
+  if (!watch_.hears_coordinators()) return false;
+  if (context_.charter.coordinators.size() < most_coordinators) return true;
+  const bool is_calm = watch_.suspects().none() && context_.now() - seated_at_ > timing.suspicion * 5 / 4;
+  return is_calm || context_.now() - calm_at_ >= timing.verdict * 5 / 2;
 }
 
 void Coordinator::apply_succession(Charter& next) const {
   NodeSet candidates;
+  NodeSet unfit;
   for (const auto& [node, watched] : watch_.members()) {
-    candidates[number_of(node)] = watched.latest && !watch_.avoided().test(number_of(node));
+    candidates[number_of(node)] =
+        watched.latest && !watched.latest->lacks_store && !watch_.avoided().test(number_of(node));
+    // No view settles until every coordinator has loaded the jobs' records.
+    unfit[number_of(node)] = watched.without_store >= longest_without_store && watch_.hears_coordinators();
   }
-  const bool taking_over = must_take_over() && !watch_.hears_coordinators();
-  if (taking_over) RARE("a coordinator took over from a lost majority");
-  NodeSet unfit = taking_over ? watch_.suspects() : NodeSet{};
+  // A coordinator that may be the one cut off must not fill a vacant seat from its own side.
+  if (!watch_.hears_half_the_members() && !takeover_.is_due()) candidates.reset();
+  // Vacant seats go to joiners at once, so that a new cluster does not depend on its founder alone.
+  if (next.coordinators.size() < most_coordinators && watch_.hears_coordinators()) {
+    for (const auto& [node, applicant] : applicants_) {
+      if (next.find_alive(node) != nullptr && next.nodes.at(node).member.since == next.number)
+        candidates.set(number_of(node));
+    }
+  }
+  if (takeover_.is_due()) {
+    RARE("a coordinator took over from a lost majority");
+    unfit |= watch_.suspects();
+  }
   // Nobody votes on itself, so of fewer than three, one that is to be removed must first give up its seat.
-  if (next.coordinators.size() < 3) unfit |= next.cut_off();
-  std::vector<NodeId> chosen = choose_coordinators(next, unfit, candidates);
+  if (next.coordinators.size() < most_coordinators) unfit |= next.cut_off();
+  std::vector<NodeId> chosen = choose_coordinators(next, unfit, candidates, !may_change_seats_by_choice());
   // The last coordinator is leaving, and only silent nodes remain. One of them may yet come back.
   if (chosen.empty()) chosen = choose_coordinators(next, {}, NodeSet().set());
   next.appoint(std::move(chosen));

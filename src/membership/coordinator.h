@@ -2,7 +2,9 @@
 #pragma once
 
 #include "base/lifetime.h"
+#include "membership/former_terms.h"
 #include "membership/mandate.h"
+#include "membership/takeover.h"
 #include "membership/watch.h"
 
 namespace vproc::membership {
@@ -14,9 +16,9 @@ class Coordinator {
   Coordinator(Context& context, CharterSync& charter_sync);
 
   void on_new_charter();
-  void on(const Join& join, const Peer& from);
-  // False if it is not from a live incarnation.
-  bool on(const Heartbeat& heartbeat, const Peer& from);
+  void on(const Join& join, ViewNumber view, const Peer& from);
+  // False if it is not from a live incarnation, or was sent before we had our seat.
+  bool on(const Heartbeat& heartbeat, ViewNumber view, const Peer& from);
   void on(const Acknowledgement& ack, NodeId from) { mandate_.on(ack, from); }
   void on(const Votes& votes, ViewNumber view, NodeId from);
   void on(const Obituary& obituary, NodeId node);
@@ -32,6 +34,7 @@ class Coordinator {
 
   bool is_behind() const;
   void tick();
+  void review_data_paths();
   void look_for_stores_leader();
   void propose();
   std::optional<Charter> next_charter();
@@ -41,21 +44,24 @@ class Coordinator {
   void apply_succession(Charter& next) const;
   bool is_condemned(NodeId node) const;
   bool is_admissible(NodeId node, const Applicant& applicant) const;
-  bool former_mandates_have_ended() const;
-  bool must_take_over() const;
+  bool may_change_seats_by_choice() const;
   Duration deference() const;
 
   Context& context_;
   CharterSync& charter_sync_;
   Watch watch_;
   Mandate mandate_;
+  FormerTerms former_terms_;
+  Takeover takeover_;
   std::map<NodeId, NodeSet> ballots_;  // Every coordinator's votes in this view.
   std::map<NodeId, Applicant> applicants_;
   ViewNumber term_ = 0;
-  Instant term_seen_, view_seen_, store_checked_, last_tick_;
+  Instant seated_at_, view_seen_, store_checked_, last_tick_;
   Instant late_tick_ = Instant::min();
   std::optional<Instant> wanted_since_;   // A new view, without a break.
-  Duration alone_{};                      // Without a majority of the coordinators, but with the store.
+  Instant calm_at_;  // When nobody was last a suspect, or the term began.
+  Instant doubted_at_;  // When this view was last unsettled, or a member said that it had no data path.
+  ViewNumber sound_ = 0;  // As in the charter, which takes it with the next view.
   bool is_beside_stores_leader_ = false;  // As found in this view.
   Timer ticker_;
   Lifetime lifetime_;

@@ -9,20 +9,30 @@
 
 namespace vproc::membership {
 
-// A node is admitted only after answering an Invitation: one that cannot hear would hold up every barrier.
+// A node is admitted only once enough coordinators have answered it in time with an Invitation. One that
+// could get no lease would hold up every barrier.
 struct Join {
   std::string machine;
   std::uint64_t nonce = 0;
   Duration lease{};
   ViewNumber replaces = 0;  // The incarnation that an earlier daemon at this address left in the view.
   bool draining = false;
-  bool invited = false;
+  std::uint8_t inviters = 0;  // With none, it asks for an Invitation.
   bool takes_work = true;
   Capacity capacity;
   bool is_beside_store = false;
+  Duration sent{};  // As in a Heartbeat.
 };
 struct Invitation {
   std::uint64_t nonce = 0;
+  Duration sent{};
+};
+
+struct SettingWish {
+  std::string key;
+  std::string value;
+  ViewNumber made_in = 0;
+  bool operator==(const SettingWish&) const = default;
 };
 
 struct Heartbeat {
@@ -30,19 +40,21 @@ struct Heartbeat {
   Duration sent{};  // On the sender's clock. Others only echo it, and compare it with earlier ones.
   Load load;
   bool wants_answer = true;
-  bool deaf = false;  // This coordinator's answers are not arriving.
+  bool deaf = false;  // This coordinator's answers are not arriving, or not in time.
   bool draining = false;
   bool leaving = false;
   bool cut_off = false;    // It has found that it has no data path.
   bool is_mended = false;  // The charter says so too, but it has since proved its path.
-  std::optional<std::pair<std::string, std::string>> setting;
+  bool holds_nothing = false;  // Only with `cut_off`: its removal would harm no job.
+  bool lacks_store = false;
+  std::optional<SettingWish> setting;
 };
 struct Acknowledgement {
   ViewNumber since = 0;
   Duration sent{};
   ViewNumber term = 0;
   Duration lease{};     // This coordinator's grant, from `sent`. It may be zero.
-  bool steady = false;  // It has not tried to end this term.
+  bool steady = false;  // It gives its word that this term has not ended.
   PackedNodes suspects;
   LoadHints hints;
 };

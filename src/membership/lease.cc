@@ -21,8 +21,10 @@ void Lease::beat() {
                       .draining = wishes_.draining,
                       .leaving = wishes_.leaving,
                       .cut_off = wishes_.cut_off,
-                      .is_mended = wishes_.is_mended};
-  if (!wishes_.settings.empty()) heartbeat.setting = *wishes_.settings.begin();
+                      .is_mended = wishes_.is_mended,
+                      .holds_nothing = wishes_.cut_off && context_.hooks.data_path.holds_nothing(),
+                      .lacks_store = context_.lacks_store,
+                      .setting = wishes_.settings.next()};
 
   // Answering is most of a coordinator's work, so while all is well they take turns.
   const MembershipTiming& timing = context_.timing();
@@ -53,9 +55,11 @@ void Lease::on(Acknowledgement ack, NodeId from) {
   const Instant sent(ack.sent);
   if (ack.since != since_ || found == grantors_.end() || sent > context_.now()) return;
   Grantor& grantor = found->second;
-  // It counts us as silent until a heartbeat says that we hear it again.
-  if (grantor.is_deaf_to()) next_beat_.set_within(context_.timing().heartbeat / 10);
-  grantor.unanswered = 0;
+  if (context_.is_timely(sent)) {
+    // It counts us as silent until a heartbeat says that we hear it again.
+    if (grantor.is_deaf_to()) next_beat_.set_within(context_.timing().heartbeat / 10);
+    grantor.unanswered = 0;
+  }
   hints_ = std::move(ack.hints);
   const NodeSet suspects = ack.suspects.unpack().reset(number_of(context_.here()));
   if (std::exchange(suspects_, suspects) != suspects && context_.hooks.suspects_changed) {

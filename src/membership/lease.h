@@ -1,17 +1,17 @@
 // An incarnation's side of the lease: it sends heartbeats, and may run while a majority's grants last.
 #pragma once
 
-#include "membership/context.h"
+#include "membership/setting_wishes.h"
 
 namespace vproc::membership {
 
 // What a node wants from the coordinators. Heartbeats repeat it until a view shows it.
 struct Wishes {
+  SettingWishes settings;
   bool draining = false;
   bool leaving = false;
   bool cut_off = false;
   bool is_mended = false;
-  std::map<std::string, std::string> settings;
 };
 
 class Lease {

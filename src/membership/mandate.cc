@@ -1,9 +1,25 @@
 #include "membership/mandate.h"
 
+#include <algorithm>
+
 #include "base/invariant.h"
 #include "membership/view_fence.h"
 
 namespace vproc::membership {
+
+std::string Mandate::proof_key(const Context& context) {
+  const std::vector<NodeId>& seats = context.charter.coordinators;
+  return fmt::format("{}{}", proofs_folder, std::ranges::find(seats, context.here()) - seats.begin());
+}
+
+bool Mandate::begin_attempt_to_end_term() {
+  if (is_steady() && written_at_ < context_.now() - context_.timing().heartbeat / 10) {
+    write_proof();
+    return false;
+  }
+  unsteady_in_ = context_.charter.number;
+  return true;
+}
 
 Duration Mandate::remaining() const {
   INVARIANT(!proved_ || *proved_ <= context_.now(), "a mandate rests on a proof from the future");
@@ -17,7 +33,7 @@ void Mandate::on(const Acknowledgement& ack, NodeId from) {
 }
 
 void Mandate::count_words() {
-  if (!is_steady()) return;
+  if (!gives_word()) return;
   Instant oldest = context_.now();
   for (const NodeId coordinator : context_.charter.coordinators) {
     if (coordinator == context_.here()) continue;
@@ -31,18 +47,23 @@ void Mandate::count_words() {
 void Mandate::renew() {
   count_words();
   const MembershipTiming& timing = context_.timing();
+  if (remaining() <= timing.mandate - 2 * timing.heartbeat && context_.now() >= next_ask_) write_proof();
+}
+
+void Mandate::write_proof() {
+  if (std::exchange(asking_store_, true)) return;
   const Instant asked = context_.now();
-  if (remaining() > timing.mandate - 2 * timing.heartbeat || asking_store_ || asked < next_ask_) return;
-  asking_store_ = true;
-  next_ask_ = asked + timing.heartbeat;
+  next_ask_ = asked + context_.timing().heartbeat;
   // A write, because a member of etcd 3.4 that was paused can answer a read from the past.
-  Store::Transaction proof{.expected = {view_fence(context_.charter.number)}, .writes = {{"mandate", ""}}};
+  Store::Transaction proof{.expected = {view_fence(context_.charter.number)}, .writes = {{proof_key(context_), encode(asked.time_since_epoch())}}};
   context_.store.commit(std::move(proof), lifetime_.guard([this, asked](Result<bool> made) {
     asking_store_ = false;
     if (!made) return;
     if (!*made) return charter_sync_.read_store();
     RARE("a mandate was proved by the store");
     proved_ = std::max(proved_, std::optional(asked));
+    written_at_ = context_.now();
+    written_();
   }));
 }
 

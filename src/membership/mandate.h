@@ -14,12 +14,22 @@ namespace vproc::membership {
 
 class Mandate {
  public:
-  Mandate(Context& context, CharterSync& charter_sync) : context_(context), charter_sync_(charter_sync) {}
+  // `written` is called after each write that succeeds.
+  Mandate(Context& context, CharterSync& charter_sync, std::function<void()> written)
+      : context_(context), charter_sync_(charter_sync), written_(std::move(written)) {}
+
+  // Each seat's writes go to a key of its own in this folder, and all differ.
+  static constexpr const char* proofs_folder = "mandate/";
+  static std::string proof_key(const Context& context);
 
   Duration remaining() const;
   // False from an attempt to end the term until the next view, which shows whether it succeeded.
   bool is_steady() const { return unsteady_in_ != context_.charter.number; }
-  void note_attempt_to_end_term() { unsteady_in_ = context_.charter.number; }
+  // If no coordinator takes work, a joiner may end the term too, so their word proves nothing.
+  bool gives_word() const { return is_steady() && context_.charter.has_working_coordinator(); }
+  // An attempt that is lost in an outage of the store voids all mandates until that is over. So it is allowed
+  // only just after a write has succeeded. Otherwise this makes one, and returns false.
+  bool begin_attempt_to_end_term();
 
   void on(const Acknowledgement& ack, NodeId from);
   // Turns to the store if the other coordinators' word is overdue.
@@ -31,10 +41,13 @@ class Mandate {
     Instant asked;
   };
   void count_words();
+  void write_proof();
 
   Context& context_;
   CharterSync& charter_sync_;
+  std::function<void()> written_;
   std::optional<Instant> proved_;
+  Instant written_at_ = Instant::min();
   std::map<NodeId, Word> words_;
   ViewNumber unsteady_in_ = 0;
   bool asking_store_ = false;

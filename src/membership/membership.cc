@@ -3,6 +3,7 @@
 #include "base/callbacks.h"
 #include "base/invariant.h"
 #include "membership/coordinator.h"
+#include "membership/invitations.h"
 #include "membership/lease.h"
 #include "membership/path_check.h"
 
@@ -33,10 +34,12 @@ class Membership::Agent {
   Agent(MembershipOptions options, Timers& timers, Store& store, MembershipHooks hooks)
       : context(std::move(options), timers, store, std::move(hooks),
                 [this](std::string_view datagram) { receive(datagram); }),
+        wishes{SettingWishes(context)},
         charter_sync_(context, [this] { follow_charter(); }),
         path_check_(
             context, [this] { return lease ? lease->suspects() : NodeSet(); },
             [this] { follow_path_check(); }),
+        invitations_(context),
         nonce_(context.random()),
         may_replace_coordinators_(context.options.replace_coordinators),
         join_timer_(timers, [this] { join(); }),
@@ -63,15 +66,18 @@ class Membership::Agent {
   void appeal();
   void end_incarnation();
   void join();
-  Join application(bool invited) const;
+  void accept(const Invitation& invitation, NodeId from);
+  Join application(std::size_t inviters) const;
   void admit_self();
   void look_for_coordinators();
   void expect_coordinators();
 
   CharterSync charter_sync_;
   PathCheck path_check_;
+  Invitations invitations_;
   std::uint64_t nonce_;
   bool may_replace_coordinators_;
+  bool is_unanswered_ = false;  // As a joiner, for some seconds.
   ViewNumber complained_of_ = 0;
   ViewNumber will_made_in_ = 0;
   std::function<void()> left_;
@@ -91,18 +97,14 @@ void Membership::Agent::receive(std::string_view bytes) {
   std::visit(
       Overloaded{[&](const Join& join) {
                    if (coordinator) {
-                     coordinator->on(join, from);
+                     coordinator->on(join, view, from);
                    } else {
                      correct_sender();
                    }
                  },
-                 [&](const Invitation& invitation) {
-                   if (lease || wishes.leaving || invitation.nonce != nonce_) return;
-                   expect_coordinators();
-                   context.send(from, application(true));
-                 },
+                 [&](const Invitation& invitation) { accept(invitation, from.node); },
                  [&](const Heartbeat& heartbeat) {
-                   if (!coordinator || !coordinator->on(heartbeat, from)) correct_sender();
+                   if (!coordinator || !coordinator->on(heartbeat, view, from)) correct_sender();
                  },
                  [&](Acknowledgement& ack) {
                    if (!lease || ack.since != lease->since()) return;
@@ -145,7 +147,7 @@ void Membership::Agent::follow_charter() {
   if (!lease) {
     context.log("joined in view {}", self->member.since);
     join_timer_.cancel();
-    may_replace_coordinators_ = false;
+    may_replace_coordinators_ = is_unanswered_ = false;
     expect_coordinators();
     lease.emplace(context, self->member.since, wishes, [this] {
       path_check_.complain();
@@ -161,11 +163,6 @@ void Membership::Agent::follow_charter() {
   }
   lease->on_new_charter();
   revise_will();
-  const auto is_granted = [&](const auto& wish) {
-    const auto found = charter.settings.find(wish.first);
-    return found != charter.settings.end() && found->second == wish.second;
-  };
-  if (std::erase_if(wishes.settings, is_granted) != 0) lease->beat();
   if (context.hooks.log) context.hooks.log(charter.describe());
   if (context.hooks.view_changed) context.hooks.view_changed(charter.view());
 }
@@ -197,6 +194,7 @@ void Membership::Agent::appeal() {
 void Membership::Agent::end_incarnation() {
   context.log("{} by view {}", wishes.leaving ? "released" : "declared dead", context.charter.number);
   if (is_cut_off()) context.log("it has no data path, and will come back once full-size probes pass");
+  invitations_.start_again(context.settled >= lease->since());
   coordinator.reset();
   lease.reset();
   lost_timer_.cancel();
@@ -219,23 +217,39 @@ void Membership::Agent::join() {
                 old->member.address);
   }
   const bool has_seat = charter.is_coordinator(context.here()) && !is_taken;
-  if (has_seat || charter.coordinators.empty() || may_replace_coordinators_) return admit_self();
+  // The last seats may have gone to workstations, which were then switched off.
+  const bool may_found_again = is_unanswered_ && !is_taken && context.options.takes_work && !charter.has_working_member();
+  if (has_seat || charter.coordinators.empty() || may_replace_coordinators_ || may_found_again)
+    return admit_self();
   if (!lost_timer_.is_set()) expect_coordinators();
   if (is_cut_off() && !path_check_.has_proof()) return path_check_.seek_proof();
-  for (const NodeId to : charter.coordinators) context.send(to, application(false));
+  for (const NodeId to : charter.coordinators) context.send(to, application(0));
 }
 
-Join Membership::Agent::application(bool invited) const {
+void Membership::Agent::accept(const Invitation& invitation, NodeId from) {
+  if (lease || wishes.leaving || invitation.nonce != nonce_) return;
+  is_unanswered_ = false;
+  expect_coordinators();
+  const std::size_t before = invitations_.inviters().size();
+  invitations_.on(invitation, from);
+  const std::vector<NodeId> inviters = invitations_.inviters();
+  for (const NodeId to : inviters) {
+    if (to == from || inviters.size() > before) context.send(to, application(inviters.size()));
+  }
+}
+
+Join Membership::Agent::application(std::size_t inviters) const {
   const Enrolment* old = context.charter.find_alive(context.here());
   return {context.options.machine,
           nonce_,
           context.options.lease,
           old != nullptr ? old->member.since : 0,
           wishes.draining,
-          invited,
+          static_cast<std::uint8_t>(inviters),
           context.options.takes_work,
           context.options.capacity,
-          context.options.is_beside_store};
+          context.options.is_beside_store,
+          context.now().time_since_epoch()};
 }
 
 // Founds the cluster, or takes back the seat of the coordinator that last ran at this address.
@@ -259,6 +273,12 @@ void Membership::Agent::admit_self() {
 // Every coordinator that we know of may have been replaced and stopped. Then only the store can tell.
 void Membership::Agent::look_for_coordinators() {
   RARE("a node turned to the store for its coordinators");
+  if (!lease && !is_cut_off() && !std::exchange(is_unanswered_, true)) {
+    for (const NodeId node : context.charter.coordinators) {
+      context.log("cannot join: no answer from the coordinator, node {} at {}", number_of(node),
+                  context.charter.nodes.at(node).member.address);
+    }
+  }
   charter_sync_.read_store();
   expect_coordinators();
 }
@@ -295,15 +315,15 @@ void Membership::set_draining(bool draining) {
   if (std::exchange(agent_->wishes.draining, draining) != draining) agent_->voice_wishes();
 }
 
-void Membership::set_setting(std::string key, std::string value) {
-  const auto& settings = agent_->context.charter.settings;
-  if (const auto found = settings.find(key); found != settings.end() && found->second == value) {
-    agent_->wishes.settings.erase(key);
-  } else {
-    agent_->wishes.settings[std::move(key)] = std::move(value);
-  }
-  agent_->voice_wishes();
+bool Membership::set_setting(std::string key, std::string value, ViewNumber seen) {
+  SettingWishes& wishes = agent_->wishes.settings;
+  const std::optional<SettingWish> before = wishes.next();
+  const bool is_set = wishes.ask({std::move(key), std::move(value), seen});
+  if (wishes.next() != before) agent_->voice_wishes();
+  return is_set;
 }
+
+void Membership::note_settled(ViewNumber view) { agent_->context.settled = view; }
 
 void Membership::leave(std::function<void()> done) { agent_->leave(std::move(done)); }
 

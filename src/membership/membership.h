@@ -29,8 +29,11 @@ class Membership {
 
   // Shows in a later view. A draining coordinator is replaced, if any node can replace it.
   void set_draining(bool draining);
-  // Asks for an entry of View::settings, until a view shows it. Together they have at most 500 bytes.
-  void set_setting(std::string key, std::string value);
+  // Asks for an entry of View::settings, having seen view `seen`. Together they have at most 500 bytes. Call
+  // it at least once a second until it returns true: a view has then set that value since the first call.
+  bool set_setting(std::string key, std::string value, ViewNumber seen);
+  // Every member has recovered from the change to that view.
+  void note_settled(ViewNumber view);
   // Gives up the lease for good, and asks to be dropped from the view at once. `done` follows `expelled`;
   // without the store or the coordinators that never happens, so do not wait long.
   void leave(std::function<void()> done);

@@ -122,6 +122,8 @@ struct DataPathHooks {
   // Whether the transport sees that its bytes do not arrive at that node's machine. A busy node's do.
   std::function<bool(NodeId)> is_blocked = [](NodeId) { return false; };
   std::function<void(NodeId)> disconnect = [](NodeId) {};
+  // Whether the end of this incarnation would cost no process, status or stream.
+  std::function<bool()> holds_nothing = [] { return false; };
   // The peers that have acknowledged nothing for at least so long, although data is waiting.
   std::function<std::vector<Stall>(Duration)> stalls = [](Duration) { return std::vector<Stall>(); };
 };

@@ -6,7 +6,7 @@
 
 namespace vproc::membership {
 
-Watch::Watch(Context& context) : context_(context) {}
+Watch::Watch(Context& context) : context_(context), first_view_(context.charter.number) {}
 
 void Watch::on_new_charter() {
   votes_.reset();
@@ -44,6 +44,8 @@ void Watch::advance(Duration ran, Duration lease) {
   const Duration limit = hears_half_the_members() ? timing.verdict : timing.verdict * 3 / 2;
   for (auto& [node, watched] : members_) {
     if (node == context_.here()) continue;
+    const bool alone_lacks_store = watched.latest && watched.latest->lacks_store && !context_.lacks_store;
+    watched.without_store = alone_lacks_store ? watched.without_store + ran : 0s;
     watched.silence += ran;
     if (counts) watched.held_against += ran;
     suspects_[number_of(node)] = watched.silence >= timing.suspicion;
@@ -62,6 +64,8 @@ bool Watch::hear(NodeId node, const Heartbeat& heartbeat) {
   Watched& watched = members_.at(node);
   if (watched.latest && heartbeat.sent < watched.latest->sent) return false;
   const bool repeated = watched.latest && heartbeat.sent == watched.latest->sent;
+  // Two may be sent in one instant. A repeat that comes later would put off our vote.
+  if (repeated && watched.silence > 0s) return false;
   watched.latest = heartbeat;
   // A node that we hear but cannot reach would have neither a lease nor a verdict, so it counts as silent.
   if (heartbeat.deaf) return false;
@@ -86,7 +90,12 @@ void Watch::note_grant(NodeId node, Duration lease) {
   until = std::max(until, context_.now() + lease);
 }
 
-void Watch::hear_joiner(NodeId node) { break_silence(node, members_.at(node)); }
+void Watch::hear_joiner(NodeId node, const Join& join) {
+  Watched& watched = members_.at(node);
+  if (watched.latest || watched.since < first_view_ || join.sent <= watched.last_join) return;
+  watched.last_join = join.sent;
+  break_silence(node, watched);
+}
 
 void Watch::note_death(NodeId node) {
   members_.at(node).has_died = true;

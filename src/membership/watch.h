@@ -10,6 +10,7 @@ class Watch {
   struct Watched {
     ViewNumber since = 0;
     std::optional<Heartbeat> latest;
+    Duration last_join = Duration::min();  // When it was sent.
     bool is_cut_off = false;  // By the charter.
     bool has_died = false;    // By its obituary.
     Instant granted_at;       // Or when the watch began, since an earlier one may have granted.
@@ -17,6 +18,7 @@ class Watch {
     Instant answered_at = Instant::min();
     Duration silence{};       // Counts only while this node runs,
     Duration held_against{};  // and this only while it also hears a majority of the coordinators.
+    Duration without_store{};  // By its own account, while we had the store.
   };
 
   explicit Watch(Context& context);
@@ -33,10 +35,13 @@ class Watch {
   // would have every node asking all the time, and it would never catch up.
   bool take_turn_to_answer(NodeId node, bool behind);
   void note_grant(NodeId node, Duration lease);
-  void hear_joiner(NodeId node);
+  // It has been admitted, but does not know that yet.
+  void hear_joiner(NodeId node, const Join& join);
   void note_death(NodeId node);
   LoadHints sample_hints();
 
+  // What was sent in an earlier view than this shows no life: we could not tell it from a replay.
+  ViewNumber first_view() const { return first_view_; }
   const std::map<NodeId, Watched>& members() const { return members_; }
   const NodeSet& suspects() const { return suspects_; }
   // The suspects, and the nodes that are known to have died or to have no data path. Others avoid them.
@@ -54,6 +59,7 @@ class Watch {
   void survey_loads();
 
   Context& context_;
+  const ViewNumber first_view_;
   std::map<NodeId, Watched> members_;
   NodeSet suspects_, avoided_, votes_, regrets_;
   PackedNodes packed_avoided_;

@@ -1,6 +1,7 @@
 #include "os/lifeline.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <unistd.h>
 
 #include <array>
@@ -26,6 +27,11 @@ void Lifeline::add_holder(int held) { std::ignore = write(held, "+", 1); }
 void Lifeline::remove_holder(int held) {
   char byte = 0;
   std::ignore = read(held, &byte, 1);
+}
+
+bool Lifeline::has_holder(int held) {
+  int bytes = 0;
+  return ioctl(held, FIONREAD, &bytes) != 0 || bytes != 0;
 }
 
 bool Lifeline::has_ended_in_order(int watched) {

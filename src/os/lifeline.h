@@ -20,6 +20,7 @@ struct Lifeline {
   static std::optional<Lifeline> make();
   static void add_holder(int held);
   static void remove_holder(int held);
+  static bool has_holder(int held);
   // For a pipe that has hung up.
   static bool has_ended_in_order(int watched);
 };

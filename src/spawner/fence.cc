@@ -104,7 +104,8 @@ WakeUpAlarm::WakeUpAlarm() {
 }
 
 void WakeUpAlarm::postpone(Duration delay) const {
-  const itimerspec setting{.it_value = {delay / 1s, (delay % 1s).count()}};
+  const timespec span{delay / 1s, (delay % 1s).count()};
+  const itimerspec setting{.it_interval = span, .it_value = span};
   timer_settime(timer_, 0, &setting, nullptr);
 }
 

@@ -195,6 +195,16 @@ TEST(DataPath, NoMoreThanATenthAreRemovedAndTheRestAreShownAsSuspects) {
   }
 }
 
+TEST(DataPath, ANodeThatWasRemovedBeforeAllWasWellAgainDoesNotCountTowardsTheTenth) {
+  Farm farm({.nodes = 7});
+  for (const std::vector<NodeId>& victims : {range(1, 1), range(1, 2), range(1, 3)}) {
+    farm.cut_data({victims.back()}, farm.all_but({victims.back()}));
+    farm.send(NodeId{7}, victims.back());
+    ASSERT_TRUE(farm.removes(victims, promised));
+    farm.cluster.run_for(5s);
+  }
+}
+
 TEST(DataPath, NobodyIsRemovedWhenNoNodesReachEachOther) {
   Farm farm({.nodes = 8});
   for (const NodeId node : farm.cluster.nodes()) farm.cut_data({node}, farm.all_but({node}));

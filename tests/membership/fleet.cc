@@ -62,7 +62,9 @@ void Fleet::start(NodeId node, bool replace_coordinators) {
       .address = address_of(node),
       .seed = daemon.boot,
       .replace_coordinators = replace_coordinators,
-      .lease = options_.lease};
+      .lease = options_.lease,
+      .takes_work = node != options_.no_work,
+      .is_beside_store = options_.is_beside_store && number_of(node) <= options_.per_machine};
   daemon.membership = std::make_unique<Membership>(options, daemon.timers, *daemon.store, hooks_for(daemon));
   turn(daemon);
 }
@@ -72,6 +74,7 @@ MembershipHooks Fleet::hooks_for(Daemon& daemon) {
   hooks.send = [this, from = daemon.node](NodeId to, const std::string&, std::string_view datagram) {
     EXPECT_LE(datagram.size(), Membership::max_datagram);
     ++datagrams_;
+    if (tap_ && !tap_(from, to, datagram)) return;
     network_.carry(from, to, [this, to, bytes = std::string(datagram)] {
       on(to, [bytes](Membership& membership) { membership.receive(bytes); });
     });
@@ -80,12 +83,16 @@ MembershipHooks Fleet::hooks_for(Daemon& daemon) {
   hooks.view_changed = [this, &daemon](const View& view) {
     EXPECT_GT(view.number, std::exchange(daemon.view, view.number));
     learn(view);
+    if (holds_lease(daemon.node)) daemon.membership->note_settled(daemon.view);
   };
   hooks.expelled = [this, &daemon] {
     daemon.since = 0;
     ++expulsions_;
   };
-  hooks.lease_extended = [this, &daemon] { check_lease(daemon); };
+  hooks.lease_extended = [this, &daemon] {
+    check_lease(daemon);
+    daemon.membership->note_settled(daemon.view);  // There is no barrier here.
+  };
   hooks.suspects_changed = [&daemon](const NodeSet& suspects) { daemon.suspects = suspects; };
   hooks.load = [&daemon] { return Load{.processes = 10U * number_of(daemon.node)}; };
   hooks.will_changed = [&daemon](std::string_view obituary, std::vector<std::string> addresses) {

@@ -17,6 +17,8 @@ struct FleetOptions {
   std::uint64_t seed = 1;
   int drift_percent = 0;  // Each clock runs up to this much fast or slow.
   Duration lease = MembershipTiming().lease;
+  NodeId no_work = no_node;      // This one only serves clients.
+  bool is_beside_store = false;  // The first machine is, and has the store's leader.
   bool trace = false;
 };
 
@@ -44,6 +46,9 @@ class Fleet {
   void split(const std::vector<NodeId>& side);
   // Loses the node's data for a while, though its heartbeats pass. All others have data waiting for it.
   void cut_data(NodeId node, Duration span);
+  // Sees each datagram as it is sent, and may lose it by returning false.
+  using Tap = std::function<bool(NodeId from, NodeId to, std::string_view datagram)>;
+  void set_tap(Tap tap) { tap_ = std::move(tap); }
   void on(NodeId node, std::function<void(Membership&)> action);
 
   std::vector<NodeId> nodes() const;
@@ -76,6 +81,7 @@ class Fleet {
   std::map<NodeId, std::unique_ptr<Daemon>> daemons_;
   std::map<ViewNumber, View> views_{{0, {}}};
   std::map<NodeId, Duration> without_data_;  // Since when.
+  Tap tap_;
   int expulsions_ = 0;
   std::size_t datagrams_ = 0;
 };

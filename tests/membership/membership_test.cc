@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "fleet.h"
+#include "membership/datagram.h"
 
 namespace vproc::sim {
 namespace {
@@ -24,6 +25,17 @@ class MembershipTest : public testing::Test {
     return fleet->run_until([&] { return !fleet->holds_lease(node); }, span);
   }
   std::vector<NodeId> coordinators() const { return fleet->view().coordinators; }
+  void set_pace(NodeId node, const std::string& value) {
+    fleet->on(node, [&](Membership& membership) { membership.set_setting("pace", value, fleet->view().number); });
+  }
+  void cut_from_store(const std::vector<NodeId>& nodes) {
+    for (const NodeId node : nodes) fleet->network().cut(node, MemoryStore::address);
+  }
+  std::vector<NodeId> all_but(NodeId node) const {
+    std::vector<NodeId> others = fleet->nodes();
+    std::erase(others, node);
+    return others;
+  }
 
   std::optional<Fleet> fleet;
 };
@@ -167,6 +179,119 @@ TEST_F(MembershipTest, ACoordinatorCutOffFromTheNodesButNotFromTheStoreIsTheOnly
   EXPECT_EQ(fleet->expulsions(), 1);
 }
 
+TEST_F(MembershipTest, ALossOfAllDatagramsKillsNobodyHoweverLongThoughACoordinatorRestarts) {
+  form({.nodes = 7});
+  fleet->set_tap([](NodeId, NodeId, std::string_view) { return false; });
+  fleet->start(coordinators()[0]);
+  fleet->run_for(10min);
+  fleet->set_tap({});
+  EXPECT_TRUE(becomes_whole(3s));
+  EXPECT_EQ(fleet->expulsions(), 0);
+}
+
+TEST_F(MembershipTest, ACoordinatorThatHasOnlyTheStoreWaitsTwoMinutesForTheOthers) {
+  form({.nodes = 7});
+  const NodeId last = coordinators()[0];
+  fleet->split({last});
+  cut_from_store(all_but(last));
+  EXPECT_FALSE(fleet->run_until([&] { return fleet->view().members.size() < 7; }, 2min));
+  EXPECT_TRUE(fleet->run_until([&] { return fleet->view().members.size() == 1; }, 30s));
+}
+
+TEST_F(MembershipTest, ANodeThatNeverGetsALeaseIsKeptOutForMostOfTheTime) {
+  form({});
+  const NodeId victim = fleet->any_bystander();
+  fleet->set_tap([victim](NodeId from, NodeId, std::string_view bytes) {
+    return from != victim || !std::holds_alternative<membership::Heartbeat>(decode<membership::Datagram>(bytes)->body);
+  });
+  fleet->run_for(1min);
+  const int before = fleet->expulsions();
+  fleet->run_for(100s);
+  EXPECT_LE(fleet->expulsions() - before, 5);
+  fleet->set_tap({});
+  EXPECT_TRUE(becomes_whole(25s));
+}
+
+TEST_F(MembershipTest, ReplayedDatagramsNeitherKeepADeadNodeAliveNorBringItBack) {
+  for (const bool seats_change : {false, true}) {
+    form({.nodes = 7});
+    const NodeId victim = fleet->any_bystander();
+    std::vector<std::string> recording;
+    fleet->set_tap([&](NodeId from, NodeId, std::string_view bytes) {
+      if (from == victim) recording.emplace_back(bytes);
+      return true;
+    });
+    fleet->start(victim);
+    fleet->run_for(30s);
+    fleet->crash(victim);
+    if (seats_change) {
+      for (const NodeId node : coordinators()) fleet->start(node);
+    }
+    const auto replay = [&](const std::string& bytes) {
+      for (const NodeId node : coordinators()) fleet->on(node, [bytes](Membership& to) { to.receive(bytes); });
+    };
+    for (std::size_t step = 0; step < 100; ++step) {
+      // A new coordinator has seen none of them, so to it each is the latest so far.
+      if (seats_change) {
+        replay(recording.at(step));
+      } else {
+        std::ranges::for_each(recording, replay);
+      }
+      fleet->run_for(200ms);
+      ASSERT_TRUE(step < 25 || !fleet->is_member(victim)) << step;
+    }
+  }
+}
+
+TEST_F(MembershipTest, NodesThawWhenACoordinatorReturnsThoughTheStoreIsStillOut) {
+  form({});
+  const NodeId node = fleet->any_bystander();
+  const NodeId seat = coordinators()[0];
+  fleet->store().stall(60s);
+  fleet->pause(seat);
+  fleet->run_for(8s);
+  fleet->resume(seat);
+  fleet->run_for(2s);
+  EXPECT_FALSE(loses_a_lease(node, 30s));
+}
+
+TEST_F(MembershipTest, DrainingACoordinatorWhileTheStoreIsOutFreezesNobody) {
+  form({});
+  fleet->store().stall(60s);
+  fleet->on(coordinators()[0], [](Membership& membership) { membership.set_draining(true); });
+  EXPECT_FALSE(loses_a_lease(fleet->any_bystander(), 50s));
+}
+
+TEST_F(MembershipTest, NoViewOfANewClusterHasThreeMembersAndFewerCoordinators) {
+  fleet.emplace(FleetOptions{});
+  EXPECT_FALSE(fleet->run_until([&] { return fleet->view().members.size() >= 3 && coordinators().size() < 3; }, 5s));
+}
+
+TEST_F(MembershipTest, TwoCoordinatorsBesideTheStoresLeaderDoNotContendToBeFirst) {
+  form({.nodes = 3, .per_machine = 2, .is_beside_store = true});
+  const ViewNumber view = fleet->view().number;
+  fleet->run_for(20s);
+  EXPECT_EQ(fleet->view().number, view);
+}
+
+// The workstation is only cut off, so the Fleet also checks that it has no lease after its verdict.
+TEST_F(MembershipTest, AFarmStartsAgainWithoutTheWorkstationThatHadTheLastSeat) {
+  const NodeId workstation{5};
+  form({.no_work = workstation});
+  for (const NodeId node : all_but(workstation)) {
+    fleet->on(node, [](Membership& membership) { membership.leave([] {}); });
+    ASSERT_TRUE(is_dropped(node, 2s));
+    fleet->crash(node);
+  }
+  ASSERT_EQ(coordinators(), std::vector{workstation});
+  fleet->split({workstation});
+  cut_from_store({workstation});
+  for (const NodeId node : all_but(workstation)) fleet->start(node);
+  ASSERT_TRUE(is_dropped(workstation, 20s));
+  fleet->crash(workstation);
+  EXPECT_TRUE(becomes_whole(5s));
+}
+
 TEST_F(MembershipTest, TheLastCoordinatorReplacesTheOtherTwo) {
   form({.nodes = 7});
   const std::vector<NodeId> seats = coordinators();
@@ -308,13 +433,36 @@ TEST_F(MembershipTest, ASettingIsMadeOnceAndSurvivesARestartOfEverything) {
   form({});
   for (const NodeId node : fleet->nodes()) {
     const std::string value = std::to_string(number_of(node));
-    fleet->on(node, [&](Membership& membership) { membership.set_setting("pace", value); });
+    set_pace(node, value);
     fleet->run_for(1s);
     EXPECT_EQ(fleet->view().settings.at("pace"), value);
   }
   for (const NodeId node : fleet->nodes()) fleet->start(node);
   ASSERT_TRUE(becomes_whole(2s));
   EXPECT_EQ(fleet->view().settings.at("pace"), "5");
+}
+
+// The later call sets the value that is in force already.
+TEST_F(MembershipTest, ASettingThatWasHeldUpDoesNotUndoALaterOne) {
+  form({});
+  const NodeId late = fleet->any_bystander();
+  set_pace(coordinators()[0], "10");
+  fleet->run_for(3s);
+  for (const NodeId node : coordinators()) fleet->network().slow(late, node, 1s);
+  set_pace(late, "500");
+  set_pace(coordinators()[0], "10");
+  EXPECT_FALSE(fleet->run_until([&] { return fleet->view().settings.at("pace") != "10"; }, 5s));
+}
+
+TEST_F(MembershipTest, ASettingEndsWithItsCall) {
+  form({});
+  const NodeId node = fleet->any_bystander();
+  fleet->split({node});
+  set_pace(node, "500");
+  fleet->run_for(10s);
+  fleet->network().heal();
+  fleet->run_for(20s);
+  EXPECT_TRUE(fleet->view().settings.empty());
 }
 
 TEST_F(MembershipTest, OnlyTheWorstEighthOfTheNodesAreCalledCrowded) {

@@ -39,8 +39,12 @@ bool await_lock(const net::Fd& memory, Duration patience) {
   return false;
 }
 
+// No copy of a file has its time of change. So a note that is put back along with the log proves nothing.
 std::string describe(const etcd::LogEnd& end) {
-  return fmt::format("{:x} {} {} {:x}\n", end.member, end.position.term, end.position.index, end.checksum);
+  struct stat status {};
+  ::stat(end.file.c_str(), &status);
+  return fmt::format("{:x} {} {} {:x} {}.{}\n", end.member, end.position.term, end.position.index, end.checksum,
+                     status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
 
 bool write(const net::Fd& memory, const etcd::LogEnd& end) {
