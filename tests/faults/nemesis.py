@@ -156,6 +156,7 @@ class Nemesis:
         if not names:
             return
         rng, where = self.rng, listed(names)
+        far = self._half(names) if kind == "broken link" else []
         fault, seconds = {
             "crash": lambda: (self._crashed(names), rng.uniform(5, 11)),
             "daemon dies": lambda: (self._crashed(names, announced=True), rng.uniform(0, 8)),
@@ -165,7 +166,7 @@ class Nemesis:
             "long pause": lambda: (self._frozen(names), rng.uniform(3, 9)),
             "partition": lambda: (self._cut("partition", where), rng.uniform(1, 9)),
             "one-way partition": lambda: (self._cut("partition", where, "--one-way"), rng.uniform(1, 9)),
-            "broken link": lambda: (self._cut("partition", where, "--from", self._half(names)), rng.uniform(2, 9)),
+            "broken link": lambda: (self._cut("partition", where, "--from", listed(far)), rng.uniform(2, 9)),
             "no data path": lambda: (self._cut("partition", where, "--data-only", *rng.choice(((), ("--one-way",)))),
                                      rng.uniform(2, 14)),
             "delay": lambda: (self._cut("degrade", where, "--delay", rng.choice((20, 100, 400))), rng.uniform(2, 9)),
@@ -173,14 +174,14 @@ class Nemesis:
             "full disk": lambda: (self._unable_to_write(names), rng.uniform(3, 9)),
             "clock jump": lambda: (self._clock_moved(names), rng.uniform(2, 9)),
         }[kind]()
-        self._begin(kind, aim, names, fault, seconds)
+        self._begin(kind, aim, names, fault, seconds, far)
 
     def _half(self, names):
         """The far side of a partial partition. It spares the coordinators, whose loss would make it a full one."""
         others = sorted(set(self.nodes) - {*names, *self.coordinators} - self.spared)
-        return listed(self.rng.sample(others, (len(others) + 1) // 2))
+        return self.rng.sample(others, (len(others) + 1) // 2)
 
-    def _begin(self, kind, aim, names, fault, seconds):
+    def _begin(self, kind, aim, names, fault, seconds, far=()):
         start, stack = now(), contextlib.ExitStack()
         self.count += kind not in EXTRA_FAULTS
         stack.enter_context(fault)
@@ -189,7 +190,7 @@ class Nemesis:
             time.sleep(seconds)
             stack.close()
             self.history.add("fault", kind=kind, aim=aim, start=start, nodes=[n for n in names if n not in ETCD],
-                             etcd=[name for name in names if name in ETCD])
+                             etcd=[name for name in names if name in ETCD], far=list(far))
             if kind != "stall":
                 self._busy.difference_update(names)
         self._in_background(end)

@@ -1,6 +1,7 @@
 """A history, sorted by job and by process, with the questions that checks ask of it."""
 import collections
 import dataclasses
+import itertools
 import types
 
 NODE_FAILURE = "killed by node failure"
@@ -72,6 +73,29 @@ class Record:
                 getattr(self.jobs[event.run], event.event + "s").append(event)
         self.faults = sorted(self.events["fault"], key=lambda fault: fault.start)
         self.start, self.end = events[0]["t"], events[-1]["t"]
+        self.severed = list(self._severed())
+
+    def terms_between(self, start, end):
+        """The sets of coordinators. A change is noted up to a second late."""
+        changes = self.events["coordinators"]
+        return [change.nodes for change, later in zip(changes, changes[1:] + [None])
+                if change.t - 1 <= end and (later is None or later.t >= start)]
+
+    def _severed(self):
+        """Each node that broken links cut from two coordinators at once, and when. Seats may move to a link's far side."""
+        cuts = [(fault, near, far) for fault in self.faults for near in fault.nodes for far in getattr(fault, "far", ())]
+        seated = {node for change in self.events["coordinators"] for node in change.nodes}
+        lost = collections.defaultdict(list)
+        for fault, near, far in cuts:
+            for node, other in ((near, far), (far, near)):
+                if other in seated:
+                    lost[node].append((fault, other))
+        for node, links in lost.items():
+            for (first, one), (second, other) in itertools.combinations(links, 2):
+                start, end = max(first.start, second.start), min(first.t, second.t)
+                if one != other and end - start >= HARMLESS_PAUSE and any(
+                        one in term and other in term for term in self.terms_between(start, end)):
+                    yield node, start, end
 
     def of_kind(self, *kinds):
         return [job for job in self.jobs.values() if job.start.kind in kinds]
@@ -81,6 +105,8 @@ class Record:
 
     def could_die(self, start, end, node=None):
         """Whether a fault could have cost some node, or this one, its life between these times."""
+        if any(node in (None, cut) and began <= end and start <= ended + AFTERMATH for cut, began, ended in self.severed):
+            return True
         return any(may_kill(fault) and (node in fault.nodes if node else fault.nodes)
                    for fault in self.faults_between(start, end))
 
@@ -89,9 +115,7 @@ class Record:
 
     def lacked_majority(self, start, end):
         """Whether two coordinators, or two members of etcd, were out at one time between these."""
-        changes = self.events["coordinators"]
-        terms = [change.nodes for change, later in zip(changes, changes[1:] + [None])
-                 if change.t - 1 <= end and (later is None or later.t >= start)]
+        terms = self.terms_between(start, end)
         faults = [fault for fault in self.faults_between(start, end, aftermath=1)
                   if fault.etcd or fault.kind not in ("delay", "clock jump", "full disk", "broken link")]
         for moment in [start] + [fault.start for fault in faults if fault.start > start]:

@@ -146,6 +146,19 @@ TEST_F(MembershipTest, AVoteIsWithdrawnWhenItsNodeIsHeardAgain) {
   EXPECT_FALSE(loses_a_lease(node, 10s));
 }
 
+TEST_F(MembershipTest, ABrokenLinkCostsANodeItsLifeOnlyIfTwoSeatsMoveToTheFarSide) {
+  for (const std::size_t moved : {1, 2}) {
+    form({.nodes = 9});
+    const NodeId victim = fleet->any_bystander();
+    const std::vector<NodeId> seats = coordinators();
+    for (const NodeId node : all_but(victim)) {
+      if (std::ranges::count(seats, node) == 0) fleet->network().cut(victim, node);
+    }
+    for (std::size_t seat = 0; seat < moved; ++seat) fleet->crash_announced(seats[seat]);
+    EXPECT_EQ(is_dropped(victim, 20s), moved == 2);
+  }
+}
+
 TEST_F(MembershipTest, ANodeThatIsHeardButCannotHearGetsAVerdictAndIsNotLetBackIn) {
   form({});
   const NodeId victim = fleet->any_bystander();

@@ -1,0 +1,16 @@
+# membership-18: no death is reported while etcd has no majority
+
+**How it shows.** A node crashes while two members of etcd are stalled. Its processes are reported dead only when etcd is back. The case is `death-is-reported-in-10-s-while-etcd-has-no-majority`.
+
+**Cause.** A verdict is a view, and a view is a commit in etcd.
+
+**What was tried,** in `models/lease.pml` and not in the daemon.
+
+1. The coordinators report the death as soon as their votes carry (`VERDICT_WITHOUT_STORE`). Spin finds a node with a lease after its death: the next view voids the votes.
+2. Votes bind for the whole incarnation (`BINDING_VOTES`). That is safe while no coordinator restarts (68,676 states). With one restart Spin finds the error again, since a coordinator has no disk and forgets its vote.
+   A restarted coordinator would have to hear from both others before it granted, so the farm would stay frozen if one of them were lost, which today it survives.
+
+Binding votes would also kill every node that was silent for 4 s during a stall of etcd, and a stall of etcd is promised to kill nobody. And the report alone is not enough: which processes a dead node held
+is settled by a view, whose barrier waits for the coordinators to load the store.
+
+**Still open.** A fix needs views that the coordinators agree on without etcd, and so a second consensus with disks of its own.

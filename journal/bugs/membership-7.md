@@ -1,0 +1,18 @@
+# membership-7: more than one node without a data path hung the farm
+
+Also K44.
+
+**How it showed.** A machine of three nodes, of fifteen, lost its TCP. One node was removed, and every view waited for the other two. And a machine that had been removed and scrapped used up the allowance for ever.
+
+**Cause.** The limit of one node or a tenth counted every node that had ever been removed and not returned, and counted idle nodes like busy ones.
+
+**Fix.** The limit is now for one failure, which is over when a view has settled and no member has lacked a path for 2 s. The charter remembers the last such view.
+And while the failure is confined to one machine, its nodes that hold no process, status or stream step out without counting. No more nodes lose work than before.
+
+**Tests.** `ctrl-c-returns-beside-a-machine-of-three-nodes-without-tcp`, `node-without-data-path-is-removed-long-after-another-was`; `LastingFaults.AnIdleMachineWithoutADataPathHoldsNobodyUp`, `DataPath.ANodeThatWasRemovedBeforeAllWasWellAgain...`.
+
+**Cost.** `vp nodes` can show more than a tenth of the nodes as down for this reason. The charter and `Heartbeat` changed.
+
+**Still open.** If more busy nodes lose their path than the limit allows, or nodes of more machines, no view settles until the network is mended or those daemons are stopped. Listings then give 75, and no job can end.
+`ctrl-c-returns-beside-a-busy-machine-without-tcp` shows it. The limit is promised, and a view cannot settle without those nodes, since only they know what they hold.
+A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed; and a node that is two relays away is still removed.
