@@ -4,8 +4,10 @@
 
 **Cause.** The timer that continues the spawner rang once, and only the running spawner set it again.
 
-**Fix.** It rings every 300 ms until it is postponed.
+**Fix.** The daemon also continues its spawner at each renewal of the lease.
+
+**What failed.** Giving the timer an interval. The kernel sets such a timer again only when its signal is taken, and SIGSTOP discards a pending SIGCONT.
 
 **Test.** `stopped-spawner-comes-back-by-itself`.
 
-**Cost.** None.
+**Cost.** One more descriptor and two signals a second for a node that has a spawner. A spawner that is stopped twice while its daemon is stopped too still waits for the daemon.

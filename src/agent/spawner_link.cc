@@ -1,7 +1,11 @@
 #include "agent/spawner_link.h"
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
+#include <unistd.h>
+
+#include <csignal>
 
 #include "base/wire.h"
 #include "os/lifeline.h"
@@ -18,12 +22,13 @@ OrErrno<std::unique_ptr<SpawnerLink>> SpawnerLink::start(boost::asio::io_context
   std::unique_ptr<SpawnerLink> link(new SpawnerLink(loop, std::move(ours), std::move(lease)));
   link->renew_lease(lease_deadline);
   os::Lifeline::add_holder(lifeline);
-  if (const auto started = os::execute_self(loop, spawner_name, {theirs.get(), link->lease_.get(), lifeline});
-      !started) {
+  auto started = os::execute_self(loop, spawner_name, {theirs.get(), link->lease_.get(), lifeline});
+  if (!started) {
     os::Lifeline::remove_holder(lifeline);
     if (started.error() == EAGAIN) return tl::unexpected(out_of_processes);
     return tl::unexpected(is_no_answer(started.error()) ? started.error() : agent_lost);
   }
+  link->process_ = std::move(*started);
   link->orders_.async_wait(link->orders_.wait_read,
                            link->lifetime_.guard([on_end = std::move(on_end)](const auto&) { on_end(); }));
   return link;
@@ -33,6 +38,8 @@ void SpawnerLink::renew_lease(Duration deadline) const {
   deadline = std::max(deadline, 1ns);  // Zero would disarm the timer.
   const itimerspec setting{.it_value = {deadline / 1s, (deadline % 1s).count()}};
   timerfd_settime(lease_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+  // The spawner's own alarm rings only once if it is stopped again before it has run.
+  if (process_) syscall(SYS_pidfd_send_signal, process_.get(), SIGCONT, nullptr, 0);
 }
 
 void SpawnerLink::send(const Order& order, std::vector<os::Fd> descriptors) {

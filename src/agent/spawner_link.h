@@ -28,6 +28,7 @@ class SpawnerLink {
 
   boost::asio::posix::stream_descriptor orders_;
   os::Fd lease_;
+  os::Fd process_;  // A pidfd.
   std::deque<os::Parcel> waiting_;
   Lifetime lifetime_;
 };

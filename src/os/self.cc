@@ -9,8 +9,6 @@
 #include <array>
 #include <boost/asio/posix/stream_descriptor.hpp>
 
-#include "os/fd.h"
-
 namespace vproc::os {
 namespace {
 
@@ -65,9 +63,12 @@ void reap_later(boost::asio::io_context& loop, pid_t child) {
 
 }  // namespace
 
-OrErrno<void> execute_self(boost::asio::io_context& loop, std::string_view name,
+OrErrno<Fd> execute_self(boost::asio::io_context& loop, std::string_view name,
                            const std::vector<int>& descriptors) {
-  return spawn(std::string(name), descriptors).map([&](pid_t child) { reap_later(loop, child); });
+  return spawn(std::string(name), descriptors).map([&](pid_t child) {
+    reap_later(loop, child);
+    return Fd(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));
+  });
 }
 
 }  // namespace vproc::os

@@ -6,12 +6,14 @@
 #include <vector>
 
 #include "base/errnos.h"
+#include "os/fd.h"
 
 namespace vproc::os {
 
 // The child has `name` as its only argument, and `descriptors` from 3 on, with /dev/null for any that is
 // negative. Its environment has only what the binary needs in order to run. `loop` reaps it when it ends.
-OrErrno<void> execute_self(boost::asio::io_context& loop, std::string_view name,
+// The result is a pidfd of the child, unless none could be made.
+OrErrno<Fd> execute_self(boost::asio::io_context& loop, std::string_view name,
                            const std::vector<int>& descriptors);
 
 }  // namespace vproc::os

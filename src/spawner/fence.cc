@@ -104,8 +104,7 @@ WakeUpAlarm::WakeUpAlarm() {
 }
 
 void WakeUpAlarm::postpone(Duration delay) const {
-  const timespec span{delay / 1s, (delay % 1s).count()};
-  const itimerspec setting{.it_interval = span, .it_value = span};
+  const itimerspec setting{.it_value = {delay / 1s, (delay % 1s).count()}};
   timer_settime(timer_, 0, &setting, nullptr);
 }
 
