@@ -30,7 +30,7 @@ class Uplink {
   boost::asio::io_context& loop() { return loop_; }
   bool send(std::string_view frame);  // False if it was dropped, since there is no line.
   bool has_input() const;
-  bool move_on();                     // False if no node answered.
+  bool move_on();  // False if no node answered.
   bool is_out_of_touch() const { return is_out_of_touch_; }
   void yield_to(int fd) { yield_to_ = fd; }
 

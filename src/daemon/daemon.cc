@@ -23,8 +23,8 @@ constexpr std::size_t most_early_bytes = 1 << 20;
 // lease.
 constexpr Duration longest_spell = 50ms;
 constexpr Duration longest_killing = 1s;
-// Nodes that were frozen together get their leases back within this. The first takes no client from the others
-// meanwhile, since a client that changes its node must wait for the store.
+// Nodes that were frozen together get their leases back within this. The first takes no client from the
+// others meanwhile, since a client that changes its node must wait for the store.
 constexpr Duration time_to_thaw = 300ms;
 
 std::uint64_t random_seed() {
@@ -356,7 +356,8 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   if (phase_ != Phase::serving) return refuse("is stopping");
   if (membership_->is_cut_off()) return refuse("has no data path to the other nodes; see its log");
   if (!services_ || !services_->is_ready()) return refuse("has not joined the cluster yet");
-  if (!has_lease() || net::now() < thawed_at_ + time_to_thaw) return refuse("is out of touch with the cluster");
+  if (!has_lease() || net::now() < thawed_at_ + time_to_thaw)
+    return refuse("is out of touch with the cluster");
   if (services_->sessions().count() >= most_clients) return refuse("has too many clients");
 
   const View& view = services_->node().roster().view();
@@ -435,7 +436,8 @@ void Daemon::continue_stopping() {
 // Our leave is a verdict with no wait, so no program may run after it. One whose exit hangs has had SIGKILL.
 void Daemon::leave_when_programs_have_ended() {
   end_life();
-  if (os::Lifeline::has_holder(watcher_.lifeline()) && timers_.now() < drain_ends_) return stop_timer_.set(5ms);
+  if (os::Lifeline::has_holder(watcher_.lifeline()) && timers_.now() < drain_ends_)
+    return stop_timer_.set(5ms);
   phase_ = Phase::leaving;
   stop_timer_.set(2s);  // With nobody to take our leave, we are found dead like any other.
   membership_->leave([this] { phase_ = Phase::stopped; });

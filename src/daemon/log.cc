@@ -116,8 +116,8 @@ class StderrSink final : public spdlog::sinks::base_sink<spdlog::details::null_m
 }  // namespace
 
 void open_log(const Config& config) {
-  spdlog::set_default_logger(
-      std::make_shared<spdlog::logger>(std::to_string(number_of(config.node)), std::make_shared<StderrSink>()));
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(std::to_string(number_of(config.node)),
+                                                              std::make_shared<StderrSink>()));
   auto formatter = std::make_unique<spdlog::pattern_formatter>();
   formatter->add_flag<QuotedMessage>('*').set_pattern(
       config.logs_json ? R"({"time":"%Y-%m-%dT%H:%M:%S.%e%z","level":"%l","node":%n,"message":%*})"

@@ -82,8 +82,8 @@ std::string Charter::describe() const {
 }
 
 Charter Charter::changes_since(ViewNumber base) const {
-  Charter changes{protocol,     cluster,          number,   term, coordinators, former, lease,
-                  sound, nearest_to_store, settings, {}};
+  Charter changes{protocol, cluster,          number,   term, coordinators, former, lease,
+                  sound,    nearest_to_store, settings, {}};
   for (const auto& entry : nodes) {
     if (entry.second.changed > base) changes.nodes.insert(changes.nodes.end(), entry);
   }

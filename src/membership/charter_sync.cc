@@ -39,7 +39,8 @@ void CharterSync::read_record() {
 // A coordinator that the store fails loses its seat, and goes on trying so that it can have one again.
 void CharterSync::end_reading(bool is_answered) {
   reading_ = false;
-  context_.lacks_store = !is_answered && (context_.lacks_store || context_.charter.is_coordinator(context_.here()));
+  context_.lacks_store =
+      !is_answered && (context_.lacks_store || context_.charter.is_coordinator(context_.here()));
   if (context_.lacks_store) retry_.set(retry_delay);
 }
 

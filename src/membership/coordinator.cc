@@ -113,7 +113,9 @@ void Coordinator::tick() {
 }
 
 void Coordinator::review_data_paths() {
-  const auto is_cut_off = [](const auto& entry) { return entry.second.latest && entry.second.latest->cut_off; };
+  const auto is_cut_off = [](const auto& entry) {
+    return entry.second.latest && entry.second.latest->cut_off;
+  };
   if (context_.settled != context_.charter.number || std::ranges::any_of(watch_.members(), is_cut_off))
     doubted_at_ = context_.now();
   if (context_.now() - doubted_at_ >= time_to_be_sound) sound_ = context_.charter.number;
@@ -121,8 +123,9 @@ void Coordinator::review_data_paths() {
 
 void Coordinator::look_for_stores_leader() {
   const Charter& charter = context_.charter;
-  const bool is_named_here = charter.is_coordinator(charter.nearest_to_store) &&
-                             charter.nodes.at(charter.nearest_to_store).member.machine == context_.options.machine;
+  const bool is_named_here =
+      charter.is_coordinator(charter.nearest_to_store) &&
+      charter.nodes.at(charter.nearest_to_store).member.machine == context_.options.machine;
   if (!context_.options.is_beside_store || is_named_here) return;
   context_.store.ask_if_led_from_here(
       lifetime_.guard([this](bool is_led) { is_beside_stores_leader_ = is_led; }));

@@ -58,9 +58,9 @@ class Coordinator {
   ViewNumber term_ = 0;
   Instant seated_at_, view_seen_, store_checked_, last_tick_;
   Instant late_tick_ = Instant::min();
-  std::optional<Instant> wanted_since_;   // A new view, without a break.
-  Instant calm_at_;  // When nobody was last a suspect, or the term began.
-  Instant doubted_at_;  // When this view was last unsettled, or a member said that it had no data path.
+  std::optional<Instant> wanted_since_;  // A new view, without a break.
+  Instant calm_at_;                      // When nobody was last a suspect, or the term began.
+  Instant doubted_at_;    // When this view was last unsettled, or a member said that it had no data path.
   ViewNumber sound_ = 0;  // As in the charter, which takes it with the next view.
   bool is_beside_stores_leader_ = false;  // As found in this view.
   Timer ticker_;

@@ -43,8 +43,8 @@ struct Heartbeat {
   bool deaf = false;  // This coordinator's answers are not arriving, or not in time.
   bool draining = false;
   bool leaving = false;
-  bool cut_off = false;    // It has found that it has no data path.
-  bool is_mended = false;  // The charter says so too, but it has since proved its path.
+  bool cut_off = false;        // It has found that it has no data path.
+  bool is_mended = false;      // The charter says so too, but it has since proved its path.
   bool holds_nothing = false;  // Only with `cut_off`: its removal would harm no job.
   bool lacks_store = false;
   std::optional<SettingWish> setting;

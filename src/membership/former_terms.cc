@@ -23,8 +23,10 @@ void FormerTerms::on_new_charter() {
 void FormerTerms::note_view_of(Incarnation member, ViewNumber view) {
   for (const FormerTerm& term : context_.charter.former) {
     // A later incarnation may be another daemon than the one that had the seat.
-    const bool served = member.since < term.ended_by && std::ranges::count(term.coordinators, member.node) != 0;
-    if (served && view >= term.ended_by) known_.at(term.ended_by).stopped.try_emplace(member.node, context_.now());
+    const bool served =
+        member.since < term.ended_by && std::ranges::count(term.coordinators, member.node) != 0;
+    if (served && view >= term.ended_by)
+      known_.at(term.ended_by).stopped.try_emplace(member.node, context_.now());
   }
 }
 

@@ -24,7 +24,8 @@ bool Invitations::is_broken(const Streak& streak) const {
 std::vector<NodeId> Invitations::inviters() const {
   std::vector<NodeId> nodes;
   for (const auto& [node, streak] : streaks_) {
-    if (context_.charter.is_coordinator(node) && !is_broken(streak) && streak.last - streak.first >= probation_)
+    if (context_.charter.is_coordinator(node) && !is_broken(streak) &&
+        streak.last - streak.first >= probation_)
       nodes.push_back(node);
   }
   return nodes;

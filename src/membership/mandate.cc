@@ -55,7 +55,8 @@ void Mandate::write_proof() {
   const Instant asked = context_.now();
   next_ask_ = asked + context_.timing().heartbeat;
   // A write, because a member of etcd 3.4 that was paused can answer a read from the past.
-  Store::Transaction proof{.expected = {view_fence(context_.charter.number)}, .writes = {{proof_key(context_), encode(asked.time_since_epoch())}}};
+  Store::Transaction proof{.expected = {view_fence(context_.charter.number)},
+                           .writes = {{proof_key(context_), encode(asked.time_since_epoch())}}};
   context_.store.commit(std::move(proof), lifetime_.guard([this, asked](Result<bool> made) {
     asking_store_ = false;
     if (!made) return;

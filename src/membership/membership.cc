@@ -218,7 +218,8 @@ void Membership::Agent::join() {
   }
   const bool has_seat = charter.is_coordinator(context.here()) && !is_taken;
   // The last seats may have gone to workstations, which were then switched off.
-  const bool may_found_again = is_unanswered_ && !is_taken && context.options.takes_work && !charter.has_working_member();
+  const bool may_found_again =
+      is_unanswered_ && !is_taken && context.options.takes_work && !charter.has_working_member();
   if (has_seat || charter.coordinators.empty() || may_replace_coordinators_ || may_found_again)
     return admit_self();
   if (!lost_timer_.is_set()) expect_coordinators();

@@ -12,7 +12,8 @@ namespace vproc::membership {
 
 class Takeover {
  public:
-  Takeover(Context& context, const Watch& watch) : context_(context), watch_(watch), looked_at_(context.now()) {}
+  Takeover(Context& context, const Watch& watch)
+      : context_(context), watch_(watch), looked_at_(context.now()) {}
 
   // Call at each tick, after the Watch.
   void advance(Duration ran, bool has_store);
@@ -23,9 +24,9 @@ class Takeover {
 
   Context& context_;
   const Watch& watch_;
-  Duration alone_{};        // While it hears half of the members, and has the store.
-  Duration unrivalled_{};   // While it hears fewer, and the store shows no other coordinator at work.
-  Store::Entries rivals_;   // Their latest proofs of a mandate.
+  Duration alone_{};       // While it hears half of the members, and has the store.
+  Duration unrivalled_{};  // While it hears fewer, and the store shows no other coordinator at work.
+  Store::Entries rivals_;  // Their latest proofs of a mandate.
   bool is_looking_ = false;
   Instant looked_at_;
   Lifetime lifetime_;

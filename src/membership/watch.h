@@ -11,13 +11,13 @@ class Watch {
     ViewNumber since = 0;
     std::optional<Heartbeat> latest;
     Duration last_join = Duration::min();  // When it was sent.
-    bool is_cut_off = false;  // By the charter.
-    bool has_died = false;    // By its obituary.
-    Instant granted_at;       // Or when the watch began, since an earlier one may have granted.
+    bool is_cut_off = false;               // By the charter.
+    bool has_died = false;                 // By its obituary.
+    Instant granted_at;                    // Or when the watch began, since an earlier one may have granted.
     Instant granted_until = Instant::min();  // The latest end of a lease that we have sent it.
     Instant answered_at = Instant::min();
-    Duration silence{};       // Counts only while this node runs,
-    Duration held_against{};  // and this only while it also hears a majority of the coordinators.
+    Duration silence{};        // Counts only while this node runs,
+    Duration held_against{};   // and this only while it also hears a majority of the coordinators.
     Duration without_store{};  // By its own account, while we had the store.
   };
 

@@ -64,7 +64,7 @@ void reap_later(boost::asio::io_context& loop, pid_t child) {
 }  // namespace
 
 OrErrno<Fd> execute_self(boost::asio::io_context& loop, std::string_view name,
-                           const std::vector<int>& descriptors) {
+                         const std::vector<int>& descriptors) {
   return spawn(std::string(name), descriptors).map([&](pid_t child) {
     reap_later(loop, child);
     return Fd(static_cast<int>(syscall(SYS_pidfd_open, child, 0)));

@@ -14,6 +14,6 @@ namespace vproc::os {
 // negative. Its environment has only what the binary needs in order to run. `loop` reaps it when it ends.
 // The result is a pidfd of the child, unless none could be made.
 OrErrno<Fd> execute_self(boost::asio::io_context& loop, std::string_view name,
-                           const std::vector<int>& descriptors);
+                         const std::vector<int>& descriptors);
 
 }  // namespace vproc::os

@@ -13,13 +13,15 @@ namespace {
 class Loader {
  public:
   Loader(Node& node, Store& store) : node_(node), store_(store) {
-    node.barrier().add_participant([this](const Barrier::Done& done) { load(node_.roster().view().number, done); });
+    node.barrier().add_participant(
+        [this](const Barrier::Done& done) { load(node_.roster().view().number, done); });
   }
 
  private:
   void load(ViewNumber number, const Barrier::Done& done) {
     const View& view = node_.roster().view();
-    if (view.number != number || std::ranges::count(view.coordinators, node_.roster().here()) == 0) return done();
+    if (view.number != number || std::ranges::count(view.coordinators, node_.roster().here()) == 0)
+      return done();
     store_.read("jobs/", lifetime_.guard([=, this](const Result<Store::Entries>& entries) {
       if (entries) return done();
       load(number, done);
@@ -39,7 +41,9 @@ class SickFarm {
                  .seed = seed,
                  .drift_ppm = 50'000,
                  .trace = trace},
-                [this](Node& node) { return std::make_shared<Loader>(node, cluster.store(node.roster().here())); }) {
+                [this](Node& node) {
+                  return std::make_shared<Loader>(node, cluster.store(node.roster().here()));
+                }) {
     EXPECT_TRUE(cluster.await_ready());
     cluster.run_for(8s);
     first_view_ = cluster.view();
@@ -62,7 +66,8 @@ class SickFarm {
     const Incarnation lost = first_life_of(crashed);
     EXPECT_FALSE(cluster.is_dead(lost));
     cluster.crash(crashed);
-    EXPECT_TRUE(cluster.run_until([&] { return std::ranges::count(cluster.view().members, crashed, &Member::node) == 0; }, 10s));
+    EXPECT_TRUE(cluster.run_until(
+        [&] { return std::ranges::count(cluster.view().members, crashed, &Member::node) == 0; }, 10s));
 
     cluster.run_for(30s);
     const ViewNumber view = cluster.view().number;
@@ -81,7 +86,9 @@ class SickFarm {
   std::vector<NodeId> sick, healthy;
 
  private:
-  Incarnation first_life_of(NodeId node) const { return {node, first_view_.members.at(number_of(node) - 1).since}; }
+  Incarnation first_life_of(NodeId node) const {
+    return {node, first_view_.members.at(number_of(node) - 1).since};
+  }
 
   View first_view_;
 };

@@ -26,7 +26,8 @@ class MembershipTest : public testing::Test {
   }
   std::vector<NodeId> coordinators() const { return fleet->view().coordinators; }
   void set_pace(NodeId node, const std::string& value) {
-    fleet->on(node, [&](Membership& membership) { membership.set_setting("pace", value, fleet->view().number); });
+    fleet->on(node,
+              [&](Membership& membership) { membership.set_setting("pace", value, fleet->view().number); });
   }
   void cut_from_store(const std::vector<NodeId>& nodes) {
     for (const NodeId node : nodes) fleet->network().cut(node, MemoryStore::address);
@@ -215,7 +216,8 @@ TEST_F(MembershipTest, ANodeThatNeverGetsALeaseIsKeptOutForMostOfTheTime) {
   form({});
   const NodeId victim = fleet->any_bystander();
   fleet->set_tap([victim](NodeId from, NodeId, std::string_view bytes) {
-    return from != victim || !std::holds_alternative<membership::Heartbeat>(decode<membership::Datagram>(bytes)->body);
+    return from != victim ||
+           !std::holds_alternative<membership::Heartbeat>(decode<membership::Datagram>(bytes)->body);
   });
   fleet->run_for(1min);
   const int before = fleet->expulsions();
@@ -241,7 +243,8 @@ TEST_F(MembershipTest, ReplayedDatagramsNeitherKeepADeadNodeAliveNorBringItBack)
       for (const NodeId node : coordinators()) fleet->start(node);
     }
     const auto replay = [&](const std::string& bytes) {
-      for (const NodeId node : coordinators()) fleet->on(node, [bytes](Membership& to) { to.receive(bytes); });
+      for (const NodeId node : coordinators())
+        fleet->on(node, [bytes](Membership& to) { to.receive(bytes); });
     };
     for (std::size_t step = 0; step < 100; ++step) {
       // A new coordinator has seen none of them, so to it each is the latest so far.
@@ -277,7 +280,8 @@ TEST_F(MembershipTest, DrainingACoordinatorWhileTheStoreIsOutFreezesNobody) {
 
 TEST_F(MembershipTest, NoViewOfANewClusterHasThreeMembersAndFewerCoordinators) {
   fleet.emplace(FleetOptions{});
-  EXPECT_FALSE(fleet->run_until([&] { return fleet->view().members.size() >= 3 && coordinators().size() < 3; }, 5s));
+  EXPECT_FALSE(
+      fleet->run_until([&] { return fleet->view().members.size() >= 3 && coordinators().size() < 3; }, 5s));
 }
 
 TEST_F(MembershipTest, TwoCoordinatorsBesideTheStoresLeaderDoNotContendToBeFirst) {

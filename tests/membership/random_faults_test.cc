@@ -93,18 +93,19 @@ TEST(Membership, NoLeaseOutlastsItsVerdictAndTheClusterHealsAfterRandomFaults) {
 // One daemon at a time dies and is started again. Others are drained and opened at any time.
 void keep_changing_seats(Fleet& fleet, NodeId spared) {
   Random& random = fleet.random();
-  const NodeId node = random.percent(70) ? random.pick(fleet.view().coordinators) : random.pick(fleet.nodes());
+  const NodeId node =
+      random.percent(70) ? random.pick(fleet.view().coordinators) : random.pick(fleet.nodes());
   Duration pause = random.between(0s, 1s);
-  const bool majority_would_live = node != spared && std::ranges::count(fleet.view().coordinators, spared) == 0;
+  const bool majority_would_live =
+      node != spared && std::ranges::count(fleet.view().coordinators, spared) == 0;
   if (majority_would_live && random.percent(25)) {
     fleet.crash_announced(node);
     pause += 3s;
     fleet.after(random.between(0s, pause - 1s), [&fleet, node] { fleet.start(node); });
   } else {
     fleet.on(node, [](Membership& member) { member.set_draining(true); });
-    fleet.after(random.between(0s, 2s), [&fleet, node] {
-      fleet.on(node, [](Membership& member) { member.set_draining(false); });
-    });
+    fleet.after(random.between(0s, 2s),
+                [&fleet, node] { fleet.on(node, [](Membership& member) { member.set_draining(false); }); });
   }
   fleet.after(pause, [&fleet, spared] { keep_changing_seats(fleet, spared); });
 }

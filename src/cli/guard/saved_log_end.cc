@@ -43,8 +43,8 @@ bool await_lock(const net::Fd& memory, Duration patience) {
 std::string describe(const etcd::LogEnd& end) {
   struct stat status {};
   ::stat(end.file.c_str(), &status);
-  return fmt::format("{:x} {} {} {:x} {}.{}\n", end.member, end.position.term, end.position.index, end.checksum,
-                     status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
+  return fmt::format("{:x} {} {} {:x} {}.{}\n", end.member, end.position.term, end.position.index,
+                     end.checksum, status.st_ctim.tv_sec, status.st_ctim.tv_nsec);
 }
 
 bool write(const net::Fd& memory, const etcd::LogEnd& end) {
