@@ -30,7 +30,9 @@ Task put_off(Syscall& call) {
   co_return;
 }
 
-Task handle(Syscall& call) {
+namespace {
+
+Task dispatch(Syscall& call) {
   if (is_resumed_in_kernel(call)) return resume_in_kernel(call);
   if (std::ranges::count(making_calls, call.number()) != 0) return make(call);
   if (call.number() == SYS_recvmsg) return receive_message(call);
@@ -131,11 +133,9 @@ Task handle(Syscall& call) {
     case SYS_preadv: return read_at(call);
     case SYS_pwrite64:
     case SYS_pwritev: return write_at(call);
-    case SYS_stat:
-    case SYS_lstat:
     case SYS_fstat:
     case SYS_newfstatat:
-    case SYS_statx: return status_with_device(call);
+    case SYS_statx: return status(call);
     case SYS_ftruncate:
     case SYS_fsync:
     case SYS_fdatasync: return truncate_or_sync(call);
@@ -166,6 +166,14 @@ Task handle(Syscall& call) {
 
     default: return with_pid(call, 0);  // sched_setaffinity, prlimit64 and their kin.
   }
+}
+
+}  // namespace
+
+Task handle(Syscall& call) {
+  const bool shows_device = std::ranges::count(status_calls, call.number()) != 0;
+  if (shows_device && call.process.traits.devices.differ()) return with_known_device(call, dispatch(call));
+  return dispatch(call);
 }
 
 }  // namespace vproc::native::calls

@@ -66,7 +66,7 @@ Task exec(Syscall& call);
 // pins.cc
 Task pin(Syscall& call, PinScope scope, std::string_view why);
 void note_semaphore_undo(const Syscall& call);
-Task status_with_device(Syscall& call);
+Task with_known_device(Syscall& call, Task handler);  // For one of status_calls, after its usual handler.
 
 // signals.cc
 Task kill(Syscall& call);

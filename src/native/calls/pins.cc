@@ -24,11 +24,9 @@ void note_semaphore_undo(const Syscall& call) {
     call.process.traits.pins[PinScope::process] = "it has used a System V semaphore with SEM_UNDO";
 }
 
-Task status_with_device(Syscall& call) {
-  const bool takes_descriptor = call.number() != SYS_stat && call.number() != SYS_lstat;
-  if (takes_descriptor) co_await status(call);
+Task with_known_device(Syscall& call, Task handler) {
+  co_await handler;
   DeviceNumbers& devices = call.process.traits.devices;
-  if (!devices.differ()) co_return;
   if (!call.is_answered()) co_await call.run();
   if (call.result() != 0) co_return;
   if (call.number() == SYS_statx) {

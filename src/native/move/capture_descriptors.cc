@@ -320,9 +320,7 @@ class Capture {
     }
     switch (held.inode.type) {
       case S_IFIFO: return is_private_pipe(held) ? private_pipe(held) : stream_end(export_pipe(held), held);
-      case S_IFREG:
-        return held.is_shared || held.is_deleted() || is_shared_log(held) ? export_file(held)
-                                                                          : reopened(held);
+      case S_IFREG: return must_stay_open(held) ? export_file(held) : reopened(held);
       case S_IFDIR: return reopened(held);
       default: return FileAtPath{held.name, held.flags};
     }
@@ -345,6 +343,12 @@ class Capture {
   bool is_shared_log(const Held& held) const {
     return (held.flags & O_APPEND) != 0 && (held.flags & O_ACCMODE) != O_RDONLY && services_.places &&
            !services_.places->is_local(held.name);
+  }
+
+  bool must_stay_open(const Held& held) const {
+    const bool is_written = (held.flags & O_ACCMODE) != O_RDONLY;
+    return held.is_shared || held.is_deleted() || is_shared_log(held) ||
+           (is_written && services_.close_watchers.may_watch(held.name, held.inode.number));
   }
 
   // Empty for a nameless file that another process has, which may still become a stream.
@@ -424,7 +428,9 @@ class Capture {
     const bool may_get_name = (held.flags & O_TMPFILE) == O_TMPFILE;
     if (held.fd() > STDERR_FILENO && ((held.flags & O_ACCMODE) != O_WRONLY || may_get_name)) {
       if (held.is_deleted()) throw Refusal(fmt::format("it holds {}", held.name));
-      if (!held.is_shared) throw Refusal(fmt::format("it both reads and appends to {}", held.name));
+      if (is_shared_log(held)) throw Refusal(fmt::format("it both reads and appends to {}", held.name));
+      if (!held.is_shared)
+        throw Refusal(fmt::format("another process is waiting for it to close {}", held.name));
       throw Refusal(fmt::format("it shares its offset in {} with another process", held.name));
     }
     return stream_end(export_description(held), held);

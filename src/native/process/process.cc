@@ -288,6 +288,10 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
     advance();
     // The last attempt may still be putting things back, and a vfork's child is about to execute a program.
     if (departure_ || lineage.borrows_memory || is_killed_ || is_in_respite()) return {not_yet};
+    if (is_running() && !may_be_executing() && !services_->close_watchers.are_known_for(real_pid())) {
+      wake_within(respite);
+      return {not_yet};
+    }
     freezing_ = true;
     if (has_shortcut(Direction::in)) services_->inflow.close();
     hurry(!placing_);

@@ -9,6 +9,7 @@
 #include "agent/agent.h"
 #include "base/lifetime.h"
 #include "native/process/adjustments.h"
+#include "native/process/close_watchers.h"
 #include "native/process/inflow.h"
 #include "native/process/outflow.h"
 #include "native/process/own_terminals.h"
@@ -60,6 +61,7 @@ struct Services {
   // flock that it has refused is tried again, if there is one.
   std::map<procfs::Inode, std::optional<Instant>> lent_locks;
   std::set<procfs::Inode> once_locked;  // By flock, or by an open file's record lock.
+  CloseWatchers close_watchers{agent, timers};
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.
   bool may_copy_ahead = false;

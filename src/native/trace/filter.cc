@@ -204,6 +204,15 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
   }
 }
 
+// But for the statx of a shortcut, which comes before each read or write and has the pass in its descriptor.
+void trap_devices(Rules& rules) {
+  for (const int call : status_calls) {
+    if (call != SYS_statx) rules.trap({call});
+  }
+  rules.trap({SYS_statx}, {{0, SCMP_CMP_LT, std::uint64_t{transfer_pass} << 32, 0}});
+  rules.trap({SYS_statx}, {{0, SCMP_CMP_GE, (std::uint64_t{transfer_pass} + 1) << 32, 0}});
+}
+
 void trap_terminal(Rules& rules) {
   rules.trap({SYS_open, SYS_openat});
   for (const int request : {TCGETS, TCSETS, TCSETSW, TCSETSF, TIOCGWINSZ, TIOCSWINSZ}) {
@@ -241,7 +250,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   trap_locks(rules);
   trap_advice(rules);
   trap_pins(rules);
-  if (traps.devices) rules.trap({SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx}, {has_no_pass});
+  if (traps.devices) trap_devices(rules);
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});
   }

@@ -52,6 +52,8 @@ inline constexpr std::array making_calls{SYS_creat,   SYS_openat2,  SYS_mkdir,  
 inline constexpr std::array looking_calls{SYS_stat,       SYS_lstat,  SYS_access,   SYS_faccessat,
                                           SYS_faccessat2, SYS_unlink, SYS_unlinkat, SYS_rmdir};
 
+inline constexpr std::array status_calls{SYS_stat, SYS_lstat, SYS_fstat, SYS_newfstatat, SYS_statx};
+
 // Only a descriptor that is really a socket can take them.
 inline constexpr std::array socket_calls{SYS_recvfrom, SYS_recvmsg,  SYS_recvmmsg,  SYS_sendto,
                                          SYS_sendmmsg, SYS_shutdown, SYS_setsockopt};

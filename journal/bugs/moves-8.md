@@ -1,0 +1,13 @@
+# moves-8: a hot folder took half a picture when its writer was moved
+
+The end of the original closes its files, so a process that waited for `IN_CLOSE_WRITE` took the unfinished picture.
+
+Before it moves or places a program that is writing a file, the agent now has a thread search the machine's processes for inotify and fanotify watches that ask for that event. A file that is watched, or whose folder is, becomes a stream, and so stays open on its node until the program has closed it. If it cannot be a stream, the move is refused.
+
+Tests: `hot-folder-hears-of-a-picture-only-when-it-is-whole`, and `hot-folder-hears-of-redirected-frames-only-when-they-are-whole` for placement.
+
+Such a move waits for the search, but for half a second at most. The result is kept for fifty times as long as the search took, and a quarter of a second at least.
+
+Two other ways were considered, and not built. Keeping every written file open at the source would give `ETXTBSY` to whoever executes a moved linker's output. Handing the very description to a copy on the same machine would leave it on a mount of the old agent's namespace, and its path in `/proc`, by which ties are found, would be wrong once that had gone.
+
+**Still open.** Unless the job is root's, the agent cannot see another user's watches. A watch that is newer than the last search is missed. A drain that gives the stream another home closes the file once too. `hot-folder-of-another-user-hears-of-a-picture-only-when-it-is-whole` shows the first.
