@@ -4,4 +4,4 @@ Two of these are mended here. A program that has called `mlockall` with `MCL_FUT
 
 The alarm of a program that executes `vsh` is programs-12, and the timeouts of sockets and the fast timers are programs-13.
 
-**Still open.** After a move, a nameless file has a new inode number, an edge-triggered target that is ready is reported once more, and the freeze does not count toward the timeout of `select` or `ppoll`, just as a stop does not on Linux. `nameless-file-keeps-its-inode-number-through-a-move` shows the first.
+**Still open.** After a move, a nameless file has a new inode number, an edge-triggered target that is ready is reported once more, and the freeze does not count toward the timeout of `select` or `ppoll`, just as a stop does not on Linux. The first is [moves-20](moves-20.md).
