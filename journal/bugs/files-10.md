@@ -8,4 +8,4 @@ Tests: `frames-append-to-one-log-on-the-server`, and `frames-of-a-plain-script-a
 
 It costs a round trip for each write to such a log, and a move of its own for each such child of `vsh`. A program that both reads and appends to a shared file, on a descriptor above 2, stays where it is.
 
-**Still open.** Processes that open one log by themselves on different machines are as on NFS. That includes a `>>` later in a `vsh` subshell or function that has been placed, as in `{ ./frame; echo done >>log; } &`. A drain may also give two such streams homes on different machines.
+**Still open.** This is [moves-21](moves-21.md). Processes that open one log by themselves on different machines are as on NFS. That includes a `>>` later in a `vsh` subshell or function that has been placed, as in `{ ./frame; echo done >>log; } &`. A drain may also give two such streams homes on different machines.

@@ -1,9 +1,9 @@
 # moves-9: settings were dropped in silence
 
-A move or a placement lost the I/O priority, personality, `oom_score_adj`, a thread's own niceness, the memory policy, the refusal of huge pages, keyrings, and several settings of `prctl`.
+A move or a placement lost the I/O priority, personality, `oom_score_adj`, `coredump_filter`, a thread's own niceness, the memory policy, the refusal of huge pages, keyrings, and several settings of `prctl`.
 
-The first six now go along, except that a program with a memory policy of its own is not placed. The calls that set the others are trapped, and *pin* the process to its node for as long as it has the setting (`src/native/trace/pins.h`). `vp ps` says why.
+The first seven now go along, except that a program with a memory policy of its own is not placed. The calls that set the others are trapped, and *pin* the process to its node for as long as it has the setting (`src/native/trace/pins.h`). `vp ps` says why.
 
 Tests: `settings-of-a-program-survive-a-move`, `settings-go-along-with-a-program`, in which the moves must succeed, and `placement-gives-back-no-group-and-drops-no-setting`. Of the pins, only a key, Landlock and `MCL_FUTURE` have tests.
 
-**Still open.** Memory protection keys, `mbind` and `coredump_filter` are still lost. Node.js allocates a protection key at its start where the processor has them, so a pin would keep every such program in place; they should be carried, and the machines that we test on have none.
+**Still open.** Memory protection keys are still lost, and so is the hint of `mbind`. Node.js allocates a protection key at its start where the processor has them, so a pin would keep every such program in place; they should be carried, and the machines that we test on have none.

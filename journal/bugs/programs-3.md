@@ -8,4 +8,4 @@ The second was a race. An agent that exports a pipe lists the daemon's homes, an
 
 Tests: `pipe-survives-moves-while-its-writer-starts-programs`, `pipe-on-its-way-over-a-socket-survives-a-move` and `file-on-its-way-over-a-socket-keeps-its-offset-shared`.
 
-**Still open.** A file, or a pipe of which the program holds both sides, is still taken for private if the only other holder is outside the job.
+What a program passes to a process outside its job counts as shared from then on: `file-passed-to-a-stranger-keeps-its-offset-shared`. A stranger that takes a descriptor for itself, through `/proc` or `pidfd_getfd`, is not seen.

@@ -38,14 +38,15 @@ int number_at(const Part& part, std::size_t offset) {
   return number;
 }
 
-bool carries_proxy(const Syscall& call) {
+std::vector<procfs::Inode> files_carried(const Syscall& call) {
+  std::vector<procfs::Inode> files;
   for (const Part& part : parts_of(call, SCM_RIGHTS)) {
     for (std::size_t at = 0; at + sizeof(int) <= part.bytes.size(); at += sizeof(int)) {
-      if (call.process.services().proxies.behind(call.tracee.tid(), number_at(part, at)) != nullptr)
-        return true;
+      if (const auto file = procfs::inode_behind(call.tracee.tid(), number_at(part, at)))
+        files.push_back(*file);
     }
   }
-  return false;
+  return files;
 }
 
 // A pair that has moved with its process was made again by the agent.
@@ -106,7 +107,14 @@ Task receive_message(Syscall& call) {
 // A proxy works only for a program whose reads and writes we trap. Any other would wait on it for ever.
 Task send_message(Syscall& call) {
   if (proxy_for(call, S_IFSOCK) != nullptr) co_return co_await use_socket(call);
-  if (!carries_proxy(call) || !leads_to_stranger(call)) co_return co_await send_credentials(call);
+  Services& services = call.process.services();
+  const std::vector<procfs::Inode> files = files_carried(call);
+  if (files.empty() || !leads_to_stranger(call)) co_return co_await send_credentials(call);
+  const auto is_proxy = [&](const procfs::Inode& file) { return services.proxies.find(file) != nullptr; };
+  if (std::ranges::none_of(files, is_proxy)) {
+    services.given_to_strangers.insert(files.begin(), files.end());
+    co_return co_await send_credentials(call);
+  }
   call.refuse(EOPNOTSUPP, "cannot pass a stream of the cluster to a process outside its job or its node");
 }
 

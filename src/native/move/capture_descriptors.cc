@@ -284,8 +284,10 @@ class Capture {
     return std::ranges::none_of(held_, std::bind_front(&Capture::may_be_private, this));
   }
 
-  // Only the job can share them. A process that is forking holds all that its unseen child does.
+  // Only the job can share them, unless it has passed them on. A process that is forking holds all that its
+  // unseen child does.
   void find_sharers() {
+    for (Held& held : held_) held.is_shared |= services_.given_to_strangers.contains(held.inode);
     for (const auto& [self, other] : services_.processes) {
       if (is_settled()) break;
       if (other == &process_ || !other->is_running()) continue;

@@ -34,10 +34,11 @@ const std::string& agents_status() {
   return status;
 }
 
-int oom_score_adjustment_of(pid_t pid) {
-  const std::string text = procfs::read(pid, "oom_score_adj");
-  if (text.empty()) throw Refusal("its settings cannot be read");
-  return std::stoi(text);
+void add_if_own(Setting& setting, pid_t pid, const std::string& name, const std::string& prefix) {
+  const std::string own = procfs::read(pid, name);
+  if (own == procfs::read(procfs::self, name)) return;
+  if (own.empty()) throw Refusal("its settings cannot be read");
+  setting.in_proc[name] = prefix + own;
 }
 
 // A copy must not get back what the program has given up.
@@ -120,8 +121,8 @@ Setting capture_setting(const Process& process, bool with_arguments) {
   setting.limits = procfs::limits(pid);
   if (status.empty() || setting.limits.empty() || setting.path.empty() || setting.directory.empty())
     throw Refusal("its settings cannot be read");
-  if (const int own = oom_score_adjustment_of(pid); own != oom_score_adjustment_of(procfs::self))
-    setting.oom_score_adjustment = own;
+  add_if_own(setting, pid, "oom_score_adj", "");
+  add_if_own(setting, pid, "coredump_filter", "0x");
   setting.refuses_huge_pages =
       procfs::field(status, "\nTHP_enabled:") < procfs::field(agents_status(), "\nTHP_enabled:");
   if (with_arguments) {

@@ -50,11 +50,10 @@ Task restore_name(Tracee& tracee, std::string name) {
 }
 
 Task restore_memory_settings(Tracee& tracee, const Setting& setting) {
-  if (setting.oom_score_adjustment) {
-    const std::string text = std::to_string(*setting.oom_score_adjustment);
-    const RealFd file = RealFd::open(procfs::path(tracee.tid(), "oom_score_adj"), O_WRONLY);
+  for (const auto& [name, text] : setting.in_proc) {
+    const RealFd file = RealFd::open(procfs::path(tracee.tid(), name), O_WRONLY);
     if (write(file.get(), text.data(), text.size()) < 0)
-      throw Refusal(fmt::format("its oom_score_adj: {}", std::strerror(errno)));
+      throw Refusal(fmt::format("its {}: {}", name, std::strerror(errno)));
   }
   const auto refuse_huge_pages = RemoteCall::to(SYS_prctl, PR_SET_THP_DISABLE, 1, 0, 0, 0);
   if (setting.refuses_huge_pages) co_await call_at_start(tracee, refuse_huge_pages);
@@ -158,7 +157,7 @@ Task Startup::furnish(Injector& injector) {
   if (rest == nullptr || rest->stage != Blueprint::Stage::running)
     throw Refusal("the destination cannot read its image");
   if (rest->setting.path != blueprint_->setting.path) throw Refusal("its program has just been renamed");
-  if (rest->setting.oom_score_adjustment != blueprint_->setting.oom_score_adjustment ||
+  if (rest->setting.in_proc != blueprint_->setting.in_proc ||
       rest->setting.refuses_huge_pages != blueprint_->setting.refuses_huge_pages)
     throw Refusal("it has just changed its settings");
   *blueprint_ = std::move(*rest);

@@ -61,6 +61,8 @@ struct Services {
   // flock that it has refused is tried again, if there is one.
   std::map<procfs::Inode, std::optional<Instant>> lent_locks;
   std::set<procfs::Inode> once_locked;  // By flock, or by an open file's record lock.
+  std::set<procfs::Inode>
+      given_to_strangers;  // Through a socket. We cannot see whether they still have them.
   CloseWatchers close_watchers{agent, timers};
   Zygote zygote;
   std::optional<ties::Places> places;  // Empty if there is only one machine.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -36,7 +37,7 @@ struct Setting {
   int niceness = 0;  // The least: it is never below the agent's own.
   Scheduling scheduling;
   // These two are given to it after its execve, since until then it has the zygote's memory.
-  std::optional<int> oom_score_adjustment;  // Empty if it is the agent's.
+  std::map<std::string, std::string> in_proc;  // What to write to its files there, where the agent's differ.
   bool refuses_huge_pages = false;
 };
 

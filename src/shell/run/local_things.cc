@@ -131,6 +131,12 @@ void go_to_folders(Process& process, std::string_view search_path) {
   }
 }
 
+void go_to_libraries(Process& process) {
+  static const std::array variables{Name("LD_PRELOAD"), Name("LD_LIBRARY_PATH"), Name("LD_AUDIT")};
+  if (process.services.options.locality == nullptr || process.scratch().io) return;
+  for (const Name& variable : variables) go_to_folders(process, process.value_of(variable));
+}
+
 void go_to_earlier_program(Process& process, std::string_view name, std::string_view search_path,
                            std::string_view found) {
   constexpr int most_folders = 8;

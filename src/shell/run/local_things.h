@@ -37,6 +37,8 @@ inline void refresh_ties(Process& process) {
     note_surroundings(process.state, process.self, process.services);
 }
 
+// The loader would take whatever library this machine has under a local name.
+void go_to_libraries(Process& process);
 // For a shell that `awaits_placement`. Throws Suspended if it is being sent away.
 void await_placement(Process& process);
 

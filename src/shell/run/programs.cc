@@ -121,6 +121,7 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   if (name == "setsid") return executor(process, words);
   go_to_arguments(process, words);
   if (name == "vsh") return new_shell(process, program_of(process, "", words));
+  go_to_libraries(process);
 
   const OrErrno<std::string> path = search(process, name, search_path, X_OK);
   if (!path) go_to_folders(process, search_path);

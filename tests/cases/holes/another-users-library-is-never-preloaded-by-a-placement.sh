@@ -6,8 +6,10 @@ gcc -shared -fPIC -DWHOSE='"genuine"' -o genuine.so plugin.c
 gcc -shared -fPIC -DWHOSE='"planted"' -o planted.so plugin.c
 on 1 victim cp genuine.so /tmp/plugin.so
 for n in 2 3 4; do trigger on $n attacker cp planted.so /tmp/plugin.so; done
-printf '#!/bin/bash\nfor i in {1..8}; do LD_PRELOAD=/tmp/plugin.so sleep 0.3 & done; wait\n' >shot
-chmod +x shot
-try shot 30 on 1 victim $(either "vp run" env) ./shot
-[ "$status: $(sort shot.out | uniq -c | xargs)" = "0: 8 genuine" ] ||
-	fail "status $status, and the frames said: $(sort shot.out | uniq -c | xargs)"
+for shell in bash sh; do
+	printf '#!/bin/%s\nfor i in $(seq 8); do LD_PRELOAD=/tmp/plugin.so /bin/sleep 0.3 & done; wait\n' $shell >shot
+	chmod +x shot
+	try shot 30 on 1 victim $(either "vp run" env) ./shot
+	[ "$status: $(sort shot.out | uniq -c | xargs)" = "0: 8 genuine" ] ||
+		fail "under $shell, status $status, and the frames said: $(sort shot.out | uniq -c | xargs)"
+done
