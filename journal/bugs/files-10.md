@@ -2,10 +2,10 @@
 
 Each frame's lines overwrote the others', with status 0. bash opens the log on one machine, and placement opened it again on each frame's machine, where the cached size is stale. `vsh` had the same fault in another way: it placed the child first, and the child then opened the log.
 
-On a farm of several machines, a shared file that is open for appending now becomes a stream, whose home is the node that opened it. `vsh` starts a background command whose first command has a `>>` beside its parent, and places it once the redirections are made.
+On a farm of several machines, a shared file that is open for appending now becomes a stream, whose home is the node that opened it. `vsh` starts a background command beside its parent if it has a `>>` no later than its first command that does any work, even inside a function or after a `cd`, and places it at that command.
 
 Tests: `frames-append-to-one-log-on-the-server`, and `frames-of-a-plain-script-append-to-one-log-on-the-server`, which also requires that the frames spread.
 
 It costs a round trip for each write to such a log, and a move of its own for each such child of `vsh`. A program that both reads and appends to a shared file, on a descriptor above 2, stays where it is.
 
-**Still open.** This is [moves-21](moves-21.md). Processes that open one log by themselves on different machines are as on NFS. That includes a `>>` later in a `vsh` subshell or function that has been placed, as in `{ ./frame; echo done >>log; } &`. A drain may also give two such streams homes on different machines.
+**Still open.** This is [moves-21](moves-21.md). Processes that open one log by themselves on different machines are as on NFS. That includes a later `>>` in a `vsh` subshell that has been placed, as in `{ ./prepare; ./frame >>log; } &`. A drain may also give two such streams homes on different machines.

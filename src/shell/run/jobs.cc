@@ -96,22 +96,6 @@ bool may_start_elsewhere(Process& process, const State& child) {
   return scales.reach() <= most;
 }
 
-// Appends from two machines overwrite each other, so the file of `./frame >>log &` is opened beside the
-// parent.
-bool begins_by_appending(const Process& process, std::uint32_t entry) {
-  constexpr int most_looked_at = 256;
-  if (process.services.options.locality == nullptr) return false;
-  const std::vector<Instruction>& code = process.state.at.code->instructions;
-  for (int looked = 0; looked < most_looked_at && entry < code.size(); ++looked) {
-    const Instruction& next = code[entry];
-    if (next.op == Op::call || next.op == Op::end) break;
-    const auto kind = static_cast<ast::Redirection::Kind>(next.flags & Instruction::kind_mask);
-    if (next.op == Op::redirect && kind == ast::Redirection::Kind::append) return true;
-    entry = next.op == Op::fork ? next.b : entry + 1;
-  }
-  return false;
-}
-
 void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& job) {
   const State& parent = process.state;
   Streams& streams = process.services.streams;
@@ -137,7 +121,7 @@ void fork_stages(Process& process, const ForkSite& site, bool tested, ShellJob& 
       input = std::move(pipe.read_end);
     }
     const bool may_leave = background && !site.waits_for_room && may_start_elsewhere(process, child);
-    child.awaits_placement = may_leave && begins_by_appending(process, entry);
+    child.awaits_placement = may_leave && begins_by_appending(process, child.at);
     const bool place = may_leave && !child.awaits_placement;
     Vproc& member = fork_member(process, std::make_unique<Shell>(process.services, std::move(child)), job,
                                 grouped, place);

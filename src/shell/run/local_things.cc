@@ -66,6 +66,35 @@ std::string local_name(Process& process, std::string_view path) {
   return locality != nullptr && locality->places().ties(name) ? name : "";
 }
 
+bool only_prepares(std::string_view command) {
+  constexpr std::array builtins{":",   "cd",    "echo", "export", "local", "printf",
+                                "set", "shift", "trap", "ulimit", "umask"};
+  return std::ranges::count(builtins, command) != 0;
+}
+
+// What the code comes to first, if it is read straight through, and into the functions that it calls.
+enum class First : std::uint8_t { append, work, end };
+First first_in(const Process& process, const Code& code, std::uint32_t at, int& budget) {
+  std::optional<std::string_view> command;
+  while (--budget > 0 && at < code.instructions.size()) {
+    const Instruction& next = code.instructions[at];
+    at = next.op == Op::fork || next.op == Op::define ? next.b : at + 1;
+    const auto kind = static_cast<ast::Redirection::Kind>(next.flags & Instruction::kind_mask);
+    if (next.op == Op::redirect && kind == ast::Redirection::Kind::append) return First::append;
+    if (next.op == Op::end) return First::end;
+    if (next.op == Op::open_loop) break;
+    if (next.op == Op::check) command.reset();
+    if (next.op == Op::assign) command = ":";
+    if (next.op == Op::push_constant && !command) command = code.constants[next.a].view();
+    if (next.op != Op::call || only_prepares(command.value_or(""))) continue;
+    const Function* function = command ? process.state.functions->find(*command) : nullptr;
+    if (function == nullptr) break;
+    const First found = first_in(process, *function->code, function->site().entry, budget);
+    if (found != First::end) return found;
+  }
+  return First::work;
+}
+
 }  // namespace
 
 void go_to(Process& process, std::string_view path) {
@@ -176,7 +205,17 @@ void note_listing(Process& process, std::string_view folder, std::string_view pa
     process.self.note(Looked{std::move(name), Looked::How::listed, std::string(pattern), true});
 }
 
+bool begins_by_appending(const Process& process, const Position& start) {
+  int budget = 128;  // In instructions, which also bounds the depth of calls.
+  return process.services.options.locality != nullptr &&
+         first_in(process, *start.code, start.next, budget) == First::append;
+}
+
 void await_placement(Process& process) {
+  const std::vector<Text>& words = process.scratch().words;
+  if (words.empty() || only_prepares(words.front()) ||
+      process.state.functions->find(words.front()) != nullptr)
+    return;
   ties::Locality* locality = process.services.options.locality;
   process.state.awaits_placement = false;
   note_surroundings(process.state, process.self, process.services);

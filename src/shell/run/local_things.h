@@ -39,7 +39,10 @@ inline void refresh_ties(Process& process) {
 
 // The loader would take whatever library this machine has under a local name.
 void go_to_libraries(Process& process);
-// For a shell that `awaits_placement`. Throws Suspended if it is being sent away.
+// Appends from two machines overwrite each other. So a child that opens a log before it does any work, as in
+// `./frame >>log &`, does so beside its parent, and is placed afterwards.
+bool begins_by_appending(const Process& process, const Position& start);
+// Before each command of a shell that `awaits_placement`. Throws Suspended if it is being sent away.
 void await_placement(Process& process);
 
 }  // namespace vproc::shell

@@ -66,7 +66,7 @@ struct State {
   bool forked_in_function = false, forked_in_loop = false;
   // This shell was once stopped along with its children, so their stops say nothing about what it should do.
   bool waits_through_stops = false;
-  // It is placed at its first command, once that has opened its log.
+  // It is placed when its work begins, once it has opened its log.
   bool awaits_placement = false;
 };
 

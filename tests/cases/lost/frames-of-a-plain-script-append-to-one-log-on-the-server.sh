@@ -41,10 +41,19 @@ mkdir server files
 view_on() { for n; do on "$n" ./view -o allow_other files; done; }
 view_on 1 2 3 4
 printf '#!/bin/sh\nsleep 0.$1; echo frame $1; hostname >&2\n' >frame
-printf '#!/bin/sh\nfor frame in 1 2 3 4 5 6 7 8; do ./frame $frame >>files/log & done\nwait\n' >shot
-chmod +x frame shot
-try shot 30 on 1 $(either "vp run" env) ./shot
-lines=$(grep -c '^frame .$' server/log || true)
-[[ $status != 0 || $lines = 8 ]] || fail "the log has $lines lines of 8; $seen"
-expect_or_failure ""
-control || [ "$(sort -u shot.err | wc -l)" -ge 3 ] || fail "the frames ran on $(sort -u shot.err | xargs)"
+chmod +x frame
+for command in './frame $n >>files/log' '(cd /mnt; name=frame; ./$name $n >>files/log)' 'render $n'; do
+	rm -f server/log
+	sleep 3.5 # For the machines to forget its size.
+	cat >shot <<END
+#!/bin/sh
+render() { local number=\$1; ./frame \$number >>files/log; }
+for n in 1 2 3 4 5 6 7 8; do $command & done
+wait
+END
+	chmod +x shot
+	try shot 30 on 1 $(either "vp run" env) ./shot
+	lines=$(grep -c '^frame .$' server/log || true)
+	[[ $status = 0 && $lines = 8 ]] || fail "with $command, the log has $lines lines of 8; $seen"
+	control || [ "$(sort -u shot.err | wc -l)" -ge 3 ] || fail "with $command, the frames ran on $(sort -u shot.err | xargs)"
+done

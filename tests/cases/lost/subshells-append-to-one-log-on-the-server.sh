@@ -1,4 +1,5 @@
-# Each background subshell of a `#!/bin/sh` script appends a line to one log on the file server. Every line is there.
+# Each background subshell of a `#!/bin/sh` script runs one program, and then another that appends to one log on the file
+# server. Every line is there.
 machines 4
 # Each machine sees /mnt/server as /mnt/files, through a mount of its own with NFS's caching: data is trusted until the next
 # open, and an open file's size for three seconds.
@@ -39,8 +40,9 @@ END
 mkdir server files
 view_on() { for n; do on "$n" ./view -o allow_other files; done; }
 view_on 1 2 3 4
-printf '#!/bin/sh\nfor frame in 1 2 3 4 5 6 7 8; do { sleep 0.$frame; echo frame $frame >>files/log; } & done\nwait\n' >shot
-chmod +x shot
+printf '#!/bin/sh\nsleep 0.$1; echo frame $1; hostname >&2\n' >frame
+printf '#!/bin/sh\nfor frame in 1 2 3 4 5 6 7 8; do { /bin/true; ./frame $frame >>files/log; } & done\nwait\n' >shot
+chmod +x frame shot
 try shot 30 on 1 $(either "vp run" env) ./shot
 lines=$(grep -c '^frame .$' server/log || true)
 [[ $status != 0 || $lines = 8 ]] || fail "the log has $lines lines of 8; $seen"
