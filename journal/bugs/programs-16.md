@@ -2,7 +2,6 @@
 
 A program started with `&` never got a SIGINT that it had blocked and was waiting for, since the core discarded it as ignored. For a real program the core now queues it, and the agent decides by the real mask. Test: `background-server-gets-the-sigint-that-it-waits-for`.
 
-A child made by `clone` with another exit signal sent SIGCHLD, and a plain `wait` collected it. Such a clone now fails with `EINVAL`, and `vp run` says why. A thread, a sibling and a vfork's child are still allowed, since Linux ignores or resets the signal for those. Test: `child-ends-with-the-signal-that-clone-was-given`.
-The cost is that a program which makes such a child no longer runs in a job.
+A child made by `clone` with another exit signal sent SIGCHLD, and a plain `wait` collected it. The parent's table now has the child's signal, and a wait without `__WALL` or `__WCLONE` passes over such a child. Test: `child-ends-with-the-signal-that-clone-was-given`. That case also accepts a refusal, so `hidden-child-is-collected-only-on-request` asks for the real thing.
 
-**Still open.** The exit signal is refused, and not carried. A vfork's child that exits without executing a program still sends SIGCHLD.
+**Still open.** A vfork's child and a sibling always send SIGCHLD, and `__WCLONE` also collects ordinary children. An exec resets the signal, but the parent learns of that only when the child ends.

@@ -1,5 +1,9 @@
-# terminal-15: a program in a PID namespace of its own could not fork, and nothing said why
+# terminal-15: a program in a PID namespace of its own could not fork
 
-Every fork is given `CLONE_PARENT`, so that no real process has a tracee for its parent, and Linux refuses that to a namespace's first process. `vp run` now names the cause. Test: `sandboxed-program-can-fork`.
+Every fork is given `CLONE_PARENT`, so that no real process has a tracee for its parent, and Linux refuses that to a namespace's first process.
 
-**Still open.** The fork still fails. Without the flag, the namespace's first process would be the real parent of all the others, and the agent would have to reap their zombies through it and hide their real SIGCHLDs. That was not built.
+Such a process now forks without the flag, and so is the real parent of all its descendants. It makes no real wait, so it is given `SA_NOCLDWAIT`, and the kernel reaps them once the agent has. Calls that name one of the caller's threads are given that thread's ID in the namespace.
+
+Tests: `sandboxed-program-can-fork`, and `sandboxed-shot-runs-and-leaves-no-zombies`, which does not accept a notice instead. It costs other programs nothing. bwrap and podman were not run.
+
+**Still open.** The namespace is not imitated: `getpid` gives the cluster PID and not 1, the first process adopts no orphans, and it gets an extra SIGCHLD for each descendant's end.

@@ -103,6 +103,7 @@ struct ForkOptions {
   std::uint32_t join = 0;  // For Group::join: the group of one of the caller's unreaped children.
   // CLONE_PARENT: the child is the caller's parent's. `refused` if that runs on another node.
   bool as_sibling = false;
+  std::uint8_t exit_signal = SIGCHLD;  // For its parent, as clone may choose. 0 is none.
   bool place = false;     // May start on another node. The child must then be ready to save at once.
   NodeId node = no_node;  // With `place`: on this one, rather than where KernelHooks::place says.
   bool follows_sibling =
@@ -136,7 +137,8 @@ struct WaitFor {
   bool exited = true;
   bool stopped = false;
   bool continued = false;
-  bool peek = false;  // WNOWAIT
+  bool peek = false;          // WNOWAIT
+  bool skips_clones = false;  // Children that end with another signal than SIGCHLD.
 };
 
 struct Waited {

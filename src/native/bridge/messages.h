@@ -439,6 +439,7 @@ struct Fork {
   SignalMask deferred = 0;  // Pending signals that the agent knows of, and that the process cannot take yet.
   NodeId seat = no_node;    // As in Birth.
   bool as_sibling = false;
+  std::uint8_t exit_signal = SIGCHLD;
 };
 
 struct Wait {

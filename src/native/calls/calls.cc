@@ -65,6 +65,7 @@ Task dispatch(Syscall& call) {
     case SYS_set_tid_address: return set_tid_address(call);
     case SYS_getpgid:
     case SYS_getsid: return group_or_session_of(call);
+    case SYS_semctl: return semaphores_last_pid(call);
     case SYS_setpgid: return setpgid(call);
     case SYS_setsid: return setsid(call);
     case SYS_setuid:

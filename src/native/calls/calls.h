@@ -45,6 +45,7 @@ void forget_own_id(
 pid_t known_pid(const Syscall& call, pid_t real);
 // The same, for a process on any node of this machine. It gives -EAGAIN if a node does not answer.
 Task find_known_pid(Syscall& call, pid_t& pid);
+Task semaphores_last_pid(Syscall& call);
 Task own_id(Syscall& call);
 Task set_tid_address(Syscall& call);
 Task group_or_session_of(Syscall& call);

@@ -24,15 +24,19 @@ class Counted {
 };
 
 // The real child exists, but has not run. If the core will not have it, it is killed unseen.
-long adopt_child(Syscall& call, std::uint64_t flags, const Thread::Birth& birth, Untrapped untrapped,
+long adopt_child(Syscall& call, const clone_args& asked, const Thread::Birth& birth, Untrapped untrapped,
                  Pid& whole) {
+  const std::uint64_t flags = asked.flags;
   auto child = call.process.make_child(flags);
   Process& process = *child;
   process.traits.untrapped = untrapped;
   const pid_t tid = call.tracee.last_stop().child;
   const bool deferred = !call.process.signals().is_due(call.thread);
   const bool is_sibling = (flags & CLONE_PARENT) != 0;
-  const Result<Vproc*> forked = call.self.fork(std::move(child), {.as_sibling = is_sibling}, deferred);
+  // A vfork's child is about to execute a program, which resets its signal.
+  const std::uint8_t signal = (flags & CLONE_VFORK) != 0 ? SIGCHLD : (flags & CSIGNAL) | asked.exit_signal;
+  const Result<Vproc*> forked =
+      call.self.fork(std::move(child), {.as_sibling = is_sibling, .exit_signal = signal}, deferred);
   if (!forked) {
     call.process.services().tracer().dismiss(tid);
     if (forked.error() == Error::refused) {
@@ -77,6 +81,7 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   }
   what.continued = (options & WCONTINUED) != 0;
   what.stopped = (options & WSTOPPED) != 0;
+  what.skips_clones = (options & (__WALL | __WCLONE)) == 0;
   Result<std::optional<Waited>> found;
   while ((found = call.self.wait(what)) && !*found && (options & WNOHANG) == 0 && !call.was_interrupted()) {
     call.doze();
@@ -121,17 +126,22 @@ OrErrno<clone_args> clone_arguments(const Syscall& call) {
   return asked;
 }
 
-// All real processes have one real parent, and none may slip out of the agent's sight.
+// All real processes have one real parent, but for those in a PID namespace of the job's making, and none may
+// slip out of the agent's sight.
 void rewrite_clone(Syscall& call, clone_args asked) {
   const std::uint64_t flags = asked.flags;
-  if ((asked.flags & CLONE_THREAD) == 0) asked.flags |= CLONE_PARENT;
+  const bool is_process = (asked.flags & CLONE_THREAD) == 0;
+  const bool is_own_child = is_process && call.process.lineage.is_real_parent;
+  if (is_process && !is_own_child) asked.flags |= CLONE_PARENT;
+  if (is_own_child && call.number() != SYS_clone3)
+    asked.flags = (asked.flags & ~std::uint64_t{CSIGNAL}) | SIGCHLD;
   asked.flags &= ~std::uint64_t{CLONE_UNTRACED | CLONE_PIDFD};
   if (call.number() != SYS_clone3) {
     if (call.number() != SYS_clone) call.rewritten.set_arg(1, 0);
     call.rewritten.set_call(SYS_clone);
     call.rewritten.set_arg(0, asked.flags);
-  } else if (asked.flags != flags) {
-    asked.exit_signal = 0;
+  } else if (asked.flags != flags || is_own_child) {
+    asked.exit_signal = is_own_child ? SIGCHLD : 0;
     call.rewritten.set_arg(0, call.stash(asked));
     call.rewritten.set_arg(1, sizeof asked);
   }
@@ -146,19 +156,22 @@ Task give_pid_file(Syscall& call, Pid child, Address where) {
   call.answer(fd < 0 ? fd : -EFAULT);
 }
 
-// The core tells a parent of each child by SIGCHLD. So does Linux, for a sibling or after an exec, which is
-// what a vfork's child is for.
-bool has_other_exit_signal(const clone_args& asked) {
-  const std::uint64_t signal = (asked.flags & CSIGNAL) | asked.exit_signal;
-  return (asked.flags & (CLONE_THREAD | CLONE_PARENT | CLONE_VFORK)) == 0 && signal != SIGCHLD;
-}
+// Linux refuses CLONE_PARENT to such a process.
+bool is_init_of_namespace(const Process& process) { return procfs::innermost_id(process.real_pid()) == 1; }
 
-// Linux refuses CLONE_PARENT to such a process. "NSpid:\t4242\t1\n"
-bool is_init_of_namespace(const Process& process) {
-  const std::string status = procfs::read(process.real_pid(), "status");
-  return std::ranges::any_of(procfs::split(status, '\n'), [](std::string_view line) {
-    return line.starts_with("NSpid:") && line.ends_with("\t1");
-  });
+// It will be the real parent of all its descendants, and makes no real wait. So the kernel is to reap them.
+Task become_real_parent(Syscall& call) {
+  using Action = std::array<std::uint64_t, 4>;  // The kernel's struct sigaction, with its flags second.
+  const Address at = call.stash(Action{});
+  auto get = RemoteCall::to(SYS_rt_sigaction, SIGCHLD, 0, at, sizeof(SignalMask));
+  co_await call.inject(get);
+  std::optional<Action> action = call.tracee.load<Action>(at);
+  if (get.result != 0 || !action) co_return;
+  action->at(1) |= SA_NOCLDWAIT;
+  auto set = RemoteCall::to(SYS_rt_sigaction, SIGCHLD, call.stash(*action), 0, sizeof(SignalMask));
+  co_await call.inject(set);
+  call.process.lineage.is_real_parent = call.process.traits.is_in_pid_namespace = true;
+  call.restart();
 }
 
 // No fork passes a signal that the thread could take, or the child would escape its group's signal.
@@ -182,8 +195,7 @@ Task clone(Syscall& call) {
     co_return call.refuse(ENOSYS, "cannot choose a child's PID or cgroup with clone3");
   const bool is_one_place_for_two = (flags & CLONE_PARENT_SETTID) != 0 && asked->pidfd == asked->parent_tid;
   if ((flags & CLONE_PIDFD) != 0 && (is_thread || is_one_place_for_two)) co_return call.fail(EINVAL);
-  if (has_other_exit_signal(*asked))
-    co_return call.refuse(EINVAL, "cannot start a child whose end sends no SIGCHLD (clone)");
+  if (asked->exit_signal > max_signal) co_return call.fail(EINVAL);
   if (!is_thread && call.process.signals().is_due(call.thread)) co_return co_await give_way_to_signal(call);
   if ((flags & CLONE_VFORK) != 0) note_spawn(call);
   if ((flags & CLONE_FILES) != 0 || (flags & (CLONE_VM | CLONE_VFORK)) == CLONE_VM) remove_shortcuts(call);
@@ -192,6 +204,7 @@ Task clone(Syscall& call) {
   const Untrapped untrapped = call.process.traits.untrapped;
   if (untrapped == Untrapped::direct && !is_thread && (flags & CLONE_FILES) != 0)
     co_return co_await trap_all_transfers(call);
+  const bool was_real_parent = call.process.lineage.is_real_parent;
   rewrite_clone(call, *asked);
   const Counted cloning(call.process.clones_under_way);
   forget_own_id(call);
@@ -203,12 +216,12 @@ Task clone(Syscall& call) {
     const Tracer::Birth expected(call.process.services().tracer());
     const Counted forking(call.process.signals().forks_under_way);
     co_await call.run();
-    if (!is_thread && call.result() == -EINVAL && is_init_of_namespace(call.process))
-      call.process.complain("cannot fork, since it is the first process of a PID namespace");
+    if (!is_thread && call.result() == -EINVAL && !was_real_parent && is_init_of_namespace(call.process))
+      co_return co_await become_real_parent(call);
     if (!call.has_cloned()) co_return;
     const Thread::Birth birth{call.arg(0), call.arg(1),
                               (flags & CLONE_CHILD_SETTID) != 0 ? asked->child_tid : 0};
-    id = is_thread ? adopt_thread(call, birth) : adopt_child(call, flags, birth, untrapped, child);
+    id = is_thread ? adopt_thread(call, birth) : adopt_child(call, *asked, birth, untrapped, child);
   }
   if (id > 0 && (flags & CLONE_PARENT_SETTID) != 0)
     call.tracee.store(asked->parent_tid, static_cast<pid_t>(id));

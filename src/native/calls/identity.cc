@@ -13,7 +13,10 @@ namespace {
 
 // The real thread behind a thread of the caller's or a real program on this node, or else 0.
 pid_t real_id(const Syscall& call, int id) {
-  if (const Thread* thread = call.process.find_thread(id)) return thread->tracee.tid();
+  const bool is_inside = call.process.traits.is_in_pid_namespace;  // Where our real IDs mean other threads.
+  if (const Thread* thread = call.process.find_thread(id))
+    return is_inside ? procfs::innermost_id(thread->tracee.tid()) : thread->tracee.tid();
+  if (is_inside) return 0;
   for (const auto& [self, process] : call.process.services().processes) {
     if (std::cmp_equal(self->pid().number, id) && process->is_running()) return process->real_pid();
   }
@@ -134,6 +137,14 @@ Task find_known_pid(Syscall& call, pid_t& pid) {
   std::optional<procview::Outcome> outcome;
   co_await adjust_many(call, question, 0, outcome);
   if (outcome) pid = static_cast<pid_t>(outcome->result);
+}
+
+Task semaphores_last_pid(Syscall& call) {
+  co_await call.run();
+  if (call.result() <= 0) co_return;
+  auto pid = static_cast<pid_t>(call.result());
+  co_await find_known_pid(call, pid);
+  call.answer(pid);
 }
 
 Task own_id(Syscall& call) {

@@ -90,6 +90,10 @@ class Interrupted {
   // Whether Linux would have gone on after that much.
   bool is_cut_short(std::uint64_t done) const {
     if (done >= largest_transfer || part_after(done).size == 0) return false;
+    if (shape_.call == SYS_sendfile) {  // It gives a pipe only what fits.
+      const auto inode = procfs::inode_behind(tracee_.tid(), call_.int_arg(0));
+      return inode && inode->type != S_IFIFO;
+    }
     if (shape_.whole == Whole::always) return true;
     if (shape_.whole == Whole::from_device) return is_on_memory_device();
     if ((flags() & MSG_WAITALL) == 0 || (flags() & (MSG_DONTWAIT | MSG_OOB)) != 0) return false;

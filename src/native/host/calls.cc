@@ -79,7 +79,10 @@ bridge::Fork::Answer StandIn::act(const bridge::Fork& fork) {
   std::unique_ptr<StandIn> made(new StandIn(*this, fork.child));
   StandIn& child = *made;
   const Result<Vproc*> forked =
-      self_->fork(std::move(made), {.as_sibling = fork.as_sibling}, (self_->pending() & ~fork.deferred) == 0);
+      self_->fork(std::move(made),
+                  {.as_sibling = fork.as_sibling,
+                   .exit_signal = fork.as_sibling ? std::uint8_t{SIGCHLD} : fork.exit_signal},
+                  (self_->pending() & ~fork.deferred) == 0);
   if (!forked) return {forked.error()};
   child.join(agent_, fork.child);
   child.send_state();

@@ -64,6 +64,7 @@ struct Traits {
   bool uses_signalfd = false;    // Or its ancestor did.
   bool has_changed_user = false;
   bool has_own_filter = false;
+  bool is_in_pid_namespace = false;     // Of the job's making, whose first process has forked.
   std::array<Shortcut, 2> shortcuts{};  // By the call's number.
   bool has_advised = false;             // Some mapping may have advice that a move must keep.
   bool has_bare_filter = false;         // Beneath its real one, since its memory was copied ahead.
@@ -118,6 +119,7 @@ struct Lineage {
   std::array<std::uint8_t, 2> last_ignored{};  // By its last two changes of an action, if they were such.
   bool borrows_memory = false;                 // After vfork.
   bool lender_has_threads = false;
+  bool is_real_parent = false;  // It is the first of a PID namespace, and the kernel reaps its real children.
   std::optional<bool> holds_kernel_pipe;  // Known since its last fork.
   bool shares_state = false;              // After a clone that shares memory or tables with another process.
 };

@@ -233,11 +233,11 @@ void SignalGate::send(const SignalInfo& info, const procfs::ThreadStatus& status
 
 int SignalGate::send_to(const Thread& thread, int signal, std::optional<std::uint64_t> value) {
   const Vproc& self = process_.self();
-  siginfo_t packed = pack_signal({.signal = static_cast<std::uint8_t>(signal),
-                                  .sender = self.pid().number,
-                                  .uid = self.job().uid,
-                                  .value = value},
-                                 SI_TKILL);
+  const Uid user =
+      process_.traits.has_changed_user ? procfs::user_ids(thread.tracee.tid()).real : self.job().uid;
+  siginfo_t packed = pack_signal(
+      {.signal = static_cast<std::uint8_t>(signal), .sender = self.pid().number, .uid = user, .value = value},
+      SI_TKILL);
   return syscall(SYS_rt_tgsigqueueinfo, process_.real_pid(), thread.tracee.tid(), signal, &packed) == 0
              ? 0
              : errno;

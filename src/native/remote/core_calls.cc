@@ -39,8 +39,8 @@ Result<Vproc*> RemoteVproc::fork(std::unique_ptr<Pproc> child, const ForkOptions
                                  bool signals_deferred) {
   RemoteVproc& born = services_.add_child();
   const NodeId seat = process_->seats.offer();
-  const auto answer =
-      ask(bridge::Fork{key_, born.key_, signals_deferred ? pending_ : 0, seat, options.as_sibling});
+  const auto answer = ask(bridge::Fork{key_, born.key_, signals_deferred ? pending_ : 0, seat,
+                                       options.as_sibling, options.exit_signal});
   if (answer.error) {
     services_.forget(born.key_);
     return fail(*answer.error);

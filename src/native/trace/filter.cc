@@ -8,6 +8,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/sem.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -108,6 +109,7 @@ void trap_processes(Rules& rules) {
     rules.trap({SYS_ioctl}, {int_is(1, request)});
   }
   rules.trap({SYS_getsockopt}, {int_is(1, SOL_SOCKET), int_is(2, SO_PEERCRED)});
+  rules.trap({SYS_semctl}, {int_is(2, GETPID)});
   rules.trap({SYS_sendmsg, SYS_recvmsg}, {has_no_pass});  // For the PIDs in credentials.
   for (const int option :
        {PR_SET_PDEATHSIG, PR_GET_PDEATHSIG, PR_SET_CHILD_SUBREAPER, PR_GET_CHILD_SUBREAPER})

@@ -153,6 +153,13 @@ ThreadStatus status(pid_t tid) {
 
 // "Uid:	0	0	0	0". One that has ended is given the kernel's overflow user, and so not
 // root.
+pid_t innermost_id(pid_t tid) {
+  const std::string text = read(tid, "status");
+  const std::string_view rest = after(text, "\nNSpid:");
+  const std::string_view line = rest.substr(0, rest.find('\n'));
+  return static_cast<pid_t>(number(line.substr(line.rfind('\t') + 1), 10));
+}
+
 UserIds user_ids(pid_t tid) {
   constexpr std::uint32_t nobody = 65534;
   const std::string status = read(tid, "status");

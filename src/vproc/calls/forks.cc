@@ -93,8 +93,12 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
                   .birth_order = last_birth_,
                   .born = std::max(from.born, hooks_.wall_clock())};
   if (parent != nullptr) {
-    child_tables_.enter(
-        *parent, {.pid = pv.pid, .pgid = pv.pgid, .sid = pv.sid, .where = {roster_.self()}, .born = pv.born});
+    child_tables_.enter(*parent, {.pid = pv.pid,
+                                  .pgid = pv.pgid,
+                                  .sid = pv.sid,
+                                  .where = {roster_.self()},
+                                  .exit_signal = options.exit_signal,
+                                  .born = pv.born});
   } else {
     caller.pv.left_orphans = true;
   }

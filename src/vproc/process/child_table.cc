@@ -6,7 +6,7 @@ namespace vproc {
 namespace {
 
 bool fits(const Child& child, const WaitFor& what) {
-  if (child.is_zombie() && !what.exited) return false;
+  if ((child.is_zombie() && !what.exited) || (child.is_clone() && what.skips_clones)) return false;
   return what.kind != WaitFor::Kind::group || child.pgid.number == what.number;
 }
 

@@ -25,8 +25,10 @@ struct Child {
   std::uint64_t news_order = 0;
   std::uint64_t regrouped_by = 0;  // These two are as in its pvproc, once it is a zombie.
   bool has_execed = false;
+  std::uint8_t exit_signal = SIGCHLD;
   Duration born{};
 
+  bool is_clone() const { return exit_signal != SIGCHLD && !has_execed; }  // An exec resets the signal.
   bool is_zombie() const { return news && news->is_final(); }
 };
 

@@ -161,15 +161,17 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
   PROTOCOL_INVARIANT(
       !news.is_final() || parent.state.has_finished() || residents_.find(entry.child.pid) == nullptr,
       "child {} is said to have ended ({}), but is here", entry.child.pid.number, news.reason());
-  const SignalInfo signal{SIGCHLD, entry.child.pid.number, parent.user_ids_of(entry.child).real, news};
-  const bool ignores = (parent.pv.ignored & bit_of(SIGCHLD)) != 0;
+  const bool is_clones_end = news.is_final() && entry.child.is_clone();
+  const std::uint8_t number = is_clones_end ? entry.child.exit_signal : SIGCHLD;
+  const SignalInfo signal{number, entry.child.pid.number, parent.user_ids_of(entry.child).real, news};
+  const bool ignores = is_clones_end ? !is_signal(number) : (parent.pv.ignored & bit_of(SIGCHLD)) != 0;
   parent.children->set_news(entry, news);
   if (news.is_final()) {
     child_tables_.count_zombie(parent, entry, +1);
     active_waves_.on_zombie(parent, entry.child);
     const Pid child = entry.child.pid;
     if (parent.extras) std::erase(parent.extras->ties.awaited, child);
-    if (ignores || parent.pv.no_zombies) child_tables_.reap(parent, entry);
+    if (!is_clones_end && (ignores || parent.pv.no_zombies)) child_tables_.reap(parent, entry);
     child_ended(parent, child);
   }
   if (!ignores && (news.is_final() || !parent.pv.no_stop_signals)) tell_of_child(parent, signal);
