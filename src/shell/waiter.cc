@@ -35,7 +35,7 @@ void share_with_other_waiters(State& state, Services& services) {
   state.functions = services.no_functions;
   const auto inherited = [](const Settings& of) {
     return std::tuple(of.name.view(), std::string_view(of.directory), of.umask, of.niceness,
-                      of.ignored_on_entry, encode(of.limits));
+                      std::string_view(of.scheduling), of.ignored_on_entry, encode(of.limits));
   };
   const auto wanted = inherited(*state.settings);
   auto& recent = services.waiters_settings;

@@ -24,7 +24,8 @@ struct Program {
   std::uint32_t umask = 022;
   std::vector<ResourceLimit> limits;  // Only those that the caller or the script has set.
   int niceness = 0;                   // The least that it is to have.
-  Descriptors descriptors;            // Exactly those that the program is to have.
+  std::string scheduling;   // As a real ancestor chose it, in a form that only an agent reads. Usually empty.
+  Descriptors descriptors;  // Exactly those that the program is to have.
 };
 
 class Launcher {

@@ -27,7 +27,8 @@ Launch Launch::of(Program program, std::vector<Stream>& streams) {
                 .directory = std::move(program.directory),
                 .umask = program.umask,
                 .limits = std::move(program.limits),
-                .niceness = program.niceness};
+                .niceness = program.niceness,
+                .scheduling = std::move(program.scheduling)};
   for (const Descriptors::Entry& entry : program.descriptors.entries()) {
     launch.descriptors.push_back(entry.fd);
     streams.push_back(entry.stream);
@@ -43,7 +44,8 @@ std::optional<Program> Launch::into_program(const std::vector<Stream>& streams) 
                   .directory = std::move(directory),
                   .umask = umask,
                   .limits = std::move(limits),
-                  .niceness = niceness};
+                  .niceness = niceness,
+                  .scheduling = std::move(scheduling)};
   for (std::size_t i = 0; i < streams.size(); ++i) {
     if (streams[i] == nullptr || descriptors[i] <= (i == 0 ? -1 : descriptors[i - 1])) return std::nullopt;
     program.descriptors.set(descriptors[i], streams[i]);

@@ -285,6 +285,7 @@ struct Launch {
   std::uint32_t umask = 022;
   std::vector<ResourceLimit> limits;
   int niceness = 0;
+  std::string scheduling;
   std::vector<int> descriptors;  // In order. Each has a stream among those that go with this.
 
   static Launch of(Program program, std::vector<Stream>& streams);

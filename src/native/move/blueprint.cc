@@ -15,7 +15,8 @@ std::unique_ptr<Blueprint> unstarted(Program program) {
                         .directory = std::move(program.directory),
                         .umask = program.umask,
                         .limits = std::move(program.limits),
-                        .niceness = program.niceness};
+                        .niceness = program.niceness,
+                        .scheduling = decode<Scheduling>(program.scheduling).value_or(Scheduling())};
   return blueprint;
 }
 

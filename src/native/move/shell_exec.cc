@@ -40,6 +40,12 @@ std::string executed_path(Process& process) {
   return {};
 }
 
+// The idle class may be the daemon's doing, and then lasts only while the program yields to a need here.
+std::string to_pass_on(Scheduling scheduling) {
+  if (scheduling.policy == SCHED_IDLE) scheduling.policy = SCHED_OTHER;
+  return scheduling == Scheduling() ? "" : encode(scheduling);
+}
+
 }  // namespace
 
 bool is_need(const Process& process) {
@@ -102,6 +108,7 @@ bool become_shell(Process& process) {
                      .umask = setting.umask,
                      .limits = std::move(setting.limits),
                      .niceness = std::max(setting.niceness - process.services().added_niceness(), 0),
+                     .scheduling = to_pass_on(setting.scheduling),
                      .descriptors = std::move(descriptors)},
                     setting.ignored, signals_pending_in(process));
   return true;

@@ -16,6 +16,7 @@ struct Scheduling {
   int io_priority = 0;     // 0 if it is the agent's.
   std::uint32_t personality = 0;
 
+  bool operator==(const Scheduling&) const = default;
   static Scheduling of(pid_t tid);
   // To the calling thread. Gives zero, or an errno negated.
   long apply() const;

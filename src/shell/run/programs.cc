@@ -32,6 +32,7 @@ Program program_of(Process& process, std::string path, Words words) {
                   .umask = settings.umask,
                   .limits = settings.limits,
                   .niceness = settings.niceness,
+                  .scheduling = settings.scheduling,
                   .descriptors = process.state.descriptors};
   std::size_t size = 0;
   const auto count = [&](std::size_t bytes) {
@@ -92,21 +93,9 @@ std::optional<std::vector<std::string>> options_for_vsh(Process& process, std::s
   return words;
 }
 
-// The operands of the `need` that the job wants this program run under. Empty if there is none.
-std::vector<Text> under_job_need(const Vproc& self, Words words) {
-  const ProgramNeeds& needs = self.job().needs;
-  if (needs.empty() || Kernel::tenancy_of(self) != nullptr) return {};
-  const auto options = needs.find(std::string(last_component(words.front())));
-  if (options == needs.end()) return {};
-  std::vector<Text> operands(options->second.begin(), options->second.end());
-  operands.emplace_back("--");
-  operands.insert(operands.end(), words.begin(), words.end());
-  return operands;
-}
-
 std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_view search_path) {
   const std::string_view name = words.front();
-  if (const std::vector<Text> operands = under_job_need(process.self, words);
+  if (const std::vector<Text> operands = under_job_need(process.self, name, words);
       name == "need" || !operands.empty()) {
     go_to_arguments(process, words);
     return name == "need" ? start_need(process, words.subspan(1))
@@ -193,6 +182,17 @@ Flow run_setsid(Process& process, std::size_t first) {
 }
 
 }  // namespace
+
+std::vector<Text> under_job_need(const Vproc& self, std::string_view program, std::span<const Text> command) {
+  const ProgramNeeds& needs = self.job().needs;
+  if (needs.empty() || Kernel::tenancy_of(self) != nullptr) return {};
+  const auto options = needs.find(std::string(last_component(program)));
+  if (options == needs.end()) return {};
+  std::vector<Text> operands(options->second.begin(), options->second.end());
+  operands.emplace_back("--");
+  operands.insert(operands.end(), command.begin(), command.end());
+  return operands;
+}
 
 bool is_managed_program(std::string_view name) {
   return name == "sleep" || name == "setsid" || name == "vsh" || name == "need";

@@ -8,6 +8,9 @@ namespace vproc::shell {
 
 bool is_managed_program(std::string_view name);
 std::string_view last_component(std::string_view path);
+// The operands of the `need` under which the job wants `program` run, ending in `command`. Empty if there is
+// none.
+std::vector<Text> under_job_need(const Vproc& self, std::string_view program, std::span<const Text> command);
 
 // The first regular file of that name on `path` that allows `mode`. ENOENT, or EACCES if there was another.
 OrErrno<std::string> search(Process& process, std::string_view name, std::string_view path, int mode);

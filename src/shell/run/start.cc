@@ -71,15 +71,28 @@ struct CommandLine {
   Arguments arguments;
 };
 
+CommandLine calling_need(const Text& name, Arguments operands) {
+  return {.input = {.file = name, .text = Text(R"(exec need "$@")")},
+          .name = name,
+          .arguments = std::move(operands)};
+}
+
+// A job's first script is executed like any program, though `vp run` has given it straight to us.
+std::optional<CommandLine> wait_for_job_need(Process& process, const Text& script) {
+  if (process.self.job().needs.empty() || process.self.pid() != leader_of(process.self.job().id))
+    return std::nullopt;
+  std::vector<Text> command{Text("vsh")};
+  std::ranges::copy(process.state.arguments.list(), std::back_inserter(command));
+  const std::vector<Text> operands = under_job_need(process.self, script, command);
+  if (operands.empty()) return std::nullopt;
+  return calling_need(script, make_arguments(operands));
+}
+
 CommandLine read_command_line(Process& process) {
   const State& state = process.state;
   CommandLine result{.name = state.settings->name};
   std::span<const Text> words = state.arguments.list();
-  if (last_component(result.name) == "need") {
-    result.input = {.file = result.name, .text = Text(R"(exec need "$@")")};
-    result.arguments = state.arguments;
-    return result;
-  }
+  if (last_component(result.name) == "need") return calling_need(result.name, state.arguments);
   bool has_text = false, chose_monitor = false;
   words = words.subspan(parse_options(words, result.options, [&](char letter, bool) {
     has_text = has_text || letter == 'c';
@@ -95,6 +108,8 @@ CommandLine read_command_line(Process& process) {
     if (!words.empty()) result.name = take();
   } else if (!words.empty() && !result.options.has(Option::read_stdin)) {
     result.name = take();
+    if (std::optional<CommandLine> waiting = wait_for_job_need(process, result.name))
+      return std::move(*waiting);
     result.input = open_script(process, result.name);
   } else {
     result.input = {.kind = Input::Kind::standard_input, .at_end = false};
@@ -134,7 +149,8 @@ State initial_state(Program program, Services& services) {
                                                       .directory = program.directory,
                                                       .umask = program.umask,
                                                       .limits = program.limits,
-                                                      .niceness = program.niceness});
+                                                      .niceness = program.niceness,
+                                                      .scheduling = program.scheduling});
   State state{
       .variables = Variables(initial_variables(program), services.environments, services.recent_environments),
       .arguments = make_arguments(std::span(words).subspan(1)),

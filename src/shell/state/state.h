@@ -19,6 +19,7 @@ struct Settings {
   std::uint32_t umask = 022;
   std::vector<ResourceLimit> limits;
   int niceness = 0;
+  std::string scheduling;  // As in Program.
   SignalMask ignored_on_entry = 0;
   Aliases aliases;
   std::map<std::string, std::string> hashed;  // By `hash`.
