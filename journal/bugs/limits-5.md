@@ -11,4 +11,4 @@ Ctrl-C sends SIGTERM to what ignores SIGINT only for `&`. The guess was wrong in
 Tests: `ctrl-c-leaves-its-grace-to-a-program-that-ignores-it`, `ctrl-c-sends-sigterm-to-a-background-bash-script`, `ctrl-c-leaves-its-grace-to-a-dash-frame-that-ignores-it`, `ctrl-c-leaves-its-grace-to-a-bash-frame-that-ignores-it`, `ctrl-c-ends-a-background-program-that-only-borrows-sigint`. The last guards against errors of the new rules.
 Each `&` command of dash's costs a read of dash's code, 80 KB, and each background bash a read of its script.
 
-**Still open.** A background bash script gets SIGTERM if its trap is hidden in a sourced file or an `eval`. dash's own subshells still wait out the grace.
+**Still open.** A background bash script gets SIGTERM if its trap is hidden in a sourced file or an `eval`. dash's own subshells still wait out the grace. `ctrl-c-leaves-its-grace-to-a-bash-frame-whose-library-ignores-it` shows it.

@@ -9,4 +9,4 @@ Tests: `closing-a-programs-own-terminal-hangs-up-its-jobs`, `ctrl-c-on-a-program
 
 It costs spreading: what runs under tmux or expect *inside* a job stays on one node, and holds up a drain. Fully redirected programs of a job at a terminal now pay for traps as its others do.
 
-**Still open.** There is no SIGTTOU on such a terminal. A fully redirected program does not reach `/dev/tty` if none of `vp run`'s own three streams is a terminal.
+**Still open.** There is no SIGTTOU on such a terminal. A fully redirected program does not reach `/dev/tty` if none of `vp run`'s own three streams is a terminal. `background-change-of-a-programs-own-terminal-is-stopped` shows it.

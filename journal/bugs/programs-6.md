@@ -11,4 +11,4 @@ Tests: `no-fork-escapes-a-group-signal-after-a-longjmp`, `signal-comes-before-it
 K23 said that a program which blocks a group's signal may see its effects first, in `epoll_wait`. The code had stopped sparing such threads earlier. `blocked-group-signal-is-pending-before-its-effects` passes with and without this change, and the limit is struck from the documents.
 K22 said that a long handler has the next start inside it. That stays: handlers still begin in order, and one that waits for the next signal would otherwise wait for ever.
 
-**Still open.** While a program is really inside a handler, a signal that it catches still waits, for up to a second, and the handler may see that signal's effects on a pipe meanwhile. Delivering it at once would break the order of signals.
+**Still open.** While a program is really inside a handler, a signal that it catches still waits, for up to a second, and the handler may see that signal's effects on a pipe meanwhile. Delivering it at once would break the order of signals. `handler-sees-no-effect-of-a-caught-signal-before-it-comes` shows it.

@@ -117,6 +117,7 @@ print(sum(os.wait()[1] == 0 for _ in range(21)))
         client = self.launch_orphan(2)
         self.cluster.must("kill", "-s", "KILL", self.cluster.process(client.pid)["ppid"])
         client.expect("SIGUSR1 1\n")
+        client.finish()  # Or the next test may find the program still here.
 
     def test_ctrl_c_during_a_move_lets_the_handler_finish(self):
         script = """
@@ -217,6 +218,7 @@ class ParentsNodeFails(ProgramTest):
         client = Answers.launch_orphan(self, 4)
         self.cluster.admin("kill", 4)
         client.expect("SIGUSR1 1\n")
+        client.finish()  # Or the next test may find the program still here.
 
 
 class OwnersNodeFails(ProgramTest):
