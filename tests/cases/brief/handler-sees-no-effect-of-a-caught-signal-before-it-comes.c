@@ -1,5 +1,5 @@
-// A member that is inside one signal's handler gets its group's next signal before it sees the end of a writer that
-// this signal has killed.
+// A member that is inside one signal's handler gets its group's next signal before it sees the end of a
+// writer that this signal has killed.
 #include <signal.h>
 #include <stdio.h>
 #include <sys/wait.h>
