@@ -14,4 +14,4 @@ A change that can wait does, for up to 10 s, while any node is a suspect.
 **Tests.** `death-is-reported-in-10-s-while-coordinators-are-drained`, `death-is-reported-in-time-while-coordinators-restart`; `Membership.AVerdictComesInTimeWhileTheCoordinatorsKeepChanging`.
 `models/lease.pml` has the new rule, and finds an error if a former coordinator counts at once, or if only the last term is asked. With three terms its search was cut short at 34 million states, with no error.
 
-**Cost.** A drain of a coordinator waits for a silent node's verdict, as it did anyway for the view to settle. The charter's format changed.
+**Cost.** A drain of a coordinator waits for a silent node's verdict, as it did anyway for the view to settle. The charter's format changed; that of protocol 4 is still read.

@@ -64,7 +64,11 @@ bool Charter::is_well_formed() const {
   const auto is_filed = [](const auto& entry) {
     return is_valid(entry.first) && entry.second.member.node == entry.first;
   };
+  const auto is_on_record = [this](const FormerTerm& ended) {
+    return std::ranges::all_of(ended.coordinators, [this](NodeId node) { return nodes.contains(node); });
+  };
   return (number == 0 || lease >= MembershipTiming::shortest_lease) && std::ranges::all_of(nodes, is_filed) &&
+         std::ranges::all_of(former, is_on_record) &&
          std::ranges::all_of(coordinators, [&](NodeId node) { return find_alive(node) != nullptr; });
 }
 

@@ -1,6 +1,7 @@
 #include "membership/charter_sync.h"
 
 #include "base/invariant.h"
+#include "membership/stored_charter.h"
 #include "membership/view_fence.h"
 
 namespace vproc::membership {
@@ -62,7 +63,7 @@ bool CharterSync::may_use(std::string_view record) {
 void CharterSync::take_record(const Store::Entries& entries) {
   const auto found = entries.find(record_key);
   if (found != entries.end() && !may_use(found->second)) return;
-  std::optional<Charter> stored = found == entries.end() ? Charter{} : decode<Charter>(found->second);
+  std::optional<Charter> stored = found == entries.end() ? Charter{} : decode_stored_charter(found->second);
   if (!stored || !stored->is_well_formed()) {
     return context_.log("the store's {} is damaged, or was written by another version", record_key);
   }
