@@ -11,16 +11,19 @@ constexpr const char* record_key = "view/record";
 constexpr std::size_t piece_size = 1050;  // Leaves room for the longest address.
 // More than a node is likely to have missed. A PID's birth has room for 500,000.
 constexpr ViewNumber leap = 5000;
-constexpr Duration retry_delay = 1s;
+constexpr Duration prompt_answer = 1s;
+constexpr Duration retry_delay = 250ms;
 
 }  // namespace
 
 CharterSync::CharterSync(Context& context, std::function<void()> advanced)
-    : context_(context), advanced_(std::move(advanced)), retry_(context.timers, [this] { read_store(); }) {}
+    : context_(context), advanced_(std::move(advanced)), overdue_(context.timers, [this] { miss_store(); }),
+ retry_(context.timers, [this] { read_store(); }) {}
 
 // The record is large, and a thousand nodes may be asking, so look at its number first.
 void CharterSync::read_store() {
   if (std::exchange(reading_, true)) return;
+  overdue_.set(prompt_answer);
   if (context_.charter.number == 0) return read_record();
   const Store::Entry fence = view_fence(context_.charter.number);
   context_.store.read(fence.key, lifetime_.guard([this, fence](const Result<Store::Entries>& entries) {
@@ -40,10 +43,16 @@ void CharterSync::read_record() {
 // A coordinator that the store fails loses its seat, and goes on trying so that it can have one again.
 void CharterSync::end_reading(bool is_answered) {
   reading_ = false;
-  context_.lacks_store =
-      !is_answered && (context_.lacks_store || context_.charter.is_coordinator(context_.here()));
+  overdue_.cancel();
+  if (is_answered) {
+    context_.lacks_store = false;
+  } else {
+    miss_store();
+  }
   if (context_.lacks_store) retry_.set(retry_delay);
 }
+
+void CharterSync::miss_store() { context_.lacks_store |= context_.charter.is_coordinator(context_.here()); }
 
 // A coordinator takes its place back through the store alone. Without this check, one that cannot understand
 // the others would be counted in their majority.

@@ -32,6 +32,7 @@ class CharterSync {
 
   void read_record();
   void end_reading(bool is_answered);
+  void miss_store();
   bool may_use(std::string_view record);
   void take_record(const Store::Entries& entries);
   void disown(ViewNumber stored);
@@ -48,6 +49,7 @@ class CharterSync {
   Assembly assembly_;
   ViewNumber fetched_from_ = 0;  // Our view when we last fetched,
   Instant fetch_again_{};        // and when to give up on that.
+  Timer overdue_;
   Timer retry_;
   Lifetime lifetime_;
 };

@@ -92,8 +92,13 @@ void Coordinator::tick() {
   if (context_.now() - last_tick_ > context_.timing().heartbeat / 2) late_tick_ = context_.now();
   // A late tick means that we were stalled, and what others sent meanwhile may be lost or still unread.
   const Duration ran = std::min(context_.now() - std::exchange(last_tick_, context_.now()), 2 * period);
+  const bool was_calm = watch_.suspects().none();
   watch_.advance(ran, former_terms_.longest_lease());
-  if (watch_.suspects().none()) calm_at_ = context_.now();
+  if (watch_.suspects().none()) {
+    calm_at_ = context_.now();
+  } else if (was_calm) {
+    charter_sync_.read_store();  // So that we know of an outage before we would vote.
+  }
   review_data_paths();
   mandate_.renew();
   takeover_.advance(ran, mandate_.remaining() > context_.timing().mandate / 2);

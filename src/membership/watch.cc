@@ -37,9 +37,18 @@ bool Watch::hears_coordinators() const {
   return static_cast<std::size_t>(heard) >= majority_of(coordinators.size());
 }
 
+bool Watch::is_store_out() const {
+  return context_.lacks_store && std::ranges::all_of(context_.charter.coordinators, [this](NodeId node) {
+    const std::optional<Heartbeat>& latest = members_.at(node).latest;
+    return node == context_.here() || suspects_.test(number_of(node)) || (latest && latest->lacks_store);
+  });
+}
+
 void Watch::advance(Duration ran, Duration lease) {
   const MembershipTiming& timing = context_.timing();
   const bool counts = hears_coordinators();
+  // Without the store a vote could bring no verdict, and could not be voided if its node came back.
+  const bool may_vote = !is_store_out();
   // When most nodes fall silent at once, the fault is more likely a stall, or ours.
   const Duration limit = hears_half_the_members() ? timing.verdict : timing.verdict * 3 / 2;
   for (auto& [node, watched] : members_) {
@@ -51,7 +60,7 @@ void Watch::advance(Duration ran, Duration lease) {
     suspects_[number_of(node)] = watched.silence >= timing.suspicion;
     // Invariant: a vote follows the end of every lease that we granted, whatever the holder's clock.
     const bool lapsed = context_.now() - watched.granted_at >= MembershipTiming::outlasting(lease);
-    if (!lapsed || (!watched.is_cut_off && watched.held_against < limit)) continue;
+    if (!may_vote || !lapsed || (!watched.is_cut_off && watched.held_against < limit)) continue;
     INVARIANT(context_.now() >= watched.granted_until, "we vote against node {} while our grant runs",
               number_of(node));
     votes_.set(number_of(node));

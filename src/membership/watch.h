@@ -55,6 +55,7 @@ class Watch {
 
  private:
   void break_silence(NodeId node, Watched& watched);
+  bool is_store_out() const;
   void list_avoided();
   void survey_loads();
 

@@ -268,7 +268,8 @@ TEST_F(MembershipTest, NodesThawWhenACoordinatorReturnsThoughTheStoreIsStillOut)
   fleet->run_for(8s);
   fleet->resume(seat);
   fleet->run_for(2s);
-  EXPECT_FALSE(loses_a_lease(node, 30s));
+  EXPECT_FALSE(loses_a_lease(node, 20s));
+  EXPECT_FALSE(loses_a_lease(seat, 20s));
 }
 
 TEST_F(MembershipTest, DrainingACoordinatorWhileTheStoreIsOutFreezesNobody) {
