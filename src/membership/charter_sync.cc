@@ -17,8 +17,10 @@ constexpr Duration retry_delay = 250ms;
 }  // namespace
 
 CharterSync::CharterSync(Context& context, std::function<void()> advanced)
-    : context_(context), advanced_(std::move(advanced)), overdue_(context.timers, [this] { miss_store(); }),
- retry_(context.timers, [this] { read_store(); }) {}
+    : context_(context),
+      advanced_(std::move(advanced)),
+      overdue_(context.timers, [this] { miss_store(); }),
+      retry_(context.timers, [this] { read_store(); }) {}
 
 // The record is large, and a thousand nodes may be asking, so look at its number first.
 void CharterSync::read_store() {

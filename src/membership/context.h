@@ -21,7 +21,8 @@ class Context {
   Timers& timers;
   Store& store;
   Charter charter;  // Only the CharterSync changes it.
-  // Only the CharterSync changes this too. The store failed it as a coordinator, or kept it waiting, and has not answered since.
+  // Only the CharterSync changes this too. The store failed it as a coordinator, or kept it waiting, and has
+  // not answered since.
   bool lacks_store = false;
   ViewNumber settled = 0;  // The latest view that this daemon has seen settle.
 

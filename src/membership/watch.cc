@@ -39,9 +39,10 @@ bool Watch::hears_coordinators() const {
 
 bool Watch::is_store_out() const {
   return context_.lacks_store && std::ranges::all_of(context_.charter.coordinators, [this](NodeId node) {
-    const std::optional<Heartbeat>& latest = members_.at(node).latest;
-    return node == context_.here() || suspects_.test(number_of(node)) || (latest && latest->lacks_store);
-  });
+           const std::optional<Heartbeat>& latest = members_.at(node).latest;
+           return node == context_.here() || suspects_.test(number_of(node)) ||
+                  (latest && latest->lacks_store);
+         });
 }
 
 void Watch::advance(Duration ran, Duration lease) {
