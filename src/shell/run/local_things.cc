@@ -66,6 +66,11 @@ std::string local_name(Process& process, std::string_view path) {
   return locality != nullptr && locality->places().ties(name) ? name : "";
 }
 
+const std::array<Name, 3>& library_variables() {
+  static const std::array names{Name("LD_PRELOAD"), Name("LD_LIBRARY_PATH"), Name("LD_AUDIT")};
+  return names;
+}
+
 bool only_prepares(std::string_view command) {
   constexpr std::array builtins{":",   "cd",    "echo", "export", "local", "printf",
                                 "set", "shift", "trap", "ulimit", "umask"};
@@ -161,9 +166,8 @@ void go_to_folders(Process& process, std::string_view search_path) {
 }
 
 void go_to_libraries(Process& process) {
-  static const std::array variables{Name("LD_PRELOAD"), Name("LD_LIBRARY_PATH"), Name("LD_AUDIT")};
   if (process.services.options.locality == nullptr || process.scratch().io) return;
-  for (const Name& variable : variables) go_to_folders(process, process.value_of(variable));
+  for (const Name& variable : library_variables()) go_to_folders(process, process.value_of(variable));
 }
 
 void go_to_earlier_program(Process& process, std::string_view name, std::string_view search_path,
@@ -277,9 +281,12 @@ void note_surroundings(const State& state, Vproc& self, Services& services, bool
   Surroundings seen{.directory = known != nullptr ? known->surroundings.directory : ""};
   if (!state.started) add_command_line(seen, services.options.locality->places(), state);
   if (awaits_room) {
-    const std::span<const Text> operands = state.arguments.list().subspan(1);
-    seen.given = services.options.locality->places().named_in(
-        std::vector<std::string>(operands.begin(), operands.end()));
+    // The program and its libraries count too, since nothing compares them with what the other machine has.
+    std::vector<std::string> words(state.arguments.list().begin(), state.arguments.list().end());
+    for (const Name& name : library_variables()) {
+      if (const Variable* variable = state.variables.find(name)) words.emplace_back(variable->value.view());
+    }
+    seen.given = services.options.locality->places().named_in(words);
   }
   all_streams(state, [&](const Stream& stream) {
     add(seen, services, stream);
