@@ -4,6 +4,6 @@ After `vp cluster down` and `up`, a stopped `vp run` that was continued took ove
 A node's first PID came from the number of the view that admitted it, and views are numbered alike in every cluster.
 
 A daemon now adds a random offset, so an ID recurs only by a chance of one in a million for each pair of jobs. Even then `vp-J.out` is appended to and not emptied
-([security-7](security-7.md)).
+([security-7](security-7.md)), and a client that reconnects is refused a job whose record names another ([core-9](core-9.md)).
 
 The cases are `stopped-client-does-not-take-a-new-clusters-job` and `output-of-an-earlier-job-is-not-overwritten`. It costs nothing.

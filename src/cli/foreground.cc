@@ -10,7 +10,6 @@
 #include "base/invariant.h"
 #include "cli/report.h"
 #include "cli/table.h"
-#include "client/signals.h"
 #include "files/descriptor.h"
 
 namespace vproc::cli {
@@ -28,6 +27,11 @@ constexpr Duration reader_patience = 2s;  // For the last output of a job that w
 bool has_room(int fd) {
   pollfd output{fd, POLLOUT};
   return ::poll(&output, 1, 1000) > 0;
+}
+
+// A node of an earlier release does not know the question.
+bool is_refusal(const Answer<client::Done>& may_start) {
+  return !may_start && may_start.error().error != Error::invalid;
 }
 
 // Here a file that cannot be written can be explained, and no job is started in vain.
@@ -83,6 +87,12 @@ bool Foreground::can_give_input_again() const {
   return devices_.is_input_a_file() || !streams_.has_taken_input();
 }
 
+// By `vp kill`, which takes the retries off the job's record.
+bool Foreground::was_told_to_end() {
+  const Answer<JobRecord> ended = cluster_.call(client::WaitJob{*job_});
+  return was_interrupted_ || (ended && ended->retries == 0);
+}
+
 // Each attempt has a connection of its own, so that nothing of the last one's can call into it.
 int Foreground::start(client::StartJob request, Keys keys) {
   for (client::ClientOptions options = steadfast;; options.heeds_vp_node = false) {
@@ -96,6 +106,7 @@ int Foreground::start(client::StartJob request, Keys keys) {
     self.send_start();
     const int status = self.run_to_end();
     if (!self.should_run_again() || status != Status::node_failure().shell_code()) return status;
+    if (self.was_told_to_end()) return status;
     if (!self.can_give_input_again()) {
       warn("the job is not run again, since it has read input that cannot be given to it a second time");
       return status;
@@ -118,14 +129,30 @@ int Foreground::attach(JobId job) {
 }
 
 void Foreground::send_start() {
-  cluster_.start(*start_, std::bind_front(&Foreground::on_event, this),
-                 std::bind_front(&Foreground::on_answer, this), client::IfLost::fail);
+  cluster_.start(client::MayStart{}, [this](const Answer<client::Done>& answer) {
+    if (status_) return;
+    if (!is_refusal(answer)) return send(*start_, client::IfLost::fail);
+    if (answer.error().error == Error::unavailable) return on_failure(answer.error());
+    status_ = report(answer.error(), "cannot start the job");
+  });
 }
 
 void Foreground::send_attach() {
   start_.reset();
-  cluster_.start(client::AttachJob{token_, *job_}, std::bind_front(&Foreground::on_event, this),
-                 std::bind_front(&Foreground::on_answer, this));
+  if (is_on_record_) return send(client::ResumeJob{token_, *job_}, client::IfLost::repeat);
+  send(client::AttachJob{token_, *job_}, client::IfLost::repeat);
+}
+
+template <class Request>
+void Foreground::send(const Request& request, client::IfLost if_lost) {
+  call_ = cluster_.start(request, std::bind_front(&Foreground::on_event, this),
+                         std::bind_front(&Foreground::on_answer, this), if_lost);
+}
+
+// From now on another client in the job's record is a later one, from which we must not take the job back.
+void Foreground::note_on_record() {
+  is_on_record_ = true;
+  cluster_.repeat_as(call_, client::ResumeJob{token_, *job_});
 }
 
 void Foreground::on_event(const client::JobEvent& event) {
@@ -150,6 +177,17 @@ void Foreground::on_attached(const client::Attached& attached) {
   }
   job_ = attached.job;
   attached_once_ = true;
+  if (start_ || is_on_record_) {
+    note_on_record();
+  } else {
+    cluster_.start(
+        client::ClientStops{false},
+        [this](const Answer<client::Done>& stored) {
+          if (stored) note_on_record();
+        },
+        client::IfLost::forget);
+  }
+  if (attached.output.empty()) cluster_.keep_elsewhere(client::StandBy{token_, *job_});
   relay_.aim(attached);
 }
 
@@ -269,8 +307,10 @@ std::string Foreground::reason_for_waiting() const {
 void Foreground::on_first_process_lost() {
   if (std::exchange(has_lost_first_process_, true)) return;
   if (should_run_again()) {
-    const client::SendSignal end_the_rest{{client::random_name(), 1}, Scope::of(*job_), SIGKILL};
-    return client::send_signal(cluster_, end_the_rest, [](const auto&) {});
+    // A grace that is over at once. A SIGKILL of our own would be taken for the user's, and forbid the rerun.
+    const client::InterruptJob end_the_rest{{client::random_name(), 1}, *job_, 0, Duration::zero()};
+    cluster_.start(end_the_rest, [](const auto&) {});
+    return;
   }
   warn(fmt::format("{}; waiting for its others, which Ctrl-C ends", first_process_lost));
 }
@@ -336,7 +376,14 @@ int start_detached(client::StartJob request) {
   std::optional<client::Attached> job;
   std::optional<Answer<Status>> answer;
   int refusals = 0;
+  bool may_have_begun = false;
   const auto send = [&] {
+    const Answer<client::Done> may_start = cluster.call(client::MayStart{});
+    may_have_begun = !is_refusal(may_start);
+    if (!may_have_begun) {
+      answer = tl::unexpected(may_start.error());
+      return;
+    }
     cluster.start(
         request,
         [&](const client::JobEvent& event) {
@@ -346,12 +393,13 @@ int start_detached(client::StartJob request) {
         [&](Answer<Status> given) { answer = std::move(given); }, client::IfLost::fail);
   };
   for (send(); !job;) {
-    cluster.wait();
+    if (!answer) cluster.wait();
     if (!answer || job) continue;
     const client::Failure failure = answer->error();
     if (failure.error != Error::unavailable || ++refusals > max_refusals) {
-      return report(failure, failure.error == Error::outcome_unknown ? "the job may have begun"
-                                                                     : "cannot start the job");
+      return report(failure, may_have_begun && failure.error == Error::outcome_unknown
+                                 ? "the job may have begun"
+                                 : "cannot start the job");
     }
     answer.reset();
     if (refusals > prompt_refusals) std::this_thread::sleep_for(refusal_pause);

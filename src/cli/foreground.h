@@ -31,8 +31,12 @@ class Foreground {
   int run_to_end();
   bool should_run_again() const;
   bool can_give_input_again() const;
+  bool was_told_to_end();
   void send_start();
   void send_attach();
+  template <class Request>
+  void send(const Request& request, client::IfLost if_lost);
+  void note_on_record();
   void on_event(const client::JobEvent& event);
   void on_attached(const client::Attached& attached);
   void on_answer(const client::Answer<Status>& answer);
@@ -69,6 +73,8 @@ class Foreground {
 
   std::optional<client::StartJob> start_;  // Until the job is rejoined.
   std::optional<JobId> job_;
+  client::CallId call_ = client::no_call;  // The one that carries the job.
+  bool is_on_record_ = false;              // The job's record has named us as its client.
   bool has_reconnected_ = false;
   bool attached_once_ = false, shell_has_terminal_ = false;
   int refusals_ = 0;

@@ -44,6 +44,7 @@ void Client::move_on() { uplink_->move_on(); }
 bool Client::is_out_of_touch() const { return uplink_->is_out_of_touch(); }
 void Client::yield_to(int fd) { uplink_->yield_to(fd); }
 bool Client::send(std::string_view frame) { return uplink_->send(frame); }
+void Client::keep_frame_elsewhere(std::string frame) { uplink_->keep_elsewhere(std::move(frame)); }
 
 tl::unexpected<Failure> Client::damaged() {
   return failure(Error::outcome_unknown, "the node's answer was damaged");
@@ -55,6 +56,7 @@ void Client::handle(std::string_view frame) {
   }
   const auto answer = decode<AnswerFrame>(frame);
   if (!answer) return fail_all(damaged().value());
+  if (answer->call == passport_call) return uplink_->take_passport(answer->body);
   if (answer->kind == AnswerFrame::Kind::failure) {
     Failure why = decode<Failure>(answer->body).value_or(damaged().value());
     if (answer->call == no_call) return fail_all(why);

@@ -69,6 +69,19 @@ class Client {
     };
     return begin(request, {if_lost, on_bytes, decoding<Request>(std::move(on_answer))});
   }
+  // If the call has to be repeated from now on, it is repeated as this request, which is answered alike.
+  template <class Request>
+  void repeat_as(CallId id, const Request& request) {
+    const auto call = pending_.find(id);
+    if (call == pending_.end()) return;
+    call->second.if_lost = IfLost::repeat;
+    call->second.frame = request_frame(id, request);
+  }
+  // Keeps this request open on a second node, in place of any earlier one, even while we are stopped.
+  template <class Request>
+  void keep_elsewhere(const Request& request) {
+    keep_frame_elsewhere(request_frame(1, request));
+  }
   // Has no answer, and is lost with the connection.
   template <class Request>
   void notify(const Request& request) {
@@ -130,6 +143,7 @@ class Client {
   static tl::unexpected<Failure> damaged();
 
   bool send(std::string_view frame);
+  void keep_frame_elsewhere(std::string frame);
   void handle(std::string_view frame);
   bool needs_verdict() const;
   void reconnected();

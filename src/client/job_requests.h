@@ -49,6 +49,12 @@ struct FirstProcessLost {};  // To node failure. Others of the job's processes l
 // Notices come just before the reply, if the job has any.
 using JobEvent = std::variant<Attached, StreamFrame, Draining, Notices, FirstProcessLost>;
 
+// Asked just before StartJob, which cannot be repeated and so must not go to a node that has been drained.
+struct MayStart {
+  static constexpr std::string_view name = "may run";
+  using Reply = Done;
+};
+
 // A connection carries one job at a time. It is answered with the first process's status when no process is
 // left. A detached job gets `Attached` once its record is safe and it no longer depends on the node, and a
 // meaningless reply at once. Never repeat it, except after `unavailable`.
@@ -77,6 +83,25 @@ struct AttachJob {
   static constexpr std::string_view name = "attach";
   using Item = JobEvent;
   using Reply = Status;
+  ClientToken client{};
+  JobId job;
+};
+
+// The same, for a client that has had the job and has lost its connection. If another client has had the job
+// since, the connection is ended, and nothing that was sent after this request is served.
+struct ResumeJob {
+  static constexpr std::string_view name = "resume";
+  using Item = JobEvent;
+  using Reply = Status;
+  ClientToken client{};
+  JobId job;
+};
+
+// On a second connection, to another node. For as long as that is open, the client has not vanished, though
+// it may be stopped and its own node dead. It is not answered.
+struct StandBy {
+  static constexpr std::string_view name = "stand by";
+  using Reply = Done;
   ClientToken client{};
   JobId job;
 };

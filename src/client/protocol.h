@@ -29,6 +29,8 @@ inline constexpr std::size_t longest_request = 8 << 20;  // Bytes. Answers may b
 // Chosen by the client, and unique among its unanswered calls.
 using CallId = std::uint64_t;
 inline constexpr CallId no_call = 0;  // A notice: the daemon answers only if it ends the connection.
+// Its items are fresh passports, which a node sends unasked to a client that it has given one.
+inline constexpr CallId passport_call = ~CallId{1};
 
 struct RequestFrame {
   std::uint32_t version = protocol_version;  // First in every version, so that a mismatch can be explained.

@@ -99,6 +99,18 @@ void Uplink::adopt(net::Dialed dialed) {
   await_input();
 }
 
+void Uplink::take_passport(std::string_view bytes) {
+  if (auto passport = decode<net::Passport>(bytes)) dialer_.take_passport(std::move(*passport));
+}
+
+// Another node of this machine could look for us here, so then there is no need.
+void Uplink::keep_elsewhere(std::string frame) {
+  standby_.reset();
+  const std::vector<NodeId> local = dialer_.directory().nodes();
+  const bool has_neighbour = local.size() > 1 && std::ranges::count(local, node_) != 0;
+  if (dialer_.passport() && !has_neighbour) standby_.emplace(dialer_, node_, std::move(frame));
+}
+
 void Uplink::await_input() {
   line_->watch.async_wait(stream_descriptor::wait_read, [this, line = std::weak_ptr(line_)](auto) {
     if (line.expired()) return;

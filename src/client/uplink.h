@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "client/client.h"
+#include "client/standby.h"
 #include "net/dialer.h"
 
 namespace vproc::client {
@@ -31,6 +32,8 @@ class Uplink {
   bool send(std::string_view frame);  // False if it was dropped, since there is no line.
   bool has_input() const;
   bool move_on();  // False if no node answered.
+  void take_passport(std::string_view bytes);
+  void keep_elsewhere(std::string frame);
   bool is_out_of_touch() const { return is_out_of_touch_; }
   void yield_to(int fd) { yield_to_ = fd; }
 
@@ -55,6 +58,7 @@ class Uplink {
   // Lines that we left stay open. Closing one would tell its node that we had vanished, and it might hang
   // up our job before it learned that we are elsewhere.
   std::deque<net::Dialed> former_;
+  std::optional<Standby> standby_;
   Duration silent_for_{};  // Counts ticks, so that time that we spent stopped is not held against the node.
   Instant last_search_ended_{};
   bool is_out_of_touch_ = false;

@@ -12,6 +12,9 @@ constexpr Duration comeback_window = 1s;
 // For a client to leave a draining node. One that has not by then is stopped, or its link is down.
 constexpr Duration leaving_patience = 2s;
 constexpr Duration ledger_patience = 10s;
+constexpr Duration sighting_period = 10s;
+constexpr Duration unnoticed_silence =
+    20s;  // A machine may have been gone this long before its connection shows it.
 
 constexpr std::string_view machine_was_silent =
     "the job was hung up, and its later output lost, because its client's machine stopped answering";
@@ -34,7 +37,7 @@ struct AttachedClients::Client {
   std::unique_ptr<Attachment> streams;
   std::vector<Ledger::Token> questions;
   bool is_watching_first_process = false;
-  std::unique_ptr<Timer> sent_away;
+  std::unique_ptr<Timer> sent_away, silence;
   bool is_left_behind = false;  // A drain waits for it no longer.
 };
 
@@ -46,8 +49,13 @@ struct AttachedClients::Vacancy {
 };
 
 AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
-                                 ScratchFolders& scratch)
-    : node_(sessions.node()), ledger_(ledger), streams_(streams), interrupts_(interrupts), scratch_(scratch) {
+                                 ScratchFolders& scratch, Stalls& stalls)
+    : node_(sessions.node()),
+      ledger_(ledger),
+      streams_(streams),
+      interrupts_(interrupts),
+      scratch_(scratch),
+      stalls_(stalls) {
   sessions.on<client::StreamFrame>(
       [this](Session& session, client::StreamFrame frame, const auto&) {
         const auto attachment = attachments_.find(&session);
@@ -58,6 +66,7 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
   sessions.on<client::ClientStops>([this](Session& session, auto request, const auto& call) {
     note_stop(session, request.stopped, call);
   });
+  sessions.on<client::StandBy>(std::bind_front(&AttachedClients::stand_by, this), 1);
   sessions.on<client::DetachJob>([this](Session& session, auto, const auto& call) { detach(session, call); });
   streams_.hooks().locate_client = [this](JobId job, auto done) { locate_client(job, std::move(done)); };
   ledger_.on_abandoned([this](const JobRecord& job) { abandon(job, never_came_back); });
@@ -81,6 +90,12 @@ bool AttachedClients::is_needed() const {
   });
 }
 
+bool AttachedClients::has_job_without_retries(const Session& session, JobId job) const {
+  const auto attachment = attachments_.find(&session);
+  return attachment != attachments_.end() && attachment->second->job.id == job &&
+         attachment->second->job.retries == 0;
+}
+
 Attacher AttachedClients::attacher(const Session& session, ClientToken client) {
   return {number_of(client), !session.is_remote()};
 }
@@ -94,6 +109,8 @@ void AttachedClients::attach(const Session& session, const JobRecord& job, const
   call.on_abandoned([this, &session] { vacate(session); });
   taken.streams = streams_.attach(
       job.id, [call](std::string bytes) { call.send(client::StreamFrame{bytes}); }, attaching);
+  taken.silence = std::make_unique<Timer>(node_.timers(), [this, &taken] { report_silence(taken); });
+  taken.streams->on_silence = [&taken] { taken.silence->set_within(Stalls::period); };
   taken.questions.push_back(ledger_.await_end(job.id, [this, &session, call](Result<JobRecord> ended) {
     if (ended) {
       scratch_.await_removal(*ended, [ended, call] { tell_end(*ended, call); });
@@ -103,6 +120,23 @@ void AttachedClients::attach(const Session& session, const JobRecord& job, const
     attachments_.erase(&session);
   }));
   await_news(session, job);
+}
+
+void AttachedClients::report_silence(Client& attachment) {
+  if (!attachment.streams->is_silent()) return;
+  stalls_.report_client(attachment.job.id);
+  attachment.silence->set(Stalls::period);
+}
+
+void AttachedClients::stand_by(const Session& session, const client::StandBy& request,
+                               const ClientCall<client::StandBy>& call) {
+  const auto report = [this, &session, request] {
+    if (session.silence() == Duration::zero())
+      ledger_.note_client(request.job, session.caller().uid, number_of(request.client), unnoticed_silence);
+    standing_by_.at(&session).set(sighting_period);
+  };
+  standing_by_.try_emplace(&session, node_.timers(), report).first->second.set(sighting_period);
+  call.on_abandoned([this, &session] { standing_by_.erase(&session); });
 }
 
 void AttachedClients::await_news(const Session& session, const JobRecord& known) {
@@ -155,7 +189,7 @@ void AttachedClients::turn_out(const Session& session, ClientToken successor) {
   const auto attachment = std::move(attachments_.extract(&session).mapped());
   if (number_of(successor) == attachment->job.client.session || successor == ClientToken{})
     return attachment->call.fail(Error::unavailable);
-  attachment->call.fail(Error::refused, "another client has attached to the job");
+  attachment->call.fail_and_dismiss({Error::refused, taken_over});  // Its signals are no longer for the job.
 }
 
 void AttachedClients::detach(const Session& session, const ClientCall<client::DetachJob>& call) {

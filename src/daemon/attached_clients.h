@@ -10,6 +10,7 @@
 #include "jobs/interrupts.h"
 #include "jobs/ledger.h"
 #include "jobs/scratch_folders.h"
+#include "jobs/stalls.h"
 #include "streams/streams.h"
 
 namespace vproc {
@@ -17,17 +18,19 @@ namespace vproc {
 class AttachedClients {
  public:
   static constexpr const char* too_fast = "your jobs' records are changing faster than one user's may";
+  static constexpr const char* taken_over = "another client has attached to the job";
   using JobCall = ClientCall<client::AttachJob>;
 
-  // Also serves StreamFrame, ClientStops and DetachJob, and takes StreamHooks::locate_client and
+  // Also serves StreamFrame, ClientStops, StandBy and DetachJob, and takes StreamHooks::locate_client and
   // Ledger::on_abandoned.
   AttachedClients(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
-                  ScratchFolders& scratch);
+                  ScratchFolders& scratch, Stalls& stalls);
   ~AttachedClients();
 
   static void tell_end(const JobRecord& job, const JobCall& call);
 
   bool is_attached(const Session& session) const { return attachments_.contains(&session); }
+  bool has_job_without_retries(const Session& session, JobId job) const;
   // Whether a client, or a hang-up, depends on this node. A client that is stopped or out of reach finds
   // another when it can.
   bool is_needed() const;
@@ -46,6 +49,9 @@ class AttachedClients {
   void await_news(const Session& session, const JobRecord& known);
   void note_stop(const Session& session, bool stopped, const ClientCall<client::ClientStops>& call);
   void record_stop(Client& attachment, bool stopped, std::function<void()> stored);
+  void stand_by(const Session& session, const client::StandBy& request,
+                const ClientCall<client::StandBy>& call);
+  void report_silence(Client& attachment);
   void watch_first_process(Client& attachment);
   void turn_out(const Session& session, client::ClientToken successor);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
@@ -61,6 +67,8 @@ class AttachedClients {
   Streams& streams_;
   Interrupts& interrupts_;
   ScratchFolders& scratch_;
+  Stalls& stalls_;
+  std::map<const Session*, Timer> standing_by_;
   std::map<const Session*, std::unique_ptr<Client>> attachments_;
   std::list<Vacancy> vacancies_;
 };

@@ -9,7 +9,7 @@ ClientServices::ClientServices(Node& node, Ledger& ledger, Streams& streams, Nod
                                ShellHost& shell, ScratchFolders& scratch, HostFacts host)
     : sessions_(node, {.silence = ledger.options().silent_window}),
       jobs_(sessions_, ledger, streams, shell, scratch, std::move(host)) {
-  serve_processes(sessions_);
+  serve_processes(sessions_, jobs_.reruns());
   sessions_.on<client::ListNodes>(
       [&directory](Session&, client::ListNodes, const ClientCall<client::ListNodes>& call) {
         directory.list([call](const std::vector<NodeRow>& rows) { call.reply(rows); });

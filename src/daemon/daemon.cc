@@ -26,6 +26,7 @@ constexpr Duration longest_killing = 1s;
 // Nodes that were frozen together get their leases back within this. The first takes no client from the
 // others meanwhile, since a client that changes its node must wait for the store.
 constexpr Duration time_to_thaw = 300ms;
+constexpr Duration passport_period = 1h;
 
 std::uint64_t random_seed() {
   std::random_device random;
@@ -378,11 +379,35 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   const bool needs_passport = client.wants_passport || std::ranges::any_of(view.members, is_remote);
   if (!client.ticket && needs_passport && client.could_read_passport &&
       !may_be_in_job(connection->channel().fd())) {
-    welcome.passport = {credentials_.issue(identity, view.number)};
-    for (const Member& member : view.members) welcome.passport->addresses[member.node] = member.address;
+    welcome.passport = passport_for(identity);
+    passport_timer_.set_within(passport_period);
   }
+  const bool has_passport = welcome.passport.has_value();
   connection->send(encode(net::Reception(std::move(welcome))));
-  open_session(services_->sessions(), std::move(connection), identity, std::move(restrictions));
+  open_session(services_->sessions(), std::move(connection), identity, std::move(restrictions)).has_passport =
+      has_passport;
+}
+
+net::Passport Daemon::passport_for(net::Identity identity) const {
+  const View& view = services_->node().roster().view();
+  net::Passport passport{credentials_.issue(std::move(identity), view.number)};
+  for (const Member& member : view.members) passport.addresses[member.node] = member.address;
+  return passport;
+}
+
+// A client needs its ticket when this node has died, which may be after it has expired or the secret has
+// changed.
+void Daemon::renew_passports() {
+  if (!services_) return;
+  services_->node().submit([this] {
+    for (const auto& session : services_->sessions().all()) {
+      if (!session->has_passport) continue;
+      const Caller& caller = session->caller();
+      session->announce(client::answer_frame(client::passport_call, client::AnswerFrame::Kind::item,
+                                             passport_for({caller.uid, caller.gid, caller.groups})));
+      passport_timer_.set_within(passport_period);
+    }
+  });
 }
 
 void Daemon::leave_will() { watcher_.leave({config_.node, datagrams_.sign(obituary_), obituary_addresses_}); }
@@ -398,6 +423,7 @@ void Daemon::reload(net::Outcome<Reloaded> reloaded) {
   peers_.rekey(credentials_);
   store_->use_keys(std::move(reloaded->etcd_keys));
   if (!obituary_.empty()) leave_will();
+  renew_passports();
   spdlog::info("reloaded the credentials and the rules of access");
 }
 

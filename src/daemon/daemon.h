@@ -55,6 +55,8 @@ class Daemon {
   void install(const View& view);
   void end_life();
   void receive_client(std::shared_ptr<net::Connection> connection, const net::ProvenClient& client);
+  net::Passport passport_for(net::Identity identity) const;
+  void renew_passports();
   void reload(net::Outcome<Reloaded> reloaded);
   void leave_will();
   void await_signal();
@@ -90,6 +92,7 @@ class Daemon {
   Trimmer trimmer_;
   TurnWatch turn_watch_{[](std::string_view line) { spdlog::warn("{}", line); }};
   Instant next_warning_{};
+  Timer passport_timer_{timers_, [this] { renew_passports(); }};
 
   enum class Phase : std::uint8_t { serving, draining, killing, leaving, stopped } phase_ = Phase::serving;
   Instant lease_end_ = Instant::min();  // As last extended, in this incarnation.

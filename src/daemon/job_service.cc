@@ -17,6 +17,8 @@ namespace {
 using namespace client;
 
 constexpr Duration ledger_patience = 10s;
+constexpr Duration longest_hold = 1s;  // Less than a client waits for the answer to a ping.
+constexpr Duration start_patience = 2s;
 constexpr std::string_view one_job = "a connection carries one job at a time";
 
 constexpr int cannot_run = 126;  // As a shell says of a command that it found.
@@ -83,14 +85,16 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
       host_(std::move(host)),
       interrupts_(node_.roster(), node_.timers(), node_.kernel(), ledger),
       stalls_(node_.roster(), node_.timers(), node_.post()),
-      clients_(sessions, ledger, streams, interrupts_, scratch),
+      clients_(sessions, ledger, streams, interrupts_, scratch, stalls_),
       send_off_(node_.roster(), node_.kernel(), [this] { return node_.balance().placer().next_peer(); }),
       reruns_(node_.roster(), node_.timers(), node_.kernel(), ledger,
               std::bind_front(&JobService::run_again, this)),
       reporter_(node_.roster(), node_.timers(), node_.post(), node_.kernel(), node_.room()),
       collector_(node_.roster(), node_.timers(), node_.post(), ledger) {
+  serve(sessions, &JobService::may_start);
   serve(sessions, &JobService::start);
   serve(sessions, &JobService::attach);
+  serve(sessions, &JobService::resume);
   serve(sessions, &JobService::interrupt);
   serve(sessions, &JobService::explain_job);
   serve(sessions, &JobService::wait);
@@ -104,7 +108,26 @@ void JobService::provide(ProgramNeeds needs, std::string folder_of_need) {
   folder_of_need_ = std::move(folder_of_need);
 }
 
+std::optional<std::string> JobService::reason_to_start_elsewhere() {
+  const auto here = number_of(node_.roster().here());
+  if (node_.roster().is_draining(node_.roster().here())) return fmt::format("node {} is draining", here);
+  if (!node_.kernel().is_ready()) return fmt::format("node {} is starting", here);
+  if (!takes_work() && node_.balance().placer().next_peer() == no_node)
+    return fmt::format("node {} takes no work, and no other does now", here);
+  return std::nullopt;
+}
+
+// A drain waits for the request that follows, since its client could not tell what became of it.
+void JobService::may_start(Session&, MayStart, const ClientCall<MayStart>& call) {
+  if (node_.roster().is_draining(node_.roster().here()))
+    return call.fail(Error::unavailable, *reason_to_start_elsewhere());
+  starts_expected_ = expects_start() ? starts_expected_ + 1 : 1;
+  starts_expected_until_ = node_.timers().now() + start_patience;
+  call.reply();
+}
+
 void JobService::start(Session& session, StartJob request, const ClientCall<StartJob>& call) {
+  if (starts_expected_ != 0) --starts_expected_;
   if (request.place > PlacePolicy::here || request.launch.arguments.empty() ||
       !request.launch.directory.starts_with('/') || !is_sane(request.grace) ||
       !is_sane_output(request.output) || request.launch.directory.size() >= PATH_MAX ||
@@ -121,13 +144,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
                      "your unfinished jobs have all the room in the cluster's records that one user may; "
                      "those with --retry take most, since their environment is kept");
   }
-  const auto here = number_of(node_.roster().here());
-  if (node_.roster().is_draining(node_.roster().here()))
-    return call.fail(Error::unavailable, fmt::format("node {} is draining", here));
-  if (!node_.kernel().is_ready())
-    return call.fail(Error::unavailable, fmt::format("node {} is starting", here));
-  if (!takes_work() && node_.balance().placer().next_peer() == no_node)
-    return call.fail(Error::unavailable, fmt::format("node {} takes no work, and no other does now", here));
+  if (const auto reason = reason_to_start_elsewhere()) return call.fail(Error::unavailable, *reason);
 
   const bool is_from_afar = session.is_remote() && request.launch.host != host_.name;
   const auto job = create(session.caller(), request, is_from_afar);
@@ -140,6 +157,7 @@ void JobService::start(Session& session, StartJob request, const ClientCall<Star
   const JobRecord record =
       open(*job, AttachedClients::attacher(session, request.client), [this, id = job->id] { begin(id); });
   session.own_job = record.id;
+  session.owner_of_own_job = record.uid;
   clients_.attach(session, record, call.as<AttachJob>(), Attaching::first);
 }
 
@@ -151,9 +169,9 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
   JobRecord job{.uid = caller.uid,
                 .command = request.command,
                 .grace = std::chrono::ceil<WallTime>(request.grace),
-                .name = request.label};
+                .name = request.label,
+                .retries = request.retries};
   if (request.detached && request.retries > 0) {
-    job.retries = request.retries;
     request.launch.script.reset();
     job.plan = encode(Plan{caller, request, home.empty() ? node_.roster().machine() : home});
     if (job.plan.size() > JobRecord::max_plan)
@@ -264,17 +282,41 @@ std::string JobService::turn_back(JobId job, const std::string& reason) {
 }
 
 void JobService::attach(Session& session, AttachJob request, const ClientCall<AttachJob>& call) {
-  ledger_.get(request.job, ledger_patience, [this, &session, request, call](Result<JobRecord> job) {
-    if (!call.is_open()) return;  // And `session` may be gone.
-    if (!job) return fail_to_find(call, job.error());
-    if (!session.caller().may_control(job->uid)) return call.fail(Error::not_permitted);
-    if (job->ended) return AttachedClients::tell_end(*job, call);
-    if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
-    if (ledger_.excess_of(job->uid) == Excess::written)
-      return call.fail(Error::unavailable, AttachedClients::too_fast);
-    session.own_job = job->id;
-    clients_.take_over(session, request.client, *job, call);
+  ledger_.get(request.job, ledger_patience, [this, &session, request, call](const Result<JobRecord>& job) {
+    if (call.is_open()) take_over(session, request.client, job, call);  // Otherwise `session` may be gone.
   });
+}
+
+// The signals that follow are for the job only if it is still this client's. But Ctrl-C must not wait long
+// for the ledger.
+void JobService::resume(Session& session, ResumeJob request, const ClientCall<ResumeJob>& call) {
+  const auto decide = [this, &session, request, call](const Result<JobRecord>& job) {
+    if (!call.is_open()) return;
+    const bool is_anothers =
+        job && !job->client.is_detached() && ClientToken{job->client.session} != request.client;
+    if (is_anothers) return call.fail_and_dismiss({Error::refused, AttachedClients::taken_over});
+    take_over(session, request.client, job, call.as<AttachJob>());
+  };
+  session.hold_requests(true);
+  ledger_.get(request.job, longest_hold, [=, this, &session](const Result<JobRecord>& job) {
+    if (!call.is_open()) return;
+    session.hold_requests(false);
+    if (job || !is_retryable(job.error())) return decide(job);
+    ledger_.get(request.job, ledger_patience, decide);
+  });
+}
+
+void JobService::take_over(Session& session, ClientToken client, const Result<JobRecord>& job,
+                           const AttachedClients::JobCall& call) {
+  if (!job) return fail_to_find(call, job.error());
+  if (!session.caller().may_control(job->uid)) return call.fail(Error::not_permitted);
+  if (job->ended) return AttachedClients::tell_end(*job, call);
+  if (clients_.is_attached(session)) return call.fail(Error::invalid, std::string(one_job));
+  if (ledger_.excess_of(job->uid) == Excess::written)
+    return call.fail(Error::unavailable, AttachedClients::too_fast);
+  session.own_job = job->id;
+  session.owner_of_own_job = job->uid;
+  clients_.take_over(session, client, *job, call);
 }
 
 // The kill itself checks permission, so Ctrl-C waits for no word from the ledger.
@@ -286,6 +328,8 @@ void JobService::interrupt(Session& session, InterruptJob request, const ClientC
   // A repeated ID is answered from memory, so the ID must name the job too.
   const RequestId id{request_named(caller.uid, request.id.caller, request.job.number).caller,
                      request.id.sequence};
+  if (request.signal != 0 && !clients_.has_job_without_retries(session, request.job))
+    reruns_.forbid(id, request.job, {.signal = request.signal, .uid = caller.uid}, [](bool) {});
   interrupts_.interrupt({id, request.job, caller.uid, request.signal, request.grace},
                         [call](Result<> result) {
                           if (result) {
@@ -309,7 +353,7 @@ void JobService::explain_job(Session&, ExplainJob request, const ClientCall<Expl
                   one_less();
                 });
   stalls_.list(ExplainJob::patience, [causes, one_less, job = request.job](const Stalls::Table& stalls) {
-    if (const auto stall = stalls.find(job); stall != stalls.end())
+    if (const auto stall = stalls.find(job); stall != stalls.end() && !stall->second.is_for_client())
       causes->stall = stall->second.describe() + ", and for ";
     one_less();
   });

@@ -20,10 +20,12 @@ class JobService {
 
   // False while stopping this node would leave a job without its client, or cut its grace short.
   bool is_idle() const {
-    return !clients_.is_needed() && interrupts_.graces_running() == 0 && reporter_.is_flushed();
+    return !clients_.is_needed() && interrupts_.graces_running() == 0 && reporter_.is_flushed() &&
+           !expects_start();
   }
   std::size_t progress_entries() const { return reporter_.size() + collector_.size(); }
   Stalls& stalls() { return stalls_; }
+  Reruns& reruns() { return reruns_; }
 
   // The operator's needs for programs, and the folder that has the program `need`.
   void provide(ProgramNeeds needs, std::string folder_of_need);
@@ -31,6 +33,11 @@ class JobService {
   void start_agents_early(std::function<void(const Job&)> start) { start_agent_ = std::move(start); }
 
  private:
+  std::optional<std::string> reason_to_start_elsewhere();
+  void may_start(Session& session, client::MayStart request, const ClientCall<client::MayStart>& call);
+  bool expects_start() const {
+    return starts_expected_ != 0 && node_.timers().now() < starts_expected_until_;
+  }
   void start(Session& session, client::StartJob request, const ClientCall<client::StartJob>& call);
   tl::expected<JobRecord, client::Failure> create(const Caller& caller, client::StartJob request,
                                                   bool is_from_afar, const std::string& earlier_output = {},
@@ -43,6 +50,9 @@ class JobService {
   std::string turn_back(JobId job, const std::string& reason);
   bool takes_work() const;
   void attach(Session& session, client::AttachJob request, const ClientCall<client::AttachJob>& call);
+  void resume(Session& session, client::ResumeJob request, const ClientCall<client::ResumeJob>& call);
+  void take_over(Session& session, client::ClientToken client, const Result<JobRecord>& job,
+                 const AttachedClients::JobCall& call);
   void interrupt(Session& session, client::InterruptJob request,
                  const ClientCall<client::InterruptJob>& call);
   void explain_job(Session& session, client::ExplainJob request, const ClientCall<client::ExplainJob>& call);
@@ -62,6 +72,8 @@ class JobService {
   ProgramNeeds usual_needs_;
   std::string folder_of_need_;
   std::function<void(const Job&)> start_agent_ = [](const Job&) {};
+  std::size_t starts_expected_ = 0;  // Of clients that were told that they may.
+  Instant starts_expected_until_{};
   Ledger& ledger_;
   Streams& streams_;
   ShellHost& shell_;

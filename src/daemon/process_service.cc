@@ -1,5 +1,6 @@
 #include "daemon/process_service.h"
 
+#include "base/callbacks.h"
 #include "client/process_requests.h"
 #include "daemon/listing_queue.h"
 #include "jobs/request_ids.h"
@@ -51,26 +52,46 @@ void resolve(Kernel& kernel, const Resolve& request, const ClientCall<Resolve>& 
   kernel.resolve(request.scope, [call](Pid owner, ViewNumber view) { call.reply({owner, view}); });
 }
 
-void kill(Kernel& kernel, const Session& session, const SendSignal& request,
+// An attached client signals a group only for its terminal, and the job has chosen that group. So the signal
+// must reach no further than the job's own could.
+Uid sender_of(const Session& session, Scope target) {
+  return session.own_job && target.kind == Scope::Kind::group ? session.owner_of_own_job
+                                                              : session.caller().uid;
+}
+
+void kill(Kernel& kernel, Reruns& reruns, const Session& session, const SendSignal& request,
           const ClientCall<SendSignal>& call) {
-  const Caller& caller = session.caller();
   if (request.target.kind >= Scope::Kind::cluster || request.signal > max_signal ||
       request.id.sequence == 0) {
     return call.fail(Error::invalid);
   }
+  const RequestId id = owned_by(session.caller(), request.id);
   const SignalInfo info{.signal = request.signal,
-                        .uid = caller.uid,
+                        .uid = sender_of(session, request.target),
                         .is_suspension = request.signal == SIGSTOP && session.own_job &&
                                          request.target == Scope::of(*session.own_job)};
-  kernel.kill(owned_by(caller, request.id),
-              {.target = request.target, .info = info, .begun_in = request.begun_in},
-              [call](Result<> result) {
-                if (result) {
-                  call.reply();
-                } else {
-                  call.fail(result.error());
-                }
+  struct Outcome {
+    Result<> delivery;
+    bool has_met_rerun = false;
+  };
+  const auto outcome = std::make_shared<Outcome>();
+  const bool ends_job = request.target.kind == Scope::Kind::job && Reruns::is_forbidden_by(request.signal);
+  const auto one_less = after_all(ends_job ? 2 : 1, [call, outcome] {
+    const Result<>& delivery = outcome->delivery;
+    if (delivery || (outcome->has_met_rerun && delivery.error() == Error::no_such_process))
+      return call.reply();
+    call.fail(delivery.error());
+  });
+  kernel.kill(id, {.target = request.target, .info = info, .begun_in = request.begun_in},
+              [outcome, one_less](Result<> result) {
+                outcome->delivery = result;
+                one_less();
               });
+  if (!ends_job) return;
+  reruns.forbid(id, job_led_by(request.target.id), info, [outcome, one_less](bool has_met_rerun) {
+    outcome->has_met_rerun = has_met_rerun;
+    one_less();
+  });
 }
 
 void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const ClientCall<Migrate>& call) {
@@ -89,7 +110,7 @@ void migrate(Kernel& kernel, const Caller& caller, const Migrate& request, const
 
 }  // namespace
 
-void serve_processes(Sessions& sessions) {
+void serve_processes(Sessions& sessions, Reruns& reruns) {
   Kernel& kernel = sessions.node().kernel();
   const auto listings = std::make_shared<ListingQueue>(sessions.node());
   sessions.on<ListProcesses>(
@@ -100,7 +121,7 @@ void serve_processes(Sessions& sessions) {
   sessions.on<Resolve>([&](Session&, auto request, auto call) { resolve(kernel, request, call); },
                        client::max_calls_at_once);
   sessions.on<SendSignal>(
-      [&](Session& session, auto request, auto call) { kill(kernel, session, request, call); },
+      [&](Session& session, auto request, auto call) { kill(kernel, reruns, session, request, call); },
       client::max_calls_at_once);
   sessions.on<Migrate>(
       [&](Session& session, auto request, auto call) { migrate(kernel, session.caller(), request, call); },

@@ -2,9 +2,10 @@
 #pragma once
 
 #include "daemon/sessions.h"
+#include "jobs/reruns.h"
 
 namespace vproc {
 
-void serve_processes(Sessions& sessions);
+void serve_processes(Sessions& sessions, Reruns& reruns);
 
 }  // namespace vproc

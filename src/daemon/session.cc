@@ -78,6 +78,11 @@ void Session::on_abandoned(client::CallId call, std::function<void()> action) {
   if (open != calls_.end()) open->second.on_abandoned = std::move(action);
 }
 
+void Session::hold_requests(bool held) {
+  is_held_ = held;
+  if (!held) wake();
+}
+
 void Session::dismiss(const Failure& why) {
   if (!std::exchange(dismissed_, true)) queue(failure_frame(client::no_call, why));
 }
@@ -91,7 +96,7 @@ void Session::wake() {
 void Session::work(const std::function<bool()>& is_over) {
   awake_ = false;
   const auto can_go_on = [this] {
-    return !inbox_.empty() && !dismissed_ && backlog() <= sessions_.limits_.backlog;
+    return !inbox_.empty() && !dismissed_ && !is_held_ && backlog() <= sessions_.limits_.backlog;
   };
   for (std::size_t left = requests_per_turn; left > 0 && can_go_on(); --left) {
     const std::string frame = std::move(inbox_.front());

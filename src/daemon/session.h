@@ -58,6 +58,8 @@ class Session : public std::enable_shared_from_this<Session> {
 
   Restrictions restrictions;
   std::optional<JobId> own_job;  // The last that it was attached to.
+  Uid owner_of_own_job{};
+  bool has_passport = false;  // From this node.
 
   // The rest is for handlers, which run inside a turn.
   const Caller& caller() const { return caller_; }
@@ -68,6 +70,8 @@ class Session : public std::enable_shared_from_this<Session> {
   bool is_open(client::CallId call) const { return calls_.contains(call); }
   void answer(client::CallId call, std::string frame, bool last);
   void on_abandoned(client::CallId call, std::function<void()> action);
+  void announce(std::string frame) { queue(std::move(frame)); }  // One that answers no call.
+  void hold_requests(bool held);                                 // Those that have not been handled yet wait.
   // Tells the client why, and ends the connection.
   void dismiss(const client::Failure& why);
 
@@ -96,6 +100,7 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t inbox_bytes_ = 0, outbox_bytes_ = 0;
   std::map<client::CallId, OpenCall> calls_;
   std::map<std::string_view, std::size_t> open_by_request_;
+  bool is_held_ = false;
   bool awake_ = false, reading_ = true, disconnected_ = false, dismissed_ = false, was_given_up_ = false;
 };
 
@@ -112,6 +117,12 @@ class ClientCall {
   void reply(const typename Request::Reply& reply = {}) const { answer(Kind::reply, reply); }
   void fail(Error error, std::string message = {}) const {
     answer(Kind::failure, client::failure(error, std::move(message)).value());
+  }
+
+  // Also ends the connection, so that nothing more that the client has sent is served.
+  void fail_and_dismiss(const client::Failure& why) const {
+    fail(why.error, why.message);
+    if (const auto session = session_.lock()) session->dismiss(why);
   }
 
   // For requests that are answered alike.

@@ -41,6 +41,7 @@ class Sessions {
   // The session lives until its connection ends, or this object does.
   std::weak_ptr<Session> open(Caller caller, std::unique_ptr<ClientLine> line);
   std::size_t count() const { return sessions_.size(); }
+  const std::set<std::shared_ptr<Session>>& all() const { return sessions_; }
   void limit_users(const UserLimits& limits);
   Node& node() { return node_; }
 

@@ -50,14 +50,15 @@ class SocketLine final : public ClientLine, private net::Connection::Owner {
 
 }  // namespace
 
-void open_session(Sessions& sessions, std::shared_ptr<net::Connection> connection, net::Identity identity,
-                  Restrictions restrictions) {
+Session& open_session(Sessions& sessions, std::shared_ptr<net::Connection> connection, net::Identity identity,
+                      Restrictions restrictions) {
   auto owner = std::make_unique<SocketLine>(std::move(connection));
   SocketLine& line = *owner;
   const auto session =
       sessions.open({identity.uid, identity.gid, std::move(identity.groups)}, std::move(owner));
   session.lock()->restrictions = std::move(restrictions);
   line.bind(session);
+  return *session.lock();
 }
 
 }  // namespace vproc

@@ -7,7 +7,7 @@
 
 namespace vproc {
 
-void open_session(Sessions& sessions, std::shared_ptr<net::Connection> connection, net::Identity identity,
-                  Restrictions restrictions);
+Session& open_session(Sessions& sessions, std::shared_ptr<net::Connection> connection, net::Identity identity,
+                      Restrictions restrictions);
 
 }  // namespace vproc

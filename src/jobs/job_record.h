@@ -61,7 +61,8 @@ struct JobRecord {
   std::string name;        // Its user's label, if any.
   Box<Progress> progress;  // Only of a job that has had a need or a real program.
 
-  // How often a detached job may yet be run again, should node failure kill its first process.
+  // How often it may yet be run again, should node failure kill its first process. The cluster does that for
+  // a job in the background, and its client for any other. It falls to 0 if a user tells the job to end.
   std::uint32_t retries = 0;
   // How to do that. It holds the user's environment, so it never leaves the coordinators and their store.
   std::string plan;
@@ -69,7 +70,7 @@ struct JobRecord {
 
   static constexpr std::size_t max_command = 1024, max_name = 100, max_plan = 128 << 10;
   bool is_owed_rerun() const {
-    return retries > 0 && status == Status::node_failure() && !kill_after && !successor;
+    return background && retries > 0 && status == Status::node_failure() && !kill_after && !successor;
   }
   // False while only news of the job has arrived, ahead of the record of its start.
   bool is_opened() const { return client.sequence != 0; }

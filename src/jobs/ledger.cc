@@ -2,6 +2,7 @@
 
 #include "base/callbacks.h"
 #include "jobs/ledger/allowances.h"
+#include "jobs/ledger/leader_search.h"
 #include "jobs/ledger/lost_jobs.h"
 #include "jobs/ledger/notice_board.h"
 #include "jobs/ledger/orphan_watch.h"
@@ -34,6 +35,11 @@ struct Ledger::Parts {
   RecordTable record_table{context, [this](JobId job) { record_server->note_expiry(job); }};
   OrphanWatch orphan_watch{context, submitter, record_table};
   Allowances allowances{context, record_table};
+  Absences absences{context, record_table, [this](JobId job) {
+                      if (lost_jobs) lost_jobs->review_window(job);
+                    }};
+  LeaderSearch leader_search{context, record_table, submitter,
+                             [this] { return record_server && record_server->is_loaded(); }};
   std::optional<RecordServer> record_server;
   std::optional<LostJobs> lost_jobs;
   LostJobs::Listeners listeners;
@@ -58,10 +64,14 @@ Ledger::Parts::Parts(Context given) : context(std::move(given)) {
   context.on<ClientSought>([this](NodeId, const ClientSought& answer) {
     if (lost_jobs) lost_jobs->on(answer);
   });
+  context.on<ClientSeen>([this](NodeId, const ClientSeen& news) {
+    if (lost_jobs) lost_jobs->on(news);
+  });
   context.roster.on_change([this](const ViewChange&) { on_view_change(); });
   context.barrier.add_participant([this](const Barrier::Done& done) { recover(done); });
   context.barrier.on_settled([this] {
     record_table.on_settled();
+    leader_search.on_settled();
     if (record_server) record_server->respond();
     if (lost_jobs) lost_jobs->on_settled();
     allowances.on_settled();
@@ -80,6 +90,8 @@ void Ledger::Parts::on_view_change() {
   query_sender.ask_again();
   orphan_watch.on_view_change();
   allowances.on_view_change();
+  absences.on_view_change();
+  leader_search.on_view_change();
 
   const std::vector<NodeId>& coordinators = context.coordinators();
   const auto place = std::ranges::find(coordinators, context.roster.here());
@@ -90,7 +102,7 @@ void Ledger::Parts::on_view_change() {
   }
   record_server.emplace(context, record_table, place - coordinators.begin());
   if (place != coordinators.begin()) return lost_jobs.reset();
-  if (!lost_jobs) lost_jobs.emplace(context, record_table, submitter, flush, listeners);
+  if (!lost_jobs) lost_jobs.emplace(context, record_table, submitter, flush, absences, listeners);
   lost_jobs->on_view_change();
 }
 
@@ -184,6 +196,17 @@ Ledger::Token Ledger::await_rerun(JobId job, Answer done) {
   return parts_->ask_about_job({.kind = Question::Kind::rerun, .job = job}, std::nullopt, std::move(done));
 }
 
+bool Ledger::is_owed_rerun(JobId job) const {
+  const RecordTable::Entry* entry = parts_->record_table.find(job);
+  return entry != nullptr && entry->record().is_owed_rerun();
+}
+
+void Ledger::note_client(JobId job, Uid user, std::uint64_t session, Duration ago) {
+  Context& context = parts_->context;
+  if (context.coordinators().empty()) return;
+  context.post.send(context.coordinators().front(), ClientSeen{context.view(), job, user, session, ago});
+}
+
 Excess Ledger::excess_of(Uid user) const { return parts_->allowances.excess_of(user); }
 
 const LedgerOptions& Ledger::options() const { return parts_->context.options; }
@@ -212,6 +235,7 @@ std::map<std::string, std::size_t> Ledger::census() const {
   return {{"ledger.submissions", parts_->submitter.size()},
           {"ledger.notices", parts_->notice_board.size()},
           {"ledger.orphans", parts_->orphan_watch.size()},
+          {"ledger.searches", parts_->leader_search.size()},
           {"ledger.questions", parts_->query_sender.size()},
           {"ledger.records", parts_->record_table.entries().size()},
           {"ledger.waiting", parts_->record_server ? parts_->record_server->size() : 0},

@@ -100,6 +100,10 @@ class Ledger {
   // Called on one coordinator, with the plan, when a job is owed a rerun, and again after each change of view
   // while it is. The listener may give it a successor only in the view of that call, so it never has two.
   void on_rerun_owed(std::function<void(const JobRecord&)> listener);
+  bool is_owed_rerun(JobId job) const;  // For that listener: by all that this coordinator has heard.
+
+  // Says that a job's client, of that user and with that token, existed so long ago.
+  void note_client(JobId job, Uid user, std::uint64_t session, Duration ago);
 
   // The caller should start no job for a user in any excess, and with `written` amend none at their wish.
   Excess excess_of(Uid user) const;

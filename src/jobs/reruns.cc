@@ -9,6 +9,7 @@ namespace vproc {
 namespace {
 
 constexpr Duration pause = 1s;
+constexpr Duration callers_patience = 1s, own_patience = 10min;
 
 }  // namespace
 
@@ -20,6 +21,43 @@ Reruns::Reruns(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger, S
   roster.on_change([this](const ViewChange&) {
     for (const auto& [job, owed] : std::exchange(owed_, {})) ledger_.cancel(owed.question);
     settled_.clear();
+  });
+}
+
+bool Reruns::is_forbidden_by(int signal) {
+  return signal == SIGKILL || signal == SIGTERM || signal == SIGINT || signal == SIGHUP || signal == SIGQUIT;
+}
+
+void Reruns::forbid(RequestId id, JobId job, const SignalInfo& info, std::function<void(bool)> done) {
+  if (job.birth == never_born) job.birth = 0;  // It has no process, but may be listed.
+  impose({id, job, info, std::move(done)}, callers_patience);
+}
+
+// Invariant: a successor is submitted only by a first coordinator whose table allows it. So once the ban is
+// stored, reading the record again shows any successor that there will be.
+void Reruns::impose(const Ban& ban, Duration patience) {
+  ledger_.get(ban.job, patience, [this, ban = ban, patience](Result<JobRecord> record) mutable {
+    if (!record && is_retryable(record.error()) && patience != own_patience) {
+      std::exchange(ban.done, [](bool) {})(ban.has_met_rerun);
+      return impose(ban, own_patience);
+    }
+    if (!record || !may_control(ban.info.uid, record->uid)) return ban.done(ban.has_met_rerun);
+    if (record->successor) return pass_on(ban, *record->successor);
+    if (record->retries == 0 || (record->ended && !record->is_owed_rerun()))
+      return ban.done(ban.has_met_rerun);
+    ban.has_met_rerun |= record->is_owed_rerun();
+    record->retries = 0;
+    ledger_.amend(*record, [this, ban] { impose(ban, own_patience); });
+  });
+}
+
+void Reruns::pass_on(Ban ban, JobId successor) {
+  RARE("a signal follows a job that was run again");
+  ban.job = successor;
+  const Kill kill{.target = Scope::of(successor), .info = ban.info};
+  kernel_.kill(request_named(ban.id, successor), kill, [this, ban](Result<> result) mutable {
+    ban.has_met_rerun |= result.has_value();
+    impose(ban, own_patience);
   });
 }
 
@@ -52,6 +90,7 @@ void Reruns::start_all() {
 
 // Both records change in one turn, and so reach each coordinator together.
 bool Reruns::start(const JobRecord& ended) {
+  if (!ledger_.is_owed_rerun(ended.id)) return true;
   const auto successor = start_(ended);
   if (!successor && successor.error().error != Error::refused) {
     timer_.set_within(pause);

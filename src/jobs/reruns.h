@@ -23,13 +23,29 @@ class Reruns {
   // Takes Ledger::on_rerun_owed.
   Reruns(Roster& roster, Timers& timers, Kernel& kernel, Ledger& ledger, Start start);
 
+  // Whether a user who sends this signal to a whole job means it to end.
+  static bool is_forbidden_by(int signal);
+  // For a job that is being sent such a signal: it is not run again, and if it has been, its last attempt
+  // gets the signal too. `done` says whether a rerun was pending or running. It does not wait long for a
+  // ledger that cannot say whether the job has any retries, and the work then goes on without it.
+  void forbid(RequestId id, JobId job, const SignalInfo& info, std::function<void(bool has_met_rerun)> done);
+
  private:
+  struct Ban {
+    RequestId id;
+    JobId job;
+    SignalInfo info;
+    std::function<void(bool)> done;
+    bool has_met_rerun = false;
+  };
   struct Owed {
     std::string plan;
     Ledger::Token question{};
     std::optional<JobRecord> ended;
   };
 
+  void impose(const Ban& ban, Duration patience);
+  void pass_on(Ban ban, JobId successor);
   void end_what_is_left(const JobRecord& job);
   void start_all();
   bool start(const JobRecord& ended);

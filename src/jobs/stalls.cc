@@ -26,6 +26,7 @@ struct Stalls::Reply {
 };
 
 std::string Stalls::Stall::describe() const {
+  if (is_for_client()) return fmt::format("its client at node {}, which is not answering", number_of(node));
   return fmt::format("the file system, for {} on node {}", path, number_of(node));
 }
 

@@ -1,4 +1,4 @@
-// Which jobs are waiting for a file system, and for which path. It is advice, for `vp jobs`.
+// Which jobs are waiting for their client, or for a file system and which path. It is advice, for `vp jobs`.
 //
 // A node whose calls have stalled says so to a coordinator about once a second, and says nothing otherwise.
 #pragma once
@@ -17,7 +17,8 @@ class Stalls {
   static constexpr Duration period = 1s;
   struct Stall {
     NodeId node{};
-    std::string path;
+    std::string path;  // Empty if the job waits for its client, which is at that node.
+    bool is_for_client() const { return path.empty(); }
     std::string describe() const;
   };
   using Table = std::map<JobId, Stall>;
@@ -26,6 +27,7 @@ class Stalls {
 
   // Call it once a period, for as long as the job waits on this node.
   void report(JobId job, std::string_view path);
+  void report_client(JobId job) { report(job, {}); }
   // The table is empty if no coordinator answers in time.
   void list(Duration patience, std::function<void(const Table&)> done);
 

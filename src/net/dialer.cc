@@ -142,10 +142,7 @@ class Dialer::Search {
       excuse_ = fmt::format("node {} is not running{}", number_of(answered.node),
                             answered.channel->tls() != nullptr ? ", or does not know this ticket" : "");
     } else if (auto* welcome = std::get_if<Welcome>(&*reception)) {
-      if (welcome->passport) {
-        dialer_.passport_ = std::move(welcome->passport);
-        dialer_.is_passport_from_node_ = true;
-      }
+      if (welcome->passport) dialer_.take_passport(std::move(*welcome->passport));
       answered.muster = welcome->muster;
       if (welcome->node == answered.node) found_ = std::move(answered);
     } else if (const auto& refusal = std::get<Refusal>(*reception); refusal.retryable) {
@@ -167,6 +164,11 @@ class Dialer::Search {
 };
 
 Dialer::Dialer(Directory directory) : directory_(std::move(directory)) {}
+
+void Dialer::take_passport(Passport from_node) {
+  passport_ = std::move(from_node);
+  is_passport_from_node_ = true;
+}
 
 tl::expected<Dialed, Refusal> Dialer::connect(const DialOptions& options) {
   // The file is read again each time, since its ticket may have been replaced.

@@ -34,6 +34,8 @@ class Dialer {
   // Blocks until a node has welcomed us. A slow node is not given up, but others are tried beside it.
   tl::expected<Dialed, Refusal> connect(const DialOptions& options);
   const std::optional<Passport>& passport() const { return passport_; }
+  void take_passport(Passport from_node);
+  const Directory& directory() const { return directory_; }
   bool has_passport_from_node() const { return is_passport_from_node_; }
 
  private:

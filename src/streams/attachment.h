@@ -40,6 +40,10 @@ class Attachment {
   virtual ~Attachment() = default;
   // Takes a frame from the client's ClientStreams. False if it is damaged.
   virtual bool receive(std::string_view frame) = 0;
+  // Whether the client has stopped answering while the job has questions for it.
+  virtual bool is_silent() const = 0;
+
+  std::function<void()> on_silence = [] {};
 };
 
 }  // namespace vproc

@@ -194,6 +194,12 @@ bool Kernel::has_processes(JobId job) const {
   return presence != nullptr && !presence->residents.empty();
 }
 
+bool Kernel::has_or_expects_leader(JobId job) const {
+  return core_->residents.find(leader_of(job)) != nullptr || core_->arrivals.has_agreed_to(leader_of(job));
+}
+
+void Kernel::review_arrivals() { core_->arrivals.wake(); }
+
 Debt Kernel::debt_of(Vproc& resident) const {
   auto& process = static_cast<Resident&>(resident);
   return core_->debts.is_safe(process) ? 0 : process.debt;

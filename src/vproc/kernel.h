@@ -53,6 +53,8 @@ struct KernelHooks {
   std::function<NodeId(const Vproc& child, const Birth&)> place;
   // Runs on the node where the leader ended. A leader that is lost with its node causes no call.
   std::function<void(const LeaderExit&)> leader_exited;
+  // While it says so, this node agrees to no move of the job's leader. Kernel::review_arrivals asks again.
+  std::function<bool(JobId)> shuts_out_leader = [](JobId) { return false; };
   // A leader of a session, and not of a job, has ended here.
   std::function<void(Sid)> session_leader_exited;
   // A process has moved here, or was reported to its parent here as killed by node failure.
@@ -181,7 +183,9 @@ class Kernel {
   NodeId node_of_parent(const Vproc& resident) const;  // A hint. no_node for an orphan.
   static bool has_living_children(const Vproc& resident);
   std::size_t resident_count() const;
-  bool has_processes(JobId job) const;  // On this node.
+  bool has_processes(JobId job) const;          // On this node.
+  bool has_or_expects_leader(JobId job) const;  // It is here, or this node has agreed to its move.
+  void review_arrivals();
   // For the layer that owns descriptors. `debt_of` gives 0 for a debt that is safe.
   Debt debt_of(Vproc& resident) const;
   bool debt_holds_up_exit(Vproc& resident);  // If so, it will be woken.

@@ -81,6 +81,25 @@ TEST(Rerun, ItStopsWhenTheRetriesAreSpentAndThePlanIsShownToNobody) {
   EXPECT_EQ(all_jobs(cluster).size(), 2U);
 }
 
+TEST(Rerun, AKillEndsTheJobForGoodWheneverItComes) {
+  sim::for_each_seed(sim::Seeds::fixed(100), [](std::uint64_t seed, bool trace) {
+    ServedCluster cluster({.nodes = 7, .seed = seed, .trace = trace});
+    ASSERT_TRUE(cluster.await_ready());
+    const JobId first = detach(cluster, "sleep 9999 & sleep 9999", 3);
+    cluster.run_for(1s);
+    cluster.crash(node_of(cluster, first));
+    if (seed % 4 != 0) cluster.run_until([&] { return cluster.view().members.size() == 6; }, 20s);
+    cluster.run_for(cluster.random().between(0ms, 200ms));
+    const auto is_running = [&](NodeId node) { return cluster.node(node) != nullptr; };
+    const std::vector<NodeId> nodes = cluster.nodes();
+    FrameClient killer(cluster, *std::ranges::find_if(nodes, is_running));
+    const CallId call = killer.start(SendSignal{{1, 1}, Scope::of(first), SIGKILL});
+    cluster.run_for(15s);
+    EXPECT_TRUE(killer.await<Done>(call, Kind::reply, 1s) || killer.await<Failure>(call, Kind::failure, 1s));
+    for (const JobRow& row : all_jobs(cluster)) EXPECT_TRUE(row.record.ended);
+  });
+}
+
 TEST(Rerun, AJobThatFailsByItselfIsNotRunAgain) {
   ServedCluster cluster(4);
   EXPECT_EQ(wait_for(cluster, detach(cluster, "kill -9 $$", 3)).status, Status::killed(SIGKILL));

@@ -148,6 +148,52 @@ TEST_F(LedgerTest, AJobWhoseLeaderIsLostEndsByNodeFailureOnceItsOtherProcessesHa
   EXPECT_GE(cluster->now() - started, 20s);
 }
 
+// The leaders move all the time, and some exit, so a search must neither miss one nor outrun its status.
+TEST_F(LedgerTest, ALostLeaderIsReportedInTimeWhileOneNodeAfterAnotherFails) {
+  for_each_seed(Seeds::fixed(40), [this](std::uint64_t seed, bool trace) {
+    form({.nodes = 14, .seed = seed, .trace = trace});
+    fates.emplace(*cluster);
+    Random& random = cluster->random();
+    const JobId lost = start(others[0], {.leader_lives = 1h, .code = 99}, std::nullopt);
+    std::map<JobId, int> codes;
+    for (int code = 1; code <= 12; ++code) {
+      const JobId job = start(cluster->any_node(), {random.between(1s, 6s), code}, std::nullopt);
+      codes[job] = code;
+      for (int moves = 0; moves < 10; ++moves) {
+        cluster->after(random.between(0s, 12s), [=, this] {
+          move(coordinators[0], job, cluster->any_node(), [](const MoveResult&) {});
+        });
+      }
+    }
+    cluster->crash(others[0]);
+    if (seed % 2 == 0) cluster->crash(coordinators[1]);
+    for (int next = 1; next <= 5; ++next) cluster->after(next * 2500ms, [=, this] { cluster->crash(others[next]); });
+    const Duration crashed = cluster->now();
+    const auto ask = [=](Office& office, auto done) { office.ledger.await_status(lost, done); };
+    EXPECT_EQ(await<Result<JobRecord>>(coordinators[2], ask).value().status, Status::node_failure());
+    EXPECT_LT(cluster->now() - crashed, 10s);
+    cluster->run_for(30s);
+    for (const auto& [job, code] : codes) EXPECT_TRUE(fates->allows(code, wait(coordinators[2], job))) << code;
+    fates.reset();
+  });
+}
+
+TEST_F(LedgerTest, AClientsTimeDoesNotStartAgainWhenTheCoordinatorsChange) {
+  form({.nodes = 7});
+  const JobId job = start(others[0], {.leader_lives = 1h});
+  move(others[0], job, others[3]);
+  cluster->crash(others[0]);
+  const Duration crashed = cluster->now();
+  cluster->run_for(50s);
+  for (const NodeId node : coordinators) {
+    cluster->restart(node);
+    cluster->run_for(8s);
+  }
+  EXPECT_TRUE(cluster->run_until([&] { return !abandoned.empty(); }, 60s));
+  EXPECT_GT(cluster->now() - crashed, 110s);
+  EXPECT_LT(cluster->now() - crashed, 120s);
+}
+
 TEST_F(LedgerTest, AStatusThatIsSlowToReachTheCoordinatorsIsNotTakenForNodeFailure) {
   form();
   const JobId job = start(others[0], {.leader_lives = 10s, .code = 9});

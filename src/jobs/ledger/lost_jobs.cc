@@ -9,15 +9,17 @@ namespace {
 constexpr Duration inquest_delay = 100ms;
 constexpr Duration leader_patience = 60s;
 constexpr Duration longest_search_period = 10s;
+constexpr Duration shortest_window = 5s;
 
 }  // namespace
 
 LostJobs::LostJobs(Context& context, const RecordTable& record_table, Submitter& submitter, Flush& flush,
-                   const Listeners& listeners)
+                   Absences& absences, const Listeners& listeners)
     : context_(context),
       record_table_(record_table),
       submitter_(submitter),
       flush_(flush),
+      absences_(absences),
       listeners_(listeners),
       inquest_timer_(context.timers, [this] { open_inquest(); }) {}
 
@@ -96,13 +98,24 @@ void LostJobs::await_client(const JobRecord& record) {
   if (lost.attachment == record.client) return;
   lost.attachment = record.client;
   lost.window.emplace(context_.timers, [this, job = record.id] { give_up_client(job); });
+  lost.soonest_end = context_.timers.now() + std::min(shortest_window, window_for(record.client));
   lost.window->set(window_for(record.client));
+  absences_.note_loss(record.id, record.client);
+  review_window(record.id);
   lost.search.emplace(context_.timers, [this, job = record.id] { seek_client(job); });
   if (!record.client.machine.empty()) lost.search->set(search_period());
 }
 
-// A client that SIGSTOP has stopped cannot come back, and could not say so. Only its machine can tell it from
-// one that has exited.
+void LostJobs::review_window(JobId job) {
+  const auto found = lost_clients_.find(job);
+  if (found == lost_clients_.end() || !found->second.window->is_set()) return;
+  LostClient& lost = found->second;
+  const Duration left = window_for(lost.attachment) - absences_.length(job);
+  lost.window->set(std::max({left, lost.soonest_end - context_.timers.now(), Duration::zero()}));
+}
+
+// A client that SIGSTOP has stopped cannot come back, and could not say so. Only its machine, or a second
+// connection of its own, can tell it from one that has exited.
 void LostJobs::seek_client(JobId job) {
   LostClient& lost = lost_clients_.at(job);
   const JobRecord* latest = find_unfinished(job);
@@ -122,7 +135,18 @@ void LostJobs::on(const ClientSought& answer) {
       !lost->second.window->is_set())
     return;
   if (!answer.exists) return give_up_client(answer.job);
-  lost->second.window->set(window_for(answer.client));
+  absences_.note_sighting(answer.job, answer.client, {});
+  review_window(answer.job);
+}
+
+void LostJobs::on(const ClientSeen& news) {
+  const auto lost = lost_clients_.find(news.job);
+  const JobRecord* record = find_unfinished(news.job);
+  if (lost == lost_clients_.end() || lost->second.attachment.session != news.session || record == nullptr ||
+      !may_control(news.user, record->uid))
+    return;
+  absences_.note_sighting(news.job, lost->second.attachment, news.ago);
+  review_window(news.job);
 }
 
 void LostJobs::give_up_client(JobId job) {

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/lifetime.h"
+#include "jobs/ledger/absences.h"
 #include "jobs/ledger/flush.h"
 #include "jobs/ledger/record_table.h"
 
@@ -18,7 +19,7 @@ class LostJobs {
   };
 
   LostJobs(Context& context, const RecordTable& record_table, Submitter& submitter, Flush& flush,
-           const Listeners& listeners);
+           Absences& absences, const Listeners& listeners);
 
   void on_view_change();
   // A death always brings a view, so the jobs unfinished at its settling are all that it can have hurt.
@@ -26,6 +27,8 @@ class LostJobs {
   void watch_if_unopened(JobId job);
   void consider_rerun(JobId job) const;
   void on(const ClientSought& answer);
+  void on(const ClientSeen& news);
+  void review_window(JobId job);
 
   std::size_t size() const {
     return watched_.size() + empty_.size() + inquest_.size() + leaderless_.size() + lost_clients_.size();
@@ -35,6 +38,7 @@ class LostJobs {
   enum class Finding : std::uint8_t { leaderless, empty };
   struct LostClient {
     ClientAttachment attachment;
+    Instant soonest_end;  // Of its window. Those who can see the client must have had the time to say so.
     std::optional<Timer> window, search;
   };
 
@@ -53,6 +57,7 @@ class LostJobs {
   const RecordTable& record_table_;
   Submitter& submitter_;
   Flush& flush_;
+  Absences& absences_;
   const Listeners& listeners_;
   std::set<JobId> watched_;           // Until no process is left,
   std::set<JobId> empty_;             // then here,

@@ -114,4 +114,14 @@ struct ClientSought {
   bool exists = false;
 };
 
+// To the first coordinator, from a node to which the client has a second connection.
+struct ClientSeen {
+  static constexpr std::string_view name = "ClientSeen";
+  ViewNumber view;
+  JobId job;
+  Uid user;
+  std::uint64_t session;
+  Duration ago;
+};
+
 }  // namespace vproc::ledger

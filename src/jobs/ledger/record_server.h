@@ -11,6 +11,7 @@ class RecordServer {
 
   // Calls `done` once the record table holds all that the store does, with the IDs reserved.
   void recover(std::function<void()> done);
+  bool is_loaded() const { return archive_.is_loaded(); }
   void note_expiry(JobId job) { archive_.note_expiry(job); }
   // Sends every acknowledgement and reply that is due.
   void respond();

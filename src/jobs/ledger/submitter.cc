@@ -28,6 +28,12 @@ void Submitter::await_filing(std::function<void()> done) {
   check_filing();
 }
 
+bool Submitter::has_status_of(JobId job) const {
+  return std::ranges::any_of(pending_, [job](const auto& entry) {
+    return entry.second.record.id == job && entry.second.record.status;
+  });
+}
+
 void Submitter::on_heard(NodeId from, std::uint64_t submission, bool is_stored) {
   const auto found = pending_.find(submission);
   if (found == pending_.end()) return;

@@ -15,6 +15,7 @@ class Submitter {
   // Calls `done` once all that was submitted before now is filed, unless the view changes first.
   // One at a time: the barrier asks before a view settles, and flushes ask after.
   void await_filing(std::function<void()> done);
+  bool has_status_of(JobId job) const;  // That is not yet filed.
   std::size_t size() const { return pending_.size(); }
 
  private:

@@ -10,12 +10,18 @@ LastWords::LastWords(Roster& roster, Post& post, Barrier& barrier, Queues& backl
   barrier.add_participant([this](Barrier::Done done) {
     on_all_kept_ = std::move(done);
     give_to_gateways();
+    given_in_ = roster_.view().number;
+    for (const auto& [gateway, answer] : std::exchange(askers_, {})) post_.send(gateway, answer);
     report_if_kept();
   });
   post.on<LastWordsKept>([this](Incarnation, LastWordsKept message) {
     if (message.view != roster_.view().number || unacknowledged_ == 0) return;
     --unacknowledged_;
     report_if_kept();
+  });
+  post.on<GiveLastWords>([this](Incarnation from, GiveLastWords message) {
+    if (given_in_ == roster_.view().number) return post_.send(from, LastWordsGiven{message.loss});
+    askers_.emplace_back(from, LastWordsGiven{message.loss});
   });
   post.on<ConfirmBacklog>([this](Incarnation from, ConfirmBacklog message) {
     confirm_when_safe(from, message, backlogs_.end_of(message.job));

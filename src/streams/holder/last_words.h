@@ -32,6 +32,15 @@ struct LastWordsKept {
   static constexpr std::string_view name = "LastWordsKept";
   ViewNumber view = 0;
 };
+// From a gateway that cannot wait for the view to settle. The answer follows the words.
+struct GiveLastWords {
+  static constexpr std::string_view name = "GiveLastWords";
+  ViewNumber loss = 0;
+};
+struct LastWordsGiven {
+  static constexpr std::string_view name = "LastWordsGiven";
+  ViewNumber loss = 0;
+};
 struct ForgetLastWords {
   static constexpr std::string_view name = "ForgetLastWords";
   LastWordsName words;
@@ -80,6 +89,8 @@ class LastWords {
   absl::btree_map<Key, Moved> moves_;
   std::size_t unacknowledged_ = 0;
   Barrier::Done on_all_kept_;
+  ViewNumber given_in_ = 0;
+  std::vector<std::pair<Incarnation, LastWordsGiven>> askers_;  // Until they have been given in this view.
 };
 
 }  // namespace vproc::streams

@@ -19,6 +19,7 @@ struct Gateway::SendFrame {
 // Who was alive in one view.
 struct Gateway::Living {
   ViewNumber view = 0;
+  ViewNumber last_loss = 0;
   std::vector<Incarnation> members;  // In order.
 
   bool had_died(Incarnation node) const {
@@ -54,9 +55,12 @@ class Gateway::Client final : public Attachment {
   // Last words go where their writer's death falls among the frames. A later frame may tell of that death,
   // and the words may tell of the death of one who wrote in an earlier frame.
   void send_frame() {
-    if (frames_.empty() || is_paused()) return;
+    const auto held = std::ranges::find_if(frames_, [this](const Frame& frame) { return must_wait(frame); });
+    if (held == frames_.begin()) return;
+    std::vector<Frame> ready(std::move_iterator(frames_.begin()), std::move_iterator(held));
+    frames_.erase(frames_.begin(), held);
     auto words = take_owed_words();
-    for (Frame& frame : std::exchange(frames_, {})) {
+    for (Frame& frame : ready) {
       for (auto next = words.begin(); next != words.end();) {
         if (frame.living->had_died(next->first.destination)) {
           send_(std::move(next->second));
@@ -67,6 +71,7 @@ class Gateway::Client final : public Attachment {
       }
       send_(std::move(frame.bytes));
     }
+    if (!frames_.empty()) return note_last_words();  // The rest may belong after a frame that waits.
     for (auto& [name, frame] : words) send_(std::move(frame));
   }
 
@@ -77,7 +82,10 @@ class Gateway::Client final : public Attachment {
   void catch_up() {
     if (may_lack_words_ && !round_ && !gateway_->awaits_last_words_) ask_members<ConfirmNoClient>();
   }
-  void stop_catching_up() { round_.reset(); }
+  void on_loss() {
+    round_.reset();
+    if (may_lack_words_) gateway_->ask_for_last_words();
+  }
 
   void note_confirmation(NodeId from, Token round) {
     if (!round_ || round_->number != round) return;
@@ -89,6 +97,11 @@ class Gateway::Client final : public Attachment {
   }
 
   void confirm_on_detach(Incarnation gateway, Token round) { successors_[gateway] = round; }
+
+  bool is_silent() const override {
+    return !was_heard_ &&
+           std::ranges::any_of(owed_, [](const auto& entry) { return entry.second.replies != 0; });
+  }
 
   bool receive(std::string_view frame) override {
     Reader in(frame);
@@ -142,7 +155,10 @@ class Gateway::Client final : public Attachment {
   }
 
   // On a first connection, or one that has caught up, what a move has passed is ahead of any word of a death.
-  bool is_paused() const { return may_lack_words_ && gateway_->awaits_last_words_; }
+  bool must_wait(const Frame& frame) const {
+    return may_lack_words_ && gateway_->awaits_last_words_ &&
+           frame.living->last_loss > gateway_->has_words_up_to_;
+  }
 
   absl::btree_map<LastWordsName, std::string> take_owed_words() {
     absl::btree_map<LastWordsName, std::string> owed;
@@ -160,6 +176,7 @@ class Gateway::Client final : public Attachment {
       if (owed.replies == 0) continue;
       if (was_heard) return silence_.set(client_patience);
       gateway_->post_.send(node, ClientSilent{job_, owed.last});
+      on_silence();
     }
   }
 
@@ -202,7 +219,14 @@ Gateway::Gateway(Roster& roster, Timers& timers, Post& post, Barrier& barrier)
     if (roster_.last_loss() != roster_.view().number) return;
     absl::erase_if(last_words_, [&](const auto& words) { return !roster_.is_alive(words.first.source); });
     awaits_last_words_ = true;
-    for (const auto& [job, client] : clients_) client->stop_catching_up();
+    for (const auto& [job, client] : clients_) client->on_loss();
+    if (!unheard_.empty()) note_words_given();
+  });
+  post.on<LastWordsGiven>([this](Incarnation from, LastWordsGiven message) {
+    const auto asked = unheard_.find(message.loss);
+    if (asked == unheard_.end()) return;
+    asked->second.erase(from);
+    if (asked->second.empty()) note_words_given();
   });
   barrier.on_settled([this] { resume(); });
   post.on<KeepLastWords>([this](Incarnation from, KeepLastWords message) {
@@ -243,7 +267,7 @@ Gateway::~Gateway() {
 const std::shared_ptr<const Gateway::Living>& Gateway::living() {
   const View& view = roster_.view();
   if (living_ != nullptr && living_->view == view.number) return living_;
-  Living living{view.number};
+  Living living{view.number, roster_.last_loss()};
   for (const Member& member : view.members) living.members.push_back({member.node, member.since});
   living_ = std::make_shared<const Living>(std::move(living));
   return living_;
@@ -251,7 +275,32 @@ const std::shared_ptr<const Gateway::Living>& Gateway::living() {
 
 void Gateway::resume() {
   awaits_last_words_ = false;
+  unheard_.clear();
   for (const auto& [job, client] : clients_) client->catch_up();
+  send_frames();
+}
+
+// A view may not settle for as long as one node after another fails. But each member of a view soon either
+// answers or is dead, and a dead one has nothing more to give.
+void Gateway::ask_for_last_words() {
+  const ViewNumber loss = roster_.last_loss();
+  if (!awaits_last_words_ || loss <= has_words_up_to_ || unheard_.contains(loss)) return;
+  for (const Member& member : roster_.view().members) {
+    unheard_[loss].insert({member.node, member.since});
+    post_.send(member.node, GiveLastWords{loss});
+  }
+}
+
+void Gateway::note_words_given() {
+  for (auto& [loss, nodes] : unheard_) {
+    absl::erase_if(nodes, [this](Incarnation node) { return !roster_.is_alive(node); });
+    if (nodes.empty()) has_words_up_to_ = loss;
+  }
+  unheard_.erase(unheard_.begin(), unheard_.upper_bound(has_words_up_to_));
+  send_frames();
+}
+
+void Gateway::send_frames() {
   std::vector<JobId> jobs;
   for (const auto& [job, client] : clients_) jobs.push_back(job);
   for (const JobId job : jobs) {
@@ -265,6 +314,7 @@ std::unique_ptr<Attachment> Gateway::attach(JobId job, std::function<void(std::s
   auto client = std::make_unique<Client>(*this, job, std::move(send), attaching);
   clients_[job] = client.get();
   client->catch_up();
+  if (attaching == Attaching::again) ask_for_last_words();
   return client;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include "base/timers.h"
 #include "link/post.h"
@@ -27,6 +28,9 @@ class Gateway {
 
   const std::shared_ptr<const Living>& living();
   void resume();
+  void ask_for_last_words();
+  void note_words_given();
+  void send_frames();
 
   Roster& roster_;
   Timers& timers_;
@@ -36,6 +40,9 @@ class Gateway {
   absl::btree_map<LastWordsName, std::string> last_words_;  // Each is a frame.
   Token last_round_ = 0;
   bool awaits_last_words_ = false;  // From a node's death until the view has settled.
+  // By the view of a death: the members that have yet to say that we have the last words that it calls for.
+  absl::btree_map<ViewNumber, absl::btree_set<Incarnation>> unheard_;
+  ViewNumber has_words_up_to_ = 0;
 };
 
 }  // namespace vproc::streams

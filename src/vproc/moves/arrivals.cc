@@ -110,11 +110,18 @@ void Arrivals::complete(Incarnation from, const move::Image& message, Reader& re
   arriving_.erase(arriving);
 }
 
+bool Arrivals::has_agreed_to(Pid process) const {
+  return std::ranges::any_of(arriving_, [&](const auto& entry) {
+    return entry.second.copy->pv.pid == process && !unprepared_.contains(entry.first);
+  });
+}
+
 void Arrivals::prepare_all() {
   absl::erase_if(unprepared_, [this](const Key& key) {
     const auto arriving = arriving_.find(key);
     if (arriving == arriving_.end()) return true;
     const Resident& copy = *arriving->second.copy;
+    if (copy.pv.pid == leader_of(copy.pv.job) && hooks_.shuts_out_leader(copy.pv.job)) return false;
     const Pproc::Freeze state = copy.pproc->prepare();
     if (state.state == Pproc::Freeze::State::not_yet) return false;
     const auto refused =

@@ -39,6 +39,7 @@ class Arrivals {
 
   // Some copy may have finished preparing.
   void wake() { timer_.set_within(0ms); }
+  bool has_agreed_to(Pid process) const;
   std::size_t size() const { return arriving_.size(); }
   void destroy_pprocs() { arriving_.clear(); }
 

@@ -1,0 +1,140 @@
+#include "jobs/ledger/leader_search.h"
+
+#include "base/invariant.h"
+
+namespace vproc::ledger {
+namespace {
+
+constexpr Duration settling_patience = 500ms;
+constexpr Duration load_period = 100ms;
+
+}  // namespace
+
+struct LeaderSearch::Ask {
+  static constexpr std::string_view name = "SeekLeaders";
+  std::uint64_t search;
+  ViewNumber last_round_in;  // 0 in the first round.
+  std::set<JobId> jobs;
+};
+struct LeaderSearch::Claim {
+  static constexpr std::string_view name = "LeadersFound";
+  std::uint64_t search;
+  ViewNumber last_round_in;
+  std::set<JobId> jobs;  // Those whose first process, or its status, is here or on its way.
+};
+struct LeaderSearch::Over {
+  static constexpr std::string_view name = "LeaderSearchOver";
+};
+
+LeaderSearch::LeaderSearch(Context& context, const RecordTable& record_table, Submitter& submitter,
+                           std::function<bool()> is_loaded)
+    : context_(context),
+      record_table_(record_table),
+      submitter_(submitter),
+      is_loaded_(std::move(is_loaded)),
+      timer_(context.timers, [this] { advance(); }) {
+  context.kernel.hooks().shuts_out_leader = [this](JobId job) {
+    return std::ranges::any_of(shut_out_, [job](const auto& entry) { return entry.second.contains(job); });
+  };
+  context.post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from, ask); });
+  context.post.on<Claim>([this](Incarnation from, const Claim& claim) { on(from, claim); });
+  context.post.on<Over>([this](Incarnation from, Over) {
+    shut_out_.erase(from);
+    context_.kernel.review_arrivals();
+  });
+}
+
+void LeaderSearch::on(Incarnation from, const Ask& ask) {
+  shut_out_[from] = ask.jobs;
+  Claim claim{ask.search, ask.last_round_in};
+  for (const JobId job : ask.jobs) {
+    if (context_.kernel.has_or_expects_leader(job) || knows_status(job)) claim.jobs.insert(job);
+  }
+  context_.post.send(from, claim);
+}
+
+bool LeaderSearch::knows_status(JobId job) const {
+  const auto entry = record_table_.entries().find(job);
+  return (entry != record_table_.entries().end() && entry->second.record().status) ||
+         submitter_.has_status_of(job);
+}
+
+void LeaderSearch::on(Incarnation from, const Claim& claim) {
+  if (claim.search != search_ || sought_.empty()) return;
+  for (const JobId job : claim.jobs) sought_.erase(job);
+  if (claim.last_round_in == last_round_in_) awaited_.erase(from);
+  if (sought_.empty()) return end();
+  if (awaited_.empty()) advance();
+}
+
+void LeaderSearch::on_view_change() {
+  const auto is_dead = [this](Incarnation node) { return !context_.roster.is_alive(node); };
+  if (std::erase_if(shut_out_, [&](const auto& entry) { return is_dead(entry.first); }) != 0)
+    context_.kernel.review_arrivals();
+  if (context_.coordinators().empty() || context_.coordinators().front() != context_.roster.here()) {
+    end();
+    return timer_.cancel();
+  }
+  if (sought_.empty()) return timer_.set_within(settling_patience);
+  if (std::exchange(last_round_in_, 0) != 0) awaited_.clear();
+  std::erase_if(awaited_, is_dead);
+  ask_new_members();
+  timer_.set_within(0ms);
+}
+
+void LeaderSearch::begin() {
+  const bool is_first =
+      !context_.coordinators().empty() && context_.coordinators().front() == context_.roster.here();
+  if (!is_first || context_.barrier.is_settled() || context_.roster.last_loss() <= begun_in_) return;
+  if (!is_loaded_()) return timer_.set(load_period);
+  begun_in_ = context_.view();
+  ++search_;
+  for (const auto& [job, entry] : record_table_.entries()) {
+    if (entry.record().is_opened() && !entry.record().status) sought_.insert(job);
+  }
+  if (!sought_.empty()) ask_new_members();
+}
+
+void LeaderSearch::ask(Incarnation node, ViewNumber last_round_in) {
+  awaited_.insert(node);
+  context_.post.send(node, Ask{search_, last_round_in, sought_});
+}
+
+void LeaderSearch::ask_new_members() {
+  for (const Member& member : context_.roster.view().members) {
+    const Incarnation node{member.node, member.since};
+    if (asked_.insert(node).second) ask(node, 0);
+    if (std::ranges::count(context_.coordinators(), member.node) != 0) coordinators_.insert(node);
+  }
+}
+
+void LeaderSearch::advance() {
+  if (sought_.empty()) return begin();
+  if (!awaited_.empty()) return;
+  if (last_round_in_ == 0) {
+    last_round_in_ = context_.view();
+    for (const Incarnation node : coordinators_) {
+      if (context_.roster.is_alive(node)) ask(node, last_round_in_);
+    }
+    return;
+  }
+  if (!is_loaded_()) return timer_.set(load_period);  // A coordinator that has died may have stored a status.
+  for (const JobId job : sought_) {
+    if (knows_status(job) || record_table_.find(job) == nullptr) continue;
+    RARE("a first process is found to be lost before the view has settled");
+    submitter_.submit({.id = job, .status = Status::node_failure()});
+  }
+  end();
+}
+
+void LeaderSearch::end() {
+  if (asked_.empty()) return;
+  for (const Incarnation node : std::exchange(asked_, {})) context_.post.send(node, Over{});
+  sought_.clear();
+  awaited_.clear();
+  coordinators_.clear();
+  last_round_in_ = 0;
+  timer_.set(0ms);  // More nodes may have died meanwhile.
+}
+
+}  // namespace vproc::ledger
