@@ -389,7 +389,8 @@ TEST(Behind, NoLineComesAfterWordOfItsWritersDeathHoweverLongItsOldNodeIsSilent)
   EXPECT_EQ(farm.devices.output, "set\nlast\nkilled by node failure\n");
 }
 
-// The gateway holds everything from node 6's death on, since its client has reconnected and no view settles.
+// The gateway holds everything from node 6's death on, since its client has reconnected, no view settles,
+// and node 7 cannot say that it has given its last words.
 // Meanwhile a child writes and dies, its parent says so and moves, and the parent's new node dies too. The
 // parent's last words must come after the child's line, and before word of its own death.
 TEST(Behind, LastWordsDoNotPassTheHeldLineOfAProcessWhoseDeathTheyReport) {
@@ -404,6 +405,7 @@ TEST(Behind, LastWordsDoNotPassTheHeldLineOfAProcessWhoseDeathTheyReport) {
   cluster.on(gateway, [&](Node& node) {
     node.barrier().add_participant([&](Barrier::Done done) { settle = std::move(done); });
   });
+  for (const NodeId to : cluster.nodes()) cluster.network().slow_data(NodeId{7}, to, 50s);
   cluster.crash(NodeId{6});
   cluster.run_for(15s);
   cluster.crash(NodeId{5});
@@ -430,6 +432,7 @@ TEST(Behind, AHeldLineArrivesOnceItsWriterWasSeenToMoveThoughBothItsNodesDie) {
   cluster.on(gateway, [&](Node& node) {
     node.barrier().add_participant([&](Barrier::Done done) { settle = std::move(done); });
   });
+  for (const NodeId to : cluster.nodes()) cluster.network().slow_data(NodeId{7}, to, 50s);
   cluster.crash(NodeId{6});
   cluster.run_for(15s);
   cluster.crash(NodeId{5});
