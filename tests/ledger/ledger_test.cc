@@ -167,13 +167,15 @@ TEST_F(LedgerTest, ALostLeaderIsReportedInTimeWhileOneNodeAfterAnotherFails) {
     }
     cluster->crash(others[0]);
     if (seed % 2 == 0) cluster->crash(coordinators[1]);
-    for (int next = 1; next <= 5; ++next) cluster->after(next * 2500ms, [=, this] { cluster->crash(others[next]); });
+    for (int next = 1; next <= 5; ++next)
+      cluster->after(next * 2500ms, [=, this] { cluster->crash(others[next]); });
     const Duration crashed = cluster->now();
     const auto ask = [=](Office& office, auto done) { office.ledger.await_status(lost, done); };
     EXPECT_EQ(await<Result<JobRecord>>(coordinators[2], ask).value().status, Status::node_failure());
     EXPECT_LT(cluster->now() - crashed, 10s);
     cluster->run_for(30s);
-    for (const auto& [job, code] : codes) EXPECT_TRUE(fates->allows(code, wait(coordinators[2], job))) << code;
+    for (const auto& [job, code] : codes)
+      EXPECT_TRUE(fates->allows(code, wait(coordinators[2], job))) << code;
     fates.reset();
   });
 }
