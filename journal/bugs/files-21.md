@@ -4,7 +4,7 @@ Four writers kept 32 rows of 120. `flock /tmp/counter.lock` kept no frames apart
 
 **Cause.** The first was only a notice, and the other two were not seen.
 
-**Fix.** Each now fails the job, with the cause named. A lock on a local file outside `/run` is listed with the job's registrar as a shared mapping is. The
+**Fix.** Each now fails the job, with the cause named. A write lock on a local file outside `/run` is listed with the job's registrar as a shared mapping is. The
 other machine confirms that its user still lives, so users who come one after another are not taken for a clash. A program that reads a local file which it was
 given has that compared with home's, by size and time.
 

@@ -4,7 +4,7 @@
 
 **Cause.** They were outputs of a Mersenne Twister.
 
-**Fix.** They are SHA-256 of the node's random seed and a count.
+**Fix.** They are SHA-256 of the node's random seed and a count. Listings of jobs no longer have them.
 
 **Shown by** `another-user-cannot-foresee-a-jobs-tmpdir`.
 

@@ -419,6 +419,7 @@ void JobService::explain(JobPage page, bool is_one_job, const ClientCall<ListJob
   });
   for (std::size_t i = 0; i < jobs.size(); ++i) {
     JobRow& row = reply->rows[i] = {std::move(jobs[i])};
+    row.record.scratch = {};  // The folder may be yet to be made, and another user could take its name.
     diagnose(node_.roster(), node_.kernel(), row.record, [explained, &row](std::string reason) {
       row.waiting_for = std::move(reason);
       explained();

@@ -65,6 +65,7 @@ void Dependents::find(JobId job, Pid process, Things things, bool is_done,
 
 Dependents::Findings Dependents::look(const Ask& ask) {
   Findings found;
+  std::size_t steps = 0;
   std::set<const Things*> seen;
   std::set<std::string> given_folders;
   for (const Vproc* other : kernel_.residents()) {
@@ -75,6 +76,8 @@ Dependents::Findings Dependents::look(const Ask& ask) {
     if (is_alive && ask.things.contains({Thing::Kind::file, ties->surroundings.directory}))
       found.used.insert(ties->surroundings.directory);
     if (ties->things() == nullptr || (is_alive && !seen.insert(ties->things().get()).second)) continue;
+    steps += std::min(ask.things.size(), ties->things()->size());
+    if (steps > most_steps) return {.is_whole = false, .survivor = found.survivor};
     for_each_in_both(ask.things, *ties->things(), [&](const Things::value_type& ours, Bond& theirs) {
       const auto& [thing, bond] = ours;
       if (!is_alive && !theirs.is_left_by(other->pid())) return;
@@ -100,6 +103,7 @@ void Dependents::on(const Tell& tell) {
   if (entry == questions_.end()) return;
   Findings& findings = entry->second.findings;
   findings.used.insert(tell.findings.used.begin(), tell.findings.used.end());
+  findings.is_whole &= tell.findings.is_whole;
   if (!findings.survivor) findings.survivor = tell.findings.survivor;
   if (--entry->second.awaited != 0) return;
   const auto answered = questions_.extract(entry);

@@ -11,8 +11,11 @@ namespace vproc::ties {
 
 class Dependents {
  public:
+  static constexpr std::size_t most_steps = 1 << 18;  // Of things compared, for one question on one node.
+
   struct Findings {
-    bool is_whole = true;         // Otherwise a node was silent, and anything may be in use.
+    bool is_whole =
+        true;  // Otherwise a node was silent or had too much to compare, and anything may be in use.
     std::set<std::string> used;   // Paths.
     std::optional<Pid> survivor;  // A living process of the same job that depends on one of them.
   };

@@ -161,16 +161,24 @@ Things::iterator Leftovers::thing_at(const std::string& path) {
   return things_->end();
 }
 
-// A folder that others merely put their own files in is not thereby theirs.
+// A folder that others merely put their own files in is not thereby theirs. A table that is shared has at
+// most one holder who answers for a thing in it.
 bool Leftovers::is_needed_here() const {
-  std::set<const Things*> seen;
+  std::size_t steps_left = Dependents::most_steps;
+  std::map<const Things*, int> holders;
   const auto shares_a_thing = [&](const Vproc* other) {
     const Ties* ties = Kernel::ties_of(*other);
     if (other->job().id != job_.id || other->must_yield() || ties == nullptr || ties->things() == nullptr ||
-        !seen.insert(ties->things().get()).second)
+        ++holders[ties->things().get()] > 2)
       return false;
-    return std::ranges::any_of(*ties->things(), [&](const auto& theirs) {
-      return things_->contains(theirs.first) && !theirs.second.is_left_by(other->pid());
+    const Things& theirs = *ties->things();
+    const Things& fewer = theirs.size() < things_->size() ? theirs : *things_;
+    if (fewer.size() > steps_left) return true;
+    steps_left -= fewer.size();
+    return std::ranges::any_of(fewer, [&](const auto& entry) {
+      const auto their = theirs.find(entry.first);
+      return their != theirs.end() && things_->contains(entry.first) &&
+             !their->second.is_left_by(other->pid());
     });
   };
   return std::ranges::any_of(context_.kernel.residents(), shares_a_thing);
@@ -225,6 +233,7 @@ void Leftovers::survey_next(Things::const_iterator thing) {
 void Leftovers::add_item(local::Entry entry, bool is_on_the_way) {
   const auto thing = thing_at(entry.path);
   if (thing != things_->end() && thing->second.maker) entry.maker = thing->second.maker;
+  if (is_on_the_way && entry.error == 0 && !S_ISDIR(entry.mode)) entry.error = ENOTDIR;
   if (entry.is_strangers && !is_on_the_way) {
     const bool has_gone = thing != things_->end() && (thing->second.use == Use::made || !S_ISREG(entry.mode));
     if (has_gone) return;

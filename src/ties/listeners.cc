@@ -111,6 +111,10 @@ void Listeners::meet(JobId job, const Thing& fifo, bool settles_here, std::funct
   ask(last_token_);
 }
 
+void Listeners::give_up(JobId job, const Thing& fifo) {
+  if (!ours_.contains({job, fifo})) post_.send(registrar_of(job), Withdraw{{job, fifo}});
+}
+
 void Listeners::ask(std::uint64_t token) {
   const Question& question = questions_.at(token);
   post_.send(registrar_of(question.key.first),

@@ -20,8 +20,9 @@ class Listeners {
   // Gives no_node if the job has no listener there, or has one on this machine.
   void find(JobId job, const Thing& address, std::function<void(NodeId)> done);
   // Gives a node where the job uses that FIFO. If there is none, that is this node with `settles_here`, which
-  // must then announce it, and otherwise no_node.
+  // must then announce it or give it up, and otherwise no_node.
   void meet(JobId job, const Thing& fifo, bool settles_here, std::function<void(NodeId)> done);
+  void give_up(JobId job, const Thing& fifo);
   // For a file that `process` locks or shares as memory, which is listed while that process is on this node.
   // Gives a node of another machine where a living process of the job does the same, or no_node. False if the
   // user may have no more listed, and then `done` is not called.

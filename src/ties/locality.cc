@@ -371,6 +371,7 @@ bool Locality::is_ready_for_fifo(Vproc& process, const std::string& path) {
 void Locality::meet(Pid pid, JobId job, const Thing& fifo, bool settles_here) {
   listeners_.meet(job, fifo, settles_here, [=, this](NodeId partner) {
     Vproc* process = kernel_.find(pid);
+    if (process == nullptr) listeners_.give_up(job, fifo);
     if (process == nullptr || roster_.is_on_this_machine(partner)) return stay_with(pid, fifo, true);
     const NodeId to = partner != no_node ? partner : node_of_machine(roster_, home_of(*process), job);
     if (!roster_.is_up(to)) return meet(pid, job, fifo, true);

@@ -152,7 +152,7 @@ Task make(Syscall& call);
 bool is_look(const Syscall& call);
 Task look(Syscall& call);
 Task map_shared_file(Syscall& call);
-Task announce_lock(Syscall& call);            // Before the call is made. Answers nothing.
+Task announce_lock(Syscall& call);            // Before one for writing is taken. Answers nothing.
 Task refresh_temporary_files(Syscall& call);  // After a child has ended. Answers nothing.
 // `folder_index` is -1 for a call that takes no folder's descriptor.
 Task create(Syscall& call, int folder_index, int path_index, int flags);

@@ -63,7 +63,6 @@ bool is_worth_retrying(const Syscall& call, const procfs::Inode& file) {
 
 // Lets the kernel make the call, and notes a lock that /proc will not show.
 Task change_lock(Syscall& call, const Change& change) {
-  if (change.kind != Change::Kind::unlock_all) co_await announce_lock(call);
   UnlistedLocks& unlisted = call.process.services().unlisted_locks;
   const auto file = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
   if (!file) co_return;
@@ -106,6 +105,7 @@ Task flock(Syscall& call) {
   }
   Change change{Change::Kind::lock_some, UnlistedLocks::open_file, " FLOCK "};
   if (how == LOCK_EX) change.kind = Change::Kind::lock_all;
+  if (how == LOCK_EX) co_await announce_lock(call);
   if (how == LOCK_UN) change.kind = Change::Kind::unlock_all;
   co_await change_lock(call, change);
 }
@@ -130,6 +130,7 @@ Task lock_record(Syscall& call) {
   if (is_files) note_open_files_lock(call);
   if (is_files) change = {Change::Kind::lock_some, UnlistedLocks::open_file, " OFDLCK "};
   if (is_whole && lock->l_type == F_WRLCK) change.kind = Change::Kind::lock_all;
+  if (lock->l_type == F_WRLCK) co_await announce_lock(call);
   if (lock->l_type == F_UNLCK) change.kind = Change::Kind::unlock_all;
   if (const Stream stream = is_files && lock->l_type != F_UNLCK ? file_at_home_in(call) : nullptr)
     call.process.services().streams.note_lock(stream);

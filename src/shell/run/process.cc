@@ -125,14 +125,16 @@ std::string Process::reach(std::string_view path) {
 }
 
 const Answer& Process::stat(std::string_view path, bool follow_link) {
+  const bool is_news = asked_ == scratch().answers.size();
   const Answer& answer = ask([&] { return Io::stat(reach(path), follow_link, state.descriptors); });
-  note_look(*this, path, answer.error);
+  if (is_news) note_look(*this, path, answer.error);
   return answer;
 }
 
 bool Process::can_access(std::string_view path, int mode) {
+  const bool is_news = asked_ == scratch().answers.size();
   const int error = ask([&] { return Io::access(reach(path), mode); }).error;
-  note_look(*this, path, error);
+  if (is_news) note_look(*this, path, error);
   return error == 0;
 }
 
