@@ -10,6 +10,6 @@ further groups, for each step (`files::ActingAs`). The links on the way to a new
 owner.
 
 **Shown by** `frame-that-dropped-root-cannot-write-roots-files`, `leftovers-of-a-child-that-gave-up-root-are-not-roots`,
-`frame-that-gave-up-root-takes-none-of-roots-files`.
+`frame-that-gave-up-root-takes-none-of-roots-files`, `leftovers-of-a-child-that-gave-up-root-are-its-users`.
 
 **Cost.** What such a frame could reach only through a further group is named, and not brought.

@@ -10,6 +10,6 @@ Nothing is carried below a folder that has not arrived. A replaced file keeps it
 
 **Shown by** `private-file-is-not-put-in-a-strangers-folder`, `private-file-stays-private-when-a-frame-writes-it`,
 `strangers-link-does-not-become-the-users-own`, `private-leftovers-never-go-into-anothers-folder`, `leftover-in-a-private-folder-stays-private`,
-`leftover-keeps-its-group`.
+`leftover-keeps-its-group`, `strangers-link-on-the-way-does-not-become-the-users-own`.
 
 **Cost.** A private folder is no longer merged with the user's own public one of that name: the job fails instead.

@@ -196,7 +196,8 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
                   .place = request.place,
                   .needs = std::move(*needs),
                   .has_terminal = std::ranges::count(request.layout.kinds, ClientLayout::Kind::terminal) != 0,
-                  .home = std::move(home)};
+                  .home = std::move(home),
+                  .began_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count()};
   job.scratch = scratch_.choose(owner, request.launch.environment);
   Program program{.arguments = std::move(request.launch.arguments),
                   .environment = std::move(request.launch.environment),

@@ -241,8 +241,13 @@ Outcome carry_out(const local::Match& match) {
   for (const std::string& path : paths) {
     const auto status = status_at(AT_FDCWD, path);
     if (status && (match.of_any_user || is_ours(*status))) {
+      const Duration birth = birth_of(*status);
       return Reply{
-          .entries = {{path, status->stx_mode, status->stx_size, time_of(status->stx_mtime).count()}}};
+          .entries = {{.path = path,
+                       .mode = status->stx_mode,
+                       .size = status->stx_size,
+                       .modified_ns = time_of(status->stx_mtime).count(),
+                       .born_ns = (birth != Duration{} ? birth : time_of(status->stx_ctime)).count()}}};
     }
   }
   return {};
@@ -418,7 +423,8 @@ OrErrno<Arrival> merge(const Spot& spot, const local::Put& put) {
   if (S_ISDIR(entry.mode) ? !is_as_private(*older, entry) : older->stx_uid != entry.uid)
     return failure(EEXIST);
   if (is_same_inode(*older, entry)) return Arrival::same;
-  if (S_ISDIR(entry.mode) && put.replaces && names_in(thing.path()) != std::vector<std::string>{})
+  if (S_ISDIR(entry.mode) && put.replaces && birth_of(*older).count() < put.made_after_ns &&
+      names_in(thing.path()) != std::vector<std::string>{})
     return failure(EEXIST);
   return Arrival::merged;
 }

@@ -64,7 +64,8 @@ struct Read {
 // until its last byte has come. Where the file system allows, the draft has no name, and so ends with the
 // job's agent. Otherwise it is called `draft`, beside the file. EEXIST if something different has the name,
 // unless `replaces` and that is a file of the same user's, which they may write, and which was last changed
-// before `made_after_ns`. A folder that `replaces` is not merged with one that holds anything.
+// before `made_after_ns`. A folder that `replaces` is not merged with one from before then that holds
+// anything.
 struct Put {
   Entry entry;
   bool replaces = false;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <limits>
 #include <system_error>
 
 #include "base/invariant.h"
@@ -302,8 +303,12 @@ void Leftovers::carry_next(Items::iterator item) {
     } else if (!S_ISSOCK(entry.mode)) {
       local::Put put{.entry = entry, .draft = context_.deliveries.new_draft()};
       if (const auto thing = thing_at(entry.path); thing != things_->end()) {
-        put.replaces = thing->second.replaces;
-        put.made_after_ns = heirs_clock_ns_ - age_of(item->second, thing->second).count();
+        const Bond& bond = thing->second;
+        put.replaces = bond.replaces || (bond.was_missed && S_ISDIR(entry.mode));
+        put.made_after_ns = heirs_clock_ns_ - age_of(item->second, bond).count();
+        // Frames that each make a folder if they miss it mean to share it.
+        if (S_ISDIR(entry.mode))
+          put.made_after_ns = bond.replaces ? std::numeric_limits<std::int64_t>::max() : job_.began_ns;
       }
       return carry_piece(item, std::move(put));
     }

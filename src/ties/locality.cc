@@ -124,6 +124,7 @@ void Locality::on(Vproc& process, const Made& made) {
   if (made.is_folder) {
     bond.replaces =
         bond.use == Use::made && (is_renamed || looks_.has_tried_to_remove(process.job().id, path));
+    bond.was_missed = bond.use == Use::made && looks_.has_missed(process.job().id, path);
   } else if (made.truncates) {
     bond.replaces = !looks_.has_seen(process.job().id, path);
   } else if (is_file) {
@@ -149,8 +150,8 @@ void Locality::follow_rename(Vproc& process, const std::string& from, const std:
   }
 }
 
-// A shell comes here away from home only if it could not go there. Many make a folder if they miss it, and
-// such a folder is merged with home's.
+// A shell comes here away from home only if it could not go there. Frames may each make a
+// folder if they miss it, and it is then merged with a sibling's.
 void Locality::on(Vproc& process, const Looked& look) {
   const bool is_listing = look.how == Looked::How::listed;
   if (look.path.size() > longest_name || look.pattern.size() > longest_name) return;
@@ -163,10 +164,11 @@ void Locality::on(Vproc& process, const Looked& look) {
       bond->use == Use::given && is_away(process))
     compare_with_home(process, look.path);
   if (!look.is_by_shell || look.how == Looked::How::found || !is_away(process)) return;
-  const auto answered = [=, this, home = home_of(process),
+  const auto answered = [=, this, home = home_of(process), began = process.job().began_ns,
                          told = kernel_.expect_notice(job)](const OrErrno<local::Reply>& reply) {
     if (!reply) tell_of_absence(job, look.path, home);
-    if (reply && !reply->entries.empty() && (is_listing || !S_ISDIR(reply->entries.front().mode)))
+    if (reply && !reply->entries.empty() &&
+        (is_listing || !S_ISDIR(reply->entries.front().mode) || reply->entries.front().born_ns < began))
       tell_of_absence(job, reply->entries.front().path, home);
     told();
   };
@@ -447,7 +449,8 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
   }
   if (sought.aim == Sought::Aim::share || sought.aim == Sought::Aim::lock)
     return share(process, sought, done);
-  if (sought.aim == Sought::Aim::find) return seek_at_home(process, sought.thing.name, done);
+  if (sought.aim == Sought::Aim::find || sought.aim == Sought::Aim::test)
+    return seek_at_home(process, sought, done);
   if (sought.aim == Sought::Aim::create) {
     const bool is_ready = is_ready_for(process, sought.thing.name);
     if (is_ready) explain_absence(process, folder_of(sought.thing.name));
@@ -460,19 +463,24 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
                   });
 }
 
-// A real program looks for many things that no machine has, so it goes home only for what is there.
-void Locality::seek_at_home(Vproc& process, const std::string& path,
+// A real program looks for many things that no machine has, so it goes home only for what is there. If it
+// cannot, it may have raced with a sibling for a newer thing, or may be about to make a folder that it only
+// tests.
+void Locality::seek_at_home(Vproc& process, const Sought& sought,
                             const std::function<void(bool is_moving)>& done) {
-  const Ties* ties = Kernel::ties_of(process);
-  if (!is_away(process) || is_familys(process, path) || (ties != nullptr && ties->cannot_go_home))
-    return done(false);
-  ask_home(process, {path}, [this, pid = process.pid(), path, done](const OrErrno<local::Reply>& reply) {
+  const std::string& path = sought.thing.name;
+  if (!is_away(process) || is_familys(process, path)) return done(false);
+  ask_home(process, {path}, [=, this, pid = process.pid()](const OrErrno<local::Reply>& reply) {
     Vproc* caller = kernel_.find(pid);
     if (caller == nullptr || !reply || reply->entries.empty()) return done(false);
     // The argument that it has missed means home's file.
     if (bond_to(*caller, path) != nullptr)
       Kernel::change_ties(*caller).remove({Kind::file, path}, caller->memory());
-    done(!is_ready_for(*caller, path));
+    if (!is_ready_for(*caller, path)) return done(true);
+    const local::Entry& missed = reply->entries.front();
+    if (missed.born_ns < caller->job().began_ns && !(S_ISDIR(missed.mode) && sought.aim == Sought::Aim::test))
+      tell_of_absence(caller->job().id, path, home_of(*caller));
+    done(false);
   });
 }
 

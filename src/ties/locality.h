@@ -66,7 +66,7 @@ class Locality final : public TieKeeper {
   void compare_with_home(const Vproc& process, const std::string& path);
   // Gives Deliveries::node_lost if no node is up there.
   void ask_home(const Vproc& process, local::Match match, FileCallback<local::Reply> done);
-  void seek_at_home(Vproc& process, const std::string& path, const std::function<void(bool is_moving)>& done);
+  void seek_at_home(Vproc& process, const Sought& sought, const std::function<void(bool is_moving)>& done);
   void share(const Vproc& process, const Sought& sought, const std::function<void(bool is_moving)>& done);
   void meet(Pid pid, JobId job, const Thing& fifo, bool settles_here);
   void stay_with(Pid pid, const Thing& fifo, bool is_announced);

@@ -17,6 +17,7 @@ class Looks {
   bool note(const Vproc& process, const Looked& look);
   // Whether the job may have seen what had that name, or that nothing had.
   bool has_seen(JobId job, std::string_view path) const;
+  bool has_missed(JobId job, std::string_view path) const { return has(job, Looked::How::missed, path); }
   bool has_tried_to_remove(JobId job, std::string_view path) const;
   std::size_t size() const { return jobs_.size(); }
 

@@ -55,6 +55,7 @@ void Ties::add(const Thing& thing, Bond bond, MemoryAccount& account) {
   }
   if (earlier.owner == bond.owner) bond.use = std::max(bond.use, earlier.use);
   bond.replaces |= earlier.replaces;
+  bond.was_missed |= earlier.was_missed;
   bond.whole |= earlier.whole;
   bond.version = earlier.version + 1;
   entry->second = bond;

@@ -59,6 +59,7 @@ struct Bond {
   // On one machine it would have done away with an older one. A file was truncated or renamed onto, with no
   // look at it first; a folder was renamed, or removed before it was made.
   bool replaces = false;
+  bool was_missed = false;         // A folder that was made after a look for it, perhaps for one to remove.
   std::optional<Maker> maker;      // It is brought with these rights, or else the job's.
   std::int64_t head_start_ns = 0;  // Of a copy: how much older than it the first original is.
 
@@ -118,6 +119,7 @@ struct Sought {
     share,    // The caller has locked a shared file and mapped it for writing, as databases do.
     lock,     // The caller is taking a lock that other machines will not see.
     find,     // This machine lacks a local name, which the caller's home may have.
+    test,     // The same, for a call that only asks whether the name exists.
   };
   Aim aim = Aim::listen;
   Thing thing;

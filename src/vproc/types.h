@@ -30,6 +30,7 @@ struct Job {
   ProgramNeeds needs;
   bool has_terminal = false;  // Its first client was at one.
   std::string home;  // The machine where its first attempt began. May be empty if there can be only one.
+  std::int64_t began_ns = 0;  // Since 1970, by the clock of the node that began it.
 };
 
 constexpr bool may_control(Uid caller, Uid owner) { return caller == root_uid || caller == owner; }

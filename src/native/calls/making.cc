@@ -202,7 +202,8 @@ Task run_open(Syscall& call, std::string path) {
 Task note_look(Syscall& call, std::string path, Looked::How how) {
   const bool has_missed = call.result() == -ENOENT;
   if (has_missed && !ties::is_systems(path)) {
-    const Sought sought{Sought::Aim::find, {Kind::file, path}};
+    const bool only_tests = how == Looked::How::found && is_look(call);
+    const Sought sought{only_tests ? Sought::Aim::test : Sought::Aim::find, {Kind::file, path}};
     co_await seek(call, sought);
     if (is_restart(call.result())) co_return;
   }
