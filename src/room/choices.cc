@@ -15,7 +15,7 @@ constexpr double lag_per_obstacle = 0.3;
 constexpr double most_lag_asked = Turns::greatest_lag * 2 / 3;
 // It is kept ahead of a user's own later work once that has had this many times its cores for each need in
 // the way.
-constexpr double passes_per_obstacle = 8;
+constexpr double passes_per_obstacle = 6;
 // Needs that are in the way have this long to end by themselves, before they take room that waiting work
 // could use.
 constexpr Duration patience_with_obstacles = 20s;
