@@ -1,11 +1,14 @@
 #include "cli/line_editor.h"
 
 #include <histedit.h>
+#include <langinfo.h>
 #include <termios.h>
 
 #include <clocale>
 #include <cstdlib>
 #include <cwchar>
+#include <cwctype>
+#include <filesystem>
 #include <regex>
 #include <sstream>
 
@@ -22,6 +25,33 @@ std::string history_path() {
   return home != nullptr ? std::string(home) + "/.vp_history" : "";
 }
 
+// libedit drops the bytes that its locale cannot print, so lines are edited only in UTF-8.
+bool has_utf8() {
+  static const bool has = [] {
+    const char* chosen = std::setlocale(LC_CTYPE, "");
+    if (chosen == nullptr || std::string_view(chosen) == "C") std::setlocale(LC_CTYPE, "C.UTF-8");
+    return std::string_view(nl_langinfo(CODESET)) == "UTF-8";
+  }();
+  return has;
+}
+
+// A byte that libedit would drop even so is given to it as a character of this block, which is for private
+// use.
+constexpr wchar_t stand_ins = 0xf700;
+
+std::string without_stand_ins(std::string_view line) {
+  std::string bytes;
+  for (std::size_t at = 0; at < line.size(); ++at) {
+    wchar_t key = 0;
+    std::mbstate_t fresh{};
+    const bool stands_in =
+        std::mbrtowc(&key, &line[at], line.size() - at, &fresh) == 3 && (key & ~0xff) == stand_ins;
+    bytes += stands_in ? static_cast<char>(key) : line[at];
+    if (stands_in) at += 2;
+  }
+  return bytes;
+}
+
 // Colours take no room on the screen, and libedit must be told so.
 std::string mark_colours(const std::string& prompt) {
   static const std::regex colours("(\033\\[[0-9;]*m)+");
@@ -32,14 +62,14 @@ std::string mark_colours(const std::string& prompt) {
 
 struct LineEditor::Libedit {
   explicit Libedit(LineEditor& editor) : owner(editor) {
-    std::setlocale(LC_CTYPE, "");
     line = el_init("vp", stdin, stderr, stderr);
     history(past, &event, H_SETSIZE, history_size);
     history(past, &event, H_SETUNIQUE, 1);
-    history(past, &event, H_LOAD, path.c_str());
+    if (!load_history()) path.clear();
     el_set(line, EL_CLIENTDATA, this);
     el_set(line, EL_EDITOR, "emacs");
     el_set(line, EL_HIST, history, past);
+    el_set(line, EL_BIND, "^I", "ed-insert", nullptr);
     el_set(line, EL_BIND, "^R", "em-inc-search-prev", nullptr);
     el_set(line, EL_BIND, "^W", "ed-delete-prev-word", nullptr);
     el_set(line, EL_BIND, "\033[3~", "ed-delete-next-char", nullptr);
@@ -49,9 +79,17 @@ struct LineEditor::Libedit {
     el_source(line, nullptr);
   }
   ~Libedit() {
-    history(past, &event, H_SAVE, path.c_str());
+    if (!path.empty()) history(past, &event, H_SAVE, path.c_str());
     el_end(line);
     history_end(past);
+  }
+
+  // False if the file is not ours to replace. Saving would empty it, and change its mode.
+  bool load_history() {
+    std::error_code error;
+    const auto type = std::filesystem::status(path, error).type();
+    if (type != std::filesystem::file_type::regular) return type == std::filesystem::file_type::not_found;
+    return std::filesystem::is_empty(path, error) || history(past, &event, H_LOAD, path.c_str()) >= 0;
   }
 
   static Libedit& of(EditLine* line) {
@@ -89,7 +127,7 @@ bool LineEditor::can_edit(Channel channel) {
       !is_terminal(Channel::error)) {
     return false;
   }
-  return (modes().local & (ICANON | ECHO)) == (ICANON | ECHO);
+  return has_utf8() && (modes().local & (ICANON | ECHO)) == (ICANON | ECHO);
 }
 
 OrErrno<std::string> LineEditor::read(Channel channel, std::size_t limit, Until until) {
@@ -130,7 +168,7 @@ void LineEditor::edit_line() {
   if (state_ == State::cancelled) {
     state_ = State::idle;
   } else {
-    enter(line != nullptr ? line : "");
+    enter(without_stand_ins(line != nullptr ? line : ""));
   }
   hooks_.on_ready();
 }
@@ -149,6 +187,7 @@ void LineEditor::enter(std::string line) {
 
 void LineEditor::cancel_line() {
   line_.clear();
+  undecoded_.clear();
   state_ = state_ == State::editing || state_ == State::cancelled ? State::cancelled : State::idle;
 }
 
@@ -158,10 +197,10 @@ void LineEditor::resize() {
 
 // One byte at a time, so that what follows the line is left for whoever reads next.
 std::optional<wchar_t> LineEditor::await_key() {
-  std::mbstate_t partial{};
   for (may_have_key_ = true;;) {
     if (!hooks_.shell_is_reading()) cancel_line();
     if (state_ != State::editing) return std::nullopt;
+    if (const auto key = decode_key()) return key;
     if (!may_have_key_) {
       hooks_.wait();
       continue;
@@ -170,12 +209,22 @@ std::optional<wchar_t> LineEditor::await_key() {
     may_have_key_ = byte || byte.error() != EAGAIN;
     if (!may_have_key_) continue;
     if (!byte || byte->empty()) return std::nullopt;
-    wchar_t key = 0;
-    const auto decoded = static_cast<std::ptrdiff_t>(std::mbrtowc(&key, byte->data(), 1, &partial));
-    // A Ctrl-D that was typed just before the terminal left canonical mode is stored as a NUL.
-    if (decoded >= 0) return key == L'\0' ? L'\4' : key;
-    if (decoded == -1) partial = {};
+    undecoded_ += *byte;
   }
+}
+
+std::optional<wchar_t> LineEditor::decode_key() {
+  wchar_t key = 0;
+  std::mbstate_t fresh{};
+  auto length = static_cast<std::ptrdiff_t>(std::mbrtowc(&key, undecoded_.data(), undecoded_.size(), &fresh));
+  if (undecoded_.empty() || length == -2) return std::nullopt;
+  if (length < 0 || (length > 1 && (std::iswprint(key) == 0 || (key & ~0xff) == stand_ins))) {
+    key = stand_ins | static_cast<unsigned char>(undecoded_.front());
+    length = 1;
+  }
+  undecoded_.erase(0, std::max<std::ptrdiff_t>(length, 1));
+  // A Ctrl-D that was typed just before the terminal left canonical mode is stored as a NUL.
+  return key == L'\0' ? L'\4' : key;
 }
 
 }  // namespace vproc::cli

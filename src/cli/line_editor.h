@@ -37,11 +37,13 @@ class LineEditor : public StandardDevices {
 
   bool can_edit(Channel channel);
   std::optional<wchar_t> await_key();
+  std::optional<wchar_t> decode_key();
   void enter(std::string line);
 
   Hooks hooks_;
   std::unique_ptr<Libedit> libedit_;  // Made at the first prompt.
   State state_ = State::idle;
+  std::string undecoded_;  // The start of a key.
   bool may_have_key_ = false;
   std::string prompt_;  // What has been written to the terminal since the last newline.
   std::string line_;    // Entered and not yet read. Empty for the end of the file.

@@ -8,7 +8,15 @@
 
 namespace vproc::cli {
 
-void warn(std::string_view message) { std::fputs(fmt::format("vp: {}\n", message).c_str(), stderr); }
+// A message may quote what another user has named.
+void warn(std::string_view message) {
+  std::string text = "vp: ";
+  for (std::size_t start = 0, end = 0; end != message.npos; start = end + 1) {
+    end = message.find('\n', start);
+    text += printable(message.substr(start, end - start)) + '\n';
+  }
+  std::fputs(text.c_str(), stderr);
+}
 
 int complain(int status, std::string_view message) {
   warn(message);

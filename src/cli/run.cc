@@ -1,4 +1,5 @@
 // vp run, vp shell and vp attach
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
@@ -7,13 +8,14 @@
 #include <boost/asio/ip/host_name.hpp>
 #include <filesystem>
 #include <fstream>
-#include <sstream>
 
+#include "base/first_line.h"
 #include "cli/arguments.h"
 #include "cli/command.h"
 #include "cli/foreground.h"
 #include "cli/table.h"
 #include "client/limits.h"
+#include "files/anchor.h"
 #include "room/need.h"
 
 namespace vproc::cli {
@@ -38,20 +40,22 @@ bool is_shell_script(std::string_view head) {
   if (head.starts_with("\177ELF")) return false;
   head = head.substr(0, head.find('\n'));
   if (!head.starts_with("#!")) return head.find('\0') == std::string_view::npos;
-  std::istringstream words{std::string(head.substr(2))};
-  std::string interpreter;
-  words >> interpreter;
-  if (fs::path(interpreter).filename() == "env") words >> interpreter;
-  const fs::path name = fs::path(interpreter).filename();
+  const Words words = interpreter_and_options(head);
+  const fs::path name = words.empty() ? "" : fs::path(words.front()).filename();
   return name == "sh" || name == shell_name;
 }
 
 // Options for the shell from a first line such as "#!/bin/sh -e".
-std::optional<std::string> shebang_options(const std::string& head) {
-  const std::string line = head.substr(0, head.find('\n'));
-  const std::string last = line.substr(line.find_last_of(" \t") + 1);
-  if (!line.starts_with("#!") || !last.starts_with('-') || last == "-" || last == "--") return std::nullopt;
-  return last;
+Words shebang_options(std::string_view head, const Words& more) {
+  Words words = head.starts_with("#!") ? interpreter_and_options(head) : Words{};
+  if (!words.empty()) words.erase(words.begin());
+  words.insert(words.end(), more.begin(), more.end());
+  return words;
+}
+
+bool names_own_descriptor(const std::string& name) {
+  const std::string path = fs::absolute(name).lexically_normal();
+  return path == "/dev/stdin" || path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/");
 }
 
 struct Invocation {
@@ -74,8 +78,12 @@ std::optional<Invocation> invocation_of(std::string& name) {
   if (fs::is_directory(file)) return program;  // Which fails as it would in a shell.
 
   std::ifstream source(name, std::ios::binary);
-  if (!fs::is_regular_file(file) || name.starts_with("/dev/")) {  // Such as <(...), which no node can open.
-    return Invocation{{"-c", "--", std::string(std::istreambuf_iterator<char>(source), {})}};
+  if (!fs::is_regular_file(file) || names_own_descriptor(name)) {  // Such as <(...), which no node can open.
+    const std::string whole(std::istreambuf_iterator<char>(source), {});
+    if (source.is_open() && is_shell_script(whole))
+      return Invocation{shebang_options(whole, {"-c", "--", whole})};
+    warn(fmt::format("{}: only a script for sh can be read from there: put the program in a file", name));
+    return std::nullopt;
   }
   std::string text(longest_sent_script, '\0');
   text.resize(static_cast<std::size_t>(source.read(text.data(), std::ssize(text)).gcount()));
@@ -84,8 +92,7 @@ std::optional<Invocation> invocation_of(std::string& name) {
     if (!has_slash) name.insert(0, "./");
     return program;
   }
-  const auto options = shebang_options(head);
-  Invocation script{options ? Words{*options, "--"} : Words{"--"}};
+  Invocation script{shebang_options(head, {"--"})};
   if (source.eof() && !source.bad()) script.script = std::move(text);
   return script;
 }
@@ -120,6 +127,10 @@ int launch(Options& options, Words arguments, Keys keys) {
     // The shell would need an agent to find out that a PWD is out of date.
     const bool is_pwd = std::string_view(*variable).starts_with("PWD=");
     launch.environment.push_back(is_pwd ? "PWD=" + launch.directory : *variable);
+  }
+  if (const auto folder = files::identify_folder(AT_FDCWD, ".")) {
+    const auto [volume, inode, birth] = folder->identity;
+    launch.environment.push_back(fmt::format("{}{} {} {}", folder_identity_variable, volume, inode, birth));
   }
   launch.umask = umask(0);
   umask(launch.umask);

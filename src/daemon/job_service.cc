@@ -178,14 +178,14 @@ tl::expected<JobRecord, Failure> JobService::create(const Caller& caller, StartJ
       return failure(Error::refused,
                      "the script and environment are too long to keep for --retry: put the script in a file");
   }
+  const bool has_prologue = request.detached || is_from_afar || !takes_work();
+  const Briefing briefing = take_briefing(request.launch, has_prologue);
   if (request.retries > 0 || request.attempt > 1)
     set_variable(request.launch.environment, "VP_ATTEMPT", request.attempt);
   room::Parsed<ProgramNeeds> needs = room::parse_program_needs(request.needs);
   if (!needs) return failure(Error::invalid, needs.error());
   needs->insert(usual_needs_.begin(), usual_needs_.end());
   add_to_path(request.launch.environment, folder_of_need_);
-  const bool has_prologue = request.detached || is_from_afar || !takes_work();
-  const Briefing briefing = has_prologue ? Briefing{} : briefing_from(request.launch);
   const bool has_default_output = request.output.empty();
   if (!earlier_output.empty()) request.output = earlier_output;
   if (has_prologue) add_prologue(request, has_default_output);

@@ -2,12 +2,15 @@
 
 #include <fmt/core.h>
 
+#include <climits>
+#include <sstream>
+
 namespace vproc {
 namespace {
 
 // A failure is tried again in a subshell, to catch its message.
 constexpr std::string_view check_directory = R"sh(
-[ -d . ] || {
+[ -d "$1" ] || (: <.) 2>/dev/null || {
   vpnotice -f "the job's directory, $1, cannot be found on node $(whereami): start it in a folder that the farm shares"
   exit 126
 })sh";
@@ -37,9 +40,21 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
   return std::nullopt;
 }
 
-Briefing briefing_from(const client::Launch& launch) {
-  Briefing briefing{.script = launch.script};
-  if (!launch.own_paths.empty()) briefing.physical_directory = launch.own_paths.front();
+Briefing take_briefing(client::Launch& launch, bool has_prologue) {
+  constexpr std::size_t longest_script = 32 << 10;  // The job reads a longer one for itself.
+  Briefing briefing;
+  if (!has_prologue && launch.script && launch.script->size() <= longest_script)
+    briefing.script = launch.script;
+  WorkingFolder::Identity identity;
+  if (!launch.environment.empty() && launch.environment.back().starts_with(folder_identity_variable)) {
+    std::istringstream(launch.environment.back().substr(folder_identity_variable.size())) >>
+        identity.volume >> identity.inode >> identity.birth;
+    launch.environment.pop_back();
+  }
+  const std::string_view path = launch.own_paths.empty() ? std::string_view() : launch.own_paths.front();
+  if (!path.starts_with('/') || path.size() >= PATH_MAX) return briefing;
+  briefing.folder = {std::string(path), launch.directory, identity};
+  briefing.knows_folder = !has_prologue;
   return briefing;
 }
 

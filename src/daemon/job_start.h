@@ -21,7 +21,7 @@ std::optional<std::string> object_to_paths(const client::Launch& launch, const H
 // A file that the user has not named is opened with care, since others can foresee its name.
 void add_prologue(client::StartJob& request, bool has_default_output);
 
-// For a first process that starts on its client's machine.
-Briefing briefing_from(const client::Launch& launch);
+// What the client has found out for the first process. One with a prologue may start on another machine.
+Briefing take_briefing(client::Launch& launch, bool has_prologue);
 
 }  // namespace vproc

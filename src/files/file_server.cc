@@ -28,12 +28,14 @@ FileServer::FileServer(agent::Agent& agent) : agent_(agent) {
   channel.on<PathRequest>([this](PathRequest request) {
     const std::string path(path_of(request.operation));
     run_on_path(
-        request.id, path, [operation = std::move(request.operation)] { return perform(operation); },
+        request.id, path, request.start,
+        [operation = std::move(request.operation)] { return perform(operation); },
         [this, id = request.id](const OrErrno<std::string>& result, bool is_wanted) {
           if (is_wanted) answer(id, result);
         });
   });
   channel.on<OpenRequest>(std::bind_front(&FileServer::open, this));
+  channel.on<Release>([this](Release message) { anchors_.erase(message.number); });
   channel.on<Abandon>([this](Abandon message) { abandon(message.id); });
   channel.on<WatchRequest>(std::bind_front(&FileServer::watch, this));
   channel.on<FileRequest>([this](FileRequest request) { enqueue(std::move(request)); });
@@ -65,9 +67,19 @@ std::vector<int> FileServer::descriptors() const {
   return all;
 }
 
+// Beyond so many, a folder is found afresh for each call, so that a job's files still get descriptors.
+std::shared_ptr<Anchor> FileServer::anchor_for(const Start& start) {
+  constexpr std::size_t most_anchors = 256;
+  if (const auto known = anchors_.find(start.number); known != anchors_.end()) return known->second;
+  auto anchor = std::make_shared<Anchor>(start.folder);
+  if (anchors_.size() < most_anchors) anchors_[start.number] = anchor;
+  return anchor;
+}
+
 // `done` is given the result, and whether it is still wanted.
 template <class Work, class Done>
-void FileServer::run_on_path(CallId id, std::string_view path, Work work, Done done) {
+void FileServer::run_on_path(CallId id, std::string_view path, const std::optional<Start>& start, Work work,
+                             Done done) {
   if (is_about_processes(path)) {
     const OrErrno<void> mounted = agent_.mount_proc();
     if (!mounted) return answer(id, tl::unexpected(mounted.error()));
@@ -76,9 +88,10 @@ void FileServer::run_on_path(CallId id, std::string_view path, Work work, Done d
   }
   const auto is_wanted = std::make_shared<std::atomic<bool>>(true);
   is_wanted_[id] = is_wanted;
+  const std::shared_ptr<Anchor> anchor = start ? anchor_for(*start) : nullptr;
   after_closes([=, this, lane = lane_of(path)] {
     agent_.workers().run(
-        lane, [=] { return *is_wanted ? work() : tl::unexpected(ECANCELED); },
+        lane, [=] { return *is_wanted ? perform_from(anchor.get(), work) : tl::unexpected(ECANCELED); },
         [=, this](auto result) {
           is_wanted_.erase(id);
           done(std::move(result), *is_wanted);
@@ -88,7 +101,7 @@ void FileServer::run_on_path(CallId id, std::string_view path, Work work, Done d
 
 void FileServer::open(OpenRequest request) {
   run_on_path(
-      request.id, request.open.path, [open = request.open] { return open.perform(); },
+      request.id, request.open.path, request.start, [open = request.open] { return open.perform(); },
       [this, id = request.id, lane = lane_of(request.open.path)](OrErrno<std::shared_ptr<Descriptor>> opened,
                                                                  bool is_wanted) {
         if (!opened) return answer(id, tl::unexpected(opened.error()));

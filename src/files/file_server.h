@@ -44,7 +44,8 @@ class FileServer {
   };
 
   template <class Work, class Done>
-  void run_on_path(CallId id, std::string_view path, Work work, Done done);
+  void run_on_path(CallId id, std::string_view path, const std::optional<Start>& start, Work work, Done done);
+  std::shared_ptr<Anchor> anchor_for(const Start& start);
   void open(OpenRequest request);
   void abandon(CallId id);
   void watch(WatchRequest request);
@@ -60,6 +61,7 @@ class FileServer {
 
   agent::Agent& agent_;
   std::map<int, Served> files_;
+  std::map<std::uint64_t, std::shared_ptr<Anchor>> anchors_;                   // By Start::number.
   absl::flat_hash_map<CallId, std::shared_ptr<std::atomic<bool>>> is_wanted_;  // Of the calls on paths.
 
   // A close takes effect before the calls that follow it, unless it stalls.

@@ -5,6 +5,7 @@
 #include <linux/openat2.h>
 #include <poll.h>
 #include <pwd.h>
+#include <sched.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -21,6 +22,7 @@ namespace vproc::files {
 namespace {
 
 std::atomic<int> jobs_proc = -1;
+thread_local const StartingPoint* starting_point = nullptr;
 
 // The rest of a path that is about processes, after "/proc".
 std::optional<std::string> below_proc(std::string_view path) {
@@ -40,12 +42,35 @@ std::optional<std::string> below_proc(std::string_view path) {
 struct At {
   explicit At(const std::string& whole) : path(whole) {
     const auto rest = jobs_proc < 0 ? std::nullopt : below_proc(whole);
-    if (!rest) return;
-    folder = jobs_proc;
-    path = *rest;
+    if (rest) {
+      folder = jobs_proc;
+      path = *rest;
+    } else if (starting_point != nullptr && whole.starts_with(starting_point->path)) {
+      folder = starting_point->folder;
+      path.erase(0, whole.find_first_not_of('/', starting_point->path.size()));
+      if (path.empty()) path = ".";
+    }
   }
   int folder = AT_FDCWD;
   std::string path;
+};
+
+// The kernel applies the umask, since only it knows whether a default ACL overrides that. A umask is shared
+// by threads unless they part.
+class OwnUmask {
+ public:
+  explicit OwnUmask(mode_t mask) {
+    thread_local const bool has_parted = unshare(CLONE_FS) == 0;
+    if (has_parted && mask != 0) before_ = umask(mask);
+  }
+  OwnUmask(const OwnUmask&) = delete;
+  ~OwnUmask() {
+    if (before_) umask(*before_);
+  }
+  bool is_in_force() const { return before_.has_value(); }
+
+ private:
+  std::optional<mode_t> before_;
 };
 
 bool holds_lock(int fd) {
@@ -117,18 +142,26 @@ bool names_cluster_pid(std::string_view path) {
 
 void use_jobs_proc(int root) { jobs_proc = root; }
 
+StartingPoint::StartingPoint(const Anchor& anchor, int descriptor) : path(anchor.path()), folder(descriptor) {
+  starting_point = this;
+}
+
+StartingPoint::~StartingPoint() { starting_point = nullptr; }
+
 // No magic links: through /proc/self/fd, a path could reach this process's own descriptors.
 OrErrno<std::shared_ptr<Descriptor>> Open::perform() const {
   open_how how{.flags = static_cast<std::uint32_t>(flags | O_CLOEXEC | O_NOCTTY | O_NONBLOCK),
                .mode = (flags & O_CREAT) != 0 ? mode & 07777 : 0,
                .resolve = RESOLVE_NO_MAGICLINKS};
+  std::optional<OwnUmask> mask;
+  if ((flags & O_CREAT) != 0 && mask.emplace(~mode & 0666).is_in_force()) how.mode |= 0666;
   const At at(path);
   return uninterrupted([&]() -> OrErrno<std::shared_ptr<Descriptor>> {
     const auto fd = static_cast<int>(syscall(SYS_openat2, at.folder, at.path.c_str(), &how, sizeof how));
     if (fd >= 0) return std::make_shared<Descriptor>(fd, Descriptor::Origin::opened_here);
     const int error = errno;
-    std::error_code ignored;
-    return tl::unexpected(error == ENXIO && std::filesystem::is_fifo(path, ignored) ? EAGAIN : error);
+    const bool awaits_reader = error == ENXIO && S_ISFIFO(Stat{path}.perform().value_or(FileStatus{}).mode);
+    return tl::unexpected(awaits_reader ? EAGAIN : error);
   });
 }
 
@@ -171,6 +204,11 @@ OrErrno<std::string> Resolve::perform() const {
             : std::filesystem::canonical(path, error);
   if (error) return tl::unexpected(error.value());
   return resolved.string();
+}
+
+OrErrno<WorkingFolder> Identify::perform() const {
+  const At at(path);
+  return identify_folder(at.folder, at.path.c_str());
 }
 
 OrErrno<std::string> Load::perform() const {

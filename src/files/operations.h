@@ -8,6 +8,7 @@
 #include <variant>
 
 #include "base/wire.h"
+#include "files/anchor.h"
 #include "files/descriptor.h"
 
 namespace vproc::files {
@@ -30,6 +31,10 @@ struct Resolve {
   std::string path;
   OrErrno<std::string> perform() const;
 };
+struct Identify {
+  std::string path;
+  OrErrno<WorkingFolder> perform() const;
+};
 struct Load {
   std::string path;
   std::uint64_t limit = 0;
@@ -45,7 +50,7 @@ struct Tend {        // See local_things.cc.
   static Tend of(local::Request request);
   OrErrno<local::Reply> perform() const;
 };
-using PathOperation = std::variant<Stat, Access, List, Resolve, Load, HomeOf, Tend>;
+using PathOperation = std::variant<Stat, Access, List, Resolve, Load, HomeOf, Tend, Identify>;
 
 struct Read {
   std::uint64_t limit = 0;
@@ -89,6 +94,27 @@ struct Open {
   std::uint32_t mode = 0;
   OrErrno<std::shared_ptr<Descriptor>> perform() const;
 };
+
+// While one lives, this thread's operations on paths below the anchor's start from its descriptor.
+class StartingPoint {
+ public:
+  StartingPoint(const Anchor& anchor, int descriptor);
+  StartingPoint(const StartingPoint&) = delete;
+  ~StartingPoint();
+
+  const std::string& path;
+  const int folder;
+};
+
+// Calls `work`, which performs one operation on a path. `anchor` may be null.
+template <class Work>
+auto perform_from(Anchor* anchor, const Work& work) -> decltype(work()) {
+  if (anchor == nullptr) return work();
+  const OrErrno<int> folder = anchor->descriptor();
+  if (!folder) return tl::unexpected(folder.error() == EACCES ? ESTALE : folder.error());
+  const StartingPoint start(*anchor, *folder);
+  return work();
+}
 
 // Whether the path is /proc, or is in the folder of a process there.
 bool is_about_processes(std::string_view path);

@@ -12,14 +12,25 @@ struct AdoptedFile {
   std::uint32_t type = 0;  // The S_IFMT bits.
 };
 
+// Where the path of a request starts. The agent holds the folder open until it is sent Release.
+struct Start {
+  std::uint64_t number = 0;
+  WorkingFolder folder;
+};
+struct Release {
+  std::uint64_t number = 0;
+};
+
 // Each of these is answered by one or more Answers.
 struct PathRequest {
   CallId id = 0;
   PathOperation operation;
+  std::optional<Start> start;
 };
 struct OpenRequest {  // Its result is an AdoptedFile.
   CallId id = 0;
   Open open;
+  std::optional<Start> start;
 };
 struct FileRequest {  // Those for one file take effect in order.
   CallId id = 0;

@@ -10,6 +10,22 @@ namespace vproc {
 
 using namespace files;
 
+namespace {
+
+// Stands for an Anchor in an agent. It does not keep the agent from ending when that is idle.
+struct AgentsAnchor {
+  explicit AgentsAnchor(std::uint64_t its_number) : number(its_number) {}
+  AgentsAnchor(const AgentsAnchor&) = delete;
+  ~AgentsAnchor() {
+    if (const auto holder = link.lock()) holder->send(Release{number});
+  }
+
+  std::uint64_t number;
+  std::weak_ptr<agent::AgentLink> link;
+};
+
+}  // namespace
+
 RealFiles::RealFiles(boost::asio::io_context& loop, agent::Deliver deliver, agent::Agents& agents)
     : loop_(loop),
       deliver_(std::move(deliver)),
@@ -37,10 +53,11 @@ void RealFiles::open(const Job& job, std::string path, int flags, std::uint32_t 
                      FileCallback<std::shared_ptr<File>> done) {
   const Open open{path, flags, mode};
   if (agents_ == nullptr) {
-    auto opened = open.perform();
+    auto opened = perform_from(take_anchor(), [&] { return open.perform(); });
     if (!opened) return done(tl::unexpected(opened.error()));
     return done(std::make_shared<DirectFile>(loop_, deliver_, std::move(*opened)));
   }
+  const WorkingFolder* folder = std::exchange(folder_, nullptr);
   const auto counted = calls_->count_file(job.uid, /*may_refuse=*/true);
   if (counted == nullptr) return done(tl::unexpected(EMFILE));
   const auto link = agents_->of(job);
@@ -50,15 +67,42 @@ void RealFiles::open(const Job& job, std::string path, int flags, std::uint32_t 
     if (!file) return done(tl::unexpected(file.error()));
     done(std::make_shared<AgentFile>(calls, link, *file, path, counted));
   };
-  calls_->ask(*link, OpenRequest{.open = open}, path, decoding<AdoptedFile>(on_opened));
+  calls_->ask(*link, OpenRequest{.open = open, .start = start_of(folder, *link)}, path,
+              decoding<AdoptedFile>(on_opened));
 }
 
 void RealFiles::ask(const Job& job, PathOperation operation, FileCallback<std::string> done) {
-  if (agents_ == nullptr) return done(perform(operation));
+  if (agents_ == nullptr) return done(perform_from(take_anchor(), [&] { return perform(operation); }));
+  const WorkingFolder* folder = std::exchange(folder_, nullptr);
   const auto link = agents_->of(job);
   if (!link) return done(tl::unexpected(link.error()));
   const std::string path(path_of(operation));
-  calls_->ask(*link, PathRequest{.operation = std::move(operation)}, path, std::move(done));
+  calls_->ask(*link, PathRequest{.operation = std::move(operation), .start = start_of(folder, *link)}, path,
+              std::move(done));
+}
+
+void RealFiles::within(const WorkingFolder& folder, const std::function<void()>& make_call) {
+  folder_ = &folder;
+  make_call();
+  folder_ = nullptr;
+}
+
+Anchor* RealFiles::take_anchor() {
+  const WorkingFolder* folder = std::exchange(folder_, nullptr);
+  if (folder == nullptr) return nullptr;
+  std::shared_ptr<void>& kept = *folder->grip.kept;
+  if (kept == nullptr)
+    kept = std::make_shared<Anchor>(WorkingFolder{folder->path, folder->logical_path, folder->identity});
+  return static_cast<Anchor*>(kept.get());
+}
+
+std::optional<Start> RealFiles::start_of(const WorkingFolder* folder, const AgentCalls::Link& link) {
+  if (folder == nullptr) return std::nullopt;
+  std::shared_ptr<void>& kept = *folder->grip.kept;
+  if (kept == nullptr) kept = std::make_shared<AgentsAnchor>(next_grip_++);
+  auto& anchor = *static_cast<AgentsAnchor*>(kept.get());
+  anchor.link = link;
+  return Start{anchor.number, *folder};
 }
 
 std::shared_ptr<void> RealFiles::keep_open(const Job& job) {

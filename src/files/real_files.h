@@ -35,6 +35,9 @@ class RealFiles final : public FileSystem {
   void resolve(const Job& job, std::string path, FileCallback<std::string> done) override {
     ask(job, files::Resolve{std::move(path)}, files::decoding(std::move(done)));
   }
+  void identify(const Job& job, std::string path, FileCallback<WorkingFolder> done) override {
+    ask(job, files::Identify{std::move(path)}, files::decoding(std::move(done)));
+  }
   void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) override {
     ask(job, files::Load{std::move(path), limit}, files::decoding(std::move(done)));
   }
@@ -46,17 +49,23 @@ class RealFiles final : public FileSystem {
   }
 
   std::shared_ptr<void> keep_open(const Job& job) override;
+  void within(const WorkingFolder& folder, const std::function<void()>& make_call) override;
   std::shared_ptr<void> abandonable(const std::function<void()>& make_call) override;
   // For each job that has had a call under way for so long, the oldest.
   std::vector<files::FileWait> waits_longer_than(Duration time) const;
 
  private:
   void ask(const Job& job, files::PathOperation operation, FileCallback<std::string> done);
+  files::Anchor* take_anchor();
+  std::optional<files::Start> start_of(const WorkingFolder* folder, const files::AgentCalls::Link& link);
 
   boost::asio::io_context& loop_;
   agent::Deliver deliver_;
   agent::Agents* agents_ = nullptr;  // Both are null if calls are made at once.
   std::shared_ptr<files::AgentCalls> calls_;
+  const WorkingFolder* folder_ =
+      nullptr;  // From `within`, until the call takes it: its callback may make others.
+  std::uint64_t next_grip_ = 1;
 };
 
 }  // namespace vproc

@@ -5,11 +5,14 @@
 #include <optional>
 #include <string>
 
+#include "streams/folder.h"
+
 namespace vproc {
 
 struct Briefing {
-  std::optional<std::string> physical_directory;  // The shell's directory, with no links in it.
-  std::optional<std::string> script;              // The text of the file that its command line names.
+  std::optional<WorkingFolder> folder;  // The shell's directory.
+  bool knows_folder = false;            // The folder's path has no links in it on this machine either.
+  std::optional<std::string> script;    // The text of the file that its command line names.
 };
 
 }  // namespace vproc

@@ -17,6 +17,7 @@ std::unique_ptr<Pproc> ShellHost::start(Program program) { return start_briefed(
 
 std::unique_ptr<Pproc> ShellHost::start_briefed(Program program, Briefing briefing) {
   shell::State state = shell::initial_state(std::move(program), *services_);
+  if (briefing.folder) state.settings->folder = *std::exchange(briefing.folder, std::nullopt);
   state.settings->briefing = std::move(briefing);
   return std::make_unique<shell::Shell>(*services_, std::move(state));
 }

@@ -19,14 +19,30 @@ constexpr std::int64_t fuel_of_long_step = 1 << 17;
 
 }  // namespace
 
+// No error of one script's may end the daemon.
 void Shell::run() {
+  try {
+    run_slice();
+  } catch (const ShellError& error) {
+    give_up(error.message);
+  } catch (const std::exception& error) {
+    give_up(error.what());
+  }
+}
+
+void Shell::give_up(std::string_view why) {
+  self_->add_notice({fmt::format("a shell could not go on: {}", why.substr(0, 200)), true});
+  self_->exit(Status::exited(ShellError{}.status));
+}
+
+void Shell::run_slice() {
   if (services_.options.restore_every_step && !is_held_up()) restore_in_place();
   Flow flow = Flow::again;
   {
     Process process(state_, *self_, services_);
     if (services_.options.restore_every_step) process.fuel = 1;
     const std::int64_t fuel = process.fuel;
-    if (state_.foreground != nullptr || state_.jobs != nullptr) reap(process);
+    if ((state_.foreground != nullptr || state_.jobs != nullptr) && !reap(process)) return self_->wake();
     if (excess_ != Excess::none && !is_held_up()) fail_for_memory(process);
     flow = interpret(process);
     if (process.has_ended) return;
@@ -35,7 +51,13 @@ void Shell::run() {
     is_waiting_ = flow == Flow::blocked && process.scratch().effects.empty();
   }
   if (is_due_for_weighing()) weigh();
-  if (flow == Flow::again || (excess_ != Excess::none && !is_held_up())) self_->wake();
+  // It lets go at once. By its next slice, thousands of its relatives might each have grown as much.
+  if (excess_ != Excess::none && !is_held_up()) {
+    Process process(state_, *self_, services_);
+    fail_for_memory(process);
+    flow = Flow::again;
+  }
+  if (flow == Flow::again) self_->wake();
 }
 
 // Weighing a huge shell, or letting one of its tables grow, is long too, and burns no fuel.

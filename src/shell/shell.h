@@ -40,6 +40,8 @@ class Shell : public Pproc {
  private:
   enum class LongLook : std::uint8_t { none, due, taken };  // At its surroundings, for the move under way.
 
+  void run_slice();
+  void give_up(std::string_view why);
   bool is_due_for_weighing() const;
   void fail_for_memory(Process& process);
   bool is_held_up() const;

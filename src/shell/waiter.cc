@@ -34,7 +34,7 @@ std::unique_ptr<Pproc> speaker(Services& services, State state, std::string_view
 void share_with_other_waiters(State& state, Services& services) {
   state.functions = services.no_functions;
   const auto inherited = [](const Settings& of) {
-    return std::tuple(of.name.view(), std::string_view(of.directory), of.umask, of.niceness,
+    return std::tuple(of.name.view(), encode(of.folder), of.umask, of.niceness,
                       std::string_view(of.scheduling), of.ignored_on_entry, encode(of.limits));
   };
   const auto wanted = inherited(*state.settings);

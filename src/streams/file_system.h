@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/errnos.h"
+#include "streams/folder.h"
 #include "streams/local_things.h"
 #include "vproc/types.h"
 
@@ -101,7 +102,8 @@ class FileSystem {
  public:
   virtual ~FileSystem() = default;
 
-  // `mode` is used as given: the caller applies its umask. EAGAIN for a FIFO that has no reader yet.
+  // `mode` is 0666 less the caller's umask, which a folder's default ACL overrides. EAGAIN for a FIFO that
+  // has no reader yet.
   virtual void open(const Job& job, std::string path, int flags, std::uint32_t mode,
                     FileCallback<std::shared_ptr<File>> done) = 0;
   virtual void stat(const Job& job, std::string path, bool follow_link, FileCallback<FileStatus> done) = 0;
@@ -109,6 +111,12 @@ class FileSystem {
   // The names in a directory, sorted, without "." and "..".
   virtual void list(const Job& job, std::string path, FileCallback<std::vector<std::string>> done) = 0;
   virtual void resolve(const Job& job, std::string path, FileCallback<std::string> done) = 0;  // realpath
+  // The folder that a path leads to. By default folders have no identity.
+  virtual void identify(const Job& job, std::string path, FileCallback<WorkingFolder> done) {
+    resolve(job, std::move(path), [done = std::move(done)](const OrErrno<std::string>& resolved) {
+      done(resolved.map([](const std::string& physical) { return WorkingFolder{.path = physical}; }));
+    });
+  }
   // The start of a regular file. EISDIR or EACCES for anything else.
   virtual void load(const Job& job, std::string path, std::size_t limit, FileCallback<std::string> done) = 0;
   // A user's home directory, or ENOENT.
@@ -120,6 +128,12 @@ class FileSystem {
 
   // For as long as the result lives, the job keeps what `tend` has left open.
   virtual std::shared_ptr<void> keep_open(const Job& /*job*/) { return nullptr; }
+
+  // `make_call` makes one of the calls above, on a path that begins with the folder's. The rest of that path
+  // then starts from the folder itself, wherever it is now. The call gives ESTALE if that is not known.
+  virtual void within(const WorkingFolder& /*folder*/, const std::function<void()>& make_call) {
+    make_call();
+  }
 
   // `make_call` makes one of the calls above. Destroying the result abandons that call: its callback need not
   // be called, and it is not made if it has not begun.

@@ -66,9 +66,9 @@ Io Io::stat(std::string path, bool follow_link, const Descriptors& descriptors) 
   Stream alias = take_alias(path, descriptors);
   return Io(on_path(follow_link ? Kind::stat : Kind::link_stat, std::move(path)), std::move(alias));
 }
-Io Io::access(std::string path, int mode) {
-  if (descriptor_named_by(path)) path = "/dev/null";
-  return Io(on_path(Kind::access, std::move(path), mode));
+Io Io::access(std::string path, int mode, const Descriptors& descriptors) {
+  Stream alias = take_alias(path, descriptors);
+  return Io(on_path(Kind::access, std::move(path), mode), std::move(alias));
 }
 Io Io::list(std::string path) { return Io(on_path(Kind::list, std::move(path))); }
 Io Io::resolve(std::string path) { return Io(on_path(Kind::resolve, std::move(path))); }
@@ -76,6 +76,8 @@ Io Io::load(std::string path, std::size_t limit) {
   return Io(on_path(Kind::load, std::move(path), 0, limit));
 }
 Io Io::home_of(std::string user) { return Io(on_path(Kind::home_of, std::move(user))); }
+
+Io Io::identify(std::string path) { return Io(on_path(Kind::identify, std::move(path))); }
 
 Io Io::follow(const std::vector<std::string>& paths) { return Io(on_path(Kind::follow, encode(paths))); }
 
@@ -95,6 +97,11 @@ Io Io::without_waiting() && {
 
 Io Io::without_sigpipe() && {
   call_->task.raises_sigpipe = false;
+  return std::move(*this);
+}
+
+Io Io::within(const WorkingFolder& folder) && {
+  std::get<PathOperation>(call_->task.what).start = folder;
   return std::move(*this);
 }
 

@@ -24,6 +24,7 @@ struct IoResult {
   int error = 0;
   std::uint64_t count = 0;         // write: the bytes written, even after an error. seek: the offset.
   bool needs_sigpipe = false;      // write: nobody can ever read it.
+  bool may_have_data = false;      // read, with EINTR: it was waiting for vproc, and not for a writer.
   std::string data;                // read (empty at the end of the file), load, resolve, home_of
   Stream stream;                   // open
   FileStatus status;               // stat
@@ -62,11 +63,12 @@ class Io {
   // /dev/fd/N name entries of `descriptors`; /dev/tty is the job's terminal.
   static Io open(std::string path, int flags, std::uint32_t mode, const Descriptors& descriptors);
   static Io stat(std::string path, bool follow_link, const Descriptors& descriptors);
-  static Io access(std::string path, int mode);
+  static Io access(std::string path, int mode, const Descriptors& descriptors = {});
   static Io list(std::string path);                     // Sorted, without "." and "..".
   static Io resolve(std::string path);                  // realpath
   static Io load(std::string path, std::size_t limit);  // The start of a regular file.
   static Io home_of(std::string user);                  // For ~user.
+  static Io identify(std::string path);                 // Gives `data`: an encoded WorkingFolder.
   // Gives `names`: where each path leads through links, whether or not anything is there.
   static Io follow(const std::vector<std::string>& paths);
 
@@ -82,6 +84,8 @@ class Io {
   // Gives EAGAIN instead of waiting for data or room.
   Io without_waiting() &&;
   Io without_sigpipe() &&;
+  // For a call on a path that begins with the folder's: see FileSystem::within.
+  Io within(const WorkingFolder& folder) &&;
 
   explicit operator bool() const { return call_ != nullptr; }
   Stream stream() const;                       // Null if it is empty, or is on a path.

@@ -131,6 +131,9 @@ struct Answer {
   std::optional<RequestName> kept_as;
 
   bool is_wait() const { return error == EAGAIN || background; }
+  // A wait for a loan or a debt, although the stream may have bytes.
+  static Answer held_up() { return {.error = EAGAIN, .count = 1}; }
+  bool is_held_up() const { return error == EAGAIN && (count != 0 || borrower); }
 };
 
 // From what a File has given.

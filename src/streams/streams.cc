@@ -281,7 +281,8 @@ void Streams::save(Writer& image, const Io& io) const {
   const Call& call = *io.call_;
   const IoResult& result = call.result;
   image(call.stalled ? parts_->clients.bequeath(call) : call.task);
-  image(result.error, result.count, result.data, result.status, result.names, result.terminal);
+  image(result.error, result.count, result.data, result.status, result.names, result.terminal,
+        result.may_have_data);
   save(image, call.stream);
   save(image, result.stream);
 }
@@ -291,7 +292,8 @@ Io Streams::restore_io(Reader& image) {
   Io io(image.take<Task>());
   Call& call = *io.call_;
   IoResult& result = call.result;
-  image(result.error, result.count, result.data, result.status, result.names, result.terminal);
+  image(result.error, result.count, result.data, result.status, result.names, result.terminal,
+        result.may_have_data);
   call.stream = restore_stream(image);
   result.stream = restore_stream(image);
   if (io.in_flight() || call.task.stage > Task::Stage::done) image.reject();

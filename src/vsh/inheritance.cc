@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "files/anchor.h"
 #include "os/fd.h"
 
 namespace vproc::vsh {
@@ -52,14 +53,17 @@ std::vector<InheritedDescriptor> take_descriptors() {
 }  // namespace
 
 Inheritance take_inheritance(char** arguments) {
-  std::error_code error;
+  // A folder that we may not search has no path that we could use, and nothing is below this one.
+  WorkingFolder folder = files::identify_folder(AT_FDCWD, ".").value_or(WorkingFolder{.path = "/dev/null"});
+  folder.logical_path = folder.path;
   const mode_t mask = umask(0);
   return {own_job(),
           {.arguments = strings_of(arguments),
            .environment = strings_of(environ),
-           .directory = std::filesystem::current_path(error),
+           .directory = folder.path,
            .umask = mask},
-          take_descriptors()};
+          take_descriptors(),
+          folder};
 }
 
 }  // namespace vproc::vsh

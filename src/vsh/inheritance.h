@@ -17,6 +17,7 @@ struct Inheritance {
   Job job;
   Program program;  // All but its descriptors.
   std::vector<InheritedDescriptor> descriptors;
+  WorkingFolder folder;
 };
 
 // Call it before opening anything, or changing the umask.

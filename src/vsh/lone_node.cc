@@ -13,6 +13,11 @@ namespace {
 constexpr Incarnation only_node{NodeId{1}, 1};
 constexpr std::uint64_t signal_caller = std::uint64_t{1} << 63;
 
+// Scripts name their files after $$, so the shells of one machine must each have their own. An odd factor
+// keeps different PIDs different, and this one sets neighbours far apart, which leaves room for their
+// children.
+std::uint32_t own_serial_offset() { return static_cast<std::uint32_t>(getpid()) * 648'055U; }
+
 std::shared_ptr<void> make_agent_parts(agent::Agent& agent) {
   struct Parts {
     explicit Parts(agent::Agent& agent) : files(agent), programs(agent, files) {}
@@ -26,7 +31,7 @@ std::shared_ptr<void> make_agent_parts(agent::Agent& agent) {
 
 LoneNode::LoneNode(Front front, const ShellOptions& options)
     : front_(front),
-      node_(only_node, {}, {}),
+      node_(only_node, {.kernel = {.serial_offset = own_serial_offset()}}, {}),
       agents_(loop_, std::bind_front(&Node::submit, &node_),
               {.make_parts = make_agent_parts,
                .helper = NativeAgent::run_zygote,
@@ -75,7 +80,9 @@ void LoneNode::wait_for_work() {
 
 void LoneNode::start(Inheritance inheritance) {
   inheritance.program.descriptors = adopt(inheritance);
-  const auto leader = node_.kernel().start_job(inheritance.job, shell_.start(std::move(inheritance.program)));
+  const auto leader = node_.kernel().start_job(
+      inheritance.job, shell_.start_briefed(std::move(inheritance.program),
+                                            {.folder = inheritance.folder, .knows_folder = true}));
   INVARIANT(leader.has_value(), "a new node cannot start a job: {}", describe(leader.error()));
   for (int signal = 1; signal <= max_signal; ++signal) {
     if ((front_.ignored_at_start() & bit_of(signal)) != 0)

@@ -1,8 +1,11 @@
 // vsh: the cluster's shell on one embedded node, with no cluster and no set-up.
-#include <cstdlib>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <csignal>
+#include <cstdlib>
+
 #include "shell/signature.h"
 #include "vsh/lone_node.h"
 
@@ -21,8 +24,12 @@ struct SignatureNote {
 
 int main(int /*count*/, char** arguments) {
   using namespace vproc::vsh;
+  const auto parent = static_cast<std::uint32_t>(getppid());
   const Front front = Front::start();
   Inheritance inheritance = take_inheritance(arguments);
-  LoneNode node(front, {.restore_every_step = std::getenv("VSH_RESTORE_EVERY_STEP") != nullptr});
+  LoneNode node(front,
+                {.kill_outside = [](int target, int signal) { return kill(target, signal) == 0 ? 0 : errno; },
+                 .outside_parent = parent,
+                 .restore_every_step = std::getenv("VSH_RESTORE_EVERY_STEP") != nullptr});
   node.run(std::move(inheritance));
 }

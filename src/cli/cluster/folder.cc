@@ -185,6 +185,22 @@ void Folder::claim() const {
   ::fcntl(locks_.get(), F_SETLKW, &lock);
 }
 
+bool Folder::is_running(Server server) const {
+  struct flock lock = lock_of(server);
+  return ::fcntl(locks_.get(), F_GETLK, &lock) != 0 || lock.l_type != F_UNLCK;
+}
+
+Outcome<> Folder::check_in_sight(const std::vector<Server>& servers) const {
+  for (const Server server : servers) {
+    if (pid_of(server) || !is_running(server) || pid_of(server)) continue;  // It may just have started.
+    return failure(
+        fmt::format("{} runs where this command cannot see it; give the command where the cluster "
+                    "was started, and outside any job or container",
+                    server.name()));
+  }
+  return {};
+}
+
 std::optional<pid_t> Folder::pid_of(Server server) const {
   struct flock lock = lock_of(server);
   const bool held = ::fcntl(locks_.get(), F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK && lock.l_pid > 0;
@@ -211,6 +227,7 @@ Outcome<> Folder::start(Server server, const std::vector<std::string>& extra_arg
 }
 
 Outcome<> Folder::kill(const std::vector<Server>& servers) const {
+  if (auto seen = check_in_sight(servers); !seen) return seen;
   std::vector<NodeId> nodes;
   for (const Server server : servers) {
     if (server.is_node()) nodes.push_back(server.node());

@@ -59,7 +59,10 @@ class Folder {
 
   // Keeps another `up` or `down` waiting, for as long as this Folder lasts.
   void claim() const;
+  bool is_running(Server server) const;
+  // Empty too if it runs out of our sight: in another PID namespace, or on another machine.
   std::optional<pid_t> pid_of(Server server) const;
+  Outcome<> check_in_sight(const std::vector<Server>& servers) const;
   // In the background. A node joins the caller's session, which should have no terminal. It holds its lock by
   // the time this returns.
   Outcome<> start(Server server, const std::vector<std::string>& extra_arguments = {}) const;

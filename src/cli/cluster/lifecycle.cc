@@ -64,7 +64,7 @@ Outcome<> start_in_sessions(const std::vector<Server>& servers,
 // Those that are not running.
 Outcome<> start_missing(const Folder& folder, std::vector<Server> servers,
                         std::optional<Server> usurper = {}) {
-  std::erase_if(servers, [&](Server server) { return folder.pid_of(server).has_value(); });
+  std::erase_if(servers, [&](Server server) { return folder.is_running(server); });
   return start_in_sessions(servers, [&](Server server) {
     return folder.start(server,
                         std::vector<std::string>(server == usurper ? 1 : 0, "--replace-coordinators"));
@@ -207,8 +207,9 @@ Outcome<> start_all(const Folder& folder, const UpOptions& options, const Interr
 int start_the_rest(const Folder& folder, const UpOptions& options, const Interruption& interruption) {
   auto servers = folder.planned();
   const bool is_as_planned = options.transport.empty() && options.no_work.empty() && options.lease_ms == 0 &&
+                             options.places.empty() && options.room.empty() &&
                              (options.nodes == 0 || options.nodes == nodes_among(servers).size());
-  std::erase_if(servers, [&](Server server) { return folder.pid_of(server).has_value(); });
+  std::erase_if(servers, [&](Server server) { return folder.is_running(server); });
   if (servers.empty() || !is_as_planned) {
     return complain(final_no,
                     fmt::format("a cluster is already running in {}; stop it with `vp cluster down`, "
@@ -240,6 +241,8 @@ Outcome<> stop_all(const Folder& folder, bool keep) {
     if (server.is_node()) continue;
     folder.member(server).map(guard::SavedLogEnd::discard);
   }
+  if (std::ranges::any_of(folder.planned(), std::bind_front(&Folder::is_running, &folder)))
+    return failure("a part of the cluster could not be stopped, so its folder is kept");
   if (!keep) folder.remove();
   return {};
 }
@@ -253,7 +256,7 @@ int cluster_up(const UpOptions& options) {
   if (!folder) return complain(final_no, folder.error());
   folder->claim();
   const auto earlier = folder->planned();
-  if (std::ranges::any_of(earlier, [&](Server server) { return folder->pid_of(server).has_value(); }))
+  if (std::ranges::any_of(earlier, [&](Server server) { return folder->is_running(server); }))
     return start_the_rest(*folder, options, interruption);
   if (const auto started = start_all(*folder, options, interruption); !started) {
     if (const auto stopped = stop_all(*folder, !earlier.empty()); !stopped) warn(stopped.error());
@@ -299,8 +302,11 @@ int cluster_signal(const Folder& folder, const std::vector<Server>& servers, int
   int status = success;
   for (const Server server : servers) {
     const auto pid = folder.pid_of(server);
-    if (!pid || ::kill(*pid, signal) != 0)
+    if (const auto seen = folder.check_in_sight({server}); !seen) {
+      status = complain(final_no, seen.error());
+    } else if (!pid || ::kill(*pid, signal) != 0) {
       status = complain(final_no, fmt::format("{} is not running", server.name()));
+    }
   }
   return status;
 }
@@ -313,7 +319,8 @@ int cluster_status(const Folder& folder, bool json) {
                pid ? Cell(*pid) : Cell(), folder.log_of(server).native()});
   }
   table.print();
-  return success;
+  const auto seen = folder.check_in_sight(folder.planned());
+  return seen ? success : complain(final_no, seen.error());
 }
 
 }  // namespace vproc::cli

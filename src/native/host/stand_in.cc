@@ -26,6 +26,16 @@ bridge::SignalHandling handling_of(const Vproc& self) {
   return handling;
 }
 
+std::size_t size_of(const bridge::Origin& origin) {
+  const auto* launch = std::get_if<bridge::Launch>(&origin);
+  if (launch == nullptr) return std::get<std::string>(origin).size();
+  std::size_t bytes = 0;
+  for (const auto* strings : {&launch->arguments, &launch->environment}) {
+    for (const std::string& string : *strings) bytes += sizeof string + string.size();
+  }
+  return bytes;
+}
+
 bool is_own_end(Status status) {
   const bool is_by_signal = status.kind == Status::Kind::killed || status.kind == Status::Kind::dumped_core;
   return is_by_signal ? is_signal(status.code) : status.kind == Status::Kind::exited;
@@ -56,6 +66,11 @@ StandIn::~StandIn() {
   services_->started.erase(self_);
 }
 
+void StandIn::bind(Vproc& self) {
+  self_ = &self;
+  if (is_unstarted()) charge_ = Charge(&self.memory(), size_of(image_->origin));
+}
+
 void StandIn::join(std::shared_ptr<JobAgent> agent, bridge::Key key) {
   INVARIANT(agent_ == nullptr, "program {} is started twice", self_->pid().number);
   agent_ = std::move(agent);
@@ -72,6 +87,7 @@ void StandIn::start() {
   if (!services_->streams.prepare_for_program(self_->job().id, image_->streams))
     return timer_.set(seek_delay);
   Image image = *std::exchange(image_, std::nullopt);
+  charge_ = {};
   if (!agent) return fail_to_start(agent.error());
   join(std::move(*agent), services_->new_key());
   peer_ = image.source;

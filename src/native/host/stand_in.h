@@ -16,7 +16,7 @@ class StandIn final : public Pproc {
 
   HostKind kind() const override { return HostKind::native; }
   std::string command() const override { return command_; }
-  void bind(Vproc& self) override { self_ = &self; }
+  void bind(Vproc& self) override;
   void run() override;
   bool is_busy() const override { return is_busy_; }
   void stop() override;
@@ -129,6 +129,7 @@ class StandIn final : public Pproc {
   Vproc* self_ = nullptr;
   std::string command_;
   std::optional<Image> image_;  // Until it is started, and while it is frozen.
+  Charge charge_;               // For the image, until it is started.
   std::shared_ptr<JobAgent> agent_;
   std::optional<RelayedIos> ios_;
   std::int32_t real_pid_ = 0;

@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <climits>
 #include <cstring>
 
 #include "native/trace/raw_call.h"
@@ -27,6 +28,26 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
 
 [[noreturn]] void leave() {
   for (;;) raw_call(SYS_exit, 127);
+}
+
+// Makes folders inside one another below `place`, enters the innermost and removes them all. So `..` leads to
+// `place` in as many steps.
+bool enter_removed_folder(const char* place, std::size_t depth) {
+  constexpr std::size_t most = 64;
+  std::array<char, 3 * most + 64> way_up{};
+  char* name = way_up.data();
+  for (std::size_t level = 0; level < most; ++level) name = std::copy_n("../", 3, name);
+  timespec now{};
+  raw_call(SYS_clock_gettime, CLOCK_REALTIME, &now);
+  fmt::format_to(name, ".vproc-removed-{}-{}", raw_call(SYS_getpid), now.tv_nsec);
+  if (depth > most || raw_call(SYS_chdir, place) != 0) return false;
+  raw_call(SYS_umask, 077);
+  std::size_t made = 0;
+  while (made < depth && raw_call(SYS_mkdir, name, 0700) == 0 && raw_call(SYS_chdir, name) == 0) ++made;
+  bool is_removed = made == depth;
+  for (std::size_t level = 1; level <= made; ++level)
+    is_removed &= raw_call(SYS_rmdir, name - 3 * level) == 0;
+  return is_removed;
 }
 
 // One byte, and some descriptors.
@@ -75,7 +96,7 @@ void Child::become() {
   if (char go = 0; raw_call(SYS_read, channel_, &go, 1) != 1) leave();  // The agent no longer wants it.
   if (!has_all_descriptors) give_up(EMFILE, "{}", too_many_descriptors);
   set_priority();
-  require(raw_call(SYS_chdir, setting_.directory.c_str()), setting_.directory);
+  enter_directory();
   raw_call(SYS_umask, setting_.umask);
   number_descriptors();
   set_signals();
@@ -172,6 +193,23 @@ int Child::open_file(const FileAtPath& file) const {
   require(fd, file.path);
   if (file.offset != 0) require(raw_call(SYS_lseek, fd, file.offset, SEEK_SET), file.path);
   return static_cast<int>(fd);
+}
+
+// No path leads to a removed folder, so a new one stands for it, as near to its old place as may be.
+void Child::enter_directory() const {
+  const std::string& path = setting_.directory;
+  const long result = raw_call(SYS_chdir, path.c_str());
+  std::array<char, PATH_MAX> place{};
+  if (result == 0 || !path.ends_with(removed_mark) || path.size() >= place.size())
+    return require(result, path);
+  std::ranges::copy(path, place.begin());
+  std::size_t depth = 0;
+  for (std::size_t end = path.size(); end-- > 0;) {
+    if (path[end] != '/') continue;
+    place[end + 1] = '\0';
+    if (enter_removed_folder(place.data(), ++depth)) return;
+  }
+  if (!enter_removed_folder("/tmp", depth)) require(result, path);
 }
 
 void Child::set_priority() const {

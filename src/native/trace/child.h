@@ -58,6 +58,7 @@ class Child {
   void number_descriptors();
   void renumber(int fd, const std::vector<int>& numbers) const;
   int open_file(const FileAtPath& file) const;
+  void enter_directory() const;
   void set_priority() const;
   void set_signals() const;
   void set_limits() const;

@@ -1,4 +1,5 @@
-// `cd` and `pwd`. A shell's directory is a path. One in a local place ties the shell to its machine.
+// `cd` and `pwd`. A shell's directory is a folder, and its logical path is only for `cd` and $PWD. One in a
+// local place ties the shell to its machine.
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -18,12 +19,13 @@ bool wants_physical(Invocation& call) {
 }
 
 const Answer& resolve(Process& process, std::string_view path) {
-  return process.ask([&] { return Io::resolve(process.reach(path)); });
+  return process.ask_about(path, [&] { return Io::resolve(process.reach(path)); });
 }
 
 std::string without_dots(Process& process, std::string_view path) {
-  process.effort.add(path.size() + process.state.settings->directory.size());
-  std::string directory = std::filesystem::path(process.absolute(path)).lexically_normal();
+  const std::string& start = process.state.settings->folder.logical_path;
+  process.effort.add(path.size() + start.size());
+  std::string directory = (std::filesystem::path(start) / path).lexically_normal();
   if (directory.size() > 1 && directory.ends_with('/')) directory.pop_back();
   return directory;
 }
@@ -90,26 +92,29 @@ Outcome cd(Invocation& call) {
   if (!directory) directory = try_directory(process, target, physical);
   if (!directory) raise_error("can't cd to {}: {}", target, describe_errno(directory.error()));
 
-  if (process.services.options.locality != nullptr) {
-    const Answer& resolved = resolve(process, *directory);
-    note_directory(process, resolved.error == 0 ? resolved.data : *directory);
-  }
+  const Answer& found = process.ask([&] { return Io::identify(process.reach(*directory)); });
+  if (found.error != 0) raise_error("can't cd to {}: {}", target, describe_errno(found.error));
+  WorkingFolder folder = decode<WorkingFolder>(found.data).value_or(WorkingFolder{.path = *directory});
+  folder.logical_path = *directory;
+  if (process.services.options.locality != nullptr) note_directory(process, folder.path);
 
   if (announces) call.out = *directory + '\n';
-  const std::string previous = std::exchange(unshare(process.state.settings).directory, *directory);
+  const std::string previous =
+      std::exchange(unshare(process.state.settings).folder, std::move(folder)).logical_path;
   process.assign(names::oldpwd, Text(previous)).exported = true;
   process.assign(names::pwd, Text(*directory)).exported = true;
   return 0;
 }
 
 Outcome pwd(Invocation& call) {
-  const std::string& directory = call.process.state.settings->directory;
-  if (!wants_physical(call)) {
+  const std::string& directory = call.process.state.settings->folder.logical_path;
+  if (!wants_physical(call) && !directory.ends_with(removed_mark)) {
     call.out = directory + '\n';
     return 0;
   }
-  const Answer& resolved = resolve(call.process, directory);
-  if (resolved.error != 0) throw ShellError{std::string(describe_errno(resolved.error)), 1};
+  const Answer& resolved = resolve(call.process, ".");
+  const int error = resolved.data.ends_with(removed_mark) ? ENOENT : resolved.error;
+  if (error != 0) throw ShellError{std::string(describe_errno(error)), 1};
   call.out = resolved.data + '\n';
   return 0;
 }

@@ -65,6 +65,7 @@ Outcome wait_for_each(Invocation& call) {
     } else if (job->state() == ShellJob::State::done) {
       progress.status = report(process, jobs.take(number).status());
     } else if (job->state() == ShellJob::State::stopped && heeds_stops(process)) {
+      process.effort.add(job->members.size() / 8);
       progress.status = report(process, job->status());
     } else {
       return go_on_waiting(process);
@@ -77,13 +78,20 @@ Outcome wait_for_next(Invocation& call, const std::optional<Name>& variable) {
   Process& process = call.process;
   JobTable& jobs = process.jobs();
   process.effort.add(2 * call.operands.size());
+  std::uint32_t retired = call.operands.empty() ? jobs.first_retired() : 0;
   Number done = call.operands.empty() ? jobs.first_done() : 0;
   bool hopeful = call.operands.empty() && may_finish(process);
   for (const Text& operand : call.operands) {
     const Number number = job_to_wait_for(process, operand);
     const ShellJob* job = jobs.find(number);
+    if (retired == 0 && job == nullptr && jobs.remembers(count_operand(operand)))
+      retired = count_operand(operand);
     hopeful = hopeful || job != nullptr;
     if (done == 0 && job != nullptr && job->state() == ShellJob::State::done) done = number;
+  }
+  if (retired != 0) {
+    if (variable) process.assign(*variable, Text::of(retired));
+    return report(process, jobs.take_retired(retired).value_or(Status::exited(not_a_child)));
   }
   if (done == 0) return hopeful ? go_on_waiting(process) : not_a_child;
   if (variable) process.assign(*variable, Text::of(jobs.find(done)->members.back().pid));
@@ -114,6 +122,7 @@ Outcome jobs(Invocation& call) {
   for (const Number number : numbers) {
     ShellJob* job = table.find(number);
     if (job == nullptr) continue;
+    call.process.effort.add(job->members.size() / 8 + job->command.size() / 16);
     if (form == 'p') {
       call.out += fmt::format("{}\n", job->members.front().pid);
       continue;

@@ -1,4 +1,6 @@
 // `read`.
+#include <sys/stat.h>
+
 #include "shell/builtins/builtin.h"
 #include "shell/run/expand.h"
 #include "shell/run/input.h"
@@ -81,6 +83,9 @@ Outcome read(Invocation& call) {
 
   const std::optional<IoResult> result = read_interruptibly(process, stream);
   if (!result) return Outcome::Kind::blocked;
+  // A signal ends only a read that would wait on one machine too. Any other goes on after the trap.
+  if (result->error == EINTR && (result->may_have_data || S_ISREG(process.services.streams.type_of(stream))))
+    throw Interrupted{};
   process.check_size(scratch.input.size() + result->data.size());
   process.burn(result->data.size());
   scratch.input += result->data;

@@ -125,14 +125,15 @@ void send_signal(Process& process, Target target, int signal) {
   process.self.kill(target, signal);
 }
 
+constexpr std::size_t most_at_once = 4096;
+
 // As many of the first operands as are different PIDs, and not our own.
 std::vector<std::uint32_t> leading_pids(const Process& process, std::span<const Text> operands) {
-  constexpr std::size_t most = 4096;
   std::vector<std::uint32_t> pids;
   absl::flat_hash_set<std::uint32_t> seen{0, process.self.pid().number};
-  for (const Text& operand : operands.first(std::min(operands.size(), most))) {
+  for (const Text& operand : operands.first(std::min(operands.size(), most_at_once))) {
     const auto pid = static_cast<std::uint32_t>(parse_count(operand).value_or(0));
-    if (!seen.insert(pid).second) break;
+    if (pid < lowest_pid || !seen.insert(pid).second) break;
     pids.push_back(pid);
   }
   return pids;
@@ -161,6 +162,35 @@ Outcome kill_each(Invocation& call, const std::vector<std::uint32_t>& pids, int 
   return Outcome::Kind::again;
 }
 
+// The PID of a child that has ended may be a stranger's by now. So such operands are dealt with here, and
+// first.
+void refuse_ended_children(Invocation& call) {
+  Process& process = call.process;
+  Progress& progress = process.scratch().progress;
+  if (process.state.jobs == nullptr || progress.calling) return;
+  const auto operands = std::span(process.scratch().words).last(call.operands.size());
+  const auto next =
+      operands.subspan(progress.done).first(std::min(operands.size() - progress.done, most_at_once));
+  process.effort.add(2 * next.size());
+  const auto others = std::ranges::stable_partition(
+      next, [&](const Text& operand) { return process.jobs().has_ended(parse_count(operand).value_or(0)); });
+  for (const Text& operand : std::span(next.begin(), others.begin())) {
+    complain_of(call, operand.view(), Error::no_such_process);
+    ++progress.done;
+  }
+}
+
+// False unless the operand names a process or group of the machine's, for a shell that has no cluster.
+bool kill_outside(Invocation& call, std::string_view operand, int signal) {
+  const bool is_group = operand.starts_with('-');
+  const int number = parse_count(operand.substr(is_group ? 1 : 0)).value_or(0);
+  const auto& send = call.process.services.options.kill_outside;
+  if (!send || number <= 1 || std::cmp_greater_equal(number, lowest_pid)) return false;
+  if (const int error = send(is_group ? -number : number, signal))
+    complain_of(call, operand, error == ESRCH ? Error::no_such_process : Error::not_permitted);
+  return true;
+}
+
 Outcome kill(Invocation& call) {
   Process& process = call.process;
   if (!call.operands.empty() && call.operands.front() == "-l") {
@@ -171,8 +201,13 @@ Outcome kill(Invocation& call) {
   if (call.operands.empty())
     raise_error("Usage: kill [-s SIGNAL | -SIGNAL] [--] PID|-PGID|%JOB..., or kill -l [STATUS]");
   Progress& progress = process.scratch().progress;
+  if (progress.done < call.operands.size()) refuse_ended_children(call);
   if (progress.done >= call.operands.size()) return progress.status;
   const std::string_view operand = call.operands[progress.done];
+  if (kill_outside(call, operand, signal)) {
+    ++progress.done;
+    return Outcome::Kind::again;
+  }
   if (operand.starts_with('%')) {
     resolve_job(call, progress.done);
     return Outcome::Kind::again;

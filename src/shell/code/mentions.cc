@@ -18,6 +18,15 @@ void make_set(std::vector<T>& items) {
   items.erase(std::unique(items.begin(), items.end()), items.end());
 }
 
+bool is_one_field(const ast::Word& word) {
+  return std::ranges::all_of(word, [](const ast::Part& part) {
+    if (const auto* literal = std::get_if<ast::Literal>(&part.is))
+      return part.quoted || literal->text.find_first_of("*?[") == std::string::npos;
+    const auto* parameter = std::get_if<ast::Parameter>(&part.is);
+    return part.quoted && (parameter == nullptr || (parameter->name != "@" && parameter->operand.empty()));
+  });
+}
+
 // What follows the options of `need`. It begins with a word that is not constant if that could be either.
 std::span<const ast::Word> skip_need_options(std::span<const ast::Word> words) {
   while (!words.empty()) {
@@ -25,6 +34,8 @@ std::span<const ast::Word> skip_need_options(std::span<const ast::Word> words) {
     if (!word.starts_with('-')) break;
     if (word == "--") return words.subspan(1);
     const bool has_value_apart = word.size() == 2 || word == "--retry";
+    if (has_value_apart && words.size() > 1 && !is_one_field(words[1]) && !constant_value(words[1]))
+      return words.subspan(1);
     words = words.subspan(std::min<std::size_t>(has_value_apart ? 2 : 1, words.size()));
   }
   return words;

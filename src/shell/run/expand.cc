@@ -188,7 +188,10 @@ bool is_set(Process& process, const Parameter& parameter, bool and_not_empty) {
   if (parameter.is_list()) {
     const std::span<const Text> arguments = process.state.arguments.list();
     const bool has_separator = arguments.size() > 1 && !process.value_of(names::ifs, default_ifs).empty();
-    return !and_not_empty || has_separator || !std::ranges::all_of(arguments, &Text::empty);
+    if (!and_not_empty || has_separator) return true;
+    const auto first = std::ranges::find_if_not(arguments, &Text::empty);
+    process.effort.add(static_cast<std::size_t>(first - arguments.begin()) / 8);
+    return first != arguments.end();
   }
   const std::optional<Text> value = look_up(process, parameter);
   return value && !(and_not_empty && value->empty());

@@ -38,8 +38,7 @@ void follow_branch(Process& process, Globbing& globbing) {
     if (process.stat(branch.path, false).error == 0) add_match(process, branch.path);
     return globbing.branches.pop_back();
   }
-  const Answer& listing =
-      process.ask([&] { return Io::list(process.reach(branch.path.empty() ? "." : branch.path)); });
+  const Answer& listing = process.list(branch.path.empty() ? "." : branch.path);
   globbing.branches.pop_back();
   const std::string_view component = std::string_view(branch.pattern).substr(0, branch.pattern.find('/'));
   note_listing(process, branch.path.empty() ? "." : branch.path, component);

@@ -230,7 +230,12 @@ std::string expand_prompt(Process& process, const Name& variable) {
   std::unique_ptr<Scratch> set_aside = std::exchange(state.scratch, std::make_unique<Scratch>());
   try {
     process.effort.add(4 * text.size());
-    for (state.at = {compile_prompt(text)}; state.at.code != nullptr;) run_instruction(process);
+    for (state.at = {compile_prompt(text)}; state.at.code != nullptr;) {
+      // What would have ended a slice counts against this one step.
+      const std::int64_t fuel = process.fuel;
+      run_instruction(process);
+      process.effort.add(1 + static_cast<std::size_t>(fuel - process.fuel));
+    }
     text = process.pop_word().view();
   } catch (const SyntaxError&) {  // A bad prompt is shown as it is.
   } catch (const ShellError&) {

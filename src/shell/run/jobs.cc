@@ -19,6 +19,7 @@ namespace {
 using Kind = ForkSite::Kind;
 constexpr std::int64_t fuel_per_fork = 12;
 constexpr std::size_t cost_of_stage = 200;  // In Effort, with its pipe.
+constexpr std::size_t most_avoided = 1'000'000;
 constexpr std::size_t capture_size = 1 << 16;
 
 std::string describe_signal(int signal) {
@@ -44,6 +45,10 @@ Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job
   ForkOptions options{.place = place, .follows_sibling = !job.members.empty()};
   if (grouped) options.group = job.group == 0 ? ForkOptions::Group::lead : ForkOptions::Group::join;
   options.join = job.group;
+  // A status is asked for by PID. With nearly all of a node's PIDs remembered, the search would be too long.
+  const JobTable* jobs = process.state.jobs.get();
+  if (jobs != nullptr && jobs->remembered() < most_avoided)
+    options.avoids = [jobs](std::uint32_t number) { return jobs->remembers(number); };
   const Result<Vproc*> forked = process.self.fork(std::move(child), options, process.state.in_handler);
   if (!forked && forked.error() == Error::interrupted) {
     process.self.wake();  // The core has a default action to take first.
@@ -198,17 +203,24 @@ Vproc& fork_program(Process& process, std::unique_ptr<Pproc> child, std::string_
   return member;
 }
 
-void reap(Process& process) {
+bool reap(Process& process) {
   State& state = process.state;
   const bool monitor = process.has(Option::monitor);
-  while (true) {
+  const auto charge_search = [&](const ShellJob* job) {
+    if (job != nullptr) process.fuel -= std::ssize(job->members) / 64;
+  };
+  while (process.fuel > 0) {
     const Result<std::optional<Waited>> news = process.self.wait({.stopped = monitor, .continued = monitor});
-    if (!news || !*news) return;
+    if (!news || !*news) return true;
     const auto& [pid, status, usage] = **news;
     if (usage != Usage{}) process.jobs().usage.add(usage);
+    if (state.foreground != nullptr) charge_search(&state.foreground->job);
     if (state.foreground != nullptr && state.foreground->job.record(pid.number, status)) continue;
-    if (state.jobs != nullptr) state.jobs->record(pid.number, status);
+    if (state.jobs == nullptr) continue;
+    charge_search(state.jobs->find(state.jobs->number_of(pid.number)));
+    state.jobs->record(pid.number, status);
   }
+  return false;
 }
 
 void give_terminal_to(Process& process, std::uint32_t group, ForegroundStep step) {

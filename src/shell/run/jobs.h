@@ -12,7 +12,8 @@ Vproc& fork_program(Process& process, std::unique_ptr<Pproc> child, std::string_
 State subshell_state(Process& process, const Needs& needs);
 
 // Takes the news of all our children from the core. Other processes would otherwise see zombies.
-void reap(Process& process);
+// False if it has used up the slice, and there may be more.
+bool reap(Process& process);
 void give_terminal_to(Process& process, std::uint32_t group, ForegroundStep step = ForegroundStep::only);
 // `again` once the foreground job has ended or stopped, and $? is set.
 Flow await_foreground(Process& process);

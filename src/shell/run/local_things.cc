@@ -41,7 +41,7 @@ bool all_streams(const State& state, Accept accept) {
 
 // A job's first process may be sent away before it has run.
 void add_command_line(Surroundings& seen, const ties::Places& places, const State& state) {
-  if (places.ties(state.settings->directory)) seen.directory = state.settings->directory;
+  if (places.ties(state.settings->folder.path)) seen.directory = state.settings->folder.path;
   for (const Text& word : state.arguments.list()) {
     if (places.ties(word.view())) seen.given.emplace_back(word.view());
   }
@@ -139,7 +139,7 @@ void go_to_arguments(Process& process, std::span<const Text> words) {
   process.effort.add(std::min(bytes, ties::most_bytes_of_arguments) / 8);
   std::vector<std::string> paths = places.named_in(arguments);
   const auto others =
-      places.seeming_shared_in(std::span(arguments).subspan(1), process.state.settings->directory);
+      places.seeming_shared_in(std::span(arguments).subspan(1), process.state.settings->folder.path);
   if (paths.empty() && !others.empty()) {
     paths = process.ask([&] { return Io::follow(others); }).names;
     if (paths.size() > others.size()) go_to_fifo(process, paths[others.size()]);
@@ -250,7 +250,7 @@ void note_opened(Process& process, std::string_view path, int flags, const Answe
 void note_program(Process& process, Vproc& self, std::span<const Text> operands, bool is_shell) {
   if (process.services.options.locality == nullptr) return;
   Executed program{.is_parents_binary = is_shell};
-  if (!is_shell) program.directory = process.state.settings->directory;
+  if (!is_shell) program.directory = process.state.settings->folder.path;
   for (const Text& word : operands) program.arguments.emplace_back(word.view());
   for (const Variable* variable : process.state.variables.sorted(&Variable::exported, process.effort)) {
     if (variable->is_set)
@@ -266,7 +266,7 @@ bool has_small_surroundings(const State& state, bool awaits_room) {
     bytes += text.size() + bytes_per_item;
     return bytes <= most_bytes;
   };
-  if (!state.started && !fits(state.settings->directory)) return false;
+  if (!state.started && !fits(state.settings->folder.path)) return false;
   if ((awaits_room || !state.started) && !std::ranges::all_of(state.arguments.list(), fits, &Text::view))
     return false;
   if (const Scratch* scratch = state.scratch.get();

@@ -109,12 +109,21 @@ void Process::remember(std::optional<IoResult> result) {
                                result->status, std::move(result->names)});
 }
 
+// A script must not take a folder that is out of our reach for an empty one.
+void Process::fail_for_folder() const {
+  throw ShellError{
+      fmt::format("cannot use the working directory, {}: it has been moved or removed, or node {} "
+                  "cannot reach it",
+                  state.settings->folder.logical_path, number_of(self.node())),
+      ShellError{}.status, /*is_fatal=*/true};
+}
+
 std::string Process::absolute(std::string_view path) const {
   // No file has an empty name, or this one.
   if (path.empty()) return "/dev/null/";
   path = path.substr(0, PATH_MAX);  // Which is as much too long as anything longer.
   if (path.starts_with('/')) return std::string(path);
-  const std::string& directory = state.settings->directory;
+  const std::string& directory = state.settings->folder.path;
   return fmt::format("{}{}{}", directory, directory.ends_with('/') ? "" : "/", path);
 }
 
@@ -126,28 +135,49 @@ std::string Process::reach(std::string_view path) {
 
 const Answer& Process::stat(std::string_view path, bool follow_link) {
   const bool is_news = asked_ == scratch().answers.size();
-  const Answer& answer = ask([&] { return Io::stat(reach(path), follow_link, state.descriptors); });
+  const Answer& answer = ask_about(path, [&] { return Io::stat(reach(path), follow_link, state.descriptors); });
   if (is_news) note_look(*this, path, answer.error);
   return answer;
 }
 
+const Answer& Process::list(std::string_view path) {
+  const Answer& listing = ask_about(path, [&] { return Io::list(reach(path)); });
+  if (path != "/dev/fd/" && path != "/proc/self/fd/") return listing;
+  Answer& own = scratch().answers[asked_ - 1] = {};
+  for (const Descriptors::Entry& entry : state.descriptors.entries())
+    own.names.push_back(std::to_string(entry.fd));
+  std::ranges::sort(own.names);
+  return own;
+}
+
 bool Process::can_access(std::string_view path, int mode) {
   const bool is_news = asked_ == scratch().answers.size();
-  const int error = ask([&] { return Io::access(reach(path), mode); }).error;
+  const int error = ask_about(path, [&] { return Io::access(reach(path), mode, state.descriptors); }).error;
   if (is_news) note_look(*this, path, error);
   return error == 0;
 }
 
-const Answer& Process::open(std::string_view path, int flags) {
-  const std::string place = go_through_links(*this, path, /*opens=*/true);
-  const bool is_new = is_about_to_make(*this, place, flags);
+const Answer& Process::open_once(std::string_view path, int flags) {
   if (scratch().io && has_signal()) scratch().io.interrupt();
-  const Answer& opened = ask([&] {
+  const Answer& opened = ask_about(path, [&] {
     Io io = Io::open(reach(path), flags, 0666 & ~state.settings->umask, state.descriptors);
     if (has_signal()) io.interrupt();
     return io;
   });
   if (opened.error == EINTR) throw Interrupted{};
+  return opened;
+}
+
+const Answer& Process::open(std::string_view path, int flags) {
+  const std::string place = go_through_links(*this, path, /*opens=*/true);
+  const bool is_new = is_about_to_make(*this, place, flags);
+  const std::size_t first = asked_;
+  // A link may lead to one of our descriptors, which the agent does not have.
+  if (const int error = open_once(path, flags).error; error == ELOOP || error == ENOENT) {
+    const std::vector<std::string> ends = ask([&] { return Io::follow({absolute(path)}); }).names;
+    if (!ends.empty() && ends.front().starts_with("/proc/self/fd/")) return open_once(ends.front(), flags);
+  }
+  const Answer& opened = scratch().answers[first];
   note_opened(*this, place, flags, opened, is_new);
   return opened;
 }

@@ -18,8 +18,8 @@ enum class Flow : std::uint8_t {
 
 // Thrown by Process::ask. The instruction will start over, and get the earlier answers again at once.
 struct Suspended {};
-// Thrown by Process::open rather than keep a trap waiting for the other end of a FIFO. The instruction will
-// start over after the trap.
+// Thrown by Process::open rather than keep a trap waiting for the other end of a FIFO, and by `read`. The
+// instruction will start over after the trap.
 struct Interrupted {};
 
 class Process {
@@ -69,10 +69,19 @@ class Process {
     scratch().answers.clear();
     asked_ = 0;
   }
+  // The same, for a call on a path, which starts from the working directory unless it is absolute.
+  template <class Make>
+  const Answer& ask_about(std::string_view path, Make make) {
+    if (path.empty() || path.starts_with('/')) return ask(make);
+    const Answer& answer = ask([&] { return make().within(state.settings->folder); });
+    if (answer.error == ESTALE) fail_for_folder();
+    return answer;
+  }
   std::string absolute(std::string_view path) const;
   // The same, for a call that is about to start. Throws Suspended while the shell goes to the path's machine.
   std::string reach(std::string_view path);
   const Answer& stat(std::string_view path, bool follow_link = true);
+  const Answer& list(std::string_view path);
   bool can_access(std::string_view path, int mode);
   const Answer& open(std::string_view path, int flags);
 
@@ -89,6 +98,8 @@ class Process {
 
  private:
   void remember(std::optional<IoResult> result);
+  [[noreturn]] void fail_for_folder() const;
+  const Answer& open_once(std::string_view path, int flags);
 
   std::size_t asked_ = 0;
 };

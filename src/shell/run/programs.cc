@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/first_line.h"
 #include "shell/run/control.h"
 #include "shell/run/jobs.h"
 #include "shell/run/local_things.h"
@@ -19,6 +20,7 @@ namespace {
 using Words = std::span<const Text>;
 
 constexpr std::size_t max_arguments_size = 6 << 20;  // With the environment. Linux never takes more.
+constexpr std::size_t small_arguments_size = 64 << 10;
 
 [[noreturn]] void cannot_run(std::string_view name, int error) {
   if (error == ENOENT) throw ShellError{fmt::format("{}: not found", name), 127};
@@ -28,7 +30,7 @@ constexpr std::size_t max_arguments_size = 6 << 20;  // With the environment. Li
 Program program_of(Process& process, std::string path, Words words) {
   const Settings& settings = *process.state.settings;
   Program program{.path = std::move(path),
-                  .directory = settings.directory,
+                  .directory = settings.folder.logical_path,
                   .umask = settings.umask,
                   .limits = settings.limits,
                   .niceness = settings.niceness,
@@ -50,11 +52,28 @@ Program program_of(Process& process, std::string path, Words words) {
     count(variable->name.size() + 1 + variable->value.size());
     program.environment.push_back(fmt::format("{}={}", variable->name.view(), variable->value.view()));
   }
+  // A program may have to wait for its start, and the daemon keeps all this meanwhile.
+  const MemoryAccount& memory = process.self.memory();
+  if (size > small_arguments_size ? memory.is_full() : memory.is_overfull())
+    raise_error("Cannot fork: {}", describe(Error::out_of_memory));
   return program;
 }
 
 std::unique_ptr<Pproc> new_shell(Process& process, Program program) {
-  return std::make_unique<Shell>(process.services, initial_state(std::move(program), process.services));
+  State state = initial_state(std::move(program), process.services);
+  state.settings->folder = process.state.settings->folder;
+  state.settings->briefing.knows_folder = true;
+  return std::make_unique<Shell>(process.services, std::move(state));
+}
+
+// Where our directory is now. A program starts even if that has been removed, or cannot be found: it is then
+// in a removed folder, where no relative name can mean another's file.
+std::string directory_for_program(Process& process) {
+  const WorkingFolder& folder = process.state.settings->folder;
+  const Answer& found = process.ask([&] { return Io::resolve(process.absolute(".")).within(folder); });
+  if (found.error == 0) return found.data;
+  const bool is_gone = found.error == ESTALE || found.error == ENOENT;
+  return is_gone ? folder.path + std::string(removed_mark) : folder.path;
 }
 
 // A subshell that does `exec "$@"`, for what must be done by the new process itself.
@@ -68,7 +87,7 @@ std::unique_ptr<Pproc> executor(Process& process, Words words) {
 }
 
 const Answer& load_header(Process& process, std::string_view path) {
-  return process.ask([&] { return Io::load(process.absolute(path), signature_reach); });
+  return process.ask_about(path, [&] { return Io::load(process.absolute(path), signature_reach); });
 }
 
 bool is_named_vsh(std::string_view path) { return path == "vsh" || path.ends_with("/vsh"); }
@@ -78,9 +97,7 @@ std::optional<std::vector<std::string>> options_for_vsh(Process& process, std::s
   if (first_line.starts_with("\177ELF")) return std::nullopt;
   std::vector<std::string> words{"vsh"};
   if (first_line.starts_with("#!")) {
-    std::vector<std::string_view> given = split(first_line.substr(2), ' ');
-    std::erase(given, "");
-    if (!given.empty() && given.front().ends_with("/env")) given.erase(given.begin());
+    const std::vector<std::string> given = interpreter_and_options(first_line);
     if (given.empty()) return std::nullopt;
     const std::string_view interpreter = given.front();
     const bool is_vsh =
@@ -119,7 +136,8 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
   const Answer header = load_header(process, *path);
   Program program = program_of(process, *path, words);
   // A real vsh would be a cluster of its own, and could not trace its programs while we trace it.
-  if (is_named_vsh(*path) || is_start_of_vsh(header.data)) return new_shell(process, std::move(program));
+  if (is_start_of_vsh(header.data) || (header.error != 0 && is_named_vsh(*path)))
+    return new_shell(process, std::move(program));
   const std::string_view first_line = std::string_view(header.data).substr(0, header.data.find('\n'));
   const std::optional<std::vector<std::string>> options =
       header.error == 0 ? options_for_vsh(process, first_line) : std::nullopt;
@@ -130,6 +148,7 @@ std::unique_ptr<Pproc> load_program(Process& process, Words words, std::string_v
     return new_shell(process, std::move(program));
   }
   if (process.services.launcher == nullptr) cannot_run(name, ENOSYS);
+  program.directory = directory_for_program(process);
   OrErrno<std::unique_ptr<Pproc>> launched = process.services.launcher->launch(std::move(program));
   if (!launched) cannot_run(name, launched.error());
   return std::move(*launched);
@@ -210,10 +229,12 @@ OrErrno<std::string> search(Process& process, std::string_view name, std::string
     process.effort.add(4 + candidate.size() / 16);
     // A local folder on the PATH is no reason to go to another machine, so long as the name is found.
     const auto whole = [&] { return as_given ? process.reach(candidate) : process.absolute(candidate); };
-    const Answer& found = process.ask([&] { return Io::stat(whole(), true, process.state.descriptors); });
+    const Answer& found =
+        process.ask_about(candidate, [&] { return Io::stat(whole(), true, process.state.descriptors); });
     if (found.error == EIO || (as_given && found.error == EACCES)) return tl::unexpected(found.error);
     if (found.error != 0) continue;
-    if (S_ISREG(found.status.mode) && process.ask([&] { return Io::access(whole(), mode); }).error == 0)
+    if (S_ISREG(found.status.mode) &&
+        process.ask_about(candidate, [&] { return Io::access(whole(), mode); }).error == 0)
       return candidate;
     error = EACCES;
   }

@@ -36,7 +36,7 @@ VariableTable initial_variables(const Program& program) {
 
 // An inherited PWD may be another name for our directory, through symbolic links, or be out of date.
 std::string logical_directory(Process& process) {
-  const std::string& given = process.state.settings->directory;
+  const std::string& given = process.state.settings->folder.logical_path;
   const std::string_view pwd = process.value_of(names::pwd);
   if (pwd == given || !pwd.starts_with('/') || pwd.find("/.") != std::string_view::npos) return given;
   const Answer inherited = process.stat(pwd);
@@ -46,11 +46,14 @@ std::string logical_directory(Process& process) {
   return same ? std::string(pwd) : given;
 }
 
-std::string physical_directory(Process& process) {
+WorkingFolder find_folder(Process& process) {
   const Settings& settings = *process.state.settings;
-  if (settings.briefing.physical_directory) return *settings.briefing.physical_directory;
-  const Answer& resolved = process.ask([&] { return Io::resolve(settings.directory); });
-  return resolved.error == 0 ? resolved.data : settings.directory;
+  const bool heeds_ties = process.services.options.locality != nullptr;
+  const bool has_real_files = heeds_ties || process.services.launcher != nullptr;
+  if (settings.briefing.knows_folder || !has_real_files) return settings.folder;
+  const Answer& found =
+      process.ask([&] { return Io::identify(settings.folder.path).within(settings.folder); });
+  return found.error == 0 ? decode<WorkingFolder>(found.data).value_or(settings.folder) : settings.folder;
 }
 
 Input open_script(Process& process, const Text& name) {
@@ -146,7 +149,7 @@ State initial_state(Program program, Services& services) {
   std::vector<Text> words(program.arguments.begin(), program.arguments.end());
   if (words.empty()) words.emplace_back("vsh");
   auto settings = std::make_shared<Settings>(Settings{.name = words.front(),
-                                                      .directory = program.directory,
+                                                      .folder = {program.directory, program.directory},
                                                       .umask = program.umask,
                                                       .limits = program.limits,
                                                       .niceness = program.niceness,
@@ -165,7 +168,8 @@ State initial_state(Program program, Services& services) {
 Flow start_shell(Process& process) {
   State& state = process.state;
   const bool heeds_ties = process.services.options.locality != nullptr;
-  if (heeds_ties) note_directory(process, physical_directory(process));
+  WorkingFolder folder = find_folder(process);
+  if (heeds_ties) note_directory(process, folder.path);
   std::string directory = logical_directory(process);
   CommandLine command_line = read_command_line(process);
   if (heeds_ties) note_program(process, process.self, command_line.arguments.list(), true);
@@ -174,12 +178,18 @@ Flow start_shell(Process& process) {
   settings.name = command_line.name;
   settings.briefing = {};
   settings.shell_pid = process.self.pid().number;
+  // To ignore SIGCHLD would be to lose our children's statuses.
+  process.self.set_disposition(SIGCHLD, Disposition::default_action);
   for (int signal = 1; signal <= max_signal; ++signal) {
     if (process.self.disposition(signal) == Disposition::ignored) settings.ignored_on_entry |= bit_of(signal);
   }
   if (process.value_of(names::pwd) != directory) process.assign(names::pwd, Text(directory));
-  settings.directory = std::move(directory);
+  settings.folder = std::move(folder);
+  settings.folder.logical_path = std::move(directory);
   if (process.self.ppid() != init_pid) process.assign(names::ppid, Text::of(process.self.ppid().number));
+  const std::uint32_t outside = process.services.options.outside_parent;
+  if (outside != init_pid.number && process.self.pid() == leader_of(process.self.job().id))
+    process.assign(names::ppid, Text::of(outside));
   state.options = command_line.options;
   state.arguments = std::move(command_line.arguments);
   state.frames.emplace_back(std::move(command_line.input));

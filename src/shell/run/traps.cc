@@ -130,8 +130,12 @@ void swap_scope_beneath_handler(State& state) {
   for (auto& [descriptor, stream] : scope->descriptors) {
     state.descriptors.set(descriptor, std::exchange(stream, state.descriptors.get(descriptor)));
   }
-  for (Variable& variable : scope->variables)
-    std::swap(variable, state.variables.modify(Name(variable.name)));
+  for (Variable& variable : scope->variables) {
+    // This is part of unwinding after an error, so it must not meet the limit on variables, as `modify`
+    // might.
+    Variable current = state.variables.copy_of(Name(variable.name));
+    state.variables.put(std::exchange(variable, std::move(current)));
+  }
 }
 
 }  // namespace vproc::shell

@@ -47,11 +47,17 @@ void Functions::remove(std::string_view name) {
 const Needs& Functions::needs_of(const CodePtr& code, const ForkSite& site, const Function* also_called,
                                  Library& library) const {
   const std::pair key(&site, also_called != nullptr ? &also_called->site() : nullptr);
-  if (const auto known = analyses_.find(key); known != analyses_.end()) return known->second.needs;
-  if (analyses_.size() == max_analyses) analyses_.clear();
+  if (const auto known = analyses_.find(key); known != analyses_.end() && !known->second.code.expired())
+    return known->second.needs;
+  if (analyses_.size() == max_analyses || hashes_kept_ > max_analysed) {
+    analyses_.clear();
+    hashes_kept_ = 0;
+  }
   std::vector<const Mentions*> roots{&site.mentions};
   if (also_called != nullptr) roots.push_back(&also_called->site().mentions);
-  return (analyses_[key] = {code, analyse(std::move(roots), library)}).needs;
+  const Needs& needs = (analyses_[key] = {code, analyse(std::move(roots), library)}).needs;
+  hashes_kept_ += needs.hashes.capacity();
+  return needs;
 }
 
 Needs Functions::analyse(std::vector<const Mentions*> unvisited, Library& library) const {

@@ -34,7 +34,7 @@ class Functions {
 
  private:
   struct Analysis {
-    CodePtr code;  // Keeps the site's address from being reused.
+    std::weak_ptr<const Code> code;  // Once it has gone, the site's address may be another's.
     Needs needs;
   };
   // The first of `unvisited` is the fork site's; the others are functions'.
@@ -42,6 +42,7 @@ class Functions {
 
   Table table_;
   mutable absl::flat_hash_map<std::pair<const ForkSite*, const FunctionSite*>, Analysis> analyses_;
+  mutable std::size_t hashes_kept_ = 0;  // At most.
 };
 
 }  // namespace vproc::shell

@@ -7,12 +7,8 @@ namespace vproc::shell {
 using State = ShellJob::State;
 
 State ShellJob::state() const {
-  State state = State::done;
-  for (const Member& member : members) {
-    if (member.status.kind == Status::Kind::continued) return State::running;
-    if (!member.status.is_final()) state = State::stopped;
-  }
-  return state;
+  if (ended + stopped < members.size()) return State::running;
+  return stopped != 0 ? State::stopped : State::done;
 }
 
 Status ShellJob::status() const {
@@ -27,7 +23,9 @@ Status ShellJob::status() const {
 bool ShellJob::record(std::uint32_t pid, Status status) {
   const auto member = std::ranges::find(members, pid, &Member::pid);
   if (member == members.end() || member->status.is_final()) return false;
+  if (member->status.kind != Status::Kind::continued) --stopped;
   member->status = status;
+  if (status.kind != Status::Kind::continued) ++(status.is_final() ? ended : stopped);
   return true;
 }
 
@@ -98,6 +96,20 @@ ShellJob JobTable::take(Number number) {
 void JobTable::retire(Number number) {
   const ShellJob job = take(number);
   retired_[job.members.back().pid] = job.status();
+  if (retired_in_order_.size() > 2 * retired_.size())
+    std::erase_if(retired_in_order_, [&](std::uint32_t pid) { return !retired_.contains(pid); });
+  retired_in_order_.push_back(job.members.back().pid);
+}
+
+std::uint32_t JobTable::first_retired() {
+  while (!retired_in_order_.empty() && !retired_.contains(retired_in_order_.front()))
+    retired_in_order_.pop_front();
+  return retired_in_order_.empty() ? 0 : retired_in_order_.front();
+}
+
+bool JobTable::has_ended(std::uint32_t pid) {
+  const ShellJob* job = find(number_of(pid));
+  return job != nullptr ? job->state() == State::done : retired_.contains(pid);
 }
 
 std::optional<Status> JobTable::take_retired(std::uint32_t pid) {
@@ -120,6 +132,7 @@ bool JobTable::has_running() const { return unfinished_ > stopped_; }
 void JobTable::forget_finished() {
   while (const Number number = first_done()) take(number);
   retired_.clear();
+  retired_in_order_.clear();
 }
 
 std::vector<JobTable::Number> JobTable::numbers() const {
@@ -143,7 +156,7 @@ std::pair<JobTable::Number, JobTable::Number> JobTable::current_and_previous() c
 void JobTable::write(Writer& out) const {
   out(jobs_.size());
   for (const Number number : numbers()) out(number, jobs_.at(number));
-  out(retired_, done_, clock_, usage);
+  out(retired_, retired_in_order_, done_, clock_, usage);
 }
 
 void JobTable::read(Reader& in) {
@@ -155,7 +168,7 @@ void JobTable::read(Reader& in) {
       return in.reject();
     insert(number, std::move(job));
   }
-  in(retired_, done_, clock_, usage);
+  in(retired_, retired_in_order_, done_, clock_, usage);
 }
 
 }  // namespace vproc::shell

@@ -31,7 +31,8 @@ struct ShellJob {
   std::uint32_t group = 0;    // 0 without job control.
   std::uint32_t recency = 0;  // When it last started or stopped.
   bool pipefail = false;
-  bool changed = false;  // Since the user was last told.
+  bool changed = false;                  // Since the user was last told.
+  std::uint32_t ended = 0, stopped = 0;  // How many of the members. Only `record` changes a status.
 };
 
 // Everything that `wait` and a child's exit do takes constant time, however many jobs there are.
@@ -48,6 +49,11 @@ class JobTable {
   // A job that has been reported as done loses its number, but `wait` can still have its status.
   void retire(Number number);
   std::optional<Status> take_retired(std::uint32_t pid);
+  std::uint32_t first_retired();  // Its PID, or 0.
+  // Whether `wait` can still be given this PID. While so, no new child of ours should have it.
+  bool remembers(std::uint32_t pid) const { return numbers_.contains(pid) || retired_.contains(pid); }
+  std::size_t remembered() const { return numbers_.size() + retired_.size(); }
+  bool has_ended(std::uint32_t pid);  // And is remembered.
 
   Number first_done();
   bool has_unfinished() const { return unfinished_ > 0; }
@@ -56,7 +62,7 @@ class JobTable {
   std::vector<Number> numbers() const;  // Rising.
   std::pair<Number, Number> current_and_previous() const;
   std::size_t size() const { return jobs_.size(); }
-  std::size_t footprint() const { return 128 * jobs_.size() + 16 * retired_.size(); }
+  std::size_t footprint() const { return 128 * jobs_.size() + 24 * retired_.size(); }
 
   void write(Writer& out) const;
   void read(Reader& in);
@@ -70,6 +76,7 @@ class JobTable {
   absl::flat_hash_map<Number, ShellJob, SerialHash> jobs_;
   absl::flat_hash_map<std::uint32_t, Number, SerialHash> numbers_;  // By member.
   absl::btree_map<std::uint32_t, Status> retired_;
+  std::deque<std::uint32_t> retired_in_order_;  // Those taken since are skipped, not erased.
   // Numbers and first PIDs, in the order that the jobs ended. Those taken since are skipped, not erased.
   std::deque<std::pair<Number, std::uint32_t>> done_;
   Number highest_ = 0;

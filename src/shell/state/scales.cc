@@ -72,7 +72,9 @@ void Scales::add(const Settings& settings) {
   constexpr std::size_t bytes_per_entry = 96;
   add(settings.name);
   add(settings.scheduling);
-  add(settings.directory);
+  add(settings.folder.path);
+  add(settings.folder.logical_path);
+  if (settings.briefing.script) add(*settings.briefing.script);
   for (const auto& [name, value] : settings.aliases) own_ += bytes_per_entry + name.size() + value.size();
   for (const auto& [name, path] : settings.hashed) own_ += bytes_per_entry + name.size() + path.size();
 }

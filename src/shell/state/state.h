@@ -15,7 +15,7 @@ struct Settings {
   Text name;     // $0
   Text command;  // For `ps`.
   std::uint32_t shell_pid = 0;
-  std::string directory;
+  WorkingFolder folder;
   std::uint32_t umask = 022;
   std::vector<ResourceLimit> limits;
   int niceness = 0;

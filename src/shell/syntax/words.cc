@@ -1,4 +1,6 @@
 // The insides of a word (XCU 2.2 and 2.6): quotes, and everything that starts with $ or `.
+#include <algorithm>
+
 #include "shell/escapes.h"
 #include "shell/syntax/parser.h"
 #include "shell/text.h"
@@ -181,7 +183,8 @@ ast::Substitution Parser::substitution() {
     return list(false);
   });
   if (!at(")")) unexpected(")");
-  here_documents_.insert(here_documents_.begin(), postponed.begin(), postponed.end());
+  std::ranges::move(here_documents_, std::back_inserter(postponed));
+  here_documents_ = std::move(postponed);
   previous_end_ = enclosing_end;
   token_ = std::move(enclosing);
   return {std::move(commands)};

@@ -30,6 +30,7 @@ void Call::accept(Answer answer, Waiters& waiters) {
   if (answer.error == ask_again) return move_to(Stage::ready);
   if (answer.is_wait()) {
     waiters.add(*this);
+    is_dry = !answer.is_held_up();
     if (answer.background) return move_to(Stage::background);
     auto* read = std::get_if<Read>(std::get_if<Operation>(&task.what));
     if (read != nullptr && answer.kept_as) read->collects = answer.kept_as;

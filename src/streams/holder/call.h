@@ -10,11 +10,23 @@
 namespace vproc::streams {
 
 struct PathOperation {
-  enum class Kind : std::uint8_t { open, stat, link_stat, access, list, resolve, load, home_of, follow };
+  enum class Kind : std::uint8_t {
+    open,
+    stat,
+    link_stat,
+    access,
+    list,
+    resolve,
+    load,
+    home_of,
+    follow,
+    identify
+  };
   Kind kind = Kind::open;
   std::string path;
-  int flags = 0;           // open's flags, or access's mode.
-  std::uint64_t size = 0;  // open's mode, or load's limit.
+  int flags = 0;                       // open's flags, or access's mode.
+  std::uint64_t size = 0;              // open's mode, or load's limit.
+  std::optional<WorkingFolder> start;  // See FileSystem::within.
 };
 
 // What a call is to do, and how far it has got. With its stream and result, this is all that moves.
@@ -73,6 +85,7 @@ struct Call : WaiterHook {
   Pid caller;
   IoResult result;
   bool is_presumed = false;  // As in Answer.
+  bool is_dry = false;       // It was last told to wait because its stream had nothing for it.
   std::function<void()> wake;
   bool is_polled = false;  // Right now, so there is nobody to wake.
   // In flight to a client that may never answer. Nothing that is asked later can overtake it.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/callbacks.h"
 
@@ -20,6 +21,11 @@ bool ignores(const Vproc& self, int signal) {
 bool is_in_terminal_session(const Vproc& self) { return self.sid().number == self.job().id.number; }
 
 bool is_opening(const Task& task) { return task.opening || std::holds_alternative<PathOperation>(task.what); }
+
+// As in Linux, a read that has been woken looks for data before it heeds a signal.
+bool looks_again(const Call& call) {
+  return !call.is_linked() && call.operation<Read>() != nullptr && !call.stream->is_terminal();
+}
 
 // The result of a call that need not trouble the stream's home, if it is one.
 std::optional<int> local_verdict(Call& call) {
@@ -120,6 +126,7 @@ bool Calls::step(const std::shared_ptr<Call>& call, Vproc& self) {
   switch (task.stage) {
     case Stage::ready:
       task.stage = Stage::in_flight;
+      call->is_dry = false;
       if (std::holds_alternative<Operation>(task.what)) {
         ask_home(call, self);
       } else {
@@ -127,7 +134,8 @@ bool Calls::step(const std::shared_ptr<Call>& call, Vproc& self) {
       }
       return true;
     case Stage::blocked:
-      if (task.interrupted && !call->must_collect()) {
+      if (task.interrupted && !call->must_collect() && !(looks_again(*call) && deferral_.is_shell(self))) {
+        call->result.may_have_data = !call->is_dry;
         call->end(EINTR);
         return true;
       }
@@ -211,12 +219,16 @@ void Calls::ask_files(const std::shared_ptr<Call>& call, Vproc& self) {
   const PathOperation op = std::get<PathOperation>(call->task.what);
   if (op.kind == Kind::open && open_without_files(*call, op, self)) return;
   if (call->stream != nullptr) {
+    if (op.kind == Kind::access && (op.flags & X_OK) != 0) return call->end(EACCES);
     call->result.status.mode = Descriptions::type_of(*call->stream) | S_IRUSR | S_IWUSR;
     return call->end(0);
   }
   if (op.kind != Kind::follow && (op.path.empty() || op.path.find('\0') != std::string::npos))
     return call->end(ENOENT);
-  call->file_call = files_.abandonable([&] { call_files(call, op, self.job()); });
+  call->file_call = files_.abandonable([&] {
+    if (!op.start) return call_files(call, op, self.job());
+    files_.within(*op.start, [&] { call_files(call, op, self.job()); });
+  });
 }
 
 void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& op, const Job& job) {
@@ -235,6 +247,11 @@ void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& o
       });
     case Kind::list: return files_.list(job, op.path, into(call, &IoResult::names));
     case Kind::resolve: return files_.resolve(job, op.path, into(call, &IoResult::data));
+    case Kind::identify:
+      return files_.identify(job, op.path,
+                             [done = into(call, &IoResult::data)](const OrErrno<WorkingFolder>& folder) {
+                               done(folder.map([](const WorkingFolder& found) { return encode(found); }));
+                             });
     case Kind::load: return files_.load(job, op.path, op.size, into(call, &IoResult::data));
     case Kind::follow:
       return files_.tend(

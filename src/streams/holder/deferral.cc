@@ -14,6 +14,7 @@ bool only_looks(const PathOperation& operation) {
     case Kind::resolve:
     case Kind::load:
     case Kind::follow:
+    case Kind::identify:
     case Kind::home_of: return true;
     default: return false;
   }

@@ -19,9 +19,9 @@ class Deferral {
   void prepare_for_home(Call& call, Vproc& self);  // Or to the home of a pipe or file.
   // The job may be about to change a file from this node.
   void forget_file_contents(JobId job);
+  bool is_shell(Vproc& self) const { return kernel_.pproc_of(self).kind() == HostKind::shell; }
 
  private:
-  bool is_shell(Vproc& self) const { return kernel_.pproc_of(self).kind() == HostKind::shell; }
   bool defer(Call& call, Vproc& self, const Plain& stream);
   bool defer(Call& call, Vproc& self, const std::shared_ptr<Holding>& holding);
   bool read_from_loan(Call& call, Vproc& self, const Loans::Source& source);

@@ -191,7 +191,7 @@ bool Homes::waits_for_loan(Home& home, Incarnation from, const Request& request)
     return false;
   home.is_contended |= from != home.account.loan->read.node;
   add_watcher(home, Direction::in, from);
-  reply(from, request.token, {.error = EAGAIN});
+  reply(from, request.token, Answer::held_up());
   return true;
 }
 
@@ -240,7 +240,7 @@ bool Homes::could_show_debt(const Home& home, const Operation& operation) const 
 void Homes::await_debt(const std::shared_ptr<Home>& home, Incarnation from, const Request& request) {
   RARE("streams: a request waits for the debts of a home's own readers");
   add_watcher(*home, side_of(request.operation), from);
-  reply(from, request.token, {.error = EAGAIN});
+  reply(from, request.token, Answer::held_up());
   if (home->awaits_debt) return;
   home->awaits_debt = true;
   backlogs->await(home->debtor, home->debt, [this, weak = std::weak_ptr(home)] {

@@ -174,7 +174,7 @@ void Homes::give_after(Debt debt, const std::shared_ptr<Home>& pipe, KernelAnswe
   pipe->bytes.push(due.answer.data);
   buffered_ += due.answer.data.size();
   if (standing != Standing::safe) pipe->add_debt(kernel.job, debt);
-  due.give({.error = EAGAIN});
+  due.give(Answer::held_up());
 }
 
 void Homes::give_kept(const std::shared_ptr<Home>& pipe, Incarnation from, const Request& request) {

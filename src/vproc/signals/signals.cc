@@ -28,6 +28,12 @@ bool would_ignore(const Resident& process, int signal) {
   return (pv.ignored & bit) != 0 || default_action(signal) == DefaultAction::ignore;
 }
 
+bool is_full(const Resident& target, const KernelOptions& options) {
+  if (!target.signals) return false;
+  const std::size_t queued = target.signals->all().size();
+  return queued >= options.signal_queue || (queued >= PendingSignals::uncharged && target.memory().is_full());
+}
+
 int as_delivered(const Resident& target, int signal, bool interrupt) {
   return interrupt && target.disposition(signal) == Disposition::ignored_in_background ? SIGTERM : signal;
 }
@@ -58,10 +64,7 @@ Signals::Signals(Timers& timers, const KernelOptions& options, const KernelHooks
       }) {}
 
 bool Signals::has_room(const Resident& target, int signal, bool interrupt) const {
-  if (!target.signals) return true;
-  const std::size_t queued = target.signals->all().size();
-  const bool is_paid_for = queued < PendingSignals::uncharged || !target.memory().is_full();
-  if (queued < options_.signal_queue && is_paid_for) return true;
+  if (!is_full(target, options_)) return true;
   signal = as_delivered(target, signal, interrupt);
   if ((bit_of(signal) & (uncatchable | bit_of(SIGCONT))) != 0 || would_ignore(target, signal)) return true;
   RARE("signal queue is full");
@@ -104,6 +107,9 @@ bool Signals::enqueue(Resident& target, const SignalInfo& info) {
       return false;
     }
   }
+  // No sender is refused these, so in a full queue they merge.
+  const bool may_merge = info.signal == SIGCONT || would_ignore(pv, info.signal);
+  if (may_merge && (target.pending() & bit) != 0 && is_full(target, options_)) return true;
   if (!target.signals) target.signals = std::make_unique<PendingSignals>(target.memory());
   target.signals->push(info);
   scheduler_.wake(target);

@@ -57,7 +57,7 @@ ViewNumber Tracker::term_of(NodeId origin) const {
   return member != nullptr ? member->since : roster_.view().number;
 }
 
-Result<Pid> Tracker::allocate(Uid user) {
+Result<Pid> Tracker::allocate(Uid user, const std::function<bool(std::uint32_t)>& avoids) {
   if (!recovered_) return fail(Error::unavailable);
   constexpr std::uint32_t anybody_may_have = 64;
   const std::uint32_t free = serials_ - std::min(given_, serials_);
@@ -70,6 +70,7 @@ Result<Pid> Tracker::allocate(Uid user) {
       lap_ = (lap_ + 1) % ((1U << lap_bits) - 1);
     }
     const std::uint32_t number = first_pid_of(roster_.here()) + next_serial_;
+    if (avoids && avoids(number)) continue;
     const auto next = records_.lower_bound(Pid{number, 0});
     if (next == records_.end() || next->first.number != number) {
       unclaimed_ = {Pid{number, roster_.self().since << lap_bits | (lap_ + 1)}, user};

@@ -30,7 +30,7 @@ class Tracker {
   bool can_allocate() const { return recovered_; }
   // Next-fit. The caller must claim the PID before allocating another. A user may take nine tenths of the
   // PIDs that the others leave, wherever its processes have gone.
-  Result<Pid> allocate(Uid user);
+  Result<Pid> allocate(Uid user, const std::function<bool(std::uint32_t)>& avoids = {});
 
   void apply(NodeId from, const ClaimChange& change);
 

@@ -1,0 +1,6 @@
+# security-12: subshells that each copied a long value exhausted the daemon
+
+A shell over its user's limit was only marked, and let go of its memory in its next slice, after all its relatives had grown too. It now fails in the
+slice that weighed it.
+
+Test: `subshells-that-each-copy-a-long-value-kill-no-node`.

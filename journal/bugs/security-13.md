@@ -1,0 +1,6 @@
+# security-13: programs that waited to start were charged to nobody
+
+Each kept its own copy of its arguments and environment. That copy is now charged to the job until the agent has it, and a shell whose user is at the
+limit cannot start another.
+
+Test: `programs-with-a-large-environment-kill-no-node`.

@@ -1,0 +1,8 @@
+# security-20: a script's text was charged to nobody
+
+A client could send 8 MB with a job and stop it before its first slice, where it would have been weighed.
+
+A node now keeps no more than the 32 KiB that `vp` sends, and the job reads a longer script for itself. A job's first shell is also weighed as soon as
+it has a process, with its arguments and environment.
+
+Test: `long-scripts-sent-by-a-client-kill-no-node`.

@@ -1,0 +1,26 @@
+# shell-1: a shell's directory was a path, which could come to mean another folder
+
+Also limits-2, shell-2, shell-10 and shell-11.
+
+A job in `shots/current` overwrote and removed files of `v2` once that link was pointed there, or those of a new folder that took its folder's name. A
+`vsh` in a removed folder worked in `/`. A job below a folder that it could not search found its own folder empty. No program started once the folder
+was removed.
+
+The shell kept only the logical path, and resolved it afresh for each use.
+
+The shell now keeps a `WorkingFolder`: both paths, and the folder's volume, inode and birth. `vp run` and `cd` take that identity. Each node's agent
+finds the folder by it, holds it open while a shell there is in it, and resolves relative names from that descriptor. A node that first looks after a
+rename searches the neighbours of each folder on the path. If it finds nothing, or may not enter, the shell ends with an error rather than take the
+folder for empty. On a volume that machines do not share, and on FUSE, inodes cannot be compared, so the physical path decides. A program is started
+in the folder's present path. If the folder is gone, it starts in a new one that is made and removed at the same depth.
+
+Tests: `script-stays-in-its-folder-when-a-link-is-repointed`, `shell-stays-in-a-directory-that-is-renamed`,
+`script-follows-its-folder-through-renames`, `shell-in-a-removed-folder-does-not-work-in-the-root`, `script-sees-its-folder-below-a-private-one`,
+`programs-start-after-the-working-folder-is-removed` and `removed-folder-is-not-its-successor`. Nothing was run on real NFS.
+
+It costs one more question to the agent for each real program, and a descriptor for each folder in use. The shell's image is version 4. The client
+adds the identity as the last entry of the job's environment, which the node removes, so the request's layout is unchanged. A job below a folder that
+it cannot search fails with an error.
+
+**Still open.** A program gets its folder as a path, so a rename in the moment between the shell's question and the program's start can mislead it. On
+a node that cannot find a folder that was moved far away, programs start in a removed folder, where they see no files.

@@ -1,0 +1,6 @@
+# shell-20: a shell held gigabytes that no limit counted
+
+The cache of analyses kept up to 256 compiled commands alive, unweighed. It now holds them weakly, and is emptied when its own lists grow beyond 8,192
+names.
+
+Test: `shell-is-held-to-its-memory-through-eval`.

@@ -1,0 +1,11 @@
+# shell-6: every standalone `vsh` had the same `$$`
+
+Two scripts shared `/tmp/frames.$$`, `kill -0` of a living process said "no such process", and `$PPID` was 1. Every instance was the same incarnation
+of node 1, and knew nothing of the machine.
+
+The first PID is now derived from the real one, so that it differs for any two real PIDs that differ in their low 20 bits. The builtin `kill` passes a
+real PID or group to the kernel, and `$PPID` is the real parent.
+
+Tests: `two-shells-on-a-machine-have-different-pids` and `lone-shell-knows-the-machines-processes`.
+
+**Still open.** `$$` of a standalone `vsh` is no real PID, so a process outside that shell cannot signal or probe it.

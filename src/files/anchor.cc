@@ -1,0 +1,156 @@
+#include "files/anchor.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <linux/magic.h>
+#include <linux/openat2.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+#include <fstream>
+
+namespace vproc::files {
+namespace {
+
+namespace fs = std::filesystem;
+using Identity = WorkingFolder::Identity;
+
+constexpr int folder_flags = O_PATH | O_DIRECTORY | O_CLOEXEC;
+// A file server gives every machine the same numbers for its inodes, and each machine another for the device.
+constexpr std::uint64_t on_file_server = 1;
+constexpr int most_neighbours = 2000;  // That one search looks into.
+
+std::uint64_t digest(std::string_view bytes) {  // FNV-1a, which is the same in every build.
+  std::uint64_t hash = 0xcbf29ce484222325;
+  for (const unsigned char byte : bytes) hash = (hash ^ byte) * 0x100000001b3;
+  return hash;
+}
+
+std::string boot_id() {
+  std::string id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> id;
+  return id;
+}
+
+std::uint64_t digest_of_handle(int fd) {
+  alignas(file_handle) std::array<char, sizeof(file_handle) + MAX_HANDLE_SZ> space{};
+  auto* handle = reinterpret_cast<file_handle*>(space.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount = 0;
+  if (name_to_handle_at(fd, "", handle, &mount, AT_EMPTY_PATH) != 0) return 0;
+  return digest({space.data(), space.size()});
+}
+
+Identity identity_of(int fd) {
+  static const std::string boot = boot_id();
+  struct statx found {};
+  struct statfs system {};
+  if (statx(fd, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &found) != 0 || fstatfs(fd, &system) != 0)
+    return {};
+  const std::uint64_t volume =
+      digest(fmt::format("{} {}:{}", boot, found.stx_dev_major, found.stx_dev_minor));
+  switch (system.f_type) {
+    case NFS_SUPER_MAGIC:
+    case CEPH_SUPER_MAGIC: return {on_file_server, found.stx_ino, digest_of_handle(fd)};
+    case FUSE_SUPER_MAGIC:
+    case PROC_SUPER_MAGIC: return {};
+    case OVERLAYFS_SUPER_MAGIC: return {volume, found.stx_ino};  // The first write gives it a new birth.
+    default: break;
+  }
+  if ((found.stx_mask & STATX_BTIME) == 0) return {volume, found.stx_ino, digest_of_handle(fd)};
+  return {volume, found.stx_ino, found.stx_btime.tv_sec * 1'000'000'000ULL + found.stx_btime.tv_nsec};
+}
+
+// For a folder that has one of the wanted one's own names. Machines may see a file server's handles
+// differently, and the server itself sees none.
+bool is_likely(const Identity& found, const Identity& wanted) {
+  if (wanted.volume == 0 || found.inode != wanted.inode) return false;
+  return found.volume == on_file_server || wanted.volume == on_file_server || found.birth == wanted.birth;
+}
+
+bool is_certain(const Identity& found, const Identity& wanted) {
+  return found.volume == wanted.volume && found.inode == wanted.inode && found.birth == wanted.birth;
+}
+
+// Crosses no link, and no mount, whose server might be away.
+os::Fd open_below(int folder, const fs::path& path) {
+  open_how how{.flags = folder_flags, .resolve = RESOLVE_NO_XDEV | RESOLVE_NO_SYMLINKS};
+  return os::Fd(static_cast<int>(syscall(SYS_openat2, folder, path.c_str(), &how, sizeof how)));
+}
+
+// Looks where the folder would be if it or one above it had been renamed, or moved into a neighbour.
+os::Fd search(const fs::path& path, const Identity& wanted) {
+  int neighbours = 0;
+  fs::path below = ".";
+  for (fs::path level = path; level.has_relative_path(); level = level.parent_path()) {
+    const std::unique_ptr<DIR, int (*)(DIR*)> parent(opendir(level.parent_path().c_str()), closedir);
+    const fs::path renamed = std::exchange(below, level.filename() / below);
+    if (parent == nullptr) continue;
+    if (identity_of(dirfd(parent.get())).volume != wanted.volume) break;
+    while (const dirent* entry = readdir(parent.get())) {
+      const fs::path name = entry->d_name;
+      if ((entry->d_type != DT_DIR && entry->d_type != DT_UNKNOWN) || name == "..") continue;
+      if (entry->d_ino != wanted.inode && ++neighbours > most_neighbours) continue;
+      for (const fs::path& rest : {renamed, below, path.filename()}) {
+        os::Fd found = open_below(dirfd(parent.get()), name / rest);
+        if (found && is_certain(identity_of(found.get()), wanted)) return found;
+      }
+    }
+  }
+  return {};
+}
+
+OrErrno<os::Fd> find(const WorkingFolder& folder, bool may_search) {
+  const Identity& wanted = folder.identity;
+  os::Fd namesake;
+  int error = ESTALE;
+  for (const std::string* path : {&folder.path, &folder.logical_path}) {
+    os::Fd found(open(path->c_str(), folder_flags));
+    if (!found && errno != ENOENT && errno != ENOTDIR) error = errno;
+    if (!found) continue;
+    if (wanted.volume == 0 || is_likely(identity_of(found.get()), wanted)) return found;
+    if (!namesake) namesake = std::move(found);
+  }
+  if (wanted.volume == 0) return tl::unexpected(error);
+  // A standalone vsh is in the folder where it was started, even if no path leads there.
+  if (os::Fd own(open(".", folder_flags)); own && is_certain(identity_of(own.get()), wanted)) return own;
+  if (may_search && wanted.birth != 0) {
+    if (os::Fd found = search(folder.path, wanted)) return found;
+  }
+  // Each machine has a folder of its own at a path such as /opt, and its inode says nothing.
+  if (namesake && identity_of(namesake.get()).volume != wanted.volume) return namesake;
+  return tl::unexpected(error);
+}
+
+}  // namespace
+
+OrErrno<WorkingFolder> identify_folder(int start, const char* path) {
+  const os::Fd found(openat(start, path, folder_flags));
+  if (!found) return tl::unexpected(errno);
+  std::error_code error;
+  std::string physical = fs::read_symlink(fmt::format("/proc/self/fd/{}", found.get()), error);
+  if (error && (start == AT_FDCWD || *path == '/')) physical = fs::canonical(path, error);  // No /proc.
+  if (error) return tl::unexpected(error.value());
+  return WorkingFolder{.path = std::move(physical), .identity = identity_of(found.get())};
+}
+
+OrErrno<int> Anchor::descriptor() {
+  std::unique_lock lock(mutex_);
+  if (held_) return held_.get();
+  const bool may_search = !has_searched_;
+  lock.unlock();
+  OrErrno<os::Fd> found = find(folder_, may_search);
+  lock.lock();
+  has_searched_ = true;
+  if (!held_ && !found) return tl::unexpected(found.error());
+  if (!held_) held_ = std::move(*found);
+  return held_.get();
+}
+
+}  // namespace vproc::files
