@@ -5,6 +5,7 @@
 
 #include "cli/arguments.h"
 #include "cli/command.h"
+#include "client/node_requests.h"
 #include "client/signals.h"
 #include "jobs/request_ids.h"
 
@@ -17,6 +18,7 @@ struct Options {
   std::vector<std::string> words;  // Targets, perhaps after -SIGNAL.
   std::string request_id;
   Duration timeout = 30s;
+  bool has_own_timeout = false;
   bool list = false;
 };
 
@@ -43,18 +45,35 @@ tl::expected<std::vector<Target>, std::string> targets_of(const Options& options
   return targets;
 }
 
+// False if `answer` is still empty after `timeout`.
+template <class T>
+bool await(client::Client& cluster, const std::optional<T>& answer, Duration timeout) {
+  const auto is_late = std::make_shared<bool>();
+  boost::asio::steady_timer deadline(cluster.loop(), timeout);
+  deadline.async_wait([is_late](boost::system::error_code) { *is_late = true; });
+  while (!answer && !*is_late) cluster.wait();
+  return answer.has_value();
+}
+
+// If so, a call that takes long is only behind others, and load must not fail it.
+bool do_all_answer(client::Client& cluster, Duration timeout) {
+  const auto nodes = std::make_shared<std::optional<client::Answer<std::vector<NodeRow>>>>();
+  cluster.start(client::ListNodes{}, [nodes](auto given) { *nodes = std::move(given); });
+  return await(cluster, *nodes, timeout) && **nodes &&
+         std::ranges::count(***nodes, NodeState::suspect, &NodeRow::state) == 0;
+}
+
 client::Answer<client::Done> deliver(client::Client& cluster, const client::SendSignal& request,
-                                     Duration timeout) {
+                                     const Options& options) {
   // Shared, since after a timeout the call is still pending.
   const auto answer = std::make_shared<std::optional<client::Answer<client::Done>>>();
   bool repeated = false;
   cluster.on_reconnect([&] { repeated = true; });
   client::send_signal(cluster, request, [answer](auto given) { *answer = std::move(given); });
-  boost::asio::steady_timer deadline(cluster.loop(), timeout);
-  deadline.async_wait([answer](boost::system::error_code cancelled) {
-    if (!cancelled && !*answer) *answer = client::failure(Error::outcome_unknown, "a node is not answering");
-  });
-  while (!*answer) cluster.wait();
+  while (!await(cluster, *answer, options.timeout)) {
+    const bool gives_up = options.has_own_timeout || !do_all_answer(cluster, options.timeout);
+    if (gives_up && !*answer) *answer = client::failure(Error::outcome_unknown, "a node is not answering");
+  }
   cluster.on_reconnect({});
 
   const auto& outcome = **answer;
@@ -82,7 +101,7 @@ int send_signals(Options options) {
   std::map<Scope, int> mentions;  // As in Unix, a target that is named twice is signalled twice.
   for (const auto& [scope, name] : *targets) {
     const RequestId id = request_named(options.request_id, scope, *signal, mentions[scope]++);
-    const auto sent = deliver(**cluster, {id, scope, static_cast<std::uint8_t>(*signal)}, options.timeout);
+    const auto sent = deliver(**cluster, {id, scope, static_cast<std::uint8_t>(*signal)}, options);
     if (!sent) status = std::max(status, report(sent.error(), name));
   }
   if (status == try_again) warn(fmt::format("to retry safely, add --request-id {}", options.request_id));
@@ -104,14 +123,18 @@ Action set_up(CLI::App& app) {
   add_id(app, "--session", options->session, "Every process of this session");
   app.add_option("--request-id", options->request_id,
                  "Any text. A repeat of the same call delivers nothing twice");
-  add_seconds(app, "--timeout", options->timeout, "How long to wait for a silent node's verdict");
+  add_seconds(app, "--timeout", options->timeout,
+              "How long to wait at most (default: 30 s, or for as long as every node answers)");
   app.add_flag("-l,--list", options->list, "List the signals");
   app.add_option("TARGET", options->words, "PID, or -PGID for a process group");
   app.footer(
       "Success means that each process had the signal exactly once. After status 75 some may have had it:\n"
       "repeat the command with the same --request-id.\n\n"
       "Examples:\n  $ vp kill 4194308\n  $ vp kill -s INT -- -4194307\n  $ vp kill -KILL --job 4194305");
-  return [options] { return send_signals(*options); };
+  return [options, &app] {
+    options->has_own_timeout = app.count("--timeout") != 0;
+    return send_signals(*options);
+  };
 }
 
 const Command kill("kill", "Send a signal to processes, groups, a session or a job", set_up,

@@ -13,7 +13,8 @@ namespace vproc {
 namespace {
 
 constexpr std::uint32_t nobody = 65534;
-constexpr int most_ancestors = 64;  // So that a long chain of processes cannot keep the daemon busy.
+constexpr int most_ancestors = 64;        // So that a long chain of processes cannot keep the daemon busy.
+constexpr std::size_t most_looks = 4000;  // Nor many calls.
 
 // Unlike most of a process's files in /proc, this one waits for no lock that the process may hold.
 std::string status_of(pid_t pid) { return net::read_file(fmt::format("/proc/{}/status", pid)).value_or(""); }
@@ -57,7 +58,7 @@ std::optional<std::string> lapse_of(const net::TicketClaims& ticket, const net::
 
 // A job's processes can neither regain the right to new privileges, nor cease to descend from their spawner,
 // which adopts their orphans.
-bool may_be_in_job(int socket) {
+bool may_be_in_job(int socket, std::size_t& looks) {
   const std::optional<pid_t> caller = net::peer_pid(socket);
   const std::optional<Uid> user = net::peer_uid(socket);
   if (!caller || !user) return true;
@@ -71,6 +72,8 @@ bool may_be_in_job(int socket) {
   const std::string spawners_name = fmt::format("Name:\t{}\n", agent::spawner_name);
   pid_t process = *caller;
   for (int ancestors = 0; ancestors < most_ancestors; ++ancestors) {
+    looks += 1 + status.size() / 4096;
+    if (looks > most_looks) return true;
     const std::optional<pid_t> parent = parent_in(status);
     if (!parent || status.starts_with(spawners_name)) return true;
     // A process that is reaped while its status is read seems to have no parent too, but cannot be read

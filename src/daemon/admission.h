@@ -27,6 +27,7 @@ std::optional<std::string> lapse_of(const net::TicketClaims& ticket, const net::
 
 // Whether the process at the other end of a Unix socket belongs to a job, of any node of this machine, or we
 // cannot tell. Such a caller gets no ticket, or a ticket could run a job that fetches its successor.
-bool may_be_in_job(int socket);
+// `looks` counts the ancestors that it has looked at for this user lately. After too many it cannot tell.
+bool may_be_in_job(int socket, std::size_t& looks);
 
 }  // namespace vproc

@@ -377,8 +377,12 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   net::Welcome welcome{config_.node, {serving, view.coordinators.size()}};
   const auto is_remote = [&](const Member& member) { return member.machine != config_.machine; };
   const bool needs_passport = client.wants_passport || std::ranges::any_of(view.members, is_remote);
+  if (timers_.now() >= looks_count_until_) {
+    looks_at_callers_.clear();
+    looks_count_until_ = timers_.now() + 1s;
+  }
   if (!client.ticket && needs_passport && client.could_read_passport &&
-      !may_be_in_job(connection->channel().fd())) {
+      !may_be_in_job(connection->channel().fd(), looks_at_callers_[client.identity.uid])) {
     welcome.passport = passport_for(identity);
     passport_timer_.set_within(passport_period);
   }

@@ -99,6 +99,8 @@ class Daemon {
   Instant thawed_at_ = Instant::min();
   Instant drain_ends_{};
   Timer stop_timer_;
+  std::map<Uid, std::size_t> looks_at_callers_;  // In this second: see may_be_in_job.
+  Instant looks_count_until_{};
 };
 
 }  // namespace vproc

@@ -8,6 +8,7 @@
 
 #include "base/bulk_room.h"
 #include "net/tls.h"
+#include "os/impatience.h"
 
 namespace vproc::net {
 namespace {
@@ -28,7 +29,11 @@ bool must_wait() { return errno == EAGAIN || errno == EINTR; }
 
 Channel::Channel(Fd socket) : socket_(std::move(socket)) {}
 Channel::Channel(Fd socket, std::unique_ptr<Tls> tls) : socket_(std::move(socket)), tls_(std::move(tls)) {}
-Channel::~Channel() = default;
+
+Channel::~Channel() {
+  const os::Impatience impatience(is_distrusted_);
+  socket_ = {};
+}
 
 void Channel::queue(std::string_view frame) {
   if (broken_) return;
@@ -67,10 +72,15 @@ std::size_t Channel::unsent() const {
   return plain_.size() + wire_.size() - written_ + (tls_ ? tls_->held() : 0);
 }
 
+ssize_t Channel::read(std::span<char> buffer) {
+  const os::Impatience impatience(is_distrusted_);
+  return ::recv(fd(), buffer.data(), buffer.size(), 0);
+}
+
 bool Channel::receive(const std::function<void(std::string_view)>& on_frame) {
   std::array<char, 64 << 10> buffer;
   for (int reads = 0; reads < 4; ++reads) {
-    const ssize_t count = ::recv(fd(), buffer.data(), buffer.size(), 0);
+    const ssize_t count = read(buffer);
     if (count <= 0) return count < 0 && must_wait() && !broken_;
     if (!take({buffer.data(), static_cast<std::size_t>(count)}, on_frame)) {
       broken_ = true;

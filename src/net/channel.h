@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <memory>
+#include <span>
 #include <string>
 
 #include "net/system.h"
@@ -23,6 +24,8 @@ class Channel {
   const Tls* tls() const { return tls_.get(); }
   // A longer frame from the peer breaks the channel.
   void limit_frames(std::size_t longest) { longest_frame_ = longest; }
+  // For a Unix socket whose peer might send descriptors: see os::Impatience.
+  void distrust() { is_distrusted_ = true; }
 
   void queue(std::string_view frame);
   // Writes what the socket will take. False if the channel is broken; frames may still be left to read.
@@ -41,6 +44,7 @@ class Channel {
   bool receive(const std::function<void(std::string_view)>& on_frame);
 
  private:
+  ssize_t read(std::span<char> buffer);
   bool take(std::string_view bytes, const std::function<void(std::string_view)>& on_frame);
 
   Fd socket_;
@@ -51,6 +55,7 @@ class Channel {
   std::size_t written_ = 0;  // Of `wire_`.
   std::string partial_;      // The start of a frame that is still arriving.
   bool broken_ = false;
+  bool is_distrusted_ = false;
 };
 
 }  // namespace vproc::net

@@ -10,6 +10,7 @@
 
 #include "base/wire.h"
 #include "net/tls.h"
+#include "os/impatience.h"
 
 namespace vproc::net {
 namespace {
@@ -42,6 +43,7 @@ Outcome<Listeners> Listeners::open(const Address& address) {
   Fd tcp = listen_tcp(address);
   Fd local = tcp ? listen_local(address.text()) : Fd();
   if (!local) return system_failure("cannot listen at " + address.text());
+  os::refuse_descriptors(local.get());  // What it accepts inherits that.
   return Listeners{std::move(local), std::move(tcp)};
 }
 
@@ -87,6 +89,8 @@ bool Gate::accept(const Fd& listener) {
   const auto connection = std::make_shared<Connection>(
       poller_, std::move(socket), local ? nullptr : Tls::server(credentials_), static_cast<Owner&>(*this));
   connection->channel().limit_frames(longest_hello);
+  if (local && !os::can_refuse_descriptors() && peer_uid(connection->channel().fd()) != Uid{::geteuid()})
+    connection->channel().distrust();
   Stranger& stranger = strangers_[connection.get()];
   stranger = {connection, now(), origin_of(connection->channel().fd(), local)};
   set_cost(stranger, cost_of_connection);

@@ -12,6 +12,8 @@
 
 #include "net/greeting.h"
 
+#include "os/impatience.h"
+
 namespace vproc::net {
 namespace {
 
@@ -104,6 +106,7 @@ Outcome<std::unique_ptr<Mailboxes>> Mailboxes::open(boost::asio::io_context& loo
   const auto address = mailboxes->bell_of(self);
   const int bell = ::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
   if (bell >= 0) mailboxes->bell_.assign(Bell(), bell);
+  os::refuse_descriptors(bell);
   if (bell < 0 || ::bind(bell, address.data(), address.size()) != 0)
     return system_failure("the mailbox's bell");
   mailboxes->listen();
@@ -245,9 +248,16 @@ void Mailboxes::wake() { arena_->headers[number_of(self_)].asleep.store(false, s
 
 void Mailboxes::listen() {
   static char ignored = 0;
-  bell_.async_receive(boost::asio::buffer(&ignored, 1), [this](boost::system::error_code error, std::size_t) {
-    if (!error) listen();
-  });
+  const int flags = os::can_refuse_descriptors() ? 0 : MSG_PEEK;
+  bell_.async_receive(boost::asio::buffer(&ignored, 1), flags,
+                      [this, flags](boost::system::error_code error, std::size_t) {
+                        if (error) return;
+                        if (flags == MSG_PEEK) {
+                          const os::Impatience impatience;
+                          ::recv(bell_.native_handle(), &ignored, 1, MSG_DONTWAIT);
+                        }
+                        listen();
+                      });
 }
 
 // A ring counts against its socket until it is heard, so a socket that has rung many busy nodes is replaced.

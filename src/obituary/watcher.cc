@@ -13,6 +13,7 @@
 
 #include "base/wire.h"
 #include "net/socket.h"
+#include "os/impatience.h"
 #include "os/lifeline.h"
 
 namespace vproc::obituary {
@@ -59,7 +60,12 @@ class Watcher {
     for (;;) {
       os::Fd caller(::accept4(listener_fd, nullptr, nullptr, SOCK_NONBLOCK));
       if (!caller) return;
-      if (net::peer_uid(caller.get()) == Uid{::geteuid()}) callers_.push_back(std::move(caller));
+      if (net::peer_uid(caller.get()) == Uid{::geteuid()}) {
+        callers_.push_back(std::move(caller));
+      } else {
+        const os::Impatience impatience;
+        caller = {};
+      }
     }
   }
 

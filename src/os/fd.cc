@@ -54,10 +54,10 @@ std::pair<Fd, Fd> socket_pair(int type) {
   return {Fd(ends[0]), Fd(ends[1])};
 }
 
-void refuse_descriptors(int socket) {
+bool refuse_descriptors(int socket) {
   constexpr int so_passrights = 83;
   const int no = 0;
-  setsockopt(socket, SOL_SOCKET, so_passrights, &no, sizeof no);
+  return setsockopt(socket, SOL_SOCKET, so_passrights, &no, sizeof no) == 0;
 }
 
 bool send_parcel(int socket, const Parcel& parcel) {

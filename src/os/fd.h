@@ -40,7 +40,7 @@ std::pair<Fd, Fd> socket_pair(int type);
 
 // Makes the kernel refuse descriptors that are sent to `socket`, where it can (Linux 6.16). Discarding one
 // closes it, and a close may wait.
-void refuse_descriptors(int socket);
+bool refuse_descriptors(int socket);
 
 // One message of a SOCK_SEQPACKET socket.
 struct Parcel {

@@ -19,7 +19,9 @@ std::unique_ptr<Pproc> ShellHost::start_briefed(Program program, Briefing briefi
   shell::State state = shell::initial_state(std::move(program), *services_);
   if (briefing.folder) state.settings->folder = *std::exchange(briefing.folder, std::nullopt);
   state.settings->briefing = std::move(briefing);
-  return std::make_unique<shell::Shell>(*services_, std::move(state));
+  auto first = std::make_unique<shell::Shell>(*services_, std::move(state));
+  first->weigh_when_bound();
+  return first;
 }
 
 std::unique_ptr<Pproc> ShellHost::restore(Reader& image, NodeId /*from*/) {

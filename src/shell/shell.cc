@@ -19,6 +19,11 @@ constexpr std::int64_t fuel_of_long_step = 1 << 17;
 
 }  // namespace
 
+void Shell::bind(Vproc& self) {
+  self_ = &self;
+  if (std::exchange(weighs_when_bound_, false)) weigh();
+}
+
 // No error of one script's may end the daemon.
 void Shell::run() {
   try {

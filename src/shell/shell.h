@@ -14,7 +14,9 @@ class Shell : public Pproc {
 
   HostKind kind() const override { return HostKind::shell; }
   std::string command() const override { return std::string(state_.settings->command.view()); }
-  void bind(Vproc& self) override { self_ = &self; }
+  void bind(Vproc& self) override;
+  // For one that no shell has paid for, and that may be stopped before its first slice.
+  void weigh_when_bound() { weighs_when_bound_ = true; }
   void run() override;
   bool is_handling_signals() const override;
   void stop() override { state_.waits_through_stops = true; }
@@ -61,6 +63,7 @@ class Shell : public Pproc {
   } excess_ = Excess::none;    // Not yet reported.
   std::uint8_t warnings_ = 0;  // How many times in a row an interactive shell has grown beyond a limit.
   LongLook long_look_ = LongLook::none;
+  bool weighs_when_bound_ = false;
   bool has_taken_long_step_ = false;  // In its last slice.
   bool is_waiting_ = false;           // For something that may take any time.
 };

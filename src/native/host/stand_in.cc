@@ -68,8 +68,11 @@ StandIn::~StandIn() {
 
 void StandIn::bind(Vproc& self) {
   self_ = &self;
-  if (is_unstarted()) charge_ = Charge(&self.memory(), size_of(image_->origin));
+  if (is_unstarted() && image_->source.node == no_node)
+    charge_image();  // An arriving copy has no account yet.
 }
+
+void StandIn::charge_image() { charge_ = Charge(&self_->memory(), size_of(image_->origin)); }
 
 void StandIn::join(std::shared_ptr<JobAgent> agent, bridge::Key key) {
   INVARIANT(agent_ == nullptr, "program {} is started twice", self_->pid().number);
@@ -82,6 +85,7 @@ void StandIn::join(std::shared_ptr<JobAgent> agent, bridge::Key key) {
 }
 
 void StandIn::start() {
+  if (!charge_.has_account()) charge_image();
   auto agent = JobAgent::of(services_, self_->job());
   if (agent && (*agent)->link().backlog() > longest_backlog) return timer_.set(start_delay);
   if (!services_->streams.prepare_for_program(self_->job().id, image_->streams))

@@ -98,6 +98,7 @@ class StandIn final : public Pproc {
 
   bool awaits_placement();
   NodeId place(Pid parent, NodeId seat) const;
+  void charge_image();
   void start();
   void send_start(Image image);
   void run_again();

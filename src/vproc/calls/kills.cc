@@ -11,9 +11,11 @@ Kills::Kills(Timers& timers, Users& users, const Presences& presences, Courier& 
       signals_(signals),
       active_waves_(active_waves),
       wave_sender_(wave_sender),
-      lanes_(timers, presences, users, [this](RequestId id, const Kill& request, SignalLanes::Done done) {
-        wave_sender_.signal(id, request, std::move(done));
-      }) {}
+      lanes_(
+          timers, presences, users,
+          [this](RequestId id, const Kill& request, SignalLanes::Measured measured, SignalLanes::Done done) {
+            wave_sender_.signal(id, request, std::move(measured), std::move(done));
+          }) {}
 
 void Kills::kill(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
   const auto& [target, info, interrupt, begun_in] = request;

@@ -3,10 +3,12 @@
 namespace vproc {
 namespace {
 
-// A wave weighs its members on this node, which stand for those on any other, and something for itself.
-constexpr std::size_t full_weight = 1 << 16, weight_of_wave = 128;
+// A wave weighs its members on the fullest node, and something for itself. Until that is known, all but the
+// first to one target are taken to be heavy.
+constexpr std::size_t full_weight = 1 << 16, weight_of_wave = 128, weight_of_unknown = full_weight / 32;
 constexpr std::size_t bytes_per_call = 512, always_may_wait = 1024;
-constexpr Duration patience = 100ms;  // Healthy nodes end some wave of a full lane far sooner.
+constexpr Duration least_patience = 100ms;  // Healthy nodes end some wave of a full lane far sooner.
+constexpr Duration patience_per_visit = 200ns;
 
 }  // namespace
 
@@ -16,6 +18,10 @@ SignalLanes::Lane::Lane(SignalLanes& lanes)
         ++epoch;
         lanes.advance(*this);
       }) {}
+
+Duration SignalLanes::Lane::patience() const {
+  return std::max(least_patience, static_cast<Duration::rep>(visits) * patience_per_visit);
+}
 
 void SignalLanes::add(RequestId id, const Kill& request, Done done) {
   Kind kind = request.interrupt ? Kind::interrupt : Kind::ordinary;
@@ -28,18 +34,28 @@ void SignalLanes::add(RequestId id, const Kill& request, Done done) {
   if (for_target.empty()) lane.targets.push_back(request.target);
   for_target.push_back({id, request, std::move(done), Charge(memory, bytes_per_call)});
   ++lane.calls_waiting;
-  lane.stuck.set_within(patience);
+  lane.stuck.set_within(lane.patience());
 }
 
 void SignalLanes::start(Lane& lane, RequestId id, const Kill& request, Done done) {
   const Presence* here = presences_.find_populated(request.target);
-  const std::size_t weight = weight_of_wave + (here != nullptr ? here->members() : 0);
+  Target& target = lane.busy[request.target];
+  const std::size_t members = std::max<std::size_t>(here != nullptr ? here->members() : 0, target.members);
+  const bool is_unknown = target.members == 0 && target.waves != 0 && request.info.signal != 0;
+  const std::size_t weight = weight_of_wave + std::max(members, is_unknown ? weight_of_unknown : 0);
+  ++target.waves;
   lane.weight += weight;
-  send_(id, request, [this, &lane, weight, epoch = lane.epoch, done = std::move(done)](Result<> result) {
-    if (epoch == lane.epoch) lane.weight -= weight;
-    done(result);
-    advance(lane);
-  });
+  lane.visits += members;
+  const auto measured = [&target](std::size_t found) { target.members = found; };
+  send_(id, request, measured,
+        [this, &lane, &target, scope = request.target, weight, members, epoch = lane.epoch,
+         done = std::move(done)](Result<> result) {
+          if (epoch == lane.epoch) lane.weight -= weight;
+          lane.visits -= members;
+          if (--target.waves == 0 && !lane.waiting.contains(scope)) lane.busy.erase(scope);
+          done(result);
+          advance(lane);
+        });
 }
 
 SignalLanes::Waiting SignalLanes::Lane::take_next() {
@@ -67,7 +83,7 @@ void SignalLanes::advance(Lane& lane) {
   if (lane.waiting.empty()) {
     lane.stuck.cancel();
   } else {
-    lane.stuck.set(patience);
+    lane.stuck.set(lane.patience());
   }
 }
 

@@ -5,7 +5,8 @@
 // Instead, each user has a bounded weight of waves under way from here, and its other calls wait their turn.
 //
 // A wave that waits for a silent node costs nothing more, and must keep no signal from reachable members. So
-// when none has ended for a while, the weight of those under way is written off.
+// when none has ended for a while, the weight of those under way is written off. They may only be slow,
+// so the more members they visit, the longer that while is.
 #pragma once
 
 #include <deque>
@@ -22,7 +23,8 @@ namespace vproc {
 class SignalLanes {
  public:
   using Done = std::function<void(Result<>)>;
-  using Send = std::function<void(RequestId, const Kill&, Done)>;
+  using Measured = std::function<void(std::size_t members)>;
+  using Send = std::function<void(RequestId, const Kill&, Measured, Done)>;
 
   SignalLanes(Timers& timers, const Presences& presences, Users& users, Send send)
       : timers_(timers), presences_(presences), users_(users), send_(std::move(send)) {}
@@ -39,12 +41,19 @@ class SignalLanes {
     Done done;
     Charge charge;
   };
+  struct Target {
+    std::size_t waves = 0;    // Under way.
+    std::size_t members = 0;  // On its fullest node, or 0 until a signal has found out.
+  };
   struct Lane {
     explicit Lane(SignalLanes& lanes);
     Waiting take_next();
+    Duration patience() const;
 
-    std::size_t weight = 0;   // Of the waves under way. None waits unless some are.
-    std::uint64_t epoch = 0;  // How often the weight has been written off.
+    std::size_t weight = 0;        // Of the waves under way. None waits unless some are.
+    std::uint64_t epoch = 0;       // How often the weight has been written off.
+    std::size_t visits = 0;        // The members of all the waves under way, written off or not.
+    std::map<Scope, Target> busy;  // Those that have waves under way, or calls waiting.
     std::map<Scope, std::list<Waiting>> waiting;
     std::deque<Scope> targets;  // They take turns, so that a storm in one job does not hold up another.
     std::size_t calls_waiting = 0;

@@ -101,7 +101,7 @@ void ActiveWaves::activate(const Wave& wave) {
   if (order_of_.contains(wave.id)) return;
   if (retired(wave.id)) {
     RARE("late copy of a retired wave");
-    return;
+    return note_over(wave);
   }
   const bool signals = wave.is<purpose::Signal>();
   if (signals ? !is_signal(wave.signal()->info.signal) : wave.view != roster_.view().number) return;
@@ -133,11 +133,15 @@ void ActiveWaves::signal_members(Active& active, Presence& presence) {
   const Wave& wave = active.wave;
   const SignalInfo& info = wave.signal()->info;
   const bool have_had_it = presence.marks.covers(wave.id, wave.signal()->begun_in);
-  presence.marks.add(wave.id);
+  // Marks go with every move. So a sender who may signal nobody here must not burden the job with one.
+  const auto takes_it = [&](const Resident* member) { return member->takes(info); };
+  if (owns_job(info, presence) || std::ranges::any_of(presence.residents, takes_it))
+    presence.marks.add(wave.id);
   note_job_killed(wave, presence);
   // A full queue may refuse only where the sender will hear of it: on a node that is in the node set and has
   // yet to answer. A member that the wave meets anywhere else takes one signal too many.
   const bool will_be_visited = claims_.is_confirmed(wave.scope.id.origin(), presence.claim_sequence);
+  active.findings.most_members = presence.members();
   const Scheduler::Stopwatch stopwatch(scheduler_, *presence.job, info.uid);
   for (Resident* member : presence.residents) {
     const bool permitted = note_member(active, member->takes(info));
@@ -263,6 +267,9 @@ void ActiveWaves::on_arrival(Resident& process, const std::function<const Marks&
       note_standing(active, process);
       const bool permitted = note_member(active, process.takes(wave.sender()));
       if (!permitted || !wave.is<purpose::Signal>()) continue;
+      if (Presence* presence = presences_.find(wave.scope);
+          presence != nullptr && !owns_job(wave.sender(), *presence))
+        presence->marks.add(wave.id);
       PROTOCOL_INVARIANT(
           is_marked(wave),
           "{} has not been marked with an active wave, which its members would get again after a move",
@@ -294,7 +301,8 @@ void ActiveWaves::on_zombie(const Resident& parent, const Child& child) {
 void ActiveWaves::mark_active(Presence& presence) const {
   for (const std::uint64_t order : index_.near(presence.scope)) {
     const Wave& wave = active_.at(order).wave;
-    if (wave.is<purpose::Signal>() && wave.scope == presence.scope) presence.marks.add(wave.id);
+    if (!wave.is<purpose::Signal>() || wave.scope != presence.scope) continue;
+    if (presence.job->uid == root_uid || owns_job(wave.sender(), presence)) presence.marks.add(wave.id);
   }
 }
 
@@ -388,12 +396,10 @@ void ActiveWaves::retire(RequestId id, WaveOutcome outcome, NodeId teller) {
     retire(earliest->first, {.reached = true});
   }
   std::uint8_t lifetime = Marks::lifetime;
-  std::uint32_t target = 0;
   if (const auto order = order_of_.find(id); order != order_of_.end()) {
     const Active& active = active_.at(order->second);
     if (!active.wave.is<purpose::Signal>()) lifetime = 2;  // A late copy would only look.
-    // The mark of a caller's first wave stands for no earlier one, so it concerns this target alone.
-    if (id.sequence == 1) target = active.wave.scope.id.number;
+    if (outcome.reached || !outcome.denied) note_over(active.wave);
     for (const NodeId node : active.subscribers) {
       if (node != teller) tell_retired(node, id, outcome);
     }
@@ -402,10 +408,13 @@ void ActiveWaves::retire(RequestId id, WaveOutcome outcome, NodeId teller) {
   INVARIANT(order_of_.lower_bound({id.caller, 0}) == order_of_.upper_bound(id),
             "a wave of caller {} stays active behind the mark of a later one", id.caller);
   Retired& mark = retired_[id.caller];
-  if (mark.sequence < id.sequence) {
-    mark = {id.sequence, outcome, lifetime};
-    if (lifetime == Marks::lifetime) signallers_.emplace(target, id.caller);
-  }
+  if (mark.sequence < id.sequence) mark = {id.sequence, outcome, lifetime};
+  age_marks_later();
+}
+
+void ActiveWaves::note_over(const Wave& wave) {
+  if (!wave.is<purpose::Signal>() || wave.scope.id.birth == never_born) return;
+  signallers_[{wave.scope.id.number, wave.id.caller}] = Marks::lifetime;
   age_marks_later();
 }
 
@@ -428,9 +437,10 @@ bool ActiveWaves::is_hanging_up(Pgid group) const {
 
 Marks ActiveWaves::retired_signals(std::uint32_t number) const {
   Marks marks;
-  for (const std::uint32_t target : {0U, number}) {
-    for (auto at = signallers_.lower_bound({target, 0}); at != signallers_.end() && at->first == target; ++at)
-      marks.add({at->second, retired_.at(at->second).sequence});
+  for (auto at = signallers_.lower_bound({number, 0}); at != signallers_.end(); ++at) {
+    const auto [target, caller] = at->first;
+    if (target != number) break;
+    marks.add({caller, retired_.at(caller).sequence});
   }
   return marks;
 }
@@ -462,7 +472,9 @@ void ActiveWaves::on_view(const ViewChange& change) {
 void ActiveWaves::age_marks() {
   std::size_t left = active_.size();
   absl::erase_if(retired_, [](auto& mark) { return --mark.second.ticks_left == 0; });
-  absl::erase_if(signallers_, [this](const auto& entry) { return !retired_.contains(entry.second); });
+  absl::erase_if(signallers_, [this](auto& entry) {
+    return --entry.second == 0 || !retired_.contains(entry.first.second);
+  });
   for (const auto& [scope, presence] : presences_.all()) {
     presence->marks.age();
     mark_active(*presence);

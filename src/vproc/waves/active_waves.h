@@ -8,7 +8,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/btree_set.h>
 
 #include "base/event.h"
 #include "base/timers.h"
@@ -48,6 +47,9 @@ class ActiveWaves {
   void subscribe(RequestId id, NodeId node);
   // Every member has had it. The news goes, at leisure, to the nodes that first learnt of the wave from us.
   void retire(RequestId id, WaveOutcome outcome, NodeId teller = no_node);
+  // For a wave that is retired without being active here: whoever founds its target must hear that it is
+  // over.
+  void note_over(const Wave& wave);
   void tell_retired(NodeId node, RequestId id, WaveOutcome outcome);
   std::optional<WaveOutcome> retired(RequestId id) const;
   // Those that may have been for the group or session that has this number.
@@ -145,8 +147,8 @@ class ActiveWaves {
   std::uint64_t last_order_ = 0, crossed_up_to_ = 0;
   std::vector<Listener> listeners_;                  // By node.
   absl::btree_map<std::uint64_t, Retired> retired_;  // By caller.
-  // Those of them that may have sent a signal, each under the number of its target, or 0 if that may be any.
-  absl::btree_set<std::pair<std::uint32_t, std::uint64_t>> signallers_;
+  // The ticks left, by the number of a target and a caller whose signal to that target is over.
+  absl::btree_map<std::pair<std::uint32_t, std::uint64_t>, std::uint8_t> signallers_;
   Timer ageing_;
 };
 

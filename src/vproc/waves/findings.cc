@@ -29,6 +29,7 @@ void ListFindings::merge(ListFindings&& other) {
 
 void Findings::merge(Findings&& other) {
   outcome.merge(other.outcome);
+  most_members = std::max(most_members, other.most_members);
   std::visit(Overloaded{[](std::monostate&) {},
                         [this]<class Details>(Details& found) { as<Details>().merge(std::move(found)); }},
              other.details);

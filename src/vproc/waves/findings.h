@@ -47,6 +47,7 @@ struct ListFindings {
 struct Findings {
   WaveOutcome outcome;
   std::variant<std::monostate, JoinFindings, AnchorFindings, ListFindings> details;
+  std::size_t most_members = 0;  // That a Signal met on any one node.
 
   // The details that the wave's purpose calls for. They begin empty.
   template <class Details>

@@ -90,7 +90,8 @@ RequestId WaveSender::fresh_id() {
   return {prefix << 32 | (++last_number_ & 0xffffffff), 1};
 }
 
-void WaveSender::signal(RequestId id, const Kill& request, std::function<void(Result<>)> done) {
+void WaveSender::signal(RequestId id, const Kill& request, std::function<void(std::size_t)> measured,
+                        std::function<void(Result<>)> done) {
   Wave wave{id, request.target, purpose::Probe{request.info}};
   if (request.info.signal != 0) {
     INVARIANT(!request.target.id.is_bare(), "a signal is sent to whoever has number {}",
@@ -101,7 +102,9 @@ void WaveSender::signal(RequestId id, const Kill& request, std::function<void(Re
     }
     wave.purpose = purpose::Signal{request.info, request.interrupt, request.begun_in};
   }
-  start(wave, [done = std::move(done)](Sending& sending) { done(result_of(sending.findings.outcome)); });
+  const Key key =
+      start(wave, [done = std::move(done)](Sending& sending) { done(result_of(sending.findings.outcome)); });
+  sendings_.at(key).measured = std::move(measured);
 }
 
 void WaveSender::probe_group(Pgid group, std::function<void(Pgid, bool, const JoinFindings&)> done) {
@@ -208,6 +211,7 @@ void WaveSender::on(Incarnation from, const AskNodes& question) {
     answer.nodes = nodes_in(all_members(roster_));
   } else if (active_waves_.retired(wave.id)) {
     RARE("tracker turns away a wave that is over");  // Another attempt at the call has had its answer.
+    active_waves_.note_over(wave);
   } else if (const auto id = tracker_.resolve(wave.scope.id, role_of(wave.scope.kind))) {
     answer.id = wave.scope.id = *id;
     answer.nodes = tracker_.holders(*id, role_of(wave.scope.kind));
@@ -216,6 +220,7 @@ void WaveSender::on(Incarnation from, const AskNodes& question) {
     // The target has no members. The wave is retired at once, so that whoever founds the group next hears
     // that it is over.
     active_waves_.retire(wave.id, active_waves_.findings(wave.id, false).outcome);
+    active_waves_.note_over(wave);
   }
   answer.outcome = active_waves_.findings(wave.id, false).outcome;
   if (wave.is<purpose::Join>()) answer.over = active_waves_.retired_signals(wave.scope.id.number);
@@ -256,6 +261,8 @@ WaveTree::Progress WaveSender::gather(Key key, std::function<void(Sending&)> on_
   return [this, key, on_complete = std::move(on_complete)](Findings&& findings, bool complete) {
     Sending& sending = sendings_.at(key);
     sending.findings.merge(std::move(findings));
+    if (sending.measured && sending.findings.most_members != 0)
+      sending.measured(sending.findings.most_members);
     if (complete) on_complete(sending);
   };
 }

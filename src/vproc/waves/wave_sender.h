@@ -24,7 +24,9 @@ class WaveSender {
   WaveSender(const Roster& roster, Timers& timers, Post& post, const Barrier& barrier, Tracker& tracker,
              const Presences& presences, Parents& parents, ActiveWaves& active_waves, WaveTree& wave_tree);
 
-  void signal(RequestId id, const Kill& request, std::function<void(Result<>)> done);
+  // `measured` is told, as nodes answer, the most members that the signal has met on one of them.
+  void signal(RequestId id, const Kill& request, std::function<void(std::size_t)> measured,
+              std::function<void(Result<>)> done);
   // Whether the group has members, and what a process that joins it needs to know.
   void probe_group(Pgid group,
                    std::function<void(Pgid resolved, bool has_members, const JoinFindings&)> done);
@@ -47,6 +49,7 @@ class WaveSender {
     Sending(Timers& timers, std::function<void()> on_slow) : slow(timers, std::move(on_slow)) {}
     Wave wave;
     std::function<void(Sending&)> done;
+    std::function<void(std::size_t)> measured;
     Round round = Round::deliver;
     bool flushed_again = false;
     std::uint64_t question = 0;  // Which AskNodes we are waiting on, if any.

@@ -1,0 +1,11 @@
+# limits-10: one user's group signals made a node deaf
+
+A wave was weighed by its members on the sender's node, where there may be none. So each node kept 512 waves under way for a group of 150,000, and
+wrote them off every 100 ms.
+
+A wave now reports the most members that it met on one node, and later waves weigh that. Until it is known, a node has 32 under way to one target. The
+time before a write-off grows with the members that are being visited, so a slow node is not sent ever more.
+
+Test: `flood-of-group-signals-deafens-no-node`.
+
+It costs a number in each answer to a wave. While a node is silent, a user's storm of signals to a large group reaches the other members more slowly.

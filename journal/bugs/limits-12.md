@@ -1,0 +1,8 @@
+# limits-12: `vp kill` gave 75 for load alone
+
+It gave up after 30 s by the clock. It now asks for the nodes' states at that point, and waits on if none is suspect. A `--timeout` that the user
+gives is still by the clock.
+
+Test: `kill-of-a-busy-group-is-slow-but-does-not-fail`.
+
+**Still open.** `vp ps` still gives 75 after 20 s by the clock, whatever the cause.

@@ -1,0 +1,8 @@
+# security-22: one process that kept connecting held up other clients
+
+Each greeting cost a walk of up to 64 ancestors in `/proc`, to tell whether the caller is in a job.
+
+A node now looks at 4,000 ancestors a second for each user. Beyond that it cannot tell, so that user's callers that have given up new privileges get
+no ticket in that second, and cannot turn to another machine if their node fails.
+
+Test: `flood-of-local-connections-holds-up-no-other-client`.
