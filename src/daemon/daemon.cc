@@ -364,6 +364,7 @@ void Daemon::receive_client(std::shared_ptr<net::Connection> connection, const n
   const View& view = services_->node().roster().view();
   const net::Identity identity =
       client.ticket ? client.identity : config_.access.identity_of_local(client.identity);
+  if (services_->sessions().is_swamped_by(identity.uid)) return refuse("has too many connections of yours");
   Restrictions restrictions{.ban = [this, identity] { return config_.access.ban_on(identity); }};
   if (client.ticket) {
     restrictions.lapse = [this, &view, ticket = *client.ticket] {

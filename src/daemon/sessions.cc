@@ -31,6 +31,13 @@ std::weak_ptr<Session> Sessions::open(Caller caller, std::unique_ptr<ClientLine>
   return session;
 }
 
+bool Sessions::is_swamped_by(Uid user) const {
+  constexpr std::size_t most_being_dismissed = 64;
+  const auto clients = by_user_.find(user);
+  return clients != by_user_.end() &&
+         clients->second.sessions.size() >= limits_.per_user + most_being_dismissed;
+}
+
 void Sessions::limit_users(const UserLimits& limits) {
   limits_.per_user = limits.connections;
   limits_.bytes_per_user = std::clamp(limits.memory / 4, 4 * client::longest_request, limits_.bytes_per_user);

@@ -40,6 +40,8 @@ class Sessions {
 
   // The session lives until its connection ends, or this object does.
   std::weak_ptr<Session> open(Caller caller, std::unique_ptr<ClientLine> line);
+  // Whether the user has far more than it may. Those over the limit are dismissed only in that user's turns.
+  bool is_swamped_by(Uid user) const;
   std::size_t count() const { return sessions_.size(); }
   const std::set<std::shared_ptr<Session>>& all() const { return sessions_; }
   void limit_users(const UserLimits& limits);

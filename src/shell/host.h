@@ -30,7 +30,7 @@ struct ShellOptions {
   ties::Locality* locality = nullptr;  // Null if there is only one machine.
   const Roster* roster = nullptr;      // For machines' names. Null if there is no cluster.
   // Where there is no cluster: kill(2), which gives an errno or 0, and the parent of the first shell.
-  std::function<int(int target, int signal)> kill_outside;
+  int (*kill_outside)(int target, int signal) = nullptr;
   std::uint32_t outside_parent = init_pid.number;
   // For tests: before every step, each process is replaced by a copy restored from its image.
   bool restore_every_step = false;

@@ -19,6 +19,7 @@ class Shell : public Pproc {
   void weigh_when_bound() { weighs_when_bound_ = true; }
   void run() override;
   bool is_handling_signals() const override;
+  bool remembers_child(std::uint32_t number) const override;
   void stop() override { state_.waits_through_stops = true; }
   void resume() override { end_stopping(); }
   void once_stopped(std::function<void()> then) override;

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -110,8 +109,6 @@ struct ForkOptions {
   NodeId node = no_node;  // With `place`: on this one, rather than where KernelHooks::place says.
   bool follows_sibling =
       false;  // With `place`: where the caller's previous child goes, if that is placed now too.
-  // Numbers that the child must not have, although they are free: the caller has yet to use their statuses.
-  std::function<bool(std::uint32_t)> avoids;
 };
 
 inline constexpr std::uint16_t whole_farm = 0xffff;

@@ -184,8 +184,8 @@ void refuse_ended_children(Invocation& call) {
 bool kill_outside(Invocation& call, std::string_view operand, int signal) {
   const bool is_group = operand.starts_with('-');
   const int number = parse_count(operand.substr(is_group ? 1 : 0)).value_or(0);
-  const auto& send = call.process.services.options.kill_outside;
-  if (!send || number <= 1 || std::cmp_greater_equal(number, lowest_pid)) return false;
+  const auto send = call.process.services.options.kill_outside;
+  if (send == nullptr || number <= 1 || std::cmp_greater_equal(number, lowest_pid)) return false;
   if (const int error = send(is_group ? -number : number, signal))
     complain_of(call, operand, error == ESRCH ? Error::no_such_process : Error::not_permitted);
   return true;

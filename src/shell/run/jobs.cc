@@ -19,7 +19,6 @@ namespace {
 using Kind = ForkSite::Kind;
 constexpr std::int64_t fuel_per_fork = 12;
 constexpr std::size_t cost_of_stage = 200;  // In Effort, with its pipe.
-constexpr std::size_t most_avoided = 1'000'000;
 constexpr std::size_t capture_size = 1 << 16;
 
 std::string describe_signal(int signal) {
@@ -45,10 +44,6 @@ Vproc& fork_member(Process& process, std::unique_ptr<Pproc> child, ShellJob& job
   ForkOptions options{.place = place, .follows_sibling = !job.members.empty()};
   if (grouped) options.group = job.group == 0 ? ForkOptions::Group::lead : ForkOptions::Group::join;
   options.join = job.group;
-  // A status is asked for by PID. With nearly all of a node's PIDs remembered, the search would be too long.
-  const JobTable* jobs = process.state.jobs.get();
-  if (jobs != nullptr && jobs->remembered() < most_avoided)
-    options.avoids = [jobs](std::uint32_t number) { return jobs->remembers(number); };
   const Result<Vproc*> forked = process.self.fork(std::move(child), options, process.state.in_handler);
   if (!forked && forked.error() == Error::interrupted) {
     process.self.wake();  // The core has a default action to take first.

@@ -67,7 +67,8 @@ Result<Vproc*> Forks::fork(Resident& caller, std::unique_ptr<Pproc> pproc, const
   const Presence& job = *caller.presence[Resident::in_job];
   if (job.full || job.members() >= caller.job().max_processes) return fail(Error::limit_reached);
   if (const auto refusal = users_.refusal(*job.user, residents_.size())) return fail(*refusal);
-  const Result<Pid> pid = tracker_.allocate(caller.job().uid, options.avoids);
+  const Result<Pid> pid = tracker_.allocate(
+      caller.job().uid, [&](std::uint32_t number) { return caller.pproc->remembers_child(number); });
   if (!tracker_.can_allocate()) awaiting_pids_.insert(caller.pv.pid);
   if (!pid) return fail(pid.error());
   check_is_free(*pid);
