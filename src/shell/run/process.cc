@@ -173,7 +173,8 @@ const Answer& Process::open(std::string_view path, int flags) {
   const bool is_new = is_about_to_make(*this, place, flags);
   const std::size_t first = asked_;
   // A link may lead to one of our descriptors, which the agent does not have.
-  if (const int error = open_once(path, flags).error; error == ELOOP || error == ENOENT) {
+  if (const int error = open_once(path, flags).error;
+      (error == ELOOP || error == ENOENT) && (flags & O_NOFOLLOW) == 0) {
     const std::vector<std::string> ends = ask([&] { return Io::follow({absolute(path)}); }).names;
     if (!ends.empty() && ends.front().starts_with("/proc/self/fd/")) return open_once(ends.front(), flags);
   }

@@ -108,7 +108,7 @@ bool Signals::enqueue(Resident& target, const SignalInfo& info) {
     }
   }
   // No sender is refused these, so in a full queue they merge.
-  const bool may_merge = info.signal == SIGCONT || would_ignore(pv, info.signal);
+  const bool may_merge = info.signal == SIGCONT || would_ignore(target, info.signal);
   if (may_merge && (target.pending() & bit) != 0 && is_full(target, options_)) return true;
   if (!target.signals) target.signals = std::make_unique<PendingSignals>(target.memory());
   target.signals->push(info);
