@@ -85,7 +85,7 @@ void StandIn::join(std::shared_ptr<JobAgent> agent, bridge::Key key) {
 }
 
 void StandIn::start() {
-  if (!charge_.has_account()) charge_image();
+  if (state_.order == Order::run && !charge_.has_account()) charge_image();
   auto agent = JobAgent::of(services_, self_->job());
   if (agent && (*agent)->link().backlog() > longest_backlog) return timer_.set(start_delay);
   if (!services_->streams.prepare_for_program(self_->job().id, image_->streams))
