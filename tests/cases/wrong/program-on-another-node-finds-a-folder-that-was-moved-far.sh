@@ -1,0 +1,8 @@
+# A script's folder is moved deep into an archive. A program that it then starts on another node sees the folder's files,
+# or fails. It does not find the folder empty.
+mkdir -p shots/work archive/2026/spring
+touch shots/work/frame
+cluster 2
+try shot 20 sh -c "cd shots/work && VP_NODE=1 exec vp run -c '
+	mv /mnt/shots/work /mnt/$(either archive/2026/spring shots/done); migrate 2; ls'"
+expect_or_failure frame
