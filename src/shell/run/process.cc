@@ -135,7 +135,8 @@ std::string Process::reach(std::string_view path) {
 
 const Answer& Process::stat(std::string_view path, bool follow_link) {
   const bool is_news = asked_ == scratch().answers.size();
-  const Answer& answer = ask_about(path, [&] { return Io::stat(reach(path), follow_link, state.descriptors); });
+  const Answer& answer =
+      ask_about(path, [&] { return Io::stat(reach(path), follow_link, state.descriptors); });
   if (is_news) note_look(*this, path, answer.error);
   return answer;
 }
