@@ -87,8 +87,10 @@ TEST(Moves, ALongPipelinePassesEveryByte) {
 }
 
 TEST(Moves, AReadOfOneLineLeavesTheRest) {
-  expect_output(R"(numbered n 3 | { exec 3<&0; read a; { read b <&3; echo $b; } & wait; copy; })",
-                "n 1\nn 2\n");
+  expect_output(R"(for turn in 1 2 3 4 5; do
+      numbered n 3 | { exec 3<&0; read a; { read b <&3; echo $b; } & wait; copy; }
+    done)",
+                "n 1\nn 2\nn 1\nn 2\nn 1\nn 2\nn 1\nn 2\nn 1\nn 2\n");
 }
 
 TEST(Moves, AWriterWhoseReaderHasGoneGetsSigpipeOrEpipe) {
