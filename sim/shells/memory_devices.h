@@ -34,7 +34,7 @@ struct MemoryDevices final : ClientDevices {
 
   bool is_terminal(Channel) const override { return on_terminal; }
   TerminalModes modes() override { return terminal.modes; }
-  void set_modes(const TerminalModes& modes, bool) override { terminal.modes = modes; }
+  void set_modes(const TerminalModes& modes) override { terminal.modes = modes; }
   WindowSize window() override { return terminal.window; }
   void set_window(WindowSize window) override { terminal.window = window; }
 

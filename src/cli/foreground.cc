@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <poll.h>
+#include <termios.h>
 
 #include <cstring>
 #include <thread>
@@ -52,9 +53,16 @@ Foreground::Foreground(client::Client& cluster, Keys keys)
                                 .wait = [this] { cluster_.wait(); }}),
       streams_(devices_, [this](const std::string& bytes) { cluster_.notify(client::StreamFrame{bytes}); }),
       relay_(cluster, {.foreground = [this](int signal) { return offer_to_foreground(signal); },
-                       .would_lose_stop = [this] { return is_handing_over(); },
+                       .found_nobody = [this](Pgid group) { return give_keys_back(group); },
+                       .handover = [this] { return handover(); },
+                       .is_full_screen =
+                           [this] {
+                             return streams_.terminal_use().modes &&
+                                    (streams_.terminal_use().modes->local & ICANON) == 0;
+                           },
                        .interrupted = [this] { on_interrupt(); },
                        .suspending = [this](bool has_begun) { on_suspending(has_begun); },
+                       .unheard = [this](bool has_begun) { on_suspending(has_begun); },
                        .stopping = [this] { devices_.restore_terminal(); },
                        .continued = [this] { devices_.resume_terminal(); },
                        .exasperated = [this] { give_up(); }}),
@@ -76,7 +84,9 @@ int Foreground::run_to_end() {
     }
   }
   await_output_file();
-  return finish();
+  const int status = finish();
+  pass_on_ctrl_c();
+  return status;
 }
 
 bool Foreground::should_run_again() const {
@@ -124,6 +134,8 @@ int Foreground::attach(JobId job) {
   if (!cluster) return report(cluster.error());
   Foreground self(**cluster, Keys::foreground_group);
   self.job_ = job;
+  if (isatty(STDIN_FILENO) != 0)
+    self.streams_.take_over(self.cluster_.call(client::RecallTerminal{job}).value_or(TerminalUse{}));
   self.send_attach();
   return self.run_to_end();
 }
@@ -157,16 +169,27 @@ void Foreground::note_on_record() {
 
 void Foreground::on_event(const client::JobEvent& event) {
   std::visit(Overloaded{[this](const client::Attached& attached) { on_attached(attached); },
-                        [this](const client::StreamFrame& frame) {
-                          if (!streams_.receive(frame.bytes)) status_ = complain(final_no, "damaged output");
-
-                          relay_.send_kept_stop();
-                          if (keys_ == Keys::line_editor) leave_if_shell_has_ended();
-                        },
+                        [this](const client::StreamFrame& frame) { on_frame(frame.bytes); },
                         [this](const Notices& notices) { take(notices); },
                         [this](client::FirstProcessLost) { on_first_process_lost(); },
                         [this](client::Draining) { change_node([] {}); }},
              event);
+}
+
+void Foreground::on_frame(std::string_view frame) {
+  if (!streams_.receive(frame)) status_ = complain(final_no, "damaged output");
+  share_terminal_use();
+  relay_.send_kept_stop();
+  // A script that sends itself SIGSTOP expects some other process to continue it.
+  const int stop = streams_.take_stop();
+  if (stop == SIGTSTP || (stop == SIGSTOP && group_for_keys())) relay_.follow_stop();
+  if (keys_ == Keys::line_editor) leave_if_shell_has_ended();
+}
+
+void Foreground::share_terminal_use() {
+  if (shared_use_ == streams_.terminal_use()) return;
+  shared_use_ = streams_.terminal_use();
+  cluster_.notify(client::NoteTerminal{shared_use_});
 }
 
 void Foreground::on_attached(const client::Attached& attached) {
@@ -188,6 +211,8 @@ void Foreground::on_attached(const client::Attached& attached) {
         client::IfLost::forget);
   }
   if (attached.output.empty()) cluster_.keep_elsewhere(client::StandBy{token_, *job_});
+  shared_use_ = {};
+  share_terminal_use();
   relay_.aim(attached);
 }
 
@@ -218,6 +243,7 @@ void Foreground::on_answer(const Answer<Status>& answer) {
   if (has_lost_first_process_)
     notices_.add({.text = std::string(first_process_lost), .forbids_success = false});
   status_ = answer->shell_code();
+  has_died_of_sigint_ = *answer == Status::killed(SIGINT);
   relay_.on_job_ended();
   if (was_interrupted_) after(reader_patience, [this] { drop_output_ = true; });
 }
@@ -271,15 +297,32 @@ bool Foreground::leader_has_terminal() const {
 
 bool Foreground::shell_is_reading() const { return keys_ == Keys::line_editor && leader_has_terminal(); }
 
+// A script with `set -m` gives the terminal to its commands too, but the keys are meant for all of its work.
+std::optional<Pgid> Foreground::group_for_keys() const {
+  const bool has_shell =
+      keys_ == Keys::line_editor || (keys_ == Keys::foreground_group && streams_.terminal_use().has_prompted);
+  return has_shell ? streams_.foreground() : std::nullopt;
+}
+
+bool Foreground::give_keys_back(Pgid gone) {
+  if (keys_ == Keys::line_editor || streams_.terminal_use().shell != gone || streams_.foreground() != gone ||
+      gone.number == job_->number)
+    return false;
+  streams_.forget_shell();
+  return true;
+}
+
 // The shell is acting on a line, and the command that the user means to stop cannot take the signal yet. On
 // one machine that lasts microseconds, but here it takes round trips.
-bool Foreground::is_handing_over() const {
-  if (keys_ == Keys::whole_job) return false;
-  return streams_.awaits_continue() || (leader_has_terminal() && !streams_.is_input_awaited());
+SignalRelay::Handover Foreground::handover() const {
+  using enum SignalRelay::Handover;
+  if (!group_for_keys()) return none;
+  if (streams_.awaits_continue()) return awaits_continue;
+  return leader_has_terminal() && !streams_.is_input_awaited() ? busy : none;
 }
 
 std::optional<Pgid> Foreground::offer_to_foreground(int signal) {
-  const auto group = keys_ == Keys::whole_job ? std::nullopt : streams_.foreground();
+  const auto group = group_for_keys();
   if (group && signal == SIGWINCH) devices_.resize();
   if (group && signal != SIGWINCH) streams_.discard_input();
   if (group && signal == SIGINT) devices_.cancel_line();
@@ -364,6 +407,18 @@ int Foreground::finish() {
   settle_doubts();
   if (!drop_output_ || has_room(STDERR_FILENO)) report(notices_);  // It may be the pipe that nobody reads.
   return notices_.exit_code(*status_);
+}
+
+// A shell abandons its loop or its line only if the command dies of the Ctrl-C. A session's leader has no
+// such shell.
+void Foreground::pass_on_ctrl_c() {
+  if (!has_died_of_sigint_ || !relay_.had_ctrl_c() || getsid(0) == getpid()) return;
+  devices_.restore_terminal();
+  sigset_t only;
+  sigemptyset(&only);
+  sigaddset(&only, SIGINT);
+  std::raise(SIGINT);
+  sigprocmask(SIG_UNBLOCK, &only, nullptr);
 }
 
 int start_detached(client::StartJob request) {

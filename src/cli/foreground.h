@@ -15,7 +15,7 @@ namespace vproc::cli {
 // Who gets Ctrl-C and Ctrl-Z.
 enum class Keys : std::uint8_t {
   whole_job,
-  foreground_group,  // If a process of the job has taken charge of the terminal; otherwise the whole job.
+  foreground_group,  // If an interactive shell has taken charge of the terminal; otherwise the whole job.
   line_editor,       // The same, and the job is a shell whose command lines we edit.
 };
 
@@ -46,7 +46,11 @@ class Foreground {
   void await_output_file();
   void change_node(std::function<void()> then);
   void take(const Notices& notices);
-  bool is_handing_over() const;
+  void on_frame(std::string_view frame);
+  void share_terminal_use();
+  std::optional<Pgid> group_for_keys() const;
+  SignalRelay::Handover handover() const;
+  bool give_keys_back(Pgid gone);
   bool leader_has_terminal() const;
   bool shell_is_reading() const;
   std::optional<Pgid> offer_to_foreground(int signal);
@@ -60,6 +64,7 @@ class Foreground {
   bool is_done() const;
   void settle_doubts();
   int finish();
+  void pass_on_ctrl_c();
 
   client::Client& cluster_;
   const Keys keys_;
@@ -79,6 +84,8 @@ class Foreground {
   bool attached_once_ = false, shell_has_terminal_ = false;
   int refusals_ = 0;
   std::optional<int> status_;
+  bool has_died_of_sigint_ = false;
+  TerminalUse shared_use_;      // What our node has been told.
   std::set<std::string> told_;  // The prompt notices, which are not repeated at the end.
   Notices notices_;
   std::optional<OutputFile> output_file_;  // Of a job that was started detached.

@@ -148,6 +148,11 @@ OrErrno<std::string> LineEditor::read(Channel channel, std::size_t limit, Until 
   return taken;
 }
 
+OrErrno<bool> LineEditor::probe(Channel channel) {
+  if (state_ == State::entered && is_terminal(channel)) return false;
+  return StandardDevices::probe(channel);
+}
+
 OrErrno<std::size_t> LineEditor::write(Channel channel, std::string_view data) {
   const auto written = StandardDevices::write(channel, data);
   if (!written || !is_terminal(channel)) return written;

@@ -22,6 +22,7 @@ class LineEditor : public StandardDevices {
   ~LineEditor() override;
 
   OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) override;
+  OrErrno<bool> probe(Channel channel) override;
   OrErrno<std::size_t> write(Channel channel, std::string_view data) override;
 
   // libedit cannot be driven by events, so it drives: call `edit_line` from outside the loop, and it runs

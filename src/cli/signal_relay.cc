@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration suspend_patience = 1s;  // A silent node must not keep the user from the prompt.
 constexpr Duration kill_patience = 3s;
+constexpr Duration longest_handover = 500ms;  // On a cluster that answers at once.
+constexpr Duration time_to_tidy = 300ms;
 
 bool is_ignored(int signal) {
   struct sigaction action {};
@@ -46,6 +48,7 @@ SignalRelay::SignalRelay(client::Client& cluster, Hooks hooks)
       hooks_(std::move(hooks)),
       signals_(cluster.loop(), hold_signals()),
       deaf_to_terminal_(is_ignored(SIGINT)),
+      kept_stop_deadline_(cluster.loop()),
       suspend_deadline_(cluster.loop()),
       last_queued_{client::random_name(), 0} {
   cluster.yield_to(signals_.native_handle());
@@ -71,32 +74,80 @@ void SignalRelay::await_signals() {
 
 void SignalRelay::take(int signal, bool from_terminal) {
   if (signal == SIGINT && from_terminal && deaf_to_terminal_) return;
+  had_ctrl_c_ |= signal == SIGINT && from_terminal;
   const bool ends = signal == SIGINT || signal == SIGTERM || signal == SIGHUP;
-  if (suspension_ && (ends || signal == SIGCONT)) {
+  if ((suspension_ || is_warning_) && (ends || signal == SIGCONT)) {
     end_suspension();
     resume_job();
   }
   if (signal == SIGCONT) {
     early_.erase(SIGTSTP);
-    return;
+    return hooks_.continued();
   }
   if (!job_ && ends) hooks_.interrupted();
   if (!job_) return hold(signal);
   if (signal == SIGTERM || signal == SIGHUP) return interrupt(signal);
-  if (signal == SIGTSTP && !has_kept_stop_ && hooks_.would_lose_stop()) {
-    has_kept_stop_ = true;
-    return;
-  }
-  if (const auto group = hooks_.foreground(signal)) return send_in_turn(Scope::of(*group), signal);
+  if (signal == SIGTSTP && !has_kept_stop_ && hooks_.handover() != Handover::none) return keep_stop();
+  if (const auto group = hooks_.foreground(signal))
+    return signal == SIGINT ? interrupt_group(*group) : send_in_turn(Scope::of(*group), signal);
   if (signal == SIGINT) return interrupt(signal);
-  if (signal == SIGTSTP) return suspend();
+  if (signal == SIGTSTP) return hooks_.is_full_screen() ? warn_of_stop() : suspend();
   send_in_turn(Scope::of(job_->job), signal);
 }
 
+void SignalRelay::interrupt_group(Pgid group) {
+  ++undelivered_;
+  send_in_turn(Scope::of(group), SIGINT, [this, group] {
+    if (--undelivered_ == 0) hooks_.unheard(false);
+    client::send_signal(cluster_, {fresh_request(), Scope::of(group), 0}, [this, group](const auto& answer) {
+      if (!answer && answer.error().error == Error::no_such_process && hooks_.found_nobody(group))
+        interrupt(SIGINT);
+    });
+  });
+  if (cluster_.is_out_of_touch()) on_out_of_touch();
+}
+
+// A round trip to the shell shows how slow the cluster is just now.
+void SignalRelay::keep_stop() {
+  has_kept_stop_ = true;
+  const Instant pressed = std::chrono::steady_clock::now();
+  const Instant due = busy_since_.value_or(pressed) + longest_handover;
+  client::send_signal(cluster_, {fresh_request(), Scope::of(leader_of(job_->job)), 0},
+                      [=, this](const auto&) {
+                        const Instant now = std::chrono::steady_clock::now();
+                        kept_stop_deadline_.expires_after(
+                            std::max(due - now, std::min(10 * (now - pressed), longest_handover)));
+                        kept_stop_deadline_.async_wait([this](boost::system::error_code cancelled) {
+                          if (!cancelled && hooks_.handover() == Handover::busy) has_kept_stop_ = false;
+                        });
+                      });
+  kept_stop_deadline_.cancel();
+}
+
 void SignalRelay::send_kept_stop() {
-  if (!has_kept_stop_) return;
-  has_kept_stop_ = false;
-  take(SIGTSTP, true);
+  const Handover handover = hooks_.handover();
+  if (handover != Handover::busy) {
+    busy_since_.reset();
+  } else if (!busy_since_) {
+    busy_since_ = std::chrono::steady_clock::now();
+  }
+  if (handover == Handover::none && std::exchange(has_kept_stop_, false)) take(SIGTSTP, true);
+}
+
+// A pager leaves its screen at SIGTSTP, and draws it again when it is continued.
+void SignalRelay::warn_of_stop() {
+  if (suspension_ || std::exchange(is_warning_, true)) return;
+  send_in_turn(Scope::of(group_led_by(leader_of(job_->job))), SIGTSTP);
+  suspend_deadline_.expires_after(time_to_tidy);
+  suspend_deadline_.async_wait([this](boost::system::error_code cancelled) {
+    if (!cancelled && std::exchange(is_warning_, false)) suspend();
+  });
+}
+
+void SignalRelay::follow_stop() {
+  if (!job_ || suspension_ || is_warning_ || stage_ != Stage::running) return;
+  suspend();
+  suspension_->is_jobs_wish = true;
 }
 
 void SignalRelay::hold(int signal) {
@@ -127,7 +178,8 @@ void SignalRelay::interrupt(int signal) {
 }
 
 void SignalRelay::on_out_of_touch() {
-  if (stage_ == Stage::killing) hooks_.exasperated();
+  if (stage_ == Stage::killing || undelivered_ > 1) return hooks_.exasperated();
+  if (undelivered_ == 1) hooks_.unheard(true);
 }
 
 void SignalRelay::on_job_ended() { job_has_ended_ = true; }
@@ -174,18 +226,20 @@ void SignalRelay::announce_stop() {
 
 void SignalRelay::stop_if_safe() {
   if (!suspension_->has_waited || (!suspension_->is_on_record && !job_has_ended_)) return;
+  const bool is_users_wish = !suspension_->is_jobs_wish;
   end_suspension();
-  stop_self();
+  stop_self(is_users_wish);
   resume_job();
 }
 
 void SignalRelay::end_suspension() {
   suspension_.reset();
+  is_warning_ = false;
   suspend_deadline_.cancel();
   hooks_.suspending(false);
 }
 
-void SignalRelay::stop_self() {
+void SignalRelay::stop_self(bool even_if_orphaned) {
   // A SIGCONT that has come meanwhile would be discarded by our stop, and nobody would send another.
   sigset_t pending;
   if (sigpending(&pending) == 0 && sigismember(&pending, SIGCONT) == 1) return;
@@ -200,7 +254,8 @@ void SignalRelay::stop_self() {
   std::raise(SIGTSTP);
   sigprocmask(SIG_UNBLOCK, &stop, nullptr);
   sigprocmask(SIG_BLOCK, &stop, nullptr);
-  if (const timespec at_once{}; sigtimedwait(&resume, nullptr, &at_once) < 0) std::raise(SIGSTOP);
+  if (const timespec at_once{}; sigtimedwait(&resume, nullptr, &at_once) < 0 && even_if_orphaned)
+    std::raise(SIGSTOP);
 
   hooks_.continued();
 }

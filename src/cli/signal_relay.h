@@ -14,13 +14,21 @@ namespace vproc::cli {
 
 class SignalRelay {
  public:
+  // While a shell hands the terminal over, a Ctrl-Z would be lost. It is kept until `send_kept_stop`, and
+  // another goes at once. A shell that is only `busy` may be in a builtin such as `wait` instead, so the key
+  // is not kept for long.
+  enum class Handover : std::uint8_t { none, busy, awaits_continue };
+
   struct Hooks {
     // Offers a terminal's signal to the job's foreground group. Empty if it is for the whole job.
     std::function<std::optional<Pgid>(int signal)> foreground;
-    // Whether a Ctrl-Z would be lost just now. It is then kept, until `send_kept_stop`. Another goes at once.
-    std::function<bool()> would_lose_stop;
+    // That group was not there to take a Ctrl-C. Gives whether the key is then for the whole job.
+    std::function<bool(Pgid)> found_nobody;
+    std::function<Handover()> handover;
+    std::function<bool()> is_full_screen;       // The job reads keys and not lines.
     std::function<void()> interrupted;          // At each INT, TERM or HUP for the whole job.
     std::function<void(bool)> suspending;       // From a Ctrl-Z, until vp stops or need no longer.
+    std::function<void(bool)> unheard;          // While a Ctrl-C for a group finds no node.
     std::function<void()> stopping, continued;  // Around vp's own stop.
     std::function<void()> exasperated;  // Ctrl-C yet again, when the cluster has not acted on the last.
   };
@@ -33,6 +41,8 @@ class SignalRelay {
   void on_reconnect();
   void send_kept_stop();  // Unless it would still be lost.
   void on_out_of_touch();
+  void follow_stop();                              // The job has stopped itself.
+  bool had_ctrl_c() const { return had_ctrl_c_; }  // From the terminal.
   void on_job_ended();
   bool awaits_record_of_stop() const { return suspension_ && suspension_->is_sent; }
 
@@ -41,10 +51,13 @@ class SignalRelay {
   void take(int signal, bool from_terminal);
   void hold(int signal);
   void interrupt(int signal);
+  void interrupt_group(Pgid group);
+  void keep_stop();
+  void warn_of_stop();
   void suspend();
   void announce_stop();
   void stop_if_safe();
-  void stop_self();
+  void stop_self(bool even_if_orphaned);
   void end_suspension();
   void resume_job();
   void send_in_turn(Scope target, int signal, std::function<void()> delivered = {},
@@ -60,13 +73,19 @@ class SignalRelay {
 
   enum class Stage : std::uint8_t { running, interrupting, in_grace, killing } stage_ = Stage::running;
   Instant killed_at_{};
+  bool had_ctrl_c_ = false;
+  int undelivered_ = 0;  // Ctrl-Cs for a foreground group.
   bool has_kept_stop_ = false;
+  std::optional<Instant> busy_since_;  // See Handover.
+  boost::asio::steady_timer kept_stop_deadline_;
+  bool is_warning_ = false;  // A full-screen program has a moment to tidy up before it is stopped.
   // Invariant: vp stops only once the job's record says that it has. It cannot go to another node while it is
   // stopped, and would be taken to have vanished if its own died.
   struct Suspension {
     bool is_sent = false;  // The SIGSTOP.
     bool is_on_record = false;
     bool has_waited = false;  // For the job to stop.
+    bool is_jobs_wish = false;
   };
   std::optional<Suspension> suspension_;
   bool job_has_ended_ = false;

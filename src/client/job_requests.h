@@ -120,6 +120,20 @@ struct ClientStops {
   bool stopped = true;
 };
 
+// A notice, after each change. The node keeps it for as long as this connection has the job.
+struct NoteTerminal {
+  static constexpr std::string_view name = "terminal";
+  using Reply = Done;
+  TerminalUse use;
+};
+
+// The last such notice from the job's present client. It is empty if that client's node does not answer.
+struct RecallTerminal {
+  static constexpr std::string_view name = "recall-terminal";
+  using Reply = TerminalUse;
+  JobId job;
+};
+
 // Ctrl-C, or its like with another signal. It is answered once the signal is delivered; the node then goes
 // on to kill what outlasts the grace. Signal 0 only starts the grace again, after the loss of that node.
 struct InterruptJob {

@@ -15,6 +15,7 @@ constexpr Duration ledger_patience = 10s;
 constexpr Duration sighting_period = 10s;
 constexpr Duration unnoticed_silence =
     20s;  // A machine may have been gone this long before its connection shows it.
+constexpr Duration recall_patience = 2s;
 
 constexpr std::string_view machine_was_silent =
     "the job was hung up, and its later output lost, because its client's machine stopped answering";
@@ -39,6 +40,22 @@ struct AttachedClients::Client {
   bool is_watching_first_process = false;
   std::unique_ptr<Timer> sent_away, silence;
   bool is_left_behind = false;  // A drain waits for it no longer.
+  TerminalUse terminal;
+};
+
+struct AttachedClients::AskTerminal {
+  static constexpr std::string_view name = "AskTerminal";
+  std::uint64_t token;
+  JobId job;
+};
+struct AttachedClients::TellTerminal {
+  static constexpr std::string_view name = "TellTerminal";
+  std::uint64_t token;
+  TerminalUse use;
+};
+struct AttachedClients::Recall {
+  ClientCall<client::RecallTerminal> call;
+  Timer timer;
 };
 
 // An attachment whose client has gone without a word.
@@ -68,6 +85,7 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
   });
   sessions.on<client::StandBy>(std::bind_front(&AttachedClients::stand_by, this), 1);
   sessions.on<client::DetachJob>([this](Session& session, auto, const auto& call) { detach(session, call); });
+  serve_terminals(sessions);
   streams_.hooks().locate_client = [this](JobId job, auto done) { locate_client(job, std::move(done)); };
   ledger_.on_abandoned([this](const JobRecord& job) { abandon(job, never_came_back); });
   node_.roster().on_change([this](const ViewChange&) {
@@ -78,6 +96,42 @@ AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& st
 }
 
 AttachedClients::~AttachedClients() = default;
+
+void AttachedClients::serve_terminals(Sessions& sessions) {
+  sessions.on<client::NoteTerminal>(
+      [this](Session& session, const client::NoteTerminal& note, const auto&) {
+        if (is_attached(session)) attachments_.at(&session)->terminal = note.use;
+      },
+      Sessions::notices_only);
+  sessions.on<client::RecallTerminal>(
+      [this](Session& session, client::RecallTerminal request, const auto& call) {
+        ledger_.get(request.job, ledger_patience,
+                    [this, caller = session.caller(), call](const Result<JobRecord>& job) {
+                      if (!job) return call.fail(job.error());
+                      if (!caller.may_control(job->uid)) return call.fail(Error::not_permitted);
+                      recall_terminal(*job, call);
+                    });
+      });
+  node_.post().on<AskTerminal>([this](Incarnation from, const AskTerminal& question) {
+    const auto last =
+        std::ranges::find(attachments_, question.job, [](const auto& entry) { return entry.second->job.id; });
+    node_.post().send(from, TellTerminal{question.token, last != attachments_.end() ? last->second->terminal
+                                                                                    : TerminalUse{}});
+  });
+  node_.post().on<TellTerminal>([this](Incarnation, const TellTerminal& answer) {
+    if (const auto recall = recalls_.extract(answer.token)) recall.mapped()->call.reply(answer.use);
+  });
+}
+
+void AttachedClients::recall_terminal(const JobRecord& job, const ClientCall<client::RecallTerminal>& call) {
+  if (job.ended || !node_.roster().is_alive(job.client.node)) return call.reply(TerminalUse{});
+  const auto give_up = [this, token = ++last_recall_] {
+    recalls_.extract(token).mapped()->call.reply(TerminalUse{});
+  };
+  recalls_[last_recall_] = std::unique_ptr<Recall>(new Recall{call, Timer(node_.timers(), give_up)});
+  recalls_[last_recall_]->timer.set(recall_patience);
+  node_.post().send(job.client.node, AskTerminal{last_recall_, job.id});
+}
 
 void AttachedClients::tell_end(const JobRecord& job, const JobCall& call) {
   if (!job.notices.all().empty()) call.send(job.notices);
@@ -164,9 +218,10 @@ void AttachedClients::take_over(const Session& session, ClientToken client, cons
 void AttachedClients::watch_first_process(Client& attachment) {
   if (std::exchange(attachment.is_watching_first_process, true)) return;
   attachment.questions.push_back(
-      ledger_.await_status(attachment.job.id, [call = attachment.call](Result<JobRecord> job) {
-        if (job && !job->ended && job->status == Status::node_failure())
-          call.send(client::FirstProcessLost{});
+      ledger_.await_status(attachment.job.id, [this, call = attachment.call](Result<JobRecord> job) {
+        if (!job || job->ended || job->status != Status::node_failure()) return;
+        call.send(client::FirstProcessLost{});
+        streams_.leader_exited({job->id, *job->status, false, job->uid});  // As its own node would have.
       }));
 }
 

@@ -21,8 +21,8 @@ class AttachedClients {
   static constexpr const char* taken_over = "another client has attached to the job";
   using JobCall = ClientCall<client::AttachJob>;
 
-  // Also serves StreamFrame, ClientStops, StandBy and DetachJob, and takes StreamHooks::locate_client and
-  // Ledger::on_abandoned.
+  // Also serves StreamFrame, ClientStops, StandBy, DetachJob, NoteTerminal and RecallTerminal, and takes
+  // StreamHooks::locate_client and Ledger::on_abandoned.
   AttachedClients(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
                   ScratchFolders& scratch, Stalls& stalls);
   ~AttachedClients();
@@ -45,6 +45,9 @@ class AttachedClients {
  private:
   struct Client;
   struct Vacancy;
+  struct AskTerminal;
+  struct TellTerminal;
+  struct Recall;
 
   void await_news(const Session& session, const JobRecord& known);
   void note_stop(const Session& session, bool stopped, const ClientCall<client::ClientStops>& call);
@@ -53,6 +56,8 @@ class AttachedClients {
                 const ClientCall<client::StandBy>& call);
   void report_silence(Client& attachment);
   void watch_first_process(Client& attachment);
+  void serve_terminals(Sessions& sessions);
+  void recall_terminal(const JobRecord& job, const ClientCall<client::RecallTerminal>& call);
   void turn_out(const Session& session, client::ClientToken successor);
   void detach(const Session& session, const ClientCall<client::DetachJob>& call);
   void vacate(const Session& session);
@@ -71,6 +76,8 @@ class AttachedClients {
   std::map<const Session*, Timer> standing_by_;
   std::map<const Session*, std::unique_ptr<Client>> attachments_;
   std::list<Vacancy> vacancies_;
+  std::map<std::uint64_t, std::unique_ptr<Recall>> recalls_;
+  std::uint64_t last_recall_ = 0;
 };
 
 }  // namespace vproc

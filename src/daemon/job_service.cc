@@ -101,6 +101,7 @@ JobService::JobService(Sessions& sessions, Ledger& ledger, Streams& streams, She
   serve(sessions, &JobService::list);
   add_listener(node_.kernel().hooks().leader_exited,
                [this](const LeaderExit& exit) { streams_.leader_exited(exit); });
+  node_.kernel().hooks().first_group_stops = std::bind_front(&Streams::first_group_stops, &streams_);
 }
 
 void JobService::provide(ProgramNeeds needs, std::string folder_of_need) {

@@ -90,6 +90,28 @@ struct StandardDevices::State {
 
   int terminal() { return device(Channel::terminal).descriptor.fd(); }
 
+  // The modes are then another job's, and a change of them would stop this process.
+  bool is_in_background() {
+    const pid_t foreground = tcgetpgrp(terminal());
+    return foreground > 0 && foreground != getpgrp();
+  }
+
+  // With VMIN at 0, a read that finds nothing gives nothing, once VTIME has passed.
+  bool has_read_run_out() {
+    termios modes{};
+    if (tcgetattr(terminal(), &modes) != 0 || (modes.c_lflag & ICANON) != 0 || modes.c_cc[VMIN] != 0)
+      return false;
+    const auto now = std::chrono::steady_clock::now();
+    // A reader that is woken asks again at once. If none did, this is another.
+    if (!read_timer || now > read_timer->expiry() + 1s) {
+      read_timer.emplace(loop, modes.c_cc[VTIME] * 100ms);
+      read_timer->async_wait([this](boost::system::error_code cancelled) {
+        if (!cancelled) on_ready();
+      });
+    }
+    return modes.c_cc[VTIME] == 0 || now >= read_timer->expiry();
+  }
+
   template <class T>
   OrErrno<T> watch_if_blocked(Device& device, Direction direction, OrErrno<T> result) {
     if (!result && result.error() == EAGAIN) {
@@ -136,6 +158,8 @@ struct StandardDevices::State {
   std::function<void()> on_ready;
   std::array<std::optional<Device>, 4> devices;  // By Channel, each opened when first used.
   std::optional<termios> original, wanted;       // Set once the job has changed the modes.
+  bool is_changed = false;                       // The terminal has the modes that are wanted.
+  std::optional<boost::asio::steady_timer> read_timer;
 };
 
 StandardDevices::StandardDevices(boost::asio::io_context& loop, std::function<void()> on_ready)
@@ -151,8 +175,12 @@ OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, U
     if (until == Until::newline) data->resize(std::min(data->size() - 1, data->find('\n')) + 1);
     return seek(std::ssize(*data), SEEK_CUR).map([&](std::uint64_t) { return std::move(*data); });
   }
-  // With VMIN at 0, an empty terminal would read as the end of the file.
-  if (device.is_terminal && !probe(channel)) return tl::unexpected(EAGAIN);
+  if (device.is_terminal) {
+    const bool is_empty = !StandardDevices::probe(channel);
+    if (is_empty && !state_->has_read_run_out()) return tl::unexpected(EAGAIN);
+    state_->read_timer.reset();
+    if (is_empty) return "";
+  }
   return state_->watch_if_blocked(device, Direction::in, device.descriptor.read(limit, until));
 }
 
@@ -164,6 +192,7 @@ std::string StandardDevices::peek(std::size_t limit) {
 OrErrno<bool> StandardDevices::probe(Channel channel) {
   auto& device = state_->device(channel);
   if (S_ISREG(device.descriptor.type())) return false;
+  if (device.is_terminal) resume_terminal();  // A shell's `fg` sends no signal to a job that is running.
   return state_->watch_if_blocked(device, Direction::in, device.descriptor.probe(Direction::in));
 }
 
@@ -226,13 +255,15 @@ bool StandardDevices::is_terminal(Channel channel) const { return state_->device
 TerminalModes StandardDevices::modes() {
   termios now{};
   tcgetattr(state_->terminal(), &now);
+  if (state_->wanted && !state_->is_changed) now = *state_->wanted;
   TerminalModes modes{now.c_iflag, now.c_oflag, now.c_cflag, now.c_lflag};
   std::copy_n(now.c_cc, modes.characters.size(), modes.characters.begin());
   return modes;
 }
 
-void StandardDevices::set_modes(const TerminalModes& modes, bool discard_input) {
+void StandardDevices::set_modes(const TerminalModes& modes) {
   termios next{};
+  if (state_->is_in_background()) tcdrain(state_->terminal());  // Which stops us until `fg`.
   if (tcgetattr(state_->terminal(), &next) != 0) return;
   if (!state_->original) state_->original = next;
   next.c_iflag = modes.input;
@@ -241,16 +272,20 @@ void StandardDevices::set_modes(const TerminalModes& modes, bool discard_input) 
   next.c_lflag = modes.local;
   std::ranges::copy(modes.characters, next.c_cc);
   state_->wanted = next;
-  if (discard_input) tcflush(state_->terminal(), TCIFLUSH);
-  resume_terminal();
+  state_->read_timer.reset();
+  state_->is_changed = tcsetattr(state_->terminal(), TCSANOW, &next) == 0;
 }
 
+void StandardDevices::discard_typing() { tcflush(state_->terminal(), TCIFLUSH); }
+
 void StandardDevices::restore_terminal() {
-  if (state_->original) tcsetattr(state_->terminal(), TCSANOW, &*state_->original);
+  if (!std::exchange(state_->is_changed, false) || state_->is_in_background()) return;
+  tcsetattr(state_->terminal(), TCSANOW, &*state_->original);
 }
 
 void StandardDevices::resume_terminal() {
-  if (state_->wanted) tcsetattr(state_->terminal(), TCSANOW, &*state_->wanted);
+  if (!state_->wanted || state_->is_changed || state_->is_in_background()) return;
+  state_->is_changed = tcsetattr(state_->terminal(), TCSANOW, &*state_->wanted) == 0;
 }
 
 WindowSize StandardDevices::window() {

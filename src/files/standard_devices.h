@@ -19,7 +19,7 @@ class StandardDevices : public ClientDevices {
 
   // Puts back the modes that the terminal had before the job changed them, as before stopping or exiting.
   void restore_terminal();
-  // After being continued: gives the terminal the job's modes again.
+  // After being continued: gives the terminal the job's modes again. Both do nothing in the background.
   void resume_terminal();
   // Gives the error that closing the outputs would give, as when a file server is full. It may block.
   OrErrno<void> flush();
@@ -39,7 +39,8 @@ class StandardDevices : public ClientDevices {
   Instant now() const override;
   bool is_terminal(Channel channel) const override;
   TerminalModes modes() override;
-  void set_modes(const TerminalModes& modes, bool discard_input) override;
+  void set_modes(const TerminalModes& modes) override;
+  void discard_typing() override;
   WindowSize window() override;
   void set_window(WindowSize window) override;
 

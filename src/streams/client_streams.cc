@@ -168,8 +168,7 @@ class ClientStreams::Home {
     if (queued >= capacity) return {.bulk_bytes = bulk};
     const std::size_t share =
         std::clamp<std::size_t>(all_credit / askers_.size(), standing_credit, chunk_size);
-    return {static_cast<std::uint32_t>(share), foreground_ && (devices_.modes().local & TOSTOP) == 0, false,
-            bulk};
+    return {static_cast<std::uint32_t>(share), false, bulk};
   }
 
   // Whole lines only, and not while others are waiting for their turn.
@@ -217,6 +216,7 @@ class ClientStreams::Home {
     const Channel channel = request.channel;
     const bool is_file = channel == Channel::input && devices_.is_input_a_file();
     if (is_barred(request)) return {.background = true};
+    note_prompt(request);
     if (borrower_ && channel == Channel::input &&
         (is_file || !std::holds_alternative<Seek>(request.operation))) {
       is_input_contended_ = true;
@@ -242,20 +242,35 @@ class ClientStreams::Home {
 
   // POSIX, "Terminal Access Control".
   bool is_barred(const ClientRequest& request) {
-    if (!foreground_ || !request.user || request.user->group == foreground_->number) return false;
+    if (!use_.foreground || is_foreground_inherited_ || !request.user ||
+        request.user->group == use_.foreground->number)
+      return false;
     const Operation& op = request.operation;
     if (std::holds_alternative<Read>(op)) return true;
     if (request.user->ignores_ttou) return false;
     if (std::holds_alternative<Write>(op)) return (devices_.modes().local & TOSTOP) != 0;
-    if (const auto* set = std::get_if<SetForeground>(&op)) return set->step != ForegroundStep::after_continue;
+    if (const auto* set = std::get_if<SetForeground>(&op))
+      return set->step != ForegroundStep::after_continue && set->step != ForegroundStep::if_free;
     return std::holds_alternative<SetModes>(op);
   }
 
-  // Invariant: only a terminal is read ahead, and by one line. What is lent is only looked at. What the job
-  // leaves of any other input is there for the command that comes after the client.
+  void note_prompt(const ClientRequest& request) {
+    const auto* await = std::get_if<Await>(&request.operation);
+    const bool wants_input = await != nullptr ? await->direction == Direction::in
+                                              : std::holds_alternative<Read>(request.operation);
+    if (!wants_input || !use_.shell || !request.user || request.user->group != use_.shell->number) return;
+    use_.has_prompted = true;
+    if (std::exchange(is_foreground_inherited_, false)) use_.foreground = use_.shell;
+  }
+
+  // Invariant: only a read of a terminal reads ahead, and by one line. What is lent is only looked at. What
+  // the job leaves of any other input is there for the command that comes after the client.
   Answer await_input(Channel channel) {
-    if (devices_.is_terminal(channel)) return await_typing(channel, chunk_size);
+    const bool is_terminal = devices_.is_terminal(channel);
+    if (is_terminal && (!typed_.bytes.empty() || typed_.is_at_end)) return {.count = typed_.is_at_end};
+    if (is_terminal) flush();  // The prompt comes before the echo of its answer.
     const auto is_over = devices_.probe(channel);
+    if (is_terminal && is_over == true) return await_typing(channel, chunk_size);
     return is_over ? Answer{.count = *is_over} : no_input(is_over.error());
   }
 
@@ -354,19 +369,48 @@ class ClientStreams::Home {
 
   Answer control(const GetTerminal&) {
     return {.terminal =
-                TerminalState{devices_.modes(), devices_.window(), foreground_.value_or(Pgid{}).number}};
+                TerminalState{devices_.modes(), devices_.window(), use_.foreground.value_or(Pgid{}).number}};
   }
   Answer control(const SetForeground& op) {
-    if (hung_up_) return {.error = ENOTTY};
-    if (op.step != ForegroundStep::after_continue) foreground_ = op.group;
+    if (hung_up_)
+      return op.step == ForegroundStep::if_free ? control(GetTerminal{}) : Answer{.error = ENOTTY};
+    if (op.shell && !use_.has_prompted) use_.shell = op.shell;
+    if (op.step == ForegroundStep::if_free) {
+      use_.foreground = use_.foreground.value_or(op.group);
+      return control(GetTerminal{});
+    }
+    if (op.step != ForegroundStep::after_continue) hand_over(op);
     awaits_continue_ = op.step == ForegroundStep::before_continue;
     wake_all();
     return {};
   }
+  void hand_over(const SetForeground& op) {
+    if (op.shell && use_.foreground == op.shell) shells_modes_ = devices_.modes();
+    if (op.step == ForegroundStep::with_modes && shells_modes_ && *shells_modes_ != devices_.modes())
+      control(SetModes{shells_modes_});
+    // A shell that a script has run gives the terminal back as it ends.
+    if (op.is_first_group && use_.shell != op.group) forget_shell();
+    use_.foreground = op.group;
+    is_foreground_inherited_ = false;
+  }
+  void forget_shell() {
+    use_.shell.reset();
+    use_.has_prompted = false;
+  }
+  Answer control(const FirstGroupStops& op) {
+    stop_ = op.signal;
+    return {};
+  }
   Answer control(const SetModes& op) {
     flush();
-    if (op.discard_input) discard_input();
-    devices_.set_modes(op.modes, op.discard_input);
+    if (op.discard_input) {
+      discard_input();
+      devices_.discard_typing();
+    }
+    if (op.modes) {
+      use_.modes = op.modes;
+      devices_.set_modes(*op.modes);
+    }
     wake_all();  // Half a line may have become readable.
     return {};
   }
@@ -376,8 +420,9 @@ class ClientStreams::Home {
   }
   Answer control(const HangUp&) {
     hung_up_ = true;
+    forget_shell();
     wake_all();
-    return {.data = encode(std::exchange(foreground_, std::nullopt).value_or(Pgid{}))};
+    return {.data = encode(std::exchange(use_.foreground, std::nullopt).value_or(Pgid{}))};
   }
   static Answer control(const AwaitWriter&) { return {}; }
   static Answer control(const Keep&) { return {}; }
@@ -417,7 +462,10 @@ class ClientStreams::Home {
   std::array<Place, 4> places_;  // Each by the first channel that leads to it.
   std::array<int, 4> errors_{};  // By channel. After one, nothing more is written there.
 
-  std::optional<Pgid> foreground_;
+  TerminalUse use_;
+  bool is_foreground_inherited_ = false;
+  std::optional<TerminalModes> shells_modes_;  // As a shell last gave the terminal away.
+  int stop_ = 0;
   bool awaits_continue_ = false;
   bool hung_up_ = false;
 };
@@ -442,8 +490,19 @@ bool ClientStreams::is_flushed() const {
   return std::ranges::all_of(home_->places_, [](const Home::Place& place) { return place.output.empty(); });
 }
 bool ClientStreams::has_taken_input() const { return home_->reads_ != 0; }
-std::optional<Pgid> ClientStreams::foreground() const { return home_->foreground_; }
-bool ClientStreams::awaits_continue() const { return home_->foreground_ && home_->awaits_continue_; }
+std::optional<Pgid> ClientStreams::foreground() const { return home_->use_.foreground; }
+const TerminalUse& ClientStreams::terminal_use() const { return home_->use_; }
+void ClientStreams::forget_shell() { home_->forget_shell(); }
+int ClientStreams::take_stop() { return std::exchange(home_->stop_, 0); }
+
+void ClientStreams::take_over(const TerminalUse& earlier) {
+  if (!home_->devices_.is_terminal(Channel::input)) return;
+  home_->use_ = earlier;
+  home_->is_foreground_inherited_ = true;
+  if (earlier.modes) home_->devices_.set_modes(*earlier.modes);
+}
+
+bool ClientStreams::awaits_continue() const { return home_->use_.foreground && home_->awaits_continue_; }
 bool ClientStreams::is_input_awaited() const { return home_->was_empty_; }
 void ClientStreams::discard_input() { home_->discard_input(); }
 

@@ -53,7 +53,8 @@ class ClientDevices {
 
   virtual bool is_terminal(Channel /*channel*/) const { return false; }
   virtual TerminalModes modes() { return {}; }
-  virtual void set_modes(const TerminalModes& /*modes*/, bool /*discard_input*/) {}
+  virtual void set_modes(const TerminalModes& /*modes*/) {}
+  virtual void discard_typing() {}
   virtual WindowSize window() { return {}; }
   virtual void set_window(WindowSize /*window*/) {}
 };
@@ -78,8 +79,13 @@ class ClientStreams {
   bool has_taken_input() const;  // From anything but a terminal.
 
   // Empty until a process has taken charge of the terminal with tcsetpgrp, and again once the job's leader
-  // has ended. While there is one, the terminal's INT, QUIT, TSTP and WINCH go to this group, not to the job.
+  // has ended.
   std::optional<Pgid> foreground() const;
+  const TerminalUse& terminal_use() const;
+  // Goes on from where an earlier client was. That may be out of date, so it bars no group from the terminal.
+  void take_over(const TerminalUse& earlier);
+  void forget_shell();  // It has ended without giving the terminal back.
+  int take_stop();      // The signal with which the job's first group has stopped since the last call, or 0.
   // The foreground group is stopped, and its shell is about to continue it.
   bool awaits_continue() const;
   bool is_input_awaited() const;  // A process has found nothing to read, and nothing has come since.

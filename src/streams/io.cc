@@ -82,10 +82,11 @@ Io Io::identify(std::string path) { return Io(on_path(Kind::identify, std::move(
 Io Io::follow(const std::vector<std::string>& paths) { return Io(on_path(Kind::follow, encode(paths))); }
 
 Io Io::get_terminal(Stream stream) { return Io({GetTerminal{}}, std::move(stream)); }
-Io Io::set_foreground(Stream stream, std::uint32_t group, ForegroundStep step) {
-  return Io({SetForeground{{group}, step}}, std::move(stream));
+Io Io::set_foreground(Stream stream, std::uint32_t group, ForegroundStep step, bool is_shell) {
+  return Io({SetForeground{{group}, step, is_shell ? std::optional(Pgid{}) : std::nullopt}},
+            std::move(stream));
 }
-Io Io::set_modes(Stream stream, const TerminalModes& modes, bool discard_input) {
+Io Io::set_modes(Stream stream, const std::optional<TerminalModes>& modes, bool discard_input) {
   return Io({SetModes{modes, discard_input}}, std::move(stream));
 }
 Io Io::set_window(Stream stream, WindowSize window) { return Io({SetWindow{window}}, std::move(stream)); }

@@ -72,13 +72,13 @@ class Io {
   // Gives `names`: where each path leads through links, whether or not anything is there.
   static Io follow(const std::vector<std::string>& paths);
 
-  // Until a process calls set_foreground, the whole job is in the foreground and Ctrl-C is the job's. So
-  // only an interactive shell should call it. From then on, use from the background brings SIGTTIN, SIGTTOU
-  // or EIO as in POSIX. To send those, a call on a terminal makes Vproc calls that end with `take_result`, so
-  // the host must have none of its own outstanding.
+  // Until a process calls set_foreground, the whole job is in the foreground. Ctrl-C is the job's until one
+  // that `is_shell`, and interactive, has also read the terminal. From the first call on, use from the
+  // background brings SIGTTIN, SIGTTOU or EIO as in POSIX. To send those, a call on a terminal makes Vproc
+  // calls that end with `take_result`, so the host must have none of its own outstanding.
   static Io get_terminal(Stream stream);
-  static Io set_foreground(Stream stream, std::uint32_t group, ForegroundStep step = ForegroundStep::only);
-  static Io set_modes(Stream stream, const TerminalModes& modes, bool discard_input);
+  static Io set_foreground(Stream stream, std::uint32_t group, ForegroundStep step, bool is_shell);
+  static Io set_modes(Stream stream, const std::optional<TerminalModes>& modes, bool discard_input);
   static Io set_window(Stream stream, WindowSize window);
 
   // Gives EAGAIN instead of waiting for data or room.

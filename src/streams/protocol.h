@@ -64,15 +64,20 @@ struct GetTerminal {};
 struct SetForeground {
   Pgid group;
   ForegroundStep step = ForegroundStep::only;
+  std::optional<Pgid> shell;    // The group that the caller leads or will, if it is an interactive shell.
+  bool is_first_group = false;  // `group` is the one with which the job began.
 };
 struct SetModes {
-  TerminalModes modes;
+  std::optional<TerminalModes> modes;
   bool discard_input = false;
 };
 struct SetWindow {
   WindowSize window;
 };
 struct HangUp {};
+struct FirstGroupStops {  // See KernelHooks::first_group_stops.
+  int signal = 0;
+};
 // For a client: another node may repeat this request of ours, at any time. For a node: it stands for a
 // request whose caller has gone, and only fetches the answer, which may have a loan to be ended.
 struct Keep {
@@ -105,14 +110,13 @@ struct Deliver {              // A stretch of the sender's backlog.
   std::vector<Deferred> calls;
 };
 struct Credit {
-  std::uint32_t bytes = 0;      // How much may be written behind and not yet be acknowledged.
-  bool frees_terminal = false;  // Job control is on, and would let any process write.
-  bool is_closed = false;  // A write of the client's has failed, so there will never be any credit again.
+  std::uint32_t bytes = 0;  // How much may be written behind and not yet be acknowledged.
+  bool is_closed = false;   // A write of the client's has failed, so there will never be any credit again.
   std::uint32_t bulk_bytes = 0;  // From a client: in place of `bytes`, for real programs that write much.
 };
 
 using Operation = std::variant<Read, Write, Await, Seek, AwaitWriter, GetTerminal, SetForeground, SetModes,
-                               SetWindow, HangUp, Keep, Lock, FileCall, Deliver>;
+                               SetWindow, HangUp, Keep, Lock, FileCall, Deliver, FirstGroupStops>;
 
 // A home answers every request at once. With EAGAIN or `background` it has done nothing, and will tell the
 // asking node when to try again.

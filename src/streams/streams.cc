@@ -88,7 +88,7 @@ struct Streams::Parts {
   Deferral deferral;
   Descriptions descriptions;
   Calls calls;
-  absl::btree_map<JobId, std::shared_ptr<Call>> hang_ups;
+  absl::btree_map<JobId, std::shared_ptr<Call>> hang_ups, stops;
 };
 
 Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel,
@@ -323,6 +323,16 @@ void Streams::leader_exited(const LeaderExit& exit) {
   parts_->clients.ask(call, exit.job, Channel::terminal, std::nullopt);
 }
 
+void Streams::first_group_stops(JobId job, int signal) {
+  if (parts_->stops.contains(job)) return;
+  const auto call = parts_->stops[job] = std::make_shared<Call>();
+  call->task = {.what = FirstGroupStops{signal}, .may_wait = false};
+  call->wake = [&parts = *parts_, job, &task = call->task] {
+    if (task.stage == Task::Stage::done) parts.stops.erase(job);
+  };
+  parts_->clients.ask(call, job, Channel::terminal, std::nullopt);
+}
+
 void Streams::evacuate(const std::function<NodeId()>& choose) {
   parts_->handover.evacuate(choose, parts_->queues.ends_that_no_process_holds());
 }
@@ -336,7 +346,7 @@ std::map<std::string, std::size_t> Streams::census() const {
           {"file records", parts_->homes.deputies().size()},
           {"stream cases", parts_->arbiter.size()},
           {"stream holdings", parts_->holdings.size()},
-          {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size()},
+          {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size()},
           {"backlogs", parts_->queues.size() + parts_->loans.size() + parts_->intakes.size()},
           {"last words", parts_->last_words.size() + parts_->gateway.last_words_kept()},
           {"files read ahead", parts_->homes.read_ahead().size()},

@@ -106,6 +106,7 @@ class Streams {
                                      Attaching attaching);
   // Call from KernelHooks::leader_exited. Hangs up the terminal's foreground group.
   void leader_exited(const LeaderExit& exit);
+  void first_group_stops(JobId job, int signal);  // Call from the hook of that name. Tells the client.
 
   // For a drain: starts moving away each stream whose home is here and that no process here holds. It goes
   // to one of its holders, or else to `choose()`. May be called again and again.

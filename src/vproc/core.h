@@ -97,7 +97,7 @@ struct Core {
               in_flight, debts, job_notices, kept_jobs, courier,   orphaned_groups, parents,     orphans};
 
   // signals/
-  Stops stops{scheduler, group_roles, residents, in_flight, debts, orphaned_groups, parents};
+  Stops stops{hooks, scheduler, group_roles, residents, in_flight, debts, orphaned_groups, parents};
   Signals signals{timers, options, hooks, scheduler, residents, exits, stops};
 
   // waves/

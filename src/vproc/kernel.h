@@ -55,6 +55,9 @@ struct KernelHooks {
   std::function<void(const LeaderExit&)> leader_exited;
   // While it says so, this node agrees to no move of the job's leader. Kernel::review_arrivals asks again.
   std::function<bool(JobId)> shuts_out_leader = [](JobId) { return false; };
+  // A job's first group is orphaned, but a client at a terminal stands as its parent. So SIGTSTP does stop a
+  // member, as an editor expects, and the client is to be told. So it is of a leader's SIGSTOP to itself.
+  std::function<void(JobId, int signal)> first_group_stops = [](JobId, int) {};
   // A leader of a session, and not of a job, has ended here.
   std::function<void(Sid)> session_leader_exited;
   // A process has moved here, or was reported to its parent here as killed by node failure.

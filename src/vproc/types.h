@@ -140,6 +140,9 @@ struct WaitFor {
   bool continued = false;
   bool peek = false;          // WNOWAIT
   bool skips_clones = false;  // Children that end with another signal than SIGCHLD.
+  // For WNOHANG. Where "nothing yet" would not be true, the wait fails with `unavailable`, and the caller is
+  // woken when it is worth asking again.
+  bool must_be_sure = false;
 };
 
 struct Waited {

@@ -13,6 +13,8 @@ namespace {
 struct Register {
   std::set<Pid> born;
   std::map<Pid, std::vector<Status>> collected;
+  std::map<Pid, NodeId> ended_on;    // Of all but the first.
+  bool has_inner_subreaper = false;  // One that may be lost with what it has adopted.
   bool has_root_ended = false;
 };
 
@@ -36,7 +38,7 @@ class Relative final : public Pproc {
   void run() override {
     EXPECT_FALSE(all_.has_root_ended) << "the subreaper was told too soon that it had no children";
     Random& random = cluster_.random();
-    if (!std::exchange(image_.has_begun, true)) self_->set_subreaper(image_.depth == 0 || random.percent(20));
+    if (!std::exchange(image_.has_begun, true)) set_subreaper(image_.depth == 0 || random.percent(20));
     if (image_.is_calling && !self_->take_result()) return;
     image_.is_calling = false;
     if (image_.deeds_left == 0) return finish_up();
@@ -44,13 +46,18 @@ class Relative final : public Pproc {
     self_->wake();
     if (image_.depth < 4 && random.percent(55)) return fork();
     if (random.percent(25)) return static_cast<void>(collect());
-    if (image_.depth > 0 && random.percent(10)) return self_->set_subreaper(random.percent(50));
+    if (image_.depth > 0 && random.percent(10)) return set_subreaper(random.percent(50));
     image_.is_calling = true;
     if (random.percent(20)) return self_->setsid();
     self_->migrate(0, cluster_.any_node());
   }
 
  private:
+  void set_subreaper(bool is_one) {
+    all_.has_inner_subreaper |= is_one && image_.depth != 0;
+    self_->set_subreaper(is_one);
+  }
+
   void fork() {
     Random& random = cluster_.random();
     const Image image{image_.depth + 1, static_cast<int>(random.between(0, 6))};
@@ -71,6 +78,7 @@ class Relative final : public Pproc {
   void finish_up() {
     if (image_.depth == 0 && collect()) return;
     all_.has_root_ended |= image_.depth == 0;
+    if (image_.depth != 0) all_.ended_on[self_->pid()] = self_->node();
     self_->exit(Status::exited(code_of(self_->pid())));
   }
 
@@ -163,6 +171,25 @@ TEST(Subreaper, UnderFaultsNoneIsWaitedForTwiceOrForEver) {
     faults.stop();
     ASSERT_TRUE(family.cluster.await_ready(120s));
     family.expect_end();
+  }
+}
+
+// Whatever has ended on a node that lives has a parent that collects it, or else the subreaper does.
+TEST(Subreaper, ACrashLosesOnlyTheStatusesOfThoseThatEndedThere) {
+  for (std::uint64_t seed = 1; seed <= schedules() && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Family family(seed);
+    ASSERT_TRUE(family.cluster.await_ready());
+    family.start();
+    const NodeId victim{5};
+    family.cluster.run_for(family.cluster.random().any_scale(20ms));
+    family.cluster.crash(victim);
+    family.cluster.run_for(30s);
+    if (!family.all.has_root_ended || family.all.has_inner_subreaper) continue;
+    for (const auto& [pid, node] : family.all.ended_on) {
+      if (node == victim) continue;
+      EXPECT_EQ(family.all.collected[pid].size(), 1) << pid.number;
+    }
   }
 }
 

@@ -105,7 +105,7 @@ TEST_F(Calls, DevicePathsMeanTheCallersDescriptors) {
 
 TEST_F(Calls, TerminalSettingsReachTheClient) {
   const Stream& terminal = standard.get(0);
-  make(Io::set_modes(terminal, {.local = 42}, false));
+  make(Io::set_modes(terminal, TerminalModes{.local = 42}, false));
   make(Io::set_window(terminal, {24, 80}));
   const TerminalState state = make(Io::get_terminal(terminal)).terminal;
   EXPECT_EQ(state.modes.local, 42);

@@ -129,9 +129,10 @@ struct GetTerminal {};
 struct SetForeground {
   std::uint32_t group = 0;
   ForegroundStep step = ForegroundStep::only;
+  bool is_shell = false;
 };
 struct SetModes {
-  TerminalModes modes;
+  std::optional<TerminalModes> modes;
   bool discard_input = false;
 };
 struct SetWindow {

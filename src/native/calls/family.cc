@@ -82,14 +82,18 @@ Task await_child(Syscall& call, WaitFor what, int options, std::optional<Waited>
   what.continued = (options & WCONTINUED) != 0;
   what.stopped = (options & WSTOPPED) != 0;
   what.skips_clones = (options & (__WALL | __WCLONE)) == 0;
+  what.must_be_sure = (options & WNOHANG) != 0;
   Result<std::optional<Waited>> found;
-  while ((found = call.self.wait(what)) && !*found && (options & WNOHANG) == 0 && !call.was_interrupted()) {
+  const auto is_unsure = [&] { return !found && found.error() == Error::unavailable; };
+  const auto must_wait = [&] { return what.must_be_sure ? is_unsure() : found && !*found; };
+  for (found = call.self.wait(what); must_wait() && !call.was_interrupted(); found = call.self.wait(what)) {
     call.doze();
     co_await call.changed();
     // The handler of a signal that also killed the children should find them unreaped, as make's expects.
     const int sent = call.process.signals().state().sent;
     if (sent != 0 && sent != SIGCHLD) break;
   }
+  if (is_unsure()) co_return call.restart();
   if (!found) co_return call.fail(errno_for(found.error()));
   child = *found;
   call.process.accounts.has_seen_child_stop |= child && child->status.kind == Status::Kind::stopped;

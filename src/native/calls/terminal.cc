@@ -21,20 +21,46 @@ termios to_kernel(const TerminalModes& modes) {
   return raw;
 }
 
+termios2 with_speeds(const TerminalModes& modes) {
+  constexpr speed_t usual_speed = 38400;
+  termios2 raw{modes.input, modes.output, modes.control, modes.local, 0, {}, usual_speed, usual_speed};
+  std::ranges::copy(modes.characters, raw.c_cc);
+  return raw;
+}
+
 TerminalModes from_kernel(const termios& raw) {
   return {raw.c_iflag, raw.c_oflag, raw.c_cflag, raw.c_lflag, std::to_array(raw.c_cc)};
+}
+
+// POSIX has it ignore these three, though a line editor may catch the last. One that runs a script with `set
+// -m` ignores fewer.
+bool is_interactive_shell(const Syscall& call) {
+  const procfs::ThreadStatus status = procfs::status(call.tracee.tid());
+  const SignalMask wanted = bit_of(SIGTSTP) | bit_of(SIGQUIT) | bit_of(SIGTERM);
+  return ((status.ignored | (status.caught & bit_of(SIGTERM))) & wanted) == wanted;
 }
 
 // Empty if the argument cannot be read.
 Io request_for(const Syscall& call, const Stream& terminal) {
   const Address argument = call.arg(2);
-  switch (call.int_arg(1)) {
+  const auto request = static_cast<unsigned>(call.int_arg(1));
+  switch (request) {
     case TCSETS:
     case TCSETSW:
-    case TCSETSF: {
-      const auto raw = call.tracee.load<termios>(argument);
-      return raw ? Io::set_modes(terminal, from_kernel(*raw), call.int_arg(1) == TCSETSF) : Io();
+    case TCSETSF:
+    case TCSETS2:
+    case TCSETSW2:
+    case TCSETSF2: {
+      const auto raw = call.tracee.load<termios>(argument);  // A termios2 begins with one.
+      return raw ? Io::set_modes(terminal, from_kernel(*raw), request == TCSETSF || request == TCSETSF2)
+                 : Io();
     }
+    case TCFLSH: return Io::set_modes(terminal, std::nullopt, call.int_arg(2) != TCOFLUSH);
+    case TIOCGPGRP:
+      // A shell that finds that it has the terminal does not go on to take it.
+      if (!is_interactive_shell(call) || call.self.sid().number != call.self.job().id.number)
+        return Io::get_terminal(terminal);
+      return Io::set_foreground(terminal, call.self.pgid().number, ForegroundStep::if_free, true);
     case TIOCSWINSZ: {
       const auto size = call.tracee.load<winsize>(argument);
       return size ? Io::set_window(terminal, {size->ws_row, size->ws_col}) : Io();
@@ -45,8 +71,8 @@ Io request_for(const Syscall& call, const Stream& terminal) {
       Accounts& accounts = call.process.accounts;
       accounts.is_handing_over = accounts.has_seen_child_stop && *group != call.self.pgid().number;
       return Io::set_foreground(
-          terminal, *group,
-          accounts.is_handing_over ? ForegroundStep::before_continue : ForegroundStep::only);
+          terminal, *group, accounts.is_handing_over ? ForegroundStep::before_continue : ForegroundStep::only,
+          is_interactive_shell(call));
     }
     default: return Io::get_terminal(terminal);
   }
@@ -56,8 +82,9 @@ Io request_for(const Syscall& call, const Stream& terminal) {
 void report(Syscall& call, const TerminalState& state) {
   const auto or_own = [](std::uint32_t id, std::uint32_t own) { return id != 0 ? id : own; };
   const Address into = call.arg(2);
-  switch (call.int_arg(1)) {
+  switch (static_cast<unsigned>(call.int_arg(1))) {
     case TCGETS: return call.answer_with(into, to_kernel(state.modes));
+    case TCGETS2: return call.answer_with(into, with_speeds(state.modes));
     case TIOCGWINSZ: return call.answer_with(into, winsize{state.window.rows, state.window.columns});
     case TIOCGPGRP: return call.answer_with(into, or_own(state.foreground, call.self.pgid().number));
     case TIOCGSID: return call.answer_with(into, or_own(state.session, call.self.sid().number));
@@ -253,8 +280,8 @@ Task finish_handing_over(Syscall& call) {
   const auto terminal = call.process.services().proxies.terminal();
   IoResult result;
   if (terminal != nullptr)
-    co_await call.perform(Io::set_foreground(terminal->stream(), 0, ForegroundStep::after_continue), true,
-                          result);
+    co_await call.perform(Io::set_foreground(terminal->stream(), 0, ForegroundStep::after_continue, false),
+                          true, result);
   call.process.accounts.is_handing_over = result.error == EINTR;
 }
 

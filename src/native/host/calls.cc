@@ -115,6 +115,7 @@ bool StandIn::awaits_placement() {
 bridge::Wait::Answer StandIn::act(const bridge::Wait& wait) {
   if (wait.what.kind > WaitFor::Kind::group) return {Error::invalid};
   const auto found = self_->wait(wait.what);
+  awaits_child_ |= !found && found.error() == Error::unavailable;
   if (!found) return {found.error()};
   awaits_child_ |= !*found;
   return {std::nullopt, *found};

@@ -13,18 +13,19 @@ constexpr std::size_t most_calls = 1 << 15;  // Each run of the process looks at
 Io make_io(const Stream& stream, bridge::IoRequest request) {
   namespace io = bridge::io;
   Io made = std::visit(
-      Overloaded{[&](io::Read& op) { return Io::read(stream, op.limit); },
-                 [&](io::Write& op) { return Io::write(stream, std::move(op.data)); },
-                 [&](io::Await& op) {
-                   return Io::await(stream, op.direction == Direction::in ? Direction::in : Direction::out);
-                 },
-                 [&](io::Seek& op) { return Io::seek(stream, op.offset, op.whence); },
-                 [&](io::Lock& op) { return Io::lock(stream, op.how); },
-                 [&](FileCall& op) { return Io::on_file(stream, std::move(op)); },
-                 [&](io::GetTerminal&) { return Io::get_terminal(stream); },
-                 [&](io::SetForeground& op) { return Io::set_foreground(stream, op.group, op.step); },
-                 [&](io::SetModes& op) { return Io::set_modes(stream, op.modes, op.discard_input); },
-                 [&](io::SetWindow& op) { return Io::set_window(stream, op.window); }},
+      Overloaded{
+          [&](io::Read& op) { return Io::read(stream, op.limit); },
+          [&](io::Write& op) { return Io::write(stream, std::move(op.data)); },
+          [&](io::Await& op) {
+            return Io::await(stream, op.direction == Direction::in ? Direction::in : Direction::out);
+          },
+          [&](io::Seek& op) { return Io::seek(stream, op.offset, op.whence); },
+          [&](io::Lock& op) { return Io::lock(stream, op.how); },
+          [&](FileCall& op) { return Io::on_file(stream, std::move(op)); },
+          [&](io::GetTerminal&) { return Io::get_terminal(stream); },
+          [&](io::SetForeground& op) { return Io::set_foreground(stream, op.group, op.step, op.is_shell); },
+          [&](io::SetModes& op) { return Io::set_modes(stream, op.modes, op.discard_input); },
+          [&](io::SetWindow& op) { return Io::set_window(stream, op.window); }},
       request.operation);
   if (!request.may_wait) made = std::move(made).without_waiting();
   if (!request.raises_sigpipe) made = std::move(made).without_sigpipe();

@@ -528,7 +528,10 @@ Process::Reply Process::ask(const std::function<void()>& start_call) {
 // What a background process may do to the terminal depends on signals that the core is not told about.
 std::optional<IoResult> Process::poll_terminal(Thread& thread) {
   if (!can_ask() && !thread.io.awaits_core()) return std::nullopt;
-  if (signals_.state().sent == SIGTTIN || signals_.state().sent == SIGTTOU) thread.io.interrupt();
+  // A process that is held is sent no signal, and its call would bring one after another.
+  const bool is_kept_back = is_held() && (self_->pending() & (bit_of(SIGTTIN) | bit_of(SIGTTOU))) != 0;
+  if (is_kept_back || signals_.state().sent == SIGTTIN || signals_.state().sent == SIGTTOU)
+    thread.io.interrupt();
   const procfs::ThreadStatus status = procfs::status(thread.tracee.tid());
   self_->set_blocked((status.ignored | status.blocked) & (bit_of(SIGTTIN) | bit_of(SIGTTOU)));
   auto result = services_->streams.poll(thread.io, *self_);

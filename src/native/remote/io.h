@@ -48,10 +48,10 @@ class Io {
   static Io lock(Stream stream, int how) { return {std::move(stream), bridge::io::Lock{how}}; }
   static Io on_file(Stream stream, FileCall call) { return {std::move(stream), std::move(call)}; }
   static Io get_terminal(Stream stream) { return {std::move(stream), bridge::io::GetTerminal{}}; }
-  static Io set_foreground(Stream stream, std::uint32_t group, ForegroundStep step) {
-    return {std::move(stream), bridge::io::SetForeground{group, step}};
+  static Io set_foreground(Stream stream, std::uint32_t group, ForegroundStep step, bool is_shell) {
+    return {std::move(stream), bridge::io::SetForeground{group, step, is_shell}};
   }
-  static Io set_modes(Stream stream, const TerminalModes& modes, bool discard_input) {
+  static Io set_modes(Stream stream, const std::optional<TerminalModes>& modes, bool discard_input) {
     return {std::move(stream), bridge::io::SetModes{modes, discard_input}};
   }
   static Io set_window(Stream stream, WindowSize window) {

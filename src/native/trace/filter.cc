@@ -1,5 +1,6 @@
 #include "native/trace/filter.h"
 
+#include <asm/termbits.h>
 #include <fcntl.h>
 #include <linux/audit.h>
 #include <linux/futex.h>
@@ -217,9 +218,11 @@ void trap_devices(Rules& rules) {
 
 void trap_terminal(Rules& rules) {
   rules.trap({SYS_open, SYS_openat});
-  for (const int request : {TCGETS, TCSETS, TCSETSW, TCSETSF, TIOCGWINSZ, TIOCSWINSZ}) {
+  for (const int request : {TCGETS, TCSETS, TCSETSW, TCSETSF, TCFLSH, TIOCGWINSZ, TIOCSWINSZ}) {
     rules.trap({SYS_ioctl}, {int_is(1, request)});
   }
+  for (const std::uint32_t request : {TCGETS2, TCSETS2, TCSETSW2, TCSETSF2})
+    rules.trap({SYS_ioctl}, {int_is(1, request)});
 }
 
 void trap_making(Rules& rules) {

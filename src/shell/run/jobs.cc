@@ -220,7 +220,7 @@ bool reap(Process& process) {
 
 void give_terminal_to(Process& process, std::uint32_t group, ForegroundStep step) {
   if (process.state.terminal == nullptr || group == 0) return;
-  process.scratch().effects.push_back({Io::set_foreground(process.state.terminal, group, step)});
+  process.scratch().effects.push_back({Io::set_foreground(process.state.terminal, group, step, true)});
 }
 
 bool heeds_stops(const Process& process) {
@@ -239,7 +239,8 @@ Flow await_foreground(Process& process) {
   auto [job, number, is_substitution] = std::move(*std::exchange(state.foreground, nullptr));
   const Status status = job.status();
   (is_substitution ? process.scratch().substitution_status : state.status) = status.shell_code();
-  if (job.group != 0) give_terminal_to(process, process.self.pgid().number);
+  const auto step = status.kind == Status::Kind::exited ? ForegroundStep::only : ForegroundStep::with_modes;
+  if (job.group != 0) give_terminal_to(process, process.self.pgid().number, step);
   if (has_stopped) {
     job.changed = true;
     process.jobs().add(std::move(job), number);

@@ -134,7 +134,8 @@ void become_interactive(Process& process) {
   const Stream& input = state.descriptors.get(0);
   if (process.has(Option::monitor) && input != nullptr && input->is_terminal()) {
     state.terminal = input;
-    process.scratch().effects.push_back({Io::set_foreground(input, process.self.pgid().number)});
+    process.scratch().effects.push_back(
+        {Io::set_foreground(input, process.self.pgid().number, ForegroundStep::only, true)});
   }
   if (process.value_of(names::env).empty()) return;
   const std::string file = quote(expand_prompt(process, names::env));

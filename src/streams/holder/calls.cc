@@ -165,8 +165,11 @@ void Calls::ask_home(const std::shared_ptr<Call>& call, Vproc& self) {
   if (plain->is_terminal() && is_in_terminal_session(self)) {
     user = {self.pgid().number, ignores(self, SIGTTOU)};
     // The terminal may outlast the group, and its signals must not then go to the number's next owner.
-    if (auto* set = std::get_if<SetForeground>(&std::get<Operation>(call->task.what)))
+    if (auto* set = std::get_if<SetForeground>(&std::get<Operation>(call->task.what))) {
       set->group = self.kin_group(set->group.number);
+      set->is_first_group = set->group.number == self.job().id.number;
+      if (set->shell) set->shell = group_led_by(self.pid());
+    }
   } else if (call->operation<SetForeground>() != nullptr) {
     return call->end(ENOTTY);
   }

@@ -59,10 +59,9 @@ const Queues::Queue* Queues::find(JobId job) const {
   return queue == queues_.end() ? nullptr : queue->second.get();
 }
 
-bool Queues::has_credit(JobId job, std::size_t size, bool is_terminal_shared) const {
+bool Queues::has_credit(JobId job, std::size_t size) const {
   const Queue* queue = find(job);
-  if (queue == nullptr) return !is_terminal_shared && size <= standing_credit;
-  if (is_terminal_shared && timers_.now() >= queue->terminal_free_until) return false;
+  if (queue == nullptr) return size <= standing_credit;
   return queue->bytes - queue->carried_bytes + size <= queue->credit;
 }
 
@@ -297,12 +296,11 @@ void Queues::on_stalled(JobId job, Debt last, bool is_stranded) {
 }
 
 void Queues::on_credit(JobId job, const Credit& credit) {
-  if (credit.bytes != 0 && !credit.frees_terminal && !queues_.contains(job)) return;
+  if (credit.bytes != 0 && !queues_.contains(job)) return;
   Queue& queue = queue_for(job);
   queue.is_output_closed |= credit.is_closed;
   queue.credit = queue.is_output_closed ? 0 : std::min<std::uint32_t>(credit.bytes, chunk_size);
   queue.bulk_credit = queue.is_output_closed ? 0 : std::min(credit.bulk_bytes, largest_window);
-  queue.terminal_free_until = credit.frees_terminal ? timers_.now() + grant_life : Instant{};
   tidy(job);
 }
 
@@ -313,7 +311,7 @@ void Queues::tidy(JobId job) {
   if (!queue.entries.empty()) return;
   INVARIANT(queue.bytes == 0 && queue.on_streams == 0, "entries of job {} have gone unacknowledged",
             job.number);
-  if (queue.credit != 0 && std::max(queue.terminal_free_until, queue.busy_until) <= timers_.now()) {
+  if (queue.credit != 0 && queue.busy_until <= timers_.now()) {
     queues_.erase(job);
   } else {
     idle_timer_.set_within(idle_interval);

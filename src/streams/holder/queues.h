@@ -25,9 +25,8 @@ class Queues final : public Backlogs, private BacklogKeeper {
   };
   Queues(Roster& roster, Timers& timers, Post& post, ClientRoutes& routes, Holdings& holdings, Hooks hooks);
 
-  // Whether `size` more bytes may be written behind to the client. `is_terminal_shared` if job control could
-  // forbid the write.
-  bool has_credit(JobId job, std::size_t size, bool is_terminal_shared) const;
+  // Whether `size` more bytes may be written behind to the client.
+  bool has_credit(JobId job, std::size_t size) const;
   // Whether an entry for `target` would be sent at once. Entries that change target cost a round trip each.
   bool is_only_for(JobId job, const Target& target) const;
   // Each gives the debt of the process that made the call. `channel` matters only to the client.
@@ -81,7 +80,7 @@ class Queues final : public Backlogs, private BacklogKeeper {
     bool is_stranded = false;
     absl::btree_map<Incarnation, Token> adopted;  // The last of each other node's calls that came here.
     std::uint32_t credit = standing_credit, bulk_credit = 0;
-    Instant terminal_free_until{}, busy_until{};
+    Instant busy_until{};
     absl::btree_multimap<Debt, std::function<void()>> waiters;
   };
 

@@ -91,6 +91,11 @@ void Dispatcher::serve(Resident& target, const request::Any& request, ReturnAddr
                  },
                  [&](const request::Reparent& news) { reparent(target, news, back); },
                  [&](const request::Adopt& orphan) { children_.on_orphan(target, orphan.report, back); },
+                 [&](const request::Deposit& deposit) { answer({children_.on_deposit(target, deposit)}); },
+                 [&](const request::Withdraw& withdrawal) {
+                   children_.on_withdrawal(target, withdrawal);
+                   answer({});
+                 },
                  [&](const request::NewSubreaper& news) {
                    parents_.add_subreaper(target, news);
                    answer({});

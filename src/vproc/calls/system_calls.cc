@@ -55,7 +55,7 @@ class SystemCalls::Caller final : public Resident {
 
   Result<std::optional<Waited>> wait(const WaitFor& what) override {
     Result<std::optional<Waited>> found = parts_.children_.wait(*this, what);
-    if (!found && parts_.strays_.may_come_to(*this)) return std::nullopt;
+    if (!found && parts_.strays_.may_come_to(*this)) return Children::not_yet(what);
     return found;
   }
 

@@ -96,6 +96,20 @@ struct Pvproc {
   Duration born{};                   // On the wall clock.
 };
 
+// The copies that a subreaper keeps of the statuses of one descendant's children: see relatives/children.h.
+struct Deposits {
+  struct Exit {
+    Pgid pgid;
+    Sid sid;
+    Status status;
+    Usage usage;
+    std::optional<UserIds> user;
+    Duration born{};
+  };
+  ViewNumber seen_in = 0;  // That descendant was alive in this view.
+  std::map<Pid, Exit> exits;
+};
+
 // The parts of a pvproc that most processes never have.
 struct PvprocExtras {
   // Each subreaper costs a message to every descendant, and a place in its record.
@@ -109,9 +123,12 @@ struct PvprocExtras {
   Box<Vproc::CallResult> result;
   std::uint8_t parent_death_signal = 0;
   bool is_subreaper = false;
-  bool has_been_subreaper = false;  // Its descendants know of it from then on.
-  ViewNumber no_strays_in = 0;      // For a subreaper: see Strays.
-  std::vector<Pid> subreapers;      // Those of its ancestors that have been, the nearest first.
+  bool has_been_subreaper = false;   // Its descendants know of it from then on.
+  ViewNumber no_strays_in = 0;       // For a subreaper: see Strays.
+  std::vector<Pid> subreapers;       // Those of its ancestors that have been, the nearest first.
+  std::map<Pid, Deposits> deposits;  // For a subreaper, by the parent.
+  std::vector<Pid> ended_children;   // A subreaper's latest, so that it adopts none of them again.
+  std::map<Pid, Pid> keepers;        // For each of its zombies, the subreaper that may have a deposit.
   Box<Tenancy> tenancy;
   std::optional<UserIds> user;                    // If they are not the job's.
   std::map<std::uint32_t, UserIds> zombie_users;  // Of its zombies, likewise, by their numbers.

@@ -83,6 +83,12 @@ std::optional<Vproc::CallResult> Resident::take_result() {
   return extras ? extras->result.take() : std::nullopt;
 }
 
+// What an interactive shell keeps in its own group, such as a command substitution, is not to be stopped.
+bool Resident::is_stopped_for_client() const {
+  const Pid leader = leader_of(pv.job);
+  return job().has_terminal && pv.pgid == group_led_by(leader) && (pv.pid == leader || !pv.uses_job_control);
+}
+
 bool Resident::is_sending_stop() const {
   if (!extras || !extras->call) return false;
   // A process that has had SIGKILL does not wait for a call that has not begun.

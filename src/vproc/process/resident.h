@@ -51,7 +51,8 @@ class Resident : public Vproc, public Runnable {
   bool has_subreapers() const { return extras && !extras->subreapers.empty(); }
   bool has_ties() const { return extras && extras->ties.needs_care(); }
   bool is_in(Scope scope) const;
-  bool is_sending_stop() const;  // Whether the call that it is in is a kill with SIGSTOP.
+  bool is_sending_stop() const;        // Whether the call that it is in is a kill with SIGSTOP.
+  bool is_stopped_for_client() const;  // See KernelHooks::first_group_stops.
   UserIds user_ids() const { return extras && extras->user ? *extras->user : UserIds::of(job().uid); }
   UserIds user_ids_of(const Child& zombie) const;
   SignalInfo signal_to_send(int signal) const;

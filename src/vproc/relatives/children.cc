@@ -8,6 +8,18 @@ namespace {
 
 constexpr std::size_t most_withheld =
     64;  // Only a real program's SIGCHLDs are withheld, and those may merge.
+constexpr std::size_t most_ended_children = 4096;
+
+bool has_had(const Resident& subreaper, Pid child) {
+  return subreaper.extras && std::ranges::count(subreaper.extras->ended_children, child) != 0;
+}
+
+void note_ended(PvprocExtras& subreaper, Pid child) {
+  std::vector<Pid>& ended = subreaper.ended_children;
+  if (ended.size() >= most_ended_children)
+    ended.erase(ended.begin(), ended.begin() + most_ended_children / 2);
+  ended.push_back(child);
+}
 
 }  // namespace
 
@@ -68,7 +80,13 @@ void Children::on_orphan(Resident& subreaper, const request::Report& report, Ret
   const Entry* known = child_tables_.find(Pid{report.child.number});
   if (known != nullptr && known->parent != &subreaper)
     return courier_.bounce(back);  // Its last parent is still here.
-  if (known == nullptr) {
+  if (known == nullptr && subreaper.extras) {
+    const auto& all = subreaper.extras->deposits;
+    const auto kept =
+        std::ranges::find_if(all, [&](const auto& each) { return each.second.exits.contains(report.child); });
+    if (kept != all.end()) adopt_deposit(subreaper, kept->first, report.child);
+  }
+  if (known == nullptr && !has_had(subreaper, report.child)) {
     if (!subreaper.extras || !subreaper.extras->is_subreaper) return courier_.answer(back, {Error::refused});
     const Child orphan{.pid = report.child,
                        .pgid = report.pgid,
@@ -84,6 +102,72 @@ void Children::on_orphan(Resident& subreaper, const request::Report& report, Ret
     check_alive(subreaper, entry);
   }
   answer(subreaper.pv.job, back, {std::nullopt, subreaper.as_parent()}, Urgency::prompt, origins);
+}
+
+std::optional<Error> Children::on_deposit(Resident& subreaper, const request::Deposit& deposit) {
+  if (!subreaper.extras || !subreaper.extras->is_subreaper) return Error::refused;
+  const request::Report& exit = deposit.report;
+  const auto [deposits, is_new] = subreaper.extras->deposits.try_emplace(deposit.parent);
+  deposits->second.exits[exit.child] = {exit.pgid, exit.sid, exit.status, exit.usage, exit.user, exit.born};
+  if (is_new) check_depositor(subreaper, deposit.parent);
+  return std::nullopt;
+}
+
+void Children::on_withdrawal(Resident& subreaper, const request::Withdraw& withdrawal) {
+  auto& all = subreaper.ensure_extras().deposits;
+  const auto deposits = all.find(withdrawal.parent);
+  if (deposits == all.end()) return;
+  deposits->second.exits.erase(withdrawal.child);
+  if (deposits->second.exits.empty()) all.erase(deposits);
+}
+
+// If so, the parent is woken when that is done.
+bool Children::awaits_withdrawal(Resident& parent, Pid child) {
+  if (!parent.extras || !parent.extras->keepers.contains(child)) return false;
+  if (!withdrawing_.insert(child).second) return true;
+  const auto withdrawn = [this, pid = parent.pv.pid, child](const request::Answer&, NodeId) {
+    withdrawing_.erase(child);
+    Resident* waiting = residents_.find(pid);
+    if (waiting == nullptr) return;
+    waiting->extras->keepers.erase(child);
+    scheduler_.wake(*waiting);
+  };
+  courier_.send(parent.extras->keepers.at(child), request::Withdraw{parent.pv.pid, child}, withdrawn);
+  return true;
+}
+
+// A parent that ends in any other way has handed over its zombies before it is one itself.
+void Children::check_depositor(const Resident& subreaper, Pid parent) {
+  if (subreaper.extras->deposits.at(parent).seen_in >= roster_.last_loss()) return;
+  const auto heard = [this, pid = subreaper.pv.pid, parent, view = roster_.view().number](
+                         const request::Answer& answer, NodeId) {
+    Resident* keeper = residents_.find(pid);
+    if (keeper == nullptr) return;
+    scheduler_.wake(*keeper);
+    auto& all = keeper->extras->deposits;
+    const auto* row = std::get_if<ProcessRow>(&answer.detail);
+    if (row == nullptr || row->state == RunState::zombie) {
+      while (all.contains(parent)) adopt_deposit(*keeper, parent, all.at(parent).exits.begin()->first);
+    } else if (all.contains(parent)) {
+      all.at(parent).seen_in = std::max(all.at(parent).seen_in, view);
+    }
+  };
+  courier_.send(parent, request::Inspect{}, heard);
+}
+
+void Children::adopt_deposit(Resident& subreaper, Pid parent, Pid child) {
+  const Deposits::Exit exit = subreaper.extras->deposits.at(parent).exits.at(child);
+  on_withdrawal(subreaper, {parent, child});
+  if (!subreaper.extras->is_subreaper || subreaper.state.has_finished() || has_had(subreaper, child)) return;
+  // Its number was free while nobody had it.
+  if (child_tables_.find(Pid{child.number}) != nullptr) return;
+  Entry& entry = child_tables_.enter(
+      subreaper,
+      {.pid = child, .pgid = exit.pgid, .sid = exit.sid, .where = {roster_.self()}, .born = exit.born});
+  entry.regrouped = true;
+  if (exit.usage != Usage{}) subreaper.children->usage[child.number] = exit.usage;
+  if (exit.user) subreaper.extras->zombie_users[child.number] = *exit.user;
+  record(subreaper, entry, exit.status);
 }
 
 void Children::on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back) {
@@ -128,6 +212,7 @@ void Children::take(Resident& parent, const request::Report& report, NodeSet& un
   parent.pv.left_orphans |= report.left_orphans;
   if (report.usage != Usage{}) parent.children->usage[child.pid.number] = report.usage;
   if (report.user) parent.ensure_extras().zombie_users[child.pid.number] = *report.user;
+  if (report.keeper != init_pid) parent.ensure_extras().keepers[child.pid] = report.keeper;
   const bool changed = std::exchange(child.changes, report.changes) != report.changes;
   if (changed || report.status.is_final()) record(parent, *entry, report.status);
   // A report that was sent before a verdict may name the dead node.
@@ -171,7 +256,11 @@ void Children::record(Resident& parent, Entry& entry, Status news) {
     active_waves_.on_zombie(parent, entry.child);
     const Pid child = entry.child.pid;
     if (parent.extras) std::erase(parent.extras->ties.awaited, child);
-    if (!is_clones_end && (ignores || parent.pv.no_zombies)) child_tables_.reap(parent, entry);
+    if (parent.extras && parent.extras->has_been_subreaper) note_ended(*parent.extras, child);
+    if (!is_clones_end && (ignores || parent.pv.no_zombies)) {
+      if (awaits_withdrawal(parent, child)) parent.extras->keepers.erase(child);
+      child_tables_.reap(parent, entry);
+    }
     child_ended(parent, child);
   }
   if (!ignores && (news.is_final() || !parent.pv.no_stop_signals)) tell_of_child(parent, signal);
@@ -202,6 +291,11 @@ void Children::tell_withheld(Resident& parent) {
     signals_.deliver(parent, signal);
 }
 
+Result<std::optional<Waited>> Children::not_yet(const WaitFor& what) {
+  if (what.must_be_sure) return fail(Error::unavailable);
+  return std::nullopt;
+}
+
 Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& what) {
   if (!parent.children || !parent.state.is_resident()) return fail(Error::no_children);
   const Result<Entry*> selected = parent.children->select(
@@ -214,6 +308,7 @@ Result<std::optional<Waited>> Children::wait(Resident& parent, const WaitFor& wh
   const auto usage = parent.children->usage.find(waited.pid.number);
   if (usage != parent.children->usage.end()) waited.usage = usage->second;
   if (what.peek) return waited;
+  if (awaits_withdrawal(parent, waited.pid)) return not_yet(what);
   if (waited.usage != Usage{}) parent.add_usage(waited.usage);
   if (entry.child.is_zombie()) {
     child_tables_.reap(parent, entry);
@@ -249,6 +344,9 @@ void Children::adopt(Resident& parent, const std::vector<Child>& table) {
 }
 
 void Children::check_all_alive(Resident& parent) {
+  if (parent.extras) {
+    for (const auto& [depositor, deposits] : parent.extras->deposits) check_depositor(parent, depositor);
+  }
   if (!parent.children) return;
   auto& entries = parent.children->entries();
   // A parent that wants no zombies drops entries as we go.
@@ -287,6 +385,8 @@ void Children::lose(Resident& parent, Entry& entry, NodeId node) {
   RARE("child is killed by node failure");
   parent.pv.left_orphans = true;
   if (hooks_.lost) hooks_.lost(entry.child.pid, parent.pv.job, node);
+  // It may have ended, and left its deposit, just before.
+  if (parent.has_subreapers()) parent.extras->keepers[entry.child.pid] = parent.extras->subreapers.front();
   record(parent, entry, Status::node_failure());
   if (parent.is_tenant() && hooks_.room != nullptr) hooks_.room->on_child_lost(parent);
 }

@@ -1,5 +1,11 @@
 // The parent's side of the family: the children's reports, wait, and children lost with a node.
+//
+// A zombie's status would be lost with its parent's node. So one that has a subreaper above its parent first
+// leaves a *deposit* there, and the subreaper adopts it from that if the parent is lost. Invariant: a
+// parent's wait returns a status only once its deposit is withdrawn, so the two never both collect it.
 #pragma once
+
+#include <absl/container/btree_set.h>
 
 #include "base/event.h"
 #include "link/post.h"
@@ -30,10 +36,13 @@ class Children {
            Signals& signals, ActiveWaves& active_waves);
 
   Result<std::optional<Waited>> wait(Resident& parent, const WaitFor& what);
+  static Result<std::optional<Waited>> not_yet(const WaitFor& what);  // See WaitFor::must_be_sure.
   void on_report(Resident& parent, const request::Report& report, ReturnAddress back);
   void tell_withheld(Resident& parent);  // Once its debt is safe.
   void on_orphan(Resident& subreaper, const request::Report& report, ReturnAddress back);
   void on_exits(Resident& parent, const request::Exited& exited, ReturnAddress back);
+  std::optional<Error> on_deposit(Resident& subreaper, const request::Deposit& deposit);
+  static void on_withdrawal(Resident& subreaper, const request::Withdraw& withdrawal);
 
   // Tells its living children that it has changed group or session. `done` may run at once.
   void tell_children(Resident& parent, std::function<void()> done);
@@ -41,7 +50,7 @@ class Children {
   // Enters the table that came with a parent that has moved here.
   void adopt(Resident& parent, const std::vector<Child>& table);
 
-  std::size_t size() const { return fates_asked_.size(); }
+  std::size_t size() const { return fates_asked_.size() + withdrawing_.size(); }
 
   void on_view(const ViewChange& change);
 
@@ -59,6 +68,9 @@ class Children {
               const NodeSet& unconfirmed);
   void regroup(Resident& parent, Entry& entry, const request::Report& report);
   void record(Resident& parent, Entry& entry, Status news);
+  bool awaits_withdrawal(Resident& parent, Pid child);
+  void check_depositor(const Resident& subreaper, Pid parent);
+  void adopt_deposit(Resident& subreaper, Pid parent, Pid child);
   void check_all_alive(Resident& parent);
   void check_alive(Resident& parent, Entry& entry);
   void lose(Resident& parent, Entry& entry, NodeId node);
@@ -83,6 +95,7 @@ class Children {
   // A child that was moving to or from a dead node may be on no node, and not yet a zombie. Its fate is in
   // flight until the other end has answered.
   absl::btree_map<std::uint64_t, InFlight::Token> fates_asked_;
+  absl::btree_set<Pid> withdrawing_;  // The zombies whose deposits are being withdrawn.
   std::uint64_t last_token_ = 0;
 };
 

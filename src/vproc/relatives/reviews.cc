@@ -45,8 +45,9 @@ void Reviews::on_hang_up(Pgid group) {
 // A review under way may be hanging the group up, and have continued its stopped members already.
 void Reviews::on(const Asker& asker) {
   const auto& [from, question] = asker;
-  if (question.reason == review::Reason::question || with_stopped_.contains(question.group) ||
-      reviews_.contains(question.group))
+  const bool is_wanted =
+      question.reason == review::Reason::question || question.reason == review::Reason::both;
+  if (is_wanted || with_stopped_.contains(question.group) || reviews_.contains(question.group))
     return begin(question.group, {asker});
   post_.send(from, review::Answer{question.token, question.view, false});
 }

@@ -21,7 +21,10 @@ Strays::Strays(const Roster& roster, Timers& timers, Scheduler& scheduler, const
 
 bool Strays::may_come_to(const Resident& process) {
   const auto& extras = process.extras;
-  if (!extras || !extras->is_subreaper || extras->no_strays_in >= roster_.last_loss()) return false;
+  if (!extras || !extras->is_subreaper) return false;
+  const auto is_in_doubt = [&](const auto& each) { return each.second.seen_in < roster_.last_loss(); };
+  if (std::ranges::any_of(extras->deposits, is_in_doubt)) return true;
+  if (extras->no_strays_in >= roster_.last_loss()) return false;
   const Pid pid = process.pv.pid;
   if (!searches_.try_emplace(pid, timers_, [this, pid] { end_search(pid); }).second) return true;
   const auto listed = [this, pid, view = roster_.view().number](const Result<Listing>& listing) {

@@ -183,11 +183,27 @@ void Exits::leave(Resident& process, const KernelHooks::Confirm& closes) {
   const InFlight::Token token = in_flight_.begin_exit(process);
   Unsent unsent{pv.parent.pid, parent_node, token, std::move(report), &process};
   reporting_.emplace_hint(reporting_.end(), token.order, std::move(ended));
-  if (!closes) return unsent_.push_back(std::move(unsent));
+  if (!closes) return deposit(std::move(unsent), 0);
   // The parent must not hear of the exit while the process's descriptors are open anywhere. If the process
   // has only just moved here, its source holds them until our claims are confirmed.
   const NodeSet origins = presences_.unconfirmed_origins(process.presence);
-  closes([=, this] { claims_.confirm(origins, [=, this] { unsent_.push_back(unsent); }); });
+  closes([=, this] { claims_.confirm(origins, [=, this] { deposit(unsent, 0); }); });
+}
+
+// Leaves a copy of the status with the nearest subreaper above the parent, from that one on, and then
+// reports.
+void Exits::deposit(Unsent unsent, std::size_t subreaper) {
+  const Resident& ended = *unsent.process;
+  if (!ended.extras || subreaper == ended.extras->subreapers.size())
+    return unsent_.push_back(std::move(unsent));
+  const Pid keeper = ended.extras->subreapers[subreaper];
+  if (keeper == unsent.parent) return deposit(std::move(unsent), subreaper + 1);
+  const auto answered = [=, this](const request::Answer& answer, NodeId) mutable {
+    if (answer.error) return deposit(unsent, subreaper + 1);
+    unsent.report.keeper = keeper;
+    unsent_.push_back(unsent);
+  };
+  courier_.send(keeper, request::Deposit{unsent.parent, unsent.report}, answered);
 }
 
 void Exits::send_reports() {

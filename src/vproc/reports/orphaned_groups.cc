@@ -28,15 +28,15 @@ OrphanedGroups::OrphanedGroups(const Roster& roster, Timers& timers, Post& post,
 }
 
 void OrphanedGroups::ask(Pgid group, std::function<void(bool)> done) {
-  Question& question = next_question(group);
-  question.reason = review::Reason::question;
-  question.askers.push_back(std::move(done));
+  next_question(group, review::Reason::question).askers.push_back(std::move(done));
 }
 
 void OrphanedGroups::follow_up(const Resident& process, std::function<void()> done) {
   if (!process.pv.is_relied_on && !process.claims_as(Role::anchor) && !process.claims_as(Role::stranded))
     return done();
-  next_question(process.pv.pgid).askers.emplace_back([done = std::move(done)](bool) { done(); });
+  next_question(process.pv.pgid, review::Reason::change).askers.emplace_back([done = std::move(done)](bool) {
+    done();
+  });
 }
 
 // A review that is under way may have found an anchor that has gone since. So one that comes stopped is owed
@@ -53,7 +53,7 @@ void OrphanedGroups::on_joined(Resident& process, std::function<void()> done) {
     }
     done();
   };
-  next_question(process.pv.pgid).askers.emplace_back(reviewed);
+  next_question(process.pv.pgid, review::Reason::change).askers.emplace_back(reviewed);
 }
 
 void OrphanedGroups::on_born_anchor(Resident& child, std::function<void()> done) {
@@ -63,9 +63,11 @@ void OrphanedGroups::on_born_anchor(Resident& child, std::function<void()> done)
   send(last_token_, news);
 }
 
-OrphanedGroups::Question& OrphanedGroups::next_question(Pgid group) {
+OrphanedGroups::Question& OrphanedGroups::next_question(Pgid group, review::Reason reason) {
   timer_.set_within(0ms);
-  return unsent_.try_emplace(group, Question{group}).first->second;
+  Question& question = unsent_.try_emplace(group, Question{group, reason}).first->second;
+  if (question.reason != reason) question.reason = review::Reason::both;
+  return question;
 }
 
 void OrphanedGroups::send(std::uint64_t token, const Question& question) {

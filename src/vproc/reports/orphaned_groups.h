@@ -46,7 +46,7 @@ class OrphanedGroups {
     std::vector<std::function<void(bool)>> askers;
   };
 
-  Question& next_question(Pgid group);
+  Question& next_question(Pgid group, review::Reason reason);
   void send(std::uint64_t token, const Question& question);
   void on(const review::Answer& answer);
   void on(const review::Anchored& news);

@@ -8,10 +8,13 @@ request::Report exit_of(const Resident& parent, const Child& zombie) {
                        .pgid = zombie.pgid,
                        .sid = zombie.sid,
                        .status = *zombie.news,
-                       .has_execed = zombie.has_execed};
+                       .has_execed = zombie.has_execed,
+                       .born = zombie.born};
   const auto& usage = parent.children->usage;
   if (const auto used = usage.find(zombie.pid.number); used != usage.end()) exit.usage = used->second;
   if (parent.extras->zombie_users.contains(zombie.pid.number)) exit.user = parent.user_ids_of(zombie);
+  const auto& keepers = parent.extras->keepers;
+  if (const auto kept = keepers.find(zombie.pid); kept != keepers.end()) exit.keeper = kept->second;
   return exit;
 }
 
@@ -45,10 +48,9 @@ void Orphans::orphan_all(Resident& parent, std::function<void()> done) {
 
 void Orphans::tell(Pid parent, const Child& child, JobId job) {
   families_[parent].unsettled[child.pid] = Step::telling;
-  const auto told = [this, parent, pid = child.pid, job, where = child.where](const request::Answer& answer,
-                                                                              NodeId) {
-    if (answer.error && is_at(parent, pid, Step::telling)) note_if_lost(job, where);
-    settle(parent, pid, Step::telling);
+  const auto told = [this, parent, child, job](const request::Answer& answer, NodeId) {
+    if (answer.error && is_at(parent, child.pid, Step::telling)) on_not_found(parent, child, job);
+    settle(parent, child.pid, Step::telling);
   };
   courier_.send(child.pid, request::Reparent{parent}, told, child.where.likeliest());
 }
@@ -71,6 +73,12 @@ void Orphans::hand_over(Pid parent, request::Report exit, std::size_t subreaper,
   };
   if (subreaper == family.subreapers.size()) return finish();
   const Pid heir = family.subreapers[subreaper];
+  // An heir that has the deposit takes the status from there. Any other must not keep it.
+  if (const Pid keeper = std::exchange(exit.keeper, init_pid); keeper != init_pid && keeper != heir) {
+    return courier_.send(
+        keeper, request::Withdraw{parent, exit.child},
+        [=, this](const request::Answer&, NodeId) { hand_over(parent, exit, subreaper, passed_on); });
+  }
   exit.where = {roster_.self()};
   exit.version = 1;
   const auto adopted = [=, this](const request::Answer& answer, NodeId node) {
@@ -78,7 +86,8 @@ void Orphans::hand_over(Pid parent, request::Report exit, std::size_t subreaper,
     courier_.send(
         heir, request::Exited{{exit}}, [finish](const request::Answer&, NodeId) { finish(); }, node);
   };
-  const request::Report living{exit.child, 0, exit.pgid, exit.sid, exit.where, 0, Status::continued()};
+  request::Report living{exit.child, 0, exit.pgid, exit.sid, exit.where, 0, Status::continued()};
+  living.born = exit.born;
   courier_.send(heir, request::Adopt{living}, adopted);
 }
 
@@ -98,9 +107,17 @@ void Orphans::settle(Pid parent, Pid child, Step step) {
 
 // The child was not found, and has sent no report. Its parent ended before the verdict that would have said
 // why.
-void Orphans::note_if_lost(JobId job, const Whereabouts& where) {
-  for (const Incarnation end : {where.moving_to, where.at}) {
-    if (end.node != no_node && !roster_.is_alive(end)) return hooks_.perhaps_lost(job, end.node);
+void Orphans::on_not_found(Pid parent, const Child& child, JobId job) {
+  for (const Incarnation end : {child.where.moving_to, child.where.at}) {
+    if (end.node == no_node || roster_.is_alive(end)) continue;
+    hooks_.perhaps_lost(job, end.node);
+    if (families_.at(parent).subreapers.empty()) return;
+    const request::Report loss{.child = child.pid,
+                               .pgid = child.pgid,
+                               .sid = child.sid,
+                               .status = Status::node_failure(),
+                               .born = child.born};
+    return hand_over(parent, loss, 0, [] {});
   }
 }
 

@@ -39,7 +39,7 @@ class Orphans {
   void hand_over(Pid parent, request::Report exit, std::size_t subreaper, std::function<void()> passed_on);
   void settle(Pid parent, Pid child, Step step);
   bool is_at(Pid parent, Pid child, Step step) const;
-  void note_if_lost(JobId job, const Whereabouts& where);
+  void on_not_found(Pid parent, const Child& child, JobId job);
 
   const Roster& roster_;
   const KernelHooks& hooks_;

@@ -12,6 +12,7 @@ enum class Reason : std::uint8_t {
   change,    // The anchors have changed, which matters only if a member is stopped.
   birth,     // So too, and there surely was an anchor when this was sent.
   question,  // The answer is wanted.
+  both,      // A question and a change.
 };
 struct Ask {
   static constexpr std::string_view name = "AskIfOrphaned";

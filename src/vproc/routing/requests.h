@@ -24,6 +24,7 @@ struct Report {
   Marks group_marks;            // While it changes group: its parent may fork into the new one.
   std::optional<UserIds> user;  // At its exit, if they are not the job's.
   Duration born{};
+  Pid keeper = init_pid;  // At its exit, the subreaper that has a deposit of it.
 };
 
 // Siblings that ended on one node in one round. A group signal makes most of them end so.
@@ -48,6 +49,18 @@ struct Reparent {
 // An orphan asks a subreaper to become its parent. It says nothing else to it until it has the answer.
 struct Adopt {
   Report report;
+};
+
+// A descendant has ended, and is about to tell its parent.
+struct Deposit {
+  Pid parent;
+  Report report;
+};
+
+// That parent is about to collect the status.
+struct Withdraw {
+  Pid parent;
+  Pid child;
 };
 
 // An ancestor has become a subreaper.
@@ -82,7 +95,7 @@ struct CallReturns {
 };
 
 using Any = std::variant<Report, Signal, Reparent, Move, SetGroup, Inspect, AskParent, CallReturns, Exited,
-                         Bequest, Adopt, NewSubreaper>;
+                         Bequest, Adopt, NewSubreaper, Deposit, Withdraw>;
 
 inline bool is_from_child(const Any& request) {
   return std::holds_alternative<Report>(request) || std::holds_alternative<Exited>(request);

@@ -86,6 +86,9 @@ void Signals::deliver(Resident& target, SignalInfo info, bool interrupt) {
     exits_.begin(target, Status::killed(SIGKILL));
   } else if (info.signal == SIGSTOP) {
     stops_.begin(target, SIGSTOP, info.anchor == target.pv.pid, info.is_suspension);
+    if (info.sender == target.pv.job.number && info.sender == target.pv.pid.number &&
+        target.is_stopped_for_client())
+      hooks_.first_group_stops(target.pv.job, SIGSTOP);
   } else {
     if (info.signal == SIGCONT || interrupt) stops_.resume(target);
     // Ctrl-C does not wait for a move: the process takes it here, and whoever asked for the move asks again.

@@ -9,9 +9,11 @@ constexpr SignalMask terminal_stops = bit_of(SIGTSTP) | bit_of(SIGTTIN) | bit_of
 
 }  // namespace
 
-Stops::Stops(Scheduler& scheduler, GroupRoles& group_roles, const Residents& residents, InFlight& in_flight,
-             Debts& debts, OrphanedGroups& orphaned_groups, Parents& parents)
-    : scheduler_(scheduler),
+Stops::Stops(const KernelHooks& hooks, Scheduler& scheduler, GroupRoles& group_roles,
+             const Residents& residents, InFlight& in_flight, Debts& debts, OrphanedGroups& orphaned_groups,
+             Parents& parents)
+    : hooks_(hooks),
+      scheduler_(scheduler),
       group_roles_(group_roles),
       residents_(residents),
       in_flight_(in_flight),
@@ -71,7 +73,9 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
   } else if (const auto info = process->take_signal_in(terminal_stops & ~pv.blocked & ~pv.caught)) {
     // POSIX: nobody would be left to continue it.
     if (orphaned) RARE("terminal stop of an orphaned group is discarded");
-    if (!orphaned) pv.stopped_by = info->signal;
+    const bool is_for_client = orphaned && info->signal == SIGTSTP && process->is_stopped_for_client();
+    if (!orphaned || is_for_client) pv.stopped_by = info->signal;
+    if (is_for_client) hooks_.first_group_stops(pv.job, SIGTSTP);
   }
   // A sender that has orphaned the group by dying with its node sent the signal first.
   const bool is_overdue = orphaned && stop->second.sent_while_anchored;

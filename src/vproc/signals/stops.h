@@ -8,6 +8,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "vproc/kernel.h"
 #include "vproc/process/debts.h"
 #include "vproc/process/group_roles.h"
 #include "vproc/process/in_flight.h"
@@ -21,8 +22,8 @@ namespace vproc {
 
 class Stops {
  public:
-  Stops(Scheduler& scheduler, GroupRoles& group_roles, const Residents& residents, InFlight& in_flight,
-        Debts& debts, OrphanedGroups& orphaned_groups, Parents& parents);
+  Stops(const KernelHooks& hooks, Scheduler& scheduler, GroupRoles& group_roles, const Residents& residents,
+        InFlight& in_flight, Debts& debts, OrphanedGroups& orphaned_groups, Parents& parents);
 
   // With SIGSTOP, or with a terminal stop, which stays in its queue meanwhile. `as_anchor`: see SignalInfo.
   // A parent hears nothing of a `suspension` of the whole job, or it would see it when it was continued
@@ -55,6 +56,7 @@ class Stops {
   void drop_question(Pid pid);
   void end_if_done(Pid pid);
 
+  const KernelHooks& hooks_;
   Scheduler& scheduler_;
   GroupRoles& group_roles_;
   const Residents& residents_;

@@ -1,0 +1,10 @@
+# terminal-12: `vp shell` stayed raw after a full-screen program was killed
+
+Nothing put back the modes that the program had changed.
+
+The client notes the modes whenever a shell gives the terminal away. vsh asks for them back when it takes the terminal from a
+command that was killed or stopped, as bash does.
+
+`shell-is-usable-after-a-full-screen-program-is-killed` shows it.
+
+It has no cost.

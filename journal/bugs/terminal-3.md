@@ -1,0 +1,11 @@
+# terminal-3: After a job had once changed the terminal's modes, `bg` and `kill %1` left it stopped
+
+When it was continued, `vp` set the job's modes again. From the background that brought SIGTTOU, which stopped it before it had
+continued the job.
+
+`vp` now restores and resumes the modes only in the foreground. Modes that are owed are set at the next SIGCONT, or when the job
+next looks for input.
+
+`bg-continues-a-job-that-once-asked-for-a-password` shows it.
+
+It has no cost.
