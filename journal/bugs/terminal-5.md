@@ -14,4 +14,5 @@ There are two new client requests, `terminal` and `recall-terminal`. `vp attach`
 waits 2 s for a silent node. The job's record was not used, so that its stored format is unchanged.
 
 **Still open.** If the old client is stopped and its node dies, the note is lost. After `vp attach`, a Ctrl-C is then the whole
-job's until the shell has run a command and prompted again. This has no case.
+job's until the shell has run a command and prompted again.
+`attached-shell-survives-ctrl-c-though-its-old-clients-node-died` shows it.
