@@ -1,5 +1,7 @@
 #include "shell/waiter.h"
 
+#include <unistd.h>
+
 #include "shell/builtins/builtin.h"
 #include "shell/run/control.h"
 #include "shell/run/jobs.h"
@@ -53,6 +55,11 @@ void share_with_other_waiters(State& state, Services& services) {
   std::rotate(recent.begin(), same, same + 1);
 }
 
+bool is_on_path(Process& process, std::string_view name) {
+  const OrErrno<std::string> found = search(process, name, process.value_of(names::path), X_OK);
+  return found || found.error() != ENOENT;
+}
+
 // Signals that stop a process are left to do so, or Ctrl-Z would leave the retrier running.
 bool is_passed_on(int signal) {
   return signal != SIGKILL && signal != SIGCHLD && default_action(signal) != DefaultAction::stop;
@@ -83,10 +90,11 @@ std::unique_ptr<Pproc> start_need(Process& process, std::span<const Text> operan
   process.effort.add(command.size());
   const bool is_program = last_component(state.settings->name) == "need";  // A real program has executed it.
   const bool is_own =
-      !only_programs && !is_program &&
-      (find_builtin(command.front()) != nullptr || state.functions->find(command.front()) != nullptr);
+      !only_programs &&
+      (find_builtin(command.front()) != nullptr || state.functions->find(command.front()) != nullptr) &&
+      !(is_program && is_on_path(process, command.front()));
   state.arguments = make_arguments(command);
-  if (is_program) share_with_other_waiters(state, process.services);
+  if (is_program && !is_own) share_with_other_waiters(state, process.services);
   set_code(state, process.services, is_own ? R"("$@")" : R"(exec -- "$@")");
   return make_waiter(process.services,
                      {std::move(state), {.need = std::move(options->need), .retries = options->retries}});
