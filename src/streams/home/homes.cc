@@ -417,8 +417,8 @@ void Homes::hold(Incarnation from, const Hold& message) {
   if (home != nullptr && message.end.side == Direction::in) exposure_.assure(*home, from);
   const auto confirm = [this, from, token = message.token](const Answer&) { post_.send(from, Held{token}); };
   // A file outlives its home only once a deputy has its record, so no process may leave before that.
-  if (home != nullptr && home->open && std::ranges::count(home->open->copies.deputies, 0U,
-                                                          &RecordCopies::Deputy::acknowledged) != 0)
+  if (home != nullptr && home->open &&
+      std::ranges::count(home->open->copies.deputies, 0U, &RecordCopies::Deputy::acknowledged) != 0)
     return deputies_.await_record(home, {.proceed = confirm});
   confirm({});
 }
