@@ -3,8 +3,10 @@
 A wave was weighed by its members on the sender's node, where there may be none. So each node kept 512 waves under way for a group of 150,000, and
 wrote them off every 100 ms.
 
-A wave now reports the most members that it met on one node, and later waves weigh that. Until it is known, a node has 32 under way to one target. The
+A wave now reports the most members that it met on one node, and later waves weigh that. Until it is known, a node has 4 under way to one target. The
 time before a write-off grows with the members that are being visited, so a slow node is not sent ever more.
+
+A first attempt allowed 32, and counted no members for them. They were written off every 100 ms before any answer came, and the case still failed.
 
 Test: `flood-of-group-signals-deafens-no-node`.
 

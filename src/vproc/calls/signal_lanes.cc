@@ -5,7 +5,8 @@ namespace {
 
 // A wave weighs its members on the fullest node, and something for itself. Until that is known, all but the
 // first to one target are taken to be heavy.
-constexpr std::size_t full_weight = 1 << 16, weight_of_wave = 128, weight_of_unknown = full_weight / 32;
+constexpr std::size_t full_weight = 1 << 16, weight_of_wave = 128, weight_of_unknown = full_weight / 4;
+constexpr std::size_t visits_of_unknown = 250'000;  // As many as a node may have.
 constexpr std::size_t bytes_per_call = 512, always_may_wait = 1024;
 constexpr Duration least_patience = 100ms;  // Healthy nodes end some wave of a full lane far sooner.
 constexpr Duration patience_per_visit = 200ns;
@@ -45,13 +46,14 @@ void SignalLanes::start(Lane& lane, RequestId id, const Kill& request, Done done
   const std::size_t weight = weight_of_wave + std::max(members, is_unknown ? weight_of_unknown : 0);
   ++target.waves;
   lane.weight += weight;
-  lane.visits += members;
+  const std::size_t visits = is_unknown ? visits_of_unknown : members;
+  lane.visits += visits;
   const auto measured = [&target](std::size_t found) { target.members = found; };
   send_(id, request, measured,
-        [this, &lane, &target, scope = request.target, weight, members, epoch = lane.epoch,
+        [this, &lane, &target, scope = request.target, weight, visits, epoch = lane.epoch,
          done = std::move(done)](Result<> result) {
           if (epoch == lane.epoch) lane.weight -= weight;
-          lane.visits -= members;
+          lane.visits -= visits;
           if (--target.waves == 0 && !lane.waiting.contains(scope)) lane.busy.erase(scope);
           done(result);
           advance(lane);
