@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "files/stall_watch.h"
+#include "streams/streams.h"
 
 namespace vproc {
 
@@ -12,6 +13,9 @@ AgentReports::AgentReports(Node& node, agent::Agents& agents, const RealFiles& f
     : node_(node), files_(files), stalls_(stalls) {
   agents.on<files::ProgramStalled>([this](const agent::AgentLink& link, const files::ProgramStalled& stall) {
     stalled_programs_[link.job().id] = stall.path.substr(0, PATH_MAX);
+  });
+  agents.on<files::BytesRefused>([&node](const agent::AgentLink& link, const files::BytesRefused& refusal) {
+    node.kernel().add_notice(link.job().id, refusal_of_bytes(std::clamp(refusal.error, EPERM, EHWPOISON)));
   });
   agents.on_lost([&node](const agent::AgentLink& link) {
     const JobId job = link.job().id;

@@ -36,8 +36,8 @@ Descriptor::Descriptor(int fd, Origin origin) : fd_(fd), nonblocking_is_ours_(or
   if (fstat(fd, &status) == 0) type_ = status.st_mode & S_IFMT;
 }
 
-void Descriptor::close() {
-  if (fd_ >= 0) ::close(std::exchange(fd_, -1));
+int Descriptor::close() {
+  return fd_ >= 0 && ::close(std::exchange(fd_, -1)) != 0 && errno != EINTR ? errno : 0;
 }
 
 int Descriptor::lend() {

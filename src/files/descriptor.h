@@ -25,7 +25,7 @@ class Descriptor {
   Descriptor& operator=(const Descriptor&) = delete;
   ~Descriptor() { close(); }
 
-  void close();
+  int close();  // Gives an errno, or 0.
   // Makes it fit to be given to a real program, and returns its number.
   int lend();
 

@@ -204,10 +204,11 @@ void FileServer::close_on_thread(std::shared_ptr<Descriptor> descriptor, agent::
   agent_.workers().run(
       lane,
       [descriptor = std::move(descriptor)]() -> OrErrno<void> {
-        descriptor->close();
+        if (const int error = descriptor->close(); error != 0) return tl::unexpected(error);
         return {};
       },
-      [done = std::move(done), forget](OrErrno<void>) {
+      [this, done = std::move(done), forget](OrErrno<void> closed) {
+        if (!closed) agent_.channel().send(BytesRefused{closed.error()});
         done();
         forget();
       });

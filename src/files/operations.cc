@@ -107,6 +107,17 @@ OrErrno<void> write_all_at(int fd, std::string_view data, off_t offset) {
   return {};
 }
 
+OrErrno<std::size_t> write_pieces(Descriptor& file, std::string_view data, const std::vector<std::uint32_t>& sizes) {
+  std::size_t written = 0;
+  for (const std::uint32_t size : sizes) {
+    const auto count = file.write(data.substr(written, size));
+    if (!count && written == 0) return count;
+    written += count.value_or(0);
+    if (count.value_or(0) < size) break;
+  }
+  return written;
+}
+
 // The fence's SIGSTOP interrupts calls on some file systems.
 template <class Call>
 auto uninterrupted(Call call) {
@@ -240,6 +251,7 @@ OrErrno<std::string> HomeOf::perform() const {
 OrErrno<std::string> Read::perform(Descriptor& file) const { return file.read(limit, until); }
 
 OrErrno<std::size_t> Write::perform(Descriptor& file) const {
+  if (!pieces.empty()) return write_pieces(file, data, pieces);
   std::string_view allowed = data;
   if (size_limit && S_ISREG(file.type()) && !data.empty()) {
     const std::uint64_t start = offset_of_next_write(file.fd());
@@ -269,7 +281,8 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
     case FileCall::Kind::describe: {
       struct stat found {};
       if (fstat(fd, &found) != 0) return last_error();
-      return encode(OpenFileStatus{status_from(found), fcntl(fd, F_GETFL)});
+      std::error_code ignored;
+      return encode(OpenFileStatus{status_from(found), fcntl(fd, F_GETFL), std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), ignored)});
     }
     case FileCall::Kind::read: {
       std::string bytes(call.size, '\0');
@@ -286,6 +299,14 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
     case FileCall::Kind::truncate:
       if (ftruncate(fd, static_cast<off_t>(call.size)) != 0) return last_error();
       return "";
+    case FileCall::Kind::take_back: {
+      struct stat found {};
+      if (fstat(fd, &found) != 0) return last_error();
+      const auto end = static_cast<off_t>(call.size);
+      if ((fcntl(fd, F_GETFL) & O_APPEND) != 0 || found.st_size != end || lseek(fd, 0, SEEK_CUR) != end) return "";
+      if (ftruncate(fd, offset) != 0 || lseek(fd, offset, SEEK_SET) < 0) return last_error();
+      return "";
+    }
     case FileCall::Kind::sync:
       if (fsync(fd) != 0) return last_error();
       return "";

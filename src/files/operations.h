@@ -60,6 +60,7 @@ struct Read {
 struct Write {
   std::string data;
   std::optional<std::uint64_t> size_limit;
+  std::vector<std::uint32_t> pieces;  // As for File::write_pieces, unless empty.
   OrErrno<std::size_t> perform(Descriptor& file) const;
 };
 struct Seek {

@@ -53,6 +53,11 @@ struct Abandon {
   CallId id = 0;
 };
 
+// A flush or a close that nobody had asked for has failed.
+struct BytesRefused {
+  int error = 0;
+};
+
 struct Answer {
   CallId id = 0;
   int error = 0;

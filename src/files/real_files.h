@@ -48,6 +48,9 @@ class RealFiles final : public FileSystem {
     ask(job, files::Tend::of(std::move(request)), files::decoding(std::move(done)));
   }
 
+  bool is_local(std::string_view path) const override { return is_in_local_place(path); }
+  std::function<bool(std::string_view)> is_in_local_place = [](std::string_view) { return false; };
+
   std::shared_ptr<void> keep_open(const Job& job) override;
   void within(const WorkingFolder& folder, const std::function<void()>& make_call) override;
   std::shared_ptr<void> abandonable(const std::function<void()>& make_call) override;

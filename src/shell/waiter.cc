@@ -174,11 +174,30 @@ void Retrier::run() {
     wish_.last_status = news ? (*news)->status : Status::exited(1);
     if (news) self_->add_usage((*news)->usage);
     wish_.attempt = 0;
+    wish_.must_rewind = true;
   }
   const bool is_over = wish_.last_status != Status::node_failure() || wish_.attempts > *wish_.retries ||
                        wish_.is_told_to_end || Kernel::is_interrupted(*self_);
   if (wish_.attempts != 0 && is_over) return self_->exit(wish_.last_status);
-  start_attempt();
+  if (prepare_streams()) start_attempt();
+}
+
+bool Retrier::prepare_streams() {
+  if (wish_.must_rewind) {
+    const std::optional<bool> is_whole = rewind_.put_back(services_.streams, *self_, state_.descriptors, wish_.marks);
+    if (!is_whole) return false;
+    if (!*is_whole) {
+      self_->add_notice({"a need was not tried again after node failure, since its streams cannot be put back as they were"});
+      self_->exit(wish_.last_status);
+      return false;
+    }
+    wish_.must_rewind = false;
+  }
+  return rewind_.mark(services_.streams, *self_, state_.descriptors, wish_.marks);
+}
+
+Pproc::Freeze Retrier::freeze(NodeId to) {
+  return rewind_.holds_up() ? Freeze{Freeze::State::not_yet} : Waiter::freeze(to);
 }
 
 // The attempt gets by itself what is sent to a job, a session or a group that it is in. But a command that

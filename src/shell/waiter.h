@@ -44,11 +44,15 @@ class Retrier final : public Waiter {
   std::string command() const override { return "need --retry " + command_words(); }
   std::optional<std::string> waits_for() const override { return std::nullopt; }
   void run() override;
+  Freeze freeze(NodeId to) override;
 
  private:
+  bool prepare_streams();
   void start_attempt();
   void pass_on_signals();
   std::optional<vproc::Scope> heirs_of(const SignalInfo& signal);
+
+  Rewind rewind_;
 };
 
 // A process for `need` with these operands. With `only_programs`, the command is never a function or a

@@ -19,7 +19,11 @@ struct ClientPlace {
   NodeId node{};
 };
 
+class Vproc;
+
 struct StreamHooks {
+  // Whether a real program is known to have had no pipe of the cluster's.
+  std::function<bool(const Vproc&)> is_without_pipes = [](const Vproc&) { return false; };
   // Finds out whether real programs have the ends of the kernel pipe behind that descriptor of the job's
   // agent. It may answer at once, or never.
   using PipeUsers = std::function<void(bool has_reader, bool has_writer)>;

@@ -29,11 +29,10 @@ class ByteQueue {
     bytes_.append(data);
   }
 
-  void push_front(std::string_view data) {
-    bytes_.insert(head_, data);
-    for (std::size_t& start : starts_) {
-      if (start > head_) start += data.size();
-    }
+  void push(const ByteQueue& other) { push(other.view(), other.pieces(other.size())); }
+  void push_front(ByteQueue front) {
+    front.push(*this);
+    *this = std::move(front);
   }
 
   // The sizes of the first pieces, up to `limit` bytes in all. Only the first is cut, if it is longer.
@@ -79,15 +78,18 @@ class ByteQueue {
   void read(Reader& in) {
     *this = {};
     const auto all = in.take<std::string>();
-    std::string_view rest = all;
-    for (const std::uint32_t piece : in.take<std::vector<std::uint32_t>>()) {
-      push(rest.substr(0, piece));
-      rest.remove_prefix(std::min<std::size_t>(piece, rest.size()));
-    }
-    push(rest);
+    push(all, in.take<std::vector<std::uint32_t>>());
   }
 
  private:
+  void push(std::string_view data, const std::vector<std::uint32_t>& sizes) {
+    for (const std::uint32_t size : sizes) {
+      push(data.substr(0, size));
+      data.remove_prefix(std::min<std::size_t>(size, data.size()));
+    }
+    push(data);
+  }
+
   std::string bytes_;
   std::size_t head_ = 0;
   std::vector<std::size_t> starts_;  // Of each piece but the first, in `bytes_`.

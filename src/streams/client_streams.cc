@@ -105,6 +105,8 @@ class ClientStreams::Home {
     Answer given = !fresh                     ? *earlier
                    : is_stale(asker, request) ? Answer{.error = ask_again}
                                               : perform(request);
+    const bool has_read = std::holds_alternative<Read>(request.operation) && !given.data.empty();
+    if (fresh && has_read && !devices_.is_terminal(request.channel)) ++reads_[from];
     if (request.repeats) given.loan.clear();  // A loan is the node's that asked first.
     if (fresh && !request.repeats) lend(from, request, given);
     if (std::holds_alternative<Write>(request.operation)) given.credit = credit();
@@ -228,11 +230,8 @@ class ClientStreams::Home {
                    [&](const Await& op) {
                      return op.direction == Direction::in ? await_input(channel) : await_room(channel);
                    },
-                   [&](const Seek& op) {
-                     if (is_file) return answer_for(devices_.seek(op.offset, op.whence));
-                     return op.whence == count_of_reads ? Answer{.count = reads_} : Answer{.error = ESPIPE};
-                   },
-                   [&](const Lock&) { return Answer{.error = ENOLCK}; },
+                   [&](const Seek& op) { return seek(op, is_file); },
+[&](const Lock&) { return Answer{.error = ENOLCK}; },
                    [&](const FileCall& op) { return is_file ? look(op) : Answer{.error = ESPIPE}; },
                    [&](const auto& op) {
                      return devices_.is_terminal(channel) ? control(op) : Answer{.error = ENOTTY};
@@ -277,7 +276,6 @@ class ClientStreams::Home {
   Answer read(Channel channel, const Read& op) {
     if (!devices_.is_terminal(channel)) {
       auto data = devices_.read(channel, std::min<std::size_t>(op.limit, chunk_size), op.until);
-      if (data && !data->empty()) ++reads_;
       return data ? Answer{.data = std::move(*data)} : no_input(data.error());
     }
     if (Answer ready = await_typing(channel, op.until == Until::any ? op.limit : chunk_size);
@@ -285,6 +283,11 @@ class ClientStreams::Home {
       return ready;
     typed_.is_at_end = false;
     return {.data = typed_.bytes.take(op.limit, op.until)};
+  }
+
+  Answer seek(const Seek& op, bool is_file) {
+    if (op.whence == whence_of_use) return {.count = is_file ? devices_.seek(0, SEEK_CUR).value_or(0) : 0, .data = encode(reads_)};
+    return is_file ? answer_for(devices_.seek(op.offset, op.whence)) : Answer{.error = ESPIPE};
   }
 
   Answer look(FileCall call) {
@@ -458,7 +461,7 @@ class ClientStreams::Home {
   bool is_input_contended_ = false;
 
   Input typed_;
-  std::uint64_t reads_ = 0;      // That took bytes, other than from a terminal.
+  Use reads_;      // Of the input, unless that is a terminal.
   std::array<Place, 4> places_;  // Each by the first channel that leads to it.
   std::array<int, 4> errors_{};  // By channel. After one, nothing more is written there.
 
@@ -489,7 +492,7 @@ void ClientStreams::on_ready() { home_->on_ready(); }
 bool ClientStreams::is_flushed() const {
   return std::ranges::all_of(home_->places_, [](const Home::Place& place) { return place.output.empty(); });
 }
-bool ClientStreams::has_taken_input() const { return home_->reads_ != 0; }
+bool ClientStreams::has_taken_input() const { return !home_->reads_.empty(); }
 std::optional<Pgid> ClientStreams::foreground() const { return home_->use_.foreground; }
 const TerminalUse& ClientStreams::terminal_use() const { return home_->use_; }
 void ClientStreams::forget_shell() { home_->forget_shell(); }

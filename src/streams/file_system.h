@@ -37,7 +37,7 @@ struct FilePlace {
   std::uint64_t size = 0;
 };
 
-// A call on an open file that neither uses nor changes its offset, and that may be made twice.
+// A call on an open file that may be made twice. All but the last neither use nor change its offset.
 struct FileCall {
   enum class Kind : std::uint8_t {
     describe,  // Gives an encoded OpenFileStatus.
@@ -45,6 +45,7 @@ struct FileCall {
     write,     // All of `data`, at `offset`.
     truncate,  // To `size`.
     sync,
+    take_back,  // Cuts the file, and its offset, to `offset`, if both are at `size` and it does not append.
   };
   Kind kind = Kind::describe;
   std::uint64_t offset = 0, size = 0;
@@ -54,6 +55,7 @@ struct FileCall {
 struct OpenFileStatus {
   FileStatus file;
   int flags = 0;  // As F_GETFL gives them.
+  std::string path;  // On the machine that has it open.
 };
 
 // In File and FileSystem, `done` is called once, on the node's thread, and perhaps before the call returns.
@@ -72,6 +74,10 @@ class File {
   // As a process whose RLIMIT_FSIZE is `size_limit` would, but with no signal.
   virtual void write_within(std::optional<std::uint64_t> /*size_limit*/, std::string data,
                             FileCallback<std::size_t> done) {
+    write(std::move(data), std::move(done));
+  }
+  // With one write for each piece, until one is not taken whole. `sizes` add up to the size of `data`.
+  virtual void write_pieces(std::string data, const std::vector<std::uint32_t>& /*sizes*/, FileCallback<std::size_t> done) {
     write(std::move(data), std::move(done));
   }
   virtual void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) = 0;
@@ -125,6 +131,9 @@ class FileSystem {
   virtual void tend(const Job& /*job*/, local::Request /*request*/, FileCallback<local::Reply> done) {
     done(tl::unexpected(ENOSYS));
   }
+
+  // Whether the path means a file of its own on each machine.
+  virtual bool is_local(std::string_view /*path*/) const { return false; }
 
   // For as long as the result lives, the job keeps what `tend` has left open.
   virtual std::shared_ptr<void> keep_open(const Job& /*job*/) { return nullptr; }

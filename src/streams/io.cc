@@ -12,17 +12,6 @@ namespace {
 
 using Kind = PathOperation::Kind;
 
-// These paths mean the caller's descriptors, never the daemon's.
-std::optional<int> descriptor_named_by(std::string_view path) {
-  if (path == "/dev/stdin") return 0;
-  if (path == "/dev/stdout") return 1;
-  if (path == "/dev/stderr") return 2;
-  for (const std::string_view folder : {"/dev/fd/", "/proc/self/fd/"}) {
-    if (path.starts_with(folder)) return parse_number<int>(path.substr(folder.size())).value_or(-1);
-  }
-  return std::nullopt;
-}
-
 Task on_path(Kind kind, std::string path, int flags = 0, std::uint64_t size = 0) {
   return {PathOperation{kind, std::move(path), flags, size}};
 }
@@ -36,6 +25,16 @@ Stream take_alias(std::string& path, const Descriptors& descriptors) {
 }
 
 }  // namespace
+
+std::optional<int> descriptor_named_by(std::string_view path) {
+  if (path == "/dev/stdin") return 0;
+  if (path == "/dev/stdout") return 1;
+  if (path == "/dev/stderr") return 2;
+  for (const std::string_view folder : {"/dev/fd/", "/proc/self/fd/"}) {
+    if (path.starts_with(folder)) return parse_number<int>(path.substr(folder.size())).value_or(-1);
+  }
+  return std::nullopt;
+}
 
 Io::Io(Task task, Stream stream) : call_(std::make_shared<Call>()) {
   call_->task = std::move(task);
@@ -52,6 +51,7 @@ Io Io::await(Stream stream, Direction direction) { return Io({Await{direction}},
 Io Io::seek(Stream stream, std::int64_t offset, int whence) {
   return Io({Seek{offset, whence}}, std::move(stream));
 }
+Io Io::mark(Stream stream) { return seek(std::move(stream), 0, whence_of_use); }
 Io Io::lock(Stream stream, int how) { return Io({Lock{how}}, std::move(stream)); }
 Io Io::on_file(Stream stream, FileCall call) {
   if (call.data.size() > chunk_size) call.data.resize(chunk_size);

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +38,9 @@ struct Call;
 struct Task;
 }  // namespace streams
 
+// Such paths as /dev/stdin and /dev/fd/N mean the caller's descriptors, never the daemon's.
+std::optional<int> descriptor_named_by(std::string_view path);
+
 // Empty when no call is under way. A process may have several.
 class Io {
  public:
@@ -54,6 +58,8 @@ class Io {
   // `count` is 1 if that is because the other end is closed.
   static Io await(Stream stream, Direction direction);
   static Io seek(Stream stream, std::int64_t offset, int whence);
+  // Gives a file's offset as `count`, and `data` for Streams::use_between.
+  static Io mark(Stream stream);
   // flock, with LOCK_SH, LOCK_EX or LOCK_UN.
   static Io lock(Stream stream, int how);
   // Carries up to 64 KiB, and gives `data`.
@@ -83,7 +89,7 @@ class Io {
 
   // Gives EAGAIN instead of waiting for data or room.
   Io without_waiting() &&;
-  Io without_sigpipe() &&;
+  Io without_sigpipe() &&;  // Or SIGXFSZ.
   // For a call on a path that begins with the folder's: see FileSystem::within.
   Io within(const WorkingFolder& folder) &&;
 

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cerrno>
+#include <climits>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -14,7 +16,8 @@ namespace vproc::streams {
 
 // The most that one request carries, so that bulk data cannot hold up other messages for long.
 inline constexpr std::size_t chunk_size = 64 << 10;
-inline constexpr std::size_t bulk_size = 256 << 10;  // The same, for a real program's busy stream.
+// The same, for a write to a regular file, which other writers must not be able to tear.
+inline constexpr std::size_t longest_file_write = 8 << 20;
 
 using Token = std::uint64_t;  // Numbers a node's requests, upward.
 
@@ -27,8 +30,10 @@ inline constexpr int out_of_turn = -4;
 // From a client that has done nothing, since the caller may have ended while the request waited.
 inline constexpr int ask_again = -5;
 
-// As the `whence` of a Seek on what is no regular file, it asks how many reads have taken bytes from it.
-inline constexpr int count_of_reads = -1;
+// As the `whence` of a Seek, it changes nothing, and gives a file's offset and the stream's encoded Use.
+inline constexpr int whence_of_use = INT_MIN;
+// For each node, a count that grows with its reads, and by the size of each of its writes to a file.
+using Use = std::map<Incarnation, std::uint64_t>;
 
 struct RequestName {
   Incarnation node;
@@ -99,7 +104,7 @@ inline constexpr std::uint32_t largest_window = 1 << 20;
 struct Deferred {
   RequestName name;  // Numbered upward by the node where they were made. Other nodes may pass them on.
   Channel channel = Channel::output;
-  std::string output;            // Or, at the end of an Intake, what was not read.
+  std::string output;            // Or, at the end of an Intake, a ByteQueue of what was not read.
   std::uint64_t bytes_read = 0;  // Of that node's loan.
   bool ends_loan = false;
   bool shares_loan = false;  // The count is now complete, and the node counts every later read.
@@ -126,7 +131,7 @@ struct Answer {
   std::string data;
   std::optional<TerminalState> terminal;
   bool background = false;   // The caller may not use the terminal now.
-  bool is_presumed = false;  // An append that a dead home may have made was found in the file, by its bytes.
+  bool reserved = false;  // It keeps its place in a client's frames.
   std::optional<Credit> credit;
   std::string loan;
   bool is_loan_exclusive = false;       // From a node: see Account::Loan.
@@ -208,6 +213,12 @@ struct Release {
   End end;
   Token token = 0;  // Unless 0, it is answered with Held.
 };
+// To each holder of a file, when it is locked or unlocked.
+struct Locked {
+  static constexpr std::string_view name = "StreamLocked";
+  End end;
+  bool is_locked = false;
+};
 // The pipe has lost its last reader, so no more may be written behind.
 struct RecallCredit {
   static constexpr std::string_view name = "RecallStreamCredit";
@@ -230,6 +241,8 @@ struct Rehomed {
   Address address;
 };
 
+inline constexpr std::size_t telling_start = 4 << 10;  // Of a write: as much as is looked for in its file.
+
 // A Hold for a stream whose home is dead, sent to its arbiter. In a settled view the answer may be a
 // Redirect.
 struct Claim {
@@ -238,7 +251,7 @@ struct Claim {
   ViewNumber view = 0;
   End end;
   std::uint32_t moves = 0;
-  std::vector<std::pair<Token, std::string>> writes;  // To a file, which the dead home has not answered.
+  std::vector<std::pair<Token, std::string>> writes;  // The starts of those to a file that are unanswered.
   bool is_assured = false;                            // For a pipe's read end: see Exposure.
 };
 struct ClaimNoted {

@@ -5,6 +5,7 @@
 #include "base/invariant.h"
 #include "streams/holder/calls.h"
 #include "streams/holder/intakes.h"
+#include "streams/holder/strays.h"
 #include "streams/home/gateway.h"
 #include "streams/home/handover.h"
 #include "streams/home/recovery.h"
@@ -38,10 +39,14 @@ struct Streams::Parts {
         deferral(core, homes, holdings, queues, loans),
         descriptions(homes, holdings),
         calls(timers, files, descriptions, holdings, clients, deferral,
-              [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }) {
+              [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
+ strays(timers, core, holdings, clients) {
     homes.backlogs = &queues;
     homes.hooks = &hooks;
     homes.debt_of_programs = std::bind_front(&Queues::debt_of_programs, &queues);
+    homes.deputies().on_failed_flush = [&core](JobId job, int error) { core.add_notice(job, refusal_of_bytes(error)); };
+    deferral.debt_of_write = [this](Vproc& writer, const Description& stream) { return debt_of_act(writer.job().id, &writer, &stream); };
+    holdings.expect_damage = std::bind_front(&Kernel::expect_notice, &core);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
     holdings.on_damaged = std::bind_front(&Calls::tell_of_damage, &calls);
     clients.on_loan([this](JobId job, std::string_view bytes) { loans.accept(job, nullptr, bytes, false); });
@@ -57,18 +62,38 @@ struct Streams::Parts {
     };
   }
 
+  bool may_write_unseen(Vproc& process) const {
+    return kernel.pproc_of(process).kind() == HostKind::native && !hooks.is_without_pipes(process);
+  }
+
   // An empty write stands for the warnings that a pipe's readers must have, since its home answers it after
   // them.
+  Debt await_warnings(JobId job, Pid process, const std::vector<std::shared_ptr<Home>>& pipes) {
+    Debt debt = 0;
+    for (const std::shared_ptr<Home>& pipe : pipes) {
+      const auto end = std::static_pointer_cast<Holding>(descriptions.write_end_of(job, *pipe));
+      debt = queues.add_output(job, process, end, Channel::output, {});
+    }
+    return debt;
+  }
+
   Debt last_debt(Vproc& leaving) {
     if (loans.size() == 0 && homes.exposure().size() == 0) return 0;
     const JobId job = leaving.job().id;
-    Debt debt = loans.end_all_read_by(job, leaving.pid());
-    const bool is_real = kernel.pproc_of(leaving).kind() == HostKind::native;
-    for (const std::shared_ptr<Home>& pipe : homes.exposure().on_leaving(job, leaving.pid(), is_real)) {
-      const auto end = std::static_pointer_cast<Holding>(descriptions.write_end_of(job, *pipe));
-      debt = queues.add_output(job, leaving.pid(), end, Channel::output, {});
-    }
-    return debt;
+    const Debt of_loans = loans.end_all_read_by(job, leaving.pid());
+    const auto pipes = homes.exposure().on_leaving(job, leaving.pid(), may_write_unseen(leaving));
+    return std::max(of_loans, await_warnings(job, leaving.pid(), pipes));
+  }
+
+  // `actor` is null for a real program that cannot be named. `written` is what the act writes to, if anything.
+  Debt debt_of_act(JobId job, Vproc* actor, const Description* written) {
+    if (homes.exposure().size() == 0) return 0;
+    std::vector<Pid> lineage;
+    for (const Vproc* each = actor; each != nullptr; each = kernel.find(each->ppid())) lineage.push_back(each->pid());
+    const bool is_on_pipe = written != nullptr && written->kind() == Description::Kind::pipe;
+    const StreamId except = is_on_pipe ? static_cast<const Holding*>(written)->reference.end.stream : StreamId{};
+    const auto pipes = homes.exposure().on_act(job, lineage, actor == nullptr || may_write_unseen(*actor), except);
+    return await_warnings(job, actor != nullptr ? actor->pid() : Pid{}, pipes);
   }
 
   Roster& roster;
@@ -88,6 +113,7 @@ struct Streams::Parts {
   Deferral deferral;
   Descriptions descriptions;
   Calls calls;
+  Strays strays;
   absl::btree_map<JobId, std::shared_ptr<Call>> hang_ups, stops;
 };
 
@@ -97,11 +123,18 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
   kernel.hooks().watch_holdings = std::bind_front(&Holdings::watch, &parts_->holdings);
   kernel.hooks().backlogs = &parts_->queues;
   kernel.hooks().last_debt = std::bind_front(&Parts::last_debt, parts_.get());
+  kernel.hooks().debt_of_act = [&parts = *parts_](Vproc& actor) { return parts.debt_of_act(actor.job().id, &actor, nullptr); };
 }
 
 // Closes that are waiting for a backlog go with it, and must not start to wait again.
 Streams::~Streams() {
   parts_->holdings.end_of_backlog = [](JobId) { return Debt{}; };
+  parts_->holdings.on_damaged = [](JobId) {};
+  parts_->holdings.expect_damage = [](JobId) { return [] {}; };
+}
+
+Notice refusal_of_bytes(int error) {
+  return {fmt::format("bytes that were written to a file could not be stored: {}", describe_errno(error))};
 }
 
 StreamHooks& Streams::hooks() { return parts_->hooks; }
@@ -176,6 +209,7 @@ bool Streams::prepare_for_program(JobId job, std::span<const Stream> streams) {
 Debt Streams::write_behind(JobId job, Pid writer, const Stream& stream, std::string_view data,
                            bool is_shared) {
   if (stream == nullptr || stream->is_terminal() || !stream->is_writable()) return 0;
+  parts_->debt_of_act(job, parts_->kernel.find(writer), stream.get());  // It is ahead in the backlog.
   Queues& queues = parts_->queues;
   Debt debt = 0;
   if (stream->kind() == Description::Kind::pipe) {
@@ -185,6 +219,24 @@ Debt Streams::write_behind(JobId job, Pid writer, const Stream& stream, std::str
   }
   if (debt != 0 && is_shared) queues.share_among_programs(job, debt);
   return debt;
+}
+
+void Streams::write_stray(JobId job, Stream stream, std::string data, std::function<void()> done) {
+  parts_->strays.write(job, std::move(stream), std::move(data), std::move(done));
+}
+
+void Streams::note_becoming_shell(Vproc& program) {
+  if (parts_->may_write_unseen(program)) parts_->homes.exposure().on_becoming_shell(program.job().id, program.pid());
+}
+
+Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_view later) const {
+  Use before = decode<Use>(earlier).value_or(Use{});
+  UseBetween use;
+  for (const auto& [node, count] : decode<Use>(later).value_or(Use{})) {
+    if (count <= before[node] || node == parts_->roster.self()) continue;
+    (parts_->roster.is_alive(node) ? use.by_living : use.by_dead) += count - before[node];
+  }
+  return use;
 }
 
 Debt Streams::debt_of_programs(JobId job) const { return parts_->queues.debt_of_programs(job); }
@@ -220,10 +272,11 @@ std::uint64_t Streams::pipe_number(const Stream& stream) {
 void Streams::note_lock(const Stream& file) {
   if (home_of_file(file) == no_node) return;
   Reference& reference = static_cast<Holding&>(*file).reference;
-  reference.is_locked = true;
+  reference.note_lock(true);
   const auto home = parts_->homes.find(reference.end.stream);
-  if (home != nullptr && home->open && !std::exchange(home->open->is_locked, true))
-    parts_->homes.deputies().refresh(home);
+  if (home == nullptr || !home->open || home->open->is_locked) return;
+  parts_->homes.note_lock(*home, true);
+  parts_->homes.deputies().refresh(home);
 }
 
 void Streams::watch_unlocks(JobId job) { parts_->holdings.watch_unlocks(job); }
@@ -346,7 +399,7 @@ std::map<std::string, std::size_t> Streams::census() const {
           {"file records", parts_->homes.deputies().size()},
           {"stream cases", parts_->arbiter.size()},
           {"stream holdings", parts_->holdings.size()},
-          {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size()},
+          {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size() + parts_->strays.size()},
           {"backlogs", parts_->queues.size() + parts_->loans.size() + parts_->intakes.size()},
           {"last words", parts_->last_words.size() + parts_->gateway.last_words_kept()},
           {"files read ahead", parts_->homes.read_ahead().size()},

@@ -16,6 +16,8 @@
 
 namespace vproc {
 
+Notice refusal_of_bytes(int error);  // For a flush or a close that has failed, with no caller to hear of it.
+
 // Construct it after the Kernel, whose watch_holdings hook it sets. Descriptions and calls that are
 // still held when it is destroyed may be destroyed later, but not used.
 class Streams {
@@ -72,6 +74,9 @@ class Streams {
   // `stream` is a pipe, or leads to the client and is no terminal. `is_shared` if other programs here may
   // come to know of it unseen.
   Debt write_behind(JobId job, Pid writer, const Stream& stream, std::string_view data, bool is_shared);
+  // Output of a program that is not known, and so cannot be told of an error. The job waits for it.
+  void write_stray(JobId job, Stream stream, std::string data, std::function<void()> done);
+  void note_becoming_shell(Vproc& program);  // Just before it does.
   // The place of the last shared output in the job's backlog, or 0. Its host must hold back whatever follows.
   Debt debt_of_programs(JobId job) const;
   // How much more may be written behind now. From the first such question on, each answer on that stream
@@ -90,6 +95,13 @@ class Streams {
   // The node that has the open file, as far as is known here. no_node for any other stream, or one that is
   // lost.
   static NodeId home_of_file(const Stream& stream);
+
+  // What other nodes have done to a stream between two results of Io::mark. It is not 0 if they have read, and
+  // counts the bytes that they have written to a file.
+  struct UseBetween {
+    std::uint64_t by_dead = 0, by_living = 0;
+  };
+  UseBetween use_between(std::string_view earlier, std::string_view later) const;
 
   // Images. Saving changes nothing, and the saved objects must be kept until the copy has landed. A call
   // must not be holding its process up. Damage shows as `!image.ok()`.

@@ -83,6 +83,8 @@ struct KernelHooks {
   // Called, perhaps many times, for a process that is about to end or to leave this node. Gives a debt that
   // it incurs by doing so, or 0.
   std::function<Debt(Vproc& leaving)> last_debt;
+  // The same, for one that is about to be seen elsewhere: by a signal, a move or its placement.
+  std::function<Debt(Vproc& actor)> debt_of_act;
   // A signal has reached a process here, whatever then becomes of it. It may only wake that process.
   std::function<void(const Vproc& process, const SignalInfo&)> signalled;
   // Reads a clock that runs during a turn, by which jobs share the node. Without one, all slices count alike.

@@ -34,12 +34,21 @@ std::string writers_to(std::string_view redirection) {
                              redirection);
 }
 
-void expect_every_line_once(const ShellCluster& farm) {
+// Only an append that is in the file may have failed, and then it is its writer's last, and the job fails.
+void expect_every_line_once(const ShellCluster& farm, bool appends) {
   auto lines = by_writer(farm.disk.find("/tmp/log")->bytes);
-  for (const std::string who : {"w2", "w3", "w4"}) EXPECT_EQ(lines[who], numbered(who, 400));
+  const auto failures = std::ranges::count(farm.devices.errors, '\n');
+  int unfinished = 0;
+  for (const std::string who : {"w2", "w3", "w4"}) {
+    const auto count = static_cast<int>(std::ranges::count(lines[who], '\n'));
+    EXPECT_EQ(lines[who], numbered(who, count));
+    unfinished += count != 400;
+  }
+  EXPECT_EQ(unfinished, failures);
+  EXPECT_TRUE(appends || failures == 0);
   EXPECT_TRUE(farm.disk.find("/tmp/log")->bytes.ends_with("last line\n"));
   EXPECT_EQ(lines.size(), 4);
-  EXPECT_FALSE(forbids_success(farm));
+  EXPECT_EQ(forbids_success(farm), failures != 0);
 }
 
 TEST(Recovery, EveryWriteIsInTheFileOnceThoughItsHomeDiesInTheMiddleOfOne) {
@@ -52,7 +61,7 @@ TEST(Recovery, EveryWriteIsInTheFileOnceThoughItsHomeDiesInTheMiddleOfOne) {
       EXPECT_LT(std::ranges::count(farm.disk.find("/tmp/log")->bytes, '\n'), 1200) << "the crash is too late";
       farm.cluster().crash(home);
       expect_clean_end(farm);
-      expect_every_line_once(farm);
+      expect_every_line_once(farm, redirection == ">>log");
     });
   }
 }
@@ -91,18 +100,16 @@ TEST(Recovery, AnAppendIsNotTakenForTheSameLineThatAnotherWriterHadJustAppended)
 }
 
 // The home dies just before it appends, and the other writer's first line comes while it is silent.
-TEST(Recovery, AnAppendThatIsOnlyPresumedToHaveBeenMadeIsReported) {
+TEST(Recovery, AnAppendIsNeverPresumedToHaveBeenMade) {
   ShellCluster farm({.nodes = 6});
   crash_home_at(farm, "FileRecordUpdated");
   farm.start(
       R"({ migrate 3; sleep 3; echo tile >>log; } & migrate 5; exec 3>>log; migrate 2; sleep 1; echo set
-    sleep 1; echo tile >&3; wait)");
+    sleep 1; echo tile >&3 || echo failed; echo next >&3; wait)");
   expect_clean_end(farm);
-  ASSERT_EQ(farm.disk.find("/tmp/log")->bytes, "tile\n");
-  const auto says_so = [](const Notice& notice) {
-    return notice.text.find("one copy is missing") != std::string::npos;
-  };
-  EXPECT_TRUE(std::ranges::any_of(farm.notices().all(), says_so));
+  EXPECT_EQ(farm.devices.output, "set\nfailed\n");
+  EXPECT_EQ(farm.disk.find("/tmp/log")->bytes, "tile\nnext\n");
+  EXPECT_TRUE(forbids_success(farm));
 }
 
 TEST(Recovery, AFileOutlivesItsHomeAndThenItsHeir) {
@@ -237,34 +244,14 @@ TEST(Recovery, RandomFaultsNeverLoseOrRepeatALineInSilence) {
   });
 }
 
-TEST(Recovery, AWriteIsDoubtedIfOthersWriteTheSameBytes) {
-  const auto is_doubted = [](std::string_view before, std::string_view tail, const std::string& data) {
-    const streams::UnansweredWrites writes{{streams::RequestName{}, data}};
-    streams::Answers answers = streams::find_appended(tail, writes);
-    streams::doubt_appended(before, tail, writes, answers);
-    return answers[{}].error == streams::lost_answer;
-  };
-  EXPECT_FALSE(is_doubted("a 1\n", "b 1\na 2\n", "a 2\n"));
-  EXPECT_FALSE(is_doubted("tile\n", "other\n", "tile\n"));
-  EXPECT_TRUE(is_doubted("tile\n", "tile\n", "tile\n"));
-  EXPECT_TRUE(is_doubted("", "tile\ntile\n", "tile\n"));
-  EXPECT_TRUE(is_doubted("", "no newline, tile\n", "tile\n"));
-}
-
-TEST(Recovery, AWriteIsFoundInATailOnlyAsAWholeOrAtItsEnd) {
-  const auto counts = [](std::string_view tail, const std::vector<std::string>& writes) {
-    streams::UnansweredWrites unanswered;
-    for (const std::string& data : writes) unanswered[{{}, unanswered.size()}] = data;
-    std::vector<std::uint64_t> found(writes.size());
-    for (const auto& [name, answer] : streams::find_appended(tail, unanswered))
-      found[name.token] = answer.count;
-    return found;
-  };
-  using Counts = std::vector<std::uint64_t>;
-  EXPECT_EQ(counts("13\n", {"3\n"}), Counts{0});
-  EXPECT_EQ(counts("other\ntile\n", {"tile\n", "tile\n"}), (Counts{5, 0}));
-  EXPECT_EQ(counts("abcd", {"cd", "ab", "ef"}), (Counts{2, 2, 0}));
-  EXPECT_EQ(counts("one\ntw", {"two\n", "one\n"}), (Counts{2, 4}));
+TEST(Recovery, AWriteIsDoubtedIfItsBytesAreInTheTailOrItsStartIsAtTheEnd) {
+  using streams::may_have_been_appended;
+  EXPECT_FALSE(may_have_been_appended("other\n", "tile\n"));
+  EXPECT_FALSE(may_have_been_appended("til\n", "tile\n"));
+  EXPECT_TRUE(may_have_been_appended("tile\n", "tile\n"));
+  EXPECT_TRUE(may_have_been_appended("b 1\na 2\nb 2\n", "a 2\n"));
+  EXPECT_TRUE(may_have_been_appended("no newline, tile\n", "tile\n"));
+  EXPECT_TRUE(may_have_been_appended("one\ntw", "two\n"));
 }
 
 }  // namespace

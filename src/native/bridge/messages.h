@@ -114,6 +114,7 @@ struct Read {
 };
 struct Write {
   std::string data;
+  std::optional<std::uint64_t> size_limit;
 };
 struct Await {
   Direction direction = Direction::in;
@@ -209,6 +210,16 @@ struct WroteBehind {
   std::string_view data;
   bool is_shared = true;  // Other programs may come to know of it unseen.
 };
+
+// Bytes that a program has written into a proxy with no trap. More follow when the daemon has answered.
+struct WroteAstray {
+  StreamKey stream = 0;
+  std::string data;
+};
+struct StrayTaken {
+  StreamKey stream = 0;
+};
+inline constexpr std::size_t longest_stray = 8 << 10;
 
 // ---- Input that is borrowed from a pipe. An agent has one such loan at a time, and numbers them.
 

@@ -141,6 +141,11 @@ Task on_file(Syscall& call, Stream file, FileCall what, IoResult& result);
 Task status(Syscall& call);
 Task status_flags(Syscall& call);
 Task truncate_or_sync(Syscall& call);
+Task open_far_file(Syscall& call, int path_index);  // Answers only if the path is such as /dev/stdin.
+std::string string_at(const Syscall& call, Address at);
+Task count_rest_of_file(Syscall& call, Stream file);  // FIONREAD
+std::optional<std::uint64_t> file_size_limit(const Syscall& call);
+void refuse_for_size(Syscall& call);
 Task change_file(Syscall& call);
 Task map(Syscall& call);
 Task socket_name(Syscall& call);

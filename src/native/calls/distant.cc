@@ -7,7 +7,9 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 
+#include "files/operations.h"
 #include "native/calls/calls.h"
 #include "native/process/process.h"
 
@@ -33,9 +35,39 @@ bool is_about_descriptor(const Syscall& call) {
   return call.number() == SYS_fstat || call.arg(1) == 0 || call.tracee.load<char>(call.arg(1)) == '\0';
 }
 
-// The device and the inode stay the proxy's, since those are what the path /dev/fd/N shows.
+// The far file that a path such as /dev/stdin names.
+std::shared_ptr<Proxy> file_named_by(const Syscall& call, Address path) {
+  const std::optional<int> fd = descriptor_named_by(string_at(call, path));
+  auto proxy = fd ? call.process.services().proxies.behind(call.tracee.tid(), *fd) : nullptr;
+  return proxy != nullptr && RemoteStreams::type_of(proxy->stream()) == S_IFREG ? proxy : nullptr;
+}
+
+// Gives the file the device number that it has on this machine, so that a program can tell it from others. Its
+// inode becomes 0 if its path does not lead to it here.
+Task identify(Syscall& call, OpenFileStatus& found) {
+  const auto here = std::make_shared<OrErrno<FileStatus>>();
+  Services& services = call.process.services();
+  const auto look = [&](const std::function<void()>& done) {
+    services.agent.workers().run(std::hash<std::string>{}(found.path), [path = found.path] { return files::Stat{path, true}.perform(); },
+                                 [here, done](const OrErrno<FileStatus>& status) {
+                                   *here = status;
+                                   done();
+                                 });
+  };
+  co_await call.await(look);
+  FileStatus& file = found.file;
+  const bool may_be_a_twin = services.places && services.places->is_local(found.path);
+  const bool is_same = *here && (*here)->inode == file.inode && (!may_be_a_twin || (*here)->modified_ns == file.modified_ns);
+  file.device = is_same ? (*here)->device : 0;
+  if (!is_same) file.inode = 0;
+}
+
 void show_as_stat(Syscall& call, Address at, const FileStatus& file) {
   auto shown = call.tracee.load<struct stat>(at).value_or((struct stat){});
+  if (file.inode != 0) {
+    shown.st_dev = file.device;
+    shown.st_ino = file.inode;
+  }
   shown.st_mode = file.mode;
   if (S_ISREG(file.mode)) {
     shown.st_uid = file.uid;
@@ -50,6 +82,11 @@ void show_as_stat(Syscall& call, Address at, const FileStatus& file) {
 
 void show_as_statx(Syscall& call, Address at, const FileStatus& file) {
   auto shown = call.tracee.load<struct statx>(at).value_or((struct statx){});
+  if (file.inode != 0) {
+    shown.stx_dev_major = major(file.device);
+    shown.stx_dev_minor = minor(file.device);
+    shown.stx_ino = file.inode;
+  }
   shown.stx_mode = static_cast<std::uint16_t>(file.mode);
   if (S_ISREG(file.mode)) {
     shown.stx_uid = file.uid;
@@ -104,17 +141,41 @@ Task on_file(Syscall& call, Stream file, FileCall what, IoResult& result) {
 // A file that has been lost with its node goes on looking like a pipe. Reading or writing it tells of the
 // loss.
 Task status(Syscall& call) {
-  const auto proxy = call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
-  if (proxy == nullptr || !is_about_descriptor(call)) co_return;
+  const bool is_by_path = call.number() == SYS_stat || !is_about_descriptor(call);
+  const int flags = call.number() == SYS_statx ? call.int_arg(2) : call.number() == SYS_newfstatat ? call.int_arg(3) : 0;
+  if (is_by_path && (flags & AT_SYMLINK_NOFOLLOW) != 0) co_return;
+  const auto proxy = is_by_path ? file_named_by(call, call.arg(call.number() == SYS_stat ? 0 : 1))
+                                : call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
+  if (proxy == nullptr) co_return;
   const std::uint32_t type = RemoteStreams::type_of(proxy->stream());
   std::optional<OpenFileStatus> found;
   if (type == S_IFSOCK) found = {{.mode = S_IFSOCK | ACCESSPERMS}};
   if (type == S_IFREG) co_await describe(call, proxy->stream(), found);
   if (!found) co_return;
+  if (type == S_IFREG) co_await identify(call, *found);
   co_await call.run();
   if (call.result() != 0) co_return;
   if (call.number() == SYS_statx) co_return show_as_statx(call, call.arg(4), found->file);
-  show_as_stat(call, call.arg(call.number() == SYS_fstat ? 1 : 2), found->file);
+  show_as_stat(call, call.arg(call.number() == SYS_newfstatat ? 2 : 1), found->file);
+}
+
+// As on Linux, the file is opened anew: by its own path if that will do, or else at its home. Where neither is
+// possible the program gets the proxy again.
+Task open_far_file(Syscall& call, int path_index) {
+  const bool only_reads = (call.int_arg(path_index + 1) & (O_ACCMODE | O_NOFOLLOW)) == O_RDONLY;
+  const auto proxy = only_reads ? file_named_by(call, call.arg(path_index)) : nullptr;
+  if (proxy == nullptr) co_return;
+  std::optional<OpenFileStatus> found;
+  co_await describe(call, proxy->stream(), found);
+  if (!found) co_return;
+  co_await identify(call, *found);
+  std::array<char, 88> path{};
+  if (found->file.inode != 0 && found->path.size() < path.size()) {
+    found->path.copy(path.data(), path.size());
+    call.rewritten.set_arg(path_index, call.stash(path));
+    co_return co_await call.run();
+  }
+  if (!call.self.visit_home(proxy->stream())) co_await await_departure(call);
 }
 
 // A program that takes a file for one without O_APPEND may seek over a hole, and so lose it.
@@ -139,10 +200,26 @@ Task truncate_or_sync(Syscall& call) {
   if (proxy == nullptr) co_return;
   const FileCall::Kind kind =
       call.number() == SYS_ftruncate ? FileCall::Kind::truncate : FileCall::Kind::sync;
+  const bool is_too_large = kind == FileCall::Kind::truncate && call.arg(1) > file_size_limit(call).value_or(UINT64_MAX);
+  std::optional<OpenFileStatus> found;
+  if (is_too_large) co_await describe(call, proxy->stream(), found);
+  if (call.is_answered()) co_return;
+  if (found && call.arg(1) > found->file.size) co_return refuse_for_size(call);
   const FileCall what{.kind = kind, .size = call.arg(1)};
   IoResult result;
   co_await on_file(call, proxy->stream(), what, result);
   call.answer(outcome_of(result));
+}
+
+Task count_rest_of_file(Syscall& call, Stream file) {
+  std::optional<OpenFileStatus> found;
+  co_await describe(call, file, found);
+  if (call.is_answered()) co_return;
+  if (!found) co_return call.fail(EIO);
+  IoResult offset;
+  co_await call.perform(Io::seek(file, 0, SEEK_CUR), false, offset);
+  if (offset.error != 0) co_return call.answer(outcome_of(offset));
+  call.answer_with(call.arg(2), static_cast<int>(found->file.size - offset.count));
 }
 
 Task change_file(Syscall& call) {

@@ -26,19 +26,6 @@ constexpr Duration usual_open = 50ms;  // One that takes longer may be waiting a
 
 const ties::Places& places_of(const Syscall& call) { return *call.process.services().places; }
 
-// In pieces, since the page after the string may be unmapped.
-std::string string_at(const Syscall& call, Address at) {
-  constexpr std::size_t piece_size = 256;
-  std::string text;
-  while (text.size() < PATH_MAX) {
-    std::string piece(piece_size - (at + text.size()) % piece_size, '\0');
-    if (!call.tracee.read(at + text.size(), piece)) return {};
-    text += piece;
-    if (const std::size_t end = text.find('\0'); end != std::string::npos) return text.substr(0, end);
-  }
-  return {};
-}
-
 // It may have links and ".." in it.
 std::string absolute(const Syscall& call, int folder, std::string path) {
   if (path.empty() || path.starts_with('/')) return path;
@@ -346,6 +333,19 @@ Task connect(Syscall& call) {
 }
 
 }  // namespace
+
+// In pieces, since the page after the string may be unmapped.
+std::string string_at(const Syscall& call, Address at) {
+  constexpr std::size_t piece_size = 256;
+  std::string text;
+  while (text.size() < PATH_MAX) {
+    std::string piece(piece_size - (at + text.size()) % piece_size, '\0');
+    if (!call.tracee.read(at + text.size(), piece)) return {};
+    text += piece;
+    if (const std::size_t end = text.find('\0'); end != std::string::npos) return text.substr(0, end);
+  }
+  return {};
+}
 
 Task create(Syscall& call, int folder_index, int path_index, int flags) {
   if (!call.process.services().places) co_return;

@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -15,6 +16,7 @@ namespace vproc::native::calls {
 namespace {
 
 constexpr std::size_t largest_piece = 256 << 10;
+constexpr std::size_t largest_piece_of_file = 8 << 20;  // It is written with one call, and so is never torn.
 constexpr std::uint64_t largest_transfer = 0x7ffff000;  // As in Linux.
 constexpr std::size_t largest_request = 64 << 10;       // To a stream's home.
 constexpr std::array calls_with_one_buffer{SYS_read, SYS_write, SYS_pread64, SYS_pwrite64};
@@ -94,7 +96,8 @@ bool has_offset(const Syscall& call) {
 
 Io as_opened(const Syscall& call, const Stream& stream, Io io) {
   const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.int_arg(0)));
-  if ((procfs::field(info, "flags:", 8) & O_NONBLOCK) != 0) io = std::move(io).without_waiting();
+  const bool is_file = RemoteStreams::type_of(stream) == S_IFREG;
+  if (!is_file && (procfs::field(info, "flags:", 8) & O_NONBLOCK) != 0) io = std::move(io).without_waiting();
   // SIGPIPE is for the thread that wrote, so we raise it ourselves.
   return stream->is_terminal() ? std::move(io) : std::move(io).without_sigpipe();
 }
@@ -158,6 +161,17 @@ Task read_signals(Syscall& call) {
 
 }  // namespace
 
+std::optional<std::uint64_t> file_size_limit(const Syscall& call) {
+  rlimit limit{};
+  const bool is_known = prlimit(call.process.real_pid(), RLIMIT_FSIZE, nullptr, &limit) == 0;
+  return is_known && limit.rlim_cur != RLIM_INFINITY ? std::optional(limit.rlim_cur) : std::nullopt;
+}
+
+void refuse_for_size(Syscall& call) {
+  call.process.signals().send_to(call.thread, SIGXFSZ);
+  call.fail(EFBIG);
+}
+
 Task read(Syscall& call) {
   if (is_on_signalfd(call)) co_return co_await read_signals(call);
   if (is_on_own_terminal(call)) co_return co_await read_own_terminal(call);
@@ -193,7 +207,10 @@ Task write(Syscall& call) {
   call.thread.progress.resumes_before = 0;
   const auto proxy = proxy_in(call);
   if (proxy == nullptr) co_return co_await count_needless_trap(call);
+  if (call.number() == SYS_pwritev2 && (call.int_arg(5) & RWF_APPEND) != 0 && file_proxy_in(call) != nullptr)
+    co_return co_await go_home(call, proxy->stream(), EOPNOTSUPP, "use RWF_APPEND on a file");
   if (has_offset(call)) co_return co_await write_at(call);
+  call.process.services().proxies.send_strays(*proxy);
   if (!proxy->stream()->is_writable() && is_socket(*proxy)) co_return co_await turn_socket_round(call);
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid()) co_return;
@@ -207,15 +224,17 @@ Task write(Syscall& call) {
   }
   if (is_new && outflow.admit(stream, buffers.size())) co_return write_behind(call, stream, buffers);
 
+  const bool is_file = RemoteStreams::type_of(stream) == S_IFREG;
+  const std::optional<std::uint64_t> size_limit = is_file ? file_size_limit(call) : std::nullopt;
   IoResult result;
   while (written < buffers.size()) {
-    std::string data(std::min(buffers.size() - written, largest_piece), '\0');
+    std::string data(std::min(buffers.size() - written, is_file ? largest_piece_of_file : largest_piece), '\0');
     const std::size_t size = data.size();
     if (!buffers.gather(written, data)) {
       result.error = EFAULT;
       break;
     }
-    co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(data))), stream->is_terminal(),
+    co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(data), size_limit)), stream->is_terminal(),
                           result);
     written += result.count;
     if (result.count < size) break;
@@ -227,6 +246,9 @@ Task write(Syscall& call) {
   }
   // The interruption may have been our own, and only a stop in the kernel's signal path can tell.
   if (result.error == EINTR && written > 0 && call.was_interrupted()) call.tracee.interrupt();
+  // A program that waits for an edge must be shown one when there is room again.
+  if (result.error == EAGAIN || (result.error == 0 && written < buffers.size())) proxy->show_ready(Direction::out, false);
+  if (result.error == EFBIG && size_limit && written == 0) co_return refuse_for_size(call);
   if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
 }
@@ -240,11 +262,14 @@ Task write_at(Syscall& call) {
   if (proxy == nullptr) co_return;
   const Buffers buffers(call.tracee, call.entry);
   if (!buffers.is_valid()) co_return call.fail(EINVAL);
+  const std::uint64_t limit = file_size_limit(call).value_or(UINT64_MAX);
+  if (call.arg(3) >= limit && buffers.size() != 0) co_return refuse_for_size(call);
+  const std::uint64_t size = std::min(buffers.size(), limit - call.arg(3));
   std::uint64_t count = 0;
   IoResult result;
-  while (count < buffers.size() && result.error == 0) {
+  while (count < size && result.error == 0) {
     FileCall piece{.kind = FileCall::Kind::write, .offset = call.arg(3) + count};
-    piece.data.resize(std::min(buffers.size() - count, largest_request));
+    piece.data.resize(std::min(size - count, largest_request));
     if (!buffers.gather(count, piece.data)) co_return call.fail(EFAULT);
     co_await on_file(call, proxy->stream(), piece, result);
     if (result.error == 0) count += piece.data.size();
@@ -256,6 +281,7 @@ Task write_at(Syscall& call) {
 Task count_input(Syscall& call) {
   const auto proxy = proxy_in(call);
   if (proxy == nullptr || !proxy->stream()->is_readable()) co_return;
+  if (RemoteStreams::type_of(proxy->stream()) == S_IFREG) co_return co_await count_rest_of_file(call, proxy->stream());
   call.process.services().inflow.close(*proxy);
   IoResult result;
   co_await call.perform(Io::await(proxy->stream(), Direction::in).without_waiting(), false, result);

@@ -46,6 +46,13 @@ void JobAgent::on(const bridge::WroteBehind& write) {
   forget_acknowledged(granted_.at(write.stream));
 }
 
+void JobAgent::on(const bridge::WroteAstray& write) {
+  if (write.data.empty() || write.data.size() > bridge::longest_stray) return reject("stray output that no proxy could hold");
+  services_->streams.write_stray(job(), stream(write.stream), write.data, [weak = weak_from_this(), key = write.stream] {
+    if (const auto agent = weak.lock()) agent->link_->send(bridge::StrayTaken{key});
+  });
+}
+
 void JobAgent::forget_acknowledged(Granted& granted) const {
   const Backlogs& backlogs = *services_->node.kernel().hooks().backlogs;
   std::vector<Debt>& debts = granted.unacknowledged;

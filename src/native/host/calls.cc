@@ -195,6 +195,7 @@ void StandIn::act(bridge::BecomeShell shell) {
   is_gone_ = true;
   take_on_debt();
   end_stopping();  // The agent will never say that it has halted.
+  services_->streams.note_becoming_shell(*self_);
   self_->exec(services_->start_shell(std::move(*program)));
   for (int signal = 1; signal <= max_signal; ++signal) {
     if ((shell.ignored & bit_of(signal)) == 0) {

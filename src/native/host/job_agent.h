@@ -47,6 +47,7 @@ class JobAgent : public std::enable_shared_from_this<JobAgent> {
   Backlogs::Standing await(Debt debt,
                            Vproc& process);  // Unless it is safe, `process` is woken when that changes.
   void on(const bridge::WroteBehind& write);
+  void on(const bridge::WroteAstray& write);
   void on(const bridge::WantAllowance& wish);
   void on(const bridge::Borrow& wish);
   void on(const bridge::ReadBorrowed& count);

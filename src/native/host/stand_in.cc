@@ -51,7 +51,7 @@ StandIn::StandIn(std::shared_ptr<Services> services, Image image)
       timer_(services_->node.timers(), [this] { on_timer(); }) {}
 
 StandIn::StandIn(const StandIn& parent, bridge::Key key)
-    : services_(parent.services_),
+    : is_without_pipes(parent.is_without_pipes), services_(parent.services_),
       command_(parent.command_),
       state_{.process = key},
       own_debt_(parent.own_debt_),
@@ -99,6 +99,9 @@ void StandIn::start() {
 }
 
 void StandIn::send_start(Image image) {
+  is_without_pipes = std::ranges::none_of(image.streams, [](const Stream& stream) {
+    return stream != nullptr && stream->kind() == Description::Kind::pipe;
+  });
   is_outline_ = image.is_outline;
   if (state_.order == Order::prepare && !is_outline_ && !boost_) boost_.emplace();
   bridge::Start start{state_.process, self_->pid(), self_->node(), handling_of(*self_),

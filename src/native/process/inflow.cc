@@ -12,6 +12,7 @@ constexpr std::uint64_t least_streak = 256 << 10;
 constexpr Duration streak_time = 100ms;
 constexpr Duration refusal_life = 50ms;
 constexpr std::size_t capacity = Conduit::largest;
+constexpr std::size_t usual_capacity = 64 << 10;
 constexpr std::uint64_t worth_telling = 128 << 10;
 
 }  // namespace
@@ -73,15 +74,15 @@ void Inflow::on(const bridge::Borrowed& block) {
     refused_at_ = services_.timers.now();
     return;
   }
-  const ssize_t count =
-      waiting_.empty() ? write(conduit_->proxy().our_end(), block.data.data(), block.data.size()) : 0;
-  const std::size_t taken = std::max<ssize_t>(count, 0);
-  fed_ += taken;
-  if (taken < block.data.size()) waiting_.emplace_back(block.data.substr(taken));
+  waiting_.emplace_back(block.data);
+  feed();
 }
 
+// Each block ends where a write ended. So does each read, if the pipe has no more than one of Linux's would.
 void Inflow::feed() {
   for (; !waiting_.empty(); waiting_.pop_front()) {
+    const std::uint64_t unread = fed_ - bytes_read();
+    if (unread != 0 && unread + waiting_.front().size() > usual_capacity) return;
     std::string& next = waiting_.front();
     const std::size_t taken =
         std::max<ssize_t>(write(conduit_->proxy().our_end(), next.data(), next.size()), 0);

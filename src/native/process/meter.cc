@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "files/protocol.h"
 #include "native/process/services.h"
 #include "native/trace/procfs.h"
 #include "native/trace/real_fd.h"
@@ -21,11 +22,12 @@ bool is_regular_file(pid_t pid, int fd) {
   return inode && inode->type == S_IFREG;
 }
 
-// Other machines see only what has been flushed, and a program may keep its log open for hours. A write that
-// the file server refuses is still reported to the program, at its own close.
-void flush_log(pid_t pid, int fd) {
-  if (!is_regular_file(pid, fd)) return;
-  const RealFd copy = RealFd::borrow(pid, fd);  // A network file system flushes the file when this closes.
+// Other machines see only what has been flushed, and a program may keep its log open for hours. A network file
+// system flushes a file at each close, and may give its error to that close alone.
+OrErrno<void> flush_log(pid_t pid, int fd) {
+  RealFd copy = is_regular_file(pid, fd) ? RealFd::borrow(pid, fd) : RealFd();
+  if (copy && close(copy.release()) != 0 && errno != EINTR) return tl::unexpected(errno);
+  return {};
 }
 
 // Once the first thread has ended, /proc shows the process's memory and descriptors only through another.
@@ -98,11 +100,14 @@ void Meter::look(pid_t pid, Instant now) {
   if (!is_regular_file(pid, STDOUT_FILENO) && !is_regular_file(pid, STDERR_FILENO)) return;
   is_flushing_ = true;
   const auto flush = [pid]() -> OrErrno<void> {
-    flush_log(pid, STDOUT_FILENO);
-    flush_log(pid, STDERR_FILENO);
-    return {};
+    const OrErrno<void> output = flush_log(pid, STDOUT_FILENO), errors = flush_log(pid, STDERR_FILENO);
+    return output ? errors : output;
   };
-  workers_.run(flush_lane, flush, lifetime_.guard([this](const OrErrno<void>&) { is_flushing_ = false; }));
+  // The program may have ended by then.
+  workers_.run(flush_lane, flush, [&channel = channel_, go_on = lifetime_.guard([this] { is_flushing_ = false; })](const OrErrno<void>& flushed) mutable {
+    if (!flushed) channel.send(files::BytesRefused{flushed.error()});
+    go_on();
+  });
 }
 
 void Meter::weigh(pid_t pid, std::function<void(const Weight&)> done) {

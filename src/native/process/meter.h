@@ -5,6 +5,7 @@
 
 #include <functional>
 
+#include "agent/channel.h"
 #include "agent/workers.h"
 #include "base/lifetime.h"
 #include "base/timers.h"
@@ -14,7 +15,7 @@ namespace vproc::native {
 
 class Meter {
  public:
-  explicit Meter(agent::Workers& workers) : workers_(workers) {}
+  Meter(agent::Workers& workers, agent::Channel& channel) : workers_(workers), channel_(channel) {}
 
   // Since this was last asked. It costs one reading of the process's clock.
   bool has_run(pid_t pid);
@@ -33,6 +34,7 @@ class Meter {
   void measure(pid_t tid);
 
   agent::Workers& workers_;
+  agent::Channel& channel_;
   clockid_t clock_ = 0;
   Duration latest_{}, time_{};  // At the last `has_run`, and at the last look.
   std::uint64_t resident_bytes_ = 0, anonymous_bytes_ = 0;

@@ -104,7 +104,9 @@ bool Outflow::is_busy(const Stream& stream) const {
 }
 
 void Outflow::try_conduit(const std::shared_ptr<Proxy>& proxy) {
-  if (conduit_ || proxy->direction() != Direction::out || !Conduit::enlarge(*proxy, capacity)) return;
+  if (conduit_ || proxy->direction() != Direction::out) return;
+  auto sluice = RealFd::pipe();
+  if (fcntl(sluice.first.get(), F_SETPIPE_SZ, page_size) != page_size || !Conduit::enlarge(*proxy, capacity)) return;
   std::vector<Process*> writers;
   for (const auto& [self, process] : services_.processes) {
     if (process->has_shortcut(Direction::out)) writers.push_back(process);
@@ -115,12 +117,12 @@ void Outflow::try_conduit(const std::shared_ptr<Proxy>& proxy) {
     swept_.is_shared = writers.front()->holds_kernel_pipe();
   }
   must_close_ = false;
-  buffer_ = std::make_unique_for_overwrite<char[]>(capacity);
+  sluice_ = std::move(sluice);
   const auto on_closed = [this] {
     sweep();
     channel_.flush();
     conduit_.reset();
-    buffer_.reset();
+    sluice_ = {RealFd(), RealFd()};
   };
   conduit_.emplace(
       services_, proxy,
@@ -139,14 +141,21 @@ void Outflow::forget_pipes_allowances() {
   }
 }
 
-// One read takes all that the pipe holds, and so parts no write of up to PIPE_BUF bytes.
+// The kernel parts no write of up to PIPE_BUF bytes between two of a pipe's pages, and a pipe of one page takes
+// them over one at a time. So each message has whole writes, and can be kept whole on its way.
 std::size_t Outflow::sweep() {
   if (!conduit_) return 0;
-  const ssize_t count = read(conduit_->proxy().our_end(), buffer_.get(), capacity);
-  must_close_ |= count == 0;  // Its last holder has closed it.
-  if (count <= 0) return 0;
-  swept_.data = {buffer_.get(), static_cast<std::size_t>(count)};
-  channel_.send_later(swept_);
+  std::array<char, page_size> page;
+  std::size_t count = 0;
+  for (std::size_t taken = 0; taken < capacity / page_size; ++taken) {
+    const ssize_t size = splice(conduit_->proxy().our_end(), nullptr, sluice_.second.get(), nullptr, page.size(), SPLICE_F_NONBLOCK);
+    must_close_ |= size == 0;  // Its last holder has closed it.
+    if (size <= 0 || read(sluice_.first.get(), page.data(), page.size()) != size) break;
+    swept_.data = {page.data(), static_cast<std::size_t>(size)};
+    channel_.send_later(swept_);
+    count += size;
+  }
+  if (count == 0) return 0;
   Flow& flow = flows_.at(swept_.stream);
   flow.last_write = services_.timers.now();
   spend(swept_.stream, flow, count);

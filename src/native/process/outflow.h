@@ -56,7 +56,7 @@ class Outflow {
 
   std::optional<Conduit> conduit_;
   bridge::WroteBehind swept_;  // What is known of the conduit's bytes.
-  std::unique_ptr<char[]> buffer_;
+  std::pair<RealFd, RealFd> sluice_;  // The ends of a pipe of one page.
   bool must_close_ = false;
 };
 

@@ -20,9 +20,15 @@ RealFd open_pty() {
   return master;
 }
 
-RealFd open_pipe_end(Direction direction) {
+bool goes_both_ways(const Stream& stream) {
+  const std::uint32_t type = RemoteStreams::type_of(stream);
+  return stream->is_readable() && stream->is_writable() && (type == S_IFIFO || type == S_IFREG);
+}
+
+RealFd open_pipe_end(Direction direction, int pages) {
   auto [reader, writer] = RealFd::pipe();
-  if (!reader || fcntl(reader.get(), F_SETPIPE_SZ, page_size) != page_size) return RealFd();
+  const int size = pages * static_cast<int>(page_size);
+  if (!reader || fcntl(reader.get(), F_SETPIPE_SZ, size) != size) return RealFd();
   return direction == Direction::in ? std::move(reader) : std::move(writer);
 }
 
@@ -32,8 +38,9 @@ Proxy::Proxy(boost::asio::io_context& loop, Stream stream, Direction direction)
     : stream_(std::move(stream)), our_end_(loop), direction_(direction) {
   RealFd ours = stream_->is_terminal() ? open_pty() : RealFd();
   is_pty_ = static_cast<bool>(ours);
-  if (is_pty_) direction_ = Direction::in;
-  if (!is_pty_) ours = open_pipe_end(direction == Direction::in ? Direction::out : Direction::in);
+  is_two_way_ = goes_both_ways(stream_);
+  if (is_pty_ || is_two_way_) direction_ = Direction::in;
+  if (!is_pty_) ours = open_pipe_end(direction_ == Direction::in ? Direction::out : Direction::in, is_two_way_ ? 2 : 1);
   boost::system::error_code error;
   if (!ours || our_end_.assign(ours.get(), error)) return;
   ours.release();
@@ -44,6 +51,7 @@ RealFd Proxy::open(int flags) {
   // Without O_CLOEXEC, which this call would leave in the description's flags, where fdinfo shows it for
   // good.
   if (is_pty_) return RealFd(ioctl(ours, TIOCGPTPEER, O_RDWR | O_NOCTTY | flags));
+  if (is_two_way_) return RealFd::reopen(ours, O_RDWR | flags);
   return RealFd::reopen(ours, (direction_ == Direction::in ? O_RDONLY : O_WRONLY) | flags);
 }
 
@@ -58,15 +66,31 @@ std::string Proxy::path() {
   return name;
 }
 
-// The pipe holds one page. Filled, it is readable and not writable.
+// Filled, a pipe of one page is readable and not writable. A whole page goes only into an empty one, and so is
+// never mixed with strays, which also fill it.
 void Proxy::show_ready(Direction direction, bool ready) {
   if (is_conduit() || direction != direction_ || ready == shows_ready(direction)) return;
-  filled_ = !filled_;
   const RealFd theirs = ready ? RealFd() : open(O_NONBLOCK);
   const int end = ready ? our_end_.native_handle() : theirs.get();
-  char byte = 0;
-  std::ignore = filled_ ? write(end, &byte, 1) : read(end, &byte, 1);
+  std::array<char, page_size> filling{};
+  const std::size_t size = direction == Direction::out ? filling.size() : 1;
+  const bool has_filled = !filled_ && write(end, filling.data(), size) > 0;
+  if (filled_) std::ignore = read(end, filling.data(), size);
+  filled_ = has_filled;
+  if (ready) watch_for_strays_();
   if (!ready) std::ranges::for_each(pollers, &Vproc::wake);
+}
+
+std::string Proxy::take_strays() {
+  const bool is_plain_output = direction_ == Direction::out && !filled_;
+  if (is_conduit() || is_hung_up() || !(is_plain_output || is_pty_ || is_two_way_)) return {};
+  int held = 0;
+  if (ioctl(our_end(), FIONREAD, &held) != 0 || held <= (is_two_way_ && filled_ ? 1 : 0)) return {};
+  if (is_two_way_) show_ready(Direction::in, false);
+  const RealFd theirs = is_two_way_ ? open(O_NONBLOCK) : RealFd();
+  std::string strays(bridge::longest_stray, '\0');
+  strays.resize(std::max<ssize_t>(read(is_two_way_ ? theirs.get() : our_end(), strays.data(), strays.size()), 0));
+  return strays;
 }
 
 RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
@@ -79,6 +103,7 @@ RealFd Proxies::open(const Stream& stream, Direction direction, int flags) {
   proxy->inode_ = *inode;
   by_stream_[stream.get()] = by_inode_[*inode] = proxy;
   proxy->await_last_close_ = [this, weak = std::weak_ptr(proxy)] { await_last_close(weak.lock()); };
+  proxy->watch_for_strays_ = [this, weak = std::weak_ptr(proxy)] { watch_for_strays(weak.lock()); };
   await_last_close(proxy);
   return theirs;
 }
@@ -89,10 +114,54 @@ void Proxies::await_last_close(const std::shared_ptr<Proxy>& proxy) {
     if (error || proxy == nullptr || proxy->is_conduit() || proxy->is_hung_up()) return;
     pollfd ours{.fd = proxy->our_end_.native_handle()};
     if (poll(&ours, 1, 0) != 1) return await_last_close(proxy);  // It has been opened again.
+    send_strays(*proxy);
     by_stream_.erase(proxy->stream().get());
     by_inode_.erase(proxy->inode());
   };
   proxy->our_end_.async_wait(proxy->our_end_.wait_error, on_hang_up);
+  watch_for_strays(proxy);
+}
+
+void Proxies::watch_for_strays(const std::shared_ptr<Proxy>& proxy) {
+  const bool can_show = proxy->is_pty_ || (proxy->direction_ == Direction::out && !proxy->filled_);
+  if (!can_show || proxy->is_conduit() || proxy->is_hung_up() || proxy->has_sent_strays_ || std::exchange(proxy->awaits_strays_, true)) return;
+  const auto on_bytes = [this, weak = std::weak_ptr(proxy)](const boost::system::error_code&) {
+    const std::shared_ptr<Proxy> proxy = weak.lock();
+    if (proxy == nullptr) return;
+    proxy->awaits_strays_ = false;
+    send_strays(*proxy);
+    pollfd ours{.fd = proxy->our_end()};
+    if (poll(&ours, 1, 0) != 1) watch_for_strays(proxy);  // Unless it has been closed.
+  };
+  proxy->our_end_.async_wait(proxy->our_end_.wait_read, on_bytes);
+}
+
+void Proxies::send_strays(Proxy& proxy) {
+  std::string strays = proxy.take_strays();
+  if (strays.empty()) return;
+  proxy.has_sent_strays_ = true;
+  daemon_.tell(bridge::WroteAstray{RemoteStreams::key_of(proxy.stream()), std::move(strays)});
+}
+
+void Proxies::send_strays() {
+  std::vector<Proxy*> all;
+  std::vector<pollfd> ends;
+  for (const auto& [inode, proxy] : by_inode_) {
+    all.push_back(proxy.get());
+    ends.push_back({.fd = proxy->our_end(), .events = POLLIN});
+  }
+  poll(ends.data(), ends.size(), 0);
+  for (std::size_t i = 0; i < all.size(); ++i) {
+    if (ends[i].revents != 0 || all[i]->is_two_way_) send_strays(*all[i]);
+  }
+}
+
+void Proxies::on(const bridge::StrayTaken& taken) {
+  for (const auto& [inode, proxy] : by_inode_) {
+    if (RemoteStreams::key_of(proxy->stream()) != taken.stream) continue;
+    proxy->has_sent_strays_ = false;
+    watch_for_strays(proxy);
+  }
 }
 
 void Proxies::hang_up(Proxy& proxy) {

@@ -2,8 +2,8 @@
 //
 // A program holds a real pipe or pseudo-terminal in the stream's place, so dup, fork, exec and close need no
 // help. Unless it is a conduit, no data passes through it: reads and writes are trapped and made on the
-// stream itself. We hold its other end, to learn of the last close and to sway
-// poll.
+// stream itself. We hold its other end, to learn of the last close and to sway poll. A program that was passed
+// the descriptor, or opened it through /proc, may have no traps: the *strays* that it writes are sent on.
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>
@@ -11,6 +11,7 @@
 #include <map>
 #include <set>
 
+#include "native/remote/daemon.h"
 #include "native/trace/procfs.h"
 #include "native/trace/real_fd.h"
 #include "streams/descriptors.h"
@@ -46,6 +47,7 @@ class Proxy {
 
  private:
   friend class Proxies;
+  std::string take_strays();
   int handle() { return is_hung_up() ? place_.get() : our_end(); }
 
   Stream stream_;
@@ -56,12 +58,15 @@ class Proxy {
   std::function<void()> await_last_close_;
   procfs::Inode inode_;
   bool is_pty_ = false;
+  bool is_two_way_ = false;  // Programs have both ends of the pipe, which is always writable.
   bool filled_ = false;
+  bool awaits_strays_ = false, has_sent_strays_ = false;  // The second until the daemon has taken them.
+  std::function<void()> watch_for_strays_;
 };
 
 class Proxies {
  public:
-  explicit Proxies(boost::asio::io_context& loop) : loop_(loop), look_timer_(loop) {}
+  Proxies(boost::asio::io_context& loop, Daemon& daemon) : loop_(loop), daemon_(daemon), look_timer_(loop) {}
 
   // `direction` is how the program is likelier to use it.
   RealFd open(const Stream& stream, Direction direction, int flags);
@@ -72,12 +77,18 @@ class Proxies {
   void hang_up(Proxy& proxy);
   // At once, rather than when the event loop comes to them: those of regular files that no program has open.
   void drop_closed_files();
+  // Before a write or an exit that they may have caused.
+  void send_strays(Proxy& proxy);
+  void send_strays();
+  void on(const bridge::StrayTaken& taken);
 
  private:
   void await_last_close(const std::shared_ptr<Proxy>& proxy);
+  void watch_for_strays(const std::shared_ptr<Proxy>& proxy);
   void drop_hung_up_later();
 
   boost::asio::io_context& loop_;
+  Daemon& daemon_;
   boost::asio::steady_timer look_timer_;
   bool will_look_ = false;
   std::map<const Description*, std::shared_ptr<Proxy>> by_stream_;

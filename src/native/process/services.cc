@@ -25,7 +25,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     : agent(agent),
       daemon(agent.channel()),
       streams(daemon, files),
-      proxies(agent.loop()),
+      proxies(agent.loop(), daemon),
       zygote(agent),
       files_(files),
       alarm_(agent.loop()) {
@@ -38,6 +38,7 @@ Services::Services(agent::Agent& agent, files::FileServer& files)
     if (!process) process = std::make_unique<RemoteVproc>(*this, start.process);
     process->on(std::move(start));
   });
+  channel.on<bridge::StrayTaken>([this](const bridge::StrayTaken& taken) { proxies.on(taken); });
   channel.on_urgent<bridge::State>(to_process<bridge::State>());
   channel.on_urgent<bridge::Hold>(to_process<bridge::Hold>());
   channel.on<bridge::TerminalSignalled>(

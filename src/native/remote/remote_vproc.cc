@@ -25,7 +25,7 @@ RemoteVproc::RemoteVproc(Services& services, bridge::Key key)
       busy_timer_(services.timers, [this] { look_if_busy(); }),
       wait_timer_(services.timers, [this] { wake(); }),
       strand_(services.agent.workers(), [this] { wake(); }),
-      meter_(services.agent.workers()),
+      meter_(services.agent.workers(), services.agent.channel()),
       ios_(services.daemon, key) {}
 
 RemoteVproc::~RemoteVproc() = default;
@@ -175,6 +175,7 @@ bool RemoteVproc::finish() {
     return false;
   }
   process_.reset();
+  services_.proxies.send_strays();
   services_.proxies.drop_closed_files();  // A lock must be free by the time that the exit is reported.
   services_.daemon.tell(bridge::Finished{key_});
   return true;

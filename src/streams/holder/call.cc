@@ -1,5 +1,7 @@
 #include "streams/holder/call.h"
 
+#include "streams/holder/descriptions.h"
+
 namespace vproc::streams {
 
 void Waiters::add(Call& call) {
@@ -18,15 +20,16 @@ void Waiters::wake_all() {
 bool Waiters::empty() const { return calls_.empty(); }
 
 Operation Call::next_request() const {
-  if (const auto* write = operation<Write>())
-    return Write{write->data.substr(result.count, chunk_size), write->size_limit};
+  if (const auto* write = operation<Write>()) {
+    const bool is_on_file = S_ISREG(Descriptions::type_of(*stream));
+    return Write{write->data.substr(result.count, is_on_file ? longest_file_write : chunk_size), write->size_limit};
+  }
   return std::get<Operation>(task.what);
 }
 
 void Call::accept(Answer answer, Waiters& waiters) {
   stalled.reset();
   task.repeats.reset();
-  is_presumed |= answer.is_presumed;
   if (answer.error == ask_again) return move_to(Stage::ready);
   if (answer.is_wait()) {
     waiters.add(*this);

@@ -1,6 +1,7 @@
 #include "streams/holder/calls.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -221,6 +222,10 @@ void Calls::ask_files(const std::shared_ptr<Call>& call, Vproc& self) {
   if (deferral_.intercept(*call, self)) return;
   const PathOperation op = std::get<PathOperation>(call->task.what);
   if (op.kind == Kind::open && open_without_files(*call, op, self)) return;
+  if (call->stream != nullptr && S_ISREG(Descriptions::type_of(*call->stream))) {
+    call->task.what = Operation(FileCall{FileCall::Kind::describe});
+    return call->move_to(Stage::ready);
+  }
   if (call->stream != nullptr) {
     if (op.kind == Kind::access && (op.flags & X_OK) != 0) return call->end(EACCES);
     call->result.status.mode = Descriptions::type_of(*call->stream) | S_IRUSR | S_IWUSR;
@@ -307,16 +312,11 @@ void Calls::tell_of_damage(JobId job) {
 // Most readers take any error for the end of their input, and would succeed with part of it. Many writers
 // look at no error, and count on SIGPIPE to end them.
 bool Calls::survives_loss(Call& call, Vproc& self) {
-  if (std::exchange(call.is_presumed, false)) {
-    notify_(call.job, {"after node failure, a line was taken as written because it was found in its file; if "
-                       "another writer appended the same bytes just then, one copy is missing",
-                       false});
-  }
   int& error = call.result.error;
   if (error != lost_stream && error != damaged_file && error != lost_answer) return true;
   const JobId job = self.job().id;
   const FileCall* on_file = call.operation<FileCall>();
-  const bool writes = call.operation<Write>() != nullptr || (on_file != nullptr && !on_file->only_looks());
+  const bool writes = call.writes();
   const bool reads =
       call.operation<Read>() != nullptr || (on_file != nullptr && on_file->kind == FileCall::Kind::read);
   if (error == damaged_file) {
@@ -332,7 +332,11 @@ bool Calls::survives_loss(Call& call, Vproc& self) {
     if (error == lost_answer) notify_(job, {"output to a pipe was lost with a node", true});
     error = EPIPE;
   } else {
-    if (writes) notify_(job, {"output to a file was lost with the node that had opened it", true});
+    if (writes && error == lost_answer) {
+      notify_(job, {"a write failed, since nobody can tell whether the node that had opened its file made it before it was lost"});
+    } else if (writes) {
+      notify_(job, {"output to a file was lost with the node that had opened it"});
+    }
     error = EIO;
   }
   return true;
@@ -340,9 +344,10 @@ bool Calls::survives_loss(Call& call, Vproc& self) {
 
 void Calls::conclude(Call& call, Vproc& self) {
   IoResult& result = call.result;
-  if (call.operation<Lock>() != nullptr && result.error == 0 &&
-      call.stream->kind() == Description::Kind::file)
-    static_cast<Holding&>(*call.stream).reference.is_locked = true;
+  if (const auto* lock = call.operation<Lock>(); lock != nullptr && result.error == 0 && call.stream->kind() == Description::Kind::file)
+    static_cast<Holding&>(*call.stream).reference.note_lock(lock->how != LOCK_UN);
+  if (const auto* on_file = call.operation<FileCall>(); on_file != nullptr && on_file->kind == FileCall::Kind::describe)
+    result.status = decode<OpenFileStatus>(result.data).value_or(OpenFileStatus{}).file;
   if (call.task.opening) {
     if (result.error == 0) result.stream = call.stream;
     if (result.error == ENOTTY) result.error = ENXIO;
@@ -351,7 +356,7 @@ void Calls::conclude(Call& call, Vproc& self) {
   if (result.needs_sigpipe && call.task.raises_sigpipe)
     self.raise({SIGPIPE, self.pid().number, self.job().uid});
   if (const auto* write = call.operation<Write>();
-      write != nullptr && write->size_limit && result.error == EFBIG)
+      write != nullptr && write->size_limit && result.error == EFBIG && call.task.raises_sigpipe)
     self.raise({SIGXFSZ, self.pid().number, self.job().uid});
   result.terminal.session = self.job().id.number;
   if (result.terminal.foreground == 0) result.terminal.foreground = self.pgid().number;

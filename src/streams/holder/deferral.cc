@@ -29,6 +29,7 @@ bool Deferral::intercept(Call& call, Vproc& self) {
     forget_file_contents(self.job().id);
     return wait_for_debt(call, self);
   }
+  if (call.writes() && !std::exchange(call.has_warned, true)) kernel_.add_debt(self, debt_of_write(self, *call.stream));
   if (const Plain* plain = as_plain(*call.stream))
     return defer(call, self, *plain) || wait_for_debt(call, self);
   const auto holding = std::static_pointer_cast<Holding>(call.stream);
@@ -88,12 +89,13 @@ bool Deferral::defer(Call& call, Vproc& self, const std::shared_ptr<Holding>& ho
   if ((!loans_.is_shared(job, holding) || may_join_backlog()) && read_from_loan(call, self, holding))
     return true;
   loans_.end(job, holding);
+  queues_.flush(job);  // So that the call does not find the loan still open.
   return false;
 }
 
 bool Deferral::read_from_loan(Call& call, Vproc& self, const Loans::Source& source) {
   const auto* read = call.operation<Read>();
-  if (read == nullptr) return false;
+  if (read == nullptr || !loans_.can_serve(self.job().id, source, *read)) return false;
   Loans::Taken taken = loans_.take(self.job().id, source, self.pid(), *read);
   call.result.data = std::move(taken.data);
   if (is_shell(self)) kernel_.add_debt(self, taken.debt);

@@ -12,6 +12,9 @@ class Deferral {
   Deferral(Kernel& kernel, Homes& homes, Holdings& holdings, Queues& queues, Loans& loans)
       : kernel_(kernel), homes_(homes), holdings_(holdings), queues_(queues), loans_(loans) {}
 
+  // What a process owes before anyone may see it write to that stream.
+  std::function<Debt(Vproc&, const Description&)> debt_of_write;
+
   // For a call that is ready, and is not known to fail. True if it has been ended, or made to wait.
   bool intercept(Call& call, Vproc& self);
   // For one that is now going to the job's client.

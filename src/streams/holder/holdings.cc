@@ -62,6 +62,9 @@ Holdings::Holdings(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
   post.on<ClaimNoted>([this](Incarnation, ClaimNoted message) {
     if (message.view == roster_.view().number) drop_hold(message.token);
   });
+  post.on<Locked>([this](Incarnation, Locked message) {
+    if (Holding* holding = find(message.end)) holding->reference.note_lock(message.is_locked);
+  });
   post.on<Lost>([this](Incarnation, Lost message) { on_lost(message); });
   roster.on_change([this](const ViewChange&) { on_view_change(); });
   // What a dead node passed to us must be counted as ours before it stops being counted as theirs.
@@ -150,10 +153,13 @@ void Holdings::close_after(Debt debt, std::shared_ptr<Holding> holding, std::sha
 // a lock's last holder must find it free.
 void Holdings::close(const Reference& reference) {
   const Incarnation home = reference.address.home;
+  const bool ends_lock = reference.is_still_locked && reference.failure != damaged_file;
+  if (ends_lock && !roster_.is_alive(home)) on_damaged(reference.job);
   if (reference.is_locked && home != roster_.self() && roster_.is_alive(home)) {
     const Token token = next_token_++;
     if (watched_) watched_->push_back(token);
-    holds_[token] = {.end = reference.end, .home = home, .unlocks_for = reference.job};
+    holds_[token] = {.end = reference.end, .home = home, .unlocks_for = reference.job, .ends_lock = ends_lock};
+    if (ends_lock) holds_[token].on_answer.push_back(expect_damage(reference.job));
     return post_.send(home, Release{reference.end, token});
   }
   const bool is_reader = reference.type == S_IFIFO && reference.readable;
@@ -187,7 +193,7 @@ void Holdings::send_claim(Token token, const Holding& holding) {
     const auto call = open.call.lock();
     if (!S_ISREG(reference.type) || call == nullptr || !is_with_dead_home(open)) continue;
     if (call->operation<Write>() != nullptr)
-      claim.writes.emplace_back(request, std::get<Write>(call->next_request()).data);
+      claim.writes.emplace_back(request, call->operation<Write>()->data.substr(call->result.count, telling_start));
   }
   post_.send(arbiter_of(roster_, reference.end.stream), claim);
 }
@@ -319,7 +325,7 @@ void Holdings::send_request(Token token) {
     request.operation = keeper_->delivery(open.job, open.after, open.last);
   } else if (call != nullptr) {
     request.operation = call->next_request();
-    if (home == roster_.self() && call->operation<Write>() != nullptr) request.writer = call->caller;
+    if (home == roster_.self() && call->operation<Write>() != nullptr && call->caller != Pid{}) request.writer = call->caller;
   } else if (!open.is_repeat) {
     return on_reply({token});
   }
@@ -434,6 +440,7 @@ void Holdings::on_view_change() {
     if (holding != nullptr && holding->hold == token) {
       send_hold(token, *holding);
     } else {
+      if (holds_.at(token).ends_lock) on_damaged(*holds_.at(token).unlocks_for);
       drop_hold(token);
     }
   }

@@ -24,6 +24,12 @@ struct Reference {
   int failure = 0;         // Unless 0, lost_stream or damaged_file: every call fails.
   bool is_locked = false;  // Or once was, as far as this node knows.
   std::string path;        // By which a file was opened.
+  bool is_still_locked = false;
+
+  void note_lock(bool is_held) {
+    is_locked |= is_held;
+    is_still_locked = is_held;
+  }
 };
 
 // A node's share of one end. A home counts nodes, not processes, so fork, dup and most closes send nothing.
@@ -73,6 +79,8 @@ class Holdings {
 
   // A process that only holds a lock makes no call that could tell it of the loss.
   std::function<void(JobId)> on_damaged = [](JobId) {};
+  // Keeps the job from ending until the result is called, since that may yet be due.
+  std::function<std::function<void()>(JobId)> expect_damage = [](JobId) { return [] {}; };
 
   // For an end that has just been made here, and so already counts this node.
   Stream add(Reference reference);
@@ -112,6 +120,7 @@ class Holdings {
     Incarnation home;
     std::vector<std::function<void()>> on_answer;
     std::optional<JobId> unlocks_for;  // It is the release of a locked file.
+    bool ends_lock = false;  // Unless it is answered, the lock may have gone before its holders did.
   };
 
   struct LateClose {  // One that an exit waits for.

@@ -5,7 +5,7 @@
 namespace vproc::streams {
 namespace {
 
-constexpr std::size_t most_requests = 4;
+constexpr std::size_t most_requests = 16;
 constexpr std::size_t most_unread = 2 << 20;
 
 }  // namespace
@@ -84,9 +84,9 @@ class Intakes::One final : public Intake, public std::enable_shared_from_this<On
   }
 
   void ask() {
-    while (calls_.size() < most_requests && taken_ - read_ + (calls_.size() + 1) * bulk_size <= most_unread) {
+    while (calls_.size() < most_requests && taken_ - read_ + (calls_.size() + 1) * chunk_size <= most_unread) {
       Call& call = *calls_.emplace_back(std::make_shared<Call>());
-      call.task.what = Operation(Read{.limit = bulk_size, .takes_ahead = true});
+      call.task.what = Operation(Read{.limit = chunk_size, .takes_ahead = true});
       call.stream = holding_;
       call.job = job_;
       call.wake = [this] { wake(); };
@@ -100,14 +100,14 @@ class Intakes::One final : public Intake, public std::enable_shared_from_this<On
   }
 
   void give_back() {
-    std::string left;
+    ByteQueue left;
     for (const auto& [offset, block] : blocks_) {
       is_damaged_ |= offset > read_ + left.size();
-      left += std::string_view(block).substr(std::max(offset, read_) - offset);
+      left.push(std::string_view(block).substr(std::max(offset, read_) - offset));
     }
     blocks_.clear();
     if (is_damaged_) holding_->reference.failure = lost_stream;
-    debt_ = owner_.queues_.give_back(job_, holding_, left);
+    debt_ = owner_.queues_.give_back(job_, holding_, left.empty() ? "" : encode(left));
     hooks_.ended(debt_);
     await_return();
   }

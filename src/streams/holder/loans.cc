@@ -23,6 +23,11 @@ const Loans::Reader* Loans::find(JobId job, const Source& source) const {
   return reader != readers_.end() && reader->second.has_loan ? &reader->second : nullptr;
 }
 
+bool Loans::can_serve(JobId job, const Source& source, const Read& read) const {
+  const std::string_view left = find(job, source)->bytes.view();
+  return left.size() >= read.limit || (read.until == Until::newline && left.find('\n') != left.npos);
+}
+
 Loans::Taken Loans::take(JobId job, const Source& source, Pid reader, const Read& read) {
   Reader& loan = readers_.at(key_of(job, source));
   Taken taken{loan.bytes.take(read.limit, read.until)};

@@ -18,6 +18,8 @@ class Loans {
   bool has_loan(JobId job, const Source& source) const { return find(job, source) != nullptr; }
   // Whether each read is counted in the backlog, since another node may read on if this one dies.
   bool is_shared(JobId job, const Source& source) const { return !find(job, source)->is_exclusive; }
+  // A read must not come out short for the loan's sake.
+  bool can_serve(JobId job, const Source& source, const Read& read) const;
   struct Taken {
     std::string data;
     Debt debt = 0;

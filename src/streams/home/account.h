@@ -28,6 +28,11 @@ struct Account {
   std::optional<Loan> loan;
   absl::btree_map<RequestName, std::string> kept;  // See Answer::kept_as.
 
+  Use use;
+  void note_use(Incarnation node, std::uint64_t bytes) {
+    if (bytes != 0) use[node] += bytes;
+  }
+
   // What a stretch of a backlog does to the stream.
   struct Effect {
     std::vector<std::string_view> output;

@@ -29,8 +29,10 @@ void Homes::deliver_to_pipe(Home& pipe, Incarnation from, const Request& request
   const std::size_t count = std::min<std::size_t>(effect.bytes_read, pipe.bytes.size());
   pipe.bytes.drop(count);
   buffered_ -= count;
-  pipe.bytes.push_front(effect.unread);
-  buffered_ += effect.unread.size();
+  if (auto unread = effect.unread.empty() ? std::nullopt : decode<ByteQueue>(effect.unread)) {
+    buffered_ += unread->size();
+    pipe.bytes.push_front(std::move(*unread));
+  }
   // The writes returned before the last reader closed, or they would have had no credit.
   if (!pipe.is_broken()) {
     ByteQueue& queue = pipe.in_kernel ? pipe.in_kernel->inflow : pipe.bytes;

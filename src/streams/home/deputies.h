@@ -23,6 +23,8 @@ class Deputies {
   // For a write. If false, it must wait, and `again` is called when it may be made.
   bool may_begin(const std::shared_ptr<Home>& home, const RequestName& write, std::function<void()> again);
   void dismiss(const Home& home);
+  void check_flush(const Home& home, const OrErrno<FilePlace>& place) const;  // For each File::locate.
+  std::function<void(JobId, int error)> on_failed_flush = [](JobId, int) {};
 
   // At a deputy.
   struct Copy {
@@ -31,6 +33,7 @@ class Deputies {
     Job job;
     FileRecord record;
     Account account;
+    bool is_on_this_machine = false;  // Its home.
   };
   absl::btree_map<StreamId, Copy> take_copies_of_dead_homes();
 

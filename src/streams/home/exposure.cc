@@ -92,6 +92,7 @@ void Exposure::look_at(const std::shared_ptr<Home>& pipe) {
     if (home == nullptr || home->size() != 0) return;
     if (home->exposure.times != times || !is_quiet(*home)) return review(*home);
     home->exposure.is_exposed = false;
+    forget_writers(*home);
     assure_all(*home);
   };
   if (!pipe->in_kernel) return if_empty();
@@ -124,8 +125,36 @@ std::vector<std::shared_ptr<Home>> Exposure::on_leaving(JobId job, Pid process, 
   return written;
 }
 
-void Exposure::forget(Home& pipe) {
+std::vector<std::shared_ptr<Home>> Exposure::on_act(JobId job, std::span<const Pid> lineage, bool is_real, const StreamId& except) {
+  std::vector<std::shared_ptr<Home>> written;
+  for (const Pid process : lineage) {
+    for (auto entry = writers_.lower_bound({process, {}}); entry != writers_.end() && entry->first == process; ++entry)
+      written.push_back(find_(entry->second));
+  }
+  if (is_real) {
+    for (const auto& [id, owner] : real_writers_) {
+      if (owner == job) written.push_back(find_(id));
+    }
+  }
+  std::erase_if(written, [&](const std::shared_ptr<Home>& pipe) { return pipe->id == except || expose(*pipe); });
+  return written;
+}
+
+void Exposure::on_becoming_shell(JobId job, Pid program) {
+  for (const auto& [id, owner] : real_writers_) {
+    if (owner != job) continue;
+    const std::shared_ptr<Home> pipe = find_(id);
+    ++pipe->exposure.times;  // A look that is under way may be from before its last write.
+    note_writer(*pipe, program);
+  }
+}
+
+void Exposure::forget_writers(Home& pipe) {
   for (const Pid writer : std::exchange(pipe.exposure.writers, {})) writers_.erase({writer, pipe.id});
+}
+
+void Exposure::forget(Home& pipe) {
+  forget_writers(pipe);
   real_writers_.erase(pipe.id);
   warning_.erase(pipe.id);
 }

@@ -3,8 +3,8 @@
 //
 // A pipe is *exposed* while it may hold bytes whose writer would not die with the home. Otherwise the home
 // *assures* its readers, and if it dies with all of them assured, one of them makes the pipe again, empty.
-// Invariant: before such bytes are taken, and before anyone can see that a writer here has ended or left,
-// every reader that was assured has acknowledged a warning.
+// Invariant: before such bytes are taken, and before anyone can see that a writer here has ended, left or
+// done anything else, every reader that was assured has acknowledged a warning.
 #pragma once
 
 #include "base/lifetime.h"
@@ -45,12 +45,16 @@ class Exposure {
   void note_real_writers(const Home& pipe);
   // Exposes each pipe that the process may have written to, and gives those whose warnings it must wait for.
   std::vector<std::shared_ptr<Home>> on_leaving(JobId job, Pid process, bool is_real);
+  // The same for a process that stays. `lineage` has it and its ancestors here, whose writes it may tell of.
+  std::vector<std::shared_ptr<Home>> on_act(JobId job, std::span<const Pid> lineage, bool is_real, const StreamId& except);
+  void on_becoming_shell(JobId job, Pid program);
   void forget(Home& pipe);
 
   std::size_t size() const { return writers_.size() + real_writers_.size(); }
 
  private:
   bool has_remote_reader(const Home& pipe) const;
+  void forget_writers(Home& pipe);
   static bool is_quiet(const Home& pipe);
   void on_warned(Home& pipe, Incarnation reader);
   void look_at_reviewed();

@@ -23,7 +23,6 @@ struct FileRecord {
   Answers answers;       // Of calls that `place` includes, until their nodes are known to have them.
   // The writes that may have been made since. The deputies hear of an append before it is begun.
   absl::btree_set<RequestName> begun;
-  bool has_other_writers = false;  // The file has grown by more than the home's own writes.
 
   bool may_append() const { return error != 0 || is_lent || (place.flags & O_APPEND) != 0; }
 
@@ -51,7 +50,6 @@ struct RecordCopies {
 
   std::vector<Deputy> deputies;
   std::uint64_t version = 0;
-  std::uint64_t written = 0;  // Since the file was last measured.
   bool is_measuring = false, is_outdated = false;
   std::vector<Waiter> unrecorded;
   std::deque<Waiter> unacknowledged;

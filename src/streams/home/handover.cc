@@ -151,7 +151,8 @@ void Handover::offer(const std::shared_ptr<Home>& home, const Member& to) {
   const auto if_still_moving = [this, weak = std::weak_ptr(home), view = roster_.view().number] {
     return view == roster_.view().number ? weak.lock() : nullptr;
   };
-  home->open->file->locate(lifetime_.guard([=, this](const OrErrno<FilePlace>& place) {
+  home->open->file->locate(lifetime_.guard([=, this, id = home->id](const OrErrno<FilePlace>& place) {
+    if (const auto still_open = homes_.find(id)) homes_.deputies().check_flush(*still_open, place);
     const auto file = if_still_moving();
     if (file == nullptr) return;
     // The answers to its last calls must leave first.
@@ -196,6 +197,9 @@ void Handover::adopt(Incarnation from, Adopt offer) {
     return accept();
   }
   auto& [job, place, answers] = std::get<Adopt::File>(offer.contents);
+  // Inode numbers are alike on machines that were set up alike.
+  if (files_.is_local(place.path) && !roster_.is_on_this_machine(from.node))
+    return post_.send(from, Adopted{home->id, EXDEV});
   home->open = std::make_unique<OpenFile>(
       OpenFile{.job = job, .path = place.path, .record = {.place = place, .answers = std::move(answers)}});
   reopening_[offer.id] = from;

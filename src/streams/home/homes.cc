@@ -1,6 +1,7 @@
 #include "streams/home/homes.h"
 
 #include <sys/file.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <climits>
@@ -128,6 +129,8 @@ void Homes::serve(Incarnation from, Request request) {
   if (from != roster_.self() && could_show_debt(*home, request.operation))
     return await_debt(home, from, request);
   if (home->open) return perform_on_file(home, from, std::move(request));
+  if (const auto* seek = std::get_if<Seek>(&request.operation); seek != nullptr && seek->whence == whence_of_use)
+    return reply(from, request.token, {.data = encode(home->account.use)});
   if (delivery != nullptr) return deliver_to_pipe(*home, from, request);
   serve_pipe(home, from, std::move(request));
 }
@@ -198,6 +201,7 @@ bool Homes::waits_for_loan(Home& home, Incarnation from, const Request& request)
 void Homes::answer_for_pipe(Home& pipe, Incarnation to, const Request& request, Answer answer) {
   pipe.charge.set(bytes_per_pipe + pipe.size());
   if (answer.error == EPIPE && pipe.in_kernel) pipe.in_kernel->is_broken = true;
+  pipe.account.note_use(to, answer.data.size());
   answer.credit = give_credit(pipe, to, request.credit);
   lend_from_pipe(pipe, to, request, answer);
   if (auto& loan = pipe.account.loan; is_for_intake(request) && loan && loan->taken) {
@@ -264,7 +268,9 @@ Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
   const Answer wait{.error = EAGAIN};
   return std::visit(
       Overloaded{[&](const Read& op) {
-                   return is_usable || is_over ? Answer{.data = pipe.bytes.take(op.limit, op.until)} : wait;
+                   // A pipe of Linux's holds no more than this, so such a read ends where a write ended.
+ const std::size_t limit = op.limit >= chunk_size && is_usable ? pipe.bytes.size_of_pieces(chunk_size) : op.limit;
+ return is_usable || is_over ? Answer{.data = pipe.bytes.take(limit, op.until)} : wait;
                  },
                  [&](const Write& op) {
                    if (is_over) return Answer{.error = EPIPE};
@@ -293,9 +299,12 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
     if (const auto still_open = weak.lock())
       answer_from_file(*still_open, side, from, name.token, std::move(answer));
   };
+  const bool moves_bytes = std::holds_alternative<Read>(request.operation) || std::holds_alternative<Write>(request.operation);
   const auto record = [=, this, oldest = request.oldest](Answer answer) {
-    if (const auto still_open = weak.lock())
-      deputies_.await_record(still_open, {name, oldest, std::move(answer), give});
+    const auto still_open = weak.lock();
+    if (still_open == nullptr) return;
+    if (moves_bytes) still_open->account.note_use(from, answer.count + answer.data.size());
+    deputies_.await_record(still_open, {name, oldest, std::move(answer), give});
   };
   const auto done = [record]<class T>(OrErrno<T> result) { record(answer_for(std::move(result))); };
   const auto* read = std::get_if<Read>(&request.operation);
@@ -310,20 +319,20 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   std::visit(
       Overloaded{[&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
                  [&](Write& op) {
-                   file.write_within(op.size_limit, std::move(op.data),
-                                     [=](const OrErrno<std::size_t>& count) {
-                                       if (const auto still_open = weak.lock())
-                                         still_open->open->copies.written += count.value_or(0);
-                                       done(count);
-                                     });
+                   file.write_within(op.size_limit, std::move(op.data), done);
                  },
                  [&](Deliver& op) { deliver_to_file(home, from, op, record); },
                  [&](Await& op) { file.check(op.direction, done); },
-                 [&](Seek& op) { file.seek(op.offset, op.whence, done); },
+                 [&](Seek& op) {
+ if (op.whence != whence_of_use) return file.seek(op.offset, op.whence, done);
+ file.seek(0, SEEK_CUR, [give, use = encode(home->account.use)](const OrErrno<std::uint64_t>& offset) {
+   give(offset ? Answer{.count = *offset, .data = use} : Answer{.error = offset.error()});
+ });
+ },
                  [&](Lock& op) {
-                   file.lock(op.how, [=](const OrErrno<void>& result) {
+                   file.lock(op.how, [=, this](const OrErrno<void>& result) {
                      const auto still_open = weak.lock();
-                     if (still_open != nullptr && result) still_open->open->is_locked = op.how != LOCK_UN;
+                     if (still_open != nullptr && result) note_lock(*still_open, op.how != LOCK_UN);
                      done(result);
                    });
                  },
@@ -344,6 +353,7 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
 }
 
 void Homes::answer_from_file(Home& home, Direction side, Incarnation to, Token token, Answer answer) {
+  if (answer.error == agent_lost) answer.error = lost_stream;  // Most readers would take an error for the end.
   const bool waits = answer.is_wait();
   reply(to, token, std::move(answer));
   if (!waits) return;
@@ -351,6 +361,11 @@ void Homes::answer_from_file(Home& home, Direction side, Incarnation to, Token t
   home.open->file->watch(side, [this, side, weak = std::weak_ptr(find(home.id))] {
     if (const auto still_open = weak.lock()) wake_all(*still_open, side);
   });
+}
+
+void Homes::note_lock(Home& file, bool is_locked) {
+  if (std::exchange(file.open->is_locked, is_locked) == is_locked) return;
+  for (const Incarnation node : file.holders.in) post_.send(node, Locked{{file.id}, is_locked});
 }
 
 void Homes::reply(Incarnation to, Token token, Answer answer) {
@@ -411,6 +426,7 @@ void Homes::hold(Incarnation from, const Hold& message) {
     home->holders[message.end.side].insert(from);
   if (home != nullptr && home->open) {
     read_ahead_.put_back(*home);
+    if (home->open->is_locked) post_.send(from, Locked{message.end, true});
     deputies_.appoint(home);
     if (home->open->record.is_lent) deputies_.refresh(home);
   }

@@ -55,6 +55,7 @@ class Homes {
   void take_from_kernel(const std::shared_ptr<Home>& pipe);
 
   void serve(Incarnation from, Request request);
+  void note_lock(Home& file, bool is_locked);
   void hold(Incarnation from, const Hold& message);
   void release(Incarnation from, const Release& message);
 

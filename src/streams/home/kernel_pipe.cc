@@ -22,7 +22,7 @@ void perform(File& end, Direction side, const Operation& operation, const std::f
   const auto done = [give]<class T>(OrErrno<T> result) { give(unless_lost(answer_for(std::move(result)))); };
   std::visit(
       Overloaded{[&](const Read& op) {
-                   end.read(std::min<std::size_t>(op.limit, op.takes_ahead ? bulk_size : chunk_size),
+                   end.read(std::min<std::size_t>(op.limit, chunk_size),
                             op.until, done);
                  },
                  [&](const Write& op) { end.write(op.data, done); },
@@ -212,14 +212,15 @@ void Homes::pour(Home& pipe) {
     if (kernel.fetching == Fetching::everything && kernel.calls == 0) return empty_kernel_pipe(home);
     after_release(*home);
   };
-  rest.ends.out->write(std::string(rest.inflow.view().substr(0, bulk_size)), poured);
+  rest.ends.out->write_pieces(std::string(rest.inflow.view().substr(0, rest.inflow.size_of_pieces(chunk_size))),
+ rest.inflow.pieces(chunk_size), poured);
 }
 
 void Homes::stop_fetching(Home& pipe, bool has_everything) {
   pipe.in_kernel->fetching = Fetching::nothing;
   const auto deferred = std::exchange(pipe.in_kernel->deferred, {});
   if (has_everything) {
-    pipe.bytes.push(pipe.in_kernel->inflow.view());
+    pipe.bytes.push(pipe.in_kernel->inflow);
     pipe.in_kernel.reset();
     wake_for_pipe(pipe, true);
     if (pipe.is_stray_at(roster_.self())) stray_pipe_(pipe.id);

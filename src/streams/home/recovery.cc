@@ -26,6 +26,8 @@ Recovery::Recovery(Roster& roster, Post& post, Barrier& barrier, Homes& homes, F
 void Recovery::stand_as_candidate() {
   for (auto& [id, copy] : homes_.deputies().take_copies_of_dead_homes()) {
     if (homes_.find(id) != nullptr) continue;
+    if (copy.record.error == 0 && !copy.is_on_this_machine && files_.is_local(copy.record.place.path))
+      copy.record.error = ENOENT;
     auto heir = std::make_shared<Home>(
         Home{.id = id, .moves = copy.moves + 1, .account = std::move(copy.account), .is_heir = true});
     heir->open = std::make_unique<OpenFile>(OpenFile{
@@ -100,8 +102,6 @@ void Recovery::inherit(const std::shared_ptr<Home>& home, const Ruling& ruling) 
       if (open.record.begun.contains(name) && !open.record.answers.contains(name)) writes[name] = data;
     }
   }
-  // The writes of dead callers may be in the file too, and nobody claims them.
-  open.record.has_other_writers |= open.record.begun.size() > writes.size();
   open.record.begun.clear();
   reopen_after_death(files_, open.job, open.record, std::move(writes),
                      lifetime_.guard([this, weak = std::weak_ptr(home)](OrErrno<Inheritance> inherited) {

@@ -3,15 +3,12 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <map>
-
 #include "base/invariant.h"
 
 namespace vproc::streams {
 namespace {
 
 constexpr std::uint64_t longest_tail = 64 << 20;
-constexpr std::uint64_t history = 1 << 20;  // How far back we look for what other writers tend to write.
 
 struct Reopened {
   std::shared_ptr<File> file;
@@ -55,48 +52,7 @@ void read_between(FileSystem& files, const Job& job, FilePlace place, std::uint6
   });
 }
 
-// The longest write that is at the front of `tail`, or failing that one that `tail` is the start of.
-UnansweredWrites::iterator write_at_front(std::string_view tail, UnansweredWrites& writes) {
-  auto whole = writes.end(), cut = writes.end();
-  for (auto write = writes.begin(); write != writes.end(); ++write) {
-    const std::string& data = write->second;
-    if (data.empty()) continue;
-    if (tail.starts_with(data) && (whole == writes.end() || data.size() > whole->second.size()))
-      whole = write;
-    if (data.starts_with(tail)) cut = write;
-  }
-  return whole != writes.end() ? whole : cut;
-}
-
-std::size_t occurrences(std::string_view text, std::string_view part) {
-  std::size_t count = 0;
-  for (auto at = text.find(part); at != text.npos; at = text.find(part, at + part.size())) ++count;
-  return count;
-}
-
-Answers judge_appends(const FileRecord& record, std::string_view before, std::string_view tail,
-                      const UnansweredWrites& writes) {
-  Answers answers = find_appended(tail, writes);
-  std::size_t found = 0;
-  for (const auto& [name, answer] : answers) found += answer.count;
-  if (record.is_lent || record.has_other_writers || found < tail.size())
-    doubt_appended(before, tail, writes, answers);
-  return answers;
-}
-
 }  // namespace
-
-void doubt_appended(std::string_view before, std::string_view tail, const UnansweredWrites& writes,
-                    Answers& answers) {
-  std::map<std::string_view, std::size_t> found;
-  for (const auto& [name, answer] : answers) ++found[writes.at(name)];
-  for (const auto& [name, data] : writes) {
-    const std::size_t in_tail = data.empty() ? 0 : occurrences(tail, data);
-    if (in_tail == 0 || (in_tail == found[data] && before.find(data) == before.npos)) continue;
-    RARE("streams: a dead home's last write cannot be told from another writer's");
-    answers[name] = {.error = lost_answer};
-  }
-}
 
 void reopen(FileSystem& files, const Job& job, const FilePlace& place,
             FileCallback<std::shared_ptr<File>> done) {
@@ -105,24 +61,17 @@ void reopen(FileSystem& files, const Job& job, const FilePlace& place,
   });
 }
 
-Answers find_appended(std::string_view tail, UnansweredWrites writes) {
-  Answers answers;
-  while (!tail.empty() && !writes.empty()) {
-    const auto write = write_at_front(tail, writes);
-    if (write == writes.end()) {
-      tail.remove_prefix(std::min(tail.find('\n'), tail.size() - 1) + 1);
-      continue;
-    }
-    RARE("streams: a dead home's last write is found in the file");
-    const std::size_t count = std::min(write->second.size(), tail.size());
-    answers[write->first] = {.count = count, .is_presumed = true};
-    tail.remove_prefix(count);
-    writes.erase(write);
+// The home may have died in the middle of a write.
+bool may_have_been_appended(std::string_view tail, std::string_view data) {
+  const std::string_view start = data.substr(0, telling_start);
+  for (std::size_t size = 1; size < start.size(); ++size) {
+    if (tail.ends_with(start.substr(0, size))) return true;
   }
-  return answers;
+  return tail.find(start) != tail.npos;
 }
 
-// A write at an offset can simply be made again. One at the end of the file must be looked for.
+// A write at an offset can simply be made again. So can one at the end of the file, unless its bytes are
+// there: no file system shows whose they are.
 void reopen_after_death(FileSystem& files, const Job& job, const FileRecord& record, UnansweredWrites writes,
                         FileCallback<Inheritance> done) {
   if (record.error != 0) return done(tl::unexpected(record.error == EBUSY ? damaged_file : lost_stream));
@@ -141,15 +90,17 @@ void reopen_after_death(FileSystem& files, const Job& job, const FileRecord& rec
     const bool has_grown = appends && reopened->size > place.size;
     if (has_grown && is_log) file->seek(0, SEEK_END, [](const auto&) {});
     if (!has_grown || writes.empty()) return done(Inheritance{file});
-    const std::uint64_t before = std::min(place.size, history);
-    read_between(
-        files, job, place, place.size - before, reopened->size, [=](const OrErrno<std::string>& read) {
-          if (!read) return done(tl::unexpected(damaged_file));
-          const std::string_view text = *read;
-          Answers answers = judge_appends(record, text.substr(0, before), text.substr(before), writes);
-          if (!answers.empty()) file->seek(0, SEEK_END, [](const auto&) {});
-          done(Inheritance{file, std::move(answers)});
-        });
+    read_between(files, job, place, place.size, reopened->size, [=](const OrErrno<std::string>& tail) {
+      if (!tail) return done(tl::unexpected(damaged_file));
+      Answers answers;
+      for (const auto& [name, data] : writes) {
+        if (!may_have_been_appended(*tail, data)) continue;
+        RARE("streams: a dead home's last write cannot be told from another writer's");
+        answers[name] = {.error = lost_answer};
+      }
+      if (!answers.empty()) file->seek(0, SEEK_END, [](const auto&) {});
+      done(Inheritance{file, std::move(answers)});
+    });
   });
 }
 

@@ -14,20 +14,14 @@ using UnansweredWrites = absl::btree_map<RequestName, std::string>;
 
 struct Inheritance {
   std::shared_ptr<File> file;
-  Answers answers;  // To those of the writes that must not be made again.
+  Answers answers;  // `lost_answer`, to each write that may have been made.
 };
 
 // Fails with `damaged_file` or `lost_stream`.
 void reopen_after_death(FileSystem& files, const Job& job, const FileRecord& record, UnansweredWrites writes,
                         FileCallback<Inheritance> done);
 
-// Finds `writes` in what was appended to a file since its record was made. Other writers' lines may lie
-// between them, and the last may be cut short.
-Answers find_appended(std::string_view tail, UnansweredWrites writes);
-
-// For a file that others write too, whose `tail` follows `before`. Where they may have written the very bytes
-// of one of the `writes`, nobody can tell whether it was made, and its answer becomes `lost_answer`.
-void doubt_appended(std::string_view before, std::string_view tail, const UnansweredWrites& writes,
-                    Answers& answers);
+// `tail` is what has been appended to a file since its record was made.
+bool may_have_been_appended(std::string_view tail, std::string_view data);
 
 }  // namespace vproc::streams

@@ -125,8 +125,9 @@ void Calls::restart_if_lost(Resident& caller) {
 // Invariant: a kill begins only once the caller's own record names whole IDs, so that a repeat means the same
 // targets. Until then the call runs nowhere, and a caller that moves asks afresh at its destination.
 void Calls::resolve_and_run(Resident& caller) {
-  if (!acts_on_others(*caller.extras->call, caller.pv.pid) || debts_.is_safe(caller))
-    return resolve_now(caller);
+  if (!acts_on_others(*caller.extras->call, caller.pv.pid)) return resolve_now(caller);
+  debts_.add_debt_of_act(caller);
+  if (debts_.is_safe(caller)) return resolve_now(caller);
   caller.extras->call->runs_at = {};
   const auto if_stalled =
       sends_sigkill(*caller.extras->call) ? Debts::IfStalled::pass : Debts::IfStalled::wait;

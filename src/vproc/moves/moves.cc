@@ -168,6 +168,7 @@ void Moves::freeze(Resident& process) {
 void Moves::advance(Resident& process) {
   Move& move = moves_.at(process.pv.pid);
   if (move.step != Move::Step::freezing) return;
+  debts_.add_debt_of_act(process);
   debts_.add_last_debt(process);
   if (debts_.holds_up(process, Debts::IfStalled::pass)) return;
   if (debts_.forbids_move(process, roster_.is_draining(roster_.here()))) return postpone(process);

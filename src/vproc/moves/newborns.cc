@@ -97,6 +97,7 @@ bool Newborns::awaits_release(Resident& child, Newborn& newborn) {
 
 // Siblings mostly have one debt between them.
 bool Newborns::awaits_debt(Resident& child) {
+  debts_.add_debt_of_act(child);
   if (debts_.is_safe(child)) return false;
   const Debt debt = child.debt;
   if (debts_.backlogs().standing(child.pv.job, debt) == Backlogs::Standing::stalled) {

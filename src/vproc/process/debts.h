@@ -28,6 +28,9 @@ class Debts {
   void add_last_debt(Resident& leaving) const {
     if (hooks_.last_debt) leaving.add_debt(hooks_.last_debt(leaving));
   }
+  void add_debt_of_act(Resident& actor) const {
+    if (hooks_.debt_of_act) actor.add_debt(hooks_.debt_of_act(actor));
+  }
   // For a process that has just been saved. If so, it has a new debt, and must be thawed and saved again
   // later.
   bool holds_up_image(Resident& saved) const;

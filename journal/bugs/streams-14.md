@@ -1,0 +1,6 @@
+# streams-14: `poll` never showed a far read-write FIFO or file as readable
+
+A proxy was one end of a pipe. For such a stream it is now a pipe of two pages that is open both ways, which is always writable and is made readable with one
+byte.
+
+Test: the case `poll-sees-a-token-in-a-far-fifo`. Cost: `poll` shows such a FIFO as writable even when it is full.

@@ -1,0 +1,33 @@
+// Makes the writes that no process is waiting for: see Streams::write_stray. Those of one job keep their order.
+#pragma once
+
+#include <deque>
+
+#include "streams/holder/client_routes.h"
+#include "streams/holder/descriptions.h"
+
+namespace vproc::streams {
+
+class Strays {
+ public:
+  Strays(Timers& timers, Kernel& kernel, Holdings& holdings, ClientRoutes& clients);
+
+  void write(JobId job, Stream stream, std::string data, std::function<void()> done);
+  std::size_t size() const { return writes_.size(); }
+
+ private:
+  struct Stray {
+    std::shared_ptr<Call> call;
+    std::function<void()> release_job, done;
+  };
+  void advance();
+  bool advance(const std::shared_ptr<Call>& call);
+
+  Kernel& kernel_;
+  Holdings& holdings_;
+  ClientRoutes& clients_;
+  std::map<JobId, std::deque<Stray>> writes_;
+  Timer timer_;
+};
+
+}  // namespace vproc::streams
