@@ -8,7 +8,8 @@ append is made afresh. If they are, that one write fails with `EIO`, the job doe
 
 Tests: the cases `identical-line-is-not-lost-with-a-logs-node` and `append-is-not-lost-in-silence-when-its-writer-moves`, and
 `Recovery.AnAppendIsNeverPresumedToHaveBeenMade`, which replaces a test that asserted the lost line.
-`Recovery.EveryWriteIsInTheFileOnceThoughItsHomeDiesInTheMiddleOfOne` now lets an append fail, if it is in the file and the job fails.
+`Recovery.EveryWriteIsInTheFileOnceThoughItsHomeDiesInTheMiddleOfOne` and `Recovery.AFileOutlivesItsHomeAndThenItsHeir`
+still want every line once, but now let an append fail, if it is in the file and the job fails. So does the fault check `shared_logs_survive`.
 
 Cost: a job fails if a log's home dies between an append and its record, although the line is nearly always there. To tell the two cases apart by the file's
 times was considered, and is not sound: another writer may append within a millisecond of the death.

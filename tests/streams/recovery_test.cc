@@ -26,29 +26,26 @@ void crash_home_at(ShellCluster& farm, std::string_view message) {
   });
 }
 
+// An append that a dead home has made cannot be told from another writer's, and so fails. This goes on.
+const std::string persistent_tools = R"(
+  numbered() { i=0; while [ $i -lt $2 ]; do echo "$1 $i" || :; i=$((i + 1)); done; }
+)";
+
 // Three writers on three nodes, none of which is the home. A writer may be placed on the home at first, so
 // each says "set" once it has reached its own node.
 std::string writers_to(std::string_view redirection) {
-  return tools + fmt::format(R"(migrate 5; exec 3>&1 {}; migrate 1; sleep 1
+  return persistent_tools + fmt::format(R"(migrate 5; exec 3>&1 {}; migrate 1; sleep 1
     for n in 2 3 4; do {{ migrate $n; echo set >&3; numbered w$n 400; }} & done; wait; echo last line)",
                              redirection);
 }
 
-// Only an append that is in the file may have failed, and then it is its writer's last, and the job fails.
 void expect_every_line_once(const ShellCluster& farm, bool appends) {
   auto lines = by_writer(farm.disk.find("/tmp/log")->bytes);
-  const auto failures = std::ranges::count(farm.devices.errors, '\n');
-  int unfinished = 0;
-  for (const std::string who : {"w2", "w3", "w4"}) {
-    const auto count = static_cast<int>(std::ranges::count(lines[who], '\n'));
-    EXPECT_EQ(lines[who], numbered(who, count));
-    unfinished += count != 400;
-  }
-  EXPECT_EQ(unfinished, failures);
-  EXPECT_TRUE(appends || failures == 0);
+  for (const std::string who : {"w2", "w3", "w4"}) EXPECT_EQ(lines[who], numbered(who, 400));
   EXPECT_TRUE(farm.disk.find("/tmp/log")->bytes.ends_with("last line\n"));
   EXPECT_EQ(lines.size(), 4);
-  EXPECT_EQ(forbids_success(farm), failures != 0);
+  EXPECT_LE(std::ranges::count(farm.devices.errors, '\n'), appends ? 3 : 0);
+  EXPECT_EQ(forbids_success(farm), !farm.devices.errors.empty());
 }
 
 TEST(Recovery, EveryWriteIsInTheFileOnceThoughItsHomeDiesInTheMiddleOfOne) {
@@ -115,7 +112,7 @@ TEST(Recovery, AnAppendIsNeverPresumedToHaveBeenMade) {
 TEST(Recovery, AFileOutlivesItsHomeAndThenItsHeir) {
   for_seeds(20, [](const ClusterOptions& options) {
     ShellCluster farm(options);
-    farm.start(tools + R"(migrate 5; exec 3>&1 >>log; migrate 6; migrate 1; echo set >&3
+    farm.start(persistent_tools + R"(migrate 5; exec 3>&1 >>log; migrate 6; migrate 1; echo set >&3
       for i in 1 2 3 4 5 6 7 8 9; do numbered w$i 20; sleep 2; done)");
     ASSERT_TRUE(await_output(farm, "set\n"));
     farm.cluster().run_for(100ms);
