@@ -14,6 +14,13 @@ constexpr int ioprio_who_process = 1;  // <linux/ioprio.h> is not valid C++.
 
 Task let_run() { co_return; }
 
+void note_nonblocking(Syscall& call) {
+  auto& has_set = call.process.traits.has_set_nonblocking;
+  if (call.arg(0) >= has_set.size()) return;
+  const std::string info = procfs::read(call.tracee.tid(), fmt::format("fdinfo/{}", call.arg(0)));
+  has_set.at(call.arg(0)) |= (procfs::field(info, "flags:", 8) & O_NONBLOCK) == 0;
+}
+
 }  // namespace
 
 namespace {
@@ -83,6 +90,7 @@ Task dispatch(Syscall& call) {
     case SYS_fcntl:
       if (call.int_arg(1) == F_SETFD) return guard_direct(call);
       if (call.int_arg(1) == F_SETPIPE_SZ) return resize_pipe(call);
+      if (call.int_arg(1) == F_SETFL && (call.int_arg(2) & O_NONBLOCK) != 0) note_nonblocking(call);
       if (call.int_arg(1) == F_GETFL || call.int_arg(1) == F_SETFL) return status_flags(call);
       return is_record_lock(call) ? lock_record(call) : owner_of_file(call);
 
@@ -161,6 +169,10 @@ Task dispatch(Syscall& call) {
 
     case SYS_ioctl:
       if (call.int_arg(1) == FIOCLEX) return guard_direct(call);
+      if (call.int_arg(1) == FIONBIO) {
+        if (call.tracee.load<int>(call.arg(2)).value_or(0) != 0) note_nonblocking(call);
+        return let_run();
+      }
       return call.int_arg(1) == FIONREAD ? count_input(call) : ioctl(call);
     case SYS_open: return open(call, 0);
     case SYS_openat: return open(call, 1);

@@ -309,7 +309,20 @@ Pproc::Freeze Process::freeze(NodeId /*to*/) {
     return {not_yet};
   if (departure_->may_refusal_pass() && !placing_ && !stopped_ && respites_.given < most_respites)
     return give_respite();
-  return departure_->refusal().empty() ? Freeze{} : Freeze{Freeze::State::refused, departure_->refusal()};
+  if (!departure_->refusal().empty()) return {Freeze::State::refused, departure_->refusal()};
+  take_nonblocking_along();
+  return {};
+}
+
+// A program that makes a standard stream non-blocking puts that right before it ends. From another node it
+// cannot reach the description that it leaves to its relatives, so that is done now.
+void Process::take_nonblocking_along() {
+  for (int fd = 0; fd < std::ssize(traits.has_set_nonblocking); ++fd) {
+    RealFd left = traits.has_set_nonblocking.at(fd) ? RealFd::borrow(real_pid(), fd) : RealFd();
+    const int flags = left ? fcntl(left.get(), F_GETFL) : 0;
+    if ((flags & O_NONBLOCK) != 0 && fcntl(left.get(), F_SETFL, flags & ~O_NONBLOCK) == 0)
+      made_blocking_.push_back(std::move(left));
+  }
 }
 
 // A JVM, for one, keeps looking at its cgroup's files.
@@ -349,6 +362,8 @@ bridge::Image Process::image() const {
 }
 
 void Process::thaw() {
+  for (const RealFd& fd : std::exchange(made_blocking_, {}))
+    fcntl(fd.get(), F_SETFL, fcntl(fd.get(), F_GETFL) | O_NONBLOCK);
   respites_ = {};
   freezing_ = false;
   hurry(false);
@@ -441,6 +456,7 @@ std::unique_ptr<Process> Process::make_child(std::uint64_t clone_flags) {
   child->signals_.maybe_ignored = signals_.maybe_ignored;
   child->traits.lists_processes = false;
   child->traits.pins.erase(PinScope::process);
+  child->traits.has_set_nonblocking = {};
   Lineage& born = child->lineage;
   born.is_forked = true;
   born.borrows_memory = (clone_flags & CLONE_VFORK) != 0;

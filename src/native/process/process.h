@@ -75,6 +75,7 @@ struct Traits {
   OwnAnswers own_answers;
   SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
   bool is_background_bash = false;  // It began with SIGINT ignored for `&`, so it can never change that.
+  std::array<bool, 3> has_set_nonblocking{};  // By descriptor: this very process, and on one that was not.
   Address pi_routine = 0;           // Where calls/locks.cc last mapped its code.
   std::string given;                // A local path that ties its program for life.
   DeviceNumbers devices;
@@ -225,6 +226,7 @@ class Process final : public Pproc {
   bool is_in_respite();
   void retire(Thread& thread);
   bool is_memory_contended() const;
+  void take_nonblocking_along();
 
   Services* services_;
   RemoteVproc* self_ = nullptr;
@@ -243,6 +245,7 @@ class Process final : public Pproc {
     Usage used;  // When the last began.
   };
   Respites respites_;
+  std::vector<RealFd> made_blocking_;  // Until its move is given up.
   Reply awaited_reply_;
   std::vector<Io> orphaned_calls_;  // In flight when their threads ended.
   std::optional<Stop> end_;

@@ -160,6 +160,13 @@ void trap_advice(Rules& rules) {
   rules.trap({SYS_mmap}, {{3, SCMP_CMP_MASKED_EQ, MAP_TYPE, map_droppable}});
 }
 
+// Whatever makes a standard stream non-blocking, which its process takes along if it moves.
+void trap_nonblocking(Rules& rules) {
+  constexpr scmp_arg_cmp is_standard{0, SCMP_CMP_LE, STDERR_FILENO, 0};
+  rules.trap({SYS_fcntl}, {is_standard, int_is(1, F_SETFL), {2, SCMP_CMP_MASKED_EQ, O_NONBLOCK, O_NONBLOCK}});
+  rules.trap({SYS_ioctl}, {is_standard, int_is(1, FIONBIO)});
+}
+
 // Whatever could free its number or put a proxy there.
 void guard_direct(Rules& rules, int fd) {
   rules.trap({SYS_close}, {int_is(0, fd), has_no_pass});
@@ -257,6 +264,7 @@ std::vector<sock_filter> compile(const Traps& traps) {
   trap_locks(rules);
   trap_advice(rules);
   trap_pins(rules);
+  trap_nonblocking(rules);
   if (traps.devices) trap_devices(rules);
   for (const int clock : {CLOCK_PROCESS_CPUTIME_ID, CLOCK_THREAD_CPUTIME_ID}) {
     if (traps.cpu_clocks) rules.trap({SYS_clock_gettime}, {int_is(0, clock)});

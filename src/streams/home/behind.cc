@@ -44,6 +44,7 @@ void Homes::deliver_to_pipe(Home& pipe, Incarnation from, const Request& request
   pipe.charge.set(bytes_per_pipe + pipe.size());
   exposure_.review(pipe);
   reply(from, request.token, {.credit = give_credit(pipe, from, request.credit)});
+  if (!was_lent && effect.output.empty()) exposure_.look_early(pipe);
   if (was_lent && !pipe.account.loan) wake_all(pipe, Direction::in);
   wake_for_pipe(pipe);
 }

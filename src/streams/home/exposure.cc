@@ -56,8 +56,17 @@ void Exposure::review(Home& pipe) {
   timer_.set_within(quiet_time);
 }
 
+void Exposure::look_early(Home& pipe) {
+  if (pipe.open || !pipe.exposure.is_exposed || !has_remote_reader(pipe) || pipe.size() != 0 || !is_quiet(pipe)) return;
+  if (!std::exchange(pipe.exposure.has_had_early_look, true)) look_at(find_(pipe.id));
+}
+
 void Exposure::assure(Home& pipe, Incarnation reader) {
-  if (pipe.exposure.is_exposed) return review(pipe);
+  if (pipe.exposure.is_exposed) {
+    pipe.exposure.has_had_early_look = false;
+    review(pipe);
+    return look_early(pipe);
+  }
   if (reader == roster_.self() || !roster_.is_alive(reader)) return;
   pipe.exposure.assured.insert(reader);
   post_.send(reader, Assurance{pipe.id, pipe.moves, pipe.served, pipe.account}, Urgency::prompt,
@@ -79,6 +88,7 @@ void Exposure::look_at_reviewed() {
     const auto pipe = find_(id);
     if (pipe == nullptr || !pipe->exposure.is_exposed || pipe->size() != 0) continue;
     if (pipe->exposure.times == times && is_quiet(*pipe)) {
+      pipe->exposure.has_had_early_look = false;
       look_at(pipe);
     } else {
       review(*pipe);

@@ -38,6 +38,9 @@ class Exposure {
   bool expose(Home& pipe, std::function<void()> then = nullptr);
   // Call when a pipe may have become empty.
   void review(Home& pipe);
+  // For one that was exposed only in case it had bytes. If it has none, its readers are assured at once; but
+  // not again and again, since each time its writers must wait for new warnings.
+  void look_early(Home& pipe);
   void assure(Home& pipe, Incarnation reader);  // If that is true, or else once it is.
   void assure_all(Home& pipe);
 
