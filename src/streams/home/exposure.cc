@@ -65,7 +65,8 @@ void Exposure::assure(Home& pipe, Incarnation reader) {
   if (pipe.exposure.is_exposed) {
     pipe.exposure.has_had_early_look = false;
     review(pipe);
-    return look_early(pipe);
+    if (pipe.in_kernel) look_early(pipe);  // It is exposed whether or not it has bytes.
+    return;
   }
   if (reader == roster_.self() || !roster_.is_alive(reader)) return;
   pipe.exposure.assured.insert(reader);
@@ -146,7 +147,13 @@ std::vector<std::shared_ptr<Home>> Exposure::on_act(JobId job, std::span<const P
       if (owner == job) written.push_back(find_(id));
     }
   }
-  std::erase_if(written, [&](const std::shared_ptr<Home>& pipe) { return pipe->id == except || expose(*pipe); });
+  std::erase_if(written, [&](const std::shared_ptr<Home>& pipe) {
+    const bool is_surely_read = !pipe->in_kernel && pipe->size() == 0 && !has_remote_reader(*pipe);
+    if (pipe->id == except || is_surely_read) return true;
+    if (!expose(*pipe)) return false;
+    look_early(*pipe);
+    return true;
+  });
   return written;
 }
 
