@@ -39,11 +39,16 @@ Task put_off(Syscall& call) {
 
 namespace {
 
+Task status_or_look(Syscall& call) {
+  if (std::ranges::count(status_calls, call.number()) != 0 && call.number() != SYS_lstat) co_await status(call);
+  if (!call.is_answered()) co_await look(call);
+}
+
 Task dispatch(Syscall& call) {
   if (is_resumed_in_kernel(call)) return resume_in_kernel(call);
   if (std::ranges::count(making_calls, call.number()) != 0) return make(call);
   if (call.number() == SYS_recvmsg) return receive_message(call);
-  if (is_look(call)) return look(call);
+  if (is_look(call)) return status_or_look(call);
   if (std::ranges::count(socket_calls, call.number()) != 0) return use_socket(call);
   if (std::ranges::count(file_changing_calls, call.number()) != 0) return change_file(call);
   for (const PinningCall& known : pins::calls) {

@@ -35,9 +35,10 @@ vproc_shortcut:
   mov $1032, %esi           # F_GETPIPE_SZ
   mov $72, %eax             # fcntl
   syscall
-  cmp $4096, %rax
+  cmp $8192, %rax
   jg .Lpipe
-  je .Ldoubtful             # A proxy that is a pipe holds one page.
+  cmp $4096, %rax
+  jge .Ldoubtful            # A proxy that is a pipe holds one page, or two.
   lea .Lno_path(%rip), %rsi
   mov $0x5000, %edx         # AT_EMPTY_PATH | AT_STATX_DONT_SYNC
   mov $1, %r10d             # STATX_TYPE
