@@ -222,7 +222,7 @@ void Calls::ask_files(const std::shared_ptr<Call>& call, Vproc& self) {
   if (deferral_.intercept(*call, self)) return;
   const PathOperation op = std::get<PathOperation>(call->task.what);
   if (op.kind == Kind::open && open_without_files(*call, op, self)) return;
-  if (call->stream != nullptr && S_ISREG(Descriptions::type_of(*call->stream))) {
+  if (call->stream != nullptr && op.kind != Kind::access && S_ISREG(Descriptions::type_of(*call->stream))) {
     call->task.what = Operation(FileCall{FileCall::Kind::describe});
     return call->move_to(Stage::ready);
   }
