@@ -107,7 +107,8 @@ OrErrno<void> write_all_at(int fd, std::string_view data, off_t offset) {
   return {};
 }
 
-OrErrno<std::size_t> write_pieces(Descriptor& file, std::string_view data, const std::vector<std::uint32_t>& sizes) {
+OrErrno<std::size_t> write_pieces(Descriptor& file, std::string_view data,
+                                  const std::vector<std::uint32_t>& sizes) {
   std::size_t written = 0;
   for (const std::uint32_t size : sizes) {
     const auto count = file.write(data.substr(written, size));
@@ -282,7 +283,9 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
       struct stat found {};
       if (fstat(fd, &found) != 0) return last_error();
       std::error_code ignored;
-      return encode(OpenFileStatus{status_from(found), fcntl(fd, F_GETFL), std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), ignored)});
+      return encode(
+          OpenFileStatus{status_from(found), fcntl(fd, F_GETFL),
+                         std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd), ignored)});
     }
     case FileCall::Kind::read: {
       std::string bytes(call.size, '\0');
@@ -303,7 +306,8 @@ OrErrno<std::string> Apply::perform(Descriptor& file) const {
       struct stat found {};
       if (fstat(fd, &found) != 0) return last_error();
       const auto end = static_cast<off_t>(call.size);
-      if ((fcntl(fd, F_GETFL) & O_APPEND) != 0 || found.st_size != end || lseek(fd, 0, SEEK_CUR) != end) return "";
+      if ((fcntl(fd, F_GETFL) & O_APPEND) != 0 || found.st_size != end || lseek(fd, 0, SEEK_CUR) != end)
+        return "";
       if (ftruncate(fd, offset) != 0 || lseek(fd, offset, SEEK_SET) < 0) return last_error();
       return "";
     }

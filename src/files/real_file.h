@@ -19,7 +19,8 @@ class RealFile : public File {
                     FileCallback<std::size_t> done) final {
     ask(Write{std::move(data), size_limit}, decoding(std::move(done)));
   }
-  void write_pieces(std::string data, const std::vector<std::uint32_t>& sizes, FileCallback<std::size_t> done) final {
+  void write_pieces(std::string data, const std::vector<std::uint32_t>& sizes,
+                    FileCallback<std::size_t> done) final {
     ask(Write{std::move(data), std::nullopt, sizes}, decoding(std::move(done)));
   }
   void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) final {

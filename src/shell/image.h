@@ -29,7 +29,7 @@ struct Wish {
   std::uint32_t attempt = 0;  // The PID of the one under way.
   Status last_status;
   std::map<int, Disposition> ignored;  // As `need` began. Each attempt begins so, though `need` catches them.
-  std::vector<StreamMark> marks;  // Of the attempt that is under way, or about to be.
+  std::vector<StreamMark> marks;       // Of the attempt that is under way, or about to be.
   bool must_rewind = false;
   bool is_told_to_end = false;
   bool is_signalling = false;  // A kill awaits its result.

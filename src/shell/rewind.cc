@@ -15,7 +15,8 @@ bool is_watched(const Streams& streams, const Descriptors::Entry& entry) {
 
 }  // namespace
 
-bool Rewind::mark(Streams& streams, Vproc& self, const Descriptors& descriptors, std::vector<StreamMark>& marks) {
+bool Rewind::mark(Streams& streams, Vproc& self, const Descriptors& descriptors,
+                  std::vector<StreamMark>& marks) {
   for (const Descriptors::Entry& entry : descriptors.entries()) {
     if ((!marks.empty() && entry.fd <= marks.back().fd) || !is_watched(streams, entry)) continue;
     if (!io_) io_ = Io::mark(entry.stream);
@@ -35,7 +36,9 @@ std::optional<bool> Rewind::put_back(Streams& streams, Vproc& self, const Descri
     const std::optional<IoResult> result = streams.poll(io_, self);
     if (!result) return std::nullopt;
     if (result->error != 0 || !mark.is_known) return false;
-    const Streams::UseBetween use = std::exchange(is_putting_back_, false) ? Streams::UseBetween{} : streams.use_between(mark.use, result->data);
+    const Streams::UseBetween use = std::exchange(is_putting_back_, false)
+                                        ? Streams::UseBetween{}
+                                        : streams.use_between(mark.use, result->data);
     if (use.by_dead == 0) {
       if (use.by_living != 0 && mark.fd == STDIN_FILENO) return false;  // The attempt may have moved since.
       marks.pop_back();

@@ -184,10 +184,13 @@ void Retrier::run() {
 
 bool Retrier::prepare_streams() {
   if (wish_.must_rewind) {
-    const std::optional<bool> is_whole = rewind_.put_back(services_.streams, *self_, state_.descriptors, wish_.marks);
+    const std::optional<bool> is_whole =
+        rewind_.put_back(services_.streams, *self_, state_.descriptors, wish_.marks);
     if (!is_whole) return false;
     if (!*is_whole) {
-      self_->add_notice({"a need was not tried again after node failure, since its streams cannot be put back as they were"});
+      self_->add_notice(
+          {"a need was not tried again after node failure, since its streams cannot be put back as they "
+           "were"});
       self_->exit(wish_.last_status);
       return false;
     }

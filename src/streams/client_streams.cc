@@ -231,7 +231,7 @@ class ClientStreams::Home {
                      return op.direction == Direction::in ? await_input(channel) : await_room(channel);
                    },
                    [&](const Seek& op) { return seek(op, is_file); },
-[&](const Lock&) { return Answer{.error = ENOLCK}; },
+                   [&](const Lock&) { return Answer{.error = ENOLCK}; },
                    [&](const FileCall& op) { return is_file ? look(op) : Answer{.error = ESPIPE}; },
                    [&](const auto& op) {
                      return devices_.is_terminal(channel) ? control(op) : Answer{.error = ENOTTY};
@@ -286,7 +286,8 @@ class ClientStreams::Home {
   }
 
   Answer seek(const Seek& op, bool is_file) {
-    if (op.whence == whence_of_use) return {.count = is_file ? devices_.seek(0, SEEK_CUR).value_or(0) : 0, .data = encode(reads_)};
+    if (op.whence == whence_of_use)
+      return {.count = is_file ? devices_.seek(0, SEEK_CUR).value_or(0) : 0, .data = encode(reads_)};
     return is_file ? answer_for(devices_.seek(op.offset, op.whence)) : Answer{.error = ESPIPE};
   }
 
@@ -461,7 +462,7 @@ class ClientStreams::Home {
   bool is_input_contended_ = false;
 
   Input typed_;
-  Use reads_;      // Of the input, unless that is a terminal.
+  Use reads_;                    // Of the input, unless that is a terminal.
   std::array<Place, 4> places_;  // Each by the first channel that leads to it.
   std::array<int, 4> errors_{};  // By channel. After one, nothing more is written there.
 

@@ -54,7 +54,7 @@ struct FileCall {
 };
 struct OpenFileStatus {
   FileStatus file;
-  int flags = 0;  // As F_GETFL gives them.
+  int flags = 0;     // As F_GETFL gives them.
   std::string path;  // On the machine that has it open.
 };
 
@@ -77,7 +77,8 @@ class File {
     write(std::move(data), std::move(done));
   }
   // With one write for each piece, until one is not taken whole. `sizes` add up to the size of `data`.
-  virtual void write_pieces(std::string data, const std::vector<std::uint32_t>& /*sizes*/, FileCallback<std::size_t> done) {
+  virtual void write_pieces(std::string data, const std::vector<std::uint32_t>& /*sizes*/,
+                            FileCallback<std::size_t> done) {
     write(std::move(data), std::move(done));
   }
   virtual void seek(std::int64_t offset, int whence, FileCallback<std::uint64_t> done) = 0;

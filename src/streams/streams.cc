@@ -40,12 +40,16 @@ struct Streams::Parts {
         descriptions(homes, holdings),
         calls(timers, files, descriptions, holdings, clients, deferral,
               [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }),
- strays(timers, core, holdings, clients) {
+        strays(timers, core, holdings, clients) {
     homes.backlogs = &queues;
     homes.hooks = &hooks;
     homes.debt_of_programs = std::bind_front(&Queues::debt_of_programs, &queues);
-    homes.deputies().on_failed_flush = [&core](JobId job, int error) { core.add_notice(job, refusal_of_bytes(error)); };
-    deferral.debt_of_write = [this](Vproc& writer, const Description& stream) { return debt_of_act(writer.job().id, &writer, &stream); };
+    homes.deputies().on_failed_flush = [&core](JobId job, int error) {
+      core.add_notice(job, refusal_of_bytes(error));
+    };
+    deferral.debt_of_write = [this](Vproc& writer, const Description& stream) {
+      return debt_of_act(writer.job().id, &writer, &stream);
+    };
     holdings.expect_damage = std::bind_front(&Kernel::expect_notice, &core);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
     holdings.on_damaged = std::bind_front(&Calls::tell_of_damage, &calls);
@@ -85,14 +89,18 @@ struct Streams::Parts {
     return std::max(of_loans, await_warnings(job, leaving.pid(), pipes));
   }
 
-  // `actor` is null for a real program that cannot be named. `written` is what the act writes to, if anything.
+  // `actor` is null for a real program that cannot be named. `written` is what the act writes to, if
+  // anything.
   Debt debt_of_act(JobId job, Vproc* actor, const Description* written) {
     if (homes.exposure().size() == 0) return 0;
     std::vector<Pid> lineage;
-    for (const Vproc* each = actor; each != nullptr; each = kernel.find(each->ppid())) lineage.push_back(each->pid());
+    for (const Vproc* each = actor; each != nullptr; each = kernel.find(each->ppid()))
+      lineage.push_back(each->pid());
     const bool is_on_pipe = written != nullptr && written->kind() == Description::Kind::pipe;
-    const StreamId except = is_on_pipe ? static_cast<const Holding*>(written)->reference.end.stream : StreamId{};
-    const auto pipes = homes.exposure().on_act(job, lineage, actor == nullptr || may_write_unseen(*actor), except);
+    const StreamId except =
+        is_on_pipe ? static_cast<const Holding*>(written)->reference.end.stream : StreamId{};
+    const auto pipes =
+        homes.exposure().on_act(job, lineage, actor == nullptr || may_write_unseen(*actor), except);
     return await_warnings(job, actor != nullptr ? actor->pid() : Pid{}, pipes);
   }
 
@@ -123,7 +131,9 @@ Streams::Streams(Roster& roster, Timers& timers, Post& post, Barrier& barrier, K
   kernel.hooks().watch_holdings = std::bind_front(&Holdings::watch, &parts_->holdings);
   kernel.hooks().backlogs = &parts_->queues;
   kernel.hooks().last_debt = std::bind_front(&Parts::last_debt, parts_.get());
-  kernel.hooks().debt_of_act = [&parts = *parts_](Vproc& actor) { return parts.debt_of_act(actor.job().id, &actor, nullptr); };
+  kernel.hooks().debt_of_act = [&parts = *parts_](Vproc& actor) {
+    return parts.debt_of_act(actor.job().id, &actor, nullptr);
+  };
 }
 
 // Closes that are waiting for a backlog go with it, and must not start to wait again.
@@ -226,7 +236,8 @@ void Streams::write_stray(JobId job, Stream stream, std::string data, std::funct
 }
 
 void Streams::note_becoming_shell(Vproc& program) {
-  if (parts_->may_write_unseen(program)) parts_->homes.exposure().on_becoming_shell(program.job().id, program.pid());
+  if (parts_->may_write_unseen(program))
+    parts_->homes.exposure().on_becoming_shell(program.job().id, program.pid());
 }
 
 Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_view later) const {
@@ -399,7 +410,8 @@ std::map<std::string, std::size_t> Streams::census() const {
           {"file records", parts_->homes.deputies().size()},
           {"stream cases", parts_->arbiter.size()},
           {"stream holdings", parts_->holdings.size()},
-          {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size() + parts_->strays.size()},
+          {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size() +
+                                  parts_->strays.size()},
           {"backlogs", parts_->queues.size() + parts_->loans.size() + parts_->intakes.size()},
           {"last words", parts_->last_words.size() + parts_->gateway.last_words_kept()},
           {"files read ahead", parts_->homes.read_ahead().size()},

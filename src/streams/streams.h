@@ -96,8 +96,8 @@ class Streams {
   // lost.
   static NodeId home_of_file(const Stream& stream);
 
-  // What other nodes have done to a stream between two results of Io::mark. It is not 0 if they have read, and
-  // counts the bytes that they have written to a file.
+  // What other nodes have done to a stream between two results of Io::mark. It is not 0 if they have read,
+  // and counts the bytes that they have written to a file.
   struct UseBetween {
     std::uint64_t by_dead = 0, by_living = 0;
   };

@@ -36,7 +36,7 @@ const std::string persistent_tools = R"(
 std::string writers_to(std::string_view redirection) {
   return persistent_tools + fmt::format(R"(migrate 5; exec 3>&1 {}; migrate 1; sleep 1
     for n in 2 3 4; do {{ migrate $n; echo set >&3; numbered w$n 400; }} & done; wait; echo last line)",
-                             redirection);
+                                        redirection);
 }
 
 void expect_every_line_once(const ShellCluster& farm, bool appends) {

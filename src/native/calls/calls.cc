@@ -40,7 +40,8 @@ Task put_off(Syscall& call) {
 namespace {
 
 Task status_or_look(Syscall& call) {
-  if (std::ranges::count(status_calls, call.number()) != 0 && call.number() != SYS_lstat) co_await status(call);
+  if (std::ranges::count(status_calls, call.number()) != 0 && call.number() != SYS_lstat)
+    co_await status(call);
   if (!call.is_answered()) co_await look(call);
 }
 

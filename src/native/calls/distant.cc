@@ -42,22 +42,27 @@ std::shared_ptr<Proxy> file_named_by(const Syscall& call, Address path) {
   return proxy != nullptr && RemoteStreams::type_of(proxy->stream()) == S_IFREG ? proxy : nullptr;
 }
 
-// Gives the file the device number that it has on this machine, so that a program can tell it from others. Its
-// inode becomes 0 if its path does not lead to it here.
+// Gives the file the device number that it has on this machine, so that a program can tell it from others.
+// Its inode becomes 0 if its path does not lead to it here.
 Task identify(Syscall& call, OpenFileStatus& found) {
   const auto here = std::make_shared<OrErrno<FileStatus>>();
   Services& services = call.process.services();
   const auto look = [&](const std::function<void()>& done) {
-    services.agent.workers().run(std::hash<std::string>{}(found.path), [path = found.path] { return files::Stat{path, true}.perform(); },
-                                 [here, done](const OrErrno<FileStatus>& status) {
-                                   *here = status;
-                                   done();
-                                 });
+    services.agent.workers().run(
+        std::hash<std::string>{}(found.path),
+        [path = found.path] {
+          return files::Stat{path, true}.perform();
+        },
+        [here, done](const OrErrno<FileStatus>& status) {
+          *here = status;
+          done();
+        });
   };
   co_await call.await(look);
   FileStatus& file = found.file;
   const bool may_be_a_twin = services.places && services.places->is_local(found.path);
-  const bool is_same = *here && (*here)->inode == file.inode && (!may_be_a_twin || (*here)->modified_ns == file.modified_ns);
+  const bool is_same =
+      *here && (*here)->inode == file.inode && (!may_be_a_twin || (*here)->modified_ns == file.modified_ns);
   file.device = is_same ? (*here)->device : 0;
   if (!is_same) file.inode = 0;
 }
@@ -142,7 +147,9 @@ Task on_file(Syscall& call, Stream file, FileCall what, IoResult& result) {
 // loss.
 Task status(Syscall& call) {
   const bool is_by_path = call.number() == SYS_stat || !is_about_descriptor(call);
-  const int flags = call.number() == SYS_statx ? call.int_arg(2) : call.number() == SYS_newfstatat ? call.int_arg(3) : 0;
+  const int flags = call.number() == SYS_statx        ? call.int_arg(2)
+                    : call.number() == SYS_newfstatat ? call.int_arg(3)
+                                                      : 0;
   if (is_by_path && (flags & AT_SYMLINK_NOFOLLOW) != 0) co_return;
   const auto proxy = is_by_path ? file_named_by(call, call.arg(call.number() == SYS_stat ? 0 : 1))
                                 : call.process.services().proxies.behind(call.tracee.tid(), call.int_arg(0));
@@ -159,8 +166,8 @@ Task status(Syscall& call) {
   show_as_stat(call, call.arg(call.number() == SYS_newfstatat ? 2 : 1), found->file);
 }
 
-// As on Linux, the file is opened anew: by its own path if that will do, or else at its home. Where neither is
-// possible the program gets the proxy again.
+// As on Linux, the file is opened anew: by its own path if that will do, or else at its home. Where neither
+// is possible the program gets the proxy again.
 Task open_far_file(Syscall& call, int path_index) {
   const bool only_reads = (call.int_arg(path_index + 1) & (O_ACCMODE | O_NOFOLLOW)) == O_RDONLY;
   const auto proxy = only_reads ? file_named_by(call, call.arg(path_index)) : nullptr;
@@ -200,7 +207,8 @@ Task truncate_or_sync(Syscall& call) {
   if (proxy == nullptr) co_return;
   const FileCall::Kind kind =
       call.number() == SYS_ftruncate ? FileCall::Kind::truncate : FileCall::Kind::sync;
-  const bool is_too_large = kind == FileCall::Kind::truncate && call.arg(1) > file_size_limit(call).value_or(UINT64_MAX);
+  const bool is_too_large =
+      kind == FileCall::Kind::truncate && call.arg(1) > file_size_limit(call).value_or(UINT64_MAX);
   std::optional<OpenFileStatus> found;
   if (is_too_large) co_await describe(call, proxy->stream(), found);
   if (call.is_answered()) co_return;

@@ -228,14 +228,15 @@ Task write(Syscall& call) {
   const std::optional<std::uint64_t> size_limit = is_file ? file_size_limit(call) : std::nullopt;
   IoResult result;
   while (written < buffers.size()) {
-    std::string data(std::min(buffers.size() - written, is_file ? largest_piece_of_file : largest_piece), '\0');
+    std::string data(std::min(buffers.size() - written, is_file ? largest_piece_of_file : largest_piece),
+                     '\0');
     const std::size_t size = data.size();
     if (!buffers.gather(written, data)) {
       result.error = EFAULT;
       break;
     }
-    co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(data), size_limit)), stream->is_terminal(),
-                          result);
+    co_await call.perform(as_opened(call, stream, Io::write(stream, std::move(data), size_limit)),
+                          stream->is_terminal(), result);
     written += result.count;
     if (result.count < size) break;
   }
@@ -247,7 +248,8 @@ Task write(Syscall& call) {
   // The interruption may have been our own, and only a stop in the kernel's signal path can tell.
   if (result.error == EINTR && written > 0 && call.was_interrupted()) call.tracee.interrupt();
   // A program that waits for an edge must be shown one when there is room again.
-  if (result.error == EAGAIN || (result.error == 0 && written < buffers.size())) proxy->show_ready(Direction::out, false);
+  if (result.error == EAGAIN || (result.error == 0 && written < buffers.size()))
+    proxy->show_ready(Direction::out, false);
   if (result.error == EFBIG && size_limit && written == 0) co_return refuse_for_size(call);
   if (result.needs_sigpipe && !stream->is_terminal()) call.process.signals().send_to(call.thread, SIGPIPE);
   call.answer(written > 0 ? static_cast<long>(written) : failure(result.error));
@@ -281,7 +283,8 @@ Task write_at(Syscall& call) {
 Task count_input(Syscall& call) {
   const auto proxy = proxy_in(call);
   if (proxy == nullptr || !proxy->stream()->is_readable()) co_return;
-  if (RemoteStreams::type_of(proxy->stream()) == S_IFREG) co_return co_await count_rest_of_file(call, proxy->stream());
+  if (RemoteStreams::type_of(proxy->stream()) == S_IFREG)
+    co_return co_await count_rest_of_file(call, proxy->stream());
   call.process.services().inflow.close(*proxy);
   IoResult result;
   co_await call.perform(Io::await(proxy->stream(), Direction::in).without_waiting(), false, result);

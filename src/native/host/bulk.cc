@@ -47,10 +47,13 @@ void JobAgent::on(const bridge::WroteBehind& write) {
 }
 
 void JobAgent::on(const bridge::WroteAstray& write) {
-  if (write.data.empty() || write.data.size() > bridge::longest_stray) return reject("stray output that no proxy could hold");
-  services_->streams.write_stray(job(), stream(write.stream), write.data, [weak = weak_from_this(), key = write.stream] {
-    if (const auto agent = weak.lock()) agent->link_->send(bridge::StrayTaken{key});
-  });
+  if (write.data.empty() || write.data.size() > bridge::longest_stray)
+    return reject("stray output that no proxy could hold");
+  services_->streams.write_stray(job(), stream(write.stream), write.data,
+                                 [weak = weak_from_this(), key = write.stream] {
+                                   if (const auto agent = weak.lock())
+                                     agent->link_->send(bridge::StrayTaken{key});
+                                 });
 }
 
 void JobAgent::forget_acknowledged(Granted& granted) const {

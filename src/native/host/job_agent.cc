@@ -200,7 +200,8 @@ bridge::AdoptPipe::Answer JobAgent::on(const bridge::AdoptPipe& question) {
   const auto known =
       std::ranges::find_if(question.same_pipe, [&](int fd) { return std::ranges::binary_search(homes, fd); });
   const int same_pipe = known != question.same_pipe.end() ? *known : -1;
-  for (const auto& [key, process] : processes_) process->is_without_pipes = false;  // Any of them may have had it.
+  for (const auto& [key, process] : processes_)
+    process->is_without_pipes = false;  // Any of them may have had it.
   return grant(services_->streams.adopt_pipe(job(), std::move(end), question.side, same_pipe));
 }
 

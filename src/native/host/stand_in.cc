@@ -51,7 +51,8 @@ StandIn::StandIn(std::shared_ptr<Services> services, Image image)
       timer_(services_->node.timers(), [this] { on_timer(); }) {}
 
 StandIn::StandIn(const StandIn& parent, bridge::Key key)
-    : is_without_pipes(parent.is_without_pipes), services_(parent.services_),
+    : is_without_pipes(parent.is_without_pipes),
+      services_(parent.services_),
       command_(parent.command_),
       state_{.process = key},
       own_debt_(parent.own_debt_),

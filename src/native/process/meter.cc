@@ -22,8 +22,8 @@ bool is_regular_file(pid_t pid, int fd) {
   return inode && inode->type == S_IFREG;
 }
 
-// Other machines see only what has been flushed, and a program may keep its log open for hours. A network file
-// system flushes a file at each close, and may give its error to that close alone.
+// Other machines see only what has been flushed, and a program may keep its log open for hours. A network
+// file system flushes a file at each close, and may give its error to that close alone.
 OrErrno<void> flush_log(pid_t pid, int fd) {
   RealFd copy = is_regular_file(pid, fd) ? RealFd::borrow(pid, fd) : RealFd();
   if (copy && close(copy.release()) != 0 && errno != EINTR) return tl::unexpected(errno);
@@ -104,7 +104,9 @@ void Meter::look(pid_t pid, Instant now) {
     return output ? errors : output;
   };
   // The program may have ended by then.
-  workers_.run(flush_lane, flush, [&channel = channel_, go_on = lifetime_.guard([this] { is_flushing_ = false; })](const OrErrno<void>& flushed) mutable {
+  workers_.run(flush_lane, flush, [&channel = channel_, go_on = lifetime_.guard([this] {
+                 is_flushing_ = false;
+               })](const OrErrno<void>& flushed) mutable {
     if (!flushed) channel.send(files::BytesRefused{flushed.error()});
     go_on();
   });

@@ -106,7 +106,8 @@ bool Outflow::is_busy(const Stream& stream) const {
 void Outflow::try_conduit(const std::shared_ptr<Proxy>& proxy) {
   if (conduit_ || proxy->direction() != Direction::out) return;
   auto sluice = RealFd::pipe();
-  if (fcntl(sluice.first.get(), F_SETPIPE_SZ, page_size) != page_size || !Conduit::enlarge(*proxy, capacity)) return;
+  if (fcntl(sluice.first.get(), F_SETPIPE_SZ, page_size) != page_size || !Conduit::enlarge(*proxy, capacity))
+    return;
   std::vector<Process*> writers;
   for (const auto& [self, process] : services_.processes) {
     if (process->has_shortcut(Direction::out)) writers.push_back(process);
@@ -141,14 +142,15 @@ void Outflow::forget_pipes_allowances() {
   }
 }
 
-// The kernel parts no write of up to PIPE_BUF bytes between two of a pipe's pages, and a pipe of one page takes
-// them over one at a time. So each message has whole writes, and can be kept whole on its way.
+// The kernel parts no write of up to PIPE_BUF bytes between two of a pipe's pages, and a pipe of one page
+// takes them over one at a time. So each message has whole writes, and can be kept whole on its way.
 std::size_t Outflow::sweep() {
   if (!conduit_) return 0;
   std::array<char, page_size> page;
   std::size_t count = 0;
   for (std::size_t taken = 0; taken < capacity / page_size; ++taken) {
-    const ssize_t size = splice(conduit_->proxy().our_end(), nullptr, sluice_.second.get(), nullptr, page.size(), SPLICE_F_NONBLOCK);
+    const ssize_t size = splice(conduit_->proxy().our_end(), nullptr, sluice_.second.get(), nullptr,
+                                page.size(), SPLICE_F_NONBLOCK);
     must_close_ |= size == 0;  // Its last holder has closed it.
     if (size <= 0 || read(sluice_.first.get(), page.data(), page.size()) != size) break;
     swept_.data = {page.data(), static_cast<std::size_t>(size)};

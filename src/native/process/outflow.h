@@ -55,7 +55,7 @@ class Outflow {
   std::map<bridge::StreamKey, Flow> flows_;
 
   std::optional<Conduit> conduit_;
-  bridge::WroteBehind swept_;  // What is known of the conduit's bytes.
+  bridge::WroteBehind swept_;         // What is known of the conduit's bytes.
   std::pair<RealFd, RealFd> sluice_;  // The ends of a pipe of one page.
   bool must_close_ = false;
 };

@@ -76,8 +76,8 @@ struct Traits {
   SignalMask unmasked_handlers = 0, handlers_on_own_stack = 0;  // SA_NODEFER and SA_ONSTACK.
   bool is_background_bash = false;  // It began with SIGINT ignored for `&`, so it can never change that.
   std::array<bool, 3> has_set_nonblocking{};  // By descriptor: this very process, and on one that was not.
-  Address pi_routine = 0;           // Where calls/locks.cc last mapped its code.
-  std::string given;                // A local path that ties its program for life.
+  Address pi_routine = 0;                     // Where calls/locks.cc last mapped its code.
+  std::string given;                          // A local path that ties its program for life.
   DeviceNumbers devices;
   std::map<PinScope, std::string> pins;  // Why it cannot move.
 

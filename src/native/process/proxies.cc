@@ -40,7 +40,8 @@ Proxy::Proxy(boost::asio::io_context& loop, Stream stream, Direction direction)
   is_pty_ = static_cast<bool>(ours);
   is_two_way_ = goes_both_ways(stream_);
   if (is_pty_ || is_two_way_) direction_ = Direction::in;
-  if (!is_pty_) ours = open_pipe_end(direction_ == Direction::in ? Direction::out : Direction::in, is_two_way_ ? 2 : 1);
+  if (!is_pty_)
+    ours = open_pipe_end(direction_ == Direction::in ? Direction::out : Direction::in, is_two_way_ ? 2 : 1);
   boost::system::error_code error;
   if (!ours || our_end_.assign(ours.get(), error)) return;
   ours.release();
@@ -66,8 +67,8 @@ std::string Proxy::path() {
   return name;
 }
 
-// Filled, a pipe of one page is readable and not writable. A whole page goes only into an empty one, and so is
-// never mixed with strays, which also fill it.
+// Filled, a pipe of one page is readable and not writable. A whole page goes only into an empty one, and so
+// is never mixed with strays, which also fill it.
 void Proxy::show_ready(Direction direction, bool ready) {
   if (is_conduit() || direction != direction_ || ready == shows_ready(direction)) return;
   const RealFd theirs = ready ? RealFd() : open(O_NONBLOCK);
@@ -89,7 +90,8 @@ std::string Proxy::take_strays() {
   if (is_two_way_) show_ready(Direction::in, false);
   const RealFd theirs = is_two_way_ ? open(O_NONBLOCK) : RealFd();
   std::string strays(bridge::longest_stray, '\0');
-  strays.resize(std::max<ssize_t>(read(is_two_way_ ? theirs.get() : our_end(), strays.data(), strays.size()), 0));
+  strays.resize(
+      std::max<ssize_t>(read(is_two_way_ ? theirs.get() : our_end(), strays.data(), strays.size()), 0));
   return strays;
 }
 
@@ -124,7 +126,9 @@ void Proxies::await_last_close(const std::shared_ptr<Proxy>& proxy) {
 
 void Proxies::watch_for_strays(const std::shared_ptr<Proxy>& proxy) {
   const bool can_show = proxy->is_pty_ || (proxy->direction_ == Direction::out && !proxy->filled_);
-  if (!can_show || proxy->is_conduit() || proxy->is_hung_up() || proxy->has_sent_strays_ || std::exchange(proxy->awaits_strays_, true)) return;
+  if (!can_show || proxy->is_conduit() || proxy->is_hung_up() || proxy->has_sent_strays_ ||
+      std::exchange(proxy->awaits_strays_, true))
+    return;
   const auto on_bytes = [this, weak = std::weak_ptr(proxy)](const boost::system::error_code&) {
     const std::shared_ptr<Proxy> proxy = weak.lock();
     if (proxy == nullptr) return;

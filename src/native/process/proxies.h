@@ -2,8 +2,9 @@
 //
 // A program holds a real pipe or pseudo-terminal in the stream's place, so dup, fork, exec and close need no
 // help. Unless it is a conduit, no data passes through it: reads and writes are trapped and made on the
-// stream itself. We hold its other end, to learn of the last close and to sway poll. A program that was passed
-// the descriptor, or opened it through /proc, may have no traps: the *strays* that it writes are sent on.
+// stream itself. We hold its other end, to learn of the last close and to sway poll. A program that was
+// passed the descriptor, or opened it through /proc, may have no traps: the *strays* that it writes are sent
+// on.
 #pragma once
 
 #include <boost/asio/posix/stream_descriptor.hpp>

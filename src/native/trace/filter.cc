@@ -196,8 +196,8 @@ void trap_distant(Rules& rules, const DistantKinds& held) {
   if (held == DistantKinds{}) return;
   rules.trap({SYS_fstat});
   if (!held.readable_file) {
-  rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH}});
-  rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH}});
+    rules.trap({SYS_newfstatat}, {{3, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH}});
+    rules.trap({SYS_statx}, {{2, SCMP_CMP_MASKED_EQ, AT_EMPTY_PATH, AT_EMPTY_PATH}});
   } else {
     rules.trap({SYS_stat, SYS_newfstatat, SYS_statx, SYS_open, SYS_openat});  // For the sake of /dev/stdin.
     rules.trap({SYS_pread64, SYS_preadv});

@@ -22,7 +22,8 @@ bool Waiters::empty() const { return calls_.empty(); }
 Operation Call::next_request() const {
   if (const auto* write = operation<Write>()) {
     const bool is_on_file = S_ISREG(Descriptions::type_of(*stream));
-    return Write{write->data.substr(result.count, is_on_file ? longest_file_write : chunk_size), write->size_limit};
+    return Write{write->data.substr(result.count, is_on_file ? longest_file_write : chunk_size),
+                 write->size_limit};
   }
   return std::get<Operation>(task.what);
 }

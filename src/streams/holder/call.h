@@ -73,7 +73,8 @@ struct Call : WaiterHook {
   // A read whose bytes its home keeps for it. Nothing can interrupt it, but it can move.
   bool must_collect() const { return operation<Read>() != nullptr && operation<Read>()->collects; }
   bool writes() const {
-    return operation<Write>() != nullptr || (operation<FileCall>() != nullptr && !operation<FileCall>()->only_looks());
+    return operation<Write>() != nullptr ||
+           (operation<FileCall>() != nullptr && !operation<FileCall>()->only_looks());
   }
   // What to ask next. It stays the same until the answer comes.
   Operation next_request() const;
@@ -87,7 +88,7 @@ struct Call : WaiterHook {
   JobId job;
   Pid caller;
   IoResult result;
-  bool is_dry = false;       // It was last told to wait because its stream had nothing for it.
+  bool is_dry = false;      // It was last told to wait because its stream had nothing for it.
   bool has_warned = false;  // The readers of the pipes that its process has written to: see Exposure.
   std::function<void()> wake;
   bool is_polled = false;  // Right now, so there is nobody to wake.

@@ -333,7 +333,8 @@ bool Calls::survives_loss(Call& call, Vproc& self) {
     error = EPIPE;
   } else {
     if (writes && error == lost_answer) {
-      notify_(job, {"a write failed, since nobody can tell whether the node that had opened its file made it before it was lost"});
+      notify_(job, {"a write failed, since nobody can tell whether the node that had opened its file made it "
+                    "before it was lost"});
     } else if (writes) {
       notify_(job, {"output to a file was lost with the node that had opened it"});
     }
@@ -344,9 +345,11 @@ bool Calls::survives_loss(Call& call, Vproc& self) {
 
 void Calls::conclude(Call& call, Vproc& self) {
   IoResult& result = call.result;
-  if (const auto* lock = call.operation<Lock>(); lock != nullptr && result.error == 0 && call.stream->kind() == Description::Kind::file)
+  if (const auto* lock = call.operation<Lock>();
+      lock != nullptr && result.error == 0 && call.stream->kind() == Description::Kind::file)
     static_cast<Holding&>(*call.stream).reference.note_lock(lock->how != LOCK_UN);
-  if (const auto* on_file = call.operation<FileCall>(); on_file != nullptr && on_file->kind == FileCall::Kind::describe)
+  if (const auto* on_file = call.operation<FileCall>();
+      on_file != nullptr && on_file->kind == FileCall::Kind::describe)
     result.status = decode<OpenFileStatus>(result.data).value_or(OpenFileStatus{}).file;
   if (call.task.opening) {
     if (result.error == 0) result.stream = call.stream;

@@ -29,7 +29,8 @@ bool Deferral::intercept(Call& call, Vproc& self) {
     forget_file_contents(self.job().id);
     return wait_for_debt(call, self);
   }
-  if (call.writes() && !std::exchange(call.has_warned, true)) kernel_.add_debt(self, debt_of_write(self, *call.stream));
+  if (call.writes() && !std::exchange(call.has_warned, true))
+    kernel_.add_debt(self, debt_of_write(self, *call.stream));
   if (const Plain* plain = as_plain(*call.stream))
     return defer(call, self, *plain) || wait_for_debt(call, self);
   const auto holding = std::static_pointer_cast<Holding>(call.stream);

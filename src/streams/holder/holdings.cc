@@ -158,7 +158,8 @@ void Holdings::close(const Reference& reference) {
   if (reference.is_locked && home != roster_.self() && roster_.is_alive(home)) {
     const Token token = next_token_++;
     if (watched_) watched_->push_back(token);
-    holds_[token] = {.end = reference.end, .home = home, .unlocks_for = reference.job, .ends_lock = ends_lock};
+    holds_[token] = {
+        .end = reference.end, .home = home, .unlocks_for = reference.job, .ends_lock = ends_lock};
     if (ends_lock) holds_[token].on_answer.push_back(expect_damage(reference.job));
     return post_.send(home, Release{reference.end, token});
   }
@@ -193,7 +194,8 @@ void Holdings::send_claim(Token token, const Holding& holding) {
     const auto call = open.call.lock();
     if (!S_ISREG(reference.type) || call == nullptr || !is_with_dead_home(open)) continue;
     if (call->operation<Write>() != nullptr)
-      claim.writes.emplace_back(request, call->operation<Write>()->data.substr(call->result.count, telling_start));
+      claim.writes.emplace_back(request,
+                                call->operation<Write>()->data.substr(call->result.count, telling_start));
   }
   post_.send(arbiter_of(roster_, reference.end.stream), claim);
 }
@@ -325,7 +327,8 @@ void Holdings::send_request(Token token) {
     request.operation = keeper_->delivery(open.job, open.after, open.last);
   } else if (call != nullptr) {
     request.operation = call->next_request();
-    if (home == roster_.self() && call->operation<Write>() != nullptr && call->caller != Pid{}) request.writer = call->caller;
+    if (home == roster_.self() && call->operation<Write>() != nullptr && call->caller != Pid{})
+      request.writer = call->caller;
   } else if (!open.is_repeat) {
     return on_reply({token});
   }

@@ -84,7 +84,8 @@ class Intakes::One final : public Intake, public std::enable_shared_from_this<On
   }
 
   void ask() {
-    while (calls_.size() < most_requests && taken_ - read_ + (calls_.size() + 1) * chunk_size <= most_unread) {
+    while (calls_.size() < most_requests &&
+           taken_ - read_ + (calls_.size() + 1) * chunk_size <= most_unread) {
       Call& call = *calls_.emplace_back(std::make_shared<Call>());
       call.task.what = Operation(Read{.limit = chunk_size, .takes_ahead = true});
       call.stream = holding_;

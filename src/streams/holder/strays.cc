@@ -12,7 +12,8 @@ Strays::Strays(Timers& timers, Kernel& kernel, Holdings& holdings, ClientRoutes&
     : kernel_(kernel), holdings_(holdings), clients_(clients), timer_(timers, [this] { advance(); }) {}
 
 void Strays::write(JobId job, Stream stream, std::string data, std::function<void()> done) {
-  const bool is_possible = stream != nullptr && stream->is_writable() && stream->kind() != Description::Kind::null;
+  const bool is_possible =
+      stream != nullptr && stream->is_writable() && stream->kind() != Description::Kind::null;
   if (!is_possible || writes_[job].size() >= most_waiting) {
     kernel_.add_notice(job, loss);
     return done();
@@ -31,7 +32,8 @@ void Strays::advance() {
     while (!strays.empty() && advance(strays.front().call)) {
       const Stray ended = std::move(strays.front());
       strays.pop_front();
-      if (const int error = ended.call->result.error; error != 0 && error != EPIPE) kernel_.add_notice(job, loss);
+      if (const int error = ended.call->result.error; error != 0 && error != EPIPE)
+        kernel_.add_notice(job, loss);
       ended.release_job();
       ended.done();
     }

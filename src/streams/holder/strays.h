@@ -1,4 +1,5 @@
-// Makes the writes that no process is waiting for: see Streams::write_stray. Those of one job keep their order.
+// Makes the writes that no process is waiting for: see Streams::write_stray. Those of one job keep their
+// order.
 #pragma once
 
 #include <deque>

@@ -110,7 +110,8 @@ void Deputies::refresh(const std::shared_ptr<Home>& home) {
   });
 }
 
-// A file server may give such an error only once, and the writer may be a real program that we do not hear from.
+// A file server may give such an error only once, and the writer may be a real program that we do not hear
+// from.
 void Deputies::check_flush(const Home& home, const OrErrno<FilePlace>& place) const {
   if (!place && !only_prevents_reopening(place.error())) on_failed_flush(home.open->job.id, place.error());
 }
@@ -158,9 +159,8 @@ void Deputies::send_record(Home& home, const Answers& news, const std::vector<Re
   RecordCopies& copies = home.open->copies;
   ++copies.version;
   for (RecordCopies::Deputy& deputy : copies.deputies) {
-    const FileRecord part{record.place,   record.error,
-                          record.is_lent, deputy.has_all_answers ? news : record.answers,
-                          record.begun};
+    const FileRecord part{record.place, record.error, record.is_lent,
+                          deputy.has_all_answers ? news : record.answers, record.begun};
     deputy.has_all_answers = true;
     post_.send(deputy.node,
                Update{home.id, home.moves, copies.version, home.open->job, part, oldest, home.account},
@@ -232,7 +232,12 @@ void Deputies::on_update(Incarnation from, Update update) {
   Copy& copy = copies_[update.id];
   if (update.moves < copy.moves) return;
   if (update.moves == copy.moves) update.record.answers.merge(copy.record.answers);
-  copy = {from, update.moves, std::move(update.job), std::move(update.record), std::move(update.account), roster_.is_on_this_machine(from.node)};
+  copy = {from,
+          update.moves,
+          std::move(update.job),
+          std::move(update.record),
+          std::move(update.account),
+          roster_.is_on_this_machine(from.node)};
   for (const RequestName& oldest : update.oldest) copy.record.forget_before(oldest);
 }
 

@@ -57,7 +57,9 @@ void Exposure::review(Home& pipe) {
 }
 
 void Exposure::look_early(Home& pipe) {
-  if (pipe.open || !pipe.exposure.is_exposed || !has_remote_reader(pipe) || pipe.size() != 0 || !is_quiet(pipe)) return;
+  if (pipe.open || !pipe.exposure.is_exposed || !has_remote_reader(pipe) || pipe.size() != 0 ||
+      !is_quiet(pipe))
+    return;
   if (!std::exchange(pipe.exposure.has_had_early_look, true)) look_at(find_(pipe.id));
 }
 
@@ -136,10 +138,12 @@ std::vector<std::shared_ptr<Home>> Exposure::on_leaving(JobId job, Pid process, 
   return written;
 }
 
-std::vector<std::shared_ptr<Home>> Exposure::on_act(JobId job, std::span<const Pid> lineage, bool is_real, const StreamId& except) {
+std::vector<std::shared_ptr<Home>> Exposure::on_act(JobId job, std::span<const Pid> lineage, bool is_real,
+                                                    const StreamId& except) {
   std::vector<std::shared_ptr<Home>> written;
   for (const Pid process : lineage) {
-    for (auto entry = writers_.lower_bound({process, {}}); entry != writers_.end() && entry->first == process; ++entry)
+    for (auto entry = writers_.lower_bound({process, {}}); entry != writers_.end() && entry->first == process;
+         ++entry)
       written.push_back(find_(entry->second));
   }
   if (is_real) {

@@ -49,7 +49,8 @@ class Exposure {
   // Exposes each pipe that the process may have written to, and gives those whose warnings it must wait for.
   std::vector<std::shared_ptr<Home>> on_leaving(JobId job, Pid process, bool is_real);
   // The same for a process that stays. `lineage` has it and its ancestors here, whose writes it may tell of.
-  std::vector<std::shared_ptr<Home>> on_act(JobId job, std::span<const Pid> lineage, bool is_real, const StreamId& except);
+  std::vector<std::shared_ptr<Home>> on_act(JobId job, std::span<const Pid> lineage, bool is_real,
+                                            const StreamId& except);
   void on_becoming_shell(JobId job, Pid program);
   void forget(Home& pipe);
 

@@ -34,7 +34,7 @@ struct Watchers {
 // See Exposure.
 struct PipeExposure {
   bool is_exposed = true;
-  bool has_had_early_look = false;  // Since it was last quiet, or got a new reader.
+  bool has_had_early_look = false;       // Since it was last quiet, or got a new reader.
   std::uint64_t times = 0;               // That it has been exposed.
   absl::btree_set<Incarnation> assured;  // And have not acknowledged a warning since.
   absl::btree_set<Pid> writers;          // Processes here that have written to it.

@@ -129,7 +129,8 @@ void Homes::serve(Incarnation from, Request request) {
   if (from != roster_.self() && could_show_debt(*home, request.operation))
     return await_debt(home, from, request);
   if (home->open) return perform_on_file(home, from, std::move(request));
-  if (const auto* seek = std::get_if<Seek>(&request.operation); seek != nullptr && seek->whence == whence_of_use)
+  if (const auto* seek = std::get_if<Seek>(&request.operation);
+      seek != nullptr && seek->whence == whence_of_use)
     return reply(from, request.token, {.data = encode(home->account.use)});
   if (delivery != nullptr) return deliver_to_pipe(*home, from, request);
   serve_pipe(home, from, std::move(request));
@@ -269,8 +270,9 @@ Answer Homes::perform_on_pipe(Home& pipe, const Operation& operation) const {
   return std::visit(
       Overloaded{[&](const Read& op) {
                    // A pipe of Linux's holds no more than this, so such a read ends where a write ended.
- const std::size_t limit = op.limit >= chunk_size && is_usable ? pipe.bytes.size_of_pieces(chunk_size) : op.limit;
- return is_usable || is_over ? Answer{.data = pipe.bytes.take(limit, op.until)} : wait;
+                   const std::size_t limit =
+                       op.limit >= chunk_size && is_usable ? pipe.bytes.size_of_pieces(chunk_size) : op.limit;
+                   return is_usable || is_over ? Answer{.data = pipe.bytes.take(limit, op.until)} : wait;
                  },
                  [&](const Write& op) {
                    if (is_over) return Answer{.error = EPIPE};
@@ -299,7 +301,8 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
     if (const auto still_open = weak.lock())
       answer_from_file(*still_open, side, from, name.token, std::move(answer));
   };
-  const bool moves_bytes = std::holds_alternative<Read>(request.operation) || std::holds_alternative<Write>(request.operation);
+  const bool moves_bytes =
+      std::holds_alternative<Read>(request.operation) || std::holds_alternative<Write>(request.operation);
   const auto record = [=, this, oldest = request.oldest](Answer answer) {
     const auto still_open = weak.lock();
     if (still_open == nullptr) return;
@@ -318,17 +321,17 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   File& file = *home->open->file;
   std::visit(
       Overloaded{[&](Read& op) { file.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
-                 [&](Write& op) {
-                   file.write_within(op.size_limit, std::move(op.data), done);
-                 },
+                 [&](Write& op) { file.write_within(op.size_limit, std::move(op.data), done); },
                  [&](Deliver& op) { deliver_to_file(home, from, op, record); },
                  [&](Await& op) { file.check(op.direction, done); },
                  [&](Seek& op) {
- if (op.whence != whence_of_use) return file.seek(op.offset, op.whence, done);
- file.seek(0, SEEK_CUR, [give, use = encode(home->account.use)](const OrErrno<std::uint64_t>& offset) {
-   give(offset ? Answer{.count = *offset, .data = use} : Answer{.error = offset.error()});
- });
- },
+                   if (op.whence != whence_of_use) return file.seek(op.offset, op.whence, done);
+                   file.seek(0, SEEK_CUR,
+                             [give, use = encode(home->account.use)](const OrErrno<std::uint64_t>& offset) {
+                               give(offset ? Answer{.count = *offset, .data = use}
+                                           : Answer{.error = offset.error()});
+                             });
+                 },
                  [&](Lock& op) {
                    file.lock(op.how, [=, this](const OrErrno<void>& result) {
                      const auto still_open = weak.lock();
@@ -353,7 +356,8 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
 }
 
 void Homes::answer_from_file(Home& home, Direction side, Incarnation to, Token token, Answer answer) {
-  if (answer.error == agent_lost) answer.error = lost_stream;  // Most readers would take an error for the end.
+  if (answer.error == agent_lost)
+    answer.error = lost_stream;  // Most readers would take an error for the end.
   const bool waits = answer.is_wait();
   reply(to, token, std::move(answer));
   if (!waits) return;

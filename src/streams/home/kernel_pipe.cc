@@ -21,13 +21,10 @@ Answer unless_lost(Answer answer) {
 void perform(File& end, Direction side, const Operation& operation, const std::function<void(Answer)>& give) {
   const auto done = [give]<class T>(OrErrno<T> result) { give(unless_lost(answer_for(std::move(result)))); };
   std::visit(
-      Overloaded{[&](const Read& op) {
-                   end.read(std::min<std::size_t>(op.limit, chunk_size),
-                            op.until, done);
-                 },
-                 [&](const Write& op) { end.write(op.data, done); },
-                 [&](const Await&) { end.check(side, done); }, [&](const Seek&) { give({.error = ESPIPE}); },
-                 [&](const auto&) { give({.error = ENOTTY}); }},
+      Overloaded{
+          [&](const Read& op) { end.read(std::min<std::size_t>(op.limit, chunk_size), op.until, done); },
+          [&](const Write& op) { end.write(op.data, done); }, [&](const Await&) { end.check(side, done); },
+          [&](const Seek&) { give({.error = ESPIPE}); }, [&](const auto&) { give({.error = ENOTTY}); }},
       operation);
 }
 
@@ -212,8 +209,9 @@ void Homes::pour(Home& pipe) {
     if (kernel.fetching == Fetching::everything && kernel.calls == 0) return empty_kernel_pipe(home);
     after_release(*home);
   };
-  rest.ends.out->write_pieces(std::string(rest.inflow.view().substr(0, rest.inflow.size_of_pieces(chunk_size))),
- rest.inflow.pieces(chunk_size), poured);
+  rest.ends.out->write_pieces(
+      std::string(rest.inflow.view().substr(0, rest.inflow.size_of_pieces(chunk_size))),
+      rest.inflow.pieces(chunk_size), poured);
 }
 
 void Homes::stop_fetching(Home& pipe, bool has_everything) {
