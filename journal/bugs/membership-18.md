@@ -14,3 +14,5 @@ Binding votes would also kill every node that was silent for 4 s during a stall 
 is settled by a view, whose barrier waits for the coordinators to load the store.
 
 **Still open.** A fix needs views that the coordinators agree on without etcd, and so a second consensus with disks of its own.
+
+A user sees: while etcd has no majority, the processes of a node that crashes are not reported dead until etcd is back.

@@ -16,3 +16,5 @@ And while the failure is confined to one machine, its nodes that hold no process
 **Still open.** If more busy nodes lose their path than the limit allows, or nodes of more machines, no view settles until the network is mended or those daemons are stopped. Listings then give 75, and no job can end.
 `ctrl-c-returns-beside-a-busy-machine-without-tcp` shows it. The limit is promised, and a view cannot settle without those nodes, since only they know what they hold.
 A box that acknowledges TCP and drops it still looks like a busy node, which must not be removed; and a node that is two relays away is still removed.
+
+A user sees: if more nodes lose their data path at once than one or a tenth of the farm, listings give 75 and no job can end until the network is mended or those daemons are stopped.

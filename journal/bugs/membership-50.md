@@ -1,4 +1,4 @@
-# K60: a new farm had one coordinator for its first moments, and froze if that node was lost then
+# membership-50: a new farm had one coordinator for its first moments, and froze if that node was lost then
 
 **How it showed.** A test that stopped a node just after three had joined failed in 9 of 20 runs.
 
