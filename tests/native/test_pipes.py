@@ -166,12 +166,14 @@ except BrokenPipeError:
         self.assertEndsWell(client)
 
     def test_a_writer_that_dies_with_its_node_closes_the_pipe_and_a_dead_home_does_not(self):
-        for home, expected in ((1, "ended 0"), (4, "ended 1")):
+        # A dead home is no end of file if it had the bytes of a writer on another node.
+        for home, other, flow, expected in ((1, ":", "head -c 1", "ended 0"),
+                                            (4, "migrate 2; exec yes other", "grep -m 1 other", "ended 137")):
             self.cluster.await_all_up()
             client = self.job(f"""
                 (migrate {home}
-                 (/bin/echo first; migrate 4; exec yes) |
-                     (head -n 1; migrate 1; head -c 1 >/dev/null; echo flowing; cat >/dev/null 2>&1; echo ended $?)) &
+                 (/bin/echo first; ({other}) & migrate 4; exec yes) |
+                     (head -n 1; migrate 1; {flow} >/dev/null; echo flowing; cat >/dev/null 2>&1; echo ended $?)) &
                 wait""", "--place", "here", node=1)
             client.expect("flowing\n")
             self.cluster.admin("kill", 4)
