@@ -12,3 +12,6 @@
 
 **Still open.** A snapshot of a whole virtual machine, memory and disk blocks alike, is the same bit for bit as the machine was. No guard on it can tell, and if etcd was running then, no guard runs at all.
 Dropping the note would cover only snapshots taken while etcd was down, and would make a crash of one member, while another is down, wait for the operator. A false `vouch`, and copies of all disks, remain too.
+`status-survives-one-etcd-machine-put-back-bit-for-bit` shows it.
+
+A user sees: if one etcd machine is put back from a snapshot of its disk and memory, while the member that has the latest records is down, `vp wait` can say "no such job" of a status that it has told.

@@ -14,3 +14,6 @@ A node takes no new client for 300 ms after it thaws, and a client that has foun
 
 **Still open.** A node that is voted on in the first moments of an outage, before it is noticed, stays frozen until etcd is back.
 So does the whole farm if etcd fails between that write and the commit.
+In both, a commit is on its way and may land at any time, so a lease could outlast its verdict. `node-that-stalls-as-etcd-fails-thaws` shows the first.
+
+A user sees: if etcd loses its majority at the moment of a verdict or a change of coordinators, that node, or the whole farm, stays frozen until etcd is back.

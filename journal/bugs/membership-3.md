@@ -13,5 +13,16 @@ Until then it fills no seat from its own side.
 
 **Cost.** If two coordinators and more than half of the nodes really do crash together, the rest are frozen for 2 minutes and not 14 s, unless enough of them restart. The key `mandate` in the store became `mandate/0` to `mandate/2`.
 
-**Still open.** A small side that alone has the store cannot be told from the survivors of a crash. It still declares the others dead: after 2 minutes; after 6 s if its coordinator's daemon was started during the partition,
-since a farm must start after a loss of power; and after 6 s if it has two coordinators, since 10 s is promised for that crash.
+**A sibling.** A daemon that had seen no view settle waited only 6 s, since a farm must start after a loss of power. So a restart of the lone coordinator, which is what an operator would try, ended the others' work.
+A coordinator that is left alone now notes that in the store (`mandate/alone`), and its successor waits as long. So does one that hears a node older than itself, or has heard another coordinator.
+The tests are `farm-survives-though-the-coordinator-beyond-a-cut-restarts`, `ACoordinatorThatIsLeftAloneAndThenRestartsIsNoLessPatient` and `ACoordinatorThatRestartsAsItIsCutOffIsPatient...`.
+If the power fails on the coordinator's machine last, and under half of the farm comes back with only that coordinator, it too waits 2 minutes.
+
+**Still open.** A small side that alone has the store sees exactly what the survivors of a crash see, so whatever it must do after that crash it also does after the cut:
+
+- With two coordinators it declares the rest dead after 6 s. The crash must be reported within 10 s, and what was reported dead may never run again, so no fix keeps both promises.
+  `farm-survives-the-loss-of-its-link-to-etcd-and-two-coordinators` shows it.
+- With one it does so after 2 minutes. To wait for ever would leave a real crash unreported, and the survivors frozen, until an operator came.
+- It waits only 6 s if its daemon died within seconds of the cut's beginning, and no other node of its side ran on. That is what a loss of power everywhere looks like.
+
+A user sees: if a partition leaves etcd's majority and two coordinators on a small side (or one coordinator, for over 2 minutes), the processes of all the other nodes are killed by node failure.

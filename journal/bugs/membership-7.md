@@ -7,11 +7,15 @@ Also K44.
 **Cause.** The limit of one node or a tenth counted every node that had ever been removed and not returned, and counted idle nodes like busy ones.
 
 **Fix.** The limit is now for one failure, which is over when a view has settled and no member has lacked a path for 2 s. The charter remembers the last such view.
-And while the failure is confined to one machine, its nodes that hold no process, status or stream step out without counting. No more nodes lose work than before.
+And while the failure is confined to one machine, its nodes that hold no process, status or stream stand aside: their empty incarnations end, so that views can settle. No more nodes lose work than before.
+Beyond the limit they are listed as suspects for as long as a coordinator hears them, as they were before.
+
+**What went wrong first.** They were listed as down, which broke the promised limit. And a node that was idle when it was marked still had a lease for 3.5 s, in which a neighbour could send it work. Such a node now counts like any other.
 
 **Tests.** `ctrl-c-returns-beside-a-machine-of-three-nodes-without-tcp`, `node-without-data-path-is-removed-long-after-another-was`; `LastingFaults.AnIdleMachineWithoutADataPathHoldsNobodyUp`, `DataPath.ANodeThatWasRemovedBeforeAllWasWellAgain...`.
+For the limit: `no-more-than-one-node-of-fifteen-is-down-for-want-of-tcp`, `DataPath.IdleNodesBeyondTheTenthStaySuspects...`, `AnIdleNodeWithoutADataPathCountsTowardsTheTenthIfWorkReachesIt`.
 
-**Cost.** `vp nodes` can show more than a tenth of the nodes as down for this reason. The charter and `Heartbeat` changed.
+**Cost.** A node without a data path asks for invitations twice a second, so that it is known to live. The charter and `Heartbeat` changed.
 
 **Still open.** If more busy nodes lose their path than the limit allows, or nodes of more machines, no view settles until the network is mended or those daemons are stopped. Listings then give 75, and no job can end.
 `ctrl-c-returns-beside-a-busy-machine-without-tcp` shows it. The limit is promised, and a view cannot settle without those nodes, since only they know what they hold.

@@ -65,7 +65,7 @@ int drain_machine(const std::string& name, bool draining, double timeout, bool o
   if (!nodes) return report(nodes.error());
   std::vector<DrainNode> requests;
   for (const NodeRow& row : *nodes) {
-    if (row.state != NodeState::down || requests.empty()) requests.push_back({row.node, draining});
+    if (client::is_in_view(row) || requests.empty()) requests.push_back({row.node, draining});
   }
   for (const DrainNode& request : requests) {
     if (const auto begun = client::ask(request); !begun) return report(begun.error(), name);

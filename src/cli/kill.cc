@@ -5,6 +5,7 @@
 
 #include "cli/arguments.h"
 #include "cli/command.h"
+#include "client/node_names.h"
 #include "client/node_requests.h"
 #include "client/signals.h"
 #include "jobs/request_ids.h"
@@ -59,8 +60,10 @@ bool await(client::Client& cluster, const std::optional<T>& answer, Duration tim
 bool do_all_answer(client::Client& cluster, Duration timeout) {
   const auto nodes = std::make_shared<std::optional<client::Answer<std::vector<NodeRow>>>>();
   cluster.start(client::ListNodes{}, [nodes](auto given) { *nodes = std::move(given); });
-  return await(cluster, *nodes, timeout) && **nodes &&
-         std::ranges::count(***nodes, NodeState::suspect, &NodeRow::state) == 0;
+  const auto is_awaited = [](const NodeRow& row) {
+    return row.state == NodeState::suspect && client::is_in_view(row);
+  };
+  return await(cluster, *nodes, timeout) && **nodes && std::ranges::none_of(***nodes, is_awaited);
 }
 
 client::Answer<client::Done> deliver(client::Client& cluster, const client::SendSignal& request,

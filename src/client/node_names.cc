@@ -24,8 +24,7 @@ Answer<std::vector<NodeRow>> nodes_on(std::string_view name, std::vector<NodeRow
     return failure(Error::no_such_node,
                    fmt::format("'{}' may mean {} or {}", name, all.front().machine, other->machine));
   std::ranges::stable_sort(all, {}, [](const NodeRow& row) {
-    return std::tuple(row.state == NodeState::down, row.state != NodeState::up, !row.takes_work,
-                      row.load.busy);
+    return std::tuple(!is_in_view(row), row.state != NodeState::up, !row.takes_work, row.load.busy);
   });
   return all;
 }

@@ -171,7 +171,7 @@ bool Uplink::is_said_to_be_down() {
   const auto nodes = list_nodes(*witness->channel, dial_timeout);
   if (!nodes) return false;
   const auto row = std::ranges::find(*nodes, node_, &NodeRow::node);
-  return row == nodes->end() || row->state == NodeState::down;
+  return row == nodes->end() || !is_in_view(*row);
 }
 
 bool Uplink::has_input() const {

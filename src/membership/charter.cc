@@ -5,6 +5,11 @@
 #include <algorithm>
 
 namespace vproc::membership {
+namespace {
+
+std::size_t most_removed_of(std::size_t size) { return std::max<std::size_t>(size / 10, 1); }
+
+}  // namespace
 
 const Enrolment* Charter::find_alive(NodeId node) const {
   const auto found = nodes.find(node);
@@ -32,7 +37,21 @@ bool Charter::may_cut_off(NodeId node, bool holds_nothing) const {
     harmed += enrolment.held_nothing ? 0 : 1;
     is_one_machine &= enrolment.member.machine == nodes.at(node).member.machine;
   }
-  return (is_one_machine ? harmed : removed) <= std::max<std::size_t>(size / 10, 1);
+  return (is_one_machine ? harmed : removed) <= most_removed_of(size);
+}
+
+bool Charter::stands_aside(NodeId node) const {
+  const Enrolment& own = nodes.at(node);
+  if (own.alive || !own.cut_off || !own.held_nothing) return false;
+  std::size_t size = 0;
+  std::size_t ahead = 0;
+  for (const auto& [other, enrolment] : nodes) {
+    const bool is_out =
+        !enrolment.alive && enrolment.cut_off && enrolment.member.machine == own.member.machine;
+    size += enrolment.alive || is_out ? 1 : 0;
+    ahead += is_out && (!enrolment.held_nothing || other < node) ? 1 : 0;
+  }
+  return ahead >= most_removed_of(size);
 }
 
 bool Charter::has_set_since(const std::string& key, ViewNumber view) const {

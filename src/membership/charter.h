@@ -59,6 +59,8 @@ struct Charter {
   // sound, may cost one node or a tenth of them. While it is confined to one machine, nodes that hold
   // nothing cost nothing.
   bool may_cut_off(NodeId node, bool holds_nothing) const;
+  // Whether it is one of those, beyond the limit. Views go on without it, but to users it is still a suspect.
+  bool stands_aside(NodeId node) const;
   bool has_set_since(const std::string& key, ViewNumber view) const;
   // Whether any coordinator, or any member, is one that can be given work.
   bool has_working_coordinator() const;

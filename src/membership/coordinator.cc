@@ -32,6 +32,9 @@ void Coordinator::on_new_charter() {
   wanted_since_.reset();
   is_beside_stores_leader_ = false;
   ballots_.clear();
+  for (const auto& [node, watched] : watch_.members()) {
+    if (context_.charter.find_alive(node) == nullptr) knocked_[node] = context_.now() - watched.silence;
+  }
   watch_.on_new_charter();
   former_terms_.on_new_charter();
   mandate_.renew();
@@ -39,7 +42,10 @@ void Coordinator::on_new_charter() {
 }
 
 void Coordinator::on(const Join& join, ViewNumber view, const Peer& from) {
-  if (join.inviters == 0) return context_.send(from, Invitation{join.nonce, join.sent});
+  if (join.inviters == 0) {
+    knocked_[from.node] = context_.now();
+    return context_.send(from, Invitation{join.nonce, join.sent});
+  }
   const auto record = context_.charter.nodes.find(from.node);
   if (record != context_.charter.nodes.end()) {
     const Enrolment& enrolment = record->second;
@@ -63,6 +69,11 @@ bool Coordinator::on(const Heartbeat& heartbeat, ViewNumber view, const Peer& fr
   context_.send(from, Acknowledgement{heartbeat.since, heartbeat.sent, term_, lease, mandate_.gives_word(),
                                       watch_.packed_avoided(), watch_.sample_hints()});
   return true;
+}
+
+bool Coordinator::hears_outsider(NodeId node) const {
+  const auto found = knocked_.find(node);
+  return context_.now() - (found != knocked_.end() ? found->second : seated_at_) < context_.timing().verdict;
 }
 
 // Short of CPU, as shown by ticks that come late.
@@ -219,6 +230,14 @@ bool Coordinator::apply_wishes(Charter& next) const {
     if (wish.cut_off && !watched.is_cut_off && next.may_cut_off(node, wish.holds_nothing)) {
       next.amend(node).held_nothing = wish.holds_nothing;
       next.amend(node).cut_off = true;
+      changed = true;
+    }
+    // Work has reached it since it was marked, so it counts towards the limit after all.
+    const bool was_idle = watched.is_cut_off && next.nodes.at(node).alive && next.nodes.at(node).held_nothing;
+    if (was_idle && wish.cut_off && !wish.holds_nothing) {
+      Enrolment& enrolment = next.amend(node);
+      enrolment.held_nothing = enrolment.cut_off = false;
+      enrolment.cut_off = next.may_cut_off(node, false);
       changed = true;
     }
     // Votes count only in their own view, so those already cast lapse with the mark.

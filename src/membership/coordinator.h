@@ -24,6 +24,8 @@ class Coordinator {
   void on(const Obituary& obituary, NodeId node);
 
   const Watch& watch() const { return watch_; }
+  // For a node that is not a member: whether it would not yet have a verdict for silence if it were one.
+  bool hears_outsider(NodeId node) const;
 
  private:
   struct Applicant {
@@ -55,6 +57,7 @@ class Coordinator {
   Takeover takeover_;
   std::map<NodeId, NodeSet> ballots_;  // Every coordinator's votes in this view.
   std::map<NodeId, Applicant> applicants_;
+  std::map<NodeId, Instant> knocked_;  // When each last asked for an invitation, or left the view.
   ViewNumber term_ = 0;
   Instant seated_at_, view_seen_, store_checked_, last_tick_;
   Instant late_tick_ = Instant::min();

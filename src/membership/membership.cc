@@ -65,6 +65,7 @@ class Membership::Agent {
   void follow_path_check();
   void appeal();
   void end_incarnation();
+  bool lacks_proof() const { return is_cut_off() && !path_check_.has_proof(); }
   void join();
   void accept(const Invitation& invitation, NodeId from);
   Join application(std::size_t inviters) const;
@@ -223,7 +224,7 @@ void Membership::Agent::join() {
   if (has_seat || charter.coordinators.empty() || may_replace_coordinators_ || may_found_again)
     return admit_self();
   if (!lost_timer_.is_set()) expect_coordinators();
-  if (is_cut_off() && !path_check_.has_proof()) return path_check_.seek_proof();
+  if (lacks_proof()) path_check_.seek_proof();
   for (const NodeId to : charter.coordinators) context.send(to, application(0));
 }
 
@@ -231,6 +232,7 @@ void Membership::Agent::accept(const Invitation& invitation, NodeId from) {
   if (lease || wishes.leaving || invitation.nonce != nonce_) return;
   is_unanswered_ = false;
   expect_coordinators();
+  if (lacks_proof()) return;
   const std::size_t before = invitations_.inviters().size();
   invitations_.on(invitation, from);
   const std::vector<NodeId> inviters = invitations_.inviters();
@@ -357,6 +359,10 @@ std::vector<NodeRow> Membership::table() const {
     row.takes_work = member.takes_work;
     row.capacity = member.capacity;
     row.why = why_absent(enrolment);
+    if (charter.stands_aside(node) && (watch == nullptr || agent_->coordinator->hears_outsider(node))) {
+      row.state = NodeState::suspect;
+      row.since = 0;  // It has no incarnation, so nothing waits for it.
+    }
     if (!enrolment.alive) continue;
     row.state = member.draining ? NodeState::draining : NodeState::up;
     if (suspects.test(number_of(node))) row.state = NodeState::suspect;

@@ -9,21 +9,48 @@ namespace {
 
 constexpr Duration look_interval = 500ms;
 constexpr Duration patience = 2min;
-// For a daemon that has never been part of a working cluster, as after a loss of power everywhere.
+// If all that is known fits a loss of power everywhere.
 constexpr Duration patience_at_start = 6s;
+
+// Among the proofs, so that one read finds both. It holds the term.
+std::string note_key() { return fmt::format("{}alone", Mandate::proofs_folder); }
 
 }  // namespace
 
 void Takeover::advance(Duration ran, bool has_store) {
   if (watch_.hears_coordinators()) {
     alone_ = unrivalled_ = 0s;
+    keep_note(false);
   } else if (watch_.hears_half_the_members()) {
     unrivalled_ = 0s;
     if (has_store) alone_ += ran;
   } else {
     alone_ = 0s;
+    if (may_have_outlived_the_others()) keep_note(true);
     if (!is_looking_ && context_.now() >= looked_at_ + look_interval) look_for_rivals();
   }
+}
+
+// Otherwise this daemon is new, and nothing shows that any part of the farm went on when the rest fell
+// silent.
+bool Takeover::may_have_outlived_the_others() const {
+  const ViewNumber ours = watch_.members().at(context_.here()).since;
+  return context_.settled != 0 || is_noted_ || std::ranges::any_of(watch_.members(), [&](const auto& entry) {
+           const auto& [node, watched] = entry;
+           if (node == context_.here() || !watched.latest) return false;
+           return watched.since < ours || context_.charter.is_coordinator(node);
+         });
+}
+
+// So that a restart of this daemon is not taken for a loss of power everywhere.
+void Takeover::keep_note(bool is_wanted) {
+  if (is_noted_ == is_wanted || std::exchange(is_noting_, true)) return;
+  Store::Entry note{note_key()};
+  if (is_wanted) note.value = encode(context_.charter.term);
+  context_.store.commit({.writes = {std::move(note)}}, lifetime_.guard([this, is_wanted](Result<bool> made) {
+    is_noting_ = false;
+    if (made) is_noted_ = is_wanted;
+  }));
 }
 
 // A coordinator that lacks our word proves its mandate by the store, at least once a second. Only looks that
@@ -35,6 +62,8 @@ void Takeover::look_for_rivals() {
     const Duration gap = context_.now() - std::exchange(looked_at_, context_.now());
     if (!proofs) return;
     proofs->erase(Mandate::proof_key(context_));
+    if (const auto note = proofs->extract(note_key()))
+      is_noted_ |= note.mapped() == encode(context_.charter.term);
     unrivalled_ += std::min(gap, 2 * look_interval);
     if (std::exchange(rivals_, *proofs) != *proofs) unrivalled_ = 0s;
   }));
@@ -43,7 +72,7 @@ void Takeover::look_for_rivals() {
 bool Takeover::is_due() const {
   if (watch_.hears_coordinators()) return false;
   return alone_ >= context_.timing().heartbeat * 3 / 2 ||
-         unrivalled_ >= (context_.settled == 0 ? patience_at_start : patience);
+         unrivalled_ >= (may_have_outlived_the_others() ? patience : patience_at_start);
 }
 
 }  // namespace vproc::membership

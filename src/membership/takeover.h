@@ -21,6 +21,8 @@ class Takeover {
 
  private:
   void look_for_rivals();
+  bool may_have_outlived_the_others() const;
+  void keep_note(bool is_wanted);
 
   Context& context_;
   const Watch& watch_;
@@ -28,6 +30,8 @@ class Takeover {
   Duration unrivalled_{};  // While it hears fewer, and the store shows no other coordinator at work.
   Store::Entries rivals_;  // Their latest proofs of a mandate.
   bool is_looking_ = false;
+  bool is_noted_ = false;  // The store says that a coordinator of this term was left alone while it ran.
+  bool is_noting_ = false;
   Instant looked_at_;
   Lifetime lifetime_;
 };

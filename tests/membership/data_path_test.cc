@@ -195,6 +195,21 @@ TEST(DataPath, NoMoreThanATenthAreRemovedAndTheRestAreShownAsSuspects) {
   }
 }
 
+TEST(DataPath, IdleNodesBeyondTheTenthStaySuspectsWhileTheyAreHeard) {
+  Farm farm({.nodes = 15, .nodes_per_machine = 3});
+  const std::vector<NodeId> machine = range(4, 6);
+  const auto count = [&](NodeState state) {
+    return std::ranges::count(machine, state, [&](NodeId node) { return farm.row_of(node).state; });
+  };
+  farm.cut_data(machine, farm.all_but(machine));
+  farm.send(NodeId{7}, NodeId{5});
+  EXPECT_FALSE(farm.cluster.run_until([&] { return count(NodeState::down) > 1; }, 60s));
+  EXPECT_EQ(count(NodeState::suspect), 2);
+  EXPECT_TRUE(farm.cluster.node(NodeId{7})->barrier().is_settled());
+  for (const NodeId node : machine) farm.cluster.crash(node);
+  EXPECT_TRUE(farm.cluster.run_until([&] { return count(NodeState::down) == 3; }, 5s));
+}
+
 TEST(DataPath, ANodeThatWasRemovedBeforeAllWasWellAgainDoesNotCountTowardsTheTenth) {
   Farm farm({.nodes = 7});
   for (const std::vector<NodeId>& victims : {range(1, 1), range(1, 2), range(1, 3)}) {

@@ -119,6 +119,7 @@ DataPathHooks Fleet::data_path_for(NodeId node) {
   hooks.is_blocked = [this, node](NodeId to) {
     return without_data_.contains(node) || without_data_.contains(to) || network_.blocks_data(node, to);
   };
+  hooks.holds_nothing = [this, node] { return idle_.test(number_of(node)); };
   hooks.stalls = [this, node](Duration least) {
     std::vector<Stall> stalls;
     for (const auto& [peer, since] : without_data_) {

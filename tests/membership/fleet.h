@@ -46,6 +46,8 @@ class Fleet {
   void split(const std::vector<NodeId>& side);
   // Loses the node's data for a while, though its heartbeats pass. All others have data waiting for it.
   void cut_data(NodeId node, Duration span);
+  // By default every node holds work.
+  void set_idle(NodeId node, bool is_idle) { idle_[number_of(node)] = is_idle; }
   // Sees each datagram as it is sent, and may lose it by returning false.
   using Tap = std::function<bool(NodeId from, NodeId to, std::string_view datagram)>;
   void set_tap(Tap tap) { tap_ = std::move(tap); }
@@ -81,6 +83,7 @@ class Fleet {
   std::map<NodeId, std::unique_ptr<Daemon>> daemons_;
   std::map<ViewNumber, View> views_{{0, {}}};
   std::map<NodeId, Duration> without_data_;  // Since when.
+  NodeSet idle_;
   Tap tap_;
   int expulsions_ = 0;
   std::size_t datagrams_ = 0;

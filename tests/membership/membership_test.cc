@@ -212,6 +212,55 @@ TEST_F(MembershipTest, ACoordinatorThatHasOnlyTheStoreWaitsTwoMinutesForTheOther
   EXPECT_TRUE(fleet->run_until([&] { return fleet->view().members.size() == 1; }, 30s));
 }
 
+TEST_F(MembershipTest, ACoordinatorThatIsLeftAloneAndThenRestartsIsNoLessPatient) {
+  form({.nodes = 7});
+  const NodeId last = coordinators()[0];
+  fleet->split({last});
+  cut_from_store(all_but(last));
+  for (const Duration span : {2s, 3s, 100s}) {
+    fleet->run_for(span);
+    fleet->start(last);
+  }
+  fleet->run_for(30s);
+  fleet->network().heal();
+  EXPECT_TRUE(becomes_whole(10s));
+  EXPECT_EQ(fleet->expulsions(), 0);
+
+  // That is forgotten by the time that the power does fail.
+  fleet->run_for(5s);
+  for (const NodeId node : fleet->nodes()) fleet->crash(node);
+  fleet->start(last);
+  EXPECT_TRUE(becomes_whole(20s));
+}
+
+TEST_F(MembershipTest, ACoordinatorThatRestartsAsItIsCutOffIsPatientIfItHearsAnOlderNode) {
+  form({.nodes = 7});
+  const std::vector<NodeId> side = {coordinators()[0], fleet->any_bystander()};
+  std::vector<NodeId> others = all_but(side[0]);
+  std::erase(others, side[1]);
+  fleet->split(side);
+  cut_from_store(others);
+  fleet->start(side[0]);
+  EXPECT_FALSE(fleet->run_until([&] { return fleet->view().members.size() < 7; }, 100s));
+  fleet->network().heal();
+  for (const NodeId node : others) EXPECT_FALSE(is_dropped(node, 5s));
+  EXPECT_TRUE(becomes_whole(1s));
+}
+
+TEST_F(MembershipTest, AnIdleNodeWithoutADataPathCountsTowardsTheTenthIfWorkReachesIt) {
+  form({.nodes = 12, .per_machine = 2});
+  const NodeId busy{3};
+  const NodeId idle{4};
+  fleet->set_idle(idle, true);
+  for (const NodeId node : {busy, idle}) fleet->cut_data(node, 1min);
+  const auto is_marked = [&](NodeId node) { return fleet->membership(node).is_cut_off(); };
+  ASSERT_TRUE(fleet->run_until([&] { return is_marked(busy) && is_marked(idle); }, 10s));
+  fleet->set_idle(idle, false);
+  fleet->run_for(5s);
+  EXPECT_FALSE(fleet->is_member(busy));
+  EXPECT_TRUE(fleet->is_member(idle));
+}
+
 TEST_F(MembershipTest, ANodeThatNeverGetsALeaseIsKeptOutForMostOfTheTime) {
   form({});
   const NodeId victim = fleet->any_bystander();

@@ -1,0 +1,19 @@
+# A second reading of the fixes to membership
+
+## Tests that were changed
+
+- `Moves.AReadOfOneLineLeavesTheRest` runs its script five times, and expects the same output each time. Its guard, that something moved, is now easier to meet; the check of the output is stricter.
+- `tests/faults/record.py` excuses a death if broken links cut that very node from two coordinators of one term for 2.5 s. That is a new excuse, but such a node can have no lease, and any other broken link must still kill nobody.
+- The plants `slow-verdict` and `stall-kills` quote a line that changed, and do what they did.
+- `ASettingIsMadeOnceAndSurvivesARestartOfEverything` follows a changed call, and is as strict.
+- `models/lease.pml` has a third term and four more refutations. None of its earlier checks is weaker.
+
+## What broke
+
+- A restart of the lone coordinator beyond a cut ended the others' work after 6 s ([membership-3](../bugs/membership-3.md)).
+- More than a tenth of the nodes could be listed as down for want of a data path, and one that had been idle could be removed with work on it ([membership-7](../bugs/membership-7.md)).
+
+## What held
+
+- By reading: a former coordinator counts as a vote only for the incarnation that had the seat, and never after a verdict for silence. A joiner whose view is older than its death is not kept out,
+  since the invitation brings it the current view. A stopping daemon may end its incarnation any number of times.
