@@ -1,6 +1,9 @@
 # core-7: a flood of SIGCONT grew the daemon without limit
 
-No sender is refused SIGCONT, or a signal that is ignored, yet both were queued if caught or blocked. In a full queue they now merge with one that is
-pending.
+No sender was refused SIGCONT, or a signal that is ignored, yet both were queued if caught or blocked. In a full queue a SIGCONT now merges with one that is
+pending. An ignored signal that is blocked is refused like any other.
 
-Test: `flood-of-sigcont-takes-no-node-down`.
+The test is `flood-of-sigcont-takes-no-node-down`.
+
+A first fix let the ignored signals merge too. The simulator's random schedules then lost a blocked SIGCHLD that its parent later caught (seed 1513654340236,
+at that commit). No fixed scenario stages that.

@@ -66,7 +66,9 @@ Signals::Signals(Timers& timers, const KernelOptions& options, const KernelHooks
 bool Signals::has_room(const Resident& target, int signal, bool interrupt) const {
   if (!is_full(target, options_)) return true;
   signal = as_delivered(target, signal, interrupt);
-  if ((bit_of(signal) & (uncatchable | bit_of(SIGCONT))) != 0 || would_ignore(target, signal)) return true;
+  if ((bit_of(signal) & (uncatchable | bit_of(SIGCONT))) != 0) return true;
+  // One that is blocked is kept even if it is ignored, since it may be caught by the time it is unblocked.
+  if (would_ignore(target, signal)) return (target.pv.blocked & bit_of(signal)) == 0;
   RARE("signal queue is full");
   return false;
 }
@@ -110,9 +112,8 @@ bool Signals::enqueue(Resident& target, const SignalInfo& info) {
       return false;
     }
   }
-  // No sender is refused these, so in a full queue they merge.
-  const bool may_merge = info.signal == SIGCONT || would_ignore(target, info.signal);
-  if (may_merge && (target.pending() & bit) != 0 && is_full(target, options_)) return true;
+  // No sender is refused a SIGCONT, so in a full queue they merge.
+  if (info.signal == SIGCONT && (target.pending() & bit) != 0 && is_full(target, options_)) return true;
   if (!target.signals) target.signals = std::make_unique<PendingSignals>(target.memory());
   target.signals->push(info);
   scheduler_.wake(target);
