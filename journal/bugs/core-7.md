@@ -6,4 +6,4 @@ pending. An ignored signal that is blocked is refused like any other.
 The test is `flood-of-sigcont-takes-no-node-down`.
 
 A first fix let the ignored signals merge too. The simulator's random schedules then lost a blocked SIGCHLD that its parent later caught (seed 1513654340236,
-at that commit). No fixed scenario stages that.
+at that commit). The scenario `full-and-ignored` stages that.
