@@ -9,3 +9,5 @@
 **Test.** That seed, which the test always runs.
 
 **Cost.** The first move or placement that takes a regular file off its node waits for the file to be measured, and for one more round trip.
+
+The wait for the measurement is now bounded: see [streams-53](streams-53.md).

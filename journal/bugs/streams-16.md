@@ -9,3 +9,6 @@ a stream is a terminal has a third value.
 
 **Still open.** Stdout and stderr still look like pipes, so a program that would seek in its output, as ffmpeg does, writes it as it would to a pipe. To show
 them as files would make the start of every program wait for the client, which may be stopped.
+The case `program-can-seek-in-the-jobs-redirected-output` shows it.
+
+A user sees: with `vp run encoder >movie` the program takes its output for a pipe, so it cannot go back to fill in a header.

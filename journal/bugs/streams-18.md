@@ -7,3 +7,5 @@ Test: the case `grep-does-not-read-its-own-far-output`. Cost: a `stat` by the ag
 
 **Still open.** The job's own stdout looks like a pipe ([streams-16](streams-16.md)), so `vp run grep -r ERROR . >out` still reads `out`. The case
 `grep-does-not-read-the-jobs-own-output` shows it.
+
+A user sees: `vp run grep -r ERROR . >out` reads its own output, and repeats lines with status 0.

@@ -8,3 +8,6 @@ Test: the case `large-appends-from-many-nodes-stay-whole`. Cost: a message may b
 takes.
 
 **Still open.** A write of more than 8 MiB is made in pieces of that size, and another writer's bytes may come between them.
+The case `huge-append-to-a-far-file-stays-whole` shows it.
+
+A user sees: another process's output can land in the middle of a single write of more than 8 MiB to a shared file that was opened on another node.

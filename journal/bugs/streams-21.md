@@ -10,3 +10,6 @@ Test: the case `restored-blocking-mode-survives-a-move`. Cost: a trap for each s
 not at the program's end.
 
 **Still open.** The flag is not shared between nodes, and one that was set through a higher descriptor stays behind.
+The case `blocking-mode-of-a-higher-descriptor-survives-a-move` shows it.
+
+A user sees: a pipe stays non-blocking for its next reader if a program set that mode through a descriptor above 2 and was moved before it restored it.

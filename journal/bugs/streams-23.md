@@ -6,4 +6,8 @@ The path led to the proxy, and `vsh` showed only a mode for it.
 file anew: by its own path, or else by going to its home.
 
 Tests: the cases `dev-stdin-of-a-far-file-is-that-file` and `test-sees-the-size-of-redirected-input`. Cost: each `open` and `stat` of such a program is trapped.
-An open for writing, one in `vsh`, and one by a program that can neither find the file nor move, still duplicate the descriptor.
+
+**Still open.** An open for writing, one in `vsh`, and one by a program that can neither find the file nor move, still duplicate the descriptor.
+The case `shell-opens-dev-stdin-of-a-file-anew` shows it.
+
+A user sees: in `vsh`, `</dev/stdin` of a redirected file goes on from where the script had read, where Linux starts again at the top.

@@ -11,3 +11,6 @@ Tests: the cases `stdout-passed-to-the-jobs-own-server-works`, `output-opened-th
 
 **Still open.** Such a program cannot read from a proxy: it waits for ever. If the proxy is open for both reading and writing, its bytes are sent on only at a
 write or an exit, so more than 8 KiB block it.
+The case `stdin-passed-to-the-jobs-own-server-can-be-read` shows the first.
+
+A user sees: a server that was started with all of its streams redirected to files hangs if another program of the job passes it the job's stdin, or a pipe from another node, to read.

@@ -6,5 +6,5 @@ loss for the end of its input.
 Now any write to another stream, any signal, a move and the placing of a child first expose the pipes that the process, or an ancestor on its node, may have
 written to. A pipe that turns out to be empty is assured again at once.
 
-Test: the case `lines-before-a-seen-message-are-safe`. The case `lines-before-a-childs-message-are-safe` passed before the fix too. Cost: such an act waits for a round trip to the pipe's
+Tests: the cases `lines-before-a-seen-message-are-safe` and `lines-before-a-childs-message-are-safe`. Cost: such an act waits for a round trip to the pipe's
 readers, if they had been assured. A reader is killed for lost input in more of the cases where its writer dies.

@@ -245,7 +245,17 @@ void Foreground::on_answer(const Answer<Status>& answer) {
   status_ = answer->shell_code();
   has_died_of_sigint_ = *answer == Status::killed(SIGINT);
   relay_.on_job_ended();
-  if (was_interrupted_) after(reader_patience, [this] { drop_output_ = true; });
+  if (was_interrupted_) drop_output_unless_read();
+}
+
+void Foreground::drop_output_unless_read() {
+  const auto progress = [this] {
+    return devices_.output_taken() + (output_file_ ? output_file_->offset() : 0);
+  };
+  after(reader_patience, [this, progress, before = progress()] {
+    if (progress() != before) return drop_output_unless_read();
+    drop_output_ = true;
+  });
 }
 
 void Foreground::on_failure(const client::Failure& failure) {

@@ -58,6 +58,7 @@ class Foreground {
   void on_suspending(bool has_begun);
   std::string reason_for_waiting() const;
   void on_first_process_lost();
+  void drop_output_unless_read();
   void give_up();
   void leave_if_shell_has_ended();
   void after(Duration delay, std::function<void()> action);

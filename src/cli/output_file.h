@@ -24,6 +24,7 @@ class OutputFile {
   net::Outcome<> copy(Pace pace);
   net::Outcome<std::string> tail(std::size_t bytes) const;  // Its last bytes.
   bool was_found() const { return was_found_; }
+  std::int64_t offset() const { return offset_; }
   bool is_ahead() const { return is_ahead_; }  // The last copy left some of it, for want of room.
 
  private:

@@ -198,12 +198,15 @@ OrErrno<bool> StandardDevices::probe(Channel channel) {
 
 OrErrno<std::size_t> StandardDevices::write(Channel channel, std::string_view data) {
   auto& device = state_->device(channel);
-  if (!S_ISREG(device.descriptor.type()))
-    return state_->watch_if_blocked(device, Direction::out, device.descriptor.write(data));
-  // After EAGAIN our caller offers the same bytes again, perhaps with more behind them.
-  const auto count = state_->ask(device, "write", Write{std::string(data)}).map([](const std::string& bytes) {
-    return decode<std::size_t>(bytes).value_or(0);
-  });
+  OrErrno<std::size_t> count;
+  if (S_ISREG(device.descriptor.type())) {
+    // After EAGAIN our caller offers the same bytes again, perhaps with more behind them.
+    count = state_->ask(device, "write", Write{std::string(data)}).map([](const std::string& bytes) {
+      return decode<std::size_t>(bytes).value_or(0);
+    });
+  } else {
+    count = state_->watch_if_blocked(device, Direction::out, device.descriptor.write(data));
+  }
   device.written += static_cast<off_t>(count.value_or(0));
   return count;
 }
@@ -228,6 +231,18 @@ void StandardDevices::rewind() {
     return;
   if (fstat(fd, &status) != 0 || status.st_size != end || lseek(fd, 0, SEEK_CUR) != end) return;
   if (ftruncate(fd, output.start) == 0) lseek(fd, output.start, SEEK_SET);
+}
+
+// A pipe has room again only once a whole page has been read, which may take a slow reader long.
+std::int64_t StandardDevices::output_taken() const {
+  std::int64_t taken = 0;
+  for (const Channel channel : {Channel::output, Channel::error}) {
+    const auto& output = state_->device(channel);
+    int unread = 0;
+    if (is_pipe(channel)) ioctl(output.descriptor.fd(), FIONREAD, &unread);
+    taken += output.written - unread;
+  }
+  return taken;
 }
 
 bool StandardDevices::is_input_a_file() const { return state_->device(Channel::input).start >= 0; }

@@ -26,6 +26,8 @@ class StandardDevices : public ClientDevices {
   // For a job that is to run again. Puts a standard input that is a file back to where it was at first, and
   // takes our output out of a file that has had nothing else since.
   void rewind();
+  // A count that changes whenever a reader of stdout or stderr takes anything.
+  std::int64_t output_taken() const;
 
   OrErrno<std::string> read(Channel channel, std::size_t limit, Until until) override;
   std::string peek(std::size_t limit) override;

@@ -38,15 +38,21 @@ std::optional<bool> Rewind::put_back(Streams& streams, Vproc& self, const Descri
     if (result->error != 0 || !mark.is_known) return false;
     const Streams::UseBetween use = std::exchange(is_putting_back_, false)
                                         ? Streams::UseBetween{}
-                                        : streams.use_between(mark.use, result->data);
+                                        : streams.use_between(mark.use, result->data, mark.attempt);
     if (use.by_dead == 0) {
       if (use.by_living != 0 && mark.fd == STDIN_FILENO) return false;  // The attempt may have moved since.
       marks.pop_back();
       continue;
     }
     if (streams.type_of(stream) != S_IFREG) return false;
+    const bool is_input = mark.fd == STDIN_FILENO || !stream->is_writable();
+    if (use.is_shared) {
+      if (is_input) return false;
+      marks.pop_back();  // Another's output is there too, and stays.
+      continue;
+    }
     is_putting_back_ = true;
-    if (mark.fd == STDIN_FILENO || !stream->is_writable()) {
+    if (is_input) {
       io_ = Io::seek(stream, static_cast<std::int64_t>(mark.offset), SEEK_SET);
     } else {
       io_ = Io::on_file(stream, {FileCall::Kind::take_back, mark.offset, mark.offset + use.by_dead});

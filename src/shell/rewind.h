@@ -1,7 +1,7 @@
 // Lets each attempt of `need --retry` find its streams as the first did, or tells that one cannot.
 //
 // A stream may be shared with processes that go on meanwhile. So it is touched only if a node that has died
-// has used it since the last attempt began.
+// has used it since the last attempt began, and nobody but that attempt has.
 #pragma once
 
 #include "streams/streams.h"
@@ -14,6 +14,7 @@ struct StreamMark {
   bool is_known = false;
   std::uint64_t offset = 0;
   std::string use;
+  std::uint32_t attempt = 0;  // Its PID.
 };
 
 // Its calls may be made twice, so it can be dropped, and begun again, whenever none is in flight.

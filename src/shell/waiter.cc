@@ -246,6 +246,7 @@ void Retrier::start_attempt() {
   Vproc& attempt = **forked;
   attempt.set_parent_death_signal(SIGKILL);
   wish_.attempt = attempt.pid().number;
+  for (StreamMark& mark : wish_.marks) mark.attempt = wish_.attempt;
   ++wish_.attempts;
   // So that the attempt's status is kept, even if our parent ignored SIGCHLD.
   self_->set_disposition(SIGCHLD, Disposition::default_action);

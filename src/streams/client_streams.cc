@@ -106,7 +106,7 @@ class ClientStreams::Home {
                    : is_stale(asker, request) ? Answer{.error = ask_again}
                                               : perform(request);
     const bool has_read = std::holds_alternative<Read>(request.operation) && !given.data.empty();
-    if (fresh && has_read && !devices_.is_terminal(request.channel)) ++reads_[from];
+    if (fresh && has_read && !devices_.is_terminal(request.channel)) ++reads_.by_node[from];
     if (request.repeats) given.loan.clear();  // A loan is the node's that asked first.
     if (fresh && !request.repeats) lend(from, request, given);
     if (std::holds_alternative<Write>(request.operation)) given.credit = credit();
@@ -493,7 +493,7 @@ void ClientStreams::on_ready() { home_->on_ready(); }
 bool ClientStreams::is_flushed() const {
   return std::ranges::all_of(home_->places_, [](const Home::Place& place) { return place.output.empty(); });
 }
-bool ClientStreams::has_taken_input() const { return !home_->reads_.empty(); }
+bool ClientStreams::has_taken_input() const { return !home_->reads_.by_node.empty(); }
 std::optional<Pgid> ClientStreams::foreground() const { return home_->use_.foreground; }
 const TerminalUse& ClientStreams::terminal_use() const { return home_->use_; }
 void ClientStreams::forget_shell() { home_->forget_shell(); }

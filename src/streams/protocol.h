@@ -32,8 +32,13 @@ inline constexpr int ask_again = -5;
 
 // As the `whence` of a Seek, it changes nothing, and gives a file's offset and the stream's encoded Use.
 inline constexpr int whence_of_use = INT_MIN;
-// For each node, a count that grows with its reads, and by the size of each of its writes to a file.
-using Use = std::map<Incarnation, std::uint64_t>;
+struct Use {
+  // A count that grows with that node's reads, and by the size of each of its writes to a file.
+  std::map<Incarnation, std::uint64_t> by_node;
+  // For a file with a home: the last `run` of those bytes were all of one Request::family.
+  std::uint32_t family = 0;
+  std::uint64_t run = 0;
+};
 
 struct RequestName {
   Incarnation node;
@@ -189,6 +194,7 @@ struct Request {
   std::uint32_t credit =
       0;  // For a pipe's write end: how far the node would like to be ahead of the readers.
   std::optional<Pid> writer;  // For a write whose process is at the home.
+  std::uint32_t family = 0;   // For a file: the PID of the caller's eldest ancestor on its node, or its own.
 };
 struct Reply {
   static constexpr std::string_view name = "StreamReply";

@@ -50,6 +50,11 @@ struct Streams::Parts {
     deferral.debt_of_write = [this](Vproc& writer, const Description& stream) {
       return debt_of_act(writer.job().id, &writer, &stream);
     };
+    holdings.family_of = [&core](Pid caller) {
+      for (const Vproc* each = core.find(caller); each != nullptr; each = core.find(each->ppid()))
+        caller = each->pid();
+      return caller.number;
+    };
     holdings.expect_damage = std::bind_front(&Kernel::expect_notice, &core);
     holdings.end_of_backlog = std::bind_front(&Queues::end_of, &queues);
     holdings.on_damaged = std::bind_front(&Calls::tell_of_damage, &calls);
@@ -240,13 +245,20 @@ void Streams::note_becoming_shell(Vproc& program) {
     parts_->homes.exposure().on_becoming_shell(program.job().id, program.pid());
 }
 
-Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_view later) const {
-  Use before = decode<Use>(earlier).value_or(Use{});
+Streams::UseBetween Streams::use_between(std::string_view earlier, std::string_view later,
+                                         std::uint32_t family) const {
+  auto before = decode<Use>(earlier).value_or(Use{}).by_node;
+  const Use after = decode<Use>(later).value_or(Use{});
   UseBetween use;
-  for (const auto& [node, count] : decode<Use>(later).value_or(Use{})) {
-    if (count <= before[node] || node == parts_->roster.self()) continue;
-    (parts_->roster.is_alive(node) ? use.by_living : use.by_dead) += count - before[node];
+  std::uint64_t all = 0;
+  for (const auto& [node, count] : after.by_node) {
+    if (count <= before[node]) continue;
+    all += count - before[node];
+    if (node != parts_->roster.self())
+      (parts_->roster.is_alive(node) ? use.by_living : use.by_dead) += count - before[node];
   }
+  // A client knows only the nodes.
+  use.is_shared = after.run == 0 ? all != use.by_dead : after.family != family || after.run < all;
   return use;
 }
 

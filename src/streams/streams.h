@@ -100,8 +100,9 @@ class Streams {
   // and counts the bytes that they have written to a file.
   struct UseBetween {
     std::uint64_t by_dead = 0, by_living = 0;
+    bool is_shared = false;  // Not all of it was the doing of the process `family` and its descendants.
   };
-  UseBetween use_between(std::string_view earlier, std::string_view later) const;
+  UseBetween use_between(std::string_view earlier, std::string_view later, std::uint32_t family) const;
 
   // Images. Saving changes nothing, and the saved objects must be kept until the copy has landed. A call
   // must not be holding its process up. Damage shows as `!image.ok()`.

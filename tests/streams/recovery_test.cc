@@ -122,6 +122,9 @@ TEST(Recovery, AFileOutlivesItsHomeAndThenItsHeir) {
     std::string all;
     for (int i = 1; i <= 9; ++i) all += numbered(fmt::format("w{}", i), 20);
     EXPECT_EQ(farm.disk.find("/tmp/log")->bytes, all);
+    EXPECT_LE(std::ranges::count(farm.devices.errors, '\n'), 2)
+        << "only the append that meets a crash may fail";
+    EXPECT_EQ(forbids_success(farm), !farm.devices.errors.empty());
   });
 }
 

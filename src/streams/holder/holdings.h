@@ -77,6 +77,7 @@ class Holdings {
   using OnLoan = std::function<void(JobId, std::shared_ptr<Holding>, const Answer&)>;
   void on_loan(OnLoan handler) { loan_ = std::move(handler); }
 
+  std::function<std::uint32_t(Pid)> family_of = [](Pid) { return 0; };  // See Request::family.
   // A process that only holds a lock makes no call that could tell it of the loss.
   std::function<void(JobId)> on_damaged = [](JobId) {};
   // Keeps the job from ending until the result is called, since that may yet be due.

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 
 #include <optional>
+#include <utility>
 
 #include "streams/protocol.h"
 
@@ -30,7 +31,12 @@ struct Account {
 
   Use use;
   void note_use(Incarnation node, std::uint64_t bytes) {
-    if (bytes != 0) use[node] += bytes;
+    if (bytes != 0) use.by_node[node] += bytes;
+  }
+  void note_use(Incarnation node, std::uint64_t bytes, std::uint32_t family) {
+    if (bytes == 0) return;
+    note_use(node, bytes);
+    use.run = (std::exchange(use.family, family) == family ? use.run : 0) + bytes;
   }
 
   // What a stretch of a backlog does to the stream.

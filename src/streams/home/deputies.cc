@@ -8,6 +8,7 @@ namespace vproc::streams {
 namespace {
 
 constexpr Duration lent_interval = 250ms;
+constexpr Duration measuring_patience = 500ms;  // A wait lasts from one to two of these.
 
 // File::locate gives these for a file that is sound. Any other error is from the flush.
 bool only_prevents_reopening(int error) { return error == ENOENT || error == EBUSY || error == ESPIPE; }
@@ -39,7 +40,8 @@ Deputies::Deputies(Roster& roster, Timers& timers, Post& post, const JobsWithPro
     : roster_(roster),
       post_(post),
       jobs_with_programs_(jobs_with_programs),
-      lent_timer_(timers, [this] { look_at_lent_files(); }) {
+      lent_timer_(timers, [this] { look_at_lent_files(); }),
+      first_record_timer_(timers, [this] { give_up_first_records(); }) {
   post.on<Update>([this](Incarnation from, Update update) { on_update(from, std::move(update)); });
   post.on<Updated>([this](Incarnation from, Updated message) { on_updated(from, message); });
   post.on<Dismiss>([this](Incarnation from, Dismiss message) {
@@ -96,6 +98,34 @@ void Deputies::await_record(const std::shared_ptr<Home>& home, RecordCopies::Wai
   copies.unrecorded.push_back(std::move(waiter));
   // A file's calls end in order, so a measurement that has yet to end includes this one.
   if (!copies.is_measuring) refresh(home);
+}
+
+void Deputies::await_first_record(const std::shared_ptr<Home>& home, std::function<void()> done) {
+  if (std::ranges::count(home->open->copies.deputies, 0U, &RecordCopies::Deputy::acknowledged) == 0)
+    return done();
+  const auto once = std::make_shared<std::function<void()>>(std::move(done));
+  first_records_.push_back({home, once});
+  first_record_timer_.set_within(measuring_patience);
+  await_record(home, {.proceed = [once](const Answer&) {
+                 if (*once) std::exchange(*once, nullptr)();
+               }});
+}
+
+// A record that has been sent is waited for until it arrives, or its deputy dies.
+void Deputies::give_up_first_records() {
+  for (FirstRecord& wait : std::exchange(first_records_, {})) {
+    if (!*wait.done) continue;
+    const auto home = wait.home.lock();
+    const bool is_sent =
+        home != nullptr && files_.contains(home->id) && !home->open->copies.unacknowledged.empty() &&
+        std::ranges::all_of(home->open->copies.deputies, &RecordCopies::Deputy::has_all_answers);
+    if (is_sent || !std::exchange(wait.is_overdue, true)) {
+      first_records_.push_back(std::move(wait));
+      first_record_timer_.set_within(measuring_patience);
+    } else {
+      std::exchange(*wait.done, nullptr)();
+    }
+  }
 }
 
 void Deputies::refresh(const std::shared_ptr<Home>& home) {

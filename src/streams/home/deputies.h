@@ -20,6 +20,9 @@ class Deputies {
   void refresh(const std::shared_ptr<Home>& home);  // The file may have changed without a call.
   void note_lent(const std::shared_ptr<Home>& home);
   void await_record(const std::shared_ptr<Home>& home, RecordCopies::Waiter waiter);
+  // A file outlives its home only once a deputy has its record, so a process waits for this before it leaves.
+  // Every change of view waits for it too, so it waits only briefly for a file server.
+  void await_first_record(const std::shared_ptr<Home>& home, std::function<void()> done);
   // For a write. If false, it must wait, and `again` is called when it may be made.
   bool may_begin(const std::shared_ptr<Home>& home, const RequestName& write, std::function<void()> again);
   void dismiss(const Home& home);
@@ -44,6 +47,13 @@ class Deputies {
   struct Updated;
   struct Dismiss;
 
+  struct FirstRecord {
+    std::weak_ptr<Home> home;
+    std::shared_ptr<std::function<void()>> done;  // Empty once it has been called.
+    bool is_overdue = false;
+  };
+
+  void give_up_first_records();
   bool is_on_this_machine(Incarnation node) const;
   void on_measured(const std::shared_ptr<Home>& home, const OrErrno<FilePlace>& place);
   void send_record(Home& home, const Answers& news, const std::vector<RequestName>& oldest);
@@ -58,7 +68,8 @@ class Deputies {
   const JobsWithPrograms& jobs_with_programs_;
   absl::btree_map<StreamId, std::shared_ptr<Home>> files_;  // Ours that have, or have had, deputies.
   absl::btree_map<StreamId, Copy> copies_;                  // Other homes'.
-  Timer lent_timer_;
+  std::vector<FirstRecord> first_records_;
+  Timer lent_timer_, first_record_timer_;
 };
 
 }  // namespace vproc::streams

@@ -303,10 +303,10 @@ void Homes::perform_on_file(const std::shared_ptr<Home>& home, Incarnation from,
   };
   const bool moves_bytes =
       std::holds_alternative<Read>(request.operation) || std::holds_alternative<Write>(request.operation);
-  const auto record = [=, this, oldest = request.oldest](Answer answer) {
+  const auto record = [=, this, oldest = request.oldest, family = request.family](Answer answer) {
     const auto still_open = weak.lock();
     if (still_open == nullptr) return;
-    if (moves_bytes) still_open->account.note_use(from, answer.count + answer.data.size());
+    if (moves_bytes) still_open->account.note_use(from, answer.count + answer.data.size(), family);
     deputies_.await_record(still_open, {name, oldest, std::move(answer), give});
   };
   const auto done = [record]<class T>(OrErrno<T> result) { record(answer_for(std::move(result))); };
@@ -435,12 +435,9 @@ void Homes::hold(Incarnation from, const Hold& message) {
     if (home->open->record.is_lent) deputies_.refresh(home);
   }
   if (home != nullptr && message.end.side == Direction::in) exposure_.assure(*home, from);
-  const auto confirm = [this, from, token = message.token](const Answer&) { post_.send(from, Held{token}); };
-  // A file outlives its home only once a deputy has its record, so no process may leave before that.
-  if (home != nullptr && home->open &&
-      std::ranges::count(home->open->copies.deputies, 0U, &RecordCopies::Deputy::acknowledged) != 0)
-    return deputies_.await_record(home, {.proceed = confirm});
-  confirm({});
+  const auto confirm = [this, from, token = message.token] { post_.send(from, Held{token}); };
+  if (home == nullptr || !home->open) return confirm();
+  deputies_.await_first_record(home, confirm);
 }
 
 void Homes::release(Incarnation from, const Release& message) {

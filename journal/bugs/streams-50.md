@@ -1,4 +1,4 @@
-# K7: bytes that were kept for a killed reader are not given to another
+# streams-50: bytes that were kept for a killed reader are not given to another
 
 A read from a kernel pipe that has been made, but may not yet be seen because the client is silent, is kept for its caller. If the caller is killed, nobody gets
 those bytes.
