@@ -161,7 +161,7 @@ class Clients:
             client.kill()
             output, errors = client.communicate()
         self.movable.discard(job)
-        self.history.add("job", kind=kind, id=job, start=start, arguments=arguments, moved=is_moved, opener=nodes[0],
+        self.history.add("job", kind=kind, id=job, start=start, arguments=arguments, moved=is_moved, nodes=nodes,
                          children={"talkers": 6, "funnel": 4, "leavings": 6, "scribbler": 1, "event_loop": 1, "needs": 24}.get(kind),
                          status=client.returncode, stdout=(first + output).decode(errors="replace"), stderr=errors.decode(),
                          files={path.name: path.read_text() for path in folder.iterdir()})
@@ -170,10 +170,12 @@ class Clients:
     def _move(self, rng):
         """A job's first process stays, and so does a `need` that waits for its attempt."""
         rows = json.loads(self.rig.vp("ps", "--partial", "--json").stdout or "[]")
-        pids = [row["pid"] for row in rows if row["job"] in self.movable and row["pid"] != row["job"] and row["node"] != self.home
+        rows = [row for row in rows if row["job"] in self.movable and row["pid"] != row["job"] and row["node"] != self.home
                 or row["job"] in self.movable and row["command"].startswith(("gzip", "sha256sum"))]
-        orders = "".join(f"{pid} {rng.choice(self.exposed)}\n" for pid in rng.sample(pids, min(6, len(pids))))
-        answers = self.rig.vp("migrate", "-", input=orders).stdout
+        orders = [(row, rng.choice(self.exposed)) for row in rng.sample(rows, min(6, len(rows)))]
+        for row, node in orders:
+            self.history.add("order", job=row["job"], pid=row["pid"], source=row["node"], destination=node)
+        answers = self.rig.vp("migrate", "-", input="".join(f"{row['pid']} {node}\n" for row, node in orders)).stdout
         self.history.add("moves", answers=[line.split()[2] for line in answers.splitlines()])
         self.stopping.wait(0.5)
 
@@ -203,7 +205,7 @@ class Clients:
         (self.rig.plain / "numbers").write_text("".join(f"{number}\n" for number in range(1, 3001)))
         self.rig.must("balance", "off")
         self.rig.must("count", "licence", LICENCES)
-        self.history.add("farm", nodes_each=NODES_EACH, cores=CORES, licences=LICENCES)
+        self.history.add("farm", home=self.home, nodes_each=NODES_EACH, cores=CORES, licences=LICENCES)
         self.canaries, folder = self._open(self.rig, "canaries", self.exposed, self.rig.plain, self.home, stderr=subprocess.DEVNULL)
         self.watcher = threading.Thread(target=self._watch_canaries, args=[self.canaries, folder], daemon=True)
         self.watcher.start()

@@ -1,4 +1,7 @@
-"""The checks of farm_work.py. Each yields one item a case: a complaint, or None."""
+"""The checks of farm_work.py. Each yields one item a case: a complaint, or None.
+
+A fault excuses only what it struck, and a check with no case fails.
+"""
 import collections
 import hashlib
 import re
@@ -9,6 +12,8 @@ LOST = "killed by node failure"
 LEFT_SUM = hashlib.sha256("".join(f"{number}\n" for number in range(1, 50001)).encode()).hexdigest()
 TORRENT = 4_000_000  # Numbers, poured fast enough to need no trap.
 VERDICT_SECONDS = 10
+HARMLESS = ("short pause",)  # It ends before any lease does.
+CRASH = re.compile(r"Segmentation fault|Bus error|Aborted|Illegal instruction|Bad system call|core dumped")
 CHECKS = []
 
 
@@ -33,9 +38,42 @@ def reaped(job):
     return {name: (int(status), reason) for name, status, reason in re.findall(r"^reaped (\S+) (\d+) (.*)$", job["stdout"], re.M)}
 
 
-def met_a_fault(events, job, nodes=None):
-    return any(fault["start"] < job["t"] and fault["t"] + VERDICT_SECONDS > job["start"]
-               and (nodes is None or set(nodes) & set(fault["nodes"])) for fault in events["fault"])
+def faults_during(events, job):
+    return [fault for fault in events["fault"] if fault["start"] < job["t"] and fault["t"] + VERDICT_SECONDS > job["start"]]
+
+
+def was_struck(events, job, nodes):
+    """Whether a fault that can kill struck one of those nodes, or one to which the job's processes were ordered from there."""
+    places = {events["farm"][0]["home"], *nodes}
+    orders = [order for order in events["order"] if order["job"] == job["id"] and job["start"] < order["t"] < job["t"]]
+    for order in orders:
+        if order["source"] in places:
+            places.add(order["destination"])
+    return any(places.intersection(fault["nodes"]) for fault in faults_during(events, job) if fault["kind"] not in HARMLESS)
+
+
+def may_be_lost(events, job, nodes):
+    return "node failure" in job["stderr"] and was_struck(events, job, nodes)
+
+
+def nodes_of(events, job):
+    """Where work/jobs.sh sends its processes. A need may be placed anywhere."""
+    if job["kind"] == "needs":
+        return range(1, events["farm"][0]["home"])
+    used = {"pipeline": 4, "watchers": 4, "lockers": 4, "torrent": 3, "turns": 3, "bash_pipeline": 0,
+            "scribbler": 1, "event_loop": 1, "shared_log": 1, "read_loop": 1}
+    return job["nodes"][:used.get(job["kind"])]
+
+
+def node_of_child(job, name):
+    """Children are numbered from 1, in the order of their nodes. A funnel's first two nodes are for its reader."""
+    return job["nodes"][int(name.split("-")[-1]) - 1 + 2 * (job["kind"] == "funnel")]
+
+
+def failure_is_excused(events, job):
+    """Its status must be one that the loss of a node gives, `vp run` must have said why, and the node must be the job's own."""
+    was_told = any(line.startswith("vp: ") for line in job["stderr"].splitlines())
+    return job["status"] in (1, 75, 137) and was_told and was_struck(events, job, nodes_of(events, job))
 
 
 def written(job):
@@ -105,9 +143,9 @@ def children_succeed_or_are_lost(events):
         endings = reaped(job)
         yield unless(len(endings) == job["children"], job, f"{len(endings)} children were reported")
         for name, ending in endings.items():
-            is_excused = ending == (137, LOST) and job["kind"] != "needs" and met_a_fault(events, job)
             # A shell passes on the status of its last command, which may have been lost alone.
-            is_excused |= ending == (137, "exited") and job["kind"] == "leavings" and "node failure" in job["stderr"]
+            is_loss = ending == (137, LOST) or ending == (137, "exited") and job["kind"] == "leavings"
+            is_excused = is_loss and job["kind"] != "needs" and may_be_lost(events, job, [node_of_child(job, name)])
             yield unless(ending == (0, "exited") or is_excused, job, f"child {name} ended with {ending}")
 
 
@@ -117,7 +155,15 @@ def losses_are_told(events):
         if LOST in job["stdout"]:
             yield unless("node failure" in job["stderr"], job, "nothing was said of the loss")
         if job["status"] != 0:
-            yield unless(met_a_fault(events, job) and job["stderr"], job, "it failed with no fault, or with no word")
+            yield unless(failure_is_excused(events, job), job, "it failed with no fault on its nodes, or not as a fault makes it")
+        if "node failure" in job["stderr"]:
+            yield unless(was_struck(events, job, nodes_of(events, job)), job, "it told of a loss, and no fault had struck its nodes")
+
+
+@check
+def no_program_crashes(events):
+    for job in events["job"]:
+        yield unless(not CRASH.search(job["stderr"]), job, "one of its programs crashed")
 
 
 @check
@@ -142,13 +188,13 @@ def readers_skip_nothing(events):
     """A reader goes on just where the last one stopped. One that was lost before it told may have read up to its share."""
     for job in jobs(events, "turns"):
         least = most = 1000000
-        has_told = False
+        has_told, nodes = False, (node for node in job["nodes"] for _ in ("few", "many"))
         for word, *rest in (line.split() for line in job["stdout"].splitlines()[1:]):
             if word == "took":
                 yield unless(least <= int(rest[0]) <= most, job, f"a reader began at {rest[0]}, and not from {least} to {most}")
                 least = most = int(rest[1]) + 1
             else:
-                is_excused = rest[1] == "137" and "node failure" in job["stderr"] and met_a_fault(events, job)
+                is_excused = may_be_lost(events, job, [next(nodes)]) and rest[1] == "137"
                 yield unless(rest[1] == "0" and has_told or is_excused, job, f"a turn ended with {rest}")
                 most += 0 if has_told else int(rest[0])
             has_told = word == "took"
@@ -159,13 +205,16 @@ def subreapers_collect_once(events):
     for job in jobs(events, "adoption"):
         collected = re.findall(r"^collected (\d+) (-?\d+)$", job["stdout"], re.M)
         yield unless(len(dict(collected)) == len(collected), job, f"it collected {collected}")
+        reapers_node, *nodes = job["arguments"]
         if "reaper 0\n" not in job["stdout"]:
-            yield unless("reaper 137\n" in job["stdout"] and "node failure" in job["stderr"], job, f"it gave {job['stdout']!r}")
+            yield unless("reaper 137\n" in job["stdout"] and may_be_lost(events, job, [reapers_node]), job, f"it gave {job['stdout']!r}")
             continue
         orphans = re.findall(r"^(adopted|abandoned) (\d+)$", job["stdout"], re.M)
-        yield unless(len(orphans) == 4 or "node failure" in job["stderr"], job, f"its orphans were {orphans}")
+        spared = sum(not may_be_lost(events, job, [reapers_node, *line]) for line in zip(nodes, nodes[1:]))
+        whole = [pid for _, pid in orphans if dict(collected).get(pid) == str(int(pid) % 100)]
+        yield unless(spared <= len(whole) and len(orphans) <= 4, job, f"{spared} were spared, its orphans were {orphans}, and it collected {collected}")
         for fate, pid in orphans:
-            right = [str(int(pid) % 100), *(["-9"] if "node failure" in job["stderr"] else [])]
+            right = [str(int(pid) % 100), "-9"]
             yield unless(fate == "adopted" and dict(collected).get(pid) in right, job, f"{pid} was {fate}, and it collected {collected}")
 
 
@@ -173,9 +222,10 @@ def subreapers_collect_once(events):
 def pidfds_are_ready_only_at_the_end(events):
     for job in jobs(events, "watchers"):
         before, after = written(job)
-        yield unless(len(reaped(job)) == 3 or "node failure" in job["stderr"], job, f"the watchers saw {reaped(job)}")
+        for writer, watchers_node in zip("123", job["nodes"][1:]):
+            yield unless(writer in reaped(job) or may_be_lost(events, job, [watchers_node]), job, f"the watchers saw {reaped(job)}")
         for writer in reaped(job):
-            is_whole = len(before[writer]) == job["arguments"][0] or "node failure" in job["stderr"]
+            is_whole = len(before[writer]) == job["arguments"][0] or may_be_lost(events, job, [node_of_child(job, writer)])
             yield unless(is_whole and not after[writer], job, f"writer {writer} gave {len(before[writer])} lines, and then {after[writer][:2]}")
 
 
@@ -184,8 +234,9 @@ def locks_exclude_or_their_loss_is_told(events):
     for job in jobs(events, "lockers"):
         moments = (list(map(float, text.split())) for text in job["files"].values())
         spans = sorted((ticks[0], ticks[-1]) for ticks in moments if ticks)
-        was_told = job["status"] != 0 and "lock" in job["stderr"] and met_a_fault(events, job)
-        yield unless(len(spans) == 8 or "node failure" in job["stderr"], job, f"the lock was held {len(spans)} times")
+        was_told = job["status"] != 0 and "lock" in job["stderr"] and was_struck(events, job, job["arguments"])
+        spared = sum(not may_be_lost(events, job, [node]) for node in job["arguments"])
+        yield unless(2 * spared <= len(spans) <= 8, job, f"the lock was held {len(spans)} times")
         for earlier, later in zip(spans, spans[1:]):
             yield unless(earlier[1] < later[0] or was_told, job, f"the lock was held in {earlier} and in {later}")
 
@@ -214,7 +265,7 @@ def read_loops_survive(events):
 def leavings_are_brought(events):
     for job in jobs(events, "leavings"):
         for name, digest in re.findall(r"^found (\S+) (\w*)", job["stdout"], re.M):
-            was_told = job["status"] != 0 and name in job["stderr"] and met_a_fault(events, job)
+            was_told = job["status"] != 0 and name in job["stderr"] and was_struck(events, job, [node_of_child(job, name)])
             yield unless(digest == LEFT_SUM or was_told, job, f"{name} has the sum {digest!r}")
 
 
@@ -259,7 +310,7 @@ def no_room_is_lost(events):
 @check
 def neighbours_get_their_due(events):
     for seen in events["neighbour"]:
-        is_excused = seen["saw"] in seen["if_nodes_died"] and met_a_fault(events, seen)
+        is_excused = seen["saw"] in seen["if_nodes_died"] and faults_during(events, seen)
         yield None if seen["saw"] in seen["right"] or is_excused else str(seen)
 
 
@@ -273,7 +324,7 @@ def no_daemon_aborts(events):
 def everything_finishes(events):
     yield from (hang["what"] for hang in events["hang"])
     for job in events["job"]:
-        is_excused = job["kind"] == "read_loop" and met_a_fault(events, job)
+        is_excused = job["kind"] == "read_loop" and any(job["nodes"][0] in fault["nodes"] for fault in faults_during(events, job))
         yield unless(job["id"] or is_excused, job, "it did not start")
 
 
@@ -287,15 +338,15 @@ def judge(record):
     print("steps of the change of the secret:", len(events["secret"]))
     for kind in ("shared_log", "read_loop"):
         struck = [job for job in jobs(events, kind) if any(
-            death["node"] == job["opener"] and job["start"] < death["t"] < job["t"] for death in events["canary"])]
+            death["node"] == job["nodes"][0] and job["start"] < death["t"] < job["t"] for death in events["canary"])]
         print(f"{kind}: {len(struck)} ran through the death of the node where they began")
     print(f"a limit on room was reached {sum(amount == limit for _, _, amount, limit in peaks(events))} times")
     broken = 0
     for function in CHECKS:
         cases = list(function(events))
         complaints = [case for case in cases if case]
-        print(f"{'BROKEN' if complaints else 'held' if cases else 'no case':>8} {function.__name__}: {len(complaints)} of {len(cases)} cases wrong")
+        print(f"{'BROKEN' if complaints else 'held' if cases else 'NO CASE':>8} {function.__name__}: {len(complaints)} of {len(cases)} cases wrong")
         for complaint in complaints[:4]:
             print(f"{'':9}{complaint[:900]}")
-        broken += bool(complaints)
+        broken += bool(complaints) or not cases
     return 1 if broken else 0
