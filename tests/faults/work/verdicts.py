@@ -247,7 +247,7 @@ def survivals(events, kind, right):
         if lines[:1] == ["left"]:
             wrong = [pair for pair in zip(lines[1:], right) if pair[0] != pair[1]]
             # An append that a dead node has made cannot be told from another writer's. It fails, though it is there.
-            was_told = ">>" in job["arguments"] and "nobody can tell" in job["stderr"] and met_a_fault(events, job)
+            was_told = ">>" in job["arguments"] and "nobody can tell" in job["stderr"] and was_struck(events, job, nodes_of(events, job))
             yield unless((job["status"] != 0) == was_told and lines[1:] == right, job, f"{len(lines) - 1} lines, with {wrong[:1]}")
 
 
