@@ -1,0 +1,12 @@
+# promises-1: an append fails if its log's node is lost just as it is made
+
+The contract says that a shared file outlives the node that opened it, and that calls wait for the verdict and go on (P106). It allows `EIO` only if accepted bytes or a lock were lost.
+Seed 520201 of `make faults-work` had nine logs whose node died. In one an `echo` gave `EIO` and the job failed, although all 120 lines were in the file. Seed 520102 of the promise check met it twice.
+
+The fix of [streams-8](streams-8.md) causes it. An heir that finds the bytes of a begun append in the file cannot tell whose they are, and fails the write where it used to presume it made.
+That fix stays, since the old bug lost a line with status 0.
+
+**Still open.** No other fix was attempted. The case `append-succeeds-though-its-logs-node-falls-silent` fails, and its control passes. It passes on 6dfbdea, which is from before that fix.
+`shared_logs_survive` in `tests/faults/work/verdicts.py` and two tests of `Recovery` excuse this failure, so only the case shows it.
+
+A user sees: if the node where a log was opened is lost just as a line is appended, that write gives an I/O error and the job fails, although the line is in the log.
