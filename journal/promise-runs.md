@@ -17,7 +17,7 @@ Seed 510103 had two spells of 1.5 s or more in which a daemon or the check got n
 ## What was added after the first run
 
 - **Work.** An ordinary user's job that tries root's files, and a stranger who meddles with it. Appends and rereads on mounts with NFS's caching. A client that is interrupted while its output is unread.
-  With `--crowd`, forty users first fill the list of finished jobs, and a record must then last for 60 s from its job's start.
+  With `--crowd`, forty users first fill the list of finished jobs, and a record must then last for ten minutes from its job's start (60 s in the runs above).
 - **Faults.** A file server that stalls. A machine that reaches one coordinator, a coordinator that hears no heartbeats, and one that cannot call etcd. A stall of etcd while forty jobs end.
   Drains and stops beside slow nodes, and a drain that lasts. A lasting fault is mended only when a bystander has been served, or has waited 30 s, and it excuses only the machine that it struck.
 - **Judges** for P21, P53, P54, P56, P62, P65, P67, P69, P75 and P118, most of them in part. 38 promises still have none.
@@ -30,3 +30,23 @@ Seed 510103 had two spells of 1.5 s or more in which a daemon or the check got n
 
 **Not met in any run:** core-3, core-15, core-16, streams-8 and membership-18, so a clean run does not show that those are mended. Their cases do.
 The stalled file server broke nothing, and nobody has seen its judge fail except on a planted error. P116 was never exercised.
+
+## On the fixes
+
+These were run by someone who had written neither the fixes nor the check. All but the first five minutes of seed 520101 shared their cores with a full `make test` and with builds, at load averages of 75 to 140 on 32 cores.
+A run that is void shows nothing by what it lacks, since starvation excuses any death and most delays.
+
+| Seed | Build | Options | Faults | Jobs | Result |
+|---|---|---|---|---|---|
+| 520101 | 914f851, which lacks the fixes of streams | `--seconds 45 --shape 6x3`, both rigs | 65 | 1,692 | No breach, but **void:** starvation excused 37% of one half and 95% of the other |
+| 520102 | 15b9b13 | Machines, 6x2, `--crowd --workers 400 --seconds 45` | 35 | 957 | **P13 and P18 broke,** for one slow log. **Also void:** starvation excused 70%, and three judges saw nothing. P87 and P106 were excused: faults-4 and [promises-1](bugs/promises-1.md) |
+| 520103 | 15b9b13 | Machines, 6x2, `--crowd --seconds 100`; nine clients, mostly of streams; drains, crashes, pauses, and a stall of etcd as jobs end | 23 | 104 | **P13 and P18 broke,** for one slow log. Starvation excused 14% |
+
+**The slow logs** had not hung. Each was still appending, at about 25 and 80 lines a second, when the check's patience ran out, and the second had just written its last line of 4,000.
+An append to a file that several nodes hold waits twice for its deputies, and each wait was long on those cores. The judge was left as it is.
+
+**`make faults-work`,** seed 520201, on 15b9b13 and the same crowded cores, with [its stricter checks](readings/promises.md): 45 faults and 267 jobs. **It failed.**
+- `everything_finishes`: one `vp run` gave 75 and did not start, because a healthy node turned its ticket away, 3 s after that node had loaded the last step of the change of the secret. The older check excused this by a fault elsewhere.
+  The likely cause, which was not staged: `vp cluster reload` returns before the nodes have reloaded, and the campaign fetches its ticket at once, so the ticket may still be of the old secret.
+- `shared_logs_survive` excused one job, which is [promises-1](bugs/promises-1.md). Every other check had cases, and held.
+- The first judging of the record stopped at a mistake in the new checks. The same record was judged again.
