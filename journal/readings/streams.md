@@ -22,5 +22,7 @@
 - **Held:** 48 everyday commands on a stdin that is a file, through the client and from another node, against dash. Only `sendfile`, and `mmap` and `flock` on the
   client's file, differ, and each gives an error. Sixty writers of 8 MiB to a stalled file hurt no node, and SIGKILL ended them, but the file's home held 500 MB
   for them, which only the writers' node is charged for.
+- **Held too:** a pipe's writer that is seen through a far file, a signal, a program that it executes or a second pipe, before its node dies; and a retry whose
+  attempt reads through several children, from a file or from the client's stdin.
 - **By reading:** `vp run --retry` cuts its stdout back only if its size and offset are what the client's own writes made them, so it takes nobody else's bytes.
   Each notice of a real program that is called harmless either explains a failed call or status, or names something that the program cannot see.
