@@ -33,7 +33,7 @@ The stalled file server broke nothing, and nobody has seen its judge fail except
 
 ## On the fixes
 
-These were run by someone who had written neither the fixes nor the check. All but the first five minutes of seed 520101 shared their cores with a full `make test` and with builds, at load averages of 75 to 140 on 32 cores.
+These were run by someone who had written neither the fixes nor the check. Seed 520101 shared its cores with builds, and the others with a full `make test` too, at load averages of up to 140 on 32 cores.
 A run that is void shows nothing by what it lacks, since starvation excuses any death and most delays.
 
 | Seed | Build | Options | Faults | Jobs | Result |
@@ -47,6 +47,6 @@ An append to a file that several nodes hold waits twice for its deputies, and ea
 
 **`make faults-work`,** seed 520201, on 15b9b13 and the same crowded cores, with [its stricter checks](readings/promises.md): 45 faults and 267 jobs. **It failed.**
 - `everything_finishes`: one `vp run` gave 75 and did not start, because a healthy node turned its ticket away, 3 s after that node had loaded the last step of the change of the secret. The older check excused this by a fault elsewhere.
-  The likely cause, which was not staged: `vp cluster reload` returns before the nodes have reloaded, and the campaign fetches its ticket at once, so the ticket may still be of the old secret.
+  That is [promises-2](bugs/promises-2.md).
 - `shared_logs_survive` excused one job, which is [promises-1](bugs/promises-1.md). Every other check had cases, and held.
 - The first judging of the record stopped at a mistake in the new checks. The same record was judged again.
