@@ -7,4 +7,8 @@ since the number may be a stranger's. To keep the PIDs claimed would have made a
 
 Test: `shell-remembers-a-status-through-a-million-forks`.
 
-**Still open.** A shell that remembers a million unwaited children has nearly all of a node's PIDs, and its further forks reuse them.
+At first a shell that remembered a million children let its forks reuse their PIDs, and `wait` gave a later child's status. A node has few more PIDs
+than that, so the next `&` now fails with "Cannot fork", as a fork does on Linux when zombies hold every PID.
+Test: `shell-gives-no-child-the-pid-of-one-that-was-not-waited-for`.
+
+The cost is that a script that never waits fails at a million background commands. It used to meet the limit on its memory at about twice that.

@@ -5,4 +5,5 @@ gives is still by the clock.
 
 Test: `kill-of-a-busy-group-is-slow-but-does-not-fail`.
 
-**Still open.** `vp ps` still gives 75 after 20 s by the clock, whatever the cause.
+`vp ps` likewise gave 75 after 20 s. The deadline of a whole listing is now put off for as long as no node is suspect. That
+holds for the daemon's own listings too. Test: `listing-over-a-slow-link-is-slow-but-does-not-fail`.

@@ -22,5 +22,13 @@ It costs one more question to the agent for each real program, and a descriptor 
 adds the identity as the last entry of the job's environment, which the node removes, so the request's layout is unchanged. A job below a folder that
 it cannot search fails with an error.
 
-**Still open.** A program gets its folder as a path, so a rename in the moment between the shell's question and the program's start can mislead it. On
-a node that cannot find a folder that was moved far away, programs start in a removed folder, where they see no files.
+At first a folder that had been moved further than into a neighbour was taken for a removed one, and `ls` on another node printed nothing with
+status 0. A node now goes on to look through 2,000 more folders of that volume, the nearest first. That costs as many listings, once for each shell
+that comes to a node after its folder has gone. Test: `program-on-another-node-finds-a-folder-that-was-moved-far`.
+
+**Still open.** Beyond that search, a move cannot be told from a removal: opening a folder by its handle takes a privilege that a job's agent lacks.
+To refuse the program instead would bring back shell-11 for every script that removes its folder and runs a program later or elsewhere. Also, a
+program gets its folder as a path, so a rename in the moment before it starts can mislead it.
+Test: `program-on-another-node-finds-a-folder-that-was-moved-into-a-large-archive`.
+
+A user sees: if a job's folder is moved deep into a large tree, programs that then start on a node that has not used it find it empty.

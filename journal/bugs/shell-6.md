@@ -9,3 +9,7 @@ real PID or group to the kernel, and `$PPID` is the real parent.
 Tests: `two-shells-on-a-machine-have-different-pids` and `lone-shell-knows-the-machines-processes`.
 
 **Still open.** `$$` of a standalone `vsh` is no real PID, so a process outside that shell cannot signal or probe it.
+
+Test: `lone-shell-can-be-probed-by-its-pid`.
+
+A user sees: outside a cluster, other programs cannot signal or probe a `vsh` by its `$$`.

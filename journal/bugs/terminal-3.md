@@ -9,3 +9,7 @@ next looks for input.
 `bg-continues-a-job-that-once-asked-for-a-password` shows it.
 
 It has no cost.
+
+`kill %1` also left a job stopped that had read the terminal, or set its modes, from the background. The kernel restarted that call of `vp` when it
+was continued, and stopped it again before it had read the SIGTERM. `vp` now stops its own group before such a call, and looks for SIGTERM and SIGHUP
+each time that it is continued. `kill-ends-a-job-that-stopped-for-the-terminal` shows it. That costs one more system call for each read of the terminal.

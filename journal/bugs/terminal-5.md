@@ -16,3 +16,5 @@ waits 2 s for a silent node. The job's record was not used, so that its stored f
 **Still open.** If the old client is stopped and its node dies, the note is lost. After `vp attach`, a Ctrl-C is then the whole
 job's until the shell has run a command and prompted again.
 `attached-shell-survives-ctrl-c-though-its-old-clients-node-died` shows it.
+
+A user sees: if a stopped `vp shell` loses its node, a Ctrl-C at the first prompt after `vp attach` ends the shell and its frames.

@@ -96,6 +96,21 @@ struct StandardDevices::State {
     return foreground > 0 && foreground != getpgrp();
   }
 
+  // Stops with `signal` until `fg`, as a call on the terminal would. That call would stop again after a
+  // shell's `kill %1`, before we had read the SIGTERM. False once that has come.
+  bool await_foreground(int signal) {
+    struct sigaction action {};
+    while (is_in_background() && sigaction(signal, nullptr, &action) == 0 && action.sa_handler == SIG_DFL) {
+      if (is_told_to_end) return false;
+      kill(0, signal);
+      sigset_t pending;
+      sigpending(&pending);
+      is_told_to_end = sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGHUP) == 1;
+      if (sigismember(&pending, SIGCONT) != 1) break;  // An orphaned group does not stop.
+    }
+    return true;
+  }
+
   // With VMIN at 0, a read that finds nothing gives nothing, once VTIME has passed.
   bool has_read_run_out() {
     termios modes{};
@@ -159,6 +174,7 @@ struct StandardDevices::State {
   std::array<std::optional<Device>, 4> devices;  // By Channel, each opened when first used.
   std::optional<termios> original, wanted;       // Set once the job has changed the modes.
   bool is_changed = false;                       // The terminal has the modes that are wanted.
+  bool is_told_to_end = false;
   std::optional<boost::asio::steady_timer> read_timer;
 };
 
@@ -180,6 +196,7 @@ OrErrno<std::string> StandardDevices::read(Channel channel, std::size_t limit, U
     if (is_empty && !state_->has_read_run_out()) return tl::unexpected(EAGAIN);
     state_->read_timer.reset();
     if (is_empty) return "";
+    if (!state_->await_foreground(SIGTTIN)) return tl::unexpected(EAGAIN);
   }
   return state_->watch_if_blocked(device, Direction::in, device.descriptor.read(limit, until));
 }
@@ -278,8 +295,7 @@ TerminalModes StandardDevices::modes() {
 
 void StandardDevices::set_modes(const TerminalModes& modes) {
   termios next{};
-  if (state_->is_in_background()) tcdrain(state_->terminal());  // Which stops us until `fg`.
-  if (tcgetattr(state_->terminal(), &next) != 0) return;
+  if (!state_->await_foreground(SIGTTOU) || tcgetattr(state_->terminal(), &next) != 0) return;
   if (!state_->original) state_->original = next;
   next.c_iflag = modes.input;
   next.c_oflag = modes.output;
@@ -291,7 +307,9 @@ void StandardDevices::set_modes(const TerminalModes& modes) {
   state_->is_changed = tcsetattr(state_->terminal(), TCSANOW, &next) == 0;
 }
 
-void StandardDevices::discard_typing() { tcflush(state_->terminal(), TCIFLUSH); }
+void StandardDevices::discard_typing() {
+  if (state_->await_foreground(SIGTTOU)) tcflush(state_->terminal(), TCIFLUSH);
+}
 
 void StandardDevices::restore_terminal() {
   if (!std::exchange(state_->is_changed, false) || state_->is_in_background()) return;

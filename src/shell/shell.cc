@@ -127,10 +127,8 @@ bool Shell::is_handling_signals() const {
   return has_more || (!is_waiting_ && !is_killing);
 }
 
-// With nearly all of a node's PIDs remembered, the search for another would be too long.
 bool Shell::remembers_child(std::uint32_t number) const {
-  constexpr std::size_t most = 1'000'000;
-  return state_.jobs != nullptr && state_.jobs->remembered() < most && state_.jobs->remembers(number);
+  return state_.jobs != nullptr && state_.jobs->remembers(number);
 }
 
 bool Shell::is_held_up() const {

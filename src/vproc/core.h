@@ -101,8 +101,8 @@ struct Core {
   Signals signals{timers, options, hooks, scheduler, residents, exits, stops};
 
   // waves/
-  ActiveWaves active_waves{roster,    timers,    post,      tracker, claims,  presences,
-                           scheduler, residents, kept_jobs, rows,    parents, signals};
+  ActiveWaves active_waves{roster,    timers,    post, tracker, claims,  presences, scheduler,
+                           residents, kept_jobs, rows, parents, signals, users};
   WaveTree wave_tree{roster, timers, post, options, in_flight, active_waves};
   WaveSender wave_sender{roster, timers, post, barrier, tracker, presences, parents, active_waves, wave_tree};
 

@@ -114,7 +114,9 @@ void Kernel::list(Scope scope, Duration patience, bool partial, std::function<vo
     std::optional<Timer> deadline;
   };
   const auto query = std::make_shared<Query>(std::move(done));
-  query->deadline.emplace(core_->timers, [&core = *core_, &query = *query, scope, partial] {
+  query->deadline.emplace(core_->timers, [&core = *core_, &query = *query, scope, partial, patience] {
+    if (!partial && core.roster.suspects().none())
+      return query.deadline->set(patience);  // Load alone must not fail it.
     Listing gap{{}, core.courier.awaited_for(scope.id)};
     if (gap.gaps.empty()) gap.gaps = {core.tracker.tracker_of(scope.id.origin())};
     std::exchange(query.done, nullptr)(partial ? Result<Listing>(gap) : fail(Error::unavailable));

@@ -177,6 +177,10 @@ Flow fork_site(Process& process, const ForkSite& site, bool tested) {
     return Flow::again;
   }
   State& state = process.state;
+  // Each keeps its PID from our other children, as a zombie would, and a node has few more.
+  constexpr std::size_t most_unwaited = 1'000'000;
+  if (site.kind == Kind::background && state.jobs != nullptr && state.jobs->remembered() >= most_unwaited)
+    raise_error("Cannot fork: a million children have not been waited for");
   ShellJob job{.command = site.command, .pipefail = process.has(Option::pipefail)};
   fork_stages(process, site, tested, job);
   if (site.kind != Kind::background) {

@@ -48,8 +48,11 @@ std::optional<Error> Kills::receive(Resident& target, const request::Signal& sig
     return std::nullopt;
   }
   if (!signals_.has_room(target, signal.info.signal, signal.interrupt)) return Error::queue_full;
+  if (target.extras && target.extras->marks.is_swollen() && signal.info.signal != SIGKILL)
+    return Error::queue_full;
   signals_.deliver(target, signal.info, signal.interrupt);
   target.ensure_extras().marks.add(signal.id);
+  target.extras->marks.charge_to(target.memory());
   active_waves_.age_marks_later();
   return std::nullopt;
 }

@@ -46,6 +46,8 @@ void SignalLanes::start(Lane& lane, RequestId id, const Kill& request, Done done
   const std::size_t weight = weight_of_wave + std::max(members, is_unknown ? weight_of_unknown : 0);
   ++target.waves;
   lane.weight += weight;
+  // This stays until it is written off, so the lane sends one wave in each such while.
+  if (timers_.now() < users_.of(request.info.uid).waves_are_slowed_until) lane.weight += full_weight;
   const std::size_t visits = is_unknown ? visits_of_unknown : members;
   lane.visits += visits;
   const auto measured = [&target](std::size_t found) { target.members = found; };

@@ -243,6 +243,7 @@ void Arrivals::unpack(Resident& process, move::Parcel& parcel, const move::Commi
   if (process.debt != 0) debts_.backlogs().note_arrival(process.pv.job, process.debt);
   if (parcel.extras) {
     process.ensure_extras() = std::move(*parcel.extras);
+    process.extras->marks.charge_to(process.memory());
     if (process.is_tenant() && hooks_.room != nullptr) hooks_.room->on_entered(process);
     active_waves_.age_marks_later();
     if (process.has_ties() && hooks_.ties != nullptr) hooks_.ties->watch();

@@ -197,7 +197,9 @@ void Moves::send_image(Resident& process) {
   Writer out(image);
   process.pproc->save(out, to);
   if (move.step != Move::Step::copying && debts_.holds_up_image(process)) return postpone(process);
-  move.image = process.charge_for_image(image.size());
+  std::size_t marks = process.extras ? process.extras->marks.size() : 0;  // They go with the commit.
+  for (const Presence* presence : process.presence) marks += presence->marks.size();
+  move.image = process.charge_for_image(image.size() + marks * sizeof(RequestId));
   if (!large_images_.is_large(image)) return post_image(process, image);
   // The process outlasts the sending, since `undo` cancels that.
   move.sent_ahead = large_images_.send(move.to, std::move(image),
@@ -270,13 +272,15 @@ void Moves::on(const move::Reply& reply) {
 }
 
 void Moves::commit(Resident& process) {
-  const Move move = std::move(moves_.extract(process.pv.pid).mapped());
+  Move move = std::move(moves_.extract(process.pv.pid).mapped());
   courier_.remember(process.pv.pid, move.to.node);
   const bool is_for_start =
       process.state.hold() != ProcessState::Hold::none || process.pproc->is_being_placed();
   queue_.hand_over(process.pv.pid, move.to);
   departures_.send(move.to, {.attempt = move.attempt, .is_for_start = is_for_start}, {&process},
-                   [this, back = move.back] { courier_.answer(back, {}); });
+                   [this, back = move.back, under_way = std::make_shared<Charge>(std::move(move.image))] {
+                     courier_.answer(back, {});
+                   });
 }
 
 std::optional<ReturnAddress> Moves::undo(Resident& process) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/memory_account.h"
 #include "base/timers.h"
 #include "base/wire.h"
 #include "vproc/types.h"
@@ -53,7 +54,16 @@ class Marks {
     const std::uint32_t too_old = lasting.size() > most_lasting ? lasting[most_lasting] : UINT32_MAX;
     std::erase_if(marks_,
                   [&](const Mark& mark) { return mark.ticks >= (mark.is_lasting() ? too_old : lifetime); });
+    marks_.shrink_to_fit();
+    recharge();
   }
+  // A copy is charged to nobody until it is given an account too.
+  void charge_to(MemoryAccount& account) {
+    if (!bill_.charge.has_account()) bill_.charge = Charge(&account);
+    recharge();
+  }
+  // If so, whoever would add to them or copy them should be refused.
+  bool is_swollen() const { return marks_.size() > uncharged && bill_.charge.is_account_full(); }
   std::size_t size() const { return marks_.size(); }
   bool empty() const { return marks_.empty() && founded_in_ == 0; }
 
@@ -74,6 +84,16 @@ class Marks {
     bool is_lasting() const { return caller >> 63 != 0 && sequence == 1; }
   };
 
+  struct Bill {  // Stays with its Marks.
+    Bill() = default;
+    Bill(const Bill& /*other*/) noexcept {}
+    Bill& operator=(const Bill& /*other*/) noexcept { return *this; }
+    Charge charge;
+  };
+  static constexpr std::size_t uncharged = 32;
+
+  void recharge() { bill_.charge.set(marks_.size() > uncharged ? marks_.capacity() * sizeof(Mark) : 0); }
+
   const Mark* find(std::uint64_t caller) const {
     const auto mark = std::ranges::lower_bound(marks_, caller, {}, &Mark::caller);
     return mark != marks_.end() && mark->caller == caller ? &*mark : nullptr;
@@ -83,6 +103,7 @@ class Marks {
     const auto place = std::ranges::lower_bound(marks_, mark.caller, {}, &Mark::caller);
     if (place == marks_.end() || place->caller != mark.caller) {
       marks_.insert(place, mark);
+      recharge();
     } else if (place->sequence <= mark.sequence) {
       const bool was_refused = place->sequence == mark.sequence && place->was_refused;
       *place = mark;
@@ -92,6 +113,7 @@ class Marks {
 
   std::vector<Mark> marks_;  // In order of caller.
   ViewNumber founded_in_ = 0;
+  Bill bill_;
 };
 
 }  // namespace vproc

@@ -42,6 +42,7 @@ Presence& Presences::acquire(Scope scope, const std::shared_ptr<const Job>& job,
   presence.scope = scope;
   presence.job = job;
   presence.session = session;
+  presence.marks.charge_to(*users_.of(job->uid).memory);
   if (scope.kind == Scope::Kind::job) {
     presence.user = &users_.of(job->uid);
     presence.memory = new MemoryAccount(presence.user->memory);

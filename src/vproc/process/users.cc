@@ -3,7 +3,9 @@
 namespace vproc {
 
 Users::Users(std::size_t user_memory, std::size_t max_residents)
-    : memory_(new MemoryAccount(nullptr, 2 * user_memory)), max_residents_(max_residents) {}
+    : memory_(new MemoryAccount(nullptr, 2 * user_memory)),
+      max_residents_(max_residents),
+      most_for_past_waves_(user_memory / 2) {}
 
 User& Users::of(Uid uid) {
   User& user = users_[uid];

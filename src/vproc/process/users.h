@@ -18,6 +18,8 @@ struct User : QueueHook {
 
   MemoryAccount::Ptr memory;
   MemoryAccount::Ptr images_under_way{new MemoryAccount};
+  MemoryAccount::Ptr past_waves{new MemoryAccount};  // What ActiveWaves remembers of those that it has sent.
+  Instant waves_are_slowed_until{};                  // Since some node remembers too many of them.
   std::size_t processes = 0;
 
   // For the Scheduler, in whose queue the user is while any of its jobs can run.
@@ -37,10 +39,11 @@ class Users {
 
   // Why `user` may not have another process on a node that has `residents`, if it may not.
   std::optional<Error> refusal(const User& user, std::size_t residents) const;
+  bool has_many_past_waves(Uid uid) { return of(uid).past_waves->used() > most_for_past_waves_; }
 
  private:
   MemoryAccount::Ptr memory_;
-  std::size_t max_residents_;
+  std::size_t max_residents_, most_for_past_waves_;
   std::map<Uid, User> users_;
 };
 

@@ -206,6 +206,7 @@ void Groups::enter(Resident& process, Change& change) {
     RARE("setpgid waits to hear that its caller lives");
     return parents_.check_alive(pv.parent.pid, [this, change](bool) { end(change, Error::unavailable); });
   }
+  if (process.presence[Resident::in_group]->marks.is_swollen()) return end(change, Error::out_of_memory);
   pv.regrouped_by = std::max(pv.regrouped_by, change.parents_call);
   Change left = change;
   left.group = process.presence[Resident::in_group];

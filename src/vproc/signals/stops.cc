@@ -75,7 +75,9 @@ void Stops::decide(Pid pid, Pgid group, std::uint64_t question, bool orphaned) {
     if (orphaned) RARE("terminal stop of an orphaned group is discarded");
     const bool is_for_client = orphaned && info->signal == SIGTSTP && process->is_stopped_for_client();
     if (!orphaned || is_for_client) pv.stopped_by = info->signal;
-    if (is_for_client) hooks_.first_group_stops(pv.job, SIGTSTP);
+    // A shell would not notice that a script has paused one of its commands.
+    const bool is_noticed = pv.pid == leader_of(pv.job) || info->audience != SignalInfo::Audience::process;
+    if (is_for_client && is_noticed) hooks_.first_group_stops(pv.job, SIGTSTP);
   }
   // A sender that has orphaned the group by dying with its node sent the signal first.
   const bool is_overdue = orphaned && stop->second.sent_while_anchored;

@@ -5,6 +5,11 @@
 namespace vproc {
 namespace {
 
+constexpr std::size_t bytes_per_past_wave = 64;
+constexpr Duration slow_spell = 10s;
+
+bool is_users(const Wave& wave) { return wave.is<purpose::Signal>() || wave.is<purpose::Probe>(); }
+
 void count(Presence* presence, const Wave& wave, int change) {
   if (presence == nullptr) return;
   INVARIANT(change > 0 || presence->waves > 0, "presence {} has lost count of its waves",
@@ -44,7 +49,7 @@ struct ActiveWaves::KeepOutcome {
 ActiveWaves::ActiveWaves(const Roster& roster, Timers& timers, Post& post, const Tracker& tracker,
                          const Claims& claims, const Presences& presences, Scheduler& scheduler,
                          const Residents& residents, KeptJobs& kept_jobs, const Rows& rows,
-                         const Parents& parents, Signals& signals)
+                         const Parents& parents, Signals& signals, Users& users)
     : roster_(roster),
       timers_(timers),
       post_(post),
@@ -57,6 +62,7 @@ ActiveWaves::ActiveWaves(const Roster& roster, Timers& timers, Post& post, const
       rows_(rows),
       parents_(parents),
       signals_(signals),
+      users_(users),
       ageing_(timers, [this] { age_marks(); }) {
   post.on<Learn>([this](Incarnation from, const Learn& news) { on(from, news); });
   post.on<Subscribe>([this](Incarnation from, const Subscribe& request) {
@@ -117,6 +123,7 @@ void ActiveWaves::activate(const Wave& wave) {
 
 void ActiveWaves::apply(Active& active) {
   const Wave& wave = active.wave;
+  active.findings.outcome.burdens = is_burden(wave);
   Presence* presence = presences_.find(wave.scope);
   if (wave.is<purpose::List>()) return list_members(active, presence);
   if (presence == nullptr) return;
@@ -396,8 +403,10 @@ void ActiveWaves::retire(RequestId id, WaveOutcome outcome, NodeId teller) {
     retire(earliest->first, {.reached = true});
   }
   std::uint8_t lifetime = Marks::lifetime;
+  std::optional<Wave> wave;
   if (const auto order = order_of_.find(id); order != order_of_.end()) {
     const Active& active = active_.at(order->second);
+    wave = active.wave;
     if (!active.wave.is<purpose::Signal>()) lifetime = 2;  // A late copy would only look.
     if (outcome.reached || !outcome.denied) note_over(active.wave);
     for (const NodeId node : active.subscribers) {
@@ -408,15 +417,29 @@ void ActiveWaves::retire(RequestId id, WaveOutcome outcome, NodeId teller) {
   INVARIANT(order_of_.lower_bound({id.caller, 0}) == order_of_.upper_bound(id),
             "a wave of caller {} stays active behind the mark of a later one", id.caller);
   Retired& mark = retired_[id.caller];
-  if (mark.sequence < id.sequence) mark = {id.sequence, outcome, lifetime};
+  if (mark.sequence < id.sequence) mark = {id.sequence, outcome, lifetime, std::move(mark.charge)};
+  if (wave) charge_for(*wave);
   age_marks_later();
 }
 
 void ActiveWaves::note_over(const Wave& wave) {
   if (!wave.is<purpose::Signal>() || wave.scope.id.birth == never_born) return;
-  signallers_[{wave.scope.id.number, wave.id.caller}] = Marks::lifetime;
+  signallers_[{wave.scope.id.number, wave.id.caller}] = {
+      Marks::lifetime, Charge(users_.of(wave.sender().uid).past_waves, bytes_per_past_wave)};
   age_marks_later();
 }
+
+void ActiveWaves::charge_for(const Wave& wave) {
+  const auto mark = retired_.find(wave.id.caller);
+  if (is_users(wave) && mark != retired_.end() && !mark->second.charge.has_account())
+    mark->second.charge = Charge(users_.of(wave.sender().uid).past_waves, bytes_per_past_wave);
+}
+
+bool ActiveWaves::is_burden(const Wave& wave) const {
+  return is_users(wave) && users_.has_many_past_waves(wave.sender().uid);
+}
+
+void ActiveWaves::slow_down(Uid user) { users_.of(user).waves_are_slowed_until = timers_.now() + slow_spell; }
 
 void ActiveWaves::tell_retired(NodeId node, RequestId id, WaveOutcome outcome) {
   post_.send(node, Retire{id, outcome}, Urgency::lazy, Bearing::none());
@@ -473,7 +496,7 @@ void ActiveWaves::age_marks() {
   std::size_t left = active_.size();
   absl::erase_if(retired_, [](auto& mark) { return --mark.second.ticks_left == 0; });
   absl::erase_if(signallers_, [this](auto& entry) {
-    return --entry.second == 0 || !retired_.contains(entry.first.second);
+    return --entry.second.ticks_left == 0 || !retired_.contains(entry.first.second);
   });
   for (const auto& [scope, presence] : presences_.all()) {
     presence->marks.age();

@@ -39,7 +39,7 @@ class ActiveWaves {
  public:
   ActiveWaves(const Roster& roster, Timers& timers, Post& post, const Tracker& tracker, const Claims& claims,
               const Presences& presences, Scheduler& scheduler, const Residents& residents,
-              KeptJobs& kept_jobs, const Rows& rows, const Parents& parents, Signals& signals);
+              KeptJobs& kept_jobs, const Rows& rows, const Parents& parents, Signals& signals, Users& users);
 
   // Does nothing if it is active already, or has been retired.
   void activate(const Wave& wave);
@@ -50,6 +50,11 @@ class ActiveWaves {
   // For a wave that is retired without being active here: whoever founds its target must hear that it is
   // over.
   void note_over(const Wave& wave);
+  // Charges a retired wave to its sender's user. A node that remembers too many says so in their outcomes,
+  // and that user's further waves are then sent slowly. None is refused.
+  void charge_for(const Wave& wave);
+  bool is_burden(const Wave& wave) const;
+  void slow_down(Uid user);
   void tell_retired(NodeId node, RequestId id, WaveOutcome outcome);
   std::optional<WaveOutcome> retired(RequestId id) const;
   // Those that may have been for the group or session that has this number.
@@ -105,6 +110,11 @@ class ActiveWaves {
     std::uint64_t sequence = 0;
     WaveOutcome outcome;
     std::uint8_t ticks_left = 0;
+    Charge charge;
+  };
+  struct Signaller {
+    std::uint8_t ticks_left = 0;
+    Charge charge;
   };
 
   void mark_active(Presence& presence) const;
@@ -141,14 +151,15 @@ class ActiveWaves {
   const Rows& rows_;
   const Parents& parents_;
   Signals& signals_;
+  Users& users_;
   absl::btree_map<std::uint64_t, Active> active_;  // In the order learnt, which is the order told.
   absl::btree_map<RequestId, std::uint64_t> order_of_;
   ScopeIndex index_;
   std::uint64_t last_order_ = 0, crossed_up_to_ = 0;
   std::vector<Listener> listeners_;                  // By node.
   absl::btree_map<std::uint64_t, Retired> retired_;  // By caller.
-  // The ticks left, by the number of a target and a caller whose signal to that target is over.
-  absl::btree_map<std::pair<std::uint32_t, std::uint64_t>, std::uint8_t> signallers_;
+  // By the number of a target and a caller whose signal to that target is over.
+  absl::btree_map<std::pair<std::uint32_t, std::uint64_t>, Signaller> signallers_;
   Timer ageing_;
 };
 

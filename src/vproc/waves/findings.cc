@@ -9,6 +9,7 @@ void WaveOutcome::merge(const WaveOutcome& other) {
   reached |= other.reached;
   denied |= other.denied;
   full |= other.full;
+  burdens |= other.burdens;
 }
 
 void JoinFindings::merge(JoinFindings&& other) {

@@ -13,6 +13,7 @@ struct WaveOutcome {
   bool reached = false;  // It met a member that the sender may signal.
   bool denied = false;   // It met a member that the sender may not signal.
   bool full = false;     // A member had no room for the signal.
+  bool burdens = false;  // Some node remembers too many of the sender's user's waves.
 
   bool is_known() const { return reached || denied; }
   void merge(const WaveOutcome& other);

@@ -150,7 +150,9 @@ void WaveSender::list(Scope scope, Duration patience, bool partial,
                  std::move(sending.gaps)});
   });
   Sending& sending = sendings_.at(key);
-  sending.deadline = std::make_unique<Timer>(timers_, [this, key, &sending, partial] {
+  sending.deadline = std::make_unique<Timer>(timers_, [this, key, &sending, partial, patience] {
+    // Load alone must not fail it.
+    if (!partial && roster_.suspects().none()) return sending.deadline->set(patience);
     const bool glanced = !sending.gaps.empty();
     if (const NodeSet silent = wave_tree_.unanswered(sending.pass); silent.any())
       sending.gaps = nodes_in(silent);
@@ -221,8 +223,10 @@ void WaveSender::on(Incarnation from, const AskNodes& question) {
     // that it is over.
     active_waves_.retire(wave.id, active_waves_.findings(wave.id, false).outcome);
     active_waves_.note_over(wave);
+    active_waves_.charge_for(wave);
   }
   answer.outcome = active_waves_.findings(wave.id, false).outcome;
+  answer.outcome.burdens = active_waves_.is_burden(wave);
   if (wave.is<purpose::Join>()) answer.over = active_waves_.retired_signals(wave.scope.id.number);
   post_.send(from, answer);
 }
@@ -342,6 +346,9 @@ void WaveSender::finish(Key key) {
   WaveOutcome& outcome = sending.findings.outcome;
   if (const auto earlier = active_waves_.retired(sending.wave.id)) outcome.merge(*earlier);
   active_waves_.retire(sending.wave.id, outcome);
+  active_waves_.charge_for(sending.wave);
+  if (outcome.burdens || active_waves_.is_burden(sending.wave))
+    active_waves_.slow_down(sending.wave.sender().uid);
   sending.trackers.reset(number_of(roster_.here()));
   for (const NodeId tracker : nodes_in(sending.trackers))
     active_waves_.tell_retired(tracker, sending.wave.id, outcome);

@@ -1,0 +1,5 @@
+# security-24: a refusal printed a user's escape sequences on the operator's terminal
+
+`vp` printed the reason raw. [shell-21](shell-21.md) has the fix, which costs nothing.
+
+Test: `refused-move-prints-no-control-characters`.

@@ -1,0 +1,5 @@
+# shell-2: a `vsh` that started in a removed folder worked in `/`
+
+The shell kept its directory as a path. [shell-1](shell-1.md) has the fix and its cost.
+
+Test: `shell-in-a-removed-folder-does-not-work-in-the-root`.
