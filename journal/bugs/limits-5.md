@@ -12,3 +12,5 @@ Tests: `ctrl-c-leaves-its-grace-to-a-program-that-ignores-it`, `ctrl-c-sends-sig
 Each `&` command of dash's costs a read of dash's code, 80 KB, and each background bash a read of its script.
 
 **Still open.** A background bash script gets SIGTERM if its trap is hidden in a sourced file or an `eval`. dash's own subshells still wait out the grace. `ctrl-c-leaves-its-grace-to-a-bash-frame-whose-library-ignores-it` shows it.
+
+A user sees: At Ctrl-C, a background bash script whose `trap '' INT` is in a sourced file or an `eval` gets SIGTERM and not its grace.

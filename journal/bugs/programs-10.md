@@ -9,4 +9,8 @@ Tests: `closing-a-programs-own-terminal-hangs-up-its-jobs`, `ctrl-c-on-a-program
 
 It costs spreading: what runs under tmux or expect *inside* a job stays on one node, and holds up a drain. Fully redirected programs of a job at a terminal now pay for traps as its others do.
 
-**Still open.** There is no SIGTTOU on such a terminal. A fully redirected program does not reach `/dev/tty` if none of `vp run`'s own three streams is a terminal. `background-change-of-a-programs-own-terminal-is-stopped` shows it.
+A program that `need` or `vsh` starts in such a session, on the terminal's node, now has its opens trapped too, and so reaches `/dev/tty`: `frame-under-need-reaches-a-programs-own-terminal`.
+
+**Still open.** There is no SIGTTOU on such a terminal. A fully redirected program does not reach `/dev/tty` if none of `vp run`'s own three streams is a terminal. `background-change-of-a-programs-own-terminal-is-stopped` shows it. `vsh` itself does not know such a terminal: it cannot open it as `/dev/tty`, nor can a program that it starts on another node, and the foreground group that it sets is not followed. `managed-shell-reaches-a-programs-own-terminal` shows that.
+
+A user sees: Under `script`, `expect` or `tmux` inside a job, a background program that changes the terminal's modes is not stopped, and `vsh` cannot open `/dev/tty`.

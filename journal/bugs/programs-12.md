@@ -4,4 +4,8 @@ A program that became a managed shell passed on neither. The mask now goes to th
 
 Tests: `alarm-ends-a-frame-that-waited-for-room`, `alarm-survives-the-start-of-a-script`, `blocked-signal-stays-blocked-under-need`, `frame-can-cancel-an-alarm-from-before-its-need`. The deadline is on the wall clock, so it is as good as the machines' agreement on that.
 
-**Still open.** The two timers of processor time, the scheduling policy and the I/O priority are still dropped.
+At first the new program took over a fast timer at its full pace, and never ran if the signal was ignored. That timer is now slowed like any other: `fast-ignored-timer-does-not-hang-a-frame-under-need`. The scheduling policy and the I/O priority are carried since room-12.
+
+**Still open.** The two timers of processor time are still dropped. `timer-of-processor-time-ends-a-frame-under-need` shows it.
+
+A user sees: A timer of processor time (`ITIMER_PROF` or `ITIMER_VIRTUAL`) that was set before `need` or `vsh` was executed never fires.

@@ -12,4 +12,6 @@
 
 `sendmsg` and `recvmsg` are now trapped in every program. Naming a lock's holder or a peer that is not on this node costs a listing of the job.
 
-**Still open.** Other files of a process, such as `smaps` and those in `fd`, are still links, and may be empty or missing if it moves between the lookup and the read. `recvmmsg` and `sendmmsg` do not translate credentials.
+**Still open.** Other files of a process, such as `smaps` and those in `fd`, are still links, and may be empty or missing if it moves between the lookup and the read. `recvmmsg` and `sendmmsg` do not translate credentials. `credentials-of-a-batch-of-messages-carry-the-jobs-pids` shows that.
+
+A user sees: `recvmmsg` gives a sender's real PID in its credentials, and a process's `smaps` and `fd` in `/proc` may be empty while it moves.

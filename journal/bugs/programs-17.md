@@ -7,3 +7,5 @@
 - `trylock` makes no system call, so the taker's agent sees nothing. It would have to search the taker's shared memory for what looks like a mutex, and write there, where a wrong guess destroys data.
 
 `pthread_mutex_lock` and `pthread_mutex_timedlock` do get the mutex.
+
+A user sees: `pthread_mutex_trylock` never gets a robust shared mutex whose owner died with its node, though `pthread_mutex_lock` does.

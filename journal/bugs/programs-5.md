@@ -7,3 +7,5 @@ One table in `calls/interrupted.cc` now has each call that a stop ends early, wh
 Tests: `dd-makes-a-whole-file-although-it-is-moved`, `refused-move-does-not-cut-a-transfer-short`, `blocked-signal-does-not-cut-a-transfer-short`, `interrupted-calls-of-every-shape-go-on`, `blocked-signal-does-not-cut-short-a-message-with-room-for-descriptors`.
 
 **Still open.** A part is still returned by `recvmmsg`, `sendmmsg`, `splice` and `pwritev2`, whose callers must expect one anyway, and by `recvmsg(MSG_WAITALL)` with room for descriptors, where going on could lose one. `refused-move-does-not-cut-short-a-message-with-room-for-descriptors` shows it.
+
+A user sees: A move, even a refused one, can make `recvmsg` with `MSG_WAITALL` and room for descriptors return only a part of its bytes.

@@ -12,3 +12,5 @@ K23 said that a program which blocks a group's signal may see its effects first,
 K22 said that a long handler has the next start inside it. That stays: handlers still begin in order, and one that waits for the next signal would otherwise wait for ever.
 
 **Still open.** While a program is really inside a handler, a signal that it catches still waits, for up to a second, and the handler may see that signal's effects on a pipe meanwhile. Delivering it at once would break the order of signals. `handler-sees-no-effect-of-a-caught-signal-before-it-comes` shows it.
+
+A user sees: While a real program is inside a signal handler, another signal that it catches waits for up to a second, so the handler may see that signal's effects first.

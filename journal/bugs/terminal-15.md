@@ -7,3 +7,5 @@ Such a process now forks without the flag, and so is the real parent of all its 
 Tests: `sandboxed-program-can-fork`, and `sandboxed-shot-runs-and-leaves-no-zombies`, which does not accept a notice instead. It costs other programs nothing. bwrap and podman were not run.
 
 **Still open.** The namespace is not imitated: `getpid` gives the cluster PID and not 1, the first process adopts no orphans, and it gets an extra SIGCHLD for each descendant's end. `first-process-of-a-namespace-has-pid-1` shows it.
+
+A user sees: The first process of a PID namespace that a job has made does not have PID 1, and adopts no orphans.

@@ -20,6 +20,11 @@ void Directory::remove_thread(std::int32_t real) {
   if (program->first == real) programs_.erase(program);
 }
 
+void Directory::confine(std::int32_t real_pid) {
+  const std::scoped_lock lock(mutex_);
+  if (const auto found = programs_.find(real_pid); found != programs_.end()) found->second.is_confined = true;
+}
+
 std::optional<Program> Directory::with_thread(std::int32_t real) const {
   const std::scoped_lock lock(mutex_);
   const auto leader = leaders_.find(real);

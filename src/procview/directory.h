@@ -13,6 +13,7 @@ class Directory {
   // `program` needs no threads. A program is listed from its leader's addition to its leader's removal.
   void add_thread(const Program& program, std::int32_t real_pid, ThreadIds thread);
   void remove_thread(std::int32_t real);
+  void confine(std::int32_t real_pid);
 
   std::optional<Program> with_thread(std::int32_t real) const;
   std::vector<Program> with_pids(std::vector<std::uint32_t> pids) const;

@@ -21,6 +21,7 @@ struct Program {
   std::uint32_t pid = 0;
   std::vector<ThreadIds> threads;  // The first is the leader.
   Usage before_moves;
+  bool is_confined = false;  // It has given up a right that /proc does not show, as by Landlock.
 
   std::int32_t real_pid() const { return threads.front().real; }
 };

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -27,6 +26,23 @@ std::uint32_t number_in(const std::string& name) {
   std::int32_t number = 0;
   std::from_chars(name.data(), name.data() + name.size(), number);
   return number > 0 && std::to_string(number) == name ? number : 0;
+}
+
+// All that /proc shows of what decides whether a thread may look into another process.
+std::string rights_of(const std::string& thread) {
+  const std::string status = read_real(thread + "/status");
+  std::string rights = read_real_link(thread + "/ns/user") + read_real(thread + "/attr/current");
+  for (const std::string_view key : {"\nUid:", "\nGid:", "\nCapEff:"}) {
+    const std::size_t at = std::min(status.find(key), status.size());
+    rights += status.substr(at, status.find('\n', at + 1) - at);
+  }
+  return rights;
+}
+
+// We read with the job's rights, which the caller may have given up.
+bool has_our_rights(const Caller& caller) {
+  return !(caller.program && caller.program->is_confined) &&
+         rights_of(std::to_string(caller.thread)) == rights_of("thread-self");
 }
 
 const Entry& init() {
@@ -159,9 +175,8 @@ class Finder {
     if (!is_here) return out_of_reach(entry, name);
     if (name == "fd") return in_descriptors(real, steps.subspan(1));
     if (name == "exe" || name == "cwd" || name == "root") return magic_link(real);
-    // We read with the job's rights, which the caller may have given up.
     is_copy_ = std::ranges::count(copied_files, name) != 0 && !caller_.is(entry.row.pid.number) &&
-               caller_.user == Uid{geteuid()};
+               has_our_rights(caller_);
     if (is_copy_) return file([&] { return read_real(real); });
     return link_to_real(real);
   }

@@ -181,9 +181,20 @@ void Room::on_left(Vproc& tenant, std::optional<Status> status) {
   if (hooks_.changed) hooks_.changed(tenant.job().id);
   const HoldId id = tenancy.hold;
   if (!status) mover_.on_departed(id);
+  const bool died_with_parent =
+      status == Status::killed(SIGKILL) && tenancy.command && tenant.ppid() == init_pid;
   holds_.leave(id, tenant.pid());
+  if (const Hold* hold = holds_.find(id); hold != nullptr && died_with_parent && hold->demand.is_attempt)
+    end_group(*hold, group_led_by(tenant.pid()));
   // It may have left for a node that was declared dead meanwhile.
   if (const Hold* hold = holds_.find(id); hold != nullptr && !status) end_if_beheaded(*hold);
+}
+
+// `need --retry` cannot pass on its own SIGKILL to a group that its attempt has made, as `timeout` does.
+void Room::end_group(const Hold& hold, Pgid group) {
+  for (const Pid pid : hold.tenants) {
+    if (Vproc& tenant = *kernel_.find(pid); tenant.pgid() == group) tenant.exit(Status::killed(SIGKILL));
+  }
 }
 
 // An attempt is on two nodes while it moves, and fails as a whole with either. Otherwise the next attempt

@@ -67,6 +67,7 @@ class Room final : private RoomKeeper {
   void on_child_lost(Vproc& tenant) override;
   void move(Vproc& tenant, NodeId to, bool force, Mover::Done done) override;
 
+  void end_group(const Hold& hold, Pgid group);
   void end_if_beheaded(const Hold& hold);
   void end_if_attempt(const Hold& hold);
 

@@ -32,7 +32,8 @@ struct Wish {
   std::vector<StreamMark> marks;       // Of the attempt that is under way, or about to be.
   bool must_rewind = false;
   bool is_told_to_end = false;
-  bool is_signalling = false;  // A kill awaits its result.
+  bool is_told_to_stop = false;  // By a SIGTSTP that it is passing on.
+  bool is_signalling = false;    // A kill awaits its result.
 };
 
 struct NeedState {

@@ -60,8 +60,9 @@ bool is_on_path(Process& process, std::string_view name) {
   return found || found.error() != ENOENT;
 }
 
-// Signals that stop a process are left to do so, or Ctrl-Z would leave the retrier running.
+// The other signals that stop a process are left to do so.
 bool is_passed_on(int signal) {
+  if (signal == SIGTSTP) return true;
   return signal != SIGKILL && signal != SIGCHLD && default_action(signal) != DefaultAction::stop;
 }
 
@@ -167,6 +168,7 @@ void Retrier::run() {
   if (wish_.attempts == 0 && !settle_in()) return;
   wish_.followed = services_.room.follow_parent(*self_, wish_.followed);
   pass_on_signals();
+  if (self_->must_yield()) return;
   if (wish_.attempt != 0) {
     const Result<std::optional<Waited>> news =
         self_->wait({.kind = WaitFor::Kind::child, .number = wish_.attempt});
@@ -215,12 +217,18 @@ std::optional<vproc::Scope> Retrier::heirs_of(const SignalInfo& signal) {
 }
 
 void Retrier::pass_on_signals() {
+  if (wish_.attempts != 0) self_->set_disposition(SIGTSTP, Disposition::caught);
   while (true) {
     if (wish_.is_signalling && !self_->take_result()) return;
     wish_.is_signalling = false;
+    if (std::exchange(wish_.is_told_to_stop, false) && (self_->pending() & bit_of(SIGCONT)) == 0) {
+      self_->set_disposition(SIGTSTP, Disposition::default_action);
+      return self_->raise({.signal = SIGTSTP, .uid = self_->job().uid});
+    }
     const std::optional<SignalInfo> signal = self_->take_signal();
     if (!signal) return;
     wish_.is_told_to_end |= asks_to_end(signal->signal) && !wish_.ignored.contains(signal->signal);
+    wish_.is_told_to_stop = signal->signal == SIGTSTP && !wish_.ignored.contains(SIGTSTP);
     const std::optional<vproc::Scope> heirs = heirs_of(*signal);
     if (!heirs) continue;
     wish_.is_signalling = true;

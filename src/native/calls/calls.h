@@ -93,6 +93,8 @@ Task pace_timers(Syscall& call, int signal, bool is_to_be_ignored);
 // At rt_sigreturn. If a timer leaves the program no time, slows it, and has the call made again.
 Task ease_timers(Syscall& call);
 void note_late_ticks(const Syscall& call);  // Once that has returned.
+// For an alarm that a new program takes over from a managed process. Gives what the kernel is to have.
+Alarm pace_alarm(Process& process, Alarm alarm);
 void forget_posix_timers(Process& process);
 
 // sockets.cc

@@ -10,7 +10,9 @@ namespace vproc::native::calls {
 
 Task pin(Syscall& call, PinScope scope, std::string_view why) {
   co_await call.run();
-  if (call.result() >= 0) call.process.traits.pins[scope] = why;
+  if (call.result() < 0) co_return;
+  call.process.traits.pins[scope] = why;
+  if (scope == PinScope::right) call.process.services().directory.confine(call.process.real_pid());
 }
 
 // The end of the original would undo its operations. One that waits is noted too, since it is not seen to

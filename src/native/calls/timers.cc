@@ -209,6 +209,14 @@ void note_late_ticks(const Syscall& call) {
   }
 }
 
+Alarm pace_alarm(Process& process, Alarm alarm) {
+  if (alarm.interval == 0s || alarm.interval >= shortest_harmless_interval) return alarm;
+  const procfs::ThreadStatus status = procfs::status(process.real_pid());
+  const bool slows = is_ignored(SIGALRM, status) && (status.blocked & bit_of(SIGALRM)) == 0;
+  process.accounts.fast_timers[alarm_clock] = {SIGALRM, alarm.interval, slows, alarm.interval, alarm.due};
+  return {alarm.due, slows ? slowed_interval : alarm.interval};
+}
+
 void forget_posix_timers(Process& process) {
   std::erase_if(process.accounts.fast_timers, [](const auto& entry) { return entry.first != alarm_clock; });
 }

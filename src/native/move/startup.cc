@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "native/calls/calls.h"
 #include "native/move/restore.h"
 
 namespace vproc::native {
@@ -141,8 +142,12 @@ Task Startup::bring_up() {
       co_await restore_name(leader.tracee, blueprint_->name);
       process_.accounts.has_set_timer |= process_.accounts.alarm.has_value();
       if (process_.accounts.alarm && blueprint_->stage == Blueprint::Stage::unstarted)
-        co_await restore_alarm(leader.tracee, *process_.accounts.alarm);
+        co_await restore_alarm(leader.tracee, calls::pace_alarm(process_, *process_.accounts.alarm));
     }
+    // A move gives the files new inodes, and nothing then says which of them were given.
+    GivenFiles& given = process_.traits.given_files;
+    if (process_.self().is_tenant() && (!given || !given->empty()))
+      given = files_given_to(process_.real_pid());
     for (std::size_t i = 0; i < blueprint_->unanswered.size(); ++i)
       process_.threads()[i]->unanswered = std::move(blueprint_->unanswered[i]);
   } catch (const std::runtime_error& error) {
@@ -191,7 +196,8 @@ SpawnRequest Startup::prepare_request() {
     process_.traits.devices.on_arriving();
     request.traps.devices = process_.traits.devices.differ();
   }
-  if (self.job().has_terminal) request.traps.level = TrapLevel::terminal;  // Any program may open /dev/tty.
+  if (self.job().has_terminal || services.own_terminals.of_session(self.sid().number) != nullptr)
+    request.traps.level = TrapLevel::terminal;  // Any program may open /dev/tty.
   services.tracer();
   open_descriptors(process_, *blueprint_, request);
   process_.traits.traps = request.traps.level;

@@ -40,8 +40,9 @@ pid_t living_thread(pid_t pid) {
 }
 
 // As in Weight. The last are counted together if there are too many.
-std::map<std::uint64_t, std::uint64_t> files_in_memory(pid_t tid) {
+std::map<std::uint64_t, std::uint64_t> files_in_memory(pid_t tid, const GivenFiles& given) {
   std::map<std::uint64_t, std::uint64_t> files;
+  if (!given) return files;
   for (const int fd : procfs::numbers_in(tid, "fd")) {
     const std::string entry = fmt::format("fd/{}", fd), name = procfs::read_link(tid, entry);
     if (!name.starts_with("/memfd:") && !name.starts_with("/dev/shm/")) continue;
@@ -51,6 +52,7 @@ std::map<std::uint64_t, std::uint64_t> files_in_memory(pid_t tid) {
     if (result != 0 || file.stx_nlink != 0) continue;
     files[file.stx_ino ^ (std::uint64_t{file.stx_dev_minor} << 44)] = file.stx_blocks * S_BLKSIZE;
   }
+  for (const std::uint64_t inode : *given) files.erase(inode);
   while (files.size() > Weight::most_files) {
     const std::uint64_t bytes = files.extract(std::prev(files.end())).mapped();
     files.rbegin()->second += bytes;
@@ -58,18 +60,24 @@ std::map<std::uint64_t, std::uint64_t> files_in_memory(pid_t tid) {
   return files;
 }
 
-Weight weight_of(pid_t pid) {
+Weight weight_of(pid_t pid, const GivenFiles& given) {
   const pid_t tid = living_thread(pid);
   const std::string shares = procfs::read(tid, "smaps_rollup");
   if (!shares.empty()) {
     return {procfs::field(shares, "Pss_Anon:") << 10, procfs::field(shares, "Pss_Shmem:") << 10,
-            files_in_memory(tid)};
+            files_in_memory(tid, given)};
   }
   const std::string status = procfs::read(tid, "status");  // A program can close the other to its own user.
   return {procfs::field(status, "RssAnon:") << 10, procfs::field(status, "RssShmem:") << 10};
 }
 
 }  // namespace
+
+GivenFiles files_given_to(pid_t pid) {
+  GivenFiles given(std::in_place);
+  for (const auto& [inode, bytes] : files_in_memory(pid, given)) given->push_back(inode);
+  return given;
+}
 
 bool Meter::has_run(pid_t pid) {
   if (clock_ == 0 && clock_getcpuclockid(pid, &clock_) != 0) return false;
@@ -78,20 +86,20 @@ bool Meter::has_run(pid_t pid) {
   return latest_ != before;
 }
 
-void Meter::measure(pid_t tid) {
+void Meter::measure(pid_t tid, const GivenFiles& given) {
   const std::string status = procfs::read(tid, "status");
   std::uint64_t in_files = 0;
-  for (const auto& [inode, bytes] : files_in_memory(tid)) in_files += bytes;
+  for (const auto& [inode, bytes] : files_in_memory(tid, given)) in_files += bytes;
   anonymous_bytes_ = procfs::field(status, "RssAnon:") << 10;
   resident_bytes_ = anonymous_bytes_ + (procfs::field(status, "RssFile:") << 10) +
                     std::max(procfs::field(status, "RssShmem:") << 10, in_files);
 }
 
-void Meter::look(pid_t pid, Instant now) {
+void Meter::look(pid_t pid, const GivenFiles& given, Instant now) {
   if (next_flush_ == Instant()) next_flush_ = now + flush_period;
   if (latest_ > time_) {
     time_ = latest_;
-    measure(living_thread(pid));
+    measure(living_thread(pid), given);
     owes_flush_ = true;
   }
   if (!owes_flush_ || is_flushing_ || now < next_flush_) return;
@@ -112,11 +120,11 @@ void Meter::look(pid_t pid, Instant now) {
   });
 }
 
-void Meter::weigh(pid_t pid, std::function<void(const Weight&)> done) {
+void Meter::weigh(pid_t pid, const GivenFiles& given, std::function<void(const Weight&)> done) {
   if (is_weighing_) return;
   is_weighing_ = true;
   workers_.run(
-      pid, [pid]() -> OrErrno<Weight> { return weight_of(pid); },
+      pid, [pid, given]() -> OrErrno<Weight> { return weight_of(pid, given); },
       lifetime_.guard([this, done = std::move(done)](const OrErrno<Weight>& weight) {
         is_weighing_ = false;
         if (weight) done(*weight);

@@ -4,6 +4,8 @@
 #include <sys/types.h>
 
 #include <functional>
+#include <optional>
+#include <vector>
 
 #include "agent/channel.h"
 #include "agent/workers.h"
@@ -13,6 +15,11 @@
 
 namespace vproc::native {
 
+// The files in memory that a need's program had open when it began, which are not charged to the need. Absent
+// outside a need, where none is charged.
+using GivenFiles = std::optional<std::vector<std::uint64_t>>;
+GivenFiles files_given_to(pid_t pid);
+
 class Meter {
  public:
   Meter(agent::Workers& workers, agent::Channel& channel) : workers_(workers), channel_(channel) {}
@@ -20,7 +27,7 @@ class Meter {
   // Since this was last asked. It costs one reading of the process's clock.
   bool has_run(pid_t pid);
   // Follows `has_run`, and costs nothing unless the process has run since the last look.
-  void look(pid_t pid, Instant now);
+  void look(pid_t pid, const GivenFiles& given, Instant now);
   bool wants_another_look() const { return owes_flush_; }
 
   Duration time() const { return time_; }  // Of the processor, since the real process began.
@@ -28,10 +35,10 @@ class Meter {
   std::uint64_t anonymous_bytes() const { return anonymous_bytes_; }
 
   // This takes a walk of the page tables.
-  void weigh(pid_t pid, std::function<void(const Weight&)> done);
+  void weigh(pid_t pid, const GivenFiles& given, std::function<void(const Weight&)> done);
 
  private:
-  void measure(pid_t tid);
+  void measure(pid_t tid, const GivenFiles& given);
 
   agent::Workers& workers_;
   agent::Channel& channel_;

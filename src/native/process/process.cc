@@ -393,7 +393,9 @@ Thread* Process::find_thread(std::int64_t id) const {
 }
 
 Thread& Process::add_thread(std::uint32_t id, pid_t tid) {
-  services_->directory.add_thread({.pid = self_->pid().number, .before_moves = accounts.before_moves},
+  services_->directory.add_thread({.pid = self_->pid().number,
+                                   .before_moves = accounts.before_moves,
+                                   .is_confined = traits.pins.contains(PinScope::right)},
                                   is_running() ? real_pid() : tid, {id, tid});
   return *threads_.emplace_back(std::make_unique<Thread>(*this, id, tid));
 }

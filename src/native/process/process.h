@@ -80,6 +80,7 @@ struct Traits {
   std::string given;                          // A local path that ties its program for life.
   DeviceNumbers devices;
   std::map<PinScope, std::string> pins;  // Why it cannot move.
+  GivenFiles given_files;
 
   std::string why_pinned() const { return pins.empty() ? "" : pins.begin()->second; }
 };

@@ -1,0 +1,19 @@
+# A second reading of the fixes for real programs and for room
+
+## Tests that were changed
+- `test_a_signal_to_all_processes` expects the notice's new words. It is as strict, and `kill-of-all-spares-its-caller` checks the behaviour.
+- Two tests of the parent-death signal now also wait for their job's end. That only adds a demand.
+- `progress_test.cc` captures `victim` by value. The action runs in the node's later turn, when the loop's variable is gone, so the old capture dangled. The faults, seeds and checks are the same.
+- `test_real_programs_find_need_on_their_path` failed after room-12. The test was right, so it stays, and the product was changed.
+
+## What broke
+programs-50 and room-50 came from fixes. So did a hang under a fast timer (programs-12). room-9 and programs-10 had siblings. Each one's file has the case.
+
+## What held
+- A default need for a job's first script: with options in its first line and its arguments, input, `--detach`, both kinds of `--retry`, no run bit, and a `PATH` without `need`.
+- `F_GETLK` and `SO_PEERCRED` about a stranger, in a job of 300 programs with six loops of short ones beside them: at most 0.16 s.
+- Every signal blocked across `vsh` and `need --retry`. An alarm across a subshell, `sleep` and `need --retry`. `chrt`, `ionice` and `setarch` across `need`.
+- The environment of a process that has closed itself to tracing is not shown as empty.
+- Waits, threads and `timeout` in a PID namespace. `renice` of a group. Reads and a nested `bash -i` under `script`.
+
+room-2, 3, 5, 6, 7, 10 and 11, limits-16, programs-1 and 7, core-10 and core-13 were only read.
