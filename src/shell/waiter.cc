@@ -217,7 +217,8 @@ std::optional<vproc::Scope> Retrier::heirs_of(const SignalInfo& signal) {
 }
 
 void Retrier::pass_on_signals() {
-  if (wish_.attempts != 0) self_->set_disposition(SIGTSTP, Disposition::caught);
+  if (wish_.attempts != 0 && self_->disposition(SIGTSTP) != Disposition::caught)  // It has been stopped.
+    self_->set_disposition(SIGTSTP, Disposition::caught);
   while (true) {
     if (wish_.is_signalling && !self_->take_result()) return;
     wish_.is_signalling = false;
