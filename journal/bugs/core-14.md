@@ -10,3 +10,8 @@ The cases are `first-process-is-reported-dead-amid-other-failures` and `lost-job
 and a coordinator's death. A search costs three messages a node, and may delay a first process's move by one verdict.
 
 **Still open.** `vp run` says in time that the first process was killed, but the job's end still needs a settled view. So `vp run` and `vp wait` return only when the failures pause.
+
+The case for that is `wait-for-a-lost-job-returns-in-10-s-while-other-machines-fail`, where `vp wait` returned after 22 s. Only the job's tracker knows that no process
+is left, and it answers only in a settled view.
+
+A user sees: while machines keep failing every few seconds, `vp run` says in time that node failure killed the job's first process, but it and `vp wait` return only when the failures pause.

@@ -12,3 +12,6 @@ The cases are `ctrl-c-stops-a-detached-job-from-running-again`, `kill-stops-a-de
 
 `vp kill --job` now asks the ledger too, and for a job with retries it returns only once the store has the change. The signal itself waits for neither, and Ctrl-C of a job without retries costs nothing more.
 If the ledger cannot be read for 1 s, `vp kill` returns and its node goes on trying, so a successor may run for a moment. A job that traps one of those signals and lives on has lost its retries.
+
+A `vp kill` of the job's first session or first group still returned 0 and was followed by a rerun. It now counts as a kill of the job, and a successor gets the signal as a whole.
+The case is `kill-of-its-session-stops-a-job-from-running-again`. So such a signal to any group or session asks the ledger too, which can delay the return, and not the signal, by 1 s.

@@ -6,3 +6,6 @@ Once the record has named a client, it reconnects with a new request, `resume`, 
 follow are not served. They wait for the decision for 1 s at most, since Ctrl-C must not depend on the ledger; after that they are delivered.
 
 The cases are `closing-the-old-terminal-spares-an-attached-job` and `attached-client-keeps-the-job-when-the-old-one-returns`. A Ctrl-C that meets a reconnection now waits for one question to the coordinators.
+
+A client that had lost its job but still had output for a slow reader went on relaying SIGTSTP and SIGQUIT, over a new connection. It now keeps every signal to itself.
+The case is `old-client-with-a-slow-reader-spares-an-attached-job`.

@@ -6,3 +6,5 @@ The client now first asks `may run`, which can be repeated anywhere. A draining 
 We did not put this in the greeting, whose format older clients depend on.
 
 The case is `stopping-a-drained-node-costs-no-job-its-start`. Each start costs one more round trip to the client's node.
+
+`tests/faults/known_answers.py` no longer excuses such a start.

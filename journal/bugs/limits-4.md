@@ -6,5 +6,15 @@ The marks of clients' calls now last as long as their process, group, session or
 The case is `kill-retried-much-later-is-not-delivered-twice`, which takes 11 minutes. `tests/client/late_repeat_test.cc` does it on a simulated clock, for a process, a group and a job.
 A target that has had many kills carries up to 4,096 more marks when it moves.
 
-**Still open.** A target keeps only the latest 4,096 marks that are over nine minutes old, so a repeat that comes after more kills than that is delivered again. An ID is any text, so remembering
-all of them has no bound, and refusing new kills instead would fail calls with no fault. A repeat that names a number which has since been reused reaches its new owner.
+A target keeps only the latest 4,096 marks that are over nine minutes old, and at first a repeat of an older one was delivered again. Now it is refused with status 75.
+The mark of an ID that the user chose leaves a trace in a Bloom filter of 64 KiB, which moves with the marks. A trace cannot prove a delivery, so it gives a refusal and not success.
+An ID that `vp` made up carries its time, and `vp` refuses it after eight minutes. So a kill without `--request-id` is never refused for a trace.
+`LateRepeat.IsRefusedOnceTheTargetHasHadTooManyOtherKills` and the case `kill-is-not-repeated-under-an-id-that-is-too-old` show the two.
+
+That costs availability. A made-up ID is refused even if its mark is still there, or if the repeat's machine has a clock that is eight minutes wrong. By calculation, a new ID is taken for
+a forgotten one once in 6,000 times when its target has forgotten 10,000, and once in 65 when it has forgotten 50,000.
+
+**Still open.** Marks end with their target. So a repeat that names a number which has since been reused reaches its new owner. That takes a million forks on one node, and the case is
+`repeated-kill-spares-the-next-owner-of-its-number`. A fix needs a table of IDs that outlives their targets and their nodes.
+
+A user sees: a `vp kill` that is repeated under the same `--request-id` after its target has ended and the PID has been reused signals the new owner.

@@ -277,6 +277,7 @@ void Foreground::on_failure(const client::Failure& failure) {
     return;
   }
   status_ = report(failure, job_ ? fmt::format("job {}", job_->number) : "cannot start the job");
+  if (failure.error == Error::refused) relay_.release();  // We may still have output to write.
   if (failure.error != Error::outcome_unknown) return;
   warn(job_ ? fmt::format("'vp wait {}' will give its status", job_->number)
             : "it may have begun, and if so is being hung up: see 'vp jobs'");

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <boost/asio/steady_timer.hpp>
+#include <charconv>
 
 #include "cli/arguments.h"
 #include "cli/command.h"
@@ -9,9 +10,22 @@
 #include "client/node_requests.h"
 #include "client/signals.h"
 #include "jobs/request_ids.h"
+#include "vproc/process/marks.h"
 
 namespace vproc::cli {
 namespace {
+
+// The IDs that vp makes up leave no trace, so that a kill which is surely new is never refused. They carry
+// their time instead, and are good for less long than any mark.
+constexpr std::string_view made_up = "vp-kill@";
+constexpr Duration made_up_lifetime = (Marks::lifetime - 2) * Marks::tick;
+
+std::optional<std::time_t> time_of(std::string_view id) {
+  if (!id.starts_with(made_up)) return std::nullopt;
+  std::time_t made = 0;
+  std::from_chars(id.data() + made_up.size(), id.data() + id.size(), made);
+  return made;
+}
 
 struct Options {
   std::string signal = "TERM";
@@ -83,6 +97,11 @@ client::Answer<client::Done> deliver(client::Client& cluster, const client::Send
   if (repeated && request.signal != 0 && !outcome && outcome.error().error == Error::no_such_process) {
     return client::failure(Error::outcome_unknown, "it has ended, perhaps from this very signal");
   }
+  if (request.id.sequence == Marks::named_call && !outcome && outcome.error().error == Error::queue_full) {
+    return client::failure(
+        Error::queue_full,
+        "its signal queue is full, or it has had too many kills to tell whether this ID was one");
+  }
   return outcome;
 }
 
@@ -99,11 +118,17 @@ int send_signals(Options options) {
   const auto cluster = client::Client::connect();
   if (!cluster) return report(cluster.error());
 
-  if (options.request_id.empty()) options.request_id = fmt::format("{:016x}", client::random_name());
+  const std::time_t now = std::time(nullptr);
+  if (options.request_id.empty())
+    options.request_id = fmt::format("{}{}-{:016x}", made_up, now, client::random_name());
+  const std::optional<std::time_t> made = time_of(options.request_id);
+  if (made && std::abs(std::difftime(now, *made)) > made_up_lifetime / 1.0s)
+    return complain(try_again, "this request ID is too old to tell whether its signal was delivered");
   int status = success;
   std::map<Scope, int> mentions;  // As in Unix, a target that is named twice is signalled twice.
   for (const auto& [scope, name] : *targets) {
-    const RequestId id = request_named(options.request_id, scope, *signal, mentions[scope]++);
+    RequestId id = request_named(options.request_id, scope, *signal, mentions[scope]++);
+    if (!made) id.sequence = Marks::named_call;
     const auto sent = deliver(**cluster, {id, scope, static_cast<std::uint8_t>(*signal)}, options);
     if (!sent) status = std::max(status, report(sent.error(), name));
   }

@@ -76,6 +76,11 @@ void SignalRelay::take(int signal, bool from_terminal) {
   if (signal == SIGINT && from_terminal && deaf_to_terminal_) return;
   had_ctrl_c_ |= signal == SIGINT && from_terminal;
   const bool ends = signal == SIGINT || signal == SIGTERM || signal == SIGHUP;
+  if (is_released_) {
+    if (ends) hooks_.interrupted();
+    if (signal == SIGTSTP) stop_self(true);
+    return;
+  }
   if ((suspension_ || is_warning_) && (ends || signal == SIGCONT)) {
     end_suspension();
     resume_job();
@@ -183,6 +188,12 @@ void SignalRelay::on_out_of_touch() {
 }
 
 void SignalRelay::on_job_ended() { job_has_ended_ = true; }
+
+void SignalRelay::release() {
+  is_released_ = true;
+  stage_ = Stage::running;
+  end_suspension();
+}
 
 void SignalRelay::on_reconnect() {
   ++announcements_;

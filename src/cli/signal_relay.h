@@ -44,6 +44,7 @@ class SignalRelay {
   void follow_stop();                              // The job has stopped itself.
   bool had_ctrl_c() const { return had_ctrl_c_; }  // From the terminal.
   void on_job_ended();
+  void release();  // The job is not ours, so from now on signals are for vp alone.
   bool awaits_record_of_stop() const { return suspension_ && suspension_->is_sent; }
 
  private:
@@ -88,7 +89,7 @@ class SignalRelay {
     bool is_jobs_wish = false;
   };
   std::optional<Suspension> suspension_;
-  bool job_has_ended_ = false;
+  bool job_has_ended_ = false, is_released_ = false;
   std::uint64_t suspensions_ = 0, announcements_ = 0;  // Tell late answers from those that are awaited.
   boost::asio::steady_timer suspend_deadline_;
 

@@ -7,8 +7,12 @@ namespace {
 
 using client::ClientToken;
 
-// A connection can break with both its ends alive. The client then has this long to attach again.
-constexpr Duration comeback_window = 1s;
+// A connection can break with both its ends alive. The client then has a second to attach again. It needs the
+// ledger for that, so we look twice: if the ledger was holding it up, our first look is held up too.
+constexpr Duration first_look = 700ms, second_look = 300ms;
+// A look that ends this late shows a stall, after which the client may have to find a node again.
+constexpr Duration late_look = 250ms, look_after_stall = 2s;
+constexpr int most_looks = 4;
 // For a client to leave a draining node. One that has not by then is stopped, or its link is down.
 constexpr Duration leaving_patience = 2s;
 constexpr Duration ledger_patience = 10s;
@@ -63,6 +67,14 @@ struct AttachedClients::Vacancy {
   JobRecord job;
   bool fell_silent = false;
   std::unique_ptr<Timer> timer;
+  int looks = 0;
+  Instant due{};
+
+  void look_again(Instant now, Duration delay) {
+    ++looks;
+    due = now + delay;
+    timer->set(delay);
+  }
 };
 
 AttachedClients::AttachedClients(Sessions& sessions, Ledger& ledger, Streams& streams, Interrupts& interrupts,
@@ -275,7 +287,7 @@ void AttachedClients::vacate(const Session& session) {
     // job. The client's new attachment may be waiting for a store that has stalled.
     ledger_.amend(vacancy->job, [this, vacancy] { review(vacancy); });
   });
-  vacancy->timer->set(comeback_window);
+  vacancy->look_again(node_.timers().now(), first_look);
 }
 
 void AttachedClients::review(std::list<Vacancy>::iterator vacancy) {
@@ -284,8 +296,13 @@ void AttachedClients::review(std::list<Vacancy>::iterator vacancy) {
     const JobRecord& ours = vacancy->job;
     const bool retaken =
         std::ranges::any_of(attachments_, [&](const auto& entry) { return entry.second->job.id == ours.id; });
-    if (job && !job->ended && !retaken && !job->client.supersedes(ours.client))
+    if (job && !job->ended && !retaken && !job->client.supersedes(ours.client)) {
+      const Instant now = node_.timers().now();
+      const bool was_late = now - vacancy->due > late_look;
+      if (vacancy->looks < (was_late ? most_looks : 2))
+        return vacancy->look_again(now, was_late ? look_after_stall : second_look);
       abandon(ours, vacancy->fell_silent ? machine_was_silent : "");
+    }
     vacancies_.erase(vacancy);
   });
 }

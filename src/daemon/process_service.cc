@@ -59,6 +59,11 @@ Uid sender_of(const Session& session, Scope target) {
                                                               : session.caller().uid;
 }
 
+// A job's first session and first group have its ID. A terminal's keys are meant for one command only.
+bool may_stand_for_job(const Session& session, Scope target) {
+  return target.kind == Scope::Kind::job || (target.kind != Scope::Kind::process && !session.own_job);
+}
+
 void kill(Kernel& kernel, Reruns& reruns, const Session& session, const SendSignal& request,
           const ClientCall<SendSignal>& call) {
   if (request.target.kind >= Scope::Kind::cluster || request.signal > max_signal ||
@@ -75,7 +80,7 @@ void kill(Kernel& kernel, Reruns& reruns, const Session& session, const SendSign
     bool has_met_rerun = false;
   };
   const auto outcome = std::make_shared<Outcome>();
-  const bool ends_job = request.target.kind == Scope::Kind::job && Reruns::is_forbidden_by(request.signal);
+  const bool ends_job = may_stand_for_job(session, request.target) && Reruns::is_forbidden_by(request.signal);
   const auto one_less = after_all(ends_job ? 2 : 1, [call, outcome] {
     const Result<>& delivery = outcome->delivery;
     if (delivery || (outcome->has_met_rerun && delivery.error() == Error::no_such_process))

@@ -25,7 +25,6 @@ class Trial:
 
     def __init__(self, cluster, seed):
         self.cluster, self.rng = cluster, random.Random(seed)
-        self.killing, self.kills_ended = False, 0
         (cluster.files / "numbers").write_text(NUMBERS)
         self.calm = {script: self.answer_of(script, "auto") for script in SCRIPTS}
         assert all(status == 0 and output and not errors for status, output, errors in self.calm.values()), self.calm
@@ -43,11 +42,7 @@ class Trial:
 
     def run(self):
         script, place = self.rng.choice(SCRIPTS), self.rng.choice(("auto", "random", "here"))
-        kills_before = self.kills_ended
         answer = self.answer_of(script, place)
-        met_a_kill = self.killing or self.kills_ended != kills_before
-        if answer[:2] == (RETRYABLE, "") and met_a_kill:  # It called a drained node just as that was killed.
-            return "turned away"
         if answer != self.calm[script]:
             print(f"{script.name} with --place {place} gave {answer}, not {self.calm[script]}", flush=True)
             return "wrong"
@@ -71,10 +66,7 @@ class Trial:
         node = self.any_node()
         emptied = self.cluster.vp("drain", node).returncode == 0
         if emptied:
-            self.killing = True
             self.cluster.admin("kill", node)
-            self.kills_ended += 1
-            self.killing = False
             self.cluster.admin("restart", node)
         self.cluster.vp("undrain", node)
         time.sleep(self.rng.uniform(0.3, 1))

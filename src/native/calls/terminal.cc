@@ -161,6 +161,20 @@ Task take_terminal(Syscall& call, const RealFd& slave) {
   call.answer(terminals.of_session(session) != nullptr ? 0 : -EPERM);
 }
 
+// A terminal goes only to a group of its session. A relative's group is taken on trust, to spare a shell the
+// round trip.
+Task check_new_foreground(Syscall& call, int& error) {
+  const auto group = call.tracee.load<std::uint32_t>(call.arg(2));
+  if (!group || !call.self.kin_group(*group).is_bare()) co_return;
+  if (static_cast<int>(*group) <= 0) {
+    error = *group == 0 ? ESRCH : EINVAL;
+    co_return;
+  }
+  Vproc::CallResult leader;
+  co_await call.ask([&] { call.self.inspect(*group); }, &leader);
+  if (!leader.error && leader.sid != call.self.sid().number) error = EPERM;
+}
+
 // The kernel knows only real groups. A terminal that no session of ours has taken seems to be the caller's.
 Task on_real_terminal(Syscall& call) {
   const auto inode = procfs::inode_behind(call.tracee.tid(), call.int_arg(0));
@@ -169,6 +183,8 @@ Task on_real_terminal(Syscall& call) {
   const unsigned device = OwnTerminals::device_of(end);
   if (device == 0) co_return call.fail(ENOTTY);
   if (call.int_arg(1) == TIOCSCTTY) co_return co_await take_terminal(call, end);
+  int error = 0;
+  if (call.int_arg(1) == TIOCSPGRP) co_await check_new_foreground(call, error);
   OwnTerminals::Terminal* own = call.process.services().own_terminals.on_device(device);
   if (own == nullptr) co_return report(call, {});
   if (call.int_arg(1) != TIOCSPGRP)
@@ -176,6 +192,7 @@ Task on_real_terminal(Syscall& call) {
   const auto group = call.tracee.load<std::uint32_t>(call.arg(2));
   if (!group) co_return call.fail(EFAULT);
   if (call.self.sid().number != own->session) co_return call.fail(ENOTTY);
+  if (error != 0) co_return call.fail(error);
   own->foreground = *group;
   call.answer(0);
 }
@@ -240,6 +257,10 @@ Task ioctl(Syscall& call) {
     }
     co_return;
   }
+  int error = 0;
+  if (request == TIOCSPGRP && call.self.sid().number == call.self.job().id.number)
+    co_await check_new_foreground(call, error);
+  if (error != 0) co_return call.fail(error);
   Io io = request_for(call, proxy->stream());
   if (!io) co_return call.fail(EFAULT);
   IoResult result;

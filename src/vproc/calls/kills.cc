@@ -45,7 +45,7 @@ std::optional<Error> Kills::receive(Resident& target, const request::Signal& sig
   if (!is_signal(signal.info.signal)) return std::nullopt;
   if (target.extras && target.extras->marks.covers(signal.id)) {
     RARE("repeated signal is dropped");
-    return std::nullopt;
+    return target.extras->marks.was_refused(signal.id) ? std::optional(Error::queue_full) : std::nullopt;
   }
   if (!signals_.has_room(target, signal.info.signal, signal.interrupt)) return Error::queue_full;
   if (target.extras && target.extras->marks.is_swollen() && signal.info.signal != SIGKILL)
