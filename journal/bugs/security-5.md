@@ -5,10 +5,10 @@ A job could name any group as its terminal's foreground, and the client sent the
 A signal that an attached client sends to a group is now sent with the rights of the job's owner, so it reaches nothing that the job could not signal itself.
 The case is `operators-ctrl-c-reaches-only-the-attached-job`. It costs nothing.
 
-`tcsetpgrp` now also asks for the session of a group's leader, unless the group is a relative's, and gives `EPERM` for another session, `ESRCH` for 0 and `EINVAL` below that.
-The case is `terminal-goes-to-no-group-of-another-session`. It costs a round trip for a group that is no relative's.
+`tcsetpgrp` now also asks for the session of a group's leader, unless the group is the caller's own, and gives `EPERM` for another session, `ESRCH` for 0 and `EINVAL` below that.
+The case is `terminal-goes-to-no-group-of-another-session`. It costs a round trip for any other group, so one for each command of an interactive bash.
 
-**Still open.** A process can ask only about another process, and not about a group. So `tcsetpgrp` still accepts a group whose leader has ended, and a child's group in another session.
+**Still open.** A process can ask only about another process, and not about a group. So `tcsetpgrp` still accepts a group whose leader has ended.
 The case is `terminal-goes-to-no-leaderless-group-of-another-session`.
 
-A user sees: `tcsetpgrp` accepts another session's group if its leader has ended or is the caller's child, and the terminal's keys then go there with the rights of the job's owner.
+A user sees: `tcsetpgrp` accepts another session's group if its leader has ended, and the terminal's keys then go there with the rights of the job's owner.

@@ -161,11 +161,10 @@ Task take_terminal(Syscall& call, const RealFd& slave) {
   call.answer(terminals.of_session(session) != nullptr ? 0 : -EPERM);
 }
 
-// A terminal goes only to a group of its session. A relative's group is taken on trust, to spare a shell the
-// round trip.
+// A terminal goes only to a group of its session. The group's leader shows which that is.
 Task check_new_foreground(Syscall& call, int& error) {
   const auto group = call.tracee.load<std::uint32_t>(call.arg(2));
-  if (!group || !call.self.kin_group(*group).is_bare()) co_return;
+  if (!group || *group == call.self.pgid().number) co_return;
   if (static_cast<int>(*group) <= 0) {
     error = *group == 0 ? ESRCH : EINVAL;
     co_return;
