@@ -31,8 +31,9 @@ TEST(LateRepeat, IsRefusedOnceTheTargetHasHadTooManyOtherKills) {
   RoamingClient client(cluster);
   client.run("trap 'echo got' USR1; echo up; while :; do sleep 99999 & wait $!; done 2>/dev/null", NodeId{4});
   ASSERT_TRUE(client.await_output("up"));
+  FrameClient killer(cluster, NodeId{4});
   const auto send = [&](std::uint64_t name, Scope target, std::uint8_t signal) {
-    FrameClient killer(cluster, NodeId{4});
+    killer.wire->frames.clear();
     const client::CallId call = killer.start(client::SendSignal{{name, Marks::named_call}, target, signal});
     const bool is_done = killer.await<client::Done>(call, client::AnswerFrame::Kind::reply, 1s).has_value();
     if (signal == SIGUSR1) cluster.run_for(100ms);
