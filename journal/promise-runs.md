@@ -41,9 +41,13 @@ A run that is void shows nothing by what it lacks, since starvation excuses any 
 | 520101 | 914f851, which lacks the fixes of streams | `--seconds 45 --shape 6x3`, both rigs | 65 | 1,692 | No breach, but **void:** starvation excused 37% of one half and 95% of the other |
 | 520102 | 15b9b13 | Machines, 6x2, `--crowd --workers 400 --seconds 45` | 35 | 957 | **P13 and P18 broke,** for one slow log. **Also void:** starvation excused 70%, and three judges saw nothing. P87 and P106 were excused: faults-4 and [promises-1](bugs/promises-1.md) |
 | 520103 | 15b9b13 | Machines, 6x2, `--crowd --seconds 100`; nine clients, mostly of streams; drains, crashes, pauses, and a stall of etcd as jobs end | 23 | 104 | **P13 and P18 broke,** for one slow log. Starvation excused 14% |
+| 520104 | 1ce4394 | Machines, 6x3, `--workers 400 --seconds 45` | 37 | 1,116 | **P13 and P18 broke,** for one slow log. **Also void:** starvation excused 94%, and two judges saw nothing |
 
-**The slow logs** had not hung. Each was still appending, at about 25 and 80 lines a second, when the check's patience ran out, and the second had just written its last line of 4,000.
-An append to a file that several nodes hold waits twice for its deputies, and each wait was long on those cores. The judge was left as it is.
+**The slow logs** had not hung. Each was still appending, at about 25, 80 and 25 lines a second, when the check's patience ran out, and the second had just written its last line of 4,000.
+An append to a file that several nodes hold waits twice for its deputies, and we put the slowness down to those cores. That is not proved: seed 520101 was starved too, and had no such breach.
+Alone on the same cores, 1,000 such appends took 1.9 to 2.4 s on 6dfbdea and 1.8 to 2.8 s on the fixed build (three times each). The judge was left as it is.
+
+**No full run on the fixes has been both clean and valid.** One on idle cores is still owed.
 
 **`make faults-work`,** seed 520201, on 15b9b13 and the same crowded cores, with [its stricter checks](readings/promises.md): 45 faults and 267 jobs. **It failed.**
 - `everything_finishes`: one `vp run` gave 75 and did not start, because a healthy node turned its ticket away, 3 s after that node had loaded the last step of the change of the secret. The older check excused this by a fault elsewhere.
