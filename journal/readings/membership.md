@@ -17,3 +17,5 @@
 
 - By reading: a former coordinator counts as a vote only for the incarnation that had the seat, and never after a verdict for silence. A joiner whose view is older than its death is not kept out,
   since the invitation brings it the current view. A stopping daemon may end its incarnation any number of times.
+- A cold start on four cores, and a start after `down --keep`, with 250 and 600 nodes: nobody was declared dead. The first took 5.8 to 6.7 s and 15 s, where it took 5.0 to 5.9 s and 12 s before the fixes, on a crowded machine.
+- Fresh seeds, with no failure: 25,000 of membership's random faults, 15,000 with changing seats, 1,000 or more of each lasting fault and each test of data paths, 13,500 of the ledger, and 55,000 schedules or more of each kind in the simulator.
