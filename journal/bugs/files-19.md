@@ -12,4 +12,7 @@ parent. One that cannot go is named at once.
 
 **Cost.** Whoever has opened such a FIFO is tied for as long as it has its name.
 
-**Still open.** Two processes that are tied to different machines cannot meet, and wait until they are interrupted.
+**Still open.** Two processes that are tied to different machines cannot meet, and wait until they are interrupted; `vp run` names the FIFO. The case is
+`programs-tied-to-two-machines-meet-at-a-fifo`. A mend would have to give one of them a stand-in for the other's FIFO, and was not tried.
+
+A user sees: two programs that are tied to different machines and open one FIFO on the file server wait until they are interrupted, and `vp run` says why.

@@ -4,13 +4,20 @@ Four writers kept 32 rows of 120. `flock /tmp/counter.lock` kept no frames apart
 
 **Cause.** The first was only a notice, and the other two were not seen.
 
-**Fix.** Each now fails the job, with the cause named. A write lock on a local file outside `/run` is listed with the job's registrar as a shared mapping is. The
-other machine confirms that its user still lives, so users who come one after another are not taken for a clash. A program that reads a local file which it was
-given has that compared with home's, by size and time.
+**A first attempt** only failed the job, with the cause named. The rows and updates were still lost.
 
-**Shown by** `committed-rows-stay-in-a-wal-database`, `lock-in-tmp-keeps-frames-apart`, `detached-bash-script-finds-the-artists-file`.
+**Fix.** Before a process locks a local file, its node claims that path from the job's registrar (`ties::Locks`). If another machine has the claim, that one asks
+its kernel whether the lock is held, and gives the claim up if not. Otherwise the call is refused or waits, as on one machine. Nobody has to move, so this works
+under `need` too. A database in WAL mode is claimed in the same way at SQLite's first lock, when the program holds nothing yet and can be moved to the claimant. If it
+cannot, it waits up to 20 s, and is then refused. Other programs that lock and map one shared file on two machines are refused the second mapping.
 
-**Cost.** Each lock on a local file asks the daemon. The test `test_a_database_that_is_mapped_on_two_machines_is_named` asserted status 0, and now asserts 1.
+A program that reads a local file which it was given has that compared with home's, by size and time, and the job fails if they differ. Local files made outside
+the job are not promised to be alike.
 
-The programs are not moved to each other, since by then they hold the file open. So these jobs fail, where one machine would give the right answer; `vp run
---place here` gives it.
+**Shown by** `committed-rows-stay-in-a-wal-database` and `lock-in-tmp-keeps-frames-apart`, which now demand the right answer;
+`frames-under-need-take-turns-at-a-lock-in-tmp`, `frames-under-need-take-turns-at-a-wal-database`, `lock-in-tmp-is-refused-or-awaited-on-another-machine`,
+`detached-bash-script-finds-the-artists-file`, and two tests in `test_distant_files.py`.
+
+**Cost.** Each lock on a local file asks the daemon, and the first on a node asks the registrar, which waits for a settled view. Those who wait for another
+machine poll, so a lock changes machines in about 0.1 s. Each of SQLite's transactions on a shared path reads the file's header once more. The users of one WAL
+database do not spread. Different jobs are not kept apart.

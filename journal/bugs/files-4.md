@@ -1,4 +1,4 @@
-# files-4: a frame that had given up root wrote with root's rights (also security-4, parts a and c)
+# files-4: a frame that had given up root wrote with root's rights (also security-4)
 
 In root's job, a frame run by `setpriv` overwrote root's files on the parent's machine, and could have root's private files taken off its own by naming them
 through a link and `..`.
@@ -11,5 +11,9 @@ owner.
 
 **Shown by** `frame-that-dropped-root-cannot-write-roots-files`, `leftovers-of-a-child-that-gave-up-root-are-not-roots`,
 `frame-that-gave-up-root-takes-none-of-roots-files`, `leftovers-of-a-child-that-gave-up-root-are-its-users`.
+
+**By a terminal.** Such a frame could also name another user's group as the foreground of its own pseudo-terminal, and type Ctrl-C there, which was sent with the
+job's rights. `tcsetpgrp` (security-5) now gives `EPERM` if the group's leader is in another session, or, if it has no leader left, unless the
+caller could signal it. That costs a round trip. The case is `frame-that-gave-up-root-signals-no-other-job-by-a-terminal`.
 
 **Cost.** What such a frame could reach only through a further group is named, and not brought.

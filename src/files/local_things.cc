@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <fnmatch.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -247,6 +248,7 @@ Outcome carry_out(const local::Match& match) {
                        .mode = status->stx_mode,
                        .size = status->stx_size,
                        .modified_ns = time_of(status->stx_mtime).count(),
+                       .inode = status->stx_ino,
                        .born_ns = (birth != Duration{} ? birth : time_of(status->stx_ctime)).count()}}};
     }
   }
@@ -375,8 +377,9 @@ OrErrno<Arrival> publish(const Spot& spot, const Handle& draft, const local::Put
   const bool has_same_bytes = older->stx_size == entry.size && have_same_bytes(draft, other);
   if (is_same_inode(*older, entry) && (has_same_bytes || entry.born_ns != 0)) return Arrival::same;
   if (has_same_bytes && has_same_size_and_time(*older, entry)) return Arrival::merged;  // An earlier copy.
-  int error = replace(spot, draft, other, *older, put);
-  if (error == EEXIST && has_same_bytes && (put.replaces || entry.size == 0))
+  // An empty file keeps its inode, which somebody may be about to lock.
+  int error = has_same_bytes && entry.size == 0 ? EEXIST : replace(spot, draft, other, *older, put);
+  if (error == EEXIST && has_same_bytes && (put.replaces || put.may_have_twin || entry.size == 0))
     error = time_of(older->stx_mtime).count() < put.made_after_ns ? set_time(other, entry) : 0;
   if (error != 0) return failure(error);
   return Arrival::merged;
@@ -531,6 +534,24 @@ Outcome carry_out(const local::Take& take) {
     if (maker.error() == 0 && !in_use.contains(entry->path)) take_away(*entry);
   }
   return {};
+}
+
+// /proc/locks leaves out a lock whose taker has ended. EWOULDBLOCK is for a lease, which only an unused file
+// has.
+Outcome carry_out(const local::TestLock& test) {
+  Handle file(AT_FDCWD, test.path, O_RDONLY);
+  if (file.error() == EACCES) file = Handle(AT_FDCWD, test.path, O_WRONLY);
+  if (std::ranges::count(std::array{ENOENT, ENOTDIR, ELOOP, EACCES, EWOULDBLOCK}, file.error()) != 0)
+    return {};
+  struct flock lock {};
+  lock.l_type = test.only_for_writing ? F_RDLCK : F_WRLCK;
+  if (file.error() != 0) return failure(file.error());
+  if (fcntl(file.fd(), F_OFD_GETLK, &lock) != 0) return failure();
+  const bool is_held =
+      lock.l_type != F_UNLCK ||
+      (!test.only_of_records && flock(file.fd(), (test.only_for_writing ? LOCK_SH : LOCK_EX) | LOCK_NB) != 0);
+  if (!test.only_of_records) flock(file.fd(), LOCK_UN);
+  return Reply{.exist = {static_cast<std::uint8_t>(is_held)}};
 }
 
 Outcome carry_out(const local::MakeFolder& folder) {

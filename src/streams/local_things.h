@@ -65,7 +65,7 @@ struct Read {
 // job's agent. Otherwise it is called `draft`, beside the file. EEXIST if something different has the name,
 // unless `replaces` and that is a file of the same user's, which they may write, and which was last changed
 // before `made_after_ns`. A folder that `replaces` is not merged with one from before then that holds
-// anything.
+// anything. With `may_have_twin`, a file of the user's that has the same bytes will do.
 struct Put {
   Entry entry;
   bool replaces = false;
@@ -73,6 +73,7 @@ struct Put {
   std::string draft;
   std::uint64_t offset = 0;
   std::string bytes;
+  bool may_have_twin = false;
 
   bool is_last() const { return offset + bytes.size() >= entry.size; }
 };
@@ -103,6 +104,13 @@ struct Take {
   std::vector<Entry> entries;
 };
 
+// Gives Reply::exist: whether a process has a lock on the file.
+struct TestLock {
+  std::string path;
+  bool only_for_writing = false;
+  bool only_of_records = false;  // And not by flock.
+};
+
 // A new folder that only the user may enter. Gives Reply::inode.
 struct MakeFolder {
   std::string path;
@@ -116,7 +124,8 @@ struct Remove {
   std::optional<std::uint64_t> inode;
 };
 
-using Request = std::variant<Look, Survey, Match, Read, Put, Seal, Discard, Follow, Take, MakeFolder, Remove>;
+using Request =
+    std::variant<Look, Survey, Match, Read, Put, Seal, Discard, Follow, Take, TestLock, MakeFolder, Remove>;
 
 struct Reply {
   std::vector<std::uint8_t> exist;  // For each thing that was looked at.

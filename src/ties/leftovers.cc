@@ -234,6 +234,9 @@ void Leftovers::survey_next(Things::const_iterator thing) {
 void Leftovers::add_item(local::Entry entry, bool is_on_the_way) {
   const auto thing = thing_at(entry.path);
   if (thing != things_->end() && thing->second.maker) entry.maker = thing->second.maker;
+  // Those who wait for a lock have its file open, and are kept apart wherever that is.
+  if (S_ISREG(entry.mode) && entry.size == 0 && context_.looks.has_locked(job_.id, entry.path))
+    entry.is_in_use = false;
   if (is_on_the_way && entry.error == 0 && !S_ISDIR(entry.mode)) entry.error = ENOTDIR;
   if (entry.is_strangers && !is_on_the_way) {
     const bool has_gone = thing != things_->end() && (thing->second.use == Use::made || !S_ISREG(entry.mode));
@@ -306,6 +309,8 @@ void Leftovers::carry_next(Items::iterator item) {
         const Bond& bond = thing->second;
         put.replaces = bond.replaces || (bond.was_missed && S_ISDIR(entry.mode));
         put.made_after_ns = heirs_clock_ns_ - age_of(item->second, bond).count();
+        // Frames that miss an entry of a cache each rename one into place. Under a lock it may be a count.
+        put.may_have_twin = bond.whole && !context_.looks.has_locked(job_.id, {});
         // Frames that each make a folder if they miss it mean to share it.
         if (S_ISDIR(entry.mode))
           put.made_after_ns = bond.replaces ? std::numeric_limits<std::int64_t>::max() : job_.began_ns;
@@ -374,28 +379,42 @@ void Leftovers::hand_over() {
   });
 }
 
-void Leftovers::clear_away() {
-  Things originals;
+// Relatives who share a folder may end together. Each goes on depending on it until its own files have gone,
+// and then tries again, so that the last one finds it empty and unused.
+void Leftovers::clear_away(bool is_last_turn) {
+  Things originals, folders;
   Vproc* process = context_.kernel.find(pid_);
   const Things* latest = process != nullptr ? Kernel::ties_of(*process)->things().get() : nullptr;
+  const bool may_clear = !has_children_ && !is_on_jobs_home();
   for (const auto& [thing, bond] : *things_) {
-    // Its maker may have ended since we began.
-    const auto now = latest != nullptr && latest->contains(thing) ? latest->at(thing) : bond;
     const auto item = items_.find(thing.name);
-    if (now.use == Use::made && item != items_.end() &&
-        item->second.arrival.value_or(Arrival::same) != Arrival::same && !item->second.is_on_the_way &&
-        !item->second.entry.is_on_other_mount)
-      originals.emplace(thing, now);
+    if (!may_clear || item == items_.end() || item->second.arrival.value_or(Arrival::same) == Arrival::same ||
+        item->second.is_on_the_way || item->second.entry.is_on_other_mount)
+      continue;
+    // Its maker may have ended since we began.
+    Bond now = latest != nullptr && latest->contains(thing) ? latest->at(thing) : bond;
+    const bool is_folder = S_ISDIR(item->second.entry.mode);
+    if (is_folder && context_.looks.is_sure_to_have_made(job_.id, thing.name)) now.use = Use::made;
+    if (now.use == Use::made) originals.emplace(thing, now);
+    if (is_folder && !is_last_turn) {
+      folders.emplace(thing, now);
+      shared_folders_.insert(*item);
+    }
   }
-  if (process != nullptr) Kernel::change_ties(*process).share_things_of({});
-  if (originals.empty() || has_children_ || is_on_jobs_home()) return finish();
+  if (process != nullptr) {
+    Ties& ties = Kernel::change_ties(*process);
+    ties.share_things_of({});
+    for (const auto& [thing, bond] : folders) ties.add(thing, bond, process->memory());
+  }
   std::erase_if(items_, [&](const auto& item) {
     const auto thing = thing_at(item.first);
     return thing == things_->end() || !originals.contains(thing->first);
   });
+  if (originals.empty()) return take_next();
   const auto answered = [this](const Dependents::Findings& found) {
-    if (!found.is_whole) return finish();
-    std::erase_if(items_, [&](const auto& item) { return found.used.contains(item.first); });
+    std::erase_if(items_,
+                  [&](const auto& item) { return !found.is_whole || found.used.contains(item.first); });
+    std::erase_if(shared_folders_, [this](const auto& folder) { return items_.contains(folder.first); });
     take_next();
   };
   context_.dependents.find(job_.id, pid_, std::move(originals), true, lifetime_.guard(answered));
@@ -403,7 +422,14 @@ void Leftovers::clear_away() {
 
 // The deepest go first.
 void Leftovers::take_next() {
-  if (items_.empty()) return finish();
+  if (items_.empty() && !shared_folders_.empty()) {
+    items_ = std::exchange(shared_folders_, {});
+    return clear_away(/*is_last_turn=*/true);
+  }
+  if (items_.empty()) {
+    if (Vproc* process = context_.kernel.find(pid_)) Kernel::change_ties(*process).share_things_of({});
+    return finish();
+  }
   local::Take take;
   for (std::size_t bytes = 0; !items_.empty() && bytes < piece_size;) {
     take.entries.push_back(std::move(items_.extract(std::prev(items_.end())).mapped().entry));

@@ -15,6 +15,7 @@
 #include "base/lifetime.h"
 #include "ties/deliveries.h"
 #include "ties/dependents.h"
+#include "ties/looks.h"
 #include "ties/places.h"
 #include "vproc/kernel.h"
 
@@ -32,6 +33,7 @@ class Leftovers {
     FileSystem& files;
     Deliveries& deliveries;
     Dependents& dependents;
+    const Looks& looks;
     const Places& places;
   };
 
@@ -68,7 +70,7 @@ class Leftovers {
   void carry_piece(Items::iterator item, local::Put put);
   void seal_next(Items::reverse_iterator item);
   void hand_over();
-  void clear_away();
+  void clear_away(bool is_last_turn = false);
   void take_next();
   void complain(const std::string& what, std::string_view why);
   void finish();
@@ -93,6 +95,7 @@ class Leftovers {
   NodeId heir_ = no_node;  // The node that is given the copies.
   std::string heirs_machine_;
   Items items_;
+  Items shared_folders_;  // Which the first turn of clearing has passed over.
   Instant surveyed_at_;
   std::int64_t heirs_clock_ns_ = 0;  // No later than what the heir's clock showed at `surveyed_at_`.
   int surveys_ = 0;

@@ -73,8 +73,8 @@ Listeners::Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrie
   });
 }
 
-NodeId Listeners::registrar_of(JobId job) const {
-  const std::vector<Member>& members = roster_.view().members;
+NodeId registrar_of(const Roster& roster, JobId job) {
+  const std::vector<Member>& members = roster.view().members;
   const auto next = std::ranges::lower_bound(members, job.origin(), {}, &Member::node);
   return (next != members.end() ? *next : members.front()).node;
 }

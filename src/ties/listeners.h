@@ -11,6 +11,8 @@
 
 namespace vproc::ties {
 
+NodeId registrar_of(const Roster& roster, JobId job);
+
 class Listeners {
  public:
   Listeners(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel);
@@ -51,7 +53,7 @@ class Listeners {
     std::function<void(NodeId)> done;
   };
 
-  NodeId registrar_of(JobId job) const;
+  NodeId registrar_of(JobId job) const { return ties::registrar_of(roster_, job); }
   bool is_current(ViewNumber view) const { return view == roster_.view().number; }
   void on(const Listed& listed);
   void on(const Found& found);

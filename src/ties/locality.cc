@@ -87,16 +87,17 @@ Locality::Locality(Roster& roster, Timers& timers, Post& post, Barrier& barrier,
       places_(std::move(places)),
       checks_(timers, kernel, files),
       listeners_(roster, timers, post, barrier, kernel),
+      locks_(roster, timers, post, barrier, kernel, files),
       deliveries_(roster, post, files),
       dependents_(roster, timers, post, kernel),
       looks_(timers, kernel),
-      context_{roster, timers, kernel, files, deliveries_, dependents_, places_} {
+      context_{roster, timers, kernel, files, deliveries_, dependents_, looks_, places_} {
   kernel.hooks().ties = this;
 }
 
 std::size_t Locality::size() const {
-  return checks_.size() + listeners_.size() + deliveries_.size() + dependents_.size() + looks_.size() +
-         leftovers_.size() + meeting_.size() + inquiries_.size();
+  return checks_.size() + listeners_.size() + locks_.size() + deliveries_.size() + dependents_.size() +
+         looks_.size() + leftovers_.size() + meeting_.size() + inquiries_.size();
 }
 
 void Locality::note(Vproc& process, TieNews news) {
@@ -125,6 +126,7 @@ void Locality::on(Vproc& process, const Made& made) {
     bond.replaces =
         bond.use == Use::made && (is_renamed || looks_.has_tried_to_remove(process.job().id, path));
     bond.was_missed = bond.use == Use::made && looks_.has_missed(process.job().id, path);
+    if (made.use == Use::made && !is_renamed) looks_.note(process, {path, Looked::How::made_folder});
   } else if (made.truncates) {
     bond.replaces = !looks_.has_seen(process.job().id, path);
   } else if (is_file) {
@@ -447,10 +449,10 @@ void Locality::seek(Vproc& process, const Sought& sought, std::function<void(boo
     if (things == nullptr || !things->contains(sought.thing)) return done(false);
     return listeners_.announce(process, sought.thing, [done = std::move(done)] { done(false); });
   }
+  if (sought.aim >= Sought::Aim::read_lock) return claim_lock(process, sought, done);
   if (sought.aim == Sought::Aim::share || sought.aim == Sought::Aim::lock)
     return share(process, sought, done);
-  if (sought.aim == Sought::Aim::find || sought.aim == Sought::Aim::test)
-    return seek_at_home(process, sought, done);
+  if (sought.aim >= Sought::Aim::find) return seek_at_home(process, sought, done);
   if (sought.aim == Sought::Aim::create) {
     const bool is_ready = is_ready_for(process, sought.thing.name);
     if (is_ready) explain_absence(process, folder_of(sought.thing.name));
@@ -478,10 +480,29 @@ void Locality::seek_at_home(Vproc& process, const Sought& sought,
       Kernel::change_ties(*caller).remove({Kind::file, path}, caller->memory());
     if (!is_ready_for(*caller, path)) return done(true);
     const local::Entry& missed = reply->entries.front();
+    if (S_ISREG(missed.mode) && sought.aim == Sought::Aim::overwrite) return done(false);
+    if (S_ISREG(missed.mode) && sought.aim == Sought::Aim::remove)
+      return remove_at_home(*caller, missed, [done] { done(false); });
     if (missed.born_ns < caller->job().began_ns && !(S_ISDIR(missed.mode) && sought.aim == Sought::Aim::test))
       tell_of_absence(caller->job().id, path, home_of(*caller));
     done(false);
   });
+}
+
+// A file that is in use there is kept.
+void Locality::remove_at_home(const Vproc& process, const local::Entry& file,
+                              const std::function<void()>& done) {
+  const NodeId node = node_of_machine(roster_, home_of(process), process.job().id);
+  const auto looked = [=, this, job = process.job().id,
+                       home = home_of(process)](const OrErrno<local::Reply>& reply) {
+    if (!reply || (!reply->entries.empty() && reply->entries.front().born_ns == file.born_ns))
+      tell_of_absence(job, file.path, home);
+    done();
+  };
+  const auto taken = [=, this, job = process.job()](const OrErrno<local::Reply>&) {
+    deliveries_.deliver(node, job, local::Match{file.path}, lifetime_.guard(looked));
+  };
+  deliveries_.deliver(node, process.job(), local::Take{{file}}, lifetime_.guard(taken));
 }
 
 void Locality::share(const Vproc& process, const Sought& sought,
@@ -502,12 +523,26 @@ void Locality::share(const Vproc& process, const Sought& sought,
           job, {.text = "the results may be wrong, since machines could not share " + sought.thing.name,
                 .forbids_success = true});
     }
-    done(false);
+    done(other != no_node);
   };
   if (listeners_.share(process, sought.thing.name, found)) return;
   kernel_.add_notice(job, {.text = "the job locks more files at once than can be compared among its machines",
                            .forbids_success = true});
   done(false);
+}
+
+void Locality::claim_lock(const Vproc& process, const Sought& sought,
+                          const std::function<void(bool must_wait)>& done) {
+  const Locks::Mode mode = sought.aim == Sought::Aim::database     ? Locks::Mode::database
+                           : sought.aim == Sought::Aim::write_lock ? Locks::Mode::write
+                                                                   : Locks::Mode::read;
+  looks_.note(process, {sought.thing.name, Looked::How::locked});
+  looks_.note(process, {{}, Looked::How::locked});
+  locks_.claim(process, sought.thing.name, mode, [=, this, pid = process.pid()](NodeId holder) {
+    const Vproc* caller = kernel_.find(pid);
+    if (caller != nullptr && mode == Locks::Mode::database && roster_.is_up(holder)) travel(*caller, holder);
+    done(holder != no_node);
+  });
 }
 
 // A port is no name of the job's own: the caller may well mean some service of its machine.

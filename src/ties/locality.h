@@ -5,6 +5,7 @@
 #include "ties/checks.h"
 #include "ties/leftovers.h"
 #include "ties/listeners.h"
+#include "ties/locks.h"
 #include "ties/looks.h"
 
 namespace vproc::ties {
@@ -61,13 +62,17 @@ class Locality final : public TieKeeper {
   void on(Vproc& process, const Made& made);
   void on(Vproc& process, const Looked& look);
   void on(Vproc& process, const OpeningFifo& opening) { is_ready_for_fifo(process, opening.path); }
+  void on(Vproc& process, const TriedLock& lock) { locks_.tried(process, lock.path); }
   void on(Vproc& process, const Executed& program);
   void follow_rename(Vproc& process, const std::string& from, const std::string& to);
   void compare_with_home(const Vproc& process, const std::string& path);
   // Gives Deliveries::node_lost if no node is up there.
   void ask_home(const Vproc& process, local::Match match, FileCallback<local::Reply> done);
   void seek_at_home(Vproc& process, const Sought& sought, const std::function<void(bool is_moving)>& done);
+  void remove_at_home(const Vproc& process, const local::Entry& file, const std::function<void()>& done);
   void share(const Vproc& process, const Sought& sought, const std::function<void(bool is_moving)>& done);
+  void claim_lock(const Vproc& process, const Sought& sought,
+                  const std::function<void(bool must_wait)>& done);
   void meet(Pid pid, JobId job, const Thing& fifo, bool settles_here);
   void stay_with(Pid pid, const Thing& fifo, bool is_announced);
   bool is_away(const Vproc& process) const { return home_of(process) != roster_.machine(); }
@@ -85,6 +90,7 @@ class Locality final : public TieKeeper {
   const Places places_;
   Checks checks_;
   Listeners listeners_;
+  Locks locks_;
   Deliveries deliveries_;
   Dependents dependents_;
   Looks looks_;

@@ -48,6 +48,11 @@ bool Looks::has_tried_to_remove(JobId job, std::string_view path) const {
   return has(job, How::removed, path);
 }
 
+bool Looks::is_sure_to_have_made(JobId job, std::string_view folder) const {
+  const auto record = jobs_.find(job);
+  return record != jobs_.end() && record->second.hashes.contains(hash_of(How::made_folder, folder));
+}
+
 void Looks::sweep() {
   std::erase_if(jobs_, [this](const auto& entry) { return !kernel_.has_processes(entry.first); });
   if (!jobs_.empty()) sweep_timer_.set(sweep_interval);

@@ -19,6 +19,9 @@ class Looks {
   bool has_seen(JobId job, std::string_view path) const;
   bool has_missed(JobId job, std::string_view path) const { return has(job, Looked::How::missed, path); }
   bool has_tried_to_remove(JobId job, std::string_view path) const;
+  // With an empty path, whether it has locked anything.
+  bool has_locked(JobId job, std::string_view path) const { return has(job, Looked::How::locked, path); }
+  bool is_sure_to_have_made(JobId job, std::string_view folder) const;
   std::size_t size() const { return jobs_.size(); }
 
  private:

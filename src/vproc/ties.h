@@ -92,7 +92,7 @@ struct Made {
 };
 // The process has found out what this machine has under a local name, where another may differ.
 struct Looked {
-  enum class How : std::uint8_t { found, missed, removed, listed };
+  enum class How : std::uint8_t { found, missed, removed, listed, locked, made_folder };
   std::string path;
   How how = How::found;
   std::string pattern;  // That a shell matches with the names in a folder.
@@ -102,24 +102,34 @@ struct Looked {
 struct OpeningFifo {
   std::string path;
 };
+// The process has had its answer from the kernel, for a lock that it had claimed.
+struct TriedLock {
+  std::string path;
+};
 struct Executed {
   std::vector<std::string> arguments, environment;
   bool is_parents_binary = false;
   std::string directory;  // Of a real program. A shell follows the links in its own paths.
 };
-using TieNews = std::variant<Surroundings, Made, Looked, OpeningFifo, Executed>;
+using TieNews = std::variant<Surroundings, Made, Looked, OpeningFifo, TriedLock, Executed>;
 
 // What hosts ask, by Vproc::seek. The call succeeds if the caller should go on where it is, and gives
 // `interrupted` while the caller is being moved to the thing: it should then try its system call again.
 struct Sought {
   enum class Aim : std::uint8_t {
-    listen,   // The caller listens there, and others of its job should be able to find it.
-    connect,  // Nothing listens there on this machine.
-    create,   // This machine lacks the folder for a new file.
-    share,    // The caller has locked a shared file and mapped it for writing, as databases do.
-    lock,     // The caller is taking a lock that other machines will not see.
-    find,     // This machine lacks a local name, which the caller's home may have.
-    test,     // The same, for a call that only asks whether the name exists.
+    listen,     // The caller listens there, and others of its job should be able to find it.
+    connect,    // Nothing listens there on this machine.
+    create,     // This machine lacks the folder for a new file.
+    share,      // The caller has locked a shared file and mapped it for writing, as databases do.
+    lock,       // The caller is locking a later part of a local file, which other machines will not see.
+    find,       // This machine lacks a local name, which the caller's home may have.
+    test,       // The same, for a call that only asks whether the name exists.
+    overwrite,  // The same, for a program that does away with a file of that name whatever it holds.
+    remove,     // The same, when that program removes it. If the caller cannot go home, that is done for it.
+    // These give `interrupted` while another machine has the lock. After success the host notes TriedLock.
+    read_lock,  // On a local file.
+    write_lock,
+    database,  // A shared file whose users must all be on one machine. The caller goes there if it can.
   };
   Aim aim = Aim::listen;
   Thing thing;

@@ -51,12 +51,24 @@ class DistantFiles(TiesTest):
         done = self.elsewhere(f"""{PYTHON} -c 'import mmap; held = open("/tmp/held", "w"); mmap.mmap(0, 0)'""")
         self.assertRan(done, 1, "", "cannot map a file that was opened on another node, since it cannot go there: .*/tmp/held")
 
-    def test_a_database_that_is_mapped_on_two_machines_is_named(self):
-        self.write("user.py", "import sqlite3; db = sqlite3.connect('db'); db.execute('pragma journal_mode=wal'); db.execute('select * from sqlite_master'); print(flush=True); input()")
-        for second, status, said in ((1, 0, r"\A\Z"), (2, 1, "db-shm is mapped as shared memory on more than one machine")):
-            first = f"""{{ until [ -e done{second} ]; do sleep 0.1; done; echo; }} | {PYTHON} user.py"""
-            script = f"""{first} | {{ read _; (migrate {second}; exec {PYTHON} user.py <user.py); : >done{second}; }}"""
-            self.assertRan(self.rig.vp("run", "--place", "here", "-c", script, node=1), status, "\n", said)
+    def two_users(self, program, second):
+        """Runs the program on node 1, and again from node `second` while the first waits for a line."""
+        self.write("user.py", program + "; print(flush=True); input()")
+        first = f"""{{ until [ -e done{second} ]; do sleep 0.1; done; echo; }} | {PYTHON} user.py"""
+        script = f"""{first} | {{ read _; (migrate {second}; exec {PYTHON} user.py <user.py); : >done{second}; }}"""
+        return self.rig.vp("run", "--place", "here", "-c", script, node=1)
+
+    def test_the_users_of_a_wal_database_come_to_one_machine(self):
+        program = ("import socket, sqlite3, sys; db = sqlite3.connect('db'); db.execute('pragma journal_mode=wal'); "
+                   "db.execute('select * from sqlite_master'); print(socket.gethostname(), file=sys.stderr)")
+        for second in (1, 2):
+            self.assertRan(self.two_users(program, second), 0, "\n", r"\Arender1\nrender1\n\Z")
+
+    def test_a_locked_file_that_is_mapped_on_two_machines_is_refused_and_named(self):
+        self.write("table", "rows")
+        program = "import fcntl, mmap; file = open('table', 'r+'); fcntl.lockf(file, fcntl.LOCK_SH); rows = mmap.mmap(file.fileno(), 0)"
+        self.assertRan(self.two_users(program, 1), 0, "\n", r"\A\Z")
+        self.assertRan(self.two_users(program, 2), 1, "", "table is mapped as shared memory on more than one machine")
 
     def test_a_poll_sees_that_a_distant_pipes_other_end_has_closed(self):
         self.write("log", "line\n")

@@ -128,6 +128,7 @@ bool is_resumed_in_kernel(const Syscall& call);
 Task resume_in_kernel(Syscall& call);
 
 // file_locks.cc
+Task map_shared_file(Syscall& call);
 Task flock(Syscall& call);
 bool is_record_lock(const Syscall& call);
 Task lock_record(Syscall& call);
@@ -158,8 +159,6 @@ Task use_socket(Syscall& call);
 Task make(Syscall& call);
 bool is_look(const Syscall& call);
 Task look(Syscall& call);
-Task map_shared_file(Syscall& call);
-Task announce_lock(Syscall& call);            // Before one for writing is taken. Answers nothing.
 Task refresh_temporary_files(Syscall& call);  // After a child has ended. Answers nothing.
 // `folder_index` is -1 for a call that takes no folder's descriptor.
 Task create(Syscall& call, int folder_index, int path_index, int flags);

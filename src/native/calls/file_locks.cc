@@ -13,7 +13,11 @@
 namespace vproc::native::calls {
 namespace {
 
-constexpr Duration release_patience = 2s;
+using Aim = Sought::Aim;
+
+constexpr Duration release_patience = 2s, database_patience = 20s;
+constexpr off_t sqlite_first_lock = 0x4000'0000, sqlite_locked_bytes = 512;
+constexpr std::string_view sqlite_memory_suffix = "-shm";
 
 std::shared_ptr<Proxy> file_proxy_in(const Syscall& call) {
   auto proxy = proxy_for(call, S_IFREG);
@@ -87,11 +91,110 @@ Task test_record_lock(Syscall& call) {
   call.tracee.store(call.arg(2), *lock);
 }
 
-}  // namespace
+// Empty if it has none, or if the cluster has only one machine.
+std::string name_of(const Syscall& call, int fd) {
+  if (!call.process.services().places) return {};
+  std::string path = procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", fd));
+  return path.starts_with('/') && !path.ends_with(" (deleted)") ? path : "";
+}
+
+// Empty unless the file is local. Most locks in /run are meant for one machine.
+std::string local_name_of(const Syscall& call) {
+  std::string path = name_of(call, call.int_arg(0));
+  const bool counts = !path.empty() && call.process.services().places->ties(path) &&
+                      (!ties::is_systems(path) || path.starts_with("/run/lock/"));
+  return counts ? path : "";
+}
+
+// Answers nothing.
+Task seek(Syscall& call, Aim aim, std::string path, bool& is_elsewhere) {
+  const Sought sought{aim, {Thing::Kind::file, std::move(path)}};
+  while (!call.process.can_ask()) co_await call.changed();
+  const auto reply = call.process.ask([&] { call.self.seek(sought); });
+  while (!*reply) co_await call.changed();
+  is_elsewhere = (*reply)->error.has_value();
+}
+
+// Has the call made again after a pause, whose length differs so that no waiter is always last.
+Task try_later(Syscall& call, long after_signal) {
+  const Timers& timers = call.process.services().timers;
+  const Instant until = timers.now() + 20ms + timers.now().time_since_epoch() * 7919 % 200ms;
+  call.doze();
+  while (timers.now() < until && !call.was_interrupted() && !call.process.is_held()) {
+    call.process.wake_within(until - timers.now());
+    co_await call.changed();
+  }
+  call.answer(call.was_interrupted() ? after_signal : restart_always);
+}
+
+// Takes a lock on a local file by `take`, once no other machine of the job has one in the way.
+Task lock_among_machines(Syscall& call, Aim aim, bool waits, Task (*take)(Syscall&)) {
+  const std::string path = local_name_of(call);
+  if (path.empty()) co_return co_await take(call);
+  bool is_elsewhere = false;
+  co_await seek(call, aim, path, is_elsewhere);
+  if (is_elsewhere && !waits) co_return call.fail(EWOULDBLOCK);
+  if (is_elsewhere) co_return co_await try_later(call, restart_if_asked);
+  co_await take(call);
+  if (!call.is_answered()) co_await call.run();
+  call.self.note(TriedLock{path});
+}
+
+// On another thread, since it may wait for a file server. The file is opened anew, for NFS to look again.
+Task find_write_ahead_log(Syscall& call, const std::string& lane, bool& has_one) {
+  const auto look = [link = procfs::path(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0)))] {
+    constexpr std::size_t read_version_at = 19;
+    const RealFd file(::open(link.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
+    std::string header(read_version_at + 1, '\0');
+    return OrErrno<bool>(pread(file.get(), header.data(), header.size(), 0) == std::ssize(header) &&
+                         header.starts_with("SQLite format 3") && header[read_version_at] == 2);
+  };
+  const auto found = std::make_shared<bool>();
+  const auto start = [&](const std::function<void()>& done) {
+    call.process.services().agent.workers().run(std::hash<std::string>{}(lane), look,
+                                                [found, done](OrErrno<bool> value) {
+                                                  *found = value.value_or(false);
+                                                  done();
+                                                });
+  };
+  co_await call.await(start);
+  has_one = *found;
+}
+
+void tell_of_database(const Syscall& call, const std::string& path) {
+  call.self.add_notice(
+      {.text = fmt::format("a process was kept out of {}, a database in WAL mode, since it could "
+                           "not go to the machine where its job has that open",
+                           path),
+       .forbids_success = true});
+}
+
+// The users of an SQLite database in WAL mode share memory. At its first lock a program holds nothing yet, so
+// it can still go to the others. One that cannot waits for them to finish.
+Task lock_database(Syscall& call, Task (*take)(Syscall&)) {
+  const std::string path = name_of(call, call.int_arg(0));
+  bool shares_memory = false, is_elsewhere = false;
+  if (!path.empty() && !call.process.services().places->is_local(path))
+    co_await find_write_ahead_log(call, path, shares_memory);
+  if (!shares_memory) co_return co_await take(call);
+  co_await seek(call, Aim::database, path, is_elsewhere);
+  const Instant now = call.process.services().timers.now();
+  std::optional<Instant>& until = call.process.awaits_database_until;
+  if (is_elsewhere) {
+    until = until.value_or(now + database_patience);
+    if (now < *until) co_return co_await try_later(call, restart_always);
+    tell_of_database(call, path);
+    co_return call.fail(EAGAIN);
+  }
+  until.reset();
+  co_await take(call);
+  if (!call.is_answered()) co_await call.run();
+  call.self.note(TriedLock{path});
+}
 
 // Left to the kernel, this would lock the proxy, and keep nobody out of the file. At the file's home it would
 // lock it unseen, and the loss of that lock would be silent.
-Task flock(Syscall& call) {
+Task flock_here(Syscall& call) {
   note_open_files_lock(call);
   const int how = call.int_arg(1) & ~LOCK_NB;
   const auto proxy = file_proxy_in(call);
@@ -105,18 +208,13 @@ Task flock(Syscall& call) {
   }
   Change change{Change::Kind::lock_some, UnlistedLocks::open_file, " FLOCK "};
   if (how == LOCK_EX) change.kind = Change::Kind::lock_all;
-  if (how == LOCK_EX) co_await announce_lock(call);
   if (how == LOCK_UN) change.kind = Change::Kind::unlock_all;
   co_await change_lock(call, change);
 }
 
-bool is_record_lock(const Syscall& call) {
-  return std::ranges::count(record_lock_commands, call.int_arg(1)) != 0;
-}
-
 // The file's home cannot hold a record lock for a process. One that is the process's own ends with it, so a
 // home need only know of those that are the open file's.
-Task lock_record(Syscall& call) {
+Task lock_record_here(Syscall& call) {
   if (const auto proxy = file_proxy_in(call))
     co_return co_await go_home(call, proxy->stream(), ENOLCK, "take a record lock on a file");
   const int command = call.int_arg(1);
@@ -130,11 +228,67 @@ Task lock_record(Syscall& call) {
   if (is_files) note_open_files_lock(call);
   if (is_files) change = {Change::Kind::lock_some, UnlistedLocks::open_file, " OFDLCK "};
   if (is_whole && lock->l_type == F_WRLCK) change.kind = Change::Kind::lock_all;
-  if (lock->l_type == F_WRLCK) co_await announce_lock(call);
   if (lock->l_type == F_UNLCK) change.kind = Change::Kind::unlock_all;
   if (const Stream stream = is_files && lock->l_type != F_UNLCK ? file_at_home_in(call) : nullptr)
     call.process.services().streams.note_lock(stream);
   co_await change_lock(call, change);
+}
+
+}  // namespace
+
+Task flock(Syscall& call) {
+  const int how = call.int_arg(1) & ~LOCK_NB;
+  if (how != LOCK_EX && how != LOCK_SH) return flock_here(call);
+  return lock_among_machines(call, how == LOCK_EX ? Aim::write_lock : Aim::read_lock, how == call.int_arg(1),
+                             flock_here);
+}
+
+bool is_record_lock(const Syscall& call) {
+  return std::ranges::count(record_lock_commands, call.int_arg(1)) != 0;
+}
+
+// Among machines, a lock that begins with a local file's first byte counts for all of it. The others are only
+// compared. SQLite's guard nothing but the file itself, and two such files clash when they are brought.
+Task lock_record(Syscall& call) {
+  const int command = call.int_arg(1);
+  const auto lock = call.tracee.load<struct flock>(call.arg(2));
+  if (!lock || lock->l_type == F_UNLCK || command == F_GETLK || command == F_OFD_GETLK)
+    co_return co_await lock_record_here(call);
+  if (lock->l_start == 0) {
+    co_return co_await lock_among_machines(call, lock->l_type == F_WRLCK ? Aim::write_lock : Aim::read_lock,
+                                           command == F_SETLKW || command == F_OFD_SETLKW, lock_record_here);
+  }
+  if (lock->l_start == sqlite_first_lock && lock->l_type == F_RDLCK)
+    co_return co_await lock_database(call, lock_record_here);
+  const bool is_sqlites =
+      lock->l_start >= sqlite_first_lock && lock->l_start < sqlite_first_lock + sqlite_locked_bytes;
+  const std::string path = lock->l_type == F_WRLCK && !is_sqlites ? local_name_of(call) : "";
+  bool is_elsewhere = false;
+  if (!path.empty() && !path.ends_with(sqlite_memory_suffix))
+    co_await seek(call, Aim::lock, path, is_elsewhere);
+  if (is_elsewhere) co_return call.fail(ENOLCK);
+  co_await lock_record_here(call);
+}
+
+// A lock shows that the memory is for talking to others. Caches and outputs are mapped without one. It is too
+// late to move the program, so it is refused the memory that it would damage.
+Task map_shared_file(Syscall& call) {
+  Services& services = call.process.services();
+  const pid_t tid = call.tracee.tid();
+  const int fd = call.int_arg(4);
+  const auto file = services.places ? procfs::inode_behind(tid, fd) : std::nullopt;
+  if (!file) co_return;
+  const bool is_locked = services.unlisted_locks.has(*file, call.process.real_pid()) ||
+                         procfs::read(tid, fmt::format("fdinfo/{}", fd)).find(" POSIX ") != std::string::npos;
+  std::string path = name_of(call, fd);
+  if (!is_locked || path.empty() || services.places->is_local(path)) co_return;
+  const bool is_sqlites = path.ends_with(sqlite_memory_suffix);
+  if (is_sqlites) path.resize(path.size() - sqlite_memory_suffix.size());
+  bool is_elsewhere = false;
+  co_await seek(call, is_sqlites ? Aim::database : Aim::share, path, is_elsewhere);
+  if (is_sqlites && is_elsewhere) tell_of_database(call, path);
+  if (is_sqlites && !is_elsewhere) call.self.note(TriedLock{path});
+  if (is_elsewhere) call.fail(ENODEV);
 }
 
 }  // namespace vproc::native::calls

@@ -59,6 +59,32 @@ void note_made(const Syscall& call, Made made) {
   call.self.note(std::move(made));
 }
 
+// Whether the program is a cp, mv or rm that will do away with a file of that name, whatever it holds. These
+// look at the name first, just as a program does that would keep an older file.
+bool is_to_overwrite(const Syscall& call, const std::string& path) {
+  const std::string binary = procfs::read_link(call.tracee.tid(), "exe");
+  const bool removes = binary.ends_with("/bin/rm");
+  if (!removes && !binary.ends_with("/bin/cp") && !binary.ends_with("/bin/mv")) return false;
+  const std::vector<std::string> words = procfs::strings_in(call.tracee.tid(), "cmdline");
+  bool is_forced = false;
+  for (const std::string& word : words) {
+    if (word.find("..") != word.npos) return false;  // The path has been shortened without following links.
+    if (!word.starts_with('-') || word == "--") continue;
+    if (word.find_first_not_of("afprRTv", 1) != word.npos) return false;
+    is_forced |= word.find('f') != word.npos;
+  }
+  if (removes || words.empty()) return is_forced && !maker_of(call);
+  const std::string target = ties::normal_path(absolute(call, AT_FDCWD, words.back()));
+  return path == target || path.starts_with(target + '/');
+}
+
+// Whether that is one of the arguments, of which the first that named nothing keeps the program here.
+bool is_missing_argument(const Syscall& call, const std::string& path) {
+  if (call.process.traits.given.empty()) return false;
+  const auto paths = places_of(call).named_in(procfs::strings_in(call.tracee.tid(), "cmdline"));
+  return std::ranges::count(paths, path) != 0 && std::ranges::count(paths, call.process.traits.given) != 0;
+}
+
 // Has the call made again if the process is being moved to the thing.
 Task seek(Syscall& call, Sought sought) {
   const long result = call.result();
@@ -124,10 +150,11 @@ Task rename(Syscall& call, std::string from, std::string to, int flags) {
   if (target.path.empty()) co_return;
   co_await locate(call, from, source);
   const bool is_new = !older.path.empty() && older.mode == 0;
+  const bool replaces = flags == 0 || (flags == RENAME_NOREPLACE && is_to_overwrite(call, target.path));
   note_made(call, {.thing = file_at(std::move(target.path)),
                    .use = is_new || flags == RENAME_NOREPLACE ? Use::made : Use::touched,
                    .whole = true,
-                   .truncates = flags == 0,
+                   .truncates = replaces,
                    .is_folder = S_ISDIR(target.mode),
                    .renamed_from = source.path.empty() ? from : source.path});
   if (source.mode != 0)
@@ -185,15 +212,26 @@ Task run_open(Syscall& call, std::string path) {
   }
 }
 
+void set_seeking_argument(const Syscall& call, bool seeks) {
+  if (std::exchange(call.process.seeks_its_argument, seeks) != seeks)
+    call.self.note(surroundings_of(call.process, places_of(call)));
+}
+
 // For a call that has returned, having shown whether a local name exists.
 Task note_look(Syscall& call, std::string path, Looked::How how) {
   const bool has_missed = call.result() == -ENOENT;
+  const bool overwrites = has_missed && is_to_overwrite(call, path);
   if (has_missed && !ties::is_systems(path)) {
-    const bool only_tests = how == Looked::How::found && is_look(call);
-    const Sought sought{only_tests ? Sought::Aim::test : Sought::Aim::find, {Kind::file, path}};
+    using Aim = Sought::Aim;
+    Aim aim = how == Looked::How::found && is_look(call) ? Aim::test : Aim::find;
+    if (overwrites) aim = how == Looked::How::removed ? Aim::remove : Aim::overwrite;
+    const Sought sought{aim, {Kind::file, path}};
+    if (is_missing_argument(call, path)) set_seeking_argument(call, true);
     co_await seek(call, sought);
     if (is_restart(call.result())) co_return;
+    set_seeking_argument(call, false);
   }
+  if (overwrites && how != Looked::How::removed) co_return;
   if (has_missed && how != Looked::How::removed) how = Looked::How::missed;
   call.self.note(Looked{std::move(path), how});
 }
@@ -228,7 +266,8 @@ void note_written(const Syscall& call, const std::string& given, int flags, Dura
       (flags & O_CREAT) != 0 &&
       ((flags & O_EXCL) != 0 || (file.stx_size == 0 && (file.stx_mask & STATX_BTIME) != 0 && birth >= began));
   const bool only_reads = (flags & (O_ACCMODE | O_TRUNC)) == O_RDONLY;
-  const bool truncates = (flags & (O_TRUNC | O_EXCL)) == O_TRUNC && path == given;
+  const bool truncates =
+      path == given && ((flags & O_EXCL) != 0 ? is_to_overwrite(call, path) : (flags & O_TRUNC) != 0);
   note_made(call, {.thing = file_at(std::move(path)),
                    .use = is_new       ? Use::made
                           : only_reads ? Use::open
@@ -389,19 +428,6 @@ Task look(Syscall& call) {
   co_await note_look(call, std::move(path), removes ? Looked::How::removed : Looked::How::found);
 }
 
-// A lock in /run is meant for one machine.
-Task announce_lock(Syscall& call) {
-  if (!call.process.services().places) co_return;
-  const Sought sought{
-      Sought::Aim::lock,
-      {Kind::file, procfs::read_link(call.tracee.tid(), fmt::format("fd/{}", call.int_arg(0)))}};
-  const std::string& path = sought.thing.name;
-  if (!places_of(call).ties(path) || ties::is_systems(path) || path.ends_with(" (deleted)")) co_return;
-  while (!call.process.can_ask()) co_await call.changed();
-  const auto reply = call.process.ask([&] { call.self.seek(sought); });
-  while (!*reply) co_await call.changed();
-}
-
 // It was not the program that put its temporary files on a file server. NFS goes on showing an open file as
 // it was, after a child on another machine has written it, until its attributes are fetched anew.
 Task refresh_temporary_files(Syscall& call) {
@@ -425,22 +451,6 @@ Task refresh_temporary_files(Syscall& call) {
   };
   bool is_refreshed = false;
   co_await off_thread(call, places_of(call).scratch, refresh, is_refreshed);
-}
-
-// A lock shows that the memory is for talking to others. Caches and outputs are mapped without one.
-Task map_shared_file(Syscall& call) {
-  Services& services = call.process.services();
-  const pid_t tid = call.tracee.tid();
-  const int fd = call.int_arg(4);
-  const auto file = services.places ? procfs::inode_behind(tid, fd) : std::nullopt;
-  if (!file) co_return;
-  const bool is_locked = services.unlisted_locks.has(*file, call.process.real_pid()) ||
-                         procfs::read(tid, fmt::format("fdinfo/{}", fd)).find(" POSIX ") != std::string::npos;
-  const Sought sought{Sought::Aim::share, {Kind::file, procfs::read_link(tid, fmt::format("fd/{}", fd))}};
-  if (!is_locked || services.places->is_local(sought.thing.name) || sought.thing.name.ends_with(" (deleted)"))
-    co_return;
-  co_await call.run();
-  if (call.result() >= 0) co_await seek(call, sought);
 }
 
 Task make(Syscall& call) {

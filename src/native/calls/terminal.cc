@@ -172,6 +172,10 @@ Task check_new_foreground(Syscall& call, int& error) {
   Vproc::CallResult leader;
   co_await call.ask([&] { call.self.inspect(*group); }, &leader);
   if (!leader.error && leader.sid != call.self.sid().number) error = EPERM;
+  if (leader.error != Error::no_such_process) co_return;
+  // Its keys are sent with the job's rights, which the caller may have given up.
+  co_await call.ask([&] { call.self.kill(Scope::of(Pgid{*group}), 0); });
+  if (call.result() == -EPERM) error = EPERM;
 }
 
 // The kernel knows only real groups. A terminal that no session of ours has taken seems to be the caller's.

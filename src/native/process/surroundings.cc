@@ -48,7 +48,7 @@ namespace {
 Surroundings seen_through(pid_t pid, const Process& process, const ties::Places& places,
                           bool has_just_executed) {
   Surroundings seen;
-  if (!process.traits.given.empty()) seen.given = {process.traits.given};
+  if (!process.traits.given.empty() && !process.seeks_its_argument) seen.given = {process.traits.given};
   if (std::string directory = procfs::read_link(pid, "cwd"); places.ties(directory))
     seen.directory = std::move(directory);
   for (const int fd : procfs::numbers_in(pid, "fd")) {

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "shell/run/local_things.h"
+#include "ties/locality.h"
 
 namespace vproc::shell {
 namespace {
@@ -171,7 +172,17 @@ const Answer& Process::open_once(std::string_view path, int flags) {
 
 const Answer& Process::open(std::string_view path, int flags) {
   const std::string place = go_through_links(*this, path, /*opens=*/true);
-  const bool is_new = is_about_to_make(*this, place, flags);
+  // For a new local file, one call both opens it and shows that it is new. O_EXCL would not follow a link.
+  const ties::Locality* locality = services.options.locality;
+  const bool tries_new = (flags & (O_CREAT | O_EXCL)) == O_CREAT && locality != nullptr &&
+                         locality->places().ties(ties::normal_path(absolute(path)));
+  if (tries_new) {
+    if (const Answer& made = open_once(path, flags | O_EXCL); made.error == 0) {
+      note_opened(*this, place, flags, made, /*is_new=*/true);
+      return made;
+    }
+  }
+  const bool is_new = !tries_new && is_about_to_make(*this, place, flags);
   const std::size_t first = asked_;
   // A link may lead to one of our descriptors, which the agent does not have.
   if (const int error = open_once(path, flags).error;

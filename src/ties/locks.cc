@@ -1,0 +1,235 @@
+#include "ties/locks.h"
+
+#include <algorithm>
+
+#include "ties/listeners.h"
+
+namespace vproc::ties {
+namespace {
+
+constexpr Duration sweep_interval = 1s;
+constexpr std::size_t most_idle_claims = 256, most_swept_at_once = 4096;
+constexpr std::size_t bytes_per_claim = 1024;  // Besides its path, here and at the registrar.
+
+bool clash(Locks::Mode one, Locks::Mode other) {
+  return one != Locks::Mode::read || other != Locks::Mode::read;
+}
+
+}  // namespace
+
+// A message from an earlier view is dropped, since the request is repeated in the new one.
+struct Locks::Ask {
+  static constexpr std::string_view name = "ClaimLock";
+  ViewNumber view;
+  std::uint64_t token;
+  Key key;
+};
+struct Locks::Answer {
+  static constexpr std::string_view name = "LockClaimed";
+  enum class Kind : std::uint8_t { granted, held, ask_again };
+  ViewNumber view;
+  std::uint64_t token;
+  Kind kind;
+  NodeId holder = no_node;
+};
+struct Locks::Recall {
+  static constexpr std::string_view name = "RecallLockClaim";
+  NodeId asker;
+  Ask ask;
+  Key key;
+  std::uint64_t grant;
+};
+struct Locks::Withdraw {
+  static constexpr std::string_view name = "WithdrawLockClaim";
+  Key key;
+  std::uint64_t grant;
+};
+struct Locks::Restate {
+  static constexpr std::string_view name = "RestateLockClaim";
+  ViewNumber view;
+  Key key;
+  std::uint64_t grant;
+};
+struct Locks::Restated {
+  static constexpr std::string_view name = "LockClaimRestated";
+  ViewNumber view;
+};
+
+Locks::Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, FileSystem& files)
+    : roster_(roster),
+      post_(post),
+      barrier_(barrier),
+      kernel_(kernel),
+      files_(files),
+      sweep_timer_(timers, [this] { sweep(); }) {
+  post.on<Ask>([this](Incarnation from, const Ask& ask) { on(from.node, ask); });
+  post.on<Answer>([this](Incarnation, const Answer& answer) { on(answer); });
+  post.on<Recall>([this](Incarnation, const Recall& recall) { on(recall); });
+  post.on<Withdraw>([this](Incarnation from, const Withdraw& withdrawal) {
+    auto& claimants = table_[withdrawal.key];
+    const auto claimant = claimants.find(from.node);
+    if (claimant != claimants.end() && claimant->second == withdrawal.grant) claimants.erase(claimant);
+    if (claimants.empty()) table_.erase(withdrawal.key);
+  });
+  post.on<Restate>([this](Incarnation from, const Restate& claim) {
+    if (claim.view != roster_.view().number) return;
+    table_[claim.key][from.node] = claim.grant;
+    post_.send(from, Restated{claim.view});
+  });
+  post.on<Restated>([this](Incarnation, const Restated& receipt) {
+    if (receipt.view != roster_.view().number) return;
+    --unconfirmed_;
+    finish_recovery();
+  });
+  roster.on_change([this](const ViewChange&) { start_view(); });
+  barrier.add_participant([this](Barrier::Done done) {
+    on_recovered_ = std::move(done);
+    finish_recovery();
+  });
+  barrier.on_settled([this] {
+    for (const auto& answer_now : std::exchange(deferred_, {})) answer_now();
+  });
+}
+
+void Locks::claim(const Vproc& process, const std::string& path, Mode mode, Done done) {
+  // A user with no memory left waits for idle claims to be swept.
+  if (process.memory().is_full() && ours_.size() > most_idle_claims &&
+      !ours_.contains({process.job().id, path, mode}))
+    return done(roster_.here());
+  requests_[++last_token_] = {{process.job().id, path, mode}, process.pid(), std::move(done)};
+  take(last_token_);
+}
+
+// A test of the kernel's lock would miss one that is taken meanwhile.
+void Locks::take(std::uint64_t token) {
+  const auto request = requests_.find(token);
+  if (request == requests_.end()) return;
+  const auto claim = ours_.find(request->second.key);
+  if (claim == ours_.end()) return ask(token);
+  if (claim->second.is_being_tested) {
+    claim->second.after_test.emplace_back([this, token](bool) { take(token); });
+    return;
+  }
+  claim->second.takers.insert(request->second.process);
+  requests_.extract(request).mapped().done(no_node);
+}
+
+void Locks::tried(const Vproc& process, const std::string& path) {
+  for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
+    const auto claim = ours_.find({process.job().id, path, mode});
+    if (claim != ours_.end() && claim->second.takers.extract(process.pid())) return;
+  }
+}
+
+void Locks::ask(std::uint64_t token) {
+  const Key& key = requests_.at(token).key;
+  post_.send(registrar_of(roster_, key.job), Ask{roster_.view().number, token, key});
+}
+
+void Locks::on(NodeId asker, const Ask& ask) {
+  if (ask.view != roster_.view().number) return;
+  if (!barrier_.is_settled()) return deferred_.push_back([this, asker, ask] { on(asker, ask); });
+  for (const Mode mode : {Mode::read, Mode::write, Mode::database}) {
+    const auto entry = table_.find({ask.key.job, ask.key.path, mode});
+    if (entry == table_.end() || !clash(mode, ask.key.mode)) continue;
+    for (const auto& [node, grant] : entry->second) {
+      if (roster_.find(node)->machine != roster_.find(asker)->machine)
+        return post_.send(node, Recall{asker, ask, entry->first, grant});
+    }
+  }
+  table_[ask.key][asker] = ask.token;
+  post_.send(asker, Answer{ask.view, ask.token, Answer::Kind::granted});
+}
+
+void Locks::on(const Answer& answer) {
+  const auto request = requests_.find(answer.token);
+  if (answer.view != roster_.view().number || request == requests_.end()) return;
+  const Key& key = request->second.key;
+  const Vproc* process = kernel_.find(request->second.process);
+  if (answer.kind == Answer::Kind::ask_again && process != nullptr) return take(answer.token);
+  if (answer.kind != Answer::Kind::granted) return requests_.extract(request).mapped().done(answer.holder);
+  if (process == nullptr && !ours_.contains(key)) {
+    post_.send(registrar_of(roster_, key.job), Withdraw{key, answer.token});
+    return requests_.extract(request).mapped().done(no_node);
+  }
+  const auto [claim, is_new] = ours_.try_emplace(key);
+  if (is_new) {
+    claim->second.job = process->job();
+    claim->second.charge = Charge(&process->memory(), bytes_per_claim + 2 * key.path.size());
+  }
+  claim->second.grant = answer.token;
+  sweep_timer_.set_within(sweep_interval);
+  take(answer.token);
+}
+
+// A grant comes before its recall, so a claim that is unknown here has been given up.
+void Locks::on(const Recall& recall) {
+  if (recall.ask.view != roster_.view().number) return;
+  const auto answer = [this, recall](bool is_held) {
+    if (!roster_.is_up(recall.asker)) return;
+    post_.send(recall.asker, Answer{recall.ask.view, recall.ask.token,
+                                    is_held ? Answer::Kind::held : Answer::Kind::ask_again, roster_.here()});
+  };
+  if (ours_.contains(recall.key)) return give_up_unless_held(recall.key, answer);
+  post_.send(registrar_of(roster_, recall.key.job), Withdraw{recall.key, recall.grant});
+  answer(false);
+}
+
+void Locks::give_up_unless_held(const Key& key, std::function<void(bool is_held)> then) {
+  Claim& claim = ours_.at(key);
+  std::erase_if(claim.takers, [this](Pid taker) {
+    const Vproc* process = kernel_.find(taker);
+    return process == nullptr || (process->must_yield() && !Kernel::is_stopped(*process));
+  });
+  if (!claim.takers.empty()) return then(true);
+  claim.after_test.push_back(std::move(then));
+  if (std::exchange(claim.is_being_tested, true)) return;
+  const auto tested = [this, key](const OrErrno<local::Reply>& reply) {
+    const bool is_held = !reply || std::ranges::count(reply->exist, 1) != 0;
+    ours_.at(key).is_being_tested = false;
+    const auto waiters = std::exchange(ours_.at(key).after_test, {});
+    if (!is_held) give_up(key);
+    for (const auto& waiter : waiters) waiter(is_held);
+  };
+  files_.tend(claim.job, local::TestLock{key.path, key.mode == Mode::write, key.mode == Mode::database},
+              lifetime_.guard(tested));
+}
+
+void Locks::give_up(const Key& key) {
+  post_.send(registrar_of(roster_, key.job), Withdraw{key, ours_.at(key).grant});
+  ours_.erase(key);
+}
+
+void Locks::start_view() {
+  table_.clear();
+  deferred_.clear();
+  on_recovered_ = nullptr;
+  for (const auto& [key, claim] : ours_)
+    post_.send(registrar_of(roster_, key.job), Restate{roster_.view().number, key, claim.grant});
+  unconfirmed_ = ours_.size();
+  for (const auto& [token, request] : requests_) ask(token);
+}
+
+void Locks::finish_recovery() {
+  if (on_recovered_ && unconfirmed_ == 0) std::exchange(on_recovered_, nullptr)();
+}
+
+// A test takes the lock for an instant, so a few claims are left alone while their jobs are here.
+void Locks::sweep() {
+  std::vector<Key> keys;
+  for (auto claim = ours_.upper_bound(last_swept_); claim != ours_.end() && keys.size() < most_swept_at_once;
+       ++claim)
+    keys.push_back(claim->first);
+  last_swept_ = keys.size() == most_swept_at_once ? keys.back() : Key{};
+  for (const Key& key : keys) {
+    if (!ours_.contains(key) || ours_.at(key).is_being_tested) continue;
+    if (!kernel_.has_processes(key.job)) {
+      give_up(key);
+    } else if (ours_.size() > most_idle_claims) {
+      give_up_unless_held(key, [](bool) {});
+    }
+  }
+  if (!ours_.empty()) sweep_timer_.set(sweep_interval);
+}
+
+}  // namespace vproc::ties

@@ -1,0 +1,89 @@
+// Keeps a job's processes on different machines from holding locks that would exclude each other on one.
+//
+// A node *claims* a path from the job's registrar before a process there takes a lock on it. The claim
+// outlasts the lock, so later locks cost no message. When another machine wants it, the claimant asks its
+// kernel, and gives the claim up unless the lock is held or being taken. The registrar's table is rebuilt in
+// every view, and it grants nothing before the view has settled.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/lifetime.h"
+#include "streams/file_system.h"
+#include "vproc/kernel.h"
+
+namespace vproc::ties {
+
+class Locks {
+ public:
+  // A database is claimed by one machine, whatever the kind of the locks that it holds there.
+  enum class Mode : std::uint8_t { read, write, database };
+  using Done = std::function<void(NodeId holder)>;
+
+  Locks(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Kernel& kernel, FileSystem& files);
+
+  // Gives a node of another machine where the lock is held. After no_node, the process counts as holding it
+  // until it has `tried`, or has left this node.
+  void claim(const Vproc& process, const std::string& path, Mode mode, Done done);
+  void tried(const Vproc& process, const std::string& path);
+
+  std::size_t size() const { return ours_.size() + table_.size() + requests_.size() + deferred_.size(); }
+
+ private:
+  struct Key {
+    JobId job;
+    std::string path;
+    Mode mode;
+    auto operator<=>(const Key&) const = default;
+  };
+  struct Claim {
+    Job job;
+    std::uint64_t grant = 0;  // The token of the latest. A withdrawal that has crossed one is void.
+    std::multiset<Pid> takers;
+    bool is_being_tested = false;
+    std::vector<std::function<void(bool is_held)>> after_test;
+    Charge charge;
+  };
+  struct Request {
+    Key key;
+    Pid process;
+    Done done;
+  };
+  struct Ask;
+  struct Answer;
+  struct Recall;
+  struct Withdraw;
+  struct Restate;
+  struct Restated;
+
+  void ask(std::uint64_t token);
+  void on(NodeId asker, const Ask& ask);
+  void on(const Answer& answer);
+  void on(const Recall& recall);
+  void take(std::uint64_t token);
+  void give_up_unless_held(const Key& key, std::function<void(bool is_held)> then);
+  void give_up(const Key& key);
+  void start_view();
+  void finish_recovery();
+  void sweep();
+
+  Roster& roster_;
+  Post& post_;
+  Barrier& barrier_;
+  Kernel& kernel_;
+  FileSystem& files_;
+  std::map<Key, Claim> ours_;
+  std::map<std::uint64_t, Request> requests_;
+  std::uint64_t last_token_ = 0;
+  std::size_t unconfirmed_ = 0;  // Of the claims that were restated in this view.
+  Barrier::Done on_recovered_;
+  Timer sweep_timer_;
+  Key last_swept_{};
+
+  std::map<Key, std::map<NodeId, std::uint64_t>> table_;  // As a registrar: each claimant's grant.
+  std::vector<std::function<void()>> deferred_;
+  Lifetime lifetime_;
+};
+
+}  // namespace vproc::ties
