@@ -55,7 +55,7 @@ class DistantFiles(TiesTest):
         """Runs the program on node 1, and again from node `second` while the first waits for a line."""
         self.write("user.py", program + "; print(flush=True); input()")
         first = f"""{{ until [ -e done{second} ]; do sleep 0.1; done; echo; }} | {PYTHON} user.py"""
-        script = f"""{first} | {{ read _; (migrate {second}; exec {PYTHON} user.py <user.py); : >done{second}; }}"""
+        script = f"""rm -f done{second}; {first} | {{ read _; (migrate {second}; exec {PYTHON} user.py <user.py); : >done{second}; }}"""
         return self.rig.vp("run", "--place", "here", "-c", script, node=1)
 
     def test_the_users_of_a_wal_database_come_to_one_machine(self):
