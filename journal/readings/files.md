@@ -11,7 +11,7 @@
 ## What was tried
 
 Fourteen ordinary ways of writing in `/tmp` were each run twice, by six frames on four machines, with and without `need`. Eleven of them failed the job in at least one
-of those runs, where one had failed before the fixes (files-50 to files-52). Redirections, reading back one's own file, `touch` and `ln -sf` held. Thousands of
+of those runs, where before the fixes only one failed without `need` (files-50 to files-52). Redirections, reading back one's own file, `touch` and `ln -sf` held. Thousands of
 short locks failed a job (files-53). Locks and WAL databases still lost updates (files-21), and a frame could still signal through its terminal (files-4).
 
 Two doubts were only read. The notice about a killed process's slow files does not forbid success, which agrees with "SIGKILL never waits for this". Each exit that
