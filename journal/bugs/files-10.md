@@ -8,4 +8,4 @@ Tests: `frames-append-to-one-log-on-the-server`, and `frames-of-a-plain-script-a
 
 It costs a round trip for each write to such a log, and a move of its own for each such child of `vsh`. A program that both reads and appends to a shared file, on a descriptor above 2, stays where it is.
 
-**Still open.** This is [moves-21](moves-21.md). Processes that open one log by themselves on different machines are as on NFS. That includes a later `>>` in a `vsh` subshell that has been placed, as in `{ ./prepare; ./frame >>log; } &`. A drain may also give two such streams homes on different machines.
+A later `>>` in a subshell that has been placed, and a log whose home is drained, are [moves-21](moves-21.md). Real programs that open one log by themselves are [moves-50](moves-50.md).

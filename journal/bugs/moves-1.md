@@ -6,4 +6,6 @@ Both ends now take a `FileIdentity` from the open object, for the program, the d
 
 Tests: `moved-program-keeps-the-version-that-it-mapped`, `moved-program-reads-on-in-the-version-that-it-opened`, `moved-program-keeps-the-file-that-it-opened`, `moved-program-keeps-its-directory-when-that-is-renamed` and `listing-of-an-installed-folder-is-whole-after-a-move`.
 
-Each move and placement reads the table of mounts at both ends. Real programs no longer leave their machine if the file server gives each machine other inode numbers, as sshfs may, nor go to one whose copy of their binary differs. Real NFS was not tried. A server that gives a new file the inode number of one that it has deleted is caught for mappings, by size and time, but not for descriptors.
+Each move and placement reads the table of mounts at both ends. Real programs no longer leave their machine if the file server gives each machine other inode numbers, as sshfs may, nor go to one whose copy of their binary differs. Real NFS was not tried.
+
+Two exports may have the same inode numbers, and a server may use a number again. So regular files must also have the same time of birth, where both ends are told one, and mapped files the same size and time of change: `moved-program-reads-on-in-the-export-that-it-opened`.

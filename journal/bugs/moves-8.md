@@ -1,10 +1,14 @@
 # moves-8: a hot folder took half a picture when its writer was moved
 
+A user sees: a hot folder that another user watches with inotify takes half a picture when the program that writes it is moved.
+
 The end of the original closes its files, so a process that waited for `IN_CLOSE_WRITE` took the unfinished picture.
 
 Before it moves or places a program that is writing a file, the agent now has a thread search the machine's processes for inotify and fanotify watches that ask for that event. A file that is watched, or whose folder is, becomes a stream, and so stays open on its node until the program has closed it. If it cannot be a stream, the move is refused.
 
 Tests: `hot-folder-hears-of-a-picture-only-when-it-is-whole`, and `hot-folder-hears-of-redirected-frames-only-when-they-are-whole` for placement.
+
+The flush before a program leaves its machine opened and closed each of its files for writing, which the watcher heard too. It now syncs the file through a descriptor for reading, if it may have one: `hot-folder-hears-of-no-flush-when-its-writer-leaves-the-machine`. That waits for the disk as well as for the server.
 
 Such a move waits for the search, but for half a second at most. The result is kept for fifty times as long as the search took, and a quarter of a second at least.
 

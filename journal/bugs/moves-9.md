@@ -6,4 +6,4 @@ The first seven now go along, except that a program with a memory policy of its 
 
 Tests: `settings-of-a-program-survive-a-move`, `settings-go-along-with-a-program`, in which the moves must succeed, and `placement-gives-back-no-group-and-drops-no-setting`. Of the pins, only a key, Landlock and `MCL_FUTURE` have tests.
 
-**Still open.** Memory protection keys are still lost, and so is the hint of `mbind`. Node.js allocates a protection key at its start where the processor has them, so a pin would keep every such program in place; they should be carried, and the machines that we test on have none.
+`mbind` and `pkey_mprotect` pin a program too: `memory-keeps-its-policy-through-a-move`. Protection keys that have only been allocated, as Node.js does at its start, are allocated again for the copy. The machines that we test on have no keys, so that has never run.

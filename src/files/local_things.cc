@@ -129,13 +129,14 @@ bool exists(const Thing& thing) {
   return lstat(thing.name.c_str(), &found) == 0 || (errno != ENOENT && errno != ENOTDIR);
 }
 
-// A network file system sends all of a file's dirty pages at the close of any descriptor that may write.
+// A network file system also sends all of a file's dirty pages at the close of any descriptor that may write.
+// But a watcher would take that for the end of the writing.
 int flush(const std::string& path) {
   if (std::error_code ignored; !fs::is_regular_file(path, ignored)) return 0;
+  Handle reader(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
+  if (reader.error() == 0) return fdatasync(reader.fd()) == 0 || errno == EINVAL ? reader.close_now() : errno;
   Handle writer(open(path.c_str(), O_WRONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
-  if (writer.error() == 0) return writer.close_now();
-  const Handle reader(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK | O_NOCTTY));
-  return reader.error() != 0 || fdatasync(reader.fd()) == 0 || errno == EINVAL ? 0 : errno;
+  return writer.error() == 0 ? writer.close_now() : 0;
 }
 
 Outcome carry_out(const local::Look& look) {

@@ -8,6 +8,7 @@
 #include "streams/holder/strays.h"
 #include "streams/home/gateway.h"
 #include "streams/home/handover.h"
+#include "streams/home/logs.h"
 #include "streams/home/recovery.h"
 
 namespace vproc {
@@ -20,6 +21,9 @@ struct Streams::Parts {
         kernel(core),
         homes(roster, timers, post, barrier),
         handover(roster, timers, post, barrier, homes, files, std::bind_front(&Kernel::memory_of, &core)),
+        logs(roster, timers, post, barrier, homes, handover, files,
+             {.are_machines_apart = [&core] { return core.hooks().ties != nullptr; },
+              .notify = [&core](JobId job, const Notice& notice) { core.add_notice(job, notice); }}),
         arbiter(roster, post, barrier),
         recovery(roster, post, barrier, homes, files, [this] { return holdings.assurances_of_dead_homes(); }),
         gateway(roster, timers, post, barrier),
@@ -114,6 +118,7 @@ struct Streams::Parts {
   StreamHooks hooks;
   Homes homes;
   Handover handover;
+  Logs logs;
   Arbiter arbiter;
   Recovery recovery;
   Gateway gateway;
@@ -419,7 +424,7 @@ std::map<std::string, std::size_t> Streams::census() const {
   return {{"stream homes", parts_->homes.all().size()},
           {"stream forwards", parts_->homes.forward_count()},
           {"pipe writers", parts_->homes.exposure().size()},
-          {"file records", parts_->homes.deputies().size()},
+          {"file records", parts_->homes.deputies().size() + parts_->logs.size()},
           {"stream cases", parts_->arbiter.size()},
           {"stream holdings", parts_->holdings.size()},
           {"stream requests", parts_->holdings.unanswered() + parts_->hang_ups.size() + parts_->stops.size() +

@@ -102,6 +102,12 @@ void Checks::start_all() {
 
 void Checks::conclude(const Batch& batch, const OrErrno<local::Reply>& reply) {
   if (!reply) {
+    // A file server may give such an error only once, so the writer's own close may now succeed.
+    constexpr std::array refusals{ENOSPC, EDQUOT, EFBIG, EIO};
+    if (!batch.written.empty() && std::ranges::count(refusals, reply.error()) != 0) {
+      kernel_.add_notice(batch.job.id, {"bytes that were written to a file could not be stored: " +
+                                        std::generic_category().message(reply.error())});
+    }
     const std::string reason =
         "its files cannot be checked or flushed: " + std::generic_category().message(reply.error());
     for (const Asker& asker : batch.askers) asker.done(reason);

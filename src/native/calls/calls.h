@@ -66,6 +66,7 @@ Task exec(Syscall& call);
 
 // pins.cc
 Task pin(Syscall& call, PinScope scope, std::string_view why);
+Task protection_key(Syscall& call);
 void note_semaphore_undo(const Syscall& call);
 Task with_known_device(Syscall& call, Task handler);  // For one of status_calls, after its usual handler.
 

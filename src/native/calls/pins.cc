@@ -15,6 +15,14 @@ Task pin(Syscall& call, PinScope scope, std::string_view why) {
   if (scope == PinScope::right) call.process.services().directory.confine(call.process.real_pid());
 }
 
+Task protection_key(Syscall& call) {
+  const int freed = call.int_arg(0);
+  co_await call.run();
+  if (call.result() < 0) co_return;
+  std::uint32_t& keys = call.process.traits.protection_keys;
+  keys = call.number() == SYS_pkey_alloc ? keys | 1U << call.result() : keys & ~(1U << freed);
+}
+
 // The end of the original would undo its operations. One that waits is noted too, since it is not seen to
 // end.
 void note_semaphore_undo(const Syscall& call) {
@@ -32,16 +40,25 @@ Task with_known_device(Syscall& call, Task handler) {
   if (!call.is_answered()) co_await call.run();
   if (call.result() != 0) co_return;
   if (call.number() == SYS_statx) {
-    const Address at = call.arg(4) + offsetof(struct statx, stx_dev_major);
-    const auto real = call.tracee.load<std::array<std::uint32_t, 2>>(at);
-    if (!real) co_return;
-    const std::uint64_t shown = devices.show(makedev(real->front(), real->back()), call.tracee.tid());
-    call.tracee.store(at, std::array<std::uint32_t, 2>{major(shown), minor(shown)});
+    auto status = call.tracee.load<struct statx>(call.arg(4));
+    if (!status) co_return;
+    const auto [device, inode] =
+        devices.show({makedev(status->stx_dev_major, status->stx_dev_minor), status->stx_ino},
+                     status->stx_nlink != 0, call.tracee.tid());
+    status->stx_dev_major = major(device);
+    status->stx_dev_minor = minor(device);
+    status->stx_ino = inode;
+    call.tracee.store(call.arg(4), *status);
     co_return;
   }
-  const Address at = call.arg(call.number() == SYS_newfstatat ? 2 : 1) + offsetof(struct stat, st_dev);
-  if (const auto real = call.tracee.load<std::uint64_t>(at))
-    call.tracee.store(at, devices.show(*real, call.tracee.tid()));
+  const Address at = call.arg(call.number() == SYS_newfstatat ? 2 : 1);
+  auto status = call.tracee.load<struct stat>(at);
+  if (!status) co_return;
+  const auto [device, inode] =
+      devices.show({status->st_dev, status->st_ino}, status->st_nlink != 0, call.tracee.tid());
+  status->st_dev = device;
+  status->st_ino = inode;
+  call.tracee.store(at, *status);
 }
 
 }  // namespace vproc::native::calls

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include "base/errnos.h"
 #include "native/move/layout.h"
 #include "native/move/restore.h"
 #include "native/move/setting.h"
@@ -64,14 +65,26 @@ Looks add_looks(CallTable& table, const Mappings& mappings) {
   return looks;
 }
 
-// A network file system shows other machines what has been written only after a close, of any copy.
-void add_flushes(CallTable& table, const DescriptorImage& descriptors, int spare) {
+std::vector<int> nameless_among(const DescriptorImage& descriptors) {
+  std::vector<int> numbers;
+  for (std::size_t file = 0; file < descriptors.nameless.size(); ++file) {
+    if (const auto fd = descriptors.number_of_nameless(file)) numbers.push_back(*fd);
+  }
+  return numbers;
+}
+
+// A network file system shows other machines what has been written only after a close, of any copy. Gives the
+// path that each close is for, by its place in the table.
+std::map<std::size_t, std::string> add_flushes(CallTable& table, const DescriptorImage& descriptors,
+                                               int spare) {
+  std::map<std::size_t, std::string> closes;
   for (const DescriptorImage::Open& open : descriptors.opens) {
     const auto* file = std::get_if<FileAtPath>(&open.source);
     if (file == nullptr || (file->flags & O_ACCMODE) == O_RDONLY) continue;
     table.add(file->path, SYS_dup2, open.numbers.front(), spare);
-    table.add(file->path, SYS_close, spare);
+    closes[table.add(file->path, SYS_close, spare)] = file->path;
   }
+  return closes;
 }
 
 // What only a thread itself can find out.
@@ -142,8 +155,8 @@ Task Departure::capture(bool has_just_executed) {
       blueprint_.accounts.before_moves.add(time_used_by(leader_.tid()));
       blueprint_.name = procfs::read(leader_.tid(), "comm");
     } else {
-      blueprint_.traits.devices =
-          process_.traits.devices.on_leaving(leader_.tid(), process_.services().local_places());
+      blueprint_.traits.devices = process_.traits.devices.on_leaving(
+          leader_.tid(), process_.services().local_places(), nameless_among(blueprint_.descriptors));
       co_await capture_state(blueprint_.snapshot.emplace());
     }
   } catch (const Refusal& refusal) {
@@ -342,7 +355,8 @@ Task Departure::ask_other_threads(Injector& injector, Snapshot& snapshot) {
 Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   CallTable table = injector.new_table();
   const ThreadQuestions questions(table);
-  add_flushes(table, blueprint_.descriptors, procfs::lowest_free_descriptor(leader_.tid()));
+  const auto closes =
+      add_flushes(table, blueprint_.descriptors, procfs::lowest_free_descriptor(leader_.tid()));
   const Looks looks = add_looks(table, snapshot.mappings);
   const Address actions = table.put(snapshot.actions), used = table.put(rusage{});
   for (int signal = 1; signal <= max_signal; ++signal) {
@@ -357,7 +371,17 @@ Task Departure::ask_process(Injector& injector, Snapshot& snapshot) {
   for (std::size_t which = 0; which < snapshot.timers.size(); ++which) {
     table.add("setitimer", SYS_setitimer, which, disarmed, timers + which * sizeof(itimerval));
   }
-  co_await injector.run(leader_, table);
+  try {
+    co_await injector.run(leader_, table);
+  } catch (const Refusal&) {
+    // A file server may give such an error only once, so the program's own close may now succeed.
+    for (const auto& [close, path] : closes) {
+      if (table.result(close) >= 0) continue;
+      process_.self().add_notice({fmt::format("bytes that were written to {} could not be stored: {}", path,
+                                              describe_errno(static_cast<int>(-table.result(close))))});
+    }
+    throw;
+  }
 
   questions.note(table, snapshot.threads.front());
   snapshot.actions = table.get<decltype(snapshot.actions)>(actions);

@@ -12,7 +12,9 @@
 namespace vproc::native {
 namespace {
 
-constexpr unsigned wanted = STATX_BASIC_STATS | STATX_MNT_ID;
+constexpr unsigned wanted = STATX_BASIC_STATS | STATX_MNT_ID | STATX_BTIME;
+
+Duration time_of(const statx_timestamp& time) { return time.tv_sec * 1s + time.tv_nsec * 1ns; }
 
 }  // namespace
 
@@ -24,6 +26,8 @@ bool FileIdentity::is(const FileIdentity& other) const {
   if (S_ISDIR(mode) && is_served && other.is_served && is_mount_root && other.is_mount_root &&
       mounted_folder == other.mounted_folder)
     return true;
+  // Another export, or a later file, may have the same number.
+  if (S_ISREG(mode) && born != 0ns && other.born != 0ns && born != other.born) return false;
   return (is_served || other.is_served) && inode == other.inode && owner == other.owner;
 }
 
@@ -68,7 +72,8 @@ FileIdentity Identifier::of(const struct statx& found) const {
           .mode = found.stx_mode,
           .owner = found.stx_uid,
           .size = found.stx_size,
-          .modified = found.stx_mtime.tv_sec * 1s + found.stx_mtime.tv_nsec * 1ns};
+          .modified = time_of(found.stx_mtime),
+          .born = (found.stx_mask & STATX_BTIME) != 0 ? time_of(found.stx_btime) : 0ns};
 }
 
 FileIdentity Identifier::behind(std::string_view link) const { return of(look(link)); }

@@ -20,7 +20,7 @@ struct FileIdentity {
   bool is_served = false, is_mount_root = false;
   std::uint32_t mode = 0, owner = 0;
   std::uint64_t size = 0;
-  Duration modified{};
+  Duration modified{}, born{};  // The latter is zero if the file system does not tell.
 
   // The very same file or folder.
   bool is(const FileIdentity& other) const;

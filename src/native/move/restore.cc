@@ -7,6 +7,7 @@
 #include <sys/stat.h>
 #include <sys/syscall.h>
 
+#include <bit>
 #include <fstream>
 
 #include "native/move/furnishing.h"
@@ -63,6 +64,15 @@ void add_barriers(CallTable& table) {
        {MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_SYNC_CORE,
         MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_RSEQ}) {
     if ((supported & command) != 0) table.add("membarrier", SYS_membarrier, command, 0, 0);
+  }
+}
+
+// The kernel gives out the lowest free key. Each thread's rights to them are among its registers.
+void add_protection_keys(CallTable& table, std::uint32_t keys) {
+  const auto end = static_cast<int>(std::bit_width(keys));
+  for (int key = 1; key < end; ++key) table.add_whole("its protection keys", key, SYS_pkey_alloc, 0, 0);
+  for (int key = 1; key < end; ++key) {
+    if ((keys >> key & 1) == 0) table.add("its protection keys", SYS_pkey_free, key);
   }
 }
 
@@ -201,6 +211,7 @@ class Restoration {
 
   void add_actions(CallTable& table) const {
     add_barriers(table);
+    add_protection_keys(table, blueprint_.traits.protection_keys);
     // Before any signal is queued, since setting an action can discard one.
     for (int signal = 1; signal <= max_signal; ++signal) {
       const Snapshot::Action& action = snapshot_.actions.at(signal - 1);

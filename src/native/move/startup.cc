@@ -132,6 +132,7 @@ Task Startup::bring_up() {
           "it");
     }
     check_files(leader.tracee.tid(), *blueprint_);
+    process_.traits.devices.find_nameless(leader.tracee.tid());
     co_await restore_memory_settings(leader.tracee, blueprint_->setting);
     if (furnishing_) {
       const std::function<Task(Injector&)> furnish = std::bind_front(&Startup::furnish, this);
@@ -170,6 +171,7 @@ Task Startup::furnish(Injector& injector) {
   process_.accounts = blueprint_->accounts;
   co_await furnishing_->furnish(process_.threads().front()->tracee, injector, prepare_request());
   check_files(process_.real_pid(), *blueprint_);
+  process_.traits.devices.find_nameless(process_.real_pid());
   if (furnishing_->listener) process_.services().listen_to(std::move(*furnishing_->listener));
 }
 

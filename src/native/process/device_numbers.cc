@@ -1,5 +1,6 @@
 #include "native/process/device_numbers.h"
 
+#include <fmt/format.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
@@ -12,6 +13,8 @@ namespace vproc::native {
 namespace {
 
 using Visible = std::map<std::string, Mount>;
+
+constexpr std::size_t most_closed = 256;  // Nameless files whose numbers no other file may show.
 
 bool is_kernels(const std::string& path) {
   return std::ranges::any_of(std::array{"/proc/", "/sys/", "/dev/"},
@@ -43,13 +46,25 @@ std::uint64_t choose(const DeviceNumbers& numbers, std::uint64_t real, const Vis
 
 }  // namespace
 
-DeviceNumbers DeviceNumbers::on_leaving(pid_t pid, const ties::Places& places) const {
+DeviceNumbers DeviceNumbers::on_leaving(pid_t pid, const ties::Places& places,
+                                        const std::vector<int>& nameless_fds) const {
   const Visible visible = visible_to(pid);
   if (visible.empty()) throw Refusal("its mounts cannot be read");
   DeviceNumbers image{mounts};
   for (const auto& [path, mount] : visible) {
     if (!places.is_local(path))
       image.mounts.try_emplace(path, Known{choose(*this, mount.device, visible), mount.is_served()});
+  }
+  DeviceNumbers here = *this;
+  for (const int fd : nameless_fds) {
+    const auto real = procfs::inode_behind(pid, fd);
+    if (!real) throw Refusal(fmt::format("its descriptor {} cannot be looked at", fd));
+    image.nameless.push_back({.known = here.show({real->device, real->number}, false, pid), .fd = fd});
+  }
+  for (const Nameless& earlier : nameless) {
+    if (image.nameless.size() < nameless_fds.size() + most_closed &&
+        std::ranges::count(image.nameless, earlier.known, &Nameless::known) == 0)
+      image.nameless.push_back({earlier.known});
   }
   return image;
 }
@@ -68,10 +83,22 @@ void DeviceNumbers::on_arriving() {
   if (std::ranges::all_of(mounts, is_the_same)) mounts.clear();
 }
 
-std::uint64_t DeviceNumbers::show(std::uint64_t real, pid_t tid) {
-  const auto [entry, is_new] = shown.try_emplace(real);
-  if (is_new) entry->second = choose(*this, real, visible_to(tid));
-  return entry->second;
+void DeviceNumbers::find_nameless(pid_t copy) {
+  for (Nameless& file : nameless) {
+    if (const auto real = procfs::inode_behind(copy, file.fd)) file.real = {real->device, real->number};
+  }
+}
+
+// A disk gives the number of a nameless file's original to the next file that is made.
+DeviceNumbers::File DeviceNumbers::show(File real, bool has_name, pid_t tid) {
+  const auto moved = std::ranges::find(nameless, real, &Nameless::real);
+  if (moved != nameless.end() && !has_name) return moved->known;
+  const auto [entry, is_new] = shown.try_emplace(real.device);
+  if (is_new) entry->second = choose(*this, real.device, visible_to(tid));
+  File file{entry->second, real.inode};
+  constexpr std::uint64_t unused_inodes = std::uint64_t{1} << 52;
+  while (std::ranges::count(nameless, file, &Nameless::known) != 0) file.inode += unused_inodes;
+  return file;
 }
 
 }  // namespace vproc::native

@@ -79,6 +79,7 @@ struct Traits {
   Address pi_routine = 0;                     // Where calls/locks.cc last mapped its code.
   std::string given;                          // A local path that ties its program for life.
   DeviceNumbers devices;
+  std::uint32_t protection_keys = 0;     // A bit for each that it has allocated.
   std::map<PinScope, std::string> pins;  // Why it cannot move.
   GivenFiles given_files;
 

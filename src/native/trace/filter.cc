@@ -132,6 +132,7 @@ void trap_pins(Rules& rules) {
     }
   }
   rules.trap({SYS_semop, SYS_semtimedop});  // For SEM_UNDO.
+  rules.trap({SYS_pkey_alloc, SYS_pkey_free});
 }
 
 // For the mutexes that name their owner, and the locks that a file's home must know of.

@@ -59,6 +59,8 @@ inline constexpr std::array calls{
     PinningCall{SYS_arch_prctl, all, enable_shadow_stack, program, "it has a shadow stack"},
     PinningCall{SYS_modify_ldt, 1, 1, program, "it has segments of its own"},
     PinningCall{mseal, 0, 0, program, "it has sealed memory"},
+    PinningCall{SYS_mbind, 0, 0, program, "some of its memory has a policy of its own"},
+    PinningCall{SYS_pkey_mprotect, 0, 0, program, "some of its memory has a protection key"},
     PinningCall{SYS_mlockall, MCL_FUTURE, MCL_FUTURE, program, "it has locked all its future memory"},
     PinningCall{SYS_add_key, 0, 0, lineage, "it uses the kernel's keyrings"},
     PinningCall{SYS_request_key, 0, 0, lineage, "it uses the kernel's keyrings"},

@@ -244,7 +244,7 @@ void Calls::call_files(const std::shared_ptr<Call>& call, const PathOperation& o
     case Kind::open:
       return files_.open(job, op.path, op.flags, static_cast<std::uint32_t>(op.size),
                          lifetime_.guard([this, job, weak = std::weak_ptr(call)](auto file) {
-                           if (const auto wanted = weak.lock()) on_opened(*wanted, job, std::move(file));
+                           if (const auto wanted = weak.lock()) on_opened(wanted, job, std::move(file));
                          }));
     case Kind::stat:
     case Kind::link_stat:
@@ -288,16 +288,20 @@ bool Calls::open_without_files(Call& call, const PathOperation& open, const Vpro
   return true;
 }
 
-void Calls::on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>> file) {
-  if (!file && file.error() == EAGAIN) return call.accept({.error = EAGAIN}, fifo_openers_);
-  if (!file) return call.end(file.error());
-  const auto& open = std::get<PathOperation>(call.task.what);
+void Calls::on_opened(const std::shared_ptr<Call>& call, const Job& job,
+                      OrErrno<std::shared_ptr<File>> file) {
+  if (!file && file.error() == EAGAIN) return call->accept({.error = EAGAIN}, fifo_openers_);
+  if (!file) return call->end(file.error());
+  const auto& open = std::get<PathOperation>(call->task.what);
   Stream stream = descriptions_.adopt({*file, job, open.path}, open.flags);
   if (S_ISFIFO((*file)->type()) && (open.flags & O_ACCMODE) == O_RDONLY) {
-    return check_opened(call, std::move(stream), AwaitWriter{});
+    return check_opened(*call, std::move(stream), AwaitWriter{});
   }
-  call.result.stream = std::move(stream);
-  call.end(0);
+  call->result.stream = std::move(stream);
+  if ((open.flags & O_APPEND) == 0) return call->end(0);
+  descriptions_.gather_log(call->result.stream, [weak = std::weak_ptr(call)] {
+    if (const auto wanted = weak.lock()) wanted->end(0);
+  });
 }
 
 // For an open that has been told to wait. Its process was woken by that answer, however late it came.

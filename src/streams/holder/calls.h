@@ -27,7 +27,7 @@ class Calls {
   void ask_files(const std::shared_ptr<Call>& call, Vproc& self);
   void call_files(const std::shared_ptr<Call>& call, const PathOperation& op, const Job& job);
   bool open_without_files(Call& call, const PathOperation& open, const Vproc& self);
-  void on_opened(Call& call, const Job& job, OrErrno<std::shared_ptr<File>> file);
+  void on_opened(const std::shared_ptr<Call>& call, const Job& job, OrErrno<std::shared_ptr<File>> file);
   void retry_soon(Call& call);
   void give_up_calls();
   static bool step_in_background(Call& call, Vproc& self);

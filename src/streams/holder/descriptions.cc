@@ -61,6 +61,12 @@ Stream Descriptions::adopt(OpenFile file, int flags) {
   return holdings_.add(reference);
 }
 
+void Descriptions::gather_log(const Stream& log, std::function<void()> done) {
+  const StreamId id = reference_of(*log).end.stream;
+  homes_.gather_log(homes_.find(id));
+  homes_.await_keeper(id, std::move(done));
+}
+
 Stream Descriptions::adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe) {
   const Home& pipe = homes_.hold_in_kernel(homes_.find_in_kernel(job, same_pipe), job, side, std::move(end));
   return holdings_.share_here(pipe_reference(job, pipe.id, side), pipe.moves);
@@ -123,7 +129,7 @@ int Descriptions::kernel_descriptor(JobId job, const Description& stream) const 
   const End& end = reference_of(stream).end;
   const auto home = homes_.find(end.stream);
   if (home == nullptr || !home->is_serving() || home->moved_from || !has_exact_offset(stream)) return -1;
-  if (home->open && home->account.loan) return -1;
+  if (home->open && (home->account.loan || home->open->seeks_keeper)) return -1;
   if (const KernelPipe* pipe = home->in_kernel.get()) {
     if (pipe->job != job || pipe->fetching == KernelPipe::Fetching::everything) return -1;
     const bool is_real = end.side == Direction::in ? pipe->has_real_reader : pipe->has_real_writer;

@@ -31,6 +31,7 @@ class Descriptions {
   std::pair<Stream, Stream> make_pipe(JobId job = {}, MemoryAccount::Ptr payer = nullptr);
   Stream make_text(std::string_view text, MemoryAccount::Ptr payer = nullptr);
   Stream adopt(OpenFile file, int flags);
+  void gather_log(const Stream& log, std::function<void()> done);  // That has just been adopted. See Logs.
   Stream adopt_pipe(JobId job, std::shared_ptr<File> end, Direction side, int same_pipe);
   Stream write_end_of(JobId job, const Home& pipe);
   Stream find_file(JobId job, int descriptor, int flags);

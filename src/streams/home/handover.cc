@@ -115,6 +115,13 @@ void Handover::evacuate(const std::function<NodeId()>& choose, const absl::btree
   }
 }
 
+bool Handover::send_file(const std::shared_ptr<Home>& home, NodeId to, std::function<void()> done) {
+  if (!can_move(*home) || !roster_.is_up(to)) return false;
+  home->deferred.push_back(std::move(done));
+  offer(home, *roster_.find(to));
+  return true;
+}
+
 void Handover::follow_readers() {
   std::optional<absl::btree_set<JobId>> jobs;
   for (const StreamId& id : std::exchange(strays_, {})) {
@@ -177,8 +184,11 @@ void Handover::send_offer(Home& home, const OrErrno<FilePlace>& place) {
 }
 
 void Handover::adopt(Incarnation from, Adopt offer) {
-  if (!roster_.is_open(roster_.here()) || offer.view != roster_.view().number ||
-      homes_.find(offer.id) != nullptr)
+  const auto* offered = std::get_if<Adopt::File>(&offer.contents);
+  const bool is_log = offered != nullptr && (offered->place.flags & O_APPEND) != 0;
+  const bool is_welcome =
+      roster_.is_open(roster_.here()) || (is_log && homes_.keeps_log(offered->job.id, offered->place.path));
+  if (!is_welcome || offer.view != roster_.view().number || homes_.find(offer.id) != nullptr)
     return post_.send(from, Adopted{offer.id, EAGAIN});
   auto home = std::make_shared<Home>(Home{.id = offer.id,
                                           .moves = offer.moves,
@@ -210,6 +220,7 @@ void Handover::adopt(Incarnation from, Adopt offer) {
            if (!file) return post_.send(from, Adopted{home->id, file.error()});
            home->open->file = *file;
            accept();
+           if (is_log) homes_.gather_log(home);
          }));
 }
 

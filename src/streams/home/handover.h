@@ -19,6 +19,9 @@ class Handover {
            MemoryOf memory_of);
 
   void evacuate(const std::function<NodeId()>& choose, const absl::btree_set<End>& held_by_backlogs = {});
+  // For a file that no real program here has. False if it cannot be offered just now. Otherwise `done` is
+  // called when it has left or been refused.
+  bool send_file(const std::shared_ptr<Home>& home, NodeId to, std::function<void()> done);
   std::vector<std::string> homes_here() const;
 
  private:

@@ -41,6 +41,11 @@ struct PipeExposure {
   std::vector<std::function<void()>> deferred;
 };
 
+// See Logs.
+struct LogUse {
+  bool is_lent = false;  // A real program has been given the kernel's descriptor of one of its openings.
+};
+
 struct OpenFile {
   std::shared_ptr<File> file;  // Null until an inherited file has been opened again.
   Job job;
@@ -51,6 +56,8 @@ struct OpenFile {
   bool is_fetching = false;
   FileRecord record;
   RecordCopies copies;
+  bool seeks_keeper = false;  // It is a log, and nothing is written until Logs has found its place.
+  std::shared_ptr<LogUse> log;
 
   OrErrno<FilePlace> unless_locked(const OrErrno<FilePlace>& place) const {
     return place && is_locked ? tl::unexpected(EBUSY) : place;

@@ -109,6 +109,12 @@ StreamId Homes::add_file(OpenFile file) {
   return home.id;
 }
 
+void Homes::await_keeper(const StreamId& id, std::function<void()> done) {
+  const auto home = find(id);
+  if (home == nullptr || !home->open->seeks_keeper) return done();
+  home->deferred.push_back([=, this] { await_keeper(id, done); });
+}
+
 void Homes::serve(Incarnation from, Request request) {
   const auto home = find(request.stream);
   if (home == nullptr) {
@@ -128,6 +134,8 @@ void Homes::serve(Incarnation from, Request request) {
     return reply(from, request.token, {.error = out_of_turn});
   if (from != roster_.self() && could_show_debt(*home, request.operation))
     return await_debt(home, from, request);
+  if (home->open && home->open->seeks_keeper && std::holds_alternative<Write>(request.operation))
+    return home->deferred.push_back([=, this] { serve(from, request); });
   if (home->open) return perform_on_file(home, from, std::move(request));
   if (const auto* seek = std::get_if<Seek>(&request.operation);
       seek != nullptr && seek->whence == whence_of_use)

@@ -28,6 +28,12 @@ class Homes {
   // For what a job's real programs here have written behind.
   std::function<Debt(JobId)> debt_of_programs = [](JobId) { return Debt{}; };
   const StreamHooks* hooks = nullptr;
+  // See Logs. The first is told of each file that has been opened here for appending.
+  std::function<void(const std::shared_ptr<Home>&)> gather_log = [](const std::shared_ptr<Home>&) {};
+  std::function<bool(JobId, const std::string& path)> keeps_log = [](JobId, const std::string&) {
+    return false;
+  };
+  void await_keeper(const StreamId& id, std::function<void()> done);  // Until the file may be written.
   // Whether only shells on this node can notice a read, or any call.
   bool is_read_only_here(const Home& home) const;
   bool is_used_only_here(const Home& home) const;

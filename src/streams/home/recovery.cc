@@ -111,6 +111,8 @@ void Recovery::inherit(const std::shared_ptr<Home>& home, const Ruling& ruling) 
                        still_open->open->file = std::move(inherited->file);
                        still_open->open->record.answers.merge(inherited->answers);
                        still_open->open->record.is_lent = false;
+                       if ((still_open->open->record.place.flags & O_APPEND) != 0)
+                         homes_.gather_log(still_open);
                        homes_.resume(*still_open);
                      }));
 }

@@ -1,5 +1,0 @@
-# K8: a timerfd's expiry can be lost in a move
-
-This has only been reasoned. Between its time and the interrupt that counts it, a timerfd reads as disarmed with no ticks. The source reads such a timer again after 2 ms, so an expiry is lost only if the interrupt is later than that, as it may be in a virtual machine.
-
-**Still open.** Nothing that a program's user may ask of Linux tells a late timer from one whose expiry has been read: `timerfd_gettime` and `/proc` give zero for both, and `/proc/timer_list` is root's. Trapping `timerfd_settime` would give the timer's time, but not whether the program had read it. Refusing every timer that reads so would keep most event loops in place. No test shows it, since we cannot delay an interrupt. No fix was built.

@@ -1,0 +1,198 @@
+#include "streams/home/logs.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace vproc::streams {
+namespace {
+
+constexpr Duration sweep_interval = 250ms, retry_interval = 10ms;
+constexpr std::size_t most_lent = 1 << 12;  // Of a job's logs here that only its real programs may have.
+
+bool is_kernels(std::string_view path) {
+  return path.starts_with("/proc/") || path.starts_with("/sys/") || path.starts_with("/dev/");
+}
+
+}  // namespace
+
+// A message from an earlier view is dropped, since the claim is repeated in the new one.
+struct Logs::Claim {
+  static constexpr std::string_view name = "ClaimLog";
+  ViewNumber view = 0;
+  Key key;
+  bool is_kept = false;  // By the sender, since an earlier view.
+};
+struct Logs::Keeper {
+  static constexpr std::string_view name = "KeeperOfLog";
+  Claim claim;
+  NodeId node{};
+};
+struct Logs::Withdraw {
+  static constexpr std::string_view name = "WithdrawLog";
+  Key key;
+};
+
+Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes, Handover& handover,
+           FileSystem& files, Hooks hooks)
+    : roster_(roster),
+      post_(post),
+      barrier_(barrier),
+      homes_(homes),
+      handover_(handover),
+      files_(files),
+      hooks_(std::move(hooks)),
+      sweep_timer_(timers, [this] { sweep(); }),
+      retry_timer_(timers, [this] {
+        for (const auto& [key, id] : std::exchange(put_off_, {})) seek(key, id);
+      }) {
+  homes.gather_log = std::bind_front(&Logs::gather, this);
+  homes.keeps_log = [this](JobId job, const std::string& path) { return keeps(key_of(job, path)); };
+  post.on<Claim>([this](Incarnation from, const Claim& claim) { answer(from, claim); });
+  post.on<Keeper>([this](Incarnation, const Keeper& keeper) { on(keeper); });
+  post.on<Withdraw>([this](Incarnation from, const Withdraw& withdrawal) {
+    const auto entry = table_.find(withdrawal.key);
+    if (entry != table_.end() && entry->second == from.node) table_.erase(entry);
+  });
+  roster.on_change([this](const ViewChange&) { start_view(); });
+  barrier.add_participant([this](Barrier::Done done) {
+    on_recovered_ = std::move(done);
+    finish_recovery();
+  });
+  barrier.on_settled([this] {
+    for (const auto& answer_now : std::exchange(deferred_, {})) answer_now();
+  });
+}
+
+NodeId Logs::registrar_of(JobId job) const {
+  const std::vector<Member>& members = roster_.view().members;
+  const auto next = std::ranges::lower_bound(members, job.origin(), {}, &Member::node);
+  return (next != members.end() ? *next : members.front()).node;
+}
+
+void Logs::gather(const std::shared_ptr<Home>& home) {
+  if (!hooks_.are_machines_apart() || !home->has_regular_file()) return;
+  home->open->seeks_keeper = true;
+  home->open->file->locate(
+      lifetime_.guard([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
+        const auto log = weak.lock();
+        if (log == nullptr) return;
+        homes_.deputies().check_flush(*log, place);
+        if (!place || files_.is_local(place->path) || is_kernels(place->path)) return settle_here(*log);
+        seek(key_of(log->open->job.id, place->path), log->id);
+      }));
+}
+
+void Logs::seek(const Key& key, const StreamId& id) {
+  const auto home = homes_.find(id);
+  if (home == nullptr || !home->open || !home->open->seeks_keeper) return;
+  if (const auto kept = kept_.find(key); kept != kept_.end()) {
+    kept->second.is_idle = false;
+    home->open->log = kept->second.use;
+    return settle_here(*home);
+  }
+  std::vector<StreamId>& seekers = seekers_[key];
+  seekers.push_back(id);
+  if (seekers.size() == 1) post_.send(registrar_of(key.first), Claim{roster_.view().number, key});
+}
+
+void Logs::seek_soon(const Key& key, const StreamId& id) {
+  put_off_.emplace_back(key, id);
+  retry_timer_.set_within(retry_interval);
+}
+
+void Logs::answer(Incarnation asker, const Claim& claim) {
+  if (claim.view != roster_.view().number) return;
+  if (!claim.is_kept && !barrier_.is_settled())
+    return deferred_.push_back([this, asker, claim] { answer(asker, claim); });
+  post_.send(asker, Keeper{claim, table_.try_emplace(claim.key, asker.node).first->second});
+}
+
+void Logs::on(const Keeper& keeper) {
+  const Key& key = keeper.claim.key;
+  if (keeper.claim.view != roster_.view().number) return;
+  if (keeper.claim.is_kept) {
+    --unlisted_;
+    return finish_recovery();
+  }
+  if (keeper.node == roster_.here()) {
+    kept_.try_emplace(key);
+    sweep_timer_.set_within(sweep_interval);
+  }
+  const std::vector<StreamId> seekers = std::exchange(seekers_[key], {});
+  seekers_.erase(key);
+  for (const StreamId& id : seekers) {
+    if (keeper.node == roster_.here()) {
+      seek(key, id);
+    } else if (const auto home = homes_.find(id); home != nullptr && home->open && home->open->seeks_keeper) {
+      send(key, home, keeper.node);
+    }
+  }
+}
+
+// The keeper may have given the log up meanwhile. But a home that arrives asks again.
+void Logs::send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper) {
+  const auto if_refused = [this, key, id = home->id] {
+    const auto log = homes_.find(id);
+    if (log == nullptr) return;
+    const int error = std::exchange(log->open->immovable, 0);
+    if (error == 0 || error == EAGAIN) return seek_soon(key, id);
+    // With these the keeper has another file under that name.
+    if (error != ENOENT && error != ESTALE) {
+      hooks_.notify(key.first, {fmt::format("appends to {} from two machines may overwrite each other, since "
+                                            "one machine could not make them all: {}",
+                                            log->open->path, describe_errno(error))});
+    }
+    settle_here(*log);
+  };
+  if (!handover_.send_file(home, keeper, if_refused)) seek_soon(key, home->id);
+}
+
+void Logs::settle_here(Home& home) {
+  home.open->seeks_keeper = false;
+  if (!home.moving_to) homes_.resume(home);
+}
+
+// For a node that is being drained. Its logs stay until the job's real programs have left.
+bool Logs::keeps(const Key& key) {
+  if (!kept_.contains(key)) return false;
+  if (homes_.jobs_with_programs().contains(key.first)) return true;
+  withdraw(key);
+  return false;
+}
+
+void Logs::withdraw(const Key& key) {
+  kept_.erase(key);
+  post_.send(registrar_of(key.first), Withdraw{key});
+}
+
+// A real program that was given the kernel's descriptor is not counted as a holder.
+void Logs::sweep() {
+  std::optional<absl::btree_set<JobId>> jobs;
+  absl::btree_map<JobId, std::size_t> lent;
+  std::vector<Key> unused;
+  for (auto& [key, kept] : kept_) {
+    if (kept.use.use_count() > 1) continue;
+    if (kept.use->is_lent && !jobs) jobs = homes_.jobs_with_programs();
+    if (kept.use->is_lent && jobs->contains(key.first) && ++lent[key.first] <= most_lent) continue;
+    if (std::exchange(kept.is_idle, true)) unused.push_back(key);
+  }
+  for (const Key& key : unused) withdraw(key);
+  if (!kept_.empty()) sweep_timer_.set(sweep_interval);
+}
+
+void Logs::start_view() {
+  table_.clear();
+  deferred_.clear();
+  on_recovered_ = nullptr;
+  const ViewNumber view = roster_.view().number;
+  unlisted_ = kept_.size();
+  for (const auto& [key, kept] : kept_) post_.send(registrar_of(key.first), Claim{view, key, true});
+  for (const auto& [key, seekers] : seekers_) post_.send(registrar_of(key.first), Claim{view, key});
+}
+
+void Logs::finish_recovery() {
+  if (on_recovered_ && unlisted_ == 0) std::exchange(on_recovered_, nullptr)();
+}
+
+}  // namespace vproc::streams

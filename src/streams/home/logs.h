@@ -1,0 +1,70 @@
+// Appends from two machines overwrite each other on a file server. So all of a job's openings of one shared
+// file for appending have their homes on one node, the log's *keeper*. That is the first to open it, for as
+// long as the log is in use there.
+//
+// A job's *registrar* names the keepers. It is the node that began the job, or the next one that is up. Its
+// table is rebuilt in every view, and it names a new keeper only in a settled one.
+#pragma once
+
+#include "streams/home/handover.h"
+#include "vproc/notice.h"
+
+namespace vproc::streams {
+
+class Logs {
+ public:
+  struct Hooks {
+    std::function<bool()> are_machines_apart;  // Whether the cluster may have more than one.
+    std::function<void(JobId, const Notice&)> notify;
+  };
+  // Sets the hooks of `homes` that concern logs.
+  Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& homes, Handover& handover,
+       FileSystem& files, Hooks hooks);
+
+  std::size_t size() const { return kept_.size() + seekers_.size() + table_.size(); }
+
+ private:
+  using Key = std::pair<JobId, std::size_t>;  // Users choose the paths, so only their hashes are kept.
+  struct Claim;
+  struct Keeper;
+  struct Withdraw;
+  struct Kept {
+    std::shared_ptr<LogUse> use = std::make_shared<LogUse>();  // Each of its homes here has a share.
+    bool is_idle = false;                                      // Since the last sweep.
+  };
+
+  static Key key_of(JobId job, const std::string& path) { return {job, std::hash<std::string>()(path)}; }
+  NodeId registrar_of(JobId job) const;
+  void gather(const std::shared_ptr<Home>& home);
+  void seek(const Key& key, const StreamId& id);
+  void seek_soon(const Key& key, const StreamId& id);
+  void answer(Incarnation asker, const Claim& claim);
+  void on(const Keeper& keeper);
+  void send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper);
+  void settle_here(Home& home);
+  bool keeps(const Key& key);
+  void withdraw(const Key& key);
+  void sweep();
+  void start_view();
+  void finish_recovery();
+
+  Roster& roster_;
+  Post& post_;
+  Barrier& barrier_;
+  Homes& homes_;
+  Handover& handover_;
+  FileSystem& files_;
+  Hooks hooks_;
+  absl::btree_map<Key, Kept> kept_;
+  absl::btree_map<Key, std::vector<StreamId>> seekers_;  // Homes that await the registrar's answer.
+  std::vector<std::pair<Key, StreamId>> put_off_;
+  std::size_t unlisted_ = 0;  // Of those that we kept when this view began.
+  Barrier::Done on_recovered_;
+  Timer sweep_timer_, retry_timer_;
+
+  absl::btree_map<Key, NodeId> table_;  // As a registrar.
+  std::vector<std::function<void()>> deferred_;
+  Lifetime lifetime_;  // File calls may outlast us.
+};
+
+}  // namespace vproc::streams
