@@ -19,6 +19,7 @@ struct Handover::Adopt {
     Job job;
     FilePlace place;
     Answers answers;
+    bool is_for_lock = false;
   };
   StreamId id;
   ViewNumber view = 0;
@@ -179,7 +180,8 @@ void Handover::send_offer(Home& home, const OrErrno<FilePlace>& place) {
             home.open->path);
   Adopt offer{home.id,    roster_.view().number, home.moves + 1,      home.holders,
               home.bytes, home.served,           home.charge.payer(), home.account};
-  if (home.open) offer.contents = Adopt::File{home.open->job, *place, home.open->record.answers};
+  if (home.open)
+    offer.contents = Adopt::File{home.open->job, *place, home.open->record.answers, home.open->is_for_lock};
   post_.send(to, offer);
 }
 
@@ -206,12 +208,13 @@ void Handover::adopt(Incarnation from, Adopt offer) {
     home->served = home->served_elsewhere = std::move(offer.served);
     return accept();
   }
-  auto& [job, place, answers] = std::get<Adopt::File>(offer.contents);
+  auto& [job, place, answers, is_for_lock] = std::get<Adopt::File>(offer.contents);
   // Inode numbers are alike on machines that were set up alike.
   if (files_.is_local(place.path) && !roster_.is_on_this_machine(from.node))
     return post_.send(from, Adopted{home->id, EXDEV});
   home->open = std::make_unique<OpenFile>(
       OpenFile{.job = job, .path = place.path, .record = {.place = place, .answers = std::move(answers)}});
+  home->open->is_for_lock = is_for_lock;
   reopening_[offer.id] = from;
   reopen(files_, job, place,
          lifetime_.guard([=, this, view = offer.view](OrErrno<std::shared_ptr<File>> file) {

@@ -57,6 +57,7 @@ struct OpenFile {
   FileRecord record;
   RecordCopies copies;
   bool seeks_keeper = false;  // It is a log, and nothing is written until Logs has found its place.
+  bool is_for_lock = false;   // It has turned out to be a lock file, which needs no keeper.
   std::shared_ptr<LogUse> log;
 
   OrErrno<FilePlace> unless_locked(const OrErrno<FilePlace>& place) const {

@@ -136,6 +136,9 @@ void Homes::serve(Incarnation from, Request request) {
     return await_debt(home, from, request);
   if (home->open && home->open->seeks_keeper && std::holds_alternative<Write>(request.operation))
     return home->deferred.push_back([=, this] { serve(from, request); });
+  if (home->open && home->open->log && std::holds_alternative<Lock>(request.operation) &&
+      return_log(home, from, [=, this] { serve(from, request); }))
+    return;
   if (home->open) return perform_on_file(home, from, std::move(request));
   if (const auto* seek = std::get_if<Seek>(&request.operation);
       seek != nullptr && seek->whence == whence_of_use)

@@ -33,6 +33,9 @@ class Homes {
   std::function<bool(JobId, const std::string& path)> keeps_log = [](JobId, const std::string&) {
     return false;
   };
+  // Before a lock is taken. If true, the file is being sent to `locker`, and `again` is called afterwards.
+  std::function<bool(const std::shared_ptr<Home>&, Incarnation locker, std::function<void()> again)>
+      return_log;
   void await_keeper(const StreamId& id, std::function<void()> done);  // Until the file may be written.
   // Whether only shells on this node can notice a read, or any call.
   bool is_read_only_here(const Home& home) const;

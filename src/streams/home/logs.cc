@@ -48,6 +48,7 @@ Logs::Logs(Roster& roster, Timers& timers, Post& post, Barrier& barrier, Homes& 
       }) {
   homes.gather_log = std::bind_front(&Logs::gather, this);
   homes.keeps_log = [this](JobId job, const std::string& path) { return keeps(key_of(job, path)); };
+  homes.return_log = std::bind_front(&Logs::give_back, this);
   post.on<Claim>([this](Incarnation from, const Claim& claim) { answer(from, claim); });
   post.on<Keeper>([this](Incarnation, const Keeper& keeper) { on(keeper); });
   post.on<Withdraw>([this](Incarnation from, const Withdraw& withdrawal) {
@@ -71,7 +72,7 @@ NodeId Logs::registrar_of(JobId job) const {
 }
 
 void Logs::gather(const std::shared_ptr<Home>& home) {
-  if (!hooks_.are_machines_apart() || !home->has_regular_file()) return;
+  if (!hooks_.are_machines_apart() || !home->has_regular_file() || home->open->is_for_lock) return;
   home->open->seeks_keeper = true;
   home->open->file->locate(
       lifetime_.guard([this, weak = std::weak_ptr(home)](const OrErrno<FilePlace>& place) {
@@ -146,6 +147,16 @@ void Logs::send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper
     settle_here(*log);
   };
   if (!handover_.send_file(home, keeper, if_refused)) seek_soon(key, home->id);
+}
+
+// A lock must not be lost with a node that has nothing to do with its holder, as after `exec 9>>lock`. And a
+// file server's clients look at a file afresh when they lock it.
+bool Logs::give_back(const std::shared_ptr<Home>& home, Incarnation locker, std::function<void()> again) {
+  OpenFile& open = *home->open;
+  if (locker == roster_.self() || home->holders.in.size() != 1 || open.is_locked || open.record.is_lent ||
+      std::exchange(open.is_for_lock, true))
+    return false;
+  return handover_.send_file(home, locker.node, std::move(again));
 }
 
 void Logs::settle_here(Home& home) {

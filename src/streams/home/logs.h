@@ -41,6 +41,7 @@ class Logs {
   void answer(Incarnation asker, const Claim& claim);
   void on(const Keeper& keeper);
   void send(const Key& key, const std::shared_ptr<Home>& home, NodeId keeper);
+  bool give_back(const std::shared_ptr<Home>& home, Incarnation locker, std::function<void()> again);
   void settle_here(Home& home);
   bool keeps(const Key& key);
   void withdraw(const Key& key);
