@@ -409,6 +409,28 @@ Task create(Syscall& call, int folder_index, int path_index, int flags) {
   }
 }
 
+// Anybody may have put a file here under the name of one that the user has at home.
+Task seek_program(Syscall& call) {
+  const bool has_folder = call.number() == SYS_execveat;
+  const std::string path =
+      ties::normal_path(has_folder ? path_argument(call, 0, 1) : path_argument(call, no_folder_argument, 0));
+  if (!places_of(call).is_inside(path)) co_return;
+  const auto look = [path] {
+    struct stat status {};
+    return lstat(path.c_str(), &status) == 0 && status.st_uid != 0 && status.st_uid != geteuid();
+  };
+  bool is_strangers = false;
+  co_await off_thread(call, path, look, is_strangers);
+  if (!is_strangers) co_return;
+  const Sought sought{Sought::Aim::find, {Kind::file, path}};
+  while (!call.process.can_ask()) co_await call.changed();
+  const auto reply = call.process.ask([&] { call.self.seek(sought); });
+  while (!*reply) co_await call.changed();
+  if ((*reply)->error != Error::interrupted) co_return;
+  if (!call.process.lineage.borrows_memory) co_return co_await await_departure(call);
+  call.refuse(EACCES, "did not run another user's file in place of the one on its home machine");
+}
+
 bool is_look(const Syscall& call) {
   if (call.number() == SYS_newfstatat) return (call.int_arg(3) & AT_EMPTY_PATH) == 0;
   if (call.number() == SYS_statx) return (call.int_arg(2) & AT_EMPTY_PATH) == 0;

@@ -25,7 +25,7 @@ constexpr std::array descriptor_listers{"/lsof", "/fuser"};
 // These have no other way to learn of a change.
 constexpr std::array file_watchers{"/inotifywait", "/inotifywatch", "/entr"};
 constexpr int cannot_execute = 126;
-constexpr int most_respites = 8;
+constexpr int most_respites = 24;
 constexpr Duration respite = 1ms, longest_starvation = 1s;
 constexpr Pproc::Freeze::State not_yet = Pproc::Freeze::State::not_yet;
 
