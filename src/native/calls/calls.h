@@ -160,7 +160,7 @@ Task use_socket(Syscall& call);
 Task make(Syscall& call);
 bool is_look(const Syscall& call);
 Task look(Syscall& call);
-Task seek_program(Syscall& call);  // Before an exec. It may have the call made again.
+Task seek_program(Syscall& call);             // Before an exec. It may have the call made again.
 Task refresh_temporary_files(Syscall& call);  // After a child has ended. Answers nothing.
 // `folder_index` is -1 for a call that takes no folder's descriptor.
 Task create(Syscall& call, int folder_index, int path_index, int flags);
