@@ -108,3 +108,10 @@ One file for each decision: the problem, what we tried, what we chose, and what 
 - [Twenty programs, tried by somebody else](twenty-programs.md)
 - [A reading of the tree, and a newcomer's first hour](review.md)
 - [Counting frames, running a job again, and limits on memory](progress.md)
+- [Runs of the check of every promise](promise-runs.md)
+
+## Bugs
+
+- [One file for each bug](bugs): how it showed, its cause, its fix and its test
+- [Second readings](readings): what was tried against the fixes, and whether changed tests are as strict as before
+- [What the fixes cost](cost-of-fixes.md)

@@ -1,7 +1,7 @@
 # Runs of the promise check
 
-`make promises` runs [tests/promises/check](../tests/promises/check), which records what clients send and get while nodes fail, and judges that record against
-[the list of promises](../tests/promises/list.md). Every run is here, failed and void ones too. Each seed was run once, on four cores of a machine that was busy with other work.
+`make promises` runs `tests/promises/check`, which records what clients send and get while nodes fail, and judges that record against
+the list of promises (`tests/promises/list.md`). Every run is here, failed and void ones too. Each seed was run once, on four cores of a machine that was busy with other work.
 
 | Seed | Build | Options | Faults | Jobs | Broken | The bugs behind that |
 |---|---|---|---|---|---|---|
