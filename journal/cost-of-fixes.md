@@ -1,1 +1,29 @@
 # What the fixes cost
+
+We compared 0.2.0 (f0d7619) with 1ce4394, which has most of [the fixes](bugs) but not the last few. They ran alternately, three times each, on one machine of 32 cores.
+Every status was right in every run. The machine's host was busy during the second run of the new build and the third of each, so we give every run, in order.
+
+| In ms | 0.2.0 | With the fixes |
+|---|---|---|
+| The main job, Ctrl-C to prompt: median of 30 trials | 21.8, 23.7, 37.5 | 23.6, 41.7, 33.5 |
+| The same, worst trial | 25.6, 30.2, 75.3 | 26.7, 82.3, 60.5 |
+| The main job, launch | 64, 70, 122 | 72, 127, 108 |
+| 2,000 real programs on 200 nodes, Ctrl-C to prompt: median of 8 trials | 38, 42, 321 | 40, 505, 40 |
+| The same, launch | 255, 291, 767 | 278, 817, 271 |
+
+Only the first pair ran on a quiet host. In it the main job's Ctrl-C took 8% longer and its launch 13%, and the real programs' 4% and 9%. The runs of one build differ
+by more than that, so these figures show only that there is no large loss. Thirty trials give no 99th percentile.
+
+Some calls of real programs have become much slower. These ran under bash on three machines made of namespaces, with `--place here`.
+
+| In ms | 0.2.0 | With the fixes | Ratio of the medians |
+|---|---|---|---|
+| `cat` of 20,000 empty files | 402, 380, 419 | 5,404, 6,512, 6,414 | 16 |
+| `stat` of 20,000 files | 5,940, 6,045, 7,056 | 22,797, 26,520, 26,902 | 4.4 |
+| 200 MiB of output to the client | 505, 570, 551 | 1,245, 1,080, 1,412 | 2.3 |
+| Starting `/bin/true` 500 times | 2,088, 2,200, 1,894 | 1,942, 2,152, 2,182 | 1.0 |
+
+On a farm of several machines every `open`, `stat`, `access` and `unlink` is now trapped, since vproc must know which local files a process has looked at
+([files-3](bugs/files-3.md)). Output goes in smaller pieces, so that no small write is torn. We take those for the causes, but have not profiled them.
+
+Each bug's own file has its other costs, most of which were not measured. The figures in [the documents](../docs/performance.md) are from before the fixes.
