@@ -1,4 +1,4 @@
-# core-15: a client that had reconnected showed a death after 25 s (also K11)
+# core-15: a client that had reconnected showed a death after 25 s
 
 After a death, such a client's output was held until the view had settled, since any node might still have last words of the dead that must come first. While one node after another failed, no view settled.
 

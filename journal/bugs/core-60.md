@@ -1,4 +1,4 @@
-# core-60: `vp wait` gave 0 although SIGKILL had passed output that may have been lost (also K5)
+# core-60: `vp wait` gave 0 although SIGKILL had passed output that may have been lost
 
 When SIGKILL passes output that a silent client has not acknowledged, a notice says so. It forbade success only in a `vp run` that had reconnected. So `vp wait`, `vp jobs` and
 `vp attach` gave 0 even if that client was killed and never had the output.

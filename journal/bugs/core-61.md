@@ -1,4 +1,4 @@
-# core-61: a notice could die with its node, and leave a job with status 0 (also K6)
+# core-61: a notice could die with its node, and leave a job with status 0
 
 A process that had caused a notice could exit, or move away, and its node die before any coordinator had heard. The job then ended with 0 and no word.
 

@@ -1,4 +1,4 @@
-# files-19: FIFOs on the file server hung (also the admitted limit K41)
+# files-19: FIFOs on the file server hung
 
 Two processes that opened one FIFO on different machines each waited for ever.
 

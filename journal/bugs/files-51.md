@@ -6,9 +6,11 @@ The fix of files-3 made these ordinary shots end with status 1, and their new fi
 same bytes counted as a clash, since they may be two counts that should have been added.
 
 **Fix.** The agent knows these three programs, with the options `-afprRTv` only. Their look at the target is not counted, and what they put there replaces the
-older file. If `rm -f` misses a regular file and cannot go home, that file is removed there, unless it is in use. A file that was renamed into place is merged with
-one that has the same bytes, unless the job has taken a lock on that node.
+older file. If `rm -f` misses a regular file and cannot go home, that file is removed there, unless it is in use.
 
-**Shown by** `shot-that-replaces-its-files-in-tmp-can-be-run-again` and `frames-fill-one-cache-in-tmp`.
+**Shown by** `shot-that-replaces-its-files-in-tmp-can-be-run-again`. The frames that fill one cache are [files-56](files-56.md).
 
 **Cost.** Each miss in a local place reads the program's name. Other programs are still taken to care (files-50).
+
+**A fault of the first fix.** An `rm -f` in a mount namespace of its own, or under Landlock, cannot go home, and so had the artist's file removed there with the job's rights.
+Only a process that has its agent's rights, root and mounts now counts. `confined-rm-removes-no-file-outside-its-mounts` shows it.

@@ -1,4 +1,4 @@
-# files-54: a lock on a shared mount with local locks keeps out nobody on another machine (the admitted limit K18)
+# files-54: a lock on a shared mount with local locks keeps out nobody on another machine
 
 On a mount with `nolock` or `local_lock`, `s6-svstat` on one machine says that a supervisor on another is not running.
 

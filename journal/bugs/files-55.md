@@ -1,4 +1,4 @@
-# files-55: a real program read another machine's local file in silence (the admitted limit K19)
+# files-55: a real program read another machine's local file in silence
 
 A name that a program finds in its environment, its input or itself meant the file of whichever machine it was on.
 

@@ -1,4 +1,4 @@
-# limits-13: stopping a drained node failed a new job (also K52)
+# limits-13: stopping a drained node failed a new job
 
 A client sent `run`, which cannot be repeated, to any node, and learned of a drain only from the answer. If the drained node was stopped just then, `vp run` gave 75, "it may have begun".
 

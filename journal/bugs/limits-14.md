@@ -1,4 +1,4 @@
-# limits-14: a stopped client lost its job when its machine's only daemon died (also K53)
+# limits-14: a stopped client lost its job when its machine's only daemon died
 
 A client that SIGSTOP has stopped cannot reconnect. With no other node on its machine nobody could tell it from one that had vanished, and its job was hung up after 110 s.
 

@@ -1,4 +1,4 @@
-# limits-4: a retried kill was delivered twice (also K9)
+# limits-4: a retried kill was delivered twice
 
 The mark that makes a repeat harmless expired after nine to ten minutes, so a `vp kill` repeated later under the same `--request-id` ran the trap again.
 

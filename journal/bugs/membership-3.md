@@ -1,7 +1,5 @@
 # membership-3: one coordinator that heard nobody declared the whole farm dead
 
-Also K51.
-
 **How it showed.** UDP to one coordinator's machine was blocked while another hiccupped, or all UDP was lost for 20 s, or seven nodes were cut from etcd and the eighth. The lone coordinator dropped all the healthy nodes.
 
 **Cause.** A coordinator that heard under half of the members took over after 6 s, about when the others would have removed it.

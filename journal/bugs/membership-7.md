@@ -1,7 +1,5 @@
 # membership-7: more than one node without a data path hung the farm
 
-Also K44.
-
 **How it showed.** A machine of three nodes, of fifteen, lost its TCP. One node was removed, and every view waited for the other two. And a machine that had been removed and scrapped used up the allowance for ever.
 
 **Cause.** The limit of one node or a tenth counted every node that had ever been removed and not returned, and counted idle nodes like busy ones.

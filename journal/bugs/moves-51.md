@@ -1,4 +1,4 @@
-# moves-51: a timerfd's expiry can be lost in a move (also K8)
+# moves-51: a timerfd's expiry can be lost in a move
 
 A user sees: a program waits for ever for a timerfd that expired just as it was moved, if the machine's timer interrupt was over 2 ms late.
 

@@ -1,4 +1,4 @@
-# moves-52: small silent changes in a move (also K30)
+# moves-52: small silent changes in a move
 
 A user sees: after a move, an edge-triggered epoll target that is still ready is reported once more.
 

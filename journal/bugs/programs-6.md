@@ -1,4 +1,4 @@
-# programs-6: after a siglongjmp out of a handler, forks escaped a group's signal (also K22 and K23)
+# programs-6: after a siglongjmp out of a handler, forks escaped a group's signal
 
 The gate keeps a signal back until the last handler has returned, and a handler that jumps out never does. For the next second the program ran on, forked children that survived the signal, and saw its killed writer's end of file.
 
@@ -8,8 +8,8 @@ The gate keeps a signal back until the last handler has returned, and a handler 
 
 Tests: `no-fork-escapes-a-group-signal-after-a-longjmp`, `signal-comes-before-its-effects-after-a-longjmp`, `no-fork-in-a-handler-escapes-a-group-signal`. It costs a read of the process's clock and registers for each handler. A slow handler is now cut short by a fatal signal, as on Linux.
 
-K23 said that a program which blocks a group's signal may see its effects first, in `epoll_wait`. The code had stopped sparing such threads earlier. `blocked-group-signal-is-pending-before-its-effects` passes with and without this change, and the limit is struck from the documents.
-K22 said that a long handler has the next start inside it. That stays: handlers still begin in order, and one that waits for the next signal would otherwise wait for ever.
+The documents said that a program which blocks a group's signal may see its effects first, in `epoll_wait`. The code had stopped sparing such threads earlier. `blocked-group-signal-is-pending-before-its-effects` passes with and without this change, and the limit is struck from the documents.
+They also said that a long handler has the next start inside it. That stays: handlers still begin in order, and one that waits for the next signal would otherwise wait for ever.
 
 **Still open.** While a program is really inside a handler, a signal that it catches still waits, for up to a second, and the handler may see that signal's effects on a pipe meanwhile. Delivering it at once would break the order of signals. `handler-sees-no-effect-of-a-caught-signal-before-it-comes` shows it.
 

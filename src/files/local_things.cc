@@ -380,7 +380,7 @@ OrErrno<Arrival> publish(const Spot& spot, const Handle& draft, const local::Put
   if (has_same_bytes && has_same_size_and_time(*older, entry)) return Arrival::merged;  // An earlier copy.
   // An empty file keeps its inode, which somebody may be about to lock.
   int error = has_same_bytes && entry.size == 0 ? EEXIST : replace(spot, draft, other, *older, put);
-  if (error == EEXIST && has_same_bytes && (put.replaces || put.may_have_twin || entry.size == 0))
+  if (error == EEXIST && has_same_bytes && (put.replaces || entry.size == 0))
     error = time_of(older->stx_mtime).count() < put.made_after_ns ? set_time(other, entry) : 0;
   if (error != 0) return failure(error);
   return Arrival::merged;

@@ -65,7 +65,7 @@ struct Read {
 // job's agent. Otherwise it is called `draft`, beside the file. EEXIST if something different has the name,
 // unless `replaces` and that is a file of the same user's, which they may write, and which was last changed
 // before `made_after_ns`. A folder that `replaces` is not merged with one from before then that holds
-// anything. With `may_have_twin`, a file of the user's that has the same bytes will do.
+// anything.
 struct Put {
   Entry entry;
   bool replaces = false;
@@ -73,7 +73,6 @@ struct Put {
   std::string draft;
   std::uint64_t offset = 0;
   std::string bytes;
-  bool may_have_twin = false;
 
   bool is_last() const { return offset + bytes.size() >= entry.size; }
 };

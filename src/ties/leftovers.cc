@@ -309,8 +309,6 @@ void Leftovers::carry_next(Items::iterator item) {
         const Bond& bond = thing->second;
         put.replaces = bond.replaces || (bond.was_missed && S_ISDIR(entry.mode));
         put.made_after_ns = heirs_clock_ns_ - age_of(item->second, bond).count();
-        // Frames that miss an entry of a cache each rename one into place. Under a lock it may be a count.
-        put.may_have_twin = bond.whole && !context_.looks.has_locked(job_.id, {});
         // Frames that each make a folder if they miss it mean to share it.
         if (S_ISDIR(entry.mode))
           put.made_after_ns = bond.replaces ? std::numeric_limits<std::int64_t>::max() : job_.began_ns;

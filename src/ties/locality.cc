@@ -537,7 +537,6 @@ void Locality::claim_lock(const Vproc& process, const Sought& sought,
                            : sought.aim == Sought::Aim::write_lock ? Locks::Mode::write
                                                                    : Locks::Mode::read;
   looks_.note(process, {sought.thing.name, Looked::How::locked});
-  looks_.note(process, {{}, Looked::How::locked});
   locks_.claim(process, sought.thing.name, mode, [=, this, pid = process.pid()](NodeId holder) {
     const Vproc* caller = kernel_.find(pid);
     if (caller != nullptr && mode == Locks::Mode::database && roster_.is_up(holder)) travel(*caller, holder);

@@ -11,6 +11,7 @@
 
 #include "files/links.h"
 #include "native/calls/calls.h"
+#include "native/move/setting.h"
 #include "native/process/process.h"
 #include "native/process/surroundings.h"
 #include "native/trace/filter.h"
@@ -73,7 +74,8 @@ bool is_to_overwrite(const Syscall& call, const std::string& path) {
     if (word.find_first_not_of("afprRTv", 1) != word.npos) return false;
     is_forced |= word.find('f') != word.npos;
   }
-  if (removes || words.empty()) return is_forced && !maker_of(call);
+  // The job's agent at home may remove the file in its place.
+  if (removes || words.empty()) return is_forced && is_unconfined(call.process);
   const std::string target = ties::normal_path(absolute(call, AT_FDCWD, words.back()));
   return path == target || path.starts_with(target + '/');
 }

@@ -138,6 +138,15 @@ Setting capture_setting(const Process& process, bool with_arguments) {
   return setting;
 }
 
+bool is_unconfined(const Process& process) {
+  try {
+    check_threads(process);
+    return true;
+  } catch (const Refusal&) {
+    return false;
+  }
+}
+
 void check_memory_policy(pid_t pid) {
   static const std::string agents = memory_policy_of(procfs::self);
   if (memory_policy_of(pid) != agents) throw Refusal("it has a memory policy of its own");

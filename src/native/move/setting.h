@@ -7,6 +7,9 @@ namespace vproc::native {
 
 // Throws Refusal if a process that was started afresh with this setting would differ from it.
 Setting capture_setting(const Process& process, bool with_arguments);
+// Whether it has the rights, the root and the mounts that its agent has, so that a path means the same to
+// both.
+bool is_unconfined(const Process& process);
 // Of a program that has just been executed, which cannot be asked. Throws Refusal unless it is the agent's.
 void check_memory_policy(pid_t pid);
 Usage time_used_by(pid_t pid);

@@ -1,0 +1,10 @@
+# files-56: frames that each fill one entry of a cache in /tmp fail the job
+
+Frames on several machines each miss a name in `/tmp`, and rename the same bytes into place. Since the fix of [files-3](files-3.md) the copies clash, and the job ends with status 1.
+
+We tried taking two renamed files with the same bytes for one. But they may be two counts that should have been added, under a lock that vproc cannot tie to them. That gave
+a wrong count with status 0, which is worse, so we took it out again. `counts-under-a-shared-lock-are-not-taken-for-one` guards against it.
+
+**Still open.** `frames-fill-one-cache-in-tmp` is expected to fail.
+
+A user sees: frames on several machines that each miss one name in `/tmp` and then write it, as for a cache, fail the job even if they write the same bytes; the copies are kept and named.

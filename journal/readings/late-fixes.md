@@ -1,0 +1,13 @@
+# A reading of the last fixes
+
+Somebody who wrote none of them read the changes from b9dcce4 to d4e90fe, and ran nothing. No changed test was looser than before, though
+`lines-before-a-childs-message-are-safe` no longer has a `vsh` as its producer. Two findings are mended: see [files-51](../bugs/files-51.md) and [files-56](../bugs/files-56.md).
+
+These have been neither staged nor mended.
+
+- `src/streams/home/logs.cc`: a node that takes no work may give up a log while its own opening still writes. The log then has two keepers, whose appends can overwrite each other.
+- `src/ties/locks.cc`: a lock's claim is dropped when the job has no process left on that node, although a shell that moved to another node of the machine may still hold the lock.
+- `src/shell/rewind.cc`: what an attempt's orphan wrote counts as another's, so a retry leaves it in the file and writes it again.
+- `src/shell/run/jobs.cc`: `&` fails at a million unwaited children, where the contract says "however many".
+- `src/vproc/calls/kills.cc`: at its user's limit of memory, a process with many marks refuses SIGSTOP and SIGCONT.
+- `src/native/calls/file_locks.cc`: a wait of 20 s for a WAL database fails the job, even if SQLite then tries again and succeeds.
