@@ -54,3 +54,38 @@ Alone on the same cores, 1,000 such appends took 1.9 to 2.4 s on 6dfbdea and 1.8
   That is [promises-2](bugs/promises-2.md).
 - `shared_logs_survive` excused one job, which is [promises-1](bugs/promises-1.md). Every other check had cases, and held.
 - The first judging of the record stopped at a mistake in the new checks. The same record was judged again.
+
+## On the last fixes
+
+These were run on d4e90fe by someone who had written neither the fixes nor the check, on four cores that nothing else used. The last five were aimed at what the first two had found.
+
+| Seed | Options | Faults | Jobs | Result |
+|---|---|---|---|---|
+| 530101 | Machines, 6x3, `--seconds 45` | 39 | 1,002 | **P12, P13 and P18 broke** (promises-3), **P21 and P54** (promises-4) **and P73** (promises-5). **Also void,** since `jobs_end_through_a_stall` saw nothing. Starvation excused 12% |
+| 530102 | Machines, 7x2, `--crowd --seconds 45` | 41 | 1,103 | **P9 and P39 broke** (membership-18), **P19, P20 and P72** (promises-6) **and P80** (promises-7). Valid, with no starvation |
+| 530103 | Local, 18 nodes, `--seconds 60` | 38 | 907 | No breach and no starvation, but **void,** since `leavings_are_brought` has nothing to see on that rig |
+| 530104 | Machines, 6x3; one deaf coordinator | 3 | 4 | No breach |
+| 530105 | Machines, 6x3; takeovers beside drains | 27 | 84 | No breach |
+| 530106 | Local; small shots beside pauses | 4 | 108 | No breach |
+| 530107 | Machines, 7x2; short jobs and an unplugged client | 1 | 44 | No breach |
+| 530108 | Machines, 6x3; the three lasting faults, with strangers, takeovers and shots | 9 | 75 | No breach |
+
+**No full run on the fixes has been both clean and valid.** Five bugs are new. Each was seen once, none came again in the aimed runs, and none has a test yet.
+Their causes are from the records and from reading the code, and were not traced. We do not know whether they are older than the fixes.
+
+- **promises-6: a job's status changed after it was told.** A client's link was down for 45 s. It came back, got all 31 lines, and `vp run` gave 0 and said nothing. From 1.4 s later `vp jobs` gave 1, with "some of the job's output was lost".
+  A record takes in notices even after its end, and such a notice turns 0 into 1. Why this one was made is not known.
+- **promises-4: a job's TMPDIR was removed twice,** the second time with a file that its owner had since put in a new folder of that name. The job's first node was restarted 1 s after the job's end, and the file went when the view next settled.
+  `ScratchFolders::adopt_from` takes over every listed job whose node has died, even one whose folder has gone. The judge blames a stranger's `vp wait`, but that only looks.
+- **promises-7: a worker missed Ctrl-C.** A real program that was started with `&`, and set its handler for SIGINT within 50 ms of the key, got neither SIGINT nor SIGTERM. The job waited out its grace of 60 s, and gave 137.
+  We suspect that `follow_action` counts the signal as caught before the program's call has taken effect.
+- **promises-3: a coordinator's machine that receives no UDP can hold up the farm.** Its nodes 2 and 3 took the seat in turn, died and rejoined: 21 views in 38 s. Ctrl-C killed a bystander's first process at once,
+  but `vp run` and `vp ps` waited for 30 s, until the fault was mended. The effect is that of core-14, from a single fault. In seed 530104 the machine's nodes died together, and stayed out.
+- **promises-5: `vp attach` was turned away** with "another client has attached to the job", and the old client kept the job. The old client's node began to drain at that moment, so it was reconnecting.
+  Both attachments can get the same sequence number, and then the higher node wins. The next `vp attach` worked.
+
+**The slow logs were the crowded cores' doing.** All 44 jobs with a log of 4,000 lines ended in time here. Twenty lines took 0.055 s in the median log of seed 530101, and 0.44 s in the log that was given up in seed 520104.
+They took 0.035 s in seed 510103, before the fixes, so appends under load may have become slower. That is one run of each, with different faults.
+
+**The last changes to the judges** were read again. The ten minutes under `--crowd`, the voiding of a starved run, and the rewriting of `tests/faults/work/verdicts.py` are as strict as what they replaced, or stricter.
+An earlier change to that file (29a8b1d) is looser: `survivals` excuses the failed append of [promises-1](bugs/promises-1.md), and still does.
